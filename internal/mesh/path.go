@@ -1,0 +1,51 @@
+package mesh
+
+// SiteID identifies a site. IDs start at 1, are stable across configuration versions and are never reused.
+type SiteID uint32
+
+// ServiceID identifies a multi-site service, with the same rules as SiteID.
+type ServiceID uint32
+
+// UplinkIndex is the index of an uplink in its site's inventory entry.
+type UplinkIndex uint8
+
+// MaxUplinks is the maximum number of uplinks of one site.
+const MaxUplinks = 4
+
+// Path is one tunnel, or two tunnels through a relay, as seen from the local site.
+// The zero value means "no path".
+type Path struct {
+	Site     SiteID      // the remote site
+	Relay    SiteID      // 0 on a direct path
+	Local    UplinkIndex // the local site's uplink
+	Remote   UplinkIndex // the remote site's uplink
+	RelayIn  UplinkIndex // the relay's uplink that faces the local site; 0 on a direct path
+	RelayOut UplinkIndex // the relay's uplink that faces the remote site; 0 on a direct path
+}
+
+// IsRelayed reports whether p crosses a relay.
+func (p Path) IsRelayed() bool { return p.Relay != 0 }
+
+// Reverse returns p as the remote site sees it. localSite is the site from which p is seen.
+func (p Path) Reverse(localSite SiteID) Path {
+	return Path{Site: localSite, Relay: p.Relay, Local: p.Remote, Remote: p.Local, RelayIn: p.RelayOut, RelayOut: p.RelayIn}
+}
+
+// FirstLeg returns the tunnel by which p leaves the local site. It is p itself on a direct path.
+func (p Path) FirstLeg() Path {
+	if !p.IsRelayed() {
+		return p
+	}
+	return Path{Site: p.Relay, Local: p.Local, Remote: p.RelayIn}
+}
+
+// SecondLeg returns the tunnel from the relay to the remote site, as the relay sees it. p must be relayed.
+func (p Path) SecondLeg() Path {
+	return Path{Site: p.Site, Local: p.RelayOut, Remote: p.Remote}
+}
+
+// Destination is the target of a flow. Exactly one field is non-zero.
+type Destination struct {
+	Site    SiteID
+	Service ServiceID
+}
