@@ -1,0 +1,111 @@
+// Package cli implements the pathmesh command. Each command group has its own
+// file and adds itself to the root command with registerCommands.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/buildinfo"
+	"pathmesh.example/pathmesh/internal/settings"
+)
+
+// Values of cobra.Command.GroupID: the sections of the root command's help.
+const (
+	groupSetup     = "setup"
+	groupInspect   = "inspect"
+	groupOperate   = "operate"
+	groupConfigure = "configure"
+)
+
+const socketVariable = "PATHMESH_SOCKET"
+
+// globalOptions holds the root command's flags. They are valid once a command runs.
+type globalOptions struct {
+	socketPath string
+	jsonOutput bool
+}
+
+type commandConstructor func(options *globalOptions) *cobra.Command
+
+var commandConstructors []commandConstructor
+
+// registerCommands adds top-level commands. It may be called only from an init function.
+func registerCommands(constructors ...commandConstructor) {
+	commandConstructors = append(commandConstructors, constructors...)
+}
+
+// exitError makes the process exit with code instead of 1.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return e.err.Error() }
+func (e *exitError) Unwrap() error { return e.err }
+
+// Execute runs the command that arguments select and returns the process's exit code.
+func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "pathmesh:", err)
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		return exit.code
+	}
+	return 1
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "pathmesh",
+		Short:         "Run and operate a gateway of a controllerless SD-WAN mesh",
+		Version:       buildinfo.Version(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	root.AddGroup(
+		&cobra.Group{ID: groupSetup, Title: "Set up and run a gateway:"},
+		&cobra.Group{ID: groupInspect, Title: "Inspect this gateway:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate this gateway:"},
+		&cobra.Group{ID: groupConfigure, Title: "Configure the mesh:"},
+	)
+
+	options := &globalOptions{}
+	defaultSocket := cmp.Or(os.Getenv(socketVariable), settings.GetAPISocket(settings.DefaultRuntimeDirectory))
+	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket, "`path` of the gateway's API socket; overrides $"+socketVariable)
+	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand(options))
+	}
+	return root
+}
+
+// newParentCommand returns a command that only holds subcommands. Unlike a
+// cobra command without a Run function, it fails on an unknown subcommand.
+func newParentCommand(name, summary, groupID string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		GroupID: groupID,
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}
