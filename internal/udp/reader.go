@@ -1,0 +1,98 @@
+package udp
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Reader receives batches of messages from one socket. It is not safe for concurrent use.
+type Reader struct {
+	socket      *Socket
+	headers     []messageHeader
+	storage     []messageStorage
+	payloads    []byte
+	messageSize int
+	messages    []Message
+
+	// The results of the last recvmmsg call.
+	receivedCount int
+	errno         unix.Errno
+
+	// Callbacks for syscall.RawConn, allocated once.
+	receiveOrWait func(descriptor uintptr) bool
+	receiveOnce   func(descriptor uintptr)
+}
+
+// NewReader returns a Reader for up to batchSize messages per call. It discards
+// messages that are longer than messageSize bytes.
+func (s *Socket) NewReader(batchSize, messageSize int) *Reader {
+	r := &Reader{
+		socket:      s,
+		payloads:    make([]byte, batchSize*messageSize),
+		messageSize: messageSize,
+		messages:    make([]Message, 0, batchSize),
+	}
+	r.headers, r.storage = newMessageHeaders(batchSize)
+	for index := range r.headers {
+		r.storage[index].vector.Base = &r.payloads[index*messageSize]
+		r.storage[index].vector.SetLen(messageSize)
+		r.resetHeader(index)
+	}
+	r.receiveOnce = r.receiveBatch
+	r.receiveOrWait = func(descriptor uintptr) bool {
+		r.receiveBatch(descriptor)
+		return r.errno != unix.EAGAIN
+	}
+	return r
+}
+
+// Read waits until a message is queued, then acts as ReadQueued. The socket's Queue must be Blocking.
+func (r *Reader) Read() ([]Message, error) {
+	return r.decodeBatch(r.socket.rawConn.Read(r.receiveOrWait))
+}
+
+// ReadQueued returns up to one batch of messages, possibly none, without waiting.
+// The caller may modify them. They are valid until the next read.
+func (r *Reader) ReadQueued() ([]Message, error) {
+	return r.decodeBatch(r.socket.rawConn.Control(r.receiveOnce))
+}
+
+// IsDrained reports whether the last read emptied the socket's receive queue.
+func (r *Reader) IsDrained() bool { return r.receivedCount < len(r.headers) }
+
+func (r *Reader) receiveBatch(descriptor uintptr) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor,
+		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), unix.MSG_DONTWAIT, 0, 0)
+	r.receivedCount, r.errno = max(int(count), 0), errno
+}
+
+func (r *Reader) decodeBatch(err error) ([]Message, error) {
+	if err == nil && r.errno != 0 && r.errno != unix.EAGAIN {
+		err = r.errno
+	}
+	if err != nil {
+		r.receivedCount = 0
+		return nil, r.socket.wrapError("recvmmsg", err)
+	}
+	messages := r.messages
+	for index := range r.receivedCount {
+		if header, storage := &r.headers[index], &r.storage[index]; header.Flags&unix.MSG_TRUNC == 0 {
+			payload := r.payloads[index*r.messageSize:][:header.length:r.messageSize]
+			message := Message{Payload: payload, Remote: storage.address.decode()}
+			message.parseControl(storage.control[:header.Controllen])
+			messages = append(messages, message)
+		}
+		r.resetHeader(index)
+	}
+	if r.socket.sources != nil {
+		r.socket.sources.recordSources(messages)
+	}
+	return messages, nil
+}
+
+// resetHeader restores the lengths that the kernel overwrites.
+func (r *Reader) resetHeader(index int) {
+	r.headers[index].Namelen = unix.SizeofSockaddrInet6
+	r.headers[index].SetControllen(controlSize)
+}

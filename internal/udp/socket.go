@@ -1,0 +1,111 @@
+// Package udp provides Linux UDP sockets with batched I/O (recvmmsg and
+// sendmmsg), kernel receive timestamps, per-message local addresses,
+// segmentation offload, and demultiplexing of one port by the first payload byte.
+//
+// I/O allocates nothing and uses raw non-blocking system calls. An ordinary Go
+// system call wakes the runtime's monitor thread, which costs an otherwise idle
+// process more than the call itself (journal/wake-up-cost.md).
+package udp
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Options configures a socket.
+type Options struct {
+	// Address is the local address. Port 0 selects a free port. The address "::" accepts IPv4 and IPv6.
+	Address netip.AddrPort
+	// Interface, if not empty, restricts the socket to one network interface.
+	Interface string
+	// BufferSize, if not 0, is the size in bytes of each kernel buffer. Without
+	// CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and net.core.wmem_max.
+	BufferSize int
+	// Timestamps enables Message.Timestamp.
+	Timestamps bool
+	// StickySource makes a wildcard socket send to each remote endpoint from the
+	// local address at which that endpoint last reached it.
+	StickySource bool
+}
+
+// Socket is a bound, unconnected UDP socket. It is safe for concurrent use if
+// each goroutine has its own Reader or Writer.
+type Socket struct {
+	file      *os.File
+	rawConn   syscall.RawConn
+	isPolled  bool // registered with the Go runtime's poller
+	isClosed  atomic.Bool
+	localAddr netip.AddrPort
+	sources   *sourceTable // nil unless the source address is sticky
+}
+
+// Listen binds a socket that supports Reader.Read.
+func Listen(options Options) (*Socket, error) {
+	sockets, err := ListenGroup(options, []Queue{{Blocking: true}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return sockets[0], nil
+}
+
+// newSocket takes ownership of descriptor, which must be in blocking mode.
+func newSocket(descriptor int, isPolled bool) (*Socket, error) {
+	// os.NewFile registers exactly the non-blocking descriptors with the runtime's
+	// poller. All I/O passes MSG_DONTWAIT, so the mode has no other effect.
+	err := unix.SetNonblock(descriptor, isPolled)
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), "udp"), isPolled: isPolled}
+	if err == nil {
+		socket.rawConn, err = socket.file.SyscallConn()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// LocalAddr returns the bound address and port.
+func (s *Socket) LocalAddr() netip.AddrPort { return s.localAddr }
+
+// Close closes the socket. Blocked and later calls return an error that wraps os.ErrClosed.
+func (s *Socket) Close() error {
+	s.isClosed.Store(true)
+	return s.file.Close()
+}
+
+// Control calls operation with the socket's file descriptor, which is valid only during the call.
+func (s *Socket) Control(operation func(descriptor int) error) error {
+	var operationErr error
+	if err := s.rawConn.Control(func(descriptor uintptr) { operationErr = operation(int(descriptor)) }); err != nil {
+		return s.wrapError("control", err)
+	}
+	return operationErr
+}
+
+// ReadDropCount returns the number of datagrams that the kernel dropped, mainly because the receive buffer was full.
+func (s *Socket) ReadDropCount() (uint32, error) {
+	var memoryInfo [unix.SK_MEMINFO_VARS]uint32
+	err := s.Control(func(descriptor int) error {
+		length := uint32(unsafe.Sizeof(memoryInfo))
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&memoryInfo)), uintptr(unsafe.Pointer(&length)), 0)
+		if errno != 0 {
+			return s.wrapError("read SO_MEMINFO", errno)
+		}
+		return nil
+	})
+	return memoryInfo[unix.SK_MEMINFO_DROPS], err
+}
+
+func (s *Socket) wrapError(operation string, err error) error {
+	if s.isClosed.Load() {
+		err = os.ErrClosed // RawConn returns an unexported error for a closed file.
+	}
+	return fmt.Errorf("%s on UDP socket %s: %w", operation, s.localAddr, err)
+}
