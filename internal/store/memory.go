@@ -1,0 +1,57 @@
+package store
+
+import (
+	"maps"
+	"slices"
+)
+
+// Memory is a Storage for simulations. It is not safe for concurrent use.
+type Memory struct {
+	files   map[string][]byte // bytes below a slice's length are never modified, so clones share them
+	markers map[string][]byte
+}
+
+// NewMemory returns an empty disk with an empty runtime directory.
+func NewMemory() *Memory {
+	return &Memory{files: map[string][]byte{}, markers: map[string][]byte{}}
+}
+
+// Clone returns an independent copy of both directories.
+func (m *Memory) Clone() *Memory {
+	clone := &Memory{files: map[string][]byte{}, markers: maps.Clone(m.markers)}
+	for name, data := range m.files {
+		clone.files[name] = slices.Clip(data)
+	}
+	return clone
+}
+
+// ClearRuntime empties the runtime directory, as a reboot does.
+func (m *Memory) ClearRuntime() { clear(m.markers) }
+
+// ReadFile implements Storage.
+func (m *Memory) ReadFile(name string) ([]byte, error) { return slices.Clip(m.files[name]), nil }
+
+// ReplaceFile implements Storage.
+func (m *Memory) ReplaceFile(name string, data []byte) error {
+	m.files[name] = slices.Clip(data)
+	return nil
+}
+
+// AppendFile implements Storage.
+func (m *Memory) AppendFile(name string, offset int, data []byte) error {
+	contents := m.files[name]
+	if offset < len(contents) {
+		contents = slices.Clip(contents[:offset])
+	}
+	m.files[name] = append(contents, data...)
+	return nil
+}
+
+// ReadMarker implements Storage.
+func (m *Memory) ReadMarker(name string) ([]byte, error) { return m.markers[name], nil }
+
+// WriteMarker implements Storage.
+func (m *Memory) WriteMarker(name string, marker []byte) error {
+	m.markers[name] = marker
+	return nil
+}

@@ -1,0 +1,21 @@
+// Package store keeps a gateway's durable state in checksummed append-only logs,
+// and proves after a restart whether a log has lost anything.
+//
+// An old disk cannot be told from a current one by reading it. So every durable
+// write is followed by a marker in the runtime directory, which is a tmpfs. A marker
+// survives a process restart, but no reboot, and therefore no disk swap or restore.
+package store
+
+// Storage is a gateway's data directory and runtime directory. Its methods block.
+type Storage interface {
+	// ReadFile returns the contents of a data file, or nil if it does not exist. The caller must not modify them.
+	ReadFile(name string) ([]byte, error)
+	// ReplaceFile atomically and durably sets the contents of a data file. It may retain data.
+	ReplaceFile(name string, data []byte) error
+	// AppendFile truncates an existing data file to offset bytes and durably appends data.
+	AppendFile(name string, offset int, data []byte) error
+	// ReadMarker returns the runtime marker of a data file, or nil if there is none.
+	ReadMarker(name string) ([]byte, error)
+	// WriteMarker atomically sets the runtime marker of a data file. It may retain marker.
+	WriteMarker(name string, marker []byte) error
+}
