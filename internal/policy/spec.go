@@ -1,0 +1,38 @@
+package policy
+
+import (
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Spec is a policy as written in a file. A nil or empty field is absent and takes its default.
+type Spec struct {
+	Name        string            `json:"name"`
+	Priority    *int              `json:"priority,omitempty"`
+	Match       *MatchSpec        `json:"match,omitempty"` // nil: selected by name only
+	SLA         *SLASpec          `json:"sla,omitempty"`
+	Cost        string            `json:"cost,omitempty"`
+	Transports  []Transport       `json:"transports,omitempty"`
+	DefaultPath []Transport       `json:"default_path,omitempty"`
+	AllowRelay  *bool             `json:"allow_relay,omitempty"`
+	AllowShed   *bool             `json:"allow_shed,omitempty"`
+	Labels      map[string]string `json:"labels,omitempty"`
+}
+
+// MatchSpec selects the flows that match one element of every non-nil field.
+type MatchSpec struct {
+	Protocols           []Protocol     `json:"protocols,omitempty"`
+	SourcePorts         []PortRange    `json:"src_ports,omitempty"`
+	DestinationPorts    []PortRange    `json:"dst_ports,omitempty"`
+	SourcePrefixes      []netip.Prefix `json:"src_prefixes,omitempty"`
+	DestinationPrefixes []netip.Prefix `json:"dst_prefixes,omitempty"`
+	DSCP                []DSCP         `json:"dscp,omitempty"`
+}
+
+// SLASpec holds the optional limits of a policy.
+type SLASpec struct {
+	Latency *units.Duration `json:"latency,omitempty"`
+	Loss    *units.Percent  `json:"loss,omitempty"`
+	Jitter  *units.Duration `json:"jitter,omitempty"`
+}
