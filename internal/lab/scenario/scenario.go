@@ -1,0 +1,56 @@
+// Package scenario reads the lab's scenario files and expands them, from a seed
+// and a scale, into a topology, policies, traffic classes and resolved events.
+//
+// Expansion is deterministic: every host that expands the same file with the
+// same options gets the same Scenario. All times in the lab are run times:
+// durations since the start of warmup.
+package scenario
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Scenario is an expanded scenario file. It is immutable and safe for concurrent reads.
+type Scenario struct {
+	Name     string
+	Seed     uint64
+	Scale    float64
+	Warmup   time.Duration
+	Duration time.Duration // after warmup
+	Topology *Topology
+	Policies []policy.Spec // the file's policies, then the filler policies
+	Traffic  []TrafficClass
+	Events   []Event // in file order
+}
+
+// EndTime returns the run time at which the run ends.
+func (s *Scenario) EndTime() time.Duration { return s.Warmup + s.Duration }
+
+// TrafficClass is one resolved entry of the file's traffic list.
+type TrafficClass struct {
+	Policies     []string // each flow draws one uniformly
+	Sources      []TrafficSource
+	Target       TrafficTarget
+	FlowDuration time.Duration // the mean of an exponential distribution
+	FlowRate     units.Rate    // offered in each direction
+	Elastic      bool
+	Start, Stop  time.Duration // flows open in [Start, Stop)
+}
+
+// TrafficSource is a site that opens flows of one class. A class's sources are sorted by Site.
+type TrafficSource struct {
+	Site           mesh.SiteID
+	FlowsPerSecond float64
+}
+
+// TrafficTarget selects the destinations of a traffic class. Exactly one field is non-zero.
+type TrafficTarget struct {
+	Destination mesh.Destination // one site or service
+	RegionSites []mesh.SiteID    // the sites of a region, of which each source uses a fixed few
+	Peers       bool             // the source's Site.Peers
+	Any         bool             // all sites, uniformly
+}
