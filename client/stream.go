@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+// commandsPerRequest is below the gateway's limit, so that encoding a request overlaps with executing the previous one.
+const commandsPerRequest = 1024
+
+// FlowStream is a batched bidirectional stream of flow commands and events.
+// One goroutine must call Receive continuously: the gateway stops executing
+// commands while their answers are unread. Send and Close are safe for concurrent use.
+type FlowStream struct {
+	stream    *connect.BidiStreamForClientSimple[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]
+	cancel    context.CancelFunc
+	sendMutex sync.Mutex
+}
+
+// OpenFlowStream starts a stream that lasts until Close is called or ctx ends.
+// With includeExisting, the gateway first reports every flow that it already has.
+func (c *Client) OpenFlowStream(ctx context.Context, includeExisting bool) (*FlowStream, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	stream, err := c.Flows.StreamFlows(ctx)
+	if err == nil {
+		err = stream.Send(&pathmeshv1.StreamFlowsRequest{IncludeExisting: includeExisting})
+		if errors.Is(err, io.EOF) {
+			_, err = stream.Receive() // Receive returns the cause of a failed Send.
+		}
+	}
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return &FlowStream{stream: stream, cancel: cancel}, nil
+}
+
+// Send transmits commands, which the gateway executes in order. If the stream
+// has ended, the error wraps io.EOF and Receive returns the cause.
+func (s *FlowStream) Send(commands ...*pathmeshv1.FlowCommand) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	for batch := range slices.Chunk(commands, commandsPerRequest) {
+		if err := s.stream.Send(&pathmeshv1.StreamFlowsRequest{Commands: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Receive blocks until the next batch of events, command errors and applied versions arrives.
+func (s *FlowStream) Receive() (*pathmeshv1.StreamFlowsResponse, error) { return s.stream.Receive() }
+
+// Close aborts the stream. The flows that it holds expire after 30 s unless another stream or call renews them.
+func (s *FlowStream) Close() { s.cancel() }
+
+// NewOpenCommand returns a command that opens a flow. One event or one error with requestID answers it.
+func NewOpenCommand(requestID uint64, request *pathmeshv1.OpenFlowRequest) *pathmeshv1.FlowCommand {
+	return &pathmeshv1.FlowCommand{RequestId: requestID, Command: &pathmeshv1.FlowCommand_Open{Open: request}}
+}
+
+// NewSetRateCommand returns a command that reports a flow's rate and makes the stream hold the flow.
+func NewSetRateCommand(requestID, flowID, bitsPerSecond uint64) *pathmeshv1.FlowCommand {
+	request := &pathmeshv1.SetFlowRateRequest{Id: flowID, RateBps: bitsPerSecond}
+	return &pathmeshv1.FlowCommand{RequestId: requestID, Command: &pathmeshv1.FlowCommand_SetRate{SetRate: request}}
+}
+
+// NewCloseCommand returns a command that closes a flow.
+func NewCloseCommand(requestID, flowID uint64) *pathmeshv1.FlowCommand {
+	request := &pathmeshv1.CloseFlowRequest{Id: flowID}
+	return &pathmeshv1.FlowCommand{RequestId: requestID, Command: &pathmeshv1.FlowCommand_Close{Close: request}}
+}
