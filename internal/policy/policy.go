@@ -2,6 +2,7 @@
 package policy
 
 import (
+	"crypto/sha256"
 	"math"
 	"time"
 )
@@ -35,8 +36,10 @@ type Policy struct {
 	AllowShed   bool
 	Labels      map[string]string
 
-	spec Spec
-	cost costFunction
+	spec        Spec
+	cost        costFunction
+	digest      [sha256.Size]byte // of the result of Encode
+	encodedSize int
 }
 
 // Spec returns the file form of p. The caller must not modify what it references.

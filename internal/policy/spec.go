@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/units"
@@ -35,4 +36,16 @@ type SLASpec struct {
 	Latency *units.Duration `json:"latency,omitempty"`
 	Loss    *units.Percent  `json:"loss,omitempty"`
 	Jitter  *units.Duration `json:"jitter,omitempty"`
+}
+
+// Clone returns a copy of s that fields.Apply may modify without affecting s.
+func (s Spec) Clone() Spec {
+	if s.Match != nil {
+		s.Match = new(*s.Match)
+	}
+	if s.SLA != nil {
+		s.SLA = new(*s.SLA)
+	}
+	s.Labels = maps.Clone(s.Labels)
+	return s
 }

@@ -42,6 +42,9 @@ var protocolNames = codeNames[Protocol]{
 	ProtocolESP: "esp", ProtocolICMPv6: "icmpv6", ProtocolSCTP: "sctp",
 }
 
+// HasPorts reports whether port rules apply to p.
+func (p Protocol) HasPorts() bool { return p == ProtocolTCP || p == ProtocolUDP || p == ProtocolSCTP }
+
 func (p Protocol) String() string { return protocolNames.formatCode(p) }
 
 // MarshalText implements encoding.TextMarshaler.

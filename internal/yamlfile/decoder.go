@@ -56,7 +56,7 @@ func (d *decoder) decodeNode(node *yaml.Node, target reflect.Value, path string)
 		case node.Kind != expectedKind:
 			return Errorf(path, "found %s, expected %s", kindNames[node.Kind], kindNames[expectedKind])
 		case node.Kind == yaml.ScalarNode:
-			return PrefixPath(path, parseScalar(node.Value, target))
+			return PrefixPath(path, ParseScalar(node.Value, target))
 		case node.Kind == yaml.SequenceNode:
 			return d.decodeSequence(node, target, path)
 		default:
@@ -160,7 +160,7 @@ func (d *decoder) decodeEntry(key string, node *yaml.Node, target reflect.Value,
 		return d.decodeNode(node, field, path)
 	}
 	mapKey, mapValue := reflect.New(target.Type().Key()).Elem(), reflect.New(target.Type().Elem()).Elem()
-	if err := parseScalar(key, mapKey); err != nil {
+	if err := ParseScalar(key, mapKey); err != nil {
 		return PrefixPath(path, err)
 	}
 	if err := d.decodeNode(node, mapValue, path); err != nil {
@@ -195,16 +195,10 @@ func (d *decoder) getFields(structType reflect.Type) map[string][]int {
 	return fields
 }
 
-// ParseScalar converts text to a T by the rules for a single value in a file.
-func ParseScalar[T any](text string) (T, error) {
-	var value T
-	err := parseScalar(text, reflect.ValueOf(&value).Elem())
-	return value, err
-}
-
 var booleans = map[string]bool{"true": true, "yes": true, "y": true, "on": true, "1": true, "false": false, "no": false, "n": false, "off": false, "0": false}
 
-func parseScalar(text string, target reflect.Value) error {
+// ParseScalar stores text in the addressable target by the rules for a single value in a file.
+func ParseScalar(text string, target reflect.Value) error {
 	trimmed := strings.TrimSpace(text)
 	if unmarshaler, ok := target.Addr().Interface().(encoding.TextUnmarshaler); ok {
 		return unmarshaler.UnmarshalText([]byte(trimmed))

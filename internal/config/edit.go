@@ -1,0 +1,187 @@
+package config
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+const (
+	// MaxEditSize is the maximum size of an encoded edit in bytes.
+	MaxEditSize = 1 << 20
+	// MaxEditIDLength is the maximum length of an EditID in bytes.
+	MaxEditIDLength   = 64
+	maxMessageLength  = 1024
+	maxOperationCount = 2*policy.MaxPolicyCount + 1
+
+	// An encoded edit is editFormat (1 byte), the signature, then the JSON payload.
+	editFormat     = 1
+	editHeaderSize = 1 + ed25519.SignatureSize
+	// signaturePrefix precedes the payload in the signed message, which separates edits from other uses of a key.
+	signaturePrefix = "pathmesh edit v1\n"
+)
+
+// ErrUnauthorized is wrapped by the error for an edit that no current operator of this mesh signed.
+var ErrUnauthorized = errors.New("edit is not authorized")
+
+// EditID identifies an edit, so that it can be looked up and retried.
+type EditID string
+
+// NewEditID returns a random ID with 80 bits of entropy.
+func NewEditID() EditID { return EditID(strings.ToLower(rand.Text()[:16])) }
+
+// Validate checks the length and the characters of id.
+func (id EditID) Validate() error {
+	if len(id) > MaxEditIDLength || policy.ValidateName(string(id)) != nil {
+		return fmt.Errorf("invalid edit ID %.80q, expected 1 to %d bytes of printable text without commas or equals signs", id, MaxEditIDLength)
+	}
+	return nil
+}
+
+// Edit is a signed list of operations that apply atomically. The exported fields are its JSON
+// payload. An Edit that SignEdit, ParseEdit or DecodeEdit returned must not be modified.
+type Edit struct {
+	ID         EditID      `json:"id"`
+	MeshID     string      `json:"mesh_id"`
+	Operator   string      `json:"operator"`
+	Time       time.Time   `json:"time"`                 // by the operator's clock; informational
+	Message    string      `json:"message,omitempty"`    // the operator's reason, for the history
+	IfVersion  uint64      `json:"if_version,omitempty"` // if not 0, the only version to which the edit applies
+	Operations []Operation `json:"operations"`
+
+	encoded []byte
+}
+
+// Kind is the type of entry that an Operation changes.
+type Kind string
+
+// The kinds of entries.
+const (
+	KindPolicy   Kind = "policy"
+	KindSite     Kind = "site"
+	KindService  Kind = "service"
+	KindOperator Kind = "operator"
+	KindCarrier  Kind = "carrier"
+)
+
+// Action is what an Operation does to its entry.
+type Action string
+
+// The actions of operations.
+const (
+	ActionCreate  Action = "create"  // the entry must not exist
+	ActionUpdate  Action = "update"  // the entry must exist
+	ActionSet     Action = "set"     // creates or updates the entry
+	ActionDelete  Action = "delete"  // the entry must exist; the key of a site or an operator is revoked
+	ActionReorder Action = "reorder" // policies only
+)
+
+// Operation changes one entry field by field, so that concurrent edits of different fields both take effect.
+type Operation struct {
+	Action Action `json:"action"`
+	Kind   Kind   `json:"kind"`
+	Name   string `json:"name,omitempty"`
+	// Changes are applied in order.
+	Changes []fields.Field `json:"changes,omitempty"`
+	// Preconditions refuse the edit unless each field has the given state beforehand.
+	Preconditions []fields.Field `json:"preconditions,omitempty"`
+	// Order, for ActionReorder, rearranges the named policies within the indexes that they occupy.
+	Order []string `json:"order,omitempty"`
+}
+
+// SignEdit completes draft with the mesh ID and the name of the operator that has key, and signs it.
+func (c *Config) SignEdit(key PrivateKey, draft Edit) (*Edit, error) {
+	publicKey := key.Public()
+	index := slices.IndexFunc(c.operators, func(operator OperatorSpec) bool { return operator.PublicKey == publicKey })
+	if index < 0 {
+		return nil, fmt.Errorf("%w: no operator in version %d has the public key %v", ErrUnauthorized, c.Version, publicKey)
+	}
+	draft.MeshID, draft.Operator, draft.Time = c.MeshID.String(), c.operators[index].Name, draft.Time.UTC()
+	payload, err := json.Marshal(draft)
+	if err != nil {
+		return nil, fmt.Errorf("encode edit: %w", err)
+	}
+	return ParseEdit(payload, ed25519.Sign(key.SigningKey(), append([]byte(signaturePrefix), payload...)))
+}
+
+// NewPolicyEdit returns a signed edit that sets the fields present in spec, and creates the policy if necessary.
+func NewPolicyEdit(base *Config, key PrivateKey, id EditID, editTime time.Time, spec policy.Spec) (*Edit, error) {
+	operation := Operation{Action: ActionSet, Kind: KindPolicy, Name: spec.Name, Changes: fields.Flatten(spec)}
+	return base.SignEdit(key, Edit{ID: id, Time: editTime, Operations: []Operation{operation}})
+}
+
+// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c signed edit for this mesh.
+func (c *Config) VerifyEdit(edit *Edit) error {
+	index := c.findOperator(edit.Operator)
+	switch {
+	case edit.encoded == nil:
+		return fmt.Errorf("%w: it has no signature", ErrUnauthorized)
+	case edit.MeshID != c.MeshID.String():
+		return fmt.Errorf("%w: mesh_id is %.64q, expected %q", ErrUnauthorized, edit.MeshID, c.MeshID)
+	case index < 0:
+		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, edit.Operator, c.Version)
+	case !c.operators[index].PublicKey.Verify(append([]byte(signaturePrefix), edit.Payload()...), edit.Signature()):
+		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, edit.Operator)
+	}
+	return nil
+}
+
+// Encode returns the signed encoding of e, or nil if e is not signed. The caller must not modify it.
+func (e *Edit) Encode() []byte { return e.encoded }
+
+// Payload returns the JSON text that the signature covers. e must be signed.
+func (e *Edit) Payload() []byte { return e.encoded[editHeaderSize:] }
+
+// Signature returns the operator's Ed25519 signature. e must be signed.
+func (e *Edit) Signature() []byte { return e.encoded[1:editHeaderSize:editHeaderSize] }
+
+// ContentDigest returns a hash of IfVersion and Operations. It distinguishes a
+// retry, which may be signed again at another time, from the reuse of an ID for another change.
+func (e *Edit) ContentDigest() Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %+q", e.IfVersion, e.Operations))
+}
+
+// ParseEdit returns the edit with a JSON payload and its signature. It does not verify the signature.
+func ParseEdit(payload, signature []byte) (*Edit, error) {
+	if len(signature) != ed25519.SignatureSize {
+		return nil, fmt.Errorf("%w: signature length is %d, expected %d bytes", ErrUnauthorized, len(signature), ed25519.SignatureSize)
+	}
+	return DecodeEdit(slices.Concat([]byte{editFormat}, signature, payload))
+}
+
+// DecodeEdit decodes the result of Encode, and does not retain encoded. It does not verify the signature.
+func DecodeEdit(encoded []byte) (*Edit, error) {
+	if len(encoded) > MaxEditSize {
+		return nil, fmt.Errorf("edit size %d exceeds the maximum of %d bytes", len(encoded), MaxEditSize)
+	}
+	if len(encoded) < editHeaderSize || encoded[0] != editFormat {
+		return nil, fmt.Errorf("edit of %d bytes is truncated or not in format %d", len(encoded), editFormat)
+	}
+	edit := &Edit{encoded: slices.Clip(bytes.Clone(encoded))}
+	decoder := json.NewDecoder(bytes.NewReader(edit.Payload()))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(edit); {
+	case err != nil:
+		return nil, fmt.Errorf("invalid edit payload: %w", err)
+	case len(bytes.TrimSpace(edit.Payload()[decoder.InputOffset():])) > 0:
+		return nil, fmt.Errorf("invalid edit payload: unexpected data after offset %d", decoder.InputOffset())
+	case len(edit.Message) > maxMessageLength:
+		return nil, fmt.Errorf("message length %d exceeds the maximum of %d bytes", len(edit.Message), maxMessageLength)
+	case len(edit.Operations) == 0 || len(edit.Operations) > maxOperationCount:
+		return nil, fmt.Errorf("operation count is %d, expected 1 to %d", len(edit.Operations), maxOperationCount)
+	}
+	if err := edit.ID.Validate(); err != nil {
+		return nil, err
+	}
+	return edit, nil
+}

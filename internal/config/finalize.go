@@ -1,0 +1,203 @@
+package config
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+// The limits of an inventory. Revoked sites and deleted services count, because their IDs are not reused.
+const (
+	maxSiteCount = 100_000
+	// maxTableSize applies separately to regions, networks, carriers, services and operators.
+	maxTableSize = 4096
+	// maxInventorySize leaves room in a snapshot for the policies and their framing.
+	maxInventorySize = MaxSnapshotSize - 2*policy.MaxEncodedSetSize
+)
+
+// finalize checks the invariants that span entries and builds the derived fields. encoded is the
+// result of appendEncoding. The path of an error is that of the entry in the InventorySpec of version 1.
+func (v *inventory) finalize(encoded []byte) error {
+	if len(encoded) > maxInventorySize {
+		return fmt.Errorf("inventory size %d exceeds the maximum of %d bytes", len(encoded), maxInventorySize)
+	}
+	v.inventoryDigest = sha256.Sum256(encoded)
+	v.indexSites()
+	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(), v.buildRoutes())
+}
+
+// siteIndex is a sorted list of hash<<32 | SiteID. It takes 8 bytes a site, a fifth of a map, and holds no pointers.
+type siteIndex []uint64
+
+func hashName(name string) uint32 {
+	hash := fnv.New32a()
+	hash.Write([]byte(foldName(name)))
+	return hash.Sum32()
+}
+
+func hashKey(key [keySize]byte) uint32 { return binary.BigEndian.Uint32(key[:]) }
+
+// findSite returns the site with the lowest ID that has hash in index and satisfies matches, or nil.
+func (v *inventory) findSite(index siteIndex, hash uint32, matches func(*Site) bool) *Site {
+	offset, _ := slices.BinarySearch(index, uint64(hash)<<32)
+	for ; offset < len(index) && uint32(index[offset]>>32) == hash; offset++ {
+		if site := v.Site(mesh.SiteID(index[offset])); matches(site) {
+			return site
+		}
+	}
+	return nil
+}
+
+// listCollisions returns the sites whose hash equals that of a site with a lower ID.
+func (i siteIndex) listCollisions() []mesh.SiteID {
+	var ids []mesh.SiteID
+	for offset := 1; offset < len(i); offset++ {
+		if i[offset]>>32 == i[offset-1]>>32 {
+			ids = append(ids, mesh.SiteID(i[offset]))
+		}
+	}
+	return ids
+}
+
+func (v *inventory) indexSites() {
+	v.relays, v.sitesByName, v.sitesByKey = nil, make(siteIndex, 0, len(v.sites)), make(siteIndex, 0, len(v.sites))
+	for site := range v.Sites() {
+		v.sitesByName = append(v.sitesByName, uint64(hashName(site.Name))<<32|uint64(site.ID))
+		v.sitesByKey = append(v.sitesByKey, uint64(hashKey(site.PublicKey.Exchange))<<32|uint64(site.ID))
+		if site.Relay {
+			v.relays = append(v.relays, site.ID)
+		}
+	}
+	v.relays = slices.Clip(v.relays)
+	slices.Sort(v.sitesByName)
+	slices.Sort(v.sitesByKey)
+}
+
+func formatEntryPath[ID ~uint32](list string, id ID) string {
+	return yamlfile.IndexPath(list, int(id)-1)
+}
+
+func (v *inventory) checkSiteUniqueness() error {
+	for _, id := range slices.Concat(v.sitesByName.listCollisions(), v.sitesByKey.listCollisions()) {
+		site, path := v.Site(id), formatEntryPath("sites", id)
+		if v.SiteByName(site.Name) != site {
+			return yamlfile.Errorf(path+".name", "site %q is defined twice", site.Name)
+		}
+		if other := v.SiteByExchangeKey(site.PublicKey.Exchange); other != site {
+			return yamlfile.Errorf(path+".public_key", "sites %q and %q have the same public key", other.Name, site.Name)
+		}
+	}
+	return nil
+}
+
+func (v *inventory) checkServices() error {
+	for service := range v.Services() {
+		err := cmp.Or(yamlfile.PrefixPath("name", policy.ValidateName(service.Name)), policy.ValidatePrefixes("prefixes", service.Prefixes))
+		if len(service.Sites) == 0 || slices.ContainsFunc(service.Sites, v.isUnknownSite) {
+			err = yamlfile.Errorf("sites", "service %q requires at least one site, and all of its sites must exist", service.Name)
+		}
+		if err != nil {
+			return yamlfile.PrefixPath(formatEntryPath("services", service.ID), err)
+		}
+	}
+	return nil
+}
+
+func (v *inventory) isUnknownSite(id mesh.SiteID) bool { return v.Site(id) == nil }
+
+func (v *inventory) checkReplicas() error {
+	if len(v.replicas) != ReplicaCount || slices.ContainsFunc(v.replicas, v.isUnknownSite) {
+		return yamlfile.Errorf("replicas", "replica count is %d, expected %d existing sites in different regions", len(v.replicas), ReplicaCount)
+	}
+	for index, id := range v.replicas {
+		for _, otherID := range v.replicas[:index] {
+			site, other, path := v.Site(id), v.Site(otherID), yamlfile.IndexPath("replicas", index)
+			if site.RegionID == other.RegionID {
+				return yamlfile.Errorf(path, "replicas %q and %q are both in region %q, expected %d different regions", other.Name, site.Name, site.Region, ReplicaCount)
+			}
+			if site.PublicKey.Signing == other.PublicKey.Signing {
+				return yamlfile.Errorf(path, "replicas %q and %q have the same signing key", other.Name, site.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (v *inventory) checkOperators() error {
+	if len(v.operators) == 0 {
+		return yamlfile.Errorf("operators", "at least one operator is required, or no further edit could be signed")
+	}
+	namesByKey := map[PublicKey]string{}
+	for index, operator := range v.operators {
+		err := validateIdentity(operator.Name, operator.PublicKey)
+		if other, ok := namesByKey[operator.PublicKey]; ok {
+			err = yamlfile.Errorf("public_key", "operators %q and %q have the same public key", other, operator.Name)
+		}
+		if site := v.SiteByPublicKey(operator.PublicKey); site != nil {
+			err = yamlfile.Errorf("public_key", "operator %q and site %q have the same public key", operator.Name, site.Name)
+		}
+		if err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath("operators", index), err)
+		}
+		namesByKey[operator.PublicKey] = operator.Name
+	}
+	return nil
+}
+
+func (v *inventory) checkRevokedKeys() error {
+	const format = "the public key of %s %q was revoked and cannot be used again; pathmesh keygen creates a new one"
+	for _, key := range v.revokedKeys {
+		if site := v.SiteByExchangeKey(key.Exchange); site != nil {
+			return fmt.Errorf(format, KindSite, site.Name)
+		}
+		for _, operator := range v.operators {
+			if operator.PublicKey.Signing == key.Signing {
+				return fmt.Errorf(format, KindOperator, operator.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (v *inventory) buildRoutes() error {
+	v.routes = &bart.Table[mesh.Destination]{}
+	for site := range v.Sites() {
+		if err := v.addRoutes(site.Prefixes, mesh.Destination{Site: site.ID}); err != nil {
+			return yamlfile.PrefixPath(formatEntryPath("sites", site.ID), err)
+		}
+	}
+	for service := range v.Services() {
+		if err := v.addRoutes(service.Prefixes, mesh.Destination{Service: service.ID}); err != nil {
+			return yamlfile.PrefixPath(formatEntryPath("services", service.ID), err)
+		}
+	}
+	return nil
+}
+
+func (v *inventory) addRoutes(prefixes []netip.Prefix, destination mesh.Destination) error {
+	for index, prefix := range prefixes {
+		if owner, exists := v.routes.Get(prefix); exists {
+			return yamlfile.Errorf(yamlfile.IndexPath("prefixes", index), "prefix %v is assigned to both %s and %s",
+				prefix, v.describeDestination(owner), v.describeDestination(destination))
+		}
+		v.routes.Insert(prefix, destination)
+	}
+	return nil
+}
+
+func (v *inventory) describeDestination(destination mesh.Destination) string {
+	if destination.Service != 0 {
+		return fmt.Sprintf("service %q", v.Service(destination.Service).Name)
+	}
+	return fmt.Sprintf("site %q", v.Site(destination.Site).Name)
+}

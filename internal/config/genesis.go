@@ -1,0 +1,89 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/google/renameio/v2"
+
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+// NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of
+// spec has ID i+1. An error is a *yamlfile.FieldError whose path is in spec or under "policies".
+func NewGenesis(spec InventorySpec, policies []policy.Spec) (*Config, error) {
+	set, err := policy.NewSet(policies)
+	if err != nil {
+		return nil, err
+	}
+	genesis := &Config{Version: 1, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
+	if genesis.inventory, err = buildInventory(spec); err != nil {
+		return nil, err
+	}
+	genesis.updateDigest()
+	genesis.MeshID = genesis.digest
+	genesis.updateDigest()
+	return genesis, nil
+}
+
+func buildInventory(spec InventorySpec) (_ *inventory, err error) {
+	builder := newInventoryBuilder(&inventory{})
+	if err := builder.carrierTable().createAll("carriers", spec.Carriers, func(s CarrierSpec) string { return s.Name }); err != nil {
+		return nil, err
+	}
+	if err := builder.siteTable().createAll("sites", spec.Sites, func(s SiteSpec) string { return s.Name }); err != nil {
+		return nil, err
+	}
+	if err := builder.serviceTable().createAll("services", spec.Services, func(s ServiceSpec) string { return s.Name }); err != nil {
+		return nil, err
+	}
+	if err := builder.operatorTable().createAll("operators", spec.Operators, func(s OperatorSpec) string { return s.Name }); err != nil {
+		return nil, err
+	}
+	if builder.replicas, err = builder.resolveSites("replicas", spec.Replicas); err != nil {
+		return nil, err
+	}
+	return builder.build()
+}
+
+func (t entryTable[Spec]) createAll(path string, specs []Spec, getName func(Spec) string) error {
+	for index, spec := range specs {
+		if _, exists := t.get(getName(spec)); exists {
+			return yamlfile.Errorf(yamlfile.IndexPath(path, index)+".name", "%q is defined twice", getName(spec))
+		}
+		if err := t.put(spec); err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath(path, index), err)
+		}
+	}
+	return nil
+}
+
+// WriteGenesisFile atomically writes the version that a gateway trusts at its first start: version 1,
+// or a later version for a site that was added later. The file is the snapshot, then its SHA-256 hash.
+func WriteGenesisFile(path string, genesis *Config) error {
+	snapshot := genesis.EncodeSnapshot()
+	checksum := sha256.Sum256(snapshot)
+	if err := renameio.WriteFile(path, append(snapshot, checksum[:]...), 0o644); err != nil {
+		return fmt.Errorf("write genesis file %s: %w", path, err)
+	}
+	return nil
+}
+
+// ReadGenesisFile reads a file that WriteGenesisFile wrote.
+func ReadGenesisFile(path string) (*Config, error) {
+	data, err := yamlfile.ReadFile(path, MaxSnapshotSize+sha256.Size)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis file: %w", err)
+	}
+	snapshot := data[:max(len(data)-sha256.Size, 0)]
+	if checksum := sha256.Sum256(snapshot); !bytes.Equal(checksum[:], data[len(snapshot):]) {
+		return nil, fmt.Errorf("%s: checksum mismatch: the file is damaged, or was not written by pathmesh init or pathmesh export-genesis", path)
+	}
+	genesis, err := DecodeSnapshot(snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}

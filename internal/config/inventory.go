@@ -1,0 +1,153 @@
+package config
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// ReplicaCount is the size of the replica group.
+const ReplicaCount = 5
+
+// inventory is the part of a Config that policy edits do not change. In each
+// slice that is indexed by ID, the entry with ID n is at index n-1.
+type inventory struct {
+	regions     []string      // by RegionID
+	networks    []string      // by NetworkID
+	carriers    []carrier     // by CarrierID
+	sites       []*Site       // by SiteID; nil if revoked
+	services    []*Service    // by ServiceID; nil if deleted
+	replicas    []mesh.SiteID // fixed by version 1
+	operators   []OperatorSpec
+	revokedKeys []PublicKey
+
+	// finalize derives the remaining fields.
+	relays          []mesh.SiteID
+	sitesByName     siteIndex
+	sitesByKey      siteIndex
+	routes          *bart.Table[mesh.Destination]
+	inventoryDigest Digest
+}
+
+type carrier struct {
+	CarrierSpec
+	networkID NetworkID
+}
+
+// getByID returns the entry with id, or the zero value if id is out of range.
+func getByID[ID ~uint16 | ~uint32, Entry any](entries []Entry, id ID) (entry Entry) {
+	if index := uint(id) - 1; index < uint(len(entries)) {
+		return entries[index]
+	}
+	return entry
+}
+
+func iterateNonNil[Entry any](entries []*Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, entry := range entries {
+			if entry != nil && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// Site returns the site with id, or nil if it is unknown or revoked.
+func (v *inventory) Site(id mesh.SiteID) *Site { return getByID(v.sites, id) }
+
+// SiteByName returns the site with name, ignoring case, or nil.
+func (v *inventory) SiteByName(name string) *Site {
+	return v.findSite(v.sitesByName, hashName(name), func(site *Site) bool { return isSameName(site.Name, name) })
+}
+
+// SiteByExchangeKey returns the site with the X25519 public key, or nil.
+func (v *inventory) SiteByExchangeKey(key [keySize]byte) *Site {
+	return v.findSite(v.sitesByKey, hashKey(key), func(site *Site) bool { return site.PublicKey.Exchange == key })
+}
+
+// SiteByPublicKey returns the site with key, or nil.
+func (v *inventory) SiteByPublicKey(key PublicKey) *Site {
+	return v.findSite(v.sitesByKey, hashKey(key.Exchange), func(site *Site) bool { return site.PublicKey == key })
+}
+
+// Sites iterates over the sites in ID order.
+func (v *inventory) Sites() iter.Seq[*Site] { return iterateNonNil(v.sites) }
+
+// SiteCount returns the number of sites that are not revoked.
+func (v *inventory) SiteCount() int { return len(v.sitesByName) }
+
+// MaxSiteID returns the highest ID that was ever assigned to a site.
+func (v *inventory) MaxSiteID() mesh.SiteID { return mesh.SiteID(len(v.sites)) }
+
+// Service returns the service with id, or nil.
+func (v *inventory) Service(id mesh.ServiceID) *Service { return getByID(v.services, id) }
+
+// ServiceByName returns the service with name, ignoring case, or nil.
+func (v *inventory) ServiceByName(name string) *Service {
+	for service := range v.Services() {
+		if isSameName(service.Name, name) {
+			return service
+		}
+	}
+	return nil
+}
+
+// Services iterates over the services in ID order.
+func (v *inventory) Services() iter.Seq[*Service] { return iterateNonNil(v.services) }
+
+// Operators returns the keys that may sign edits.
+func (v *inventory) Operators() []OperatorSpec { return v.operators }
+
+func (v *inventory) findOperator(name string) int {
+	return slices.IndexFunc(v.operators, func(operator OperatorSpec) bool { return isSameName(operator.Name, name) })
+}
+
+// Carriers returns the carriers in ID order.
+func (v *inventory) Carriers() []CarrierSpec {
+	specs := make([]CarrierSpec, len(v.carriers))
+	for index, entry := range v.carriers {
+		specs[index] = entry.CarrierSpec
+	}
+	return specs
+}
+
+// findCarrier returns the ID of the carrier with name, or 0.
+func (v *inventory) findCarrier(name string) CarrierID {
+	return CarrierID(1 + slices.IndexFunc(v.carriers, func(entry carrier) bool { return isSameName(entry.Name, name) }))
+}
+
+// CarrierName returns the name of the carrier with id, or "".
+func (v *inventory) CarrierName(id CarrierID) string { return getByID(v.carriers, id).Name }
+
+// RegionName returns the name of the region with id, or "".
+func (v *inventory) RegionName(id RegionID) string { return getByID(v.regions, id) }
+
+// Relays returns the sites that forward for other sites, in ID order.
+func (v *inventory) Relays() []mesh.SiteID { return v.relays }
+
+// Replicas returns the five replica sites. They and their order are the same in every version.
+func (v *inventory) Replicas() []mesh.SiteID { return v.replicas }
+
+// IsReplica reports whether the site with id is a replica.
+func (v *inventory) IsReplica(id mesh.SiteID) bool { return slices.Contains(v.replicas, id) }
+
+// LookupDestination returns the site or service with the longest prefix that contains address.
+func (v *inventory) LookupDestination(address netip.Addr) (mesh.Destination, bool) {
+	return v.routes.Lookup(address.Unmap())
+}
+
+// OwnsAddress reports whether address is routed to site or to a service that site serves.
+func (v *inventory) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
+	destination, ok := v.LookupDestination(address)
+	if destination.Service != 0 {
+		return slices.Contains(v.Service(destination.Service).Sites, site)
+	}
+	return ok && destination.Site == site
+}
+
+// Routes iterates over the prefixes of all sites and services in ascending order.
+func (v *inventory) Routes() iter.Seq2[netip.Prefix, mesh.Destination] { return v.routes.AllSorted() }

@@ -1,0 +1,68 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// policyBuilder is a modifiable copy of the policy list, with the same contract as inventoryBuilder.
+type policyBuilder struct {
+	policies []*policy.Policy // the default policy is last
+	lastID   policy.ID
+}
+
+func newPolicyBuilder(base *Config) *policyBuilder {
+	return &policyBuilder{policies: slices.Clone(base.Policies.All()), lastID: base.lastPolicyID}
+}
+
+func (b *policyBuilder) findPolicy(name string) int {
+	return slices.IndexFunc(b.policies, func(candidate *policy.Policy) bool { return isSameName(candidate.Name, name) })
+}
+
+func (b *policyBuilder) getPolicy(name string) (policy.Spec, bool) {
+	if index := b.findPolicy(name); index >= 0 {
+		return b.policies[index].Spec().Clone(), true
+	}
+	return policy.Spec{Name: name}, false
+}
+
+// putPolicy replaces a policy, or inserts a new one before the default policy.
+func (b *policyBuilder) putPolicy(spec policy.Spec) (err error) {
+	if index := b.findPolicy(spec.Name); index >= 0 {
+		b.policies[index], err = policy.Compile(b.policies[index].ID, spec)
+		return err
+	}
+	b.lastID++
+	added, err := policy.Compile(b.lastID, spec)
+	b.policies = slices.Insert(b.policies, len(b.policies)-1, added)
+	return err
+}
+
+// deletePolicy removes a policy. Deleting the default policy restores its built-in definition.
+func (b *policyBuilder) deletePolicy(name string) error {
+	index := b.findPolicy(name)
+	if b.policies[index].ID == policy.DefaultID {
+		return b.putPolicy(policy.Spec{Name: policy.DefaultName})
+	}
+	b.policies = slices.Delete(b.policies, index, index+1)
+	return nil
+}
+
+func (b *policyBuilder) reorderPolicies(names []string) error {
+	var indexes []int
+	var ordered []*policy.Policy
+	for _, name := range names {
+		index := b.findPolicy(name)
+		if index < 0 || slices.Contains(indexes, index) {
+			return fmt.Errorf("policy %.128q does not exist or is listed twice", name)
+		}
+		indexes, ordered = append(indexes, index), append(ordered, b.policies[index])
+	}
+	slices.Sort(indexes)
+	for rank, index := range indexes {
+		b.policies[index] = ordered[rank]
+	}
+	return nil
+}

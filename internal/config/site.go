@@ -1,0 +1,162 @@
+package config
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+// These IDs start at 1, are dense, are stable across configuration versions and are never reused.
+type (
+	// RegionID identifies a region.
+	RegionID uint16
+	// CarrierID identifies a carrier.
+	CarrierID uint16
+	// NetworkID identifies a set of carriers that reach each other.
+	NetworkID uint16
+)
+
+// Site is the inventory entry of one gateway. It is immutable, and versions share the *Site of an unchanged site.
+type Site struct {
+	ID        mesh.SiteID
+	RegionID  RegionID
+	Relay     bool
+	Name      string
+	Region    string
+	PublicKey PublicKey
+	// Uplinks is indexed by mesh.UplinkIndex. An uplink keeps its index in every
+	// version: removing one leaves a vacant element, and the slice never shrinks.
+	Uplinks  []Uplink
+	Prefixes []netip.Prefix
+}
+
+// Uplink is one WAN link of a site. The zero value is a vacant element of Site.Uplinks.
+type Uplink struct {
+	Name      string
+	Carrier   string
+	Network   string
+	Endpoint  netip.AddrPort // invalid if the inventory does not know it
+	Capacity  units.Rate
+	CarrierID CarrierID
+	NetworkID NetworkID
+	Transport policy.Transport
+	Metered   bool
+	NAT       bool
+}
+
+// Service is a destination that any of several sites can serve. It is immutable.
+type Service struct {
+	ID       mesh.ServiceID
+	Name     string
+	Sites    []mesh.SiteID
+	Prefixes []netip.Prefix
+}
+
+// IsVacant reports whether u was removed by an edit.
+func (u *Uplink) IsVacant() bool { return u.CarrierID == 0 }
+
+// CanReach reports whether a tunnel can join u and other.
+func (u *Uplink) CanReach(other *Uplink) bool { return u.NetworkID == other.NetworkID && !u.IsVacant() }
+
+// Uplink returns the uplink at index, or nil if s is nil or index is out of range or vacant.
+// Use it for an index that comes from a peer, which may run another version.
+func (s *Site) Uplink(index mesh.UplinkIndex) *Uplink {
+	if s == nil || int(index) >= len(s.Uplinks) || s.Uplinks[index].IsVacant() {
+		return nil
+	}
+	return &s.Uplinks[index]
+}
+
+// FindUplink returns the index of the uplink with name.
+func (s *Site) FindUplink(name string) (mesh.UplinkIndex, bool) {
+	index := findUplink(s.Uplinks, name)
+	return mesh.UplinkIndex(max(index, 0)), index >= 0
+}
+
+func findUplink(uplinks []Uplink, name string) int {
+	return slices.IndexFunc(uplinks, func(uplink Uplink) bool { return !uplink.IsVacant() && isSameName(uplink.Name, name) })
+}
+
+// validate checks the properties of s that do not depend on other inventory entries.
+func (s *Site) validate() error {
+	if err := validateIdentity(s.Name, s.PublicKey); err != nil {
+		return err
+	}
+	uplinkCount := 0
+	for index := range s.Uplinks {
+		if s.Uplinks[index].IsVacant() {
+			continue
+		}
+		uplinkCount++
+		if err := s.Uplinks[index].validate(s.Uplinks[:index]); err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath("uplinks", index), err)
+		}
+	}
+	return cmp.Or(checkUplinkCount(uplinkCount), policy.ValidatePrefixes("prefixes", s.Prefixes))
+}
+
+func checkUplinkCount(count int) error {
+	if count < 1 || count > mesh.MaxUplinks {
+		return yamlfile.Errorf("uplinks", "uplink count is %d, expected 1 to %d", count, mesh.MaxUplinks)
+	}
+	return nil
+}
+
+func validateIdentity(name string, key PublicKey) error {
+	if err := policy.ValidateName(name); err != nil {
+		return yamlfile.PrefixPath("name", err)
+	}
+	if key == (PublicKey{}) {
+		return yamlfile.Errorf("public_key", "a public key is required; pathmesh keygen creates one")
+	}
+	return nil
+}
+
+func (u *Uplink) validate(precedingUplinks []Uplink) error {
+	address := u.Endpoint.Addr()
+	switch {
+	case findUplink(precedingUplinks, u.Name) >= 0:
+		return yamlfile.Errorf("name", "uplink name %q is used twice; two uplinks of one carrier need explicit names", u.Name)
+	case strings.Contains(u.Name, "."):
+		return yamlfile.Errorf("name", "uplink name %q contains a dot, which separates field names in edits", u.Name)
+	case u.Capacity <= 0 || u.Capacity > units.MaxRate:
+		return yamlfile.Errorf("capacity", "uplink %q requires a positive capacity, such as 100Mbit", u.Name)
+	case u.Endpoint.IsValid() && (u.Endpoint.Port() == 0 || address.IsUnspecified() || address.IsMulticast() || address.Is4In6() || address.Zone() != ""):
+		return yamlfile.Errorf("endpoint", "peers cannot send to %v, expected a unicast address and a port, such as 192.0.2.1:7470", u.Endpoint)
+	}
+	return yamlfile.PrefixPath("name", policy.ValidateName(u.Name))
+}
+
+// assignUplinkIndexes returns uplinks arranged so that each one that is also in previous keeps
+// its index. A new uplink takes an index that was never used if there is one, because a
+// peer on an older version still associates a vacant index with the removed uplink.
+func assignUplinkIndexes(previous, uplinks []Uplink) []Uplink {
+	assigned := make([]Uplink, len(previous), max(len(previous), len(uplinks)))
+	var added []Uplink
+	for _, uplink := range uplinks {
+		if index := findUplink(previous, uplink.Name); index >= 0 {
+			assigned[index] = uplink
+		} else {
+			added = append(added, uplink)
+		}
+	}
+	for _, uplink := range added {
+		if len(assigned) < mesh.MaxUplinks {
+			assigned = append(assigned, uplink)
+		} else {
+			assigned[slices.Index(assigned, Uplink{})] = uplink
+		}
+	}
+	return assigned
+}
+
+// foldName returns the form in which names are compared: they are case-insensitive.
+func foldName(name string) string { return strings.ToLower(name) }
+
+func isSameName(a, b string) bool { return strings.EqualFold(a, b) }

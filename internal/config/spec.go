@@ -1,0 +1,86 @@
+package config
+
+import (
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// InventorySpec is the inventory as written in a file.
+type InventorySpec struct {
+	Carriers  []CarrierSpec  `json:"carriers"`
+	Sites     []SiteSpec     `json:"sites"`
+	Services  []ServiceSpec  `json:"services,omitempty"`
+	Replicas  []string       `json:"replicas"` // site names
+	Operators []OperatorSpec `json:"operators"`
+}
+
+// CarrierSpec describes a provider of uplinks. Two uplinks reach each other only if their carriers have the same Network.
+type CarrierSpec struct {
+	Name      string           `json:"name"`
+	Network   string           `json:"network"`
+	Transport policy.Transport `json:"transport"`
+}
+
+// SiteSpec is the file form of a Site.
+type SiteSpec struct {
+	Name      string         `json:"name"`
+	Region    string         `json:"region"`
+	Relay     bool           `json:"relay,omitempty"`
+	PublicKey PublicKey      `json:"public_key"`
+	Prefixes  []netip.Prefix `json:"prefixes,omitempty"`
+	Uplinks   []UplinkSpec   `json:"uplinks"`
+}
+
+// UplinkSpec is the file form of an Uplink.
+type UplinkSpec struct {
+	Name     string         `json:"name,omitempty"` // default: Carrier
+	Carrier  string         `json:"carrier"`
+	Capacity units.Rate     `json:"capacity"`
+	Metered  bool           `json:"metered,omitempty"`
+	NAT      bool           `json:"nat,omitempty"`
+	Endpoint netip.AddrPort `json:"endpoint,omitzero"`
+}
+
+// ServiceSpec is the file form of a Service.
+type ServiceSpec struct {
+	Name     string         `json:"name"`
+	Sites    []string       `json:"sites"`
+	Prefixes []netip.Prefix `json:"prefixes,omitempty"`
+}
+
+// OperatorSpec names a key that may sign edits.
+type OperatorSpec struct {
+	Name      string    `json:"name"`
+	PublicKey PublicKey `json:"public_key"`
+}
+
+// ExportSite returns the file form of site.
+func (v *inventory) ExportSite(site *Site) SiteSpec {
+	spec := SiteSpec{Name: site.Name, Region: site.Region, Relay: site.Relay, PublicKey: site.PublicKey, Prefixes: site.Prefixes}
+	for _, uplink := range site.Uplinks {
+		if !uplink.IsVacant() {
+			spec.Uplinks = append(spec.Uplinks, UplinkSpec{
+				Name: uplink.Name, Carrier: uplink.Carrier, Capacity: uplink.Capacity,
+				Metered: uplink.Metered, NAT: uplink.NAT, Endpoint: uplink.Endpoint,
+			})
+		}
+	}
+	return spec
+}
+
+// ExportService returns the file form of service.
+func (v *inventory) ExportService(service *Service) ServiceSpec {
+	return ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.Sites), Prefixes: service.Prefixes}
+}
+
+// ListSiteNames returns the names of the sites with ids, all of which must exist.
+func (v *inventory) ListSiteNames(ids []mesh.SiteID) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = v.Site(id).Name
+	}
+	return names
+}
