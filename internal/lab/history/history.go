@@ -1,0 +1,85 @@
+// Package history defines the record of a lab run: what the lab's clients sent
+// and received, the underlay's ground truth and the operating system's counters.
+// The simulator and the process runner produce it; the checker and the metrics
+// read nothing else.
+//
+// Every time is a run time, the duration since the start of warmup. It is
+// negative while the cluster starts.
+package history
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// History is the complete record of one run. Each slice of records is in time order.
+type History struct {
+	Run      Run
+	Scenario *scenario.Scenario
+	Faults   []Fault
+	Links    []LinkSample
+	Leaders  []LeaderSample
+	Sites    []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
+}
+
+// Site returns the records of the site with the given ID, which must exist.
+func (h *History) Site(id mesh.SiteID) *Site { return &h.Sites[id-1] }
+
+// Mode states what executed the gateways.
+type Mode string
+
+// The modes of a run.
+const (
+	ModeProcess   Mode = "process"
+	ModeSimulated Mode = "simulated"
+)
+
+// Run describes how a scenario was executed.
+type Run struct {
+	Mode      Mode   `json:"mode"`
+	Strategy  string `json:"strategy"`
+	HostCount int    `json:"host_count"`
+	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// StartupTime is the time from the launch of the first gateway to run time 0.
+	StartupTime time.Duration `json:"startup_ns"`
+	// ObservationDelay is the maximum time from an event in a running gateway to
+	// its record, in a valid run. It is 0 in a simulation.
+	ObservationDelay time.Duration `json:"observation_delay_ns"`
+	// ClockUncertainty is the maximum difference between two hosts' run times. It is 0 on one host.
+	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
+}
+
+// Fault records that a scenario event other than an edit, or one flap of it,
+// began or ended. A rebind only begins. The beginning of a kill or pause is
+// recorded before the ProcessChange records that it causes.
+type Fault struct {
+	Time   time.Duration `json:"time_ns"`
+	Event  int           `json:"event"` // the index in Scenario.Events
+	Active bool          `json:"active"`
+	Leader mesh.SiteID   `json:"leader,omitempty"` // the argument of ResolveLeader, if the event targets the leader
+}
+
+// ResolveEvent returns the event of fault, restricted to the leader if it targets the leader.
+func (h *History) ResolveEvent(fault Fault) scenario.Event {
+	event := h.Scenario.Events[fault.Event]
+	if event.TargetsLeader {
+		return event.ResolveLeader(fault.Leader)
+	}
+	return event
+}
+
+// LinkSample records one call of underlay.Network.SetLinkState.
+type LinkSample struct {
+	Time time.Duration `json:"time_ns"`
+	underlay.LinkState
+}
+
+// LeaderSample records which replica claimed to lead. Only the commit floor uses it; no verdict does.
+type LeaderSample struct {
+	Time   time.Duration `json:"time_ns"`
+	Leader mesh.SiteID   `json:"leader"` // 0 if there was none
+}
