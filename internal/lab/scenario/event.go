@@ -23,6 +23,11 @@ const (
 	ActionEdit      Action = "edit"
 )
 
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Action) UnmarshalText(text []byte) error {
+	return parseEnum(a, "action", text, ActionFail, ActionDegrade, ActionPartition, ActionKill, ActionPause, ActionRebind, ActionEdit)
+}
+
 // IsLinkFault reports whether the action changes the delivery of links for a period.
 func (a Action) IsLinkFault() bool {
 	return a == ActionFail || a == ActionDegrade || a == ActionPartition
@@ -39,6 +44,11 @@ const (
 	DirectionOut  Direction = "out"
 )
 
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Direction) UnmarshalText(text []byte) error {
+	return parseEnum(d, "direction", text, DirectionBoth, DirectionIn, DirectionOut)
+}
+
 // Disk is the state of a killed gateway's data directory when it restarts.
 type Disk string
 
@@ -48,6 +58,11 @@ const (
 	DiskOld    Disk = "old" // as at event time 0, the end of warmup
 	DiskEmpty  Disk = "empty"
 )
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Disk) UnmarshalText(text []byte) error {
+	return parseEnum(d, "disk state", text, DiskIntact, DiskOld, DiskEmpty)
+}
 
 // Event is one entry of the file's event list, with names and selectors resolved.
 type Event struct {
@@ -103,7 +118,9 @@ type Degradation struct {
 	Jitter    time.Duration
 	Loss      float64
 	LossBurst time.Duration // if not 0, Loss comes in outages of this mean length
-	Capacity  units.Rate    // if not 0, replaces the link's capacity; already scaled
+	// Capacity, if not 0, replaces the capacity of a trunk, the core or a named site's
+	// uplink, and is scaled like those. BranchCapacity is the unscaled value, for a branch's uplink.
+	Capacity, BranchCapacity units.Rate
 
 	Duplicate    float64       // the probability that a packet is delivered twice
 	Reorder      float64       // the probability that a packet is held for ReorderDelay

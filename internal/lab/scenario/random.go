@@ -35,3 +35,6 @@ func drawZipfWeights(random *rand.Rand, count int, exponent float64) []float64 {
 	}
 	return weights
 }
+
+// drawInteger returns a uniform integer from low to high, both included.
+func drawInteger(random *rand.Rand, low, high int) int { return low + random.IntN(high-low+1) }

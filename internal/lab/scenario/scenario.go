@@ -16,15 +16,19 @@ import (
 
 // Scenario is an expanded scenario file. It is immutable and safe for concurrent reads.
 type Scenario struct {
-	Name     string
-	Seed     uint64
-	Scale    float64
-	Warmup   time.Duration
-	Duration time.Duration // after warmup
-	Topology *Topology
-	Policies []policy.Spec // the file's policies, then the filler policies
-	Traffic  []TrafficClass
-	Events   []Event // in file order
+	Name      string
+	Seed      uint64
+	Scale     float64
+	Warmup    time.Duration
+	Duration  time.Duration // after warmup
+	Topology  *Topology
+	Policies  []policy.Spec // the file's policies, then the filler policies
+	PolicySet *policy.Set   // Policies compiled, with the built-in default policy
+	Traffic   []TrafficClass
+	Events    []Event // in file order
+
+	file  *fileSpec
+	names nameIndexes
 }
 
 // EndTime returns the run time at which the run ends.

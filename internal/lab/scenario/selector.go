@@ -1,0 +1,158 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+type role string
+
+const (
+	roleReplica role = "replica"
+	roleLeader  role = "leader"
+	roleRelay   role = "relay"
+)
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *role) UnmarshalText(text []byte) error {
+	return parseEnum(r, "role", text, roleReplica, roleLeader, roleRelay)
+}
+
+// selectSites returns the sorted sites of a selector.
+func (s *Scenario) selectSites(selector *siteSelector, random *rand.Rand) ([]mesh.SiteID, error) {
+	sites, err := s.filterSites(selector)
+	if err != nil {
+		return nil, err
+	}
+	return drawTargets(selector, sites, random, func(site mesh.SiteID) []mesh.SiteID { return []mesh.SiteID{site} }), nil
+}
+
+// selectUplinks returns the sorted uplinks of a selector, whose fraction or count applies to uplinks.
+func (s *Scenario) selectUplinks(selector *uplinkSelector, requireNAT bool, random *rand.Rand) ([]UplinkID, error) {
+	sites, sitesError := s.filterSites(&selector.siteSelector)
+	if err := cmp.Or(sitesError, s.names.carriers.checkOptionalName("carrier", selector.Carrier)); err != nil {
+		return nil, err
+	}
+	return drawTargets(&selector.siteSelector, sites, random, func(site mesh.SiteID) (uplinks []UplinkID) {
+		for index, uplink := range s.Topology.Site(site).Uplinks {
+			carrier := s.Topology.Carriers[uplink.Carrier]
+			isMatch := matchesField(selector.Carrier, carrier.Name) && matchesField(selector.Transport, carrier.Transport)
+			if isMatch && (uplink.NAT || !requireNAT) {
+				uplinks = append(uplinks, UplinkID{Site: site, Index: mesh.UplinkIndex(index)})
+			}
+		}
+		return uplinks
+	}), nil
+}
+
+// drawTargets samples the targets that listTargets returns for sites. For the leader role
+// it draws one sample for each site, of which Event.ResolveLeader later keeps one.
+func drawTargets[T mesh.SiteID | UplinkID](selector *siteSelector, sites []mesh.SiteID, random *rand.Rand, listTargets func(mesh.SiteID) []T) []T {
+	var targets []T
+	if selector.Role == roleLeader {
+		for _, site := range sites {
+			targets = append(targets, drawSample(selector, listTargets(site), random)...)
+		}
+		return targets
+	}
+	for _, site := range sites {
+		targets = append(targets, listTargets(site)...)
+	}
+	return drawSample(selector, targets, random)
+}
+
+// filterSites returns the sorted sites that match every field of selector, before its fraction or count.
+func (s *Scenario) filterSites(selector *siteSelector) ([]mesh.SiteID, error) {
+	if err := s.checkSelector(selector); err != nil {
+		return nil, err
+	}
+	var sites []mesh.SiteID
+	for index := range s.Topology.Sites {
+		site := &s.Topology.Sites[index]
+		region := s.Topology.Regions[site.Region].Name
+		if matchesField(selector.Name, site.Name) && matchesList(selector.Names, site.Name) &&
+			matchesField(selector.Region, region) && matchesList(selector.Regions, region) &&
+			matchesField(selector.Profile, site.Profile) && s.matchesRole(selector.Role, site) {
+			sites = append(sites, site.ID)
+		}
+	}
+	return sites, nil
+}
+
+func (s *Scenario) checkSelector(selector *siteSelector) error {
+	if selector.Fraction != nil && selector.Count != nil {
+		return yamlfile.Errorf("count", "a selector takes fraction or count, not both")
+	}
+	_, namesError := s.names.sites.findIndexes("names", selector.Names)
+	_, regionsError := s.names.regions.findIndexes("regions", selector.Regions)
+	return cmp.Or(
+		s.names.sites.checkOptionalName("name", selector.Name),
+		namesError,
+		s.names.regions.checkOptionalName("region", selector.Region),
+		regionsError,
+		s.names.profiles.checkOptionalName("profile", selector.Profile),
+		checkRange("count", getOrDefault(selector.Count, 0), 0, math.MaxInt32),
+	)
+}
+
+// matchesField reports whether a selector's field is absent or equals value.
+func matchesField[T comparable](field, value T) bool {
+	var absent T
+	return field == absent || field == value
+}
+
+// matchesList reports whether a selector's list is absent or contains value.
+func matchesList(list []string, value string) bool {
+	return list == nil || slices.Contains(list, value)
+}
+
+func (s *Scenario) matchesRole(expectedRole role, site *Site) bool {
+	switch expectedRole {
+	case roleRelay:
+		return site.Relay
+	case roleReplica, roleLeader:
+		return slices.Contains(s.Topology.Replicas, site.ID)
+	}
+	return true
+}
+
+// drawSample applies a selector's fraction or count to candidates and keeps their order.
+func drawSample[T mesh.SiteID | UplinkID](selector *siteSelector, candidates []T, random *rand.Rand) []T {
+	sampleSize := getOrDefault(selector.Count, len(candidates))
+	if selector.Fraction != nil {
+		sampleSize = roundShare(len(candidates), selector.Fraction.Fraction())
+	}
+	if sampleSize >= len(candidates) {
+		return candidates
+	}
+	indexes := random.Perm(len(candidates))[:sampleSize]
+	slices.Sort(indexes)
+	sample := make([]T, sampleSize)
+	for position, index := range indexes {
+		sample[position] = candidates[index]
+	}
+	return sample
+}
+
+func (s *Scenario) selectTrunk(selector *trunkSelector) (*TrunkTarget, error) {
+	region, regionError := s.names.regions.findIndex("region", selector.Region)
+	carrier, carrierError := s.names.carriers.findIndex("carrier", selector.Carrier)
+	return &TrunkTarget{Region: region, Carrier: carrier}, cmp.Or(regionError, carrierError)
+}
+
+func (s *Scenario) selectCore(selector *coreSelector) (*CoreTarget, error) {
+	regions, err := s.names.regions.findIndexes("between", selector.Between)
+	if err := cmp.Or(err, checkLength("between", len(regions), 2, 2)); err != nil {
+		return nil, err
+	}
+	target := &CoreTarget{Regions: [2]int(regions), Network: AllNetworks}
+	if selector.Network != "" {
+		target.Network, err = s.names.networks.findIndex("network", selector.Network)
+	}
+	return target, err
+}

@@ -1,0 +1,110 @@
+// Package traffic generates the flows that a scenario's sites open.
+//
+// A site's flows depend only on the scenario and the site, never on what the
+// gateways decide, so every mode, strategy and host count plays the same demand.
+package traffic
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// The flows of the initial steady state, and the flows that activate peers, open at uniformly
+	// random times within these periods, or within the first quarter of warmup if that is shorter.
+	maxInitialFlowPeriod = time.Second
+	maxActivationPeriod  = 5 * time.Second
+
+	activationFlowDuration            = time.Second
+	activationFlowRate     units.Rate = 1000
+)
+
+// Flow is one planned flow.
+type Flow struct {
+	Policy      string
+	Destination mesh.Destination
+	Rate        units.Rate // offered in each direction
+	Elastic     bool
+	Start, End  time.Duration // run times; End may be after the end of the run
+}
+
+// Generator produces one site's flows in order of start time. It is not safe for concurrent use.
+type Generator struct {
+	initialFlows []Flow // sorted by Start
+	sources      []*classSource
+}
+
+// NewGenerator returns the generator of the given site.
+func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
+	generator := &Generator{}
+	random := s.NewRandom("peer activation", int(site))
+	for _, peer := range s.Topology.Site(site).Peers {
+		start := drawEarlyTime(random, s, maxActivationPeriod)
+		generator.initialFlows = append(generator.initialFlows, Flow{
+			Policy:      policy.DefaultName,
+			Destination: mesh.Destination{Site: peer},
+			Rate:        activationFlowRate,
+			Start:       start,
+			End:         start + activationFlowDuration,
+		})
+	}
+	for classIndex := range s.Traffic {
+		source := newClassSource(s, classIndex, site)
+		if source == nil {
+			continue
+		}
+		for range source.drawInitialFlowCount() {
+			start := drawEarlyTime(source.random, s, maxInitialFlowPeriod)
+			generator.initialFlows = append(generator.initialFlows, source.drawFlow(start))
+		}
+		generator.sources = append(generator.sources, source)
+	}
+	slices.SortStableFunc(generator.initialFlows, func(a, b Flow) int { return cmp.Compare(a.Start, b.Start) })
+	return generator
+}
+
+func drawEarlyTime(random *rand.Rand, s *scenario.Scenario, maxPeriod time.Duration) time.Duration {
+	return time.Duration(random.Float64() * float64(min(s.Warmup/4, maxPeriod)))
+}
+
+// NextStart returns the start time of the next flow, or scenario.Forever if there is none.
+func (g *Generator) NextStart() time.Duration {
+	start, _ := g.findNextSource()
+	return start
+}
+
+// NextFlow consumes and returns the flow that starts at NextStart, which must not be scenario.Forever.
+func (g *Generator) NextFlow() Flow {
+	start, source := g.findNextSource()
+	if source == nil {
+		flow := g.initialFlows[0]
+		if g.initialFlows = g.initialFlows[1:]; len(g.initialFlows) == 0 {
+			g.initialFlows = nil // releases the backing array
+		}
+		return flow
+	}
+	source.scheduleNextStart(start)
+	return source.drawFlow(start)
+}
+
+// findNextSource returns the earliest start time and its source, which is nil for an initial flow.
+func (g *Generator) findNextSource() (time.Duration, *classSource) {
+	start := scenario.Forever
+	if len(g.initialFlows) > 0 {
+		start = g.initialFlows[0].Start
+	}
+	var earliest *classSource
+	for _, source := range g.sources {
+		if source.nextStart < start {
+			start, earliest = source.nextStart, source
+		}
+	}
+	return start, earliest
+}
