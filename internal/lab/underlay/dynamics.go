@@ -1,0 +1,204 @@
+package underlay
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// StepInterval is how often a driver calls Dynamics.Step.
+	StepInterval = 10 * time.Millisecond
+	// SampleInterval is the period over which control packets are averaged into
+	// load, at which elastic flows adapt, and at which trunk loads are published.
+	SampleInterval = 100 * time.Millisecond
+
+	// maxBacklog is the size of every queue, as time at the link's capacity.
+	maxBacklog = 100 * time.Millisecond
+
+	// A link's state is published again when it has changed by this much. Packets
+	// and the checker both use the published state, so they never disagree.
+	delayResolution = 50 * time.Microsecond
+	lossResolution  = 0.0001
+)
+
+// Dynamics computes the queues and loss bursts of a Network's links. It only
+// reads the Network. It is not safe for concurrent use. Its results do not
+// depend on the order of the calls between two steps.
+type Dynamics struct {
+	network      *Network
+	random       *rand.Rand
+	queues       []queue  // by LinkID
+	activeLinks  []LinkID // the links whose state can change in the next step
+	elasticFlows map[elasticPath]units.Rate
+	elasticLinks []LinkID // the links with elastic demand
+	changes      []LinkState
+
+	stepTime     time.Duration
+	sampleTime   time.Duration
+	faultVersion int
+}
+
+// queue is the load and backlog of one link.
+type queue struct {
+	inelasticLoad units.Rate
+	controlLoad   units.Rate
+	controlBytes  int64      // since Dynamics.sampleTime
+	elasticDemand units.Rate // what elastic flows would send without congestion
+	elasticLoad   units.Rate // what they send
+	backlog       time.Duration
+	// burstPhaseEnd is when the current outage, or the gap between two, ends. It is 0 without loss bursts.
+	burstPhaseEnd time.Duration
+	active        bool // listed in Dynamics.activeLinks
+	published     LinkState
+}
+
+// NewDynamics returns the dynamics of network with no load, at run time 0. random draws the loss bursts.
+func NewDynamics(network *Network, random *rand.Rand) *Dynamics {
+	return &Dynamics{
+		network:      network,
+		random:       random,
+		queues:       make([]queue, network.LinkCount()),
+		elasticFlows: map[elasticPath]units.Rate{},
+	}
+}
+
+// AddFlowLoad adds rate to the links of path in the direction away from source.
+// A negative rate removes load that an earlier call added.
+func (d *Dynamics) AddFlowLoad(source mesh.SiteID, path mesh.Path, rate units.Rate, elastic bool) {
+	if elastic {
+		key := elasticPath{source: source, path: path}
+		if d.elasticFlows[key] += rate; d.elasticFlows[key] == 0 {
+			delete(d.elasticFlows, key)
+		}
+		return
+	}
+	var buffer [2 * maxTunnelLinks]LinkID
+	for _, id := range d.network.AppendPathLinks(buffer[:0], source, path) {
+		d.queues[id].inelasticLoad += rate
+		d.activateLink(id)
+	}
+}
+
+// AddControlBytes adds the result of Transmitter.DrainBytes to the links' load.
+func (d *Dynamics) AddControlBytes(counts []LinkBytes) {
+	for _, count := range counts {
+		d.queues[count.Link].controlBytes += count.ByteCount
+	}
+}
+
+// Step advances to run time now and returns the states that changed, sorted by
+// link. The caller records them and passes each to Network.SetLinkState. The
+// result is valid until the next call.
+func (d *Dynamics) Step(now time.Duration) []LinkState {
+	isSampleDue := now/SampleInterval > d.sampleTime/SampleInterval
+	if isSampleDue {
+		d.sampleControlLoad(now)
+	}
+	if isSampleDue || d.faultVersion != d.network.faultVersion {
+		d.faultVersion = d.network.faultVersion
+		for id := range d.network.faults {
+			d.activateLink(id)
+		}
+		d.allocateElasticLoad()
+	}
+
+	d.changes = d.changes[:0]
+	slices.Sort(d.activeLinks)
+	for _, id := range d.activeLinks {
+		queue := &d.queues[id]
+		state := d.advanceQueue(id, now-d.stepTime)
+		state.Outage = d.advanceLossBursts(id, now)
+		isTrunkSample := isSampleDue && id < d.network.firstUplinkLink && state.Load != queue.published.Load
+		if isTrunkSample || state.differsFrom(queue.published) {
+			queue.published = state
+			d.changes = append(d.changes, state)
+		}
+		queue.active = id < d.network.firstUplinkLink || state.Overloaded || queue.backlog > 0 || queue.burstPhaseEnd != 0
+	}
+	d.activeLinks = slices.DeleteFunc(d.activeLinks, func(id LinkID) bool { return !d.queues[id].active })
+	d.stepTime = now
+	return d.changes
+}
+
+func (d *Dynamics) activateLink(id LinkID) {
+	if !d.queues[id].active {
+		d.queues[id].active = true
+		d.activeLinks = append(d.activeLinks, id)
+	}
+}
+
+func (d *Dynamics) sampleControlLoad(now time.Duration) {
+	// A late step shortens the next interval, which must not inflate its load.
+	bitsPerByteSecond := 8 / max(now-d.sampleTime, SampleInterval).Seconds()
+	d.sampleTime = now
+	d.activeLinks = d.activeLinks[:0] // rebuilt in order, which makes the sort in Step linear
+	for id := range d.queues {
+		queue := &d.queues[id]
+		load := units.Rate(float64(queue.controlBytes) * bitsPerByteSecond)
+		if queue.active = queue.active || load != queue.controlLoad; queue.active {
+			d.activeLinks = append(d.activeLinks, LinkID(id))
+		}
+		queue.controlLoad, queue.controlBytes = load, 0
+	}
+}
+
+// advanceQueue integrates a link's fluid backlog over elapsedTime and returns its state.
+func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState {
+	queue, capacity := &d.queues[id], d.network.Capacity(id)
+	state := LinkState{Link: id, Load: queue.inelasticLoad + queue.controlLoad + queue.elasticLoad}
+	if capacity == 0 {
+		queue.backlog = 0
+		return state
+	}
+	state.Overloaded = state.Load > capacity
+	utilization := float64(state.Load) / float64(capacity)
+	fillRate := utilization - 1
+	if state.Overloaded {
+		// Elastic flows back off on loss, so they fill the queue at their whole demand.
+		fillRate += float64(queue.elasticDemand-queue.elasticLoad) / float64(capacity)
+	}
+	queue.backlog = min(max(queue.backlog+time.Duration(fillRate*float64(elapsedTime)), 0), maxBacklog)
+	if state.Overloaded && queue.backlog == maxBacklog {
+		state.OverflowLoss = 1 - 1/utilization
+	}
+	utilization = min(utilization, 1)
+	state.QueueDelay = queue.backlog + time.Duration(math.Round(float64(d.network.topology.QueueDelay)*utilization/(1.1-utilization)))
+	return state
+}
+
+// advanceLossBursts runs a link's two-state Markov process up to now and reports whether it is in an outage.
+func (d *Dynamics) advanceLossBursts(id LinkID, now time.Duration) bool {
+	queue, link := &d.queues[id], &d.network.links[id]
+	if !link.hasLossBursts() {
+		queue.burstPhaseEnd = 0
+		return false
+	}
+	loss, outage := link.impairments.burstLoss, queue.published.Outage
+	drawPhaseLength := func() time.Duration {
+		meanLength := float64(link.impairments.burstLength)
+		if !outage {
+			meanLength *= (1 - loss) / loss
+		}
+		return time.Duration(meanLength * d.random.ExpFloat64())
+	}
+	if queue.burstPhaseEnd == 0 {
+		outage = d.random.Float64() < loss
+		queue.burstPhaseEnd = now + drawPhaseLength()
+	}
+	for queue.burstPhaseEnd <= now {
+		outage = !outage
+		queue.burstPhaseEnd += drawPhaseLength()
+	}
+	return outage
+}
+
+func (s LinkState) differsFrom(published LinkState) bool {
+	return s.Overloaded != published.Overloaded || s.Outage != published.Outage ||
+		(s.QueueDelay-published.QueueDelay).Abs() >= delayResolution ||
+		math.Abs(s.OverflowLoss-published.OverflowLoss) >= lossResolution
+}

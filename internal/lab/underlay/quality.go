@@ -1,0 +1,132 @@
+package underlay
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// QueueMode selects whether a measurement includes the effects of load.
+type QueueMode bool
+
+// The queue modes.
+const (
+	CurrentQueues QueueMode = false
+	EmptyQueues   QueueMode = true
+)
+
+// OneWayQuality is the true behavior of one direction of a path. Probabilities range from 0 to 1.
+type OneWayQuality struct {
+	Delay    time.Duration // the mean
+	Variance float64       // of the delay, in square nanoseconds
+	// MeanDelivery is the probability of delivery with loss bursts averaged over time.
+	MeanDelivery float64
+	// Delivery is the probability of delivery at this instant: 0 during a loss burst.
+	Delivery float64
+}
+
+// Quality is the true behavior of a round trip. The directions may come from different paths.
+type Quality struct {
+	Forward, Reverse OneWayQuality
+}
+
+// Latency returns the mean round-trip time.
+func (q Quality) Latency() time.Duration { return q.Forward.Delay + q.Reverse.Delay }
+
+// LatencyStddev returns the standard deviation of the round-trip time.
+func (q Quality) LatencyStddev() time.Duration {
+	return time.Duration(math.Sqrt(q.Forward.Variance + q.Reverse.Variance))
+}
+
+// Jitter returns the mean absolute difference between consecutive one-way delays
+// in the worse direction, which is 2σ/√π for independent normal delays.
+func (q Quality) Jitter() time.Duration {
+	return time.Duration(2 * math.Sqrt(max(q.Forward.Variance, q.Reverse.Variance)/math.Pi))
+}
+
+// Loss returns the mean loss probability of the worse direction.
+func (q Quality) Loss() float64 { return 1 - min(q.Forward.MeanDelivery, q.Reverse.MeanDelivery) }
+
+// RoundTripDelivery returns the probability that a round trip completes at this instant.
+func (q Quality) RoundTripDelivery() float64 { return q.Forward.Delivery * q.Reverse.Delivery }
+
+// MeasurePath returns the true quality of both directions of source's path.
+func (n *Network) MeasurePath(source mesh.SiteID, path mesh.Path, mode QueueMode) Quality {
+	return Quality{
+		Forward: n.MeasureOneWay(source, path, mode),
+		Reverse: n.MeasureOneWay(path.Site, path.Reverse(source), mode),
+	}
+}
+
+// MeasureOneWay returns the true quality of path in the direction away from source.
+func (n *Network) MeasureOneWay(source mesh.SiteID, path mesh.Path, mode QueueMode) OneWayQuality {
+	tunnels, tunnelCount := SplitPath(source, path)
+	quality := n.MeasureTunnel(tunnels[0], mode)
+	if tunnelCount == 2 {
+		quality = quality.Append(n.MeasureTunnel(tunnels[1], mode))
+	}
+	return quality
+}
+
+// Append returns the quality of crossing q and then next.
+func (q OneWayQuality) Append(next OneWayQuality) OneWayQuality {
+	return OneWayQuality{
+		Delay:        q.Delay + next.Delay,
+		Variance:     q.Variance + next.Variance,
+		MeanDelivery: q.MeanDelivery * next.MeanDelivery,
+		Delivery:     q.Delivery * next.Delivery,
+	}
+}
+
+// MeasureTunnel returns the true quality of one direction of a tunnel, disregarding NAT.
+func (n *Network) MeasureTunnel(tunnel Tunnel, mode QueueMode) OneWayQuality {
+	return n.measureTunnel(tunnel, mode, OneWayQuality{MeanDelivery: 1, Delivery: 1})
+}
+
+// MeasureLoadedTunnel is MeasureTunnel with load in place of the combined effect of the tunnel's queues.
+func (n *Network) MeasureLoadedTunnel(tunnel Tunnel, load OneWayQuality) OneWayQuality {
+	return n.measureTunnel(tunnel, EmptyQueues, load)
+}
+
+func (n *Network) measureTunnel(tunnel Tunnel, mode QueueMode, quality OneWayQuality) OneWayQuality {
+	route := n.findRoute(tunnel)
+	quality.Delay += route.coreDelay
+	if !route.connected || n.isPartitioned(tunnel) {
+		quality.MeanDelivery, quality.Delivery = 0, 0
+	}
+	reordering := OneWayQuality{MeanDelivery: 1, Delivery: 1}
+	for _, id := range route.links[:route.linkCount] {
+		quality = quality.Append(n.MeasureLink(id, mode))
+		if added := n.links[id].impairments; added != nil {
+			holdTime := float64(added.reorderDelay)
+			reordering.Delay += time.Duration(added.reorder * holdTime)
+			reordering.Variance += added.reorder * (1 - added.reorder) * holdTime * holdTime
+		}
+	}
+	quality.Delay = getMeanDelay(quality.Delay, math.Sqrt(quality.Variance))
+	return quality.Append(reordering)
+}
+
+// MeasureLink returns the true quality of one link, disregarding reordering.
+func (n *Network) MeasureLink(id LinkID, mode QueueMode) OneWayQuality {
+	link := &n.links[id]
+	quality := OneWayQuality{Delay: link.delay, Variance: float64(link.jitter) * float64(link.jitter), Delivery: 1 - link.loss}
+	if mode == CurrentQueues {
+		quality.Delay += link.queueDelay
+		quality.Delivery *= 1 - link.overflowLoss
+	}
+	quality.MeanDelivery = quality.Delivery
+	if link.impairments != nil {
+		quality.MeanDelivery *= 1 - link.impairments.burstLoss
+	}
+	if link.outage {
+		quality.Delivery = 0
+	}
+	return quality
+}
+
+// getMeanDelay returns the mean of a tunnel's normal delay distribution, given its standard deviation in nanoseconds.
+func getMeanDelay(linkDelaySum time.Duration, stddev float64) time.Duration {
+	return max(linkDelaySum, time.Duration(2*stddev))
+}

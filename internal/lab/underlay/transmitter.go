@@ -1,0 +1,87 @@
+package underlay
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// HeaderSize is the size of the IPv4 and UDP headers, which count as load and as control traffic.
+const HeaderSize = 28
+
+// Transmission is the result of sending one packet.
+type Transmission struct {
+	CopyCount int              // 0 if the packet is lost, 2 if it is duplicated
+	Delays    [2]time.Duration // the one-way delay of each copy
+}
+
+// LinkBytes is a number of bytes that were offered to a link.
+type LinkBytes struct {
+	Link      LinkID
+	ByteCount int64
+}
+
+// Transmitter sends packets over a Network and counts the bytes offered to each
+// link. It only reads the Network, so each thread uses its own Transmitter without locks.
+type Transmitter struct {
+	network    *Network
+	byteCounts []uint32 // by LinkID, since the last DrainBytes
+	usedLinks  []LinkID // the links whose byte count is not 0
+}
+
+// NewTransmitter returns a Transmitter for network.
+func NewTransmitter(network *Network) *Transmitter {
+	return &Transmitter{network: network, byteCounts: make([]uint32, network.LinkCount())}
+}
+
+// Transmit draws the loss and delay of a UDP datagram with payloadSize bytes.
+func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int) Transmission {
+	route := t.network.findRoute(tunnel)
+	if !route.connected || t.network.isPartitioned(tunnel) {
+		t.countPacket(route.links[0], payloadSize)
+		return Transmission{}
+	}
+	// One draw decides on which link, if any, the packet is lost.
+	lossDraw := random.Float64()
+	quality := OneWayQuality{Delay: route.coreDelay, Delivery: 1}
+	result := Transmission{CopyCount: 1}
+	var holdTime time.Duration
+	for _, id := range route.links[:route.linkCount] {
+		t.countPacket(id, payloadSize)
+		quality = quality.Append(t.network.MeasureLink(id, CurrentQueues))
+		if lossDraw >= quality.Delivery {
+			return Transmission{}
+		}
+		if added := t.network.links[id].impairments; added != nil {
+			if random.Float64() < added.duplicate {
+				result.CopyCount = 2
+			}
+			if random.Float64() < added.reorder {
+				holdTime += added.reorderDelay
+			}
+		}
+	}
+	stddev := math.Sqrt(quality.Variance)
+	meanDelay := getMeanDelay(quality.Delay, stddev)
+	for index := range result.CopyCount {
+		result.Delays[index] = holdTime + max(0, meanDelay+time.Duration(stddev*random.NormFloat64()))
+	}
+	return result
+}
+
+// DrainBytes appends the bytes offered to each link since the previous call, and resets the counts.
+func (t *Transmitter) DrainBytes(counts []LinkBytes) []LinkBytes {
+	for _, id := range t.usedLinks {
+		counts = append(counts, LinkBytes{Link: id, ByteCount: int64(t.byteCounts[id])})
+		t.byteCounts[id] = 0
+	}
+	t.usedLinks = t.usedLinks[:0]
+	return counts
+}
+
+func (t *Transmitter) countPacket(id LinkID, payloadSize int) {
+	if t.byteCounts[id] == 0 {
+		t.usedLinks = append(t.usedLinks, id)
+	}
+	t.byteCounts[id] += uint32(payloadSize + HeaderSize)
+}
