@@ -1,0 +1,56 @@
+package emulator
+
+import "time"
+
+// LateThreshold is the lag above which a packet counts as late.
+const LateThreshold = 20 * time.Millisecond
+
+// Statistics describe how closely the emulator followed the model. A packet's
+// lag is the time from its due time until its batch had been sent.
+type Statistics struct {
+	PacketCount uint64 // packets that the model did not lose
+	LateCount   uint64
+	DropCount   uint64 // packets that the emulator's sockets dropped
+	TotalLag    time.Duration
+	MaxLag      time.Duration
+}
+
+func (s *Statistics) addPacket(lag time.Duration) {
+	s.PacketCount++
+	if lag > LateThreshold {
+		s.LateCount++
+	}
+	s.TotalLag += lag
+	s.MaxLag = max(s.MaxLag, lag)
+}
+
+// Add merges other into s.
+func (s *Statistics) Add(other Statistics) {
+	s.PacketCount += other.PacketCount
+	s.LateCount += other.LateCount
+	s.DropCount += other.DropCount
+	s.TotalLag += other.TotalLag
+	s.MaxLag = max(s.MaxLag, other.MaxLag)
+}
+
+// DrainStatistics returns the statistics since the previous call. Calls must be serialized.
+func (e *Emulator) DrainStatistics() (Statistics, error) {
+	var total Statistics
+	var dropCount uint64
+	for index, shard := range e.shards {
+		shard.mutex.Lock()
+		total.Add(shard.statistics)
+		shard.statistics = Statistics{}
+		dropCount += shard.sendDropCount
+		shard.mutex.Unlock()
+		for _, socket := range e.options.Sockets.shards[index] {
+			receiveDropCount, err := socket.ReadDropCount()
+			if err != nil {
+				return Statistics{}, err
+			}
+			dropCount += uint64(receiveDropCount)
+		}
+	}
+	total.DropCount = dropCount - e.drainedDropCount.Swap(dropCount)
+	return total, nil
+}

@@ -1,0 +1,112 @@
+package hosts
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// clockProbeInterval is also the interval of the heartbeats between the root and each other host.
+	clockProbeInterval = 500 * time.Millisecond
+	// clockSampleCount samples span 8 s, in which clocks that differ by 50 ppm drift 0.4 ms apart.
+	clockSampleCount = 16
+)
+
+// clock estimates the root's monotonic clock by Cristian's algorithm. No wall clock is involved.
+type clock struct {
+	startTime    time.Time
+	offset       atomic.Int64  // the root's clock minus the local one
+	lastReading  atomic.Int64  // keeps Now monotonic when offset decreases
+	maxError     atomic.Int64  // the highest error bound of any offset in use since synchronization
+	synchronized chan struct{} // closed after clockSampleCount samples
+	samples      []clockSample // the newest; owned by the goroutine that reads from the root
+}
+
+type clockSample struct {
+	offset, roundTrip time.Duration
+}
+
+// Now returns the lab time: the time since the root's group was created. It never decreases.
+func (g *Group) Now() time.Duration {
+	localTime := time.Since(g.clock.startTime)
+	if g.IsRoot() {
+		return localTime
+	}
+	for reading := int64(localTime) + g.clock.offset.Load(); ; {
+		last := g.clock.lastReading.Load()
+		if reading <= last || g.clock.lastReading.CompareAndSwap(last, reading) {
+			return time.Duration(max(reading, last))
+		}
+	}
+}
+
+// ClockError returns the highest bound so far on the difference between Now and the root's clock.
+func (g *Group) ClockError() time.Duration { return time.Duration(g.clock.maxError.Load()) }
+
+func (g *Group) probeClock() {
+	ticker := time.NewTicker(min(clockProbeInterval, g.options.SilenceTimeout/8))
+	defer ticker.Stop()
+	// Until the clock is synchronized, each reply triggers the next request.
+	g.sendClockRequest()
+	select {
+	case <-g.clock.synchronized:
+	case <-g.ctx.Done():
+	}
+	for {
+		select {
+		case <-ticker.C:
+			g.sendClockRequest()
+		case <-g.ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Group) sendClockRequest() {
+	g.Send(rootIndex, kindClockRequest, encodeIntegers(int64(time.Since(g.clock.startTime))))
+}
+
+func (g *Group) answerClockRequest(p *peer, payload []byte) error {
+	var requestTime int64
+	if err := decodeIntegers(payload, &requestTime); err != nil {
+		return err
+	}
+	g.Send(p.index, kindClockReply, encodeIntegers(requestTime, int64(g.Now())))
+	return nil
+}
+
+func (g *Group) handleClockReply(p *peer, payload []byte) error {
+	if p.index != rootIndex {
+		return fmt.Errorf("clock reply from host %d, expected host %d", p.index, rootIndex)
+	}
+	var requestTime, rootTime int64
+	if err := decodeIntegers(payload, &requestTime, &rootTime); err != nil {
+		return err
+	}
+	if !g.clock.addSample(time.Duration(requestTime), time.Duration(rootTime), time.Since(g.clock.startTime)) {
+		g.sendClockRequest()
+	}
+	return nil
+}
+
+// addSample adopts the offset of the recent sample with the shortest round trip,
+// whose error is at most half of that round trip. It reports whether the clock is synchronized.
+func (c *clock) addSample(requestTime, rootTime, replyTime time.Duration) bool {
+	c.samples = append(c.samples, clockSample{offset: rootTime - (requestTime+replyTime)/2, roundTrip: replyTime - requestTime})
+	if len(c.samples) < clockSampleCount {
+		return false
+	}
+	isFirstEstimate := len(c.samples) == clockSampleCount
+	c.samples = c.samples[len(c.samples)-clockSampleCount:]
+	best := slices.MinFunc(c.samples, func(a, b clockSample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	c.offset.Store(int64(best.offset))
+	c.maxError.Store(max(c.maxError.Load(), int64(best.roundTrip/2)))
+	if isFirstEstimate {
+		c.lastReading.Store(0) // earlier readings were of the local clock
+		close(c.synchronized)
+	}
+	return true
+}

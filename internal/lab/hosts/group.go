@@ -1,0 +1,256 @@
+// Package hosts connects the machines of a lab run. Every host runs the same
+// command and plays its own sites. Hosts exchange data, never commands:
+//
+//	packets                        directly, from the sender's host to the receiver's
+//	link loads and link states     up and down a tree whose root is host 0
+//	clock probes, barriers, results with host 0
+//
+// All of it travels as frames on TCP connections that are opened on first use,
+// so the real network's loss and MTU never appear as emulated loss. A run on one
+// machine is a group of one host, which opens no socket.
+package hosts
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// rootIndex is the host that owns the clock, the link queues and the report.
+	rootIndex = 0
+	// treeFanout puts 1,000 hosts within two hops of the root.
+	treeFanout = 32
+
+	defaultJoinTimeout    = 2 * time.Minute
+	defaultSilenceTimeout = 15 * time.Second
+)
+
+// Kind is the type of a frame.
+type Kind uint8
+
+// The kinds that the group's user sends and handles.
+const (
+	KindPacket Kind = iota
+	KindLoad
+	KindLinkStates
+	KindResult
+
+	kindHello
+	kindClockRequest
+	kindClockReply
+	kindBarrierArrival
+	kindBarrierRelease
+)
+
+// Options configures a Group.
+type Options struct {
+	// Addresses lists the hosts. It may be empty for a run on one machine.
+	Addresses []netip.AddrPort
+	Index     int
+	// RunDigest identifies the scenario and its options. Hosts with different digests refuse each other.
+	RunDigest [32]byte
+	// JoinTimeout is how far apart hosts may start. The default is 2 minutes.
+	JoinTimeout time.Duration
+	// SilenceTimeout is how long a host may send nothing before it is lost. The default is 15 s.
+	SilenceTimeout time.Duration
+}
+
+// Handler receives the frames of the exported kinds, in order for each sender and
+// concurrently for different senders. payload is valid only during the call. After
+// an error, the sender is lost.
+type Handler func(senderIndex int, kind Kind, payload []byte) error
+
+// Group is one host's view of the run's hosts. It is safe for concurrent use.
+type Group struct {
+	options Options
+	handler Handler
+	clock   clock
+	peers   []*peer // by host index; nil for this host
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// peer is another host.
+type peer struct {
+	index         int
+	ctx           context.Context // canceled, with the cause, when the host is lost
+	markLost      context.CancelCauseFunc
+	outbox        outbox
+	silenceTimer  *time.Timer // nil unless either end is the root
+	barrierValues chan int64
+	isConnected   atomic.Bool // it has opened its connection to this host
+}
+
+// NewGroup returns a group that is not connected yet. Its Context derives from ctx.
+func NewGroup(ctx context.Context, options Options) (*Group, error) {
+	hostCount := max(len(options.Addresses), 1)
+	if options.Index < 0 || options.Index >= hostCount {
+		return nil, fmt.Errorf("host index %d, expected 0 to %d", options.Index, hostCount-1)
+	}
+	options.JoinTimeout = cmp.Or(options.JoinTimeout, defaultJoinTimeout)
+	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	g := &Group{options: options, peers: make([]*peer, hostCount)}
+	g.clock.startTime, g.clock.synchronized = time.Now(), make(chan struct{})
+	g.ctx, g.cancel = context.WithCancelCause(ctx)
+	for index := range g.peers {
+		if index != options.Index {
+			p := &peer{index: index, barrierValues: make(chan int64, 1), outbox: outbox{ready: make(chan struct{}, 1)}}
+			p.ctx, p.markLost = context.WithCancelCause(g.ctx)
+			g.peers[index] = p
+		}
+	}
+	return g, nil
+}
+
+// Join connects the group, synchronizes the clock and waits for all hosts. It fails if any host is missing.
+func (g *Group) Join(handler Handler) error {
+	if len(g.peers) == 1 {
+		return nil
+	}
+	g.handler = handler
+	for _, p := range g.listMonitoredPeers() {
+		p.silenceTimer = time.AfterFunc(g.options.JoinTimeout, func() { p.markLost(errors.New("timed out waiting for a message")) })
+		context.AfterFunc(g.ctx, func() { p.silenceTimer.Stop() })
+	}
+	address := netip.AddrPortFrom(g.getBindAddress(), g.options.Addresses[g.options.Index].Port())
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return fmt.Errorf("listen for the other hosts: %w", err)
+	}
+	g.workers.Go(func() { g.acceptConnections(listener) })
+	if !g.IsRoot() {
+		root := g.peers[rootIndex]
+		context.AfterFunc(root.ctx, func() { g.cancel(g.describeLoss(root)) })
+		g.workers.Go(g.probeClock)
+		select {
+		case <-g.clock.synchronized:
+		case <-g.ctx.Done():
+			return context.Cause(g.ctx)
+		}
+	}
+	if _, err := g.ReduceMax(0); err != nil {
+		return err
+	}
+	return errors.Join(g.ListLostHosts()...)
+}
+
+// Close sends the queued frames, then closes all connections.
+func (g *Group) Close() {
+	for _, p := range g.listMonitoredPeers() {
+		g.flushOutbox(p.index)
+	}
+	g.cancel(net.ErrClosed)
+	g.workers.Wait()
+}
+
+// Context returns a context that is canceled, with the cause, when the group is closed or its root is lost.
+func (g *Group) Context() context.Context { return g.ctx }
+
+// HostCount returns the number of hosts.
+func (g *Group) HostCount() int { return len(g.peers) }
+
+// Index returns this host's index.
+func (g *Group) Index() int { return g.options.Index }
+
+// IsRoot reports whether this is host 0.
+func (g *Group) IsRoot() bool { return g.options.Index == rootIndex }
+
+// SendToParent sends a frame one level up the tree. This host must not be the root.
+func (g *Group) SendToParent(kind Kind, payload []byte) {
+	g.Send((g.options.Index-1)/treeFanout, kind, payload)
+}
+
+// SendToChildren sends a frame one level down the tree.
+func (g *Group) SendToChildren(kind Kind, payload []byte) {
+	firstChild := g.options.Index*treeFanout + 1
+	for index := firstChild; index < min(firstChild+treeFanout, len(g.peers)); index++ {
+		g.Send(index, kind, payload)
+	}
+}
+
+// SendToRoot sends a frame to host 0 and waits until it is written, so that bulk data needs little memory.
+func (g *Group) SendToRoot(kind Kind, payload []byte) {
+	g.Send(rootIndex, kind, payload)
+	g.flushOutbox(rootIndex)
+}
+
+// ListLostHosts describes each host with which this host can no longer exchange frames.
+func (g *Group) ListLostHosts() []error {
+	var losses []error
+	for _, p := range g.peers {
+		if p != nil && p.ctx.Err() != nil {
+			losses = append(losses, g.describeLoss(p))
+		}
+	}
+	return losses
+}
+
+// ReduceMax is a barrier: it waits until every host that is not lost has called
+// it, and returns the maximum of their values. The root has then handled all frames
+// that the others sent it earlier. All hosts must make the same sequence of calls.
+func (g *Group) ReduceMax(value int64) (int64, error) {
+	if !g.IsRoot() {
+		root := g.peers[rootIndex]
+		g.Send(rootIndex, kindBarrierArrival, encodeIntegers(value))
+		result, ok := root.receiveBarrierValue()
+		if !ok {
+			<-g.ctx.Done()
+			return 0, context.Cause(g.ctx)
+		}
+		return result, nil
+	}
+	for _, p := range g.listMonitoredPeers() {
+		if peerValue, ok := p.receiveBarrierValue(); ok {
+			value = max(value, peerValue)
+		}
+	}
+	for _, p := range g.listMonitoredPeers() {
+		g.Send(p.index, kindBarrierRelease, encodeIntegers(value))
+	}
+	return value, context.Cause(g.ctx)
+}
+
+// receiveBarrierValue returns false if the host was lost before it sent a value.
+func (p *peer) receiveBarrierValue() (int64, bool) {
+	select {
+	case value := <-p.barrierValues:
+		return value, true
+	case <-p.ctx.Done():
+	}
+	select {
+	case value := <-p.barrierValues:
+		return value, true
+	default:
+		return 0, false
+	}
+}
+
+// listMonitoredPeers returns the hosts with which this host exchanges clock probes and barrier values.
+func (g *Group) listMonitoredPeers() []*peer {
+	if g.IsRoot() {
+		return g.peers[1:]
+	}
+	return g.peers[:1]
+}
+
+func (g *Group) describeLoss(p *peer) error {
+	return fmt.Errorf("host %d (%s) was lost: %w", p.index, g.options.Addresses[p.index], context.Cause(p.ctx))
+}
+
+// getBindAddress returns this host's listed address if all hosts are on loopback. Otherwise it returns the zero
+// value, which binds all addresses: a machine's own name may resolve to a loopback or a translated address.
+func (g *Group) getBindAddress() netip.Addr {
+	if slices.ContainsFunc(g.options.Addresses, func(address netip.AddrPort) bool { return !address.Addr().IsLoopback() }) {
+		return netip.Addr{}
+	}
+	return g.options.Addresses[g.options.Index].Addr()
+}

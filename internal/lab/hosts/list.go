@@ -1,0 +1,112 @@
+package hosts
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	// DefaultPort is the TCP port of a host whose line gives none. It is below every common ephemeral port range.
+	DefaultPort = 7480
+	// MaxHosts is the maximum length of a host list.
+	MaxHosts = 4096
+
+	maxListSize = 2 << 20
+	// maxPort leaves room for the emulator's ports, which follow the first host's port.
+	maxPort = 65532
+)
+
+// ReadList reads a host list: one HOST or HOST:PORT per line, with comments from "#". It resolves names.
+func ReadList(ctx context.Context, path string) ([]netip.AddrPort, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read host list: %w", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxListSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("read host list: %w", err)
+	}
+	if len(text) > maxListSize {
+		return nil, fmt.Errorf("%s: host list is larger than %d bytes", path, maxListSize)
+	}
+	return parseList(path, string(text), func(name string) ([]netip.Addr, error) {
+		return net.DefaultResolver.LookupNetIP(ctx, "ip4", name)
+	})
+}
+
+type resolveFunc func(name string) ([]netip.Addr, error)
+
+func parseList(path, text string, resolveName resolveFunc) ([]netip.AddrPort, error) {
+	var addresses []netip.AddrPort
+	for index, line := range strings.Split(text, "\n") {
+		entry, _, _ := strings.Cut(line, "#")
+		if entry = strings.TrimSpace(entry); entry == "" {
+			continue
+		}
+		address, err := parseEntry(entry, resolveName)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
+		case slices.Contains(addresses, address):
+			return nil, fmt.Errorf("%s:%d: address %s is listed twice", path, index+1, address)
+		case len(addresses) == MaxHosts:
+			return nil, fmt.Errorf("%s:%d: more than %d hosts", path, index+1, MaxHosts)
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("%s: no hosts, expected one HOST or HOST:PORT per line", path)
+	}
+	return addresses, nil
+}
+
+func parseEntry(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
+	if len(strings.Fields(entry)) > 1 {
+		return netip.AddrPort{}, fmt.Errorf("entry %q contains a space, expected HOST or HOST:PORT", entry)
+	}
+	name, port := entry, uint64(DefaultPort)
+	if hostText, portText, err := net.SplitHostPort(entry); err == nil {
+		name = hostText
+		if port, err = strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || port > maxPort {
+			return netip.AddrPort{}, fmt.Errorf("port %q, expected 1 to %d", portText, maxPort)
+		}
+	}
+	address, err := netip.ParseAddr(name)
+	if err != nil {
+		candidates, err := resolveName(name)
+		if err != nil {
+			return netip.AddrPort{}, err
+		}
+		address = slices.MinFunc(candidates, netip.Addr.Compare) // the same on every host
+	}
+	return netip.AddrPortFrom(address.Unmap(), uint16(port)), nil
+}
+
+// AssignSites returns the host index of each site, by site ID. Sites are assigned
+// round-robin, replicas first, so five hosts or more hold at most one replica each.
+func AssignSites(topology *scenario.Topology, hostCount int) []int {
+	order := slices.Clone(topology.Replicas)
+	for _, site := range topology.Sites {
+		if !slices.Contains(topology.Replicas, site.ID) {
+			order = append(order, site.ID)
+		}
+	}
+	hostIndexes := make([]int, len(order)+1)
+	for position, site := range order {
+		hostIndexes[site] = position % hostCount
+	}
+	return hostIndexes
+}

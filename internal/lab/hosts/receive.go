@@ -1,0 +1,112 @@
+package hosts
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const readBufferSize = 32 << 10
+
+// acceptConnections closes a connection from an unlisted address without reading from it.
+func (g *Group) acceptConnections(listener *net.TCPListener) {
+	context.AfterFunc(g.ctx, func() { _ = listener.Close() })
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			g.cancel(fmt.Errorf("accept a connection from another host: %w", err))
+			return
+		}
+		source, err := netip.ParseAddrPort(connection.RemoteAddr().String())
+		if err != nil || !slices.ContainsFunc(g.options.Addresses, func(listed netip.AddrPort) bool { return listed.Addr() == source.Addr() }) {
+			_ = connection.Close()
+			continue
+		}
+		g.workers.Go(func() { g.serveConnection(connection, source.Addr()) })
+	}
+}
+
+func (g *Group) serveConnection(connection net.Conn, source netip.Addr) {
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+
+	helloTimer := time.AfterFunc(g.options.SilenceTimeout, cancel)
+	_, hello, err := readFrame(connection, nil, helloSize)
+	if !helloTimer.Stop() || err != nil {
+		return
+	}
+	p, err := g.verifyHello(hello, source)
+	if err != nil {
+		_, _ = connection.Write(appendFrame(nil, kindHello, []byte(err.Error()))) // the dialer reports it
+		return
+	}
+	if _, err := connection.Write(appendFrame(nil, kindHello, nil)); err != nil {
+		return
+	}
+	context.AfterFunc(p.ctx, cancel)
+	p.markLost(g.readFrames(p, bufio.NewReaderSize(connection, readBufferSize)))
+}
+
+func (g *Group) verifyHello(hello []byte, source netip.Addr) (*peer, error) {
+	var version, index int64
+	if err := decodeIntegers(hello, &version, &index); err != nil {
+		return nil, err
+	}
+	switch {
+	case version != protocolVersion:
+		return nil, fmt.Errorf("lab protocol version %d, expected %d", version, protocolVersion)
+	case !bytes.HasSuffix(hello, g.options.RunDigest[:]):
+		return nil, errors.New("the scenario, seed, scale, strategy, tick interval or host count differs")
+	case index < 0 || index >= int64(len(g.peers)) || g.peers[index] == nil || g.options.Addresses[index].Addr() != source:
+		return nil, fmt.Errorf("host index %d does not belong to address %s", index, source)
+	case g.peers[index].isConnected.Swap(true):
+		return nil, fmt.Errorf("host index %d is already in use", index)
+	}
+	return g.peers[index], nil
+}
+
+func (g *Group) readFrames(p *peer, reader *bufio.Reader) error {
+	var buffer []byte
+	for {
+		kind, payload, err := readFrame(reader, buffer, maxFrameSize)
+		if err != nil {
+			return err
+		}
+		if kind != KindPacket && p.silenceTimer != nil {
+			p.silenceTimer.Reset(g.options.SilenceTimeout)
+		}
+		if err := g.handleFrame(p, kind, payload); err != nil {
+			return fmt.Errorf("frame of kind %d: %w", kind, err)
+		}
+		buffer = payload
+	}
+}
+
+func (g *Group) handleFrame(p *peer, kind Kind, payload []byte) error {
+	switch kind {
+	case kindClockRequest:
+		return g.answerClockRequest(p, payload)
+	case kindClockReply:
+		return g.handleClockReply(p, payload)
+	case kindBarrierArrival, kindBarrierRelease:
+		var value int64
+		if err := decodeIntegers(payload, &value); err != nil {
+			return err
+		}
+		select {
+		case p.barrierValues <- value:
+			return nil
+		default:
+			return errors.New("second value for one barrier")
+		}
+	default:
+		return g.handler(p.index, kind, payload)
+	}
+}
