@@ -24,14 +24,14 @@ type Reader struct {
 	receiveOnce   func(descriptor uintptr)
 }
 
-// NewReader returns a Reader for up to batchSize messages per call. It discards
-// messages that are longer than messageSize bytes.
+// NewReader returns a Reader for up to batchSize messages per call. A message
+// that is longer than messageSize bytes is returned with an empty payload.
 func (s *Socket) NewReader(batchSize, messageSize int) *Reader {
 	r := &Reader{
 		socket:      s,
 		payloads:    make([]byte, batchSize*messageSize),
 		messageSize: messageSize,
-		messages:    make([]Message, 0, batchSize),
+		messages:    make([]Message, batchSize),
 	}
 	r.headers, r.storage = newMessageHeaders(batchSize)
 	for index := range r.headers {
@@ -75,14 +75,15 @@ func (r *Reader) decodeBatch(err error) ([]Message, error) {
 		r.receivedCount = 0
 		return nil, r.socket.wrapError("recvmmsg", err)
 	}
-	messages := r.messages
-	for index := range r.receivedCount {
-		if header, storage := &r.headers[index], &r.storage[index]; header.Flags&unix.MSG_TRUNC == 0 {
-			payload := r.payloads[index*r.messageSize:][:header.length:r.messageSize]
-			message := Message{Payload: payload, Remote: storage.address.decode()}
-			message.parseControl(storage.control[:header.Controllen])
-			messages = append(messages, message)
+	messages := r.messages[:r.receivedCount]
+	for index := range messages {
+		header, storage := &r.headers[index], &r.storage[index]
+		if header.Flags&unix.MSG_TRUNC != 0 {
+			header.length = 0
 		}
+		payload := r.payloads[index*r.messageSize:][:header.length:r.messageSize]
+		messages[index] = Message{Payload: payload, Remote: storage.address.decode()}
+		messages[index].parseControl(storage.control[:header.Controllen])
 		r.resetHeader(index)
 	}
 	if r.socket.sources != nil {

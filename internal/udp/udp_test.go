@@ -121,13 +121,13 @@ func TestRefusedMessageDoesNotAffectItsBatch(t *testing.T) {
 	}
 }
 
-func TestReaderDiscardsOversizedMessage(t *testing.T) {
+func TestReaderDiscardsOversizedPayload(t *testing.T) {
 	socket := listenSocket(t, loopbackOptions)
 	reader := socket.NewReader(4, 100)
-	for size, expectedCount := range map[int]int{100: 1, 101: 0} {
+	for size, expectedSize := range map[int]int{100: 100, 101: 0} {
 		sendMessages(t, socket, Message{Payload: make([]byte, size), Remote: socket.LocalAddr()})
-		if messages, err := reader.Read(); err != nil || len(messages) != expectedCount {
-			t.Errorf("size %d: %d messages (error %v), expected %d", size, len(messages), err, expectedCount)
+		if messages, err := reader.Read(); err != nil || len(messages[0].Payload) != expectedSize {
+			t.Errorf("size %d: messages %v (error %v), expected %d bytes", size, messages, err, expectedSize)
 		}
 	}
 }
