@@ -1,0 +1,100 @@
+package player
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+// editLabelValue is the value of the label whose key is an edit's ID.
+const editLabelValue = "lab"
+
+// plannedEdit is one repeat of an edit event.
+type plannedEdit struct {
+	time       time.Duration
+	eventIndex int
+	edit       *config.Edit
+}
+
+// EditResult is the gateway's reply to Client.SubmitEdit.
+type EditResult struct {
+	ID      config.EditID
+	Outcome history.EditOutcome
+	Version uint64 // of an acknowledged edit
+	Detail  string // the cause of any other outcome
+}
+
+func (s *Site) planEdits() error {
+	for _, event := range s.options.Scenario.Events {
+		if event.Action != scenario.ActionEdit || event.Sites[0] != s.options.Site {
+			continue
+		}
+		editTime := event.Start
+		for repeat := 0; repeat < event.Edit.Repeat && editTime < s.options.Scenario.EndTime(); repeat++ {
+			id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeat))
+			edit, err := SignEdit(s.options.Scenario, s.options.Genesis, event.Edit, id, time.Unix(0, int64(editTime)).UTC())
+			if err != nil {
+				return fmt.Errorf("sign the edit of events[%d]: %w", event.Index, err)
+			}
+			s.plannedEdits = append(s.plannedEdits, plannedEdit{time: editTime, eventIndex: event.Index, edit: edit})
+			editTime += event.Edit.Every
+		}
+	}
+	slices.SortStableFunc(s.plannedEdits, func(a, b plannedEdit) int { return cmp.Compare(a.time, b.time) })
+	return nil
+}
+
+// SignEdit returns one repeat of an edit event. It sets the event's fields and adds id as a key of the policy's labels.
+func SignEdit(s *scenario.Scenario, genesis *config.Config, edit *scenario.Edit, id config.EditID, signTime time.Time) (*config.Edit, error) {
+	spec := edit.Policy
+	spec.Labels = map[string]string{string(id): editLabelValue}
+	maps.Copy(spec.Labels, edit.Policy.Labels)
+	return config.NewPolicyEdit(genesis, s.OperatorKey(), id, signTime, spec)
+}
+
+func (s *Site) getNextEditTime() time.Duration {
+	if len(s.plannedEdits) == 0 {
+		return scenario.Forever
+	}
+	return s.plannedEdits[0].time
+}
+
+func (s *Site) submitDueEdits(now time.Duration) {
+	for s.getNextEditTime() <= now {
+		planned := s.plannedEdits[0]
+		s.plannedEdits = s.plannedEdits[1:]
+		s.pendingEdits = append(s.pendingEdits, history.Edit{ID: string(planned.edit.ID), Event: planned.eventIndex, RequestTime: now})
+		if s.isStopped {
+			s.abandonPendingEdits(now, "the gateway is stopped")
+		} else {
+			s.options.Client.SubmitEdit(planned.edit)
+		}
+	}
+}
+
+// HandleEditResult records the end of a submitted edit. It ignores an edit that has already ended.
+func (s *Site) HandleEditResult(now time.Duration, result EditResult) {
+	index := slices.IndexFunc(s.pendingEdits, func(edit history.Edit) bool { return edit.ID == string(result.ID) })
+	if index < 0 {
+		return
+	}
+	edit := s.pendingEdits[index]
+	s.pendingEdits = slices.Delete(s.pendingEdits, index, index+1)
+	edit.ReplyTime, edit.Outcome, edit.Version, edit.Detail = now, result.Outcome, result.Version, result.Detail
+	s.options.Recorder.RecordEdit(edit)
+}
+
+// HasPendingEdits reports whether a submitted edit is unanswered.
+func (s *Site) HasPendingEdits() bool { return len(s.pendingEdits) > 0 }
+
+func (s *Site) abandonPendingEdits(now time.Duration, cause string) {
+	for s.HasPendingEdits() {
+		s.HandleEditResult(now, EditResult{ID: config.EditID(s.pendingEdits[0].ID), Outcome: history.EditUnknown, Detail: cause})
+	}
+}

@@ -1,0 +1,180 @@
+package player
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/traffic"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// restoreTimeout is how long after a restart the client waits for the gateway to get a flow back from its peer.
+const restoreTimeout = 5 * time.Second
+
+type flowState uint8
+
+const (
+	flowPending flowState = iota // waits for its first decision
+	flowPlaced
+	flowLost // was placed when the gateway was killed, and may be restored
+)
+
+// liveFlow is a flow that the site opened and has not closed.
+type liveFlow struct {
+	number        uint32
+	state         flowState
+	elastic       bool
+	path          mesh.Path // zero unless state is flowPlaced
+	gatewayFlowID uint64
+	rate          units.Rate
+	end           time.Duration
+	hasEnded      bool // Advance has passed end
+}
+
+func (s *Site) openFlow(now time.Duration, planned traffic.Flow) {
+	number := s.options.Recorder.RecordFlow(history.Flow{
+		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate, Elastic: planned.Elastic,
+		RequestTime: now, EndTime: max(planned.End, now),
+	})
+	flow := &liveFlow{number: number, rate: planned.Rate, elastic: planned.Elastic, end: planned.End}
+	if s.isStopped {
+		s.abortFlow(now, flow)
+		return
+	}
+	s.flows[number] = flow
+	heap.Push(&s.flowEnds, flow)
+	s.options.Client.OpenFlow(OpenRequest{
+		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}),
+		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate,
+	})
+}
+
+// HandleFlowEvent records a reply or notification of the gateway, about an own
+// or an inbound flow. gatewayFlowID is the ID that the gateway uses for the flow.
+func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
+	if event.Source != s.options.Site {
+		s.options.Recorder.RecordFlowEvent(event)
+		return
+	}
+	flow := s.flows[event.Number]
+	if flow == nil {
+		if event.Kind == history.FlowBound { // restored after its end, or after restoreTimeout
+			s.options.Client.CloseFlow(gatewayFlowID)
+		}
+		return
+	}
+	s.options.Recorder.RecordFlowEvent(event)
+	if event.Kind == history.FlowRefused || event.Kind == history.FlowRemoved {
+		s.deleteFlow(flow)
+		return
+	}
+	flow.state, flow.gatewayFlowID = flowPlaced, gatewayFlowID
+	if flow.hasEnded {
+		s.closeFlow(flow)
+		return
+	}
+	if event.Kind == history.FlowBound {
+		s.options.Client.ClaimFlow(gatewayFlowID, flow.rate)
+	}
+	s.setFlowPath(flow, event.Path)
+}
+
+// endDueFlows closes the flows whose planned end has passed. A pending flow is closed when its decision arrives.
+func (s *Site) endDueFlows(now time.Duration) {
+	for s.flowEnds.getFirstEnd() <= now {
+		flow := s.flowEnds[0]
+		heap.Pop(&s.flowEnds)
+		flow.hasEnded = true
+		if s.flows[flow.number] != nil && flow.state != flowPending {
+			s.closeFlow(flow)
+		}
+	}
+}
+
+func (s *Site) closeFlow(flow *liveFlow) {
+	if flow.state == flowPlaced {
+		s.options.Client.CloseFlow(flow.gatewayFlowID)
+	}
+	s.deleteFlow(flow)
+}
+
+func (s *Site) abortFlow(now time.Duration, flow *liveFlow) {
+	s.recordOwnEvent(now, flow, history.FlowAborted)
+	s.deleteFlow(flow)
+}
+
+func (s *Site) deleteFlow(flow *liveFlow) {
+	s.setFlowPath(flow, mesh.Path{})
+	delete(s.flows, flow.number)
+}
+
+// markFlowsLost handles the end of the gateway's process.
+func (s *Site) markFlowsLost(now time.Duration) {
+	for _, number := range slices.Sorted(maps.Keys(s.flows)) {
+		switch flow := s.flows[number]; flow.state {
+		case flowPending:
+			s.abortFlow(now, flow)
+		case flowPlaced:
+			flow.state = flowLost
+			s.recordOwnEvent(now, flow, history.FlowRemoved)
+			s.setFlowPath(flow, mesh.Path{})
+		case flowLost:
+		}
+	}
+}
+
+func (s *Site) abortLostFlows(now time.Duration) {
+	for _, number := range slices.Sorted(maps.Keys(s.flows)) {
+		if flow := s.flows[number]; flow.state == flowLost {
+			s.abortFlow(now, flow)
+		}
+	}
+}
+
+func (s *Site) recordOwnEvent(now time.Duration, flow *liveFlow, kind history.FlowEventKind) {
+	id := history.FlowID{Source: s.options.Site, Number: flow.number}
+	s.options.Recorder.RecordFlowEvent(history.FlowEvent{Time: now, FlowID: id, Kind: kind})
+}
+
+// setFlowPath moves the load of flow to path, which is zero for no path.
+func (s *Site) setFlowPath(flow *liveFlow, path mesh.Path) {
+	s.reportLoad(flow, -flow.rate)
+	flow.path = path
+	s.reportLoad(flow, flow.rate)
+}
+
+func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
+	if flow.path == (mesh.Path{}) {
+		return
+	}
+	site := s.options.Site
+	s.options.OnFlowLoad(FlowLoad{Source: site, Path: flow.path, Rate: rate, Elastic: flow.elastic})
+	s.options.OnFlowLoad(FlowLoad{Source: flow.path.Site, Path: flow.path.Reverse(site), Rate: rate, Elastic: flow.elastic})
+}
+
+// flowEndHeap implements heap.Interface, ordered by planned end. It keeps deleted flows until their end.
+type flowEndHeap []*liveFlow
+
+func (h *flowEndHeap) getFirstEnd() time.Duration {
+	if len(*h) == 0 {
+		return scenario.Forever
+	}
+	return (*h)[0].end
+}
+
+func (h *flowEndHeap) Len() int           { return len(*h) }
+func (h *flowEndHeap) Less(i, j int) bool { return (*h)[i].end < (*h)[j].end }
+func (h *flowEndHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *flowEndHeap) Push(flow any)      { *h = append(*h, flow.(*liveFlow)) }
+
+func (h *flowEndHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	flow := (*h)[lastIndex]
+	*h = slices.Delete(*h, lastIndex, lastIndex+1)
+	return flow
+}

@@ -1,0 +1,40 @@
+package player
+
+import (
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// A lab flow's tuple only identifies it: the request names the policy and the destination.
+// The source address is 10.0.0.0 plus the source's site ID, and the two ports hold the flow's number.
+const sourceNetwork = 10
+
+var destinationAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
+
+func encodeTuple(id history.FlowID) policy.FiveTuple {
+	sourceAddress := netip.AddrFrom4([4]byte{sourceNetwork, byte(id.Source >> 16), byte(id.Source >> 8), byte(id.Source)})
+	return policy.FiveTuple{
+		Protocol:    policy.ProtocolUDP,
+		Source:      netip.AddrPortFrom(sourceAddress, uint16(id.Number>>16)),
+		Destination: netip.AddrPortFrom(destinationAddress, uint16(id.Number)),
+	}
+}
+
+// DecodeTuple returns the flow whose OpenRequest.Tuple is tuple or its reverse.
+// It returns false for the tuple of a flow that no Site opened.
+func DecodeTuple(tuple policy.FiveTuple) (history.FlowID, bool) {
+	if tuple.Source.Addr() == destinationAddress {
+		tuple = tuple.Reverse()
+	}
+	if tuple.Destination.Addr() != destinationAddress || !tuple.Source.Addr().Is4() {
+		return history.FlowID{}, false
+	}
+	octets := tuple.Source.Addr().As4()
+	return history.FlowID{
+		Source: mesh.SiteID(octets[1])<<16 | mesh.SiteID(octets[2])<<8 | mesh.SiteID(octets[3]),
+		Number: uint32(tuple.Source.Port())<<16 | uint32(tuple.Destination.Port()),
+	}, octets[0] == sourceNetwork
+}
