@@ -15,12 +15,12 @@ const MaxUplinks = 4
 // Path is one tunnel, or two tunnels through a relay, as seen from the local site.
 // The zero value means "no path".
 type Path struct {
-	Site     SiteID      // the remote site
-	Relay    SiteID      // 0 on a direct path
-	Local    UplinkIndex // the local site's uplink
-	Remote   UplinkIndex // the remote site's uplink
-	RelayIn  UplinkIndex // the relay's uplink that faces the local site; 0 on a direct path
-	RelayOut UplinkIndex // the relay's uplink that faces the remote site; 0 on a direct path
+	Site     SiteID      `json:"site"`                // the remote site
+	Relay    SiteID      `json:"relay,omitempty"`     // 0 on a direct path
+	Local    UplinkIndex `json:"local"`               // the local site's uplink
+	Remote   UplinkIndex `json:"remote"`              // the remote site's uplink
+	RelayIn  UplinkIndex `json:"relay_in,omitempty"`  // the relay's uplink that faces the local site; 0 on a direct path
+	RelayOut UplinkIndex `json:"relay_out,omitempty"` // the relay's uplink that faces the remote site; 0 on a direct path
 }
 
 // IsRelayed reports whether p crosses a relay.
@@ -46,6 +46,6 @@ func (p Path) SecondLeg() Path {
 
 // Destination is the target of a flow. Exactly one field is non-zero.
 type Destination struct {
-	Site    SiteID
-	Service ServiceID
+	Site    SiteID    `json:"site,omitempty"`
+	Service ServiceID `json:"service,omitempty"`
 }
