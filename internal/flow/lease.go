@@ -1,0 +1,82 @@
+package flow
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// OrphanTimeout is how long a flow outlives its client, and how long a restored flow waits for one.
+	OrphanTimeout = 30 * time.Second
+
+	// The sweep visits workLimit flows per step.
+	sweepStepInterval = 50 * time.Millisecond
+	sweepPassInterval = time.Second
+)
+
+// ClientID identifies a connected client. It is never 0.
+type ClientID uint32
+
+// Lease states when an owned flow expires. With the zero value it never does.
+type Lease struct {
+	Client   ClientID      // if set, the flow expires OrphanTimeout after RemoveClient
+	Duration time.Duration // if set, the flow expires after this time
+}
+
+// AddClient registers a client that can hold flows.
+func (t *Table) AddClient() ClientID {
+	t.lastClient = max(t.lastClient+1, 1)
+	t.clients[t.lastClient] = struct{}{}
+	return t.lastClient
+}
+
+// RemoveClient starts the expiry of the flows that client holds.
+func (t *Table) RemoveClient(client ClientID) { delete(t.clients, client) }
+
+// Renew replaces the lease of an owned flow.
+func (t *Table) Renew(now mesh.Time, id ID, lease Lease) error {
+	flow, err := t.getOwnedFlow(id)
+	if err == nil {
+		flow.setLease(now, lease)
+	}
+	return err
+}
+
+func (f *Flow) setLease(now mesh.Time, lease Lease) {
+	f.client, f.expirySecond = lease.Client, 0
+	if lease.Duration > 0 {
+		f.limitLifetime(now.Add(lease.Duration))
+	}
+}
+
+// limitLifetime makes the flow expire at expiry, rounded up to a second, unless it expires earlier.
+func (f *Flow) limitLifetime(expiry mesh.Time) {
+	if second := toSecond(expiry) + 1; f.expirySecond == 0 || second < f.expirySecond {
+		f.expirySecond = second
+	}
+}
+
+func toSecond(reading mesh.Time) uint32 { return uint32(reading / mesh.Time(time.Second)) }
+
+func (t *Table) sweepExpiredFlows(now mesh.Time) {
+	currentSecond := toSecond(now)
+	t.sweepCursor = t.Scan(t.sweepCursor, func(flow *Flow) bool {
+		if _, isConnected := t.clients[flow.client]; flow.client != 0 && !isConnected {
+			flow.client = 0
+			flow.limitLifetime(now.Add(OrphanTimeout))
+		}
+		switch {
+		case flow.expirySecond == 0 || currentSecond < flow.expirySecond:
+		case flow.state == stateInbound:
+			t.unbindFlow(now, t.peerBySite[flow.path.Site], flow, CauseExpired)
+		default:
+			t.closeFlow(now, flow, CauseExpired)
+		}
+		return true
+	})
+	t.sweepTime = now.Add(sweepStepInterval)
+	if t.sweepCursor == 0 {
+		t.sweepTime = now.Add(sweepPassInterval)
+	}
+}

@@ -1,0 +1,132 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// dwellTime exceeds the promised minimum by more than two machines' clocks drift apart in that time.
+	dwellTime = mesh.MinDwellTime + 100*time.Millisecond
+	// maxMoveDelay is the age at which the decision of an unfinished MoveGroup is discarded.
+	maxMoveDelay = time.Second
+)
+
+// groupMove is the remainder of a MoveGroup call.
+type groupMove struct {
+	decision Decision
+	cursor   int // the flows at lower indexes remain
+}
+
+// Move applies decision to an owned flow and reports whether the flow changed paths.
+// It refuses within the dwell time unless the reason is ReasonPathFailed.
+func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
+	if flow.group == nil || !isPathChange(flow.group, decision) || !flow.mayMove(now, decision.Reason) {
+		return false
+	}
+	stampedDecision := t.stampDecision(now, decision)
+	t.moveFlow(now, flow, t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service}), &stampedDecision)
+	return true
+}
+
+// MoveGroup is Move for every flow of group. Beyond workLimit flows per wake-up, the
+// following calls of Advance continue it, critical policies first. Another call replaces
+// the decision. If the decision becomes stale, the move stops and IsMoving becomes false.
+func (t *Table) MoveGroup(now mesh.Time, group *Group, decision mesh.Decision) {
+	if group.Len() == 0 || !isPathChange(group, decision) {
+		return
+	}
+	wasQueued := group.IsMoving()
+	group.move = &groupMove{decision: t.stampDecision(now, decision), cursor: group.Len()}
+	if group.Policy.IsCritical() || len(t.criticalMoves) == 0 {
+		t.continueGroupMove(now, group)
+	}
+	switch {
+	case wasQueued || !group.IsMoving():
+	case group.Policy.IsCritical():
+		t.criticalMoves, t.deadline = append(t.criticalMoves, group), now
+	default:
+		t.otherMoves, t.deadline = append(t.otherMoves, group), now
+	}
+}
+
+func isPathChange(group *Group, decision mesh.Decision) bool {
+	return decision.Path.Site != 0 && decision.Path != group.Path
+}
+
+func (f *Flow) mayMove(now mesh.Time, reason mesh.Reason) bool {
+	return reason == mesh.ReasonPathFailed || now >= f.dwellEnd
+}
+
+// continueGroupMoves spends the rest of this wake-up's budget and then renews it.
+func (t *Table) continueGroupMoves(now mesh.Time) {
+	for _, queue := range [...]*[]*Group{&t.criticalMoves, &t.otherMoves} {
+		for len(*queue) > 0 && t.moveBudget > 0 {
+			if group := (*queue)[0]; group.IsMoving() {
+				t.continueGroupMove(now, group)
+			} else {
+				popFront(queue)
+			}
+		}
+	}
+	t.moveBudget = workLimit
+}
+
+func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
+	if t.moveBudget == 0 {
+		return
+	}
+	move, decision := group.move, group.move.decision
+	delay := now.Sub(decision.Time)
+	decision.Time = now
+	if decision.MeasurementAge > 0 {
+		decision.MeasurementAge += delay
+	}
+	if delay > maxMoveDelay || decision.MeasurementAge > mesh.MaxMeasurementAge || decision.Version != t.config.Version {
+		group.move = nil
+		return
+	}
+
+	target := t.getGroup(now, groupKey{decision.Path, group.key.policy, group.key.service})
+	move.cursor = min(move.cursor, group.Len())
+	flowCount := min(move.cursor, t.moveBudget)
+	t.moveBudget -= flowCount
+	if decision.Reason == mesh.ReasonPathFailed {
+		target.flows = slices.Grow(target.flows, flowCount)
+		target.peer.urgentQueue = slices.Grow(target.peer.urgentQueue, flowCount)
+	}
+	for range flowCount {
+		move.cursor--
+		if flow := group.flows[move.cursor]; flow.mayMove(now, decision.Reason) {
+			t.moveFlow(now, flow, target, &decision)
+		}
+	}
+	if move.cursor == 0 {
+		group.move = nil
+	}
+}
+
+func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Decision) {
+	event := Event{Kind: EventMoved, PreviousPath: flow.path}
+	event.Decision.MeasurementAge = decision.MeasurementAge
+	if previousPeer := flow.group.peer; previousPeer != target.peer {
+		if flow.hasFlag(flagPeerMayKnow) {
+			t.enqueueCloseOfID(now, previousPeer, flow.id)
+		}
+		flow.flags = 0
+	}
+	t.leaveGroup(now, flow)
+	flow.setDecision(decision)
+	flow.dwellEnd = mesh.Never
+	t.joinGroup(now, flow, target)
+	t.enqueueDecision(now, target.peer, flow, mesh.Urgent)
+	t.emitEvent(now, flow, event)
+}
+
+// setDwellEnd sets when the dwell time of a placed flow expires.
+func (f *Flow) setDwellEnd(dwellEnd mesh.Time) {
+	f.dwellEnd = dwellEnd
+	f.group.earliestDwellEnd = min(f.group.earliestDwellEnd, dwellEnd)
+}

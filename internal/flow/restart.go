@@ -1,0 +1,133 @@
+package flow
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// handBackTimeout bounds the wait for a peer's hand-back.
+const handBackTimeout = time.Second
+
+// HandlePeerRestart transmits the owned flows of site again, and hands back those that site owned.
+func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
+	peer := t.peerBySite[site]
+	if peer == nil {
+		return
+	}
+	peer.bootNonce, peer.receiveFloor, peer.receiveBase, peer.receiveTime = 0, 0, 0, now
+	peer.tombstones, peer.handBackCount = tombstoneSet{}, len(peer.inbound)
+	for _, flow := range peer.inbound {
+		flow.sequence = 0
+		flow.flags |= flagHandingBack
+	}
+	t.resyncPeer(now, peer)
+}
+
+func (p *peer) stopHandBack(flow *Flow) {
+	if flow.hasFlag(flagHandingBack) {
+		flow.flags &^= flagHandingBack
+		p.handBackCount--
+	}
+}
+
+// awaitHandBack reports whether a new flow with a tuple must wait, because a site of destination
+// may hold that tuple from before the local restart: placing it anew could change its path within
+// the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
+func (t *Table) awaitHandBack(now mesh.Time, destination mesh.Destination) bool {
+	if now.Sub(t.bootTime) >= dwellTime {
+		return false
+	}
+	sites := []mesh.SiteID{destination.Site}
+	if destination.Service != 0 {
+		sites = t.config.Service(destination.Service).Sites
+	}
+	mustWait := false
+	for _, site := range sites {
+		if site == t.site {
+			continue
+		}
+		peer := t.getPeer(now, site)
+		if peer.handBackDeadline == 0 {
+			peer.handBackDeadline, peer.needsKeepalive = now.Add(handBackTimeout), true
+			t.scheduleFlushByUrgency(now, peer, mesh.Urgent)
+		}
+		mustWait = mustWait || peer.isAwaitingHandBack(now)
+	}
+	return mustWait
+}
+
+func (p *peer) isAwaitingHandBack(now mesh.Time) bool { return now < p.handBackDeadline }
+
+// completeHandBack records that peer has no more flows to hand back.
+func (t *Table) completeHandBack(now mesh.Time, peer *peer) {
+	if peer.isAwaitingHandBack(now) {
+		t.hasPendingBacklog, t.deadline = true, now
+	}
+	peer.handBackDeadline = now
+}
+
+// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding.
+func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) {
+	id, decision, tuple := ID(record.ID), decodeDecision(now, peer, record), t.decodeTuple(peer, record)
+	var dwellEnd mesh.Time
+	if record.Decision.HasMoved {
+		dwellEnd = now.Add(min(record.RemainingDwell, dwellTime))
+	}
+	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || len(t.owned) >= t.maxFlows {
+		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
+		return
+	}
+	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
+		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
+		t.enqueueCloseOfID(now, peer, id)
+		return
+	}
+	flow := &Flow{
+		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
+		openTime: now, dwellEnd: dwellEnd, flags: flagPeerMayKnow,
+	}
+	flow.limitLifetime(now.Add(OrphanTimeout))
+	t.addPendingFlow(flow, tuple)
+	t.completeOpen(now, flow, decision, mesh.Routine, EventRestored)
+}
+
+// claimRestoredID reports whether id is handed back for the first time. A
+// retransmitted hand-back must not recreate a flow that has since been closed.
+func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
+	_, isRestored := t.restoredIDs[id]
+	isOfThisBoot := id > ID(t.bootNonce)<<32 && id <= t.lastID
+	if isRestored || isOfThisBoot || id == 0 || t.owned[id] != nil || len(t.restoredIDs) >= t.maxFlows {
+		return false
+	}
+	if t.restoredIDs == nil {
+		t.restoredIDs = make(map[ID]struct{})
+	}
+	t.restoredIDs[id], t.restoreTime = struct{}{}, now
+	return true
+}
+
+// continueAsReopenedFlow transfers a handed-back decision to the flow that a client has opened with the same tuple.
+func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision, dwellEnd mesh.Time) {
+	switch {
+	case flow.state == statePending:
+		flow.dwellEnd = dwellEnd
+		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
+	case flow.path == decision.Path:
+		flow.setDwellEnd(max(flow.dwellEnd, dwellEnd))
+	default: // Its placement was a path change.
+		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
+	}
+}
+
+// hasPath reports whether the configuration defines every site and uplink of path.
+func (t *Table) hasPath(path mesh.Path) bool {
+	hasUplink := func(id mesh.SiteID, uplink mesh.UplinkIndex) bool {
+		site := t.config.Site(id)
+		return site != nil && int(uplink) < len(site.Uplinks)
+	}
+	hasRelay := path.Relay != t.site && path.Relay != path.Site && hasUplink(path.Relay, max(path.RelayIn, path.RelayOut))
+	return hasUplink(t.site, path.Local) && hasUplink(path.Site, path.Remote) && (!path.IsRelayed() || hasRelay)
+}

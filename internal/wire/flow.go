@@ -1,0 +1,290 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/netip"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// The messages of the flow protocol. A changed layout takes a new message type.
+const (
+	MessageFlowUpdate = MessageType(ProtocolFlow) + iota
+	MessageFlowAck
+)
+
+// MaxFlowRecordSize bounds the encoded length of one FlowRecord.
+const MaxFlowRecordSize = 96
+
+// FlowUpdate is the header of a message that carries the current state of some flows.
+//
+//	type (1) | ack urgency (1) | boot nonce (4) | sequence | sequence - floor | sequence - base | records
+//
+// Fields without a size are varints.
+type FlowUpdate struct {
+	AckUrgency mesh.Urgency
+	BootNonce  uint32
+	Sequence   uint64
+	Floor      uint64 // the sender ignores acknowledgements of lower sequence numbers
+	Base       uint64 // the sender transmits all of its flows at this sequence number or a higher one
+}
+
+// FlowRecordKind is the operation of a FlowRecord.
+type FlowRecordKind uint8
+
+const (
+	// FlowBind creates or updates the binding of a flow that the sender owns.
+	FlowBind FlowRecordKind = iota
+	// FlowHandBack returns a flow to the receiver, which owned it before it restarted.
+	FlowHandBack
+	// FlowClose removes a binding. Only the record's ID is encoded.
+	FlowClose
+)
+
+// FlowRecord is the state of one flow, as the sender sees it.
+//
+//	kind and field mask (1) | ID - previous ID (signed)
+//	decision: relay | four uplink indexes (1) | reason and flags (1) | version
+//	class:    policy | service
+//	rate
+//	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
+//	remaining dwell time in milliseconds, in a FlowHandBack only
+//
+// A decision, class or rate that the mask omits equals that of the previous record.
+// The first record's ID is relative to the boot nonce shifted left by 32 bits.
+type FlowRecord struct {
+	Kind           FlowRecordKind
+	ID             uint64
+	Decision       FlowDecision
+	Policy         uint32
+	Service        mesh.ServiceID
+	Rate           uint64    // bit/s
+	Tuple          FlowTuple // zero if the flow has none, or the receiver has acknowledged it
+	RemainingDwell time.Duration
+}
+
+// FlowDecision is the part of a FlowRecord that a move changes.
+type FlowDecision struct {
+	Version     uint64
+	Path        mesh.Path // Site is 0: the remote site is the receiver
+	Reason      mesh.Reason
+	Provisional bool
+	HasMoved    bool
+}
+
+// FlowTuple is a 5-tuple without pointers. IPv4 addresses are IPv4-mapped.
+type FlowTuple struct {
+	Source, Destination         [16]byte
+	SourcePort, DestinationPort uint16
+	Protocol                    uint8
+}
+
+const (
+	flowKindMask    = 0x03
+	flowHasDecision = 0x04
+	flowHasClass    = 0x08
+	flowHasRate     = 0x10
+	flowHasTuple    = 0x20
+	flowTupleIsIPv4 = 0x40
+
+	flowReasonMask    = 0x3f
+	flowIsProvisional = 0x40
+	flowHasMoved      = 0x80
+
+	ipv4MappedPrefixLength = 12
+)
+
+// FlowUpdateWriter encodes update messages into a buffer that it reuses. The zero value is ready for Reset.
+type FlowUpdateWriter struct {
+	message  []byte
+	previous FlowRecord
+}
+
+// Reset starts a message with header.
+func (w *FlowUpdateWriter) Reset(header FlowUpdate) {
+	message := append(w.message[:0], byte(MessageFlowUpdate), byte(header.AckUrgency))
+	message = binary.BigEndian.AppendUint32(message, header.BootNonce)
+	message = binary.AppendUvarint(message, header.Sequence)
+	message = binary.AppendUvarint(message, header.Sequence-header.Floor)
+	w.message = binary.AppendUvarint(message, header.Sequence-header.Base)
+	w.previous = FlowRecord{ID: uint64(header.BootNonce) << 32}
+}
+
+// Bytes returns the message, which is valid until the next Reset.
+func (w *FlowUpdateWriter) Bytes() []byte { return w.message }
+
+// AppendRecord adds record to the message.
+func (w *FlowUpdateWriter) AppendRecord(record *FlowRecord) {
+	maskOffset, mask, previous := len(w.message), byte(record.Kind), &w.previous
+	w.message = binary.AppendVarint(append(w.message, mask), int64(record.ID-previous.ID))
+	previous.ID = record.ID
+	if record.Kind == FlowClose {
+		return
+	}
+	if record.Decision != previous.Decision {
+		mask, previous.Decision = mask|flowHasDecision, record.Decision
+		w.message = appendFlowDecision(w.message, record.Decision)
+	}
+	if record.Policy != previous.Policy || record.Service != previous.Service {
+		mask, previous.Policy, previous.Service = mask|flowHasClass, record.Policy, record.Service
+		w.message = binary.AppendUvarint(binary.AppendUvarint(w.message, uint64(record.Policy)), uint64(record.Service))
+	}
+	if record.Rate != previous.Rate {
+		mask, previous.Rate = mask|flowHasRate, record.Rate
+		w.message = binary.AppendUvarint(w.message, record.Rate)
+	}
+	if record.Tuple != (FlowTuple{}) {
+		mask |= w.appendTuple(&record.Tuple)
+	}
+	if record.Kind == FlowHandBack {
+		milliseconds := (record.RemainingDwell + time.Millisecond - 1).Milliseconds()
+		w.message = binary.AppendUvarint(w.message, uint64(milliseconds))
+	}
+	w.message[maskOffset] = mask
+}
+
+// appendTuple returns the bits of the field mask that describe tuple.
+func (w *FlowUpdateWriter) appendTuple(tuple *FlowTuple) byte {
+	mask, start := byte(flowHasTuple), 0
+	if netip.AddrFrom16(tuple.Source).Is4In6() && netip.AddrFrom16(tuple.Destination).Is4In6() {
+		mask, start = mask|flowTupleIsIPv4, ipv4MappedPrefixLength
+	}
+	w.message = binary.BigEndian.AppendUint16(append(w.message, tuple.Protocol), tuple.SourcePort)
+	w.message = binary.BigEndian.AppendUint16(w.message, tuple.DestinationPort)
+	w.message = append(append(w.message, tuple.Source[start:]...), tuple.Destination[start:]...)
+	return mask
+}
+
+func appendFlowDecision(message []byte, decision FlowDecision) []byte {
+	path, reason := decision.Path, byte(decision.Reason)
+	if decision.Provisional {
+		reason |= flowIsProvisional
+	}
+	if decision.HasMoved {
+		reason |= flowHasMoved
+	}
+	message = binary.AppendUvarint(message, uint64(path.Relay))
+	message = append(message, byte(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut), reason)
+	return binary.AppendUvarint(message, decision.Version)
+}
+
+// ParseFlowUpdate decodes an update message and appends its records to records.
+func ParseFlowUpdate(message []byte, records []FlowRecord) (FlowUpdate, []FlowRecord, error) {
+	reader := NewReader(message)
+	reader.ReadUint8()
+	header := FlowUpdate{AckUrgency: mesh.Urgency(readBoundedUvarint(&reader, uint64(mesh.Urgent)))}
+	header.BootNonce = reader.ReadUint32()
+	header.Sequence = reader.ReadUvarint()
+	header.Floor = header.Sequence - readBoundedUvarint(&reader, header.Sequence)
+	header.Base = header.Sequence - readBoundedUvarint(&reader, header.Sequence)
+	previous := FlowRecord{ID: uint64(header.BootNonce) << 32}
+	for reader.Len() > 0 {
+		records = append(records, readFlowRecord(&reader, &previous))
+	}
+	return header, records, reader.Err()
+}
+
+// readFlowRecord updates the fields of previous that the next record may inherit.
+func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
+	mask, zigzagDelta := reader.ReadUint8(), reader.ReadUvarint()
+	previous.ID += zigzagDelta>>1 ^ -(zigzagDelta & 1)
+	kind := FlowRecordKind(mask & flowKindMask)
+	if kind >= FlowClose {
+		reader.failed = reader.failed || mask != byte(FlowClose)
+		return FlowRecord{Kind: FlowClose, ID: previous.ID}
+	}
+	if mask&flowHasDecision != 0 {
+		previous.Decision = readFlowDecision(reader)
+	}
+	if mask&flowHasClass != 0 {
+		previous.Policy = uint32(readBoundedUvarint(reader, math.MaxUint32))
+		previous.Service = mesh.ServiceID(readBoundedUvarint(reader, math.MaxUint32))
+	}
+	if mask&flowHasRate != 0 {
+		previous.Rate = reader.ReadUvarint()
+	}
+	record := *previous
+	record.Kind = kind
+	if mask&flowHasTuple != 0 {
+		record.Tuple = readFlowTuple(reader, mask&flowTupleIsIPv4 != 0)
+	}
+	if kind == FlowHandBack {
+		record.RemainingDwell = time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * time.Millisecond
+	}
+	return record
+}
+
+func readFlowDecision(reader *Reader) FlowDecision {
+	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
+	uplinks, reason := mesh.UplinkIndex(reader.ReadUint8()), reader.ReadUint8()
+	return FlowDecision{
+		Path:        mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3},
+		Reason:      mesh.Reason(reason & flowReasonMask),
+		Provisional: reason&flowIsProvisional != 0,
+		HasMoved:    reason&flowHasMoved != 0,
+		Version:     reader.ReadUvarint(),
+	}
+}
+
+func readFlowTuple(reader *Reader, isIPv4 bool) FlowTuple {
+	tuple := FlowTuple{Protocol: reader.ReadUint8(), SourcePort: reader.ReadUint16(), DestinationPort: reader.ReadUint16()}
+	start := 0
+	if isIPv4 {
+		mappedPrefix := netip.IPv4Unspecified().As16()
+		start, tuple.Source, tuple.Destination = ipv4MappedPrefixLength, mappedPrefix, mappedPrefix
+	}
+	copy(tuple.Source[start:], reader.ReadBytes(len(tuple.Source)-start))
+	copy(tuple.Destination[start:], reader.ReadBytes(len(tuple.Destination)-start))
+	return tuple
+}
+
+// readBoundedUvarint fails the reader if the value exceeds maximum.
+func readBoundedUvarint(reader *Reader, maximum uint64) uint64 {
+	value := reader.ReadUvarint()
+	if value > maximum {
+		reader.failed = true
+		return 0
+	}
+	return value
+}
+
+// FlowAck acknowledges one update message.
+//
+//	type (1) | hand-back pending (1) | boot nonce (4) | sequence | indexes of refused records
+type FlowAck struct {
+	IsHandingBack  bool // the sender has flows of the receiver's previous boot that it has not delivered yet
+	BootNonce      uint32
+	Sequence       uint64
+	RefusedRecords []int // indexes of the bindings that exceeded the table limit
+}
+
+// AppendFlowAck appends the encoding of ack to message.
+func AppendFlowAck(message []byte, ack FlowAck) []byte {
+	var handBackFlag byte
+	if ack.IsHandingBack {
+		handBackFlag = 1
+	}
+	message = binary.BigEndian.AppendUint32(append(message, byte(MessageFlowAck), handBackFlag), ack.BootNonce)
+	message = binary.AppendUvarint(message, ack.Sequence)
+	for _, index := range ack.RefusedRecords {
+		message = binary.AppendUvarint(message, uint64(index))
+	}
+	return message
+}
+
+// ParseFlowAck decodes an acknowledgement.
+func ParseFlowAck(message []byte) (FlowAck, error) {
+	reader := NewReader(message)
+	reader.ReadUint8()
+	ack := FlowAck{IsHandingBack: readBoundedUvarint(&reader, 1) == 1, BootNonce: reader.ReadUint32(), Sequence: reader.ReadUvarint()}
+	for reader.Len() > 0 {
+		ack.RefusedRecords = append(ack.RefusedRecords, int(readBoundedUvarint(&reader, math.MaxUint16)))
+	}
+	if err := reader.Err(); err != nil {
+		return FlowAck{}, fmt.Errorf("flow acknowledgement: %w", err)
+	}
+	return ack, nil
+}
