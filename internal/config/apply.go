@@ -70,7 +70,7 @@ func (t *transaction) applyOperation(operation Operation) error {
 	switch operation.Kind {
 	case KindPolicy:
 		if operation.Action == ActionReorder && operation.Name == "" {
-			return t.policies.reorderPolicies(operation.Order)
+			return t.policies.reorderPolicies(operation.Order, operation.PreviousOrder)
 		}
 		return entryTable[policy.Spec]{t.policies.getPolicy, t.policies.putPolicy, t.policies.deletePolicy}.applyOperation(operation)
 	case KindSite:
@@ -136,7 +136,7 @@ func (t entryTable[Spec]) applyOperation(operation Operation) error {
 	case !exists && (action == ActionUpdate || action == ActionDelete):
 		return errors.New("does not exist")
 	}
-	if err := checkPreconditions(spec, operation.Preconditions); err != nil {
+	if err := checkPreconditions(spec, operation); err != nil {
 		return err
 	}
 	if operation.Action == ActionDelete {
@@ -148,13 +148,17 @@ func (t entryTable[Spec]) applyOperation(operation Operation) error {
 	return t.put(spec)
 }
 
-func checkPreconditions[Spec any](spec Spec, preconditions []fields.Field) error {
-	if len(preconditions) == 0 {
+func checkPreconditions[Spec any](spec Spec, operation Operation) error {
+	if operation.Preconditions == nil {
 		return nil
 	}
-	current := fields.NewIndex(fields.Flatten(spec))
+	current, preconditions := fields.Flatten(spec), operation.Preconditions
+	if operation.Action == ActionDelete {
+		preconditions = fields.Diff(current, preconditions)
+	}
+	currentIndex := fields.NewIndex(current)
 	for _, expected := range preconditions {
-		if actual := current.Get(expected.Path); actual != expected {
+		if actual := currentIndex.Get(expected.Path); actual != expected {
 			return fmt.Errorf("%w with a concurrent edit: %s is %s, expected %s", ErrConflict, expected.Path, actual.FormatValue(), expected.FormatValue())
 		}
 	}

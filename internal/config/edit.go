@@ -56,6 +56,7 @@ type Edit struct {
 	Operator   string      `json:"operator"`
 	Time       time.Time   `json:"time"`                 // by the operator's clock; informational
 	Message    string      `json:"message,omitempty"`    // the operator's reason, for the history
+	Source     string      `json:"source,omitempty"`     // the file or the rollback from which the operations were derived
 	IfVersion  uint64      `json:"if_version,omitempty"` // if not 0, the only version to which the edit applies
 	Operations []Operation `json:"operations"`
 
@@ -94,9 +95,12 @@ type Operation struct {
 	// Changes are applied in order.
 	Changes []fields.Field `json:"changes,omitempty"`
 	// Preconditions refuse the edit unless each field has the given state beforehand.
-	Preconditions []fields.Field `json:"preconditions,omitempty"`
+	// For ActionDelete, a non-nil list must also name every field that is set.
+	Preconditions []fields.Field `json:"preconditions,omitzero"`
 	// Order, for ActionReorder, rearranges the named policies within the indexes that they occupy.
 	Order []string `json:"order,omitempty"`
+	// PreviousOrder, if not nil, refuses the edit unless those policies are in this order beforehand.
+	PreviousOrder []string `json:"previous_order,omitempty"`
 }
 
 // SignEdit completes draft with the mesh ID and the name of the operator that has key, and signs it.

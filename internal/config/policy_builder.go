@@ -50,7 +50,7 @@ func (b *policyBuilder) deletePolicy(name string) error {
 	return nil
 }
 
-func (b *policyBuilder) reorderPolicies(names []string) error {
+func (b *policyBuilder) reorderPolicies(names, previousOrder []string) error {
 	var indexes []int
 	var ordered []*policy.Policy
 	for _, name := range names {
@@ -61,6 +61,10 @@ func (b *policyBuilder) reorderPolicies(names []string) error {
 		indexes, ordered = append(indexes, index), append(ordered, b.policies[index])
 	}
 	slices.Sort(indexes)
+	hasName := func(index int, name string) bool { return isSameName(b.policies[index].Name, name) }
+	if previousOrder != nil && !slices.EqualFunc(indexes, previousOrder, hasName) {
+		return fmt.Errorf("%w with a concurrent edit that changed the order", ErrConflict)
+	}
 	for rank, index := range indexes {
 		b.policies[index] = ordered[rank]
 	}
