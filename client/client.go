@@ -16,7 +16,8 @@ const baseURL = "http://localhost"
 
 // Client is a client of one gateway. It is safe for concurrent use.
 type Client struct {
-	Flows pathmeshv1connect.FlowServiceClient
+	Flows  pathmeshv1connect.FlowServiceClient
+	Status pathmeshv1connect.StatusServiceClient
 
 	httpClient *http.Client
 }
@@ -35,7 +36,8 @@ func New(socketPath string) *Client {
 	httpClient := &http.Client{Transport: transport}
 	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
 	return &Client{
-		Flows: pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, withoutGzip),
+		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, withoutGzip),
+		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, withoutGzip),
 
 		httpClient: httpClient,
 	}
