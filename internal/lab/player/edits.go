@@ -98,3 +98,12 @@ func (s *Site) abandonPendingEdits(now time.Duration, cause string) {
 		s.HandleEditResult(now, EditResult{ID: config.EditID(s.pendingEdits[0].ID), Outcome: history.EditUnknown, Detail: cause})
 	}
 }
+
+// NewConfigSample returns the record of a configuration that was read at run time now.
+func NewConfigSample(now time.Duration, current *config.Config) history.ConfigSample {
+	sample := history.ConfigSample{Time: now, Version: current.Version}
+	for _, policy := range current.Policies.All() {
+		sample.Labels = append(sample.Labels, slices.Sorted(maps.Keys(policy.Labels))...)
+	}
+	return sample
+}

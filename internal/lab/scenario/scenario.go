@@ -7,6 +7,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -33,6 +34,11 @@ type Scenario struct {
 
 // EndTime returns the run time at which the run ends.
 func (s *Scenario) EndTime() time.Duration { return s.Warmup + s.Duration }
+
+// HasEdits reports whether any event is an edit.
+func (s *Scenario) HasEdits() bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Action == ActionEdit })
+}
 
 // TrafficClass is one resolved entry of the file's traffic list.
 type TrafficClass struct {
