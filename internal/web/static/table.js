@@ -1,0 +1,38 @@
+// Table rendering. Strings always become text nodes, never markup.
+
+const maxRowCount = 200;
+
+export function createElement(tagName, properties, ...children) {
+  const element = Object.assign(document.createElement(tagName), properties);
+  element.append(...children);
+  return element;
+}
+
+// renderTable shows items in table. A column is {title, getCell(item), numeric}.
+export function renderTable(table, columns, items, emptyText) {
+  const createRow = (tagName, getContent) =>
+    createElement("tr", {}, ...columns.map((column) =>
+      createElement(tagName, { className: column.numeric ? "numeric" : "" }, getContent(column) ?? "–")));
+  if (!table.tHead) {
+    table.createTHead().append(createRow("th", (column) => column.title));
+    table.createTBody();
+  }
+  updateRows(table.tBodies[0], items.slice(0, maxRowCount).map((item) => createRow("td", (column) => column.getCell(item))));
+  const overflowText = items.length > maxRowCount ? `Showing ${maxRowCount} of ${items.length}.` : "";
+  table.createCaption().textContent = items.length === 0 ? emptyText : overflowText;
+}
+
+// updateRows replaces only the cells that changed, which preserves focus and text selection in the others.
+function updateRows(body, rows) {
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((row, rowIndex) => {
+    const currentCells = body.rows[rowIndex]?.cells;
+    if (!currentCells) {
+      body.append(row);
+      return;
+    }
+    [...row.cells].forEach((cell, cellIndex) => {
+      if (!cell.isEqualNode(currentCells[cellIndex])) currentCells[cellIndex].replaceWith(cell);
+    });
+  });
+}

@@ -1,0 +1,110 @@
+// Package web serves a gateway's read-only HTTP interface: the live page, its
+// JSON endpoints, the health checks and the metrics.
+package web
+
+import (
+	"cmp"
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+//go:embed static
+var embeddedFiles embed.FS
+
+// StatusSource is the read-only part of the status API.
+type StatusSource interface {
+	GetStatus(ctx context.Context, request *pathmeshv1.GetStatusRequest) (*pathmeshv1.GetStatusResponse, error)
+	ListPeers(ctx context.Context, request *pathmeshv1.ListPeersRequest) (*pathmeshv1.ListPeersResponse, error)
+	ListPaths(ctx context.Context, request *pathmeshv1.ListPathsRequest) (*pathmeshv1.ListPathsResponse, error)
+	ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error)
+}
+
+// NewServer returns the server for a listener at listenAddress.
+func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handler) *http.Server {
+	staticFiles, _ := fs.Sub(embeddedFiles, "static") // fails only for an invalid path
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(staticFiles))
+	mux.Handle("GET /metrics", limitRate(metrics))
+	mux.Handle("GET /healthz", newHealthHandler(source, false))
+	mux.Handle("GET /readyz", newHealthHandler(source, true))
+	mux.Handle("GET /api/status", newJSONHandler(func(ctx context.Context, _ url.Values) (proto.Message, error) {
+		return source.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
+	}))
+	mux.Handle("GET /api/peers", newJSONHandler(func(ctx context.Context, _ url.Values) (proto.Message, error) {
+		return source.ListPeers(ctx, &pathmeshv1.ListPeersRequest{})
+	}))
+	mux.Handle("GET /api/paths", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		if query.Get("site") == "" {
+			return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("parameter site is required"))
+		}
+		return source.ListPaths(ctx, &pathmeshv1.ListPathsRequest{Site: query.Get("site")})
+	}))
+	mux.Handle("GET /api/events", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		sequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("parameter after: %w", err))
+		}
+		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence})
+	}))
+	return &http.Server{
+		Handler:        guardRequests(listenAddress, mux),
+		ReadTimeout:    10 * time.Second,
+		WriteTimeout:   30 * time.Second,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: 64 << 10,
+	}
+}
+
+func newHealthHandler(source StatusSource, requireReady bool) http.Handler {
+	return limitRate(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch status, err := source.GetStatus(request.Context(), &pathmeshv1.GetStatusRequest{}); {
+		case err != nil:
+			writeError(writer, err)
+		case requireReady && status.NotReadyReason != "":
+			http.Error(writer, status.NotReadyReason, http.StatusServiceUnavailable)
+		default:
+			fmt.Fprintln(writer, "ok")
+		}
+	}))
+}
+
+func newJSONHandler(getMessage func(ctx context.Context, query url.Values) (proto.Message, error)) http.Handler {
+	return limitRate(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		message, err := getMessage(request.Context(), request.URL.Query())
+		var body []byte
+		if err == nil {
+			body, err = protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+		}
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(body)
+	}))
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument:
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case connect.CodeNotFound:
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	default:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
