@@ -1,0 +1,51 @@
+package wire
+
+import "encoding/binary"
+
+// HandshakeID identifies an initiation. The initiator's sequence number replaces the timestamp
+// by which other protocols detect a replayed initiation.
+type HandshakeID struct {
+	BootNonce uint64 // random; identifies one run of the initiator's process
+	Sequence  uint64 // increases with each initiation of that run
+}
+
+// Handshake is the body of an initiation, and of the response, which repeats the initiation's ID.
+//
+//	boot nonce (8), sequence number (varint), Noise message
+type Handshake struct {
+	ID           HandshakeID
+	NoiseMessage []byte
+}
+
+// AppendHandshakeID appends the part of a Handshake that precedes the Noise message to body.
+func AppendHandshakeID(body []byte, id HandshakeID) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(body, id.BootNonce), id.Sequence)
+}
+
+// ParseHandshake decodes body. The result aliases it.
+func ParseHandshake(body []byte) (Handshake, error) {
+	reader := NewReader(body)
+	handshake := Handshake{ID: HandshakeID{BootNonce: reader.ReadUint64(), Sequence: reader.ReadUvarint()}}
+	handshake.NoiseMessage = reader.ReadBytes(reader.Len())
+	return handshake, reader.Err()
+}
+
+// SessionParameters is the encrypted payload of both Noise messages.
+//
+//	boot nonce (8), key ID (1)
+type SessionParameters struct {
+	BootNonce uint64 // of the message's sender
+	KeyID     uint8  // that the message's sender expects in the session's packets
+}
+
+// AppendSessionParameters appends the encoding of parameters to payload.
+func AppendSessionParameters(payload []byte, parameters SessionParameters) []byte {
+	return append(binary.BigEndian.AppendUint64(payload, parameters.BootNonce), parameters.KeyID)
+}
+
+// ParseSessionParameters decodes payload. It ignores trailing bytes, which are reserved for extensions.
+func ParseSessionParameters(payload []byte) (SessionParameters, error) {
+	reader := NewReader(payload)
+	parameters := SessionParameters{BootNonce: reader.ReadUint64(), KeyID: reader.ReadUint8()}
+	return parameters, reader.Err()
+}
