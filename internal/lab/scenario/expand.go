@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
@@ -75,7 +76,7 @@ func (s *Scenario) checkLimits() error {
 		checkLength("regions", len(file.Regions), 1, maxRegionCount),
 		checkLength("carriers", len(file.Carriers), 1, maxTrunkCount/max(len(file.Regions), 1)),
 		checkLength("sites", len(file.Sites), 0, maxSiteCount),
-		checkRange("filler_policy_count", file.FillerPolicyCount, 0, maxFillerPolicyCount),
+		checkRange("filler_policy_count", file.FillerPolicyCount, 0, policy.MaxPolicyCount),
 		checkRange("peers.zipf", file.Peers.Zipf, 0, maxZipfExponent),
 		checkLength("traffic", len(file.Traffic), 0, maxTrafficClassCount),
 		checkLength("events", len(file.Events), 0, maxEventCount),

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"pathmesh.example/pathmesh/internal/yamlfile"
@@ -29,6 +30,13 @@ type Options struct {
 
 // Load expands the scenario file at nameOrPath or, if there is no such file, the built-in scenario of that name.
 func Load(nameOrPath string, options Options) (*Scenario, error) {
+	if nameOrPath == RandomName {
+		data, err := encodeFile(generateFile(getOrDefault(options.Seed, defaultSeed)))
+		if err != nil {
+			return nil, err
+		}
+		return Parse(RandomName, data, options)
+	}
 	document, err := findDocument(nameOrPath, nameOrPath)
 	if err != nil {
 		return nil, err
@@ -47,6 +55,8 @@ func ListBuiltinNames() []string {
 	for index, name := range names {
 		names[index] = strings.TrimSuffix(name, fileExtension)
 	}
+	names = append(names, RandomName)
+	slices.Sort(names)
 	return names
 }
 

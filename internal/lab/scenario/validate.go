@@ -17,7 +17,6 @@ const (
 	maxRegionCount       = 256
 	maxTrunkCount        = 2048 // regions times carriers
 	maxMeanPeerCount     = 1000
-	maxFillerPolicyCount = 10_000
 	maxTrafficClassCount = 1000
 	maxEventCount        = 10_000
 	maxEditRepeatCount   = 100_000

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+// scenarioFlags are the flags of every command that expands a scenario.
+type scenarioFlags struct {
+	command *cobra.Command
+	scale   float64
+	seed    uint64
+}
+
+func addScenarioFlags(command *cobra.Command) *scenarioFlags {
+	flags := &scenarioFlags{command: command}
+	command.Flags().Float64Var(&flags.scale, "scale", 1, "multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
+	command.Flags().Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
+	command.ValidArgsFunction = cobra.FixedCompletions(scenario.ListBuiltinNames(), cobra.ShellCompDirectiveDefault)
+	return flags
+}
+
+// loadScenario expands a scenario file or a built-in scenario.
+func (f *scenarioFlags) loadScenario(nameOrPath string) (*scenario.Scenario, error) {
+	if f.scale == 0 {
+		return nil, errors.New("--scale is 0, expected a positive factor")
+	}
+	options := scenario.Options{Scale: f.scale}
+	if f.command.Flags().Changed("seed") {
+		options.Seed = &f.seed
+	}
+	return scenario.Load(nameOrPath, options)
+}
+
+func newScenarioCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scenario [SCENARIO]",
+		Short: "List the built-in scenarios, or validate one and print it as a self-contained file",
+		Example: `  pathmesh-lab scenario
+  pathmesh-lab scenario herd > my-herd.yaml
+  pathmesh-lab scenario random --seed 7`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addScenarioFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 {
+			_, err := fmt.Fprintln(command.OutOrStdout(), strings.Join(scenario.ListBuiltinNames(), "\n"))
+			return err
+		}
+		expanded, err := flags.loadScenario(arguments[0])
+		if err != nil {
+			return err
+		}
+		_, err = command.OutOrStdout().Write(expanded.Source())
+		return err
+	}
+	return command
+}
