@@ -42,6 +42,7 @@ type Log struct {
 	size     int // bytes of the file that are valid; 0 if the next write must be a Rewrite
 	checksum checksum
 	marked   bool
+	corrupt  bool
 }
 
 // OpenLog returns the log called name with its longest valid prefix of records.
@@ -85,6 +86,7 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 		record := reader.ReadBytes(int(reader.ReadUint32()))
 		current = current.extend(record)
 		if !bytes.Equal(reader.ReadBytes(checksumSize), current[:]) {
+			l.corrupt = reader.Len() > 0 && len(record) > 0 // a torn write is at the end of the file, or is zeros
 			break
 		}
 		records = append(records, record)
@@ -99,6 +101,9 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 
 // IsMarked reports whether a marker proves that the log holds every record written since Mark.
 func (l *Log) IsMarked() bool { return l.marked }
+
+// IsCorrupt reports whether OpenLog found damage that an interrupted write does not explain.
+func (l *Log) IsCorrupt() bool { return l.corrupt }
 
 // Mark writes the marker now and after every later write. The log must have a record.
 func (l *Log) Mark() error {

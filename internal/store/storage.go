@@ -19,3 +19,12 @@ type Storage interface {
 	// WriteMarker atomically sets the runtime marker of a data file. It may retain marker.
 	WriteMarker(name string, marker []byte) error
 }
+
+// CheckWritable returns an error unless the data directory takes a durable write of 64 KiB.
+func CheckWritable(storage Storage) error {
+	const name, size = "write-check", 64 << 10
+	if err := storage.ReplaceFile(name, make([]byte, size)); err != nil {
+		return err
+	}
+	return storage.ReplaceFile(name, nil)
+}

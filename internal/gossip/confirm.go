@@ -1,0 +1,205 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// State tells whether the active version is at least as new as every version that this gateway ever applied.
+type State uint8
+
+const (
+	// StateCatchingUp means that the disk may be old or empty. The gateway makes no decisions yet.
+	StateCatchingUp State = iota
+	// StateProvisional means that no source of confirmation is reachable. The gateway routes
+	// on the newest version that it can find, and reports no applied version.
+	StateProvisional
+	// StateConfirmed means that the gateway has not moved back. It is final.
+	StateConfirmed
+)
+
+// String returns the name that the API and the CLI use.
+func (s State) String() string { return [...]string{"catching_up", "provisional", "confirmed"}[s] }
+
+const (
+	queryInterval            = 500 * time.Millisecond
+	provisionalQueryInterval = 2 * time.Second
+	// quorumAnswerTimeout is the time for which only wire.AssuranceQuorum confirms. The other
+	// sources can lag behind a version that this gateway applied just before it stopped.
+	quorumAnswerTimeout = time.Second
+	// randomQueryDelay keeps a cold start free of handshakes with random sites.
+	randomQueryDelay   = 3 * time.Second
+	provisionalTimeout = 5 * time.Second
+	// assuranceLifetime bounds the wait for a version whose only holder has vanished.
+	assuranceLifetime = 5 * time.Second
+	// confirmedPeerQuorum is the number of confirmed peers that substitute for a proven replica.
+	confirmedPeerQuorum = 3
+	// After a start, or a stall of stallThreshold, a gateway gives no assurance for
+	// observationTime, in which its peers' probes show it any version that it missed.
+	stallThreshold  = time.Second
+	observationTime = 2 * time.Second
+)
+
+// Authority is the local replica.
+type Authority interface {
+	// IsProven reports whether the replica's log has lost nothing.
+	IsProven() bool
+	// ReadCommittedVersion calls onRead with a version that includes every edit
+	// committed before the call. Without a quorum, onRead is never called.
+	ReadCommittedVersion(now mesh.Time, onRead func(now mesh.Time, version uint64))
+}
+
+type assurance struct {
+	level   wire.Assurance
+	version uint64
+	expiry  mesh.Time
+}
+
+type confirmationState struct {
+	state State
+
+	// To obtain confirmation.
+	nonce         uint64
+	startTime     mesh.Time
+	nextQueryTime mesh.Time
+	assurances    map[mesh.SiteID]assurance
+
+	// To give it.
+	authority          Authority // nil unless this gateway is a replica
+	lastAdvanceTime    mesh.Time
+	observationEndTime mesh.Time
+}
+
+// State returns the confirmation state.
+func (g *Gossip) State() State { return g.confirmation.state }
+
+// SetAuthority registers the local replica.
+func (g *Gossip) SetAuthority(authority Authority) { g.confirmation.authority = authority }
+
+func (g *Gossip) initConfirmation(now mesh.Time, isDiskProven bool) {
+	g.confirmation = confirmationState{state: StateConfirmed, lastAdvanceTime: now, observationEndTime: now.Add(observationTime)}
+	if !isDiskProven {
+		g.confirmation = confirmationState{
+			nonce: g.options.Random.Uint64() | 1, startTime: now, assurances: map[mesh.SiteID]assurance{}, lastAdvanceTime: now,
+		}
+	}
+}
+
+func (g *Gossip) answerQuery(now mesh.Time, site mesh.SiteID, nonce uint64) {
+	sendReport := func(now mesh.Time, version uint64, level wire.Assurance) {
+		report := &wire.VersionReport{Version: version, Nonce: nonce, Assurance: level}
+		g.options.Network.SendToSite(now, site, mesh.Routine, wire.EncodeConfigMessage(report))
+	}
+	sendReport(now, g.current.config.Version, g.getLocalAssurance(now))
+	if authority := g.confirmation.authority; authority != nil && nonce != 0 {
+		authority.ReadCommittedVersion(now, func(now mesh.Time, version uint64) { sendReport(now, version, wire.AssuranceQuorum) })
+	}
+}
+
+func (g *Gossip) getLocalAssurance(now mesh.Time) wire.Assurance {
+	c := &g.confirmation
+	switch {
+	case c.state != StateConfirmed || now < c.observationEndTime || now.Sub(c.lastAdvanceTime) > stallThreshold || g.isCatchingUp(now):
+		return wire.AssuranceNone
+	case c.authority != nil && c.authority.IsProven():
+		return wire.AssuranceProvenReplica
+	}
+	return wire.AssuranceConfirmedPeer
+}
+
+// recordAssurance keeps a site's first answer of each level, so that a stream of edits cannot postpone confirmation.
+func (g *Gossip) recordAssurance(now mesh.Time, site mesh.SiteID, report *wire.VersionReport) {
+	c := &g.confirmation
+	if c.state != StateConfirmed && report.Nonce == c.nonce && report.Assurance > c.assurances[site].level {
+		c.assurances[site] = assurance{level: report.Assurance, version: report.Version, expiry: now.Add(assuranceLifetime)}
+	}
+}
+
+func (g *Gossip) advanceConfirmation(now mesh.Time) {
+	c := &g.confirmation
+	if now.Sub(c.lastAdvanceTime) > stallThreshold {
+		c.startTime, c.observationEndTime = now, now.Add(observationTime)
+	}
+	c.lastAdvanceTime = now
+	if c.state == StateConfirmed {
+		return
+	}
+	if !g.isCatchingUp(now) {
+		maps.DeleteFunc(c.assurances, func(_ mesh.SiteID, entry assurance) bool {
+			return now >= entry.expiry && entry.version > g.current.config.Version
+		})
+	}
+	requiredVersion, hasSource := c.getRequiredVersion(now)
+	switch {
+	case hasSource && g.current.config.Version >= requiredVersion:
+		c.assurances = nil
+		g.submitWrite(g.disk.log.Mark)
+		g.setState(now, StateConfirmed)
+	case !hasSource && c.state == StateCatchingUp && now.Sub(c.startTime) >= provisionalTimeout:
+		g.setState(now, StateProvisional)
+	case now >= c.nextQueryTime:
+		g.requestAssurances(now)
+	}
+}
+
+// getRequiredVersion returns the version that confirms this gateway, if enough sources have answered.
+func (c *confirmationState) getRequiredVersion(now mesh.Time) (version uint64, ok bool) {
+	var quorumVersion, highestVersion uint64
+	hasProvenReplica := false
+	for _, entry := range c.assurances {
+		highestVersion = max(highestVersion, entry.version)
+		hasProvenReplica = hasProvenReplica || entry.level == wire.AssuranceProvenReplica
+		if entry.level == wire.AssuranceQuorum && (quorumVersion == 0 || entry.version < quorumVersion) {
+			quorumVersion = entry.version
+		}
+	}
+	if quorumVersion != 0 {
+		return quorumVersion, true
+	}
+	hasEnoughSources := hasProvenReplica || len(c.assurances) >= confirmedPeerQuorum
+	return highestVersion, hasEnoughSources && now.Sub(c.startTime) >= quorumAnswerTimeout
+}
+
+// requestAssurances queries a set of sites that widens with time: replicas, then peers and relays, then random sites.
+func (g *Gossip) requestAssurances(now mesh.Time) {
+	c, active := &g.confirmation, g.current.config
+	c.nextQueryTime = now.Add(queryInterval)
+	if c.state == StateProvisional {
+		c.nextQueryTime = now.Add(provisionalQueryInterval)
+	}
+	sites := g.sampleSites(active.Replicas(), 2)
+	if now.Sub(c.startTime) >= queryInterval {
+		sites = append(sites, g.sampleSites(g.options.Peers.AppendLivePeers(now, nil), confirmedPeerQuorum+1)...)
+		sites = append(sites, g.sampleSites(active.Relays(), 1)...)
+	}
+	if now.Sub(c.startTime) >= randomQueryDelay {
+		sites = slices.Concat(sites, active.Replicas(), g.sampleSites(active.Relays(), confirmedPeerQuorum))
+		for range 2 * confirmedPeerQuorum {
+			sites = append(sites, g.drawSite())
+		}
+	}
+	g.querySites(now, sites, c.nonce)
+}
+
+// querySites sends a VersionQuery to each distinct element of sites, which it sorts.
+func (g *Gossip) querySites(now mesh.Time, sites []mesh.SiteID, nonce uint64) {
+	query := wire.EncodeConfigMessage(&wire.VersionQuery{Version: g.current.config.Version, Nonce: nonce})
+	slices.Sort(sites)
+	for _, site := range slices.Compact(sites) {
+		if g.isRemoteSite(site) {
+			g.options.Network.SendReliable(now, site, query)
+		}
+	}
+}
+
+func (g *Gossip) setState(now mesh.Time, state State) {
+	g.confirmation.state = state
+	g.options.Logger.Info("configuration state changed", "state", state.String(), "version", g.current.config.Version)
+	if g.options.OnStateChange != nil {
+		g.options.OnStateChange(now, state)
+	}
+}

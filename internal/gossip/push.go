@@ -1,0 +1,55 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// pushVersion sends the step from previousVersion to the active version to this gateway's push targets.
+// An update of several packets is only announced, so that a gateway that hears of it from several peers transfers it once.
+func (g *Gossip) pushVersion(now mesh.Time, previousVersion uint64) {
+	targets := slices.AppendSeq(g.listDownstreamPeers(now), maps.Keys(g.neighbors.subscriberExpiry))
+	if len(targets) == 0 {
+		return
+	}
+	message := g.current.encodeDelta(previousVersion)
+	if message == nil || len(message) > wire.MaxSinglePacketMessageSize {
+		message = wire.EncodeConfigMessage(&wire.VersionReport{Version: g.current.config.Version})
+	}
+	slices.Sort(targets)
+	for _, site := range slices.Compact(targets) {
+		g.options.Network.SendReliable(now, site, message)
+	}
+}
+
+// listDownstreamPeers returns the live peers that follow this gateway in the push tree. A replica
+// pushes to relays and replicas. A relay pushes to the sites whose first live home relay it is.
+func (g *Gossip) listDownstreamPeers(now mesh.Time) []mesh.SiteID {
+	active, localSite := g.current.config, g.options.Site
+	if !g.isHub(localSite) {
+		return nil
+	}
+	livePeers := g.options.Peers.AppendLivePeers(now, nil)
+	slices.Sort(livePeers)
+	isDownstream := func(site mesh.SiteID) bool {
+		if g.isHub(site) {
+			return active.IsReplica(localSite)
+		}
+		for _, relay := range active.HomeRelays(site) {
+			if _, isLive := slices.BinarySearch(livePeers, relay); isLive || relay == localSite {
+				return relay == localSite
+			}
+		}
+		return false
+	}
+	return slices.DeleteFunc(slices.Clone(livePeers), func(site mesh.SiteID) bool { return !isDownstream(site) })
+}
+
+// isHub reports whether site is a relay or a replica. All of those probe each other.
+func (g *Gossip) isHub(site mesh.SiteID) bool {
+	entry := g.current.config.Site(site)
+	return entry != nil && (entry.Relay || g.current.config.IsReplica(site))
+}

@@ -1,0 +1,103 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// maxRecentEditBytes bounds the edits kept for deltas. A peer that is further behind gets a snapshot.
+const maxRecentEditBytes = 256 << 10
+
+// certifiedVersion is a configuration with all that is needed to pass it on. It is immutable.
+type certifiedVersion struct {
+	config      *config.Config
+	certificate wire.Certificate   // unsigned for the genesis configuration
+	keyChanges  []wire.Certificate // oldest first
+	recentEdits [][]byte           // oldest first; the last one produced config
+}
+
+// isApplicable reports whether update leads from version to a later one.
+func isApplicable(update *wire.Update, version uint64) bool {
+	target := update.Certificate.Version
+	return target > version && (len(update.Snapshot) > 0 || target-version <= uint64(len(update.Edits)))
+}
+
+// applyUpdate returns the version that update carries. It checks the digest, but not the certificate's signatures.
+func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, error) {
+	target := update.Certificate.Version
+	if !isApplicable(update, v.config.Version) {
+		return nil, fmt.Errorf("%d edits do not lead from version %d to version %d", len(update.Edits), v.config.Version, target)
+	}
+	next := &certifiedVersion{certificate: update.Certificate, keyChanges: v.mergeKeyChanges(update)}
+	var err error
+	if len(update.Snapshot) > 0 {
+		next.config, err = config.DecodeSnapshot(update.Snapshot)
+	} else {
+		edits := getLastEdits(update.Edits, target-v.config.Version)
+		next.recentEdits = trimEdits(slices.Concat(v.recentEdits, edits))
+		next.config, err = applyEdits(v.config, edits)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("build version %d: %w", target, err)
+	}
+	if next.config.MeshID != v.config.MeshID || next.config.Version != target || next.config.Digest() != update.Certificate.Digest {
+		return nil, fmt.Errorf("contents of version %d do not match its certificate", target)
+	}
+	return next, nil
+}
+
+func (v *certifiedVersion) mergeKeyChanges(update *wire.Update) []wire.Certificate {
+	keyChanges, keys := slices.Clip(v.keyChanges), v.certificate.Keys
+	for _, certificate := range listNewCertificates(v.config.Version, update) {
+		if certificate.Keys != keys {
+			keyChanges, keys = append(keyChanges, *certificate), certificate.Keys
+		}
+	}
+	return keyChanges
+}
+
+func applyEdits(current *config.Config, edits [][]byte) (*config.Config, error) {
+	for _, data := range edits {
+		edit, err := config.DecodeEdit(data)
+		if err != nil {
+			return nil, err
+		}
+		if current, err = current.Apply(edit); err != nil {
+			return nil, err
+		}
+	}
+	return current, nil
+}
+
+func getLastEdits(edits [][]byte, count uint64) [][]byte { return edits[uint64(len(edits))-count:] }
+
+// trimEdits deletes the oldest edits beyond maxRecentEditBytes, in place.
+func trimEdits(edits [][]byte) [][]byte {
+	size := 0
+	for index, edit := range slices.Backward(edits) {
+		if size += len(edit); size > maxRecentEditBytes {
+			return slices.Delete(edits, 0, index)
+		}
+	}
+	return edits
+}
+
+// encodeDelta returns the update from an earlier baseVersion, or nil if the edits are no longer kept.
+func (v *certifiedVersion) encodeDelta(baseVersion uint64) []byte {
+	editCount := v.config.Version - baseVersion
+	if editCount > uint64(len(v.recentEdits)) {
+		return nil
+	}
+	keyChanges := slices.DeleteFunc(slices.Clone(v.keyChanges), func(change wire.Certificate) bool {
+		return change.Version <= baseVersion || change.Version == v.config.Version
+	})
+	return wire.EncodeConfigMessage(&wire.Update{Certificate: v.certificate, KeyChanges: keyChanges, Edits: getLastEdits(v.recentEdits, editCount)})
+}
+
+// encodeSnapshot returns the update from any earlier version. Its cost grows with the inventory.
+func (v *certifiedVersion) encodeSnapshot() []byte {
+	return wire.EncodeConfigMessage(&wire.Update{Certificate: v.certificate, KeyChanges: v.keyChanges, Snapshot: v.config.EncodeSnapshot()})
+}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// minRecoveryTime is the time for which the replica with the best log listens to the
+	// gateways' probes for a higher signed version before it forms a new group.
+	minRecoveryTime = 1500 * time.Millisecond
+	// With all five in contact, a member stops voting after quorumLossTimeout without a leader
+	// if fewer than three can vote, and otherwise after electionFailureTimeout.
+	quorumLossTimeout      = 1500 * time.Millisecond
+	electionFailureTimeout = 15 * time.Second
+	// restoreTermGap puts a restored group's terms above those of every log that it did not see.
+	restoreTermGap = 1 << 32
+)
+
+// recovery is the state of a replica whose log is not proven current. It runs no Raft node, so its
+// log does not change, and raftID has never voted. raftID accepts at most one bootstrap.
+type recovery struct {
+	log       *storedLog
+	raftID    uint64
+	startTime mesh.Time
+	detail    string
+}
+
+func (c *recovery) fillStatus(status *wire.ReplicaStatus) {
+	status.Phase, status.RaftID, status.Detail = wire.ReplicaRecovering, c.raftID, c.detail
+	status.Term, status.LogVersion = c.log.hardState.GetTerm(), c.log.finalState.config.Version
+	status.LastTerm, status.LastIndex = c.log.getLastPosition()
+}
+
+// groupStatus holds the status of each participant in the formation of a group, and nil for other replicas.
+type groupStatus [wire.ReplicaCount]*wire.ReplicaStatus
+
+// isQuiescent reports whether there was an instant at which no participant could vote. Each participant has
+// echoed every fresh ID while recovering, so all were recovering when the last of those IDs was drawn.
+// Statuses alone do not show that: they may stem from different times.
+func (g *groupStatus) isQuiescent() bool {
+	for _, status := range g {
+		for index, other := range g {
+			if status != nil && other != nil && (status.Phase != wire.ReplicaRecovering || status.View[index] != other.RaftID) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// summarize returns the replica with the best log, and the highest term and certified version of any participant.
+func (g *groupStatus) summarize() (bestIndex int, term, certifiedVersion uint64) {
+	best := &wire.ReplicaStatus{}
+	for index, status := range g {
+		if status == nil {
+			continue
+		}
+		term, certifiedVersion = max(term, status.Term), max(certifiedVersion, status.CertifiedVersion)
+		if cmp.Or(cmp.Compare(status.LastTerm, best.LastTerm), cmp.Compare(status.LastIndex, best.LastIndex), cmp.Compare(status.LogVersion, best.LogVersion)) > 0 {
+			bestIndex, best = index, status
+		}
+	}
+	return bestIndex, term, certifiedVersion
+}
+
+// advanceRecovery runs recovery rule 3, or an operator's restore.
+func (r *Replica) advanceRecovery(now mesh.Time) {
+	participants, isRestore := r.getParticipants(now)
+	switch {
+	case r.recovery != nil:
+		r.tryFormGroup(now, participants, isRestore)
+	case r.member == nil:
+	case isRestore && r.member.isUnusable(now):
+		r.stopVoting("an operator started a restore")
+	case r.member.isLeaderSilent(now, quorumLossTimeout) && r.isGroupDefunct(now):
+		r.stopVoting("all five replicas are in contact, but they cannot elect a leader")
+	}
+}
+
+func (r *Replica) isGroupDefunct(now mesh.Time) bool {
+	m := r.member
+	contactCount, voterCount := 1, 0
+	if m.isVoter() {
+		voterCount++
+	}
+	for _, status := range r.listPeerStatuses(now) {
+		if status.Phase < wire.ReplicaRecovering {
+			return false
+		}
+		contactCount++
+		isBootstrapPending := status.Phase == wire.ReplicaRecovering && m.state.isTentative && m.hasMember(status.RaftID)
+		if isBootstrapPending && now < m.transfers[getReplicaIndex(status.RaftID)].stateDeadline {
+			return false
+		}
+		if isBootstrapPending || status.Phase == wire.ReplicaVoter && status.GroupID == m.groupID {
+			voterCount++
+		}
+	}
+	return contactCount == wire.ReplicaCount && (voterCount < wire.ReplicaQuorum || m.isLeaderSilent(now, electionFailureTimeout))
+}
+
+// stopVoting gives up the member's Raft ID for good, and keeps its log.
+func (r *Replica) stopVoting(reason string) {
+	r.options.Logger.Warn("replica stopped voting", "reason", reason)
+	r.reloadLog(r.member.file.Unmark, nil)
+}
+
+func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, isRestore bool) {
+	var group groupStatus
+	for index, status := range r.listPeerStatuses(now) {
+		if participants[index] {
+			group[index] = status
+		}
+	}
+	group[r.index] = r.getStatus(now)
+	missingNames := r.joinReplicaNames(func(index int) bool { return participants[index] && group[index] == nil })
+	if missingNames != "" {
+		r.recovery.detail = fmt.Sprintf("the disk is not proven current: waiting for three proven replicas, for %.200s, or for `pathmesh replica vouch`", missingNames)
+		return
+	}
+	r.recovery.detail = ""
+	if !group.isQuiescent() {
+		return
+	}
+	bestIndex, term, certifiedVersion := group.summarize()
+	state := r.recovery.log.finalState.stateSnapshot
+	if isRestore {
+		term += restoreTermGap
+		if certified := r.versions.Config(); certified.Version >= state.config.Version {
+			state.config = certified
+		}
+	} else if logVersion := group[bestIndex].LogVersion; logVersion < certifiedVersion {
+		r.recovery.detail = describeLostVersion(certifiedVersion, logVersion)
+	}
+	if bestIndex == r.index && state.config.Version >= certifiedVersion && now.Sub(r.recovery.startTime) >= minRecoveryTime {
+		r.formGroup(&group, term+1, state)
+	}
+}
+
+func describeLostVersion(certifiedVersion, logVersion uint64) string {
+	return fmt.Sprintf("a gateway holds signed version %d, which the replicas' log (at version %d) lacks: run `pathmesh replica restore`", certifiedVersion, logVersion)
+}
+
+// joinReplicaNames returns the comma-separated site names of the replicas for whose index isListed is true.
+func (r *Replica) joinReplicaNames(isListed func(index int) bool) string {
+	var names []string
+	for index, site := range r.sites {
+		if isListed(index) {
+			names = append(names, r.versions.Config().Site(site).Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// formGroup makes this replica the founder of a group of fresh IDs. admitPeer then bootstraps the others.
+//
+// The snapshot keeps the adopted log's last term. With the new term instead, a formation that
+// reached only one disk could later outrank entries that another group committed.
+func (r *Replica) formGroup(group *groupStatus, term uint64, state stateSnapshot) {
+	voters := make([]uint64, wire.ReplicaCount)
+	for index, status := range group {
+		voters[index] = r.drawRaftID(index) // stands for a replica that is missing from a restore
+		if status != nil {
+			voters[index] = status.RaftID
+		}
+	}
+	lastTerm, lastIndex := r.recovery.log.getLastPosition()
+	checkpoint := &logRecord{
+		identity:  identity{raftID: r.recovery.raftID, groupID: r.recovery.raftID},
+		hardState: &raftpb.HardState{Term: &term, Commit: &lastIndex},
+		snapshot:  &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &lastTerm, Index: &lastIndex, ConfState: &raftpb.ConfState{Voters: voters}}},
+	}
+	state.isTentative = true
+	r.options.Logger.Info("replica forms a new group", "term", term, "version", state.config.Version)
+	r.joinGroup(func() ([]byte, error) { return checkpoint.encodeCheckpoint(&state) })
+}
+
+func (r *Replica) handleBootstrap(bootstrap *wire.Bootstrap) {
+	if r.recovery != nil && bootstrap.RaftID == r.recovery.raftID {
+		r.joinGroup(func() ([]byte, error) { return bootstrap.Record, validateBootstrap(bootstrap) })
+	}
+}
+
+// validateBootstrap ensures that the record that replaces the log can be loaded.
+func validateBootstrap(bootstrap *wire.Bootstrap) error {
+	record, err := decodeRecord(bootstrap.Record)
+	if err != nil {
+		return err
+	}
+	if record.raftID != bootstrap.RaftID {
+		return fmt.Errorf("bootstrap record has Raft ID %#x, expected %#x", record.raftID, bootstrap.RaftID)
+	}
+	_, err = decodeState(record.snapshot.GetData())
+	return err
+}
+
+// joinGroup replaces the unproven log by a checkpoint, and marks it.
+func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error)) {
+	file := r.recovery.log.file
+	r.reloadLog(func() error {
+		checkpoint, err := encodeCheckpoint()
+		if err != nil {
+			return err
+		}
+		if err := file.Rewrite(checkpoint); err != nil {
+			return err
+		}
+		return file.Mark()
+	}, nil)
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// The limits keep a Raft snapshot within one reliable message. Beyond each, the oldest elements are dropped.
+const (
+	maxHistoryBytes     = 24 << 20
+	maxOutcomeCount     = 100_000
+	maxOutcomeBytes     = 16 << 20
+	maxHistoryPageBytes = 256 << 10
+)
+
+// editOutcome is the final result of a committed edit.
+type editOutcome struct {
+	ID            config.EditID `cbor:"1,keyasint"`
+	ContentDigest config.Digest `cbor:"2,keyasint"`
+	Version       uint64        `cbor:"3,keyasint,omitzero"` // 0 if the edit was invalid where it landed
+	Reason        string        `cbor:"4,keyasint,omitzero"`
+}
+
+func (o *editOutcome) size() int { return len(o.ID) + len(o.ContentDigest) + len(o.Reason) }
+
+func getEntrySize(entry *wire.HistoryEntry) int { return len(entry.Edit) + len(entry.Undo) }
+
+// stateSnapshot is the replicated state. Elements are never modified, so a copy of the struct is a consistent snapshot.
+type stateSnapshot struct {
+	config   *config.Config
+	history  []wire.HistoryEntry // ascending versions, contiguous except across a restore
+	outcomes []*editOutcome      // in commit order
+	// isTentative means that the state includes entries that a re-formed group adopted, and that
+	// may be on fewer than three disks. Nothing is signed or answered until the next entry commits.
+	isTentative bool
+}
+
+type encodedState struct {
+	Config      []byte              `cbor:"1,keyasint"`
+	History     []wire.HistoryEntry `cbor:"2,keyasint"`
+	Outcomes    []*editOutcome      `cbor:"3,keyasint"`
+	IsTentative bool                `cbor:"4,keyasint"`
+}
+
+func (s *stateSnapshot) encode() ([]byte, error) {
+	return cbor.Marshal(encodedState{Config: s.config.EncodeSnapshot(), History: s.history, Outcomes: s.outcomes, IsTentative: s.isTentative})
+}
+
+// stateMachine applies committed edits deterministically.
+type stateMachine struct {
+	stateSnapshot
+	outcomeByID  map[config.EditID]*editOutcome
+	historyBytes int
+	outcomeBytes int
+}
+
+func newStateMachine(initial *config.Config) *stateMachine {
+	return &stateMachine{stateSnapshot: stateSnapshot{config: initial}, outcomeByID: map[config.EditID]*editOutcome{}}
+}
+
+func decodeState(data []byte) (*stateMachine, error) {
+	var encoded encodedState
+	if err := cbor.Unmarshal(data, &encoded); err != nil {
+		return nil, fmt.Errorf("decode replica state: %w", err)
+	}
+	if slices.Contains(encoded.Outcomes, nil) {
+		return nil, errors.New("decode replica state: null edit outcome")
+	}
+	initial, err := config.DecodeSnapshot(encoded.Config)
+	if err != nil {
+		return nil, fmt.Errorf("decode replica state: %w", err)
+	}
+	state := newStateMachine(initial)
+	state.isTentative = encoded.IsTentative
+	for _, entry := range encoded.History {
+		state.appendHistory(entry)
+	}
+	for _, outcome := range encoded.Outcomes {
+		state.appendOutcome(outcome)
+	}
+	return state, nil
+}
+
+func (s *stateMachine) clone() *stateMachine {
+	clone := *s
+	clone.history, clone.outcomes, clone.outcomeByID = slices.Clip(s.history), slices.Clip(s.outcomes), maps.Clone(s.outcomeByID)
+	return &clone
+}
+
+// applyEdit applies a committed edit, unless its ID already has an outcome, and returns the reply to its submitter.
+func (s *stateMachine) applyEdit(edit *config.Edit) wire.ReplicaReply {
+	if reply, ok := s.findReply(edit); ok {
+		return reply
+	}
+	next, err := s.config.Apply(edit)
+	if errors.Is(err, config.ErrUnauthorized) {
+		return newInvalidReply(err) // not recorded: only an operator may use up an ID
+	}
+	outcome := &editOutcome{ID: edit.ID, ContentDigest: edit.ContentDigest()}
+	if err != nil {
+		outcome.Reason = newInvalidReply(err).Reason
+	} else {
+		s.appendHistory(wire.HistoryEntry{Version: next.Version, Edit: edit.Encode(), Undo: config.EncodeUndo(s.config, next)})
+		s.config, outcome.Version = next, next.Version
+	}
+	s.appendOutcome(outcome)
+	return outcome.toReply()
+}
+
+// findReply returns the reply for edit if its ID has an outcome.
+func (s *stateMachine) findReply(edit *config.Edit) (wire.ReplicaReply, bool) {
+	outcome, ok := s.outcomeByID[edit.ID]
+	switch {
+	case !ok || s.isTentative:
+		return wire.ReplicaReply{}, false
+	case outcome.ContentDigest != edit.ContentDigest():
+		return newInvalidReply(fmt.Errorf("edit ID %q belongs to an earlier edit with other contents", edit.ID)), true
+	}
+	return outcome.toReply(), true
+}
+
+func (o *editOutcome) toReply() wire.ReplicaReply {
+	if o.Version == 0 {
+		return wire.ReplicaReply{Code: wire.ReplyInvalid, Reason: o.Reason}
+	}
+	return wire.ReplicaReply{Code: wire.ReplyOK, Version: o.Version}
+}
+
+func newInvalidReply(err error) wire.ReplicaReply {
+	return wire.ReplicaReply{Code: wire.ReplyInvalid, Reason: formatError(err)}
+}
+
+// formatError returns the text of err as valid UTF-8, which a CBOR decoder requires.
+func formatError(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }
+
+func (s *stateMachine) appendHistory(entry wire.HistoryEntry) {
+	s.history = append(s.history, entry)
+	for s.historyBytes += getEntrySize(&entry); s.historyBytes > maxHistoryBytes || len(s.history) > maxOutcomeCount; s.history = s.history[1:] {
+		s.historyBytes -= getEntrySize(&s.history[0])
+	}
+}
+
+func (s *stateMachine) appendOutcome(outcome *editOutcome) {
+	s.outcomes, s.outcomeByID[outcome.ID] = append(s.outcomes, outcome), outcome
+	for s.outcomeBytes += outcome.size(); s.outcomeBytes > maxOutcomeBytes || len(s.outcomes) > maxOutcomeCount; s.outcomes = s.outcomes[1:] {
+		s.outcomeBytes -= s.outcomes[0].size()
+		delete(s.outcomeByID, s.outcomes[0].ID)
+	}
+}
+
+// listHistoryUpTo returns the history entries up to and including version.
+func (s *stateSnapshot) listHistoryUpTo(version uint64) []wire.HistoryEntry {
+	return s.history[:sort.Search(len(s.history), func(index int) bool { return s.history[index].Version > version })]
+}
+
+// readHistoryPage returns up to limit entries, from lastVersion backwards.
+func (s *stateSnapshot) readHistoryPage(lastVersion uint64, limit int) []wire.HistoryEntry {
+	var page []wire.HistoryEntry
+	pageBytes := 0
+	for _, entry := range slices.Backward(s.listHistoryUpTo(lastVersion)) {
+		if len(page) >= limit || pageBytes >= maxHistoryPageBytes {
+			break
+		}
+		page, pageBytes = append(page, entry), pageBytes+getEntrySize(&entry)
+	}
+	return page
+}
+
+// listEdits returns the edits that lead from baseVersion to a later version, or nil unless they all fit in one history page.
+func (s *stateSnapshot) listEdits(baseVersion, version uint64) [][]byte {
+	editCount := int(version - baseVersion)
+	page := s.readHistoryPage(version, editCount)
+	if len(page) != editCount || page[editCount-1].Version != baseVersion+1 {
+		return nil
+	}
+	edits := make([][]byte, 0, editCount)
+	for _, entry := range slices.Backward(page) {
+		edits = append(edits, entry.Edit)
+	}
+	return edits
+}

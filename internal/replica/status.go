@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"iter"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// statusInterval is the interval at which a replica that is not a voter with a leader
+	// sends its status to the others, which answer. A healthy group sends none.
+	statusInterval = 100 * time.Millisecond
+	// contactTimeout is the age at which a peer's status is ignored.
+	contactTimeout = time.Second
+	// leaderHintTimeout is the silence after which a replica no longer refers gateways to its leader.
+	// An edit that is sent to an unreachable leader cannot be refused, so it is short.
+	leaderHintTimeout = 250 * time.Millisecond
+	// maxDetailLength keeps a status within one packet.
+	maxDetailLength = 200
+)
+
+type peerState struct {
+	status     *wire.ReplicaStatus
+	statusTime mesh.Time
+}
+
+// listPeerStatuses yields the replica index and the last status of each other replica that is in contact.
+func (r *Replica) listPeerStatuses(now mesh.Time) iter.Seq2[int, *wire.ReplicaStatus] {
+	return func(yield func(int, *wire.ReplicaStatus) bool) {
+		for index, peer := range r.peers {
+			if peer.status != nil && now.Sub(peer.statusTime) < contactTimeout && !yield(index, peer.status) {
+				return
+			}
+		}
+	}
+}
+
+func isHealthy(status *wire.ReplicaStatus) bool {
+	return status.Phase == wire.ReplicaVoter && status.Leader != 0 && status.Detail == ""
+}
+
+func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
+	status := &wire.ReplicaStatus{Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version}
+	switch {
+	case r.member != nil:
+		r.member.fillStatus(now, status)
+	case r.recovery != nil:
+		r.recovery.fillStatus(status)
+	case r.storageError != nil:
+		detail := []rune(formatError(r.storageError))
+		status.Phase, status.Detail = wire.ReplicaStorageFailed, string(detail[max(len(detail)-maxDetailLength, 0):])
+	}
+	for index, peerStatus := range r.listPeerStatuses(now) {
+		status.View[index] = peerStatus.RaftID
+	}
+	status.View[r.index] = status.RaftID
+	if r.restore != nil {
+		status.RestoreSet = r.restore.participants
+	}
+	return status
+}
+
+func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
+	status.Phase = wire.ReplicaLearner
+	if m.isVoter() {
+		status.Phase = wire.ReplicaVoter
+	}
+	status.RaftID, status.GroupID, status.Term = m.raftID, m.groupID, m.getTerm()
+	status.LastIndex, status.LogVersion, status.Detail = m.getLastIndex(), m.state.config.Version, m.lostVersionDetail
+	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) {
+		status.Leader = m.replica.sites[getReplicaIndex(leader)]
+	}
+}
+
+func (r *Replica) advanceStatus(now mesh.Time) {
+	if now < r.nextStatusTime {
+		return
+	}
+	r.nextStatusTime = now.Add(statusInterval)
+	if status := r.getStatus(now); !isHealthy(status) {
+		r.broadcastMessage(now, status)
+	}
+}
+
+func (r *Replica) handleStatus(now mesh.Time, peerIndex int, status *wire.ReplicaStatus) {
+	if status.Phase >= wire.ReplicaRecovering && (status.RaftID == 0 || getReplicaIndex(status.RaftID) != peerIndex) {
+		return
+	}
+	r.peers[peerIndex] = peerState{status: status, statusTime: now}
+	if r.member == nil || isHealthy(status) {
+		return
+	}
+	r.member.admitPeer(now, peerIndex, status)
+	if localStatus := r.getStatus(now); isHealthy(localStatus) {
+		r.sendMessage(now, r.sites[peerIndex], localStatus)
+	}
+}

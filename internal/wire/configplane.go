@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxSinglePacketMessageSize is a message size that fits in one packet on every path.
+const MaxSinglePacketMessageSize = 1150
+
+// EstimateTransferTime returns the time that a reliable message of size bytes takes on a slow link (1 Mbit/s), up to 30 s.
+func EstimateTransferTime(size int) time.Duration {
+	return min(time.Duration(size)*8*time.Microsecond, 30*time.Second)
+}
+
+// ConfigMessage is a message of ProtocolGossip or ProtocolReplica. These are rare, so
+// they favor extensibility: the type byte is followed by a CBOR map with integer keys,
+// and a receiver ignores keys that it does not know.
+type ConfigMessage interface {
+	messageType() MessageType
+}
+
+var configMessageFactories = map[MessageType]func() ConfigMessage{
+	typeVersionQuery:     func() ConfigMessage { return new(VersionQuery) },
+	typeVersionReport:    func() ConfigMessage { return new(VersionReport) },
+	typeUpdateRequest:    func() ConfigMessage { return new(UpdateRequest) },
+	typeUpdateNotice:     func() ConfigMessage { return new(UpdateNotice) },
+	typeUpdate:           func() ConfigMessage { return new(Update) },
+	typeRaftMessage:      func() ConfigMessage { return new(RaftMessage) },
+	typeBootstrap:        func() ConfigMessage { return new(Bootstrap) },
+	typeEviction:         func() ConfigMessage { return new(Eviction) },
+	typeVersionSignature: func() ConfigMessage { return new(VersionSignature) },
+	typeReplicaQuery:     func() ConfigMessage { return new(ReplicaQuery) },
+	typeReplicaStatus:    func() ConfigMessage { return new(ReplicaStatus) },
+	typeEditRequest:      func() ConfigMessage { return new(EditRequest) },
+	typeLookupRequest:    func() ConfigMessage { return new(LookupRequest) },
+	typeHistoryRequest:   func() ConfigMessage { return new(HistoryRequest) },
+	typeReplicaReply:     func() ConfigMessage { return new(ReplicaReply) },
+}
+
+// EncodeConfigMessage returns the encoding of message in a new slice.
+func EncodeConfigMessage(message ConfigMessage) []byte {
+	body, err := cbor.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err)) // every field type is encodable
+	}
+	return append([]byte{byte(message.messageType())}, body...)
+}
+
+// ParseConfigMessage decodes data. The result does not alias data.
+func ParseConfigMessage(data []byte) (ConfigMessage, error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: empty message", ErrMalformed)
+	}
+	newMessage, ok := configMessageFactories[MessageType(data[0])]
+	if !ok {
+		return nil, fmt.Errorf("%w: unknown message type %#x", ErrMalformed, data[0])
+	}
+	message := newMessage()
+	if err := cbor.Unmarshal(data[1:], message); err != nil {
+		return nil, fmt.Errorf("%w: message type %#x: %w", ErrMalformed, data[0], err)
+	}
+	return message, nil
+}

@@ -1,0 +1,170 @@
+package wire
+
+import (
+	"fmt"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// Between replicas.
+	typeRaftMessage = MessageType(ProtocolReplica) + iota
+	typeBootstrap
+	typeEviction
+	typeVersionSignature
+	// Between any gateway and a replica.
+	typeReplicaQuery
+	typeReplicaStatus
+	typeEditRequest
+	typeLookupRequest
+	typeHistoryRequest
+	typeReplicaReply
+)
+
+// RaftMessage carries a protobuf raftpb.Message within one incarnation of the replica group.
+type RaftMessage struct {
+	GroupID uint64 `cbor:"1,keyasint"`
+	Data    []byte `cbor:"2,keyasint"`
+}
+
+// Bootstrap gives the recovering replica with RaftID the first record of its new log.
+type Bootstrap struct {
+	RaftID uint64 `cbor:"1,keyasint"`
+	Record []byte `cbor:"2,keyasint"`
+}
+
+// Eviction reports that the leader of GroupID in Term does not have RaftID as a member.
+type Eviction struct {
+	RaftID  uint64 `cbor:"1,keyasint"`
+	GroupID uint64 `cbor:"2,keyasint"`
+	Term    uint64 `cbor:"3,keyasint"`
+}
+
+// VersionSignature is the sender's share of the Certificate of a committed version.
+type VersionSignature struct {
+	Version   uint64 `cbor:"1,keyasint"`
+	Signature []byte `cbor:"2,keyasint"`
+}
+
+// ReplicaQuery requests a ReplicaStatus.
+type ReplicaQuery struct {
+	RequestID uint64 `cbor:"1,keyasint"`
+	// PrecedesEdit makes the leader start its quorum check before the EditRequest arrives.
+	PrecedesEdit bool `cbor:"2,keyasint,omitzero"`
+}
+
+// ReplicaPhase states how far a replica is from voting.
+type ReplicaPhase uint8
+
+const (
+	// ReplicaUnreachable is the phase of a replica that sent no status.
+	ReplicaUnreachable ReplicaPhase = iota
+	// ReplicaLoading means that the replica is reading or replacing its log.
+	ReplicaLoading
+	// ReplicaStorageFailed means that a disk operation failed and will be retried.
+	ReplicaStorageFailed
+	// ReplicaRecovering means that the disk is not proven current. The replica neither votes nor acknowledges.
+	ReplicaRecovering
+	// ReplicaLearner means that the replica is catching up under a fresh Raft ID.
+	ReplicaLearner
+	// ReplicaVoter means that the replica is proven.
+	ReplicaVoter
+)
+
+var replicaPhaseNames = []string{"unreachable", "loading", "storage_failed", "recovering", "learner", "voter"}
+
+// String returns the name that the API and the CLI use.
+func (p ReplicaPhase) String() string {
+	if int(p) >= len(replicaPhaseNames) {
+		return fmt.Sprintf("phase(%d)", uint8(p))
+	}
+	return replicaPhaseNames[p]
+}
+
+// ReplicaSet holds one flag per replica, in inventory order.
+type ReplicaSet [ReplicaCount]bool
+
+// ReplicaStatus answers a ReplicaQuery. With RequestID 0, it drives recovery between replicas.
+type ReplicaStatus struct {
+	RequestID uint64       `cbor:"1,keyasint,omitzero"`
+	Phase     ReplicaPhase `cbor:"2,keyasint"`
+	Detail    string       `cbor:"3,keyasint,omitzero"` // why the replica cannot take edits
+	RaftID    uint64       `cbor:"4,keyasint,omitzero"`
+	GroupID   uint64       `cbor:"5,keyasint,omitzero"`
+	Term      uint64       `cbor:"6,keyasint,omitzero"`
+	Leader    mesh.SiteID  `cbor:"7,keyasint,omitzero"` // the leader of Term, if the sender has just heard it
+	LastTerm  uint64       `cbor:"8,keyasint,omitzero"` // of the last log entry
+	LastIndex uint64       `cbor:"9,keyasint,omitzero"`
+	// LogVersion is the last committed version. While recovering, it is the last version in the log.
+	LogVersion       uint64 `cbor:"10,keyasint,omitzero"`
+	CertifiedVersion uint64 `cbor:"11,keyasint,omitzero"`
+	// View holds the Raft ID that each replica last stated to the sender, or 0 if it is out of contact.
+	View [ReplicaCount]uint64 `cbor:"12,keyasint,omitzero"`
+	// RestoreSet holds the participants of a restore that an operator started on the sender.
+	RestoreSet ReplicaSet `cbor:"13,keyasint,omitzero"`
+}
+
+// EditRequest permits the leader of Term, and no other, to propose Edit once.
+type EditRequest struct {
+	RequestID uint64 `cbor:"1,keyasint"`
+	Term      uint64 `cbor:"2,keyasint"`
+	Edit      []byte `cbor:"3,keyasint"`
+	// IsOnlyCopy means that no other request can lead to a proposal of this edit.
+	IsOnlyCopy bool `cbor:"4,keyasint,omitzero"`
+}
+
+// LookupRequest requests the outcome of an edit.
+type LookupRequest struct {
+	RequestID uint64 `cbor:"1,keyasint"`
+	EditID    []byte `cbor:"2,keyasint"`
+}
+
+// HistoryRequest requests up to Limit entries, from LastVersion (0: the newest) backwards.
+type HistoryRequest struct {
+	RequestID   uint64 `cbor:"1,keyasint"`
+	LastVersion uint64 `cbor:"2,keyasint"`
+	Limit       int    `cbor:"3,keyasint"`
+}
+
+// HistoryEntry records how one version was produced.
+type HistoryEntry struct {
+	Version uint64 `cbor:"1,keyasint"`
+	Edit    []byte `cbor:"2,keyasint"` // the encoded config.Edit
+	Undo    []byte `cbor:"3,keyasint"` // the result of config.EncodeUndo
+}
+
+// ReplyCode is the result of one request to a replica.
+type ReplyCode uint8
+
+const (
+	// ReplyUnavailable means that the request had no effect and never will. It may be repeated.
+	ReplyUnavailable ReplyCode = iota
+	// ReplyOK means that the edit produced Version, or that History is set.
+	ReplyOK
+	// ReplyInvalid means that the edit will never apply.
+	ReplyInvalid
+	// ReplyOnlyCopyInvalid answers a request with IsOnlyCopy. The edit is invalid at present, and was not proposed.
+	ReplyOnlyCopyInvalid
+	// ReplyNotFound means that no version up to Version was produced by the edit.
+	ReplyNotFound
+)
+
+// ReplicaReply answers an EditRequest, a LookupRequest or a HistoryRequest.
+type ReplicaReply struct {
+	RequestID uint64         `cbor:"1,keyasint"`
+	Code      ReplyCode      `cbor:"2,keyasint"`
+	Version   uint64         `cbor:"3,keyasint,omitzero"`
+	Reason    string         `cbor:"4,keyasint,omitzero"`
+	History   []HistoryEntry `cbor:"5,keyasint,omitempty"`
+}
+
+func (*RaftMessage) messageType() MessageType      { return typeRaftMessage }
+func (*Bootstrap) messageType() MessageType        { return typeBootstrap }
+func (*Eviction) messageType() MessageType         { return typeEviction }
+func (*VersionSignature) messageType() MessageType { return typeVersionSignature }
+func (*ReplicaQuery) messageType() MessageType     { return typeReplicaQuery }
+func (*ReplicaStatus) messageType() MessageType    { return typeReplicaStatus }
+func (*EditRequest) messageType() MessageType      { return typeEditRequest }
+func (*LookupRequest) messageType() MessageType    { return typeLookupRequest }
+func (*HistoryRequest) messageType() MessageType   { return typeHistoryRequest }
+func (*ReplicaReply) messageType() MessageType     { return typeReplicaReply }
