@@ -91,7 +91,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 	group.flows.add(flow)
 	group.rate += flow.rate
 	group.earliestDwellEnd = min(group.earliestDwellEnd, flow.dwellEnd)
-	t.uplinkRates[group.Path.Local] += flow.rate
+	t.uplinks[group.Path.Local].add(flow)
 	if group.Len() == 1 {
 		t.groups[group.key] = group
 		group.peerIndex = int32(len(group.peer.groups))
@@ -105,7 +105,7 @@ func (t *Table) leaveGroup(now mesh.Time, flow *Flow) {
 	flow.group = nil
 	group.flows.remove(flow)
 	group.rate -= flow.rate
-	t.uplinkRates[group.Path.Local] -= flow.rate
+	t.uplinks[group.Path.Local].remove(flow)
 	if group.Len() == 0 {
 		delete(t.groups, group.key)
 		groups, lastIndex := group.peer.groups, len(group.peer.groups)-1

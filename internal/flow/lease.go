@@ -27,26 +27,29 @@ type Lease struct {
 // AddClient registers a client that can hold flows.
 func (t *Table) AddClient() ClientID {
 	t.lastClient = max(t.lastClient+1, 1)
-	t.clients[t.lastClient] = struct{}{}
+	t.clients[t.lastClient] = true
 	return t.lastClient
 }
 
 // RemoveClient starts the expiry of the flows that client holds.
 func (t *Table) RemoveClient(client ClientID) { delete(t.clients, client) }
 
-// Renew replaces the lease of an owned flow.
+// Renew replaces the lease of an owned flow. A lease without a client does not take the flow from a connected client.
 func (t *Table) Renew(now mesh.Time, id ID, lease Lease) error {
 	flow, err := t.getOwnedFlow(id)
 	if err == nil {
-		flow.setLease(now, lease)
+		t.setLease(now, flow, lease)
 	}
 	return err
 }
 
-func (f *Flow) setLease(now mesh.Time, lease Lease) {
-	f.client, f.expirySecond = lease.Client, 0
+func (t *Table) setLease(now mesh.Time, flow *Flow, lease Lease) {
+	if lease.Client == 0 && t.clients[flow.client] {
+		return
+	}
+	flow.client, flow.expirySecond = lease.Client, 0
 	if lease.Duration > 0 {
-		f.limitLifetime(now.Add(lease.Duration))
+		flow.limitLifetime(now.Add(lease.Duration))
 	}
 }
 
@@ -62,7 +65,7 @@ func toSecond(reading mesh.Time) uint32 { return uint32(reading / mesh.Time(time
 func (t *Table) sweepExpiredFlows(now mesh.Time) {
 	currentSecond := toSecond(now)
 	t.sweepCursor = t.Scan(t.sweepCursor, func(flow *Flow) bool {
-		if _, isConnected := t.clients[flow.client]; flow.client != 0 && !isConnected {
+		if flow.client != 0 && !t.clients[flow.client] {
 			flow.client = 0
 			flow.limitLifetime(now.Add(OrphanTimeout))
 		}

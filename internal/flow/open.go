@@ -61,7 +61,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	}
 
 	flow := &Flow{id: t.allocateID(), policy: key.policy, service: key.destination.Service, rate: request.Rate, openTime: now}
-	flow.setLease(now, request.Lease)
+	t.setLease(now, flow, request.Lease)
 	t.addPendingFlow(flow, tuple)
 	decision := t.selectPlacement(now, flow, key, request.Policy)
 	if decision.Reason == mesh.ReasonPending {
@@ -111,7 +111,7 @@ func (t *Table) reopenFlow(now mesh.Time, flow *Flow, request *Request) {
 	if flow.state == stateInbound {
 		return
 	}
-	flow.setLease(now, request.Lease)
+	t.setLease(now, flow, request.Lease)
 	if request.Rate != 0 {
 		t.setOwnedRate(now, flow, request.Rate)
 	}
@@ -216,7 +216,7 @@ func (t *Table) SetRate(now mesh.Time, id ID, rate units.Rate) error {
 func (t *Table) setOwnedRate(now mesh.Time, flow *Flow, rate units.Rate) {
 	if group := flow.group; group != nil {
 		group.rate += rate - flow.rate
-		t.uplinkRates[flow.path.Local] += rate - flow.rate
+		t.uplinks[flow.path.Local].rate += rate - flow.rate
 		if quantizeRate(rate) != quantizeRate(flow.rate) {
 			t.enqueueRate(now, group.peer, flow)
 		}

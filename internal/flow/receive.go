@@ -81,10 +81,11 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 		return false
 	case flow == nil:
 		flow, event.Kind = t.addInboundFlow(now, peer, ID(record.ID)), EventBound
+	default:
+		t.uplinks[flow.path.Local].remove(flow)
 	}
 
 	peer.stopHandBack(flow)
-	t.uplinkRates[flow.path.Local] -= flow.rate
 	flow.sequence, flow.expirySecond = sequence, 0
 	flow.policy, flow.service, flow.rate = policy.ID(record.Policy), record.Service, decodeRate(record)
 	decision := decodeDecision(now, peer, record)
@@ -96,7 +97,7 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 			flow.dwellEnd = now.Add(dwellTime)
 		}
 	}
-	t.uplinkRates[flow.path.Local] += flow.rate
+	t.uplinks[flow.path.Local].add(flow)
 
 	rival := t.indexInboundTuple(peer, flow, record)
 	if hasChanged {
@@ -183,7 +184,7 @@ func (t *Table) unbindFlow(now mesh.Time, peer *peer, flow *Flow, cause CloseCau
 	t.slots.remove(flow)
 	t.tuples.remove(flow)
 	t.inboundCount--
-	t.uplinkRates[flow.path.Local] -= flow.rate
+	t.uplinks[flow.path.Local].remove(flow)
 	flow.state = stateUnbound
 	t.emitEvent(now, flow, Event{Kind: EventUnbound, Cause: cause})
 }

@@ -89,7 +89,7 @@ type Table struct {
 	slots        slotArray
 	tuples       tupleIndex
 	groups       map[groupKey]*Group
-	uplinkRates  [mesh.MaxUplinks]units.Rate
+	uplinks      [mesh.MaxUplinks]uplinkLoad
 
 	pendingQueues     []*pendingQueue
 	pendingQueueByKey map[pendingKey]*pendingQueue
@@ -107,7 +107,7 @@ type Table struct {
 	restoredIDs map[ID]struct{} // released bindingTimeout after restoreTime
 	restoreTime mesh.Time
 
-	clients         map[ClientID]struct{}
+	clients         map[ClientID]bool
 	lastClient      ClientID
 	sweepCursor     int
 	sweepTime       mesh.Time
@@ -119,6 +119,14 @@ type Table struct {
 	recordBuffer []wire.FlowRecord
 	flowBuffer   []*Flow
 }
+
+type uplinkLoad struct {
+	rate      units.Rate
+	flowCount int
+}
+
+func (l *uplinkLoad) add(flow *Flow)    { l.rate, l.flowCount = l.rate+flow.rate, l.flowCount+1 }
+func (l *uplinkLoad) remove(flow *Flow) { l.rate, l.flowCount = l.rate-flow.rate, l.flowCount-1 }
 
 // NewTable returns an empty table.
 func NewTable(now mesh.Time, options Options) *Table {
@@ -136,7 +144,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		groups:            make(map[groupKey]*Group),
 		pendingQueueByKey: make(map[pendingKey]*pendingQueue),
 		peerBySite:        make(map[mesh.SiteID]*peer),
-		clients:           make(map[ClientID]struct{}),
+		clients:           make(map[ClientID]bool),
 		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
 }
@@ -218,7 +226,10 @@ func (t *Table) PeerFlowCount(site mesh.SiteID) (owned, inbound int) {
 }
 
 // UplinkRate returns the summed rate of the owned flows and inbound bindings on a local uplink.
-func (t *Table) UplinkRate(uplink mesh.UplinkIndex) units.Rate { return t.uplinkRates[uplink] }
+func (t *Table) UplinkRate(uplink mesh.UplinkIndex) units.Rate { return t.uplinks[uplink].rate }
+
+// UplinkFlowCount returns the number of owned flows and inbound bindings on a local uplink.
+func (t *Table) UplinkFlowCount(uplink mesh.UplinkIndex) int { return t.uplinks[uplink].flowCount }
 
 // Groups iterates over all groups. The table must not change during the iteration.
 func (t *Table) Groups() iter.Seq[*Group] {
