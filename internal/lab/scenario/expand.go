@@ -3,7 +3,6 @@ package scenario
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/policy"
@@ -99,7 +98,7 @@ func (s *Scenario) addRegion(spec *regionSpec) error {
 }
 
 func (s *Scenario) addCarrier(spec *carrierSpec) error {
-	if !slices.Contains(s.Topology.Networks, spec.Network) {
+	if s.names.networks.getIndex(spec.Network) < 0 {
 		if err := s.names.networks.addName("network", spec.Network); err != nil {
 			return err
 		}
@@ -107,7 +106,7 @@ func (s *Scenario) addCarrier(spec *carrierSpec) error {
 	}
 	carrier := Carrier{
 		Name:      spec.Name,
-		Network:   slices.Index(s.Topology.Networks, spec.Network),
+		Network:   s.names.networks.getIndex(spec.Network),
 		Transport: spec.Transport,
 		Stretch:   getOrDefault(spec.Stretch, 1),
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/yamlfile"
@@ -41,7 +42,7 @@ func (s *Scenario) selectUplinks(selector *uplinkSelector, requireNAT bool, rand
 	return drawTargets(&selector.siteSelector, sites, random, func(site mesh.SiteID) (uplinks []UplinkID) {
 		for index, uplink := range s.Topology.Site(site).Uplinks {
 			carrier := s.Topology.Carriers[uplink.Carrier]
-			isMatch := matchesField(selector.Carrier, carrier.Name) && matchesField(selector.Transport, carrier.Transport)
+			isMatch := matchesName(selector.Carrier, carrier.Name) && cmp.Or(selector.Transport, carrier.Transport) == carrier.Transport
 			if isMatch && (uplink.NAT || !requireNAT) {
 				uplinks = append(uplinks, UplinkID{Site: site, Index: mesh.UplinkIndex(index)})
 			}
@@ -75,9 +76,9 @@ func (s *Scenario) filterSites(selector *siteSelector) ([]mesh.SiteID, error) {
 	for index := range s.Topology.Sites {
 		site := &s.Topology.Sites[index]
 		region := s.Topology.Regions[site.Region].Name
-		if matchesField(selector.Name, site.Name) && matchesList(selector.Names, site.Name) &&
-			matchesField(selector.Region, region) && matchesList(selector.Regions, region) &&
-			matchesField(selector.Profile, site.Profile) && s.matchesRole(selector.Role, site) {
+		if matchesName(selector.Name, site.Name) && matchesList(selector.Names, site.Name) &&
+			matchesName(selector.Region, region) && matchesList(selector.Regions, region) &&
+			matchesName(selector.Profile, site.Profile) && s.matchesRole(selector.Role, site) {
 			sites = append(sites, site.ID)
 		}
 	}
@@ -100,15 +101,12 @@ func (s *Scenario) checkSelector(selector *siteSelector) error {
 	)
 }
 
-// matchesField reports whether a selector's field is absent or equals value.
-func matchesField[T comparable](field, value T) bool {
-	var absent T
-	return field == absent || field == value
-}
+// matchesName reports whether a selector's field is absent or equals name.
+func matchesName(field, name string) bool { return field == "" || strings.EqualFold(field, name) }
 
-// matchesList reports whether a selector's list is absent or contains value.
-func matchesList(list []string, value string) bool {
-	return list == nil || slices.Contains(list, value)
+// matchesList reports whether a selector's list is absent or contains name.
+func matchesList(list []string, name string) bool {
+	return list == nil || slices.ContainsFunc(list, func(element string) bool { return strings.EqualFold(element, name) })
 }
 
 func (s *Scenario) matchesRole(expectedRole role, site *Site) bool {

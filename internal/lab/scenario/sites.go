@@ -104,7 +104,7 @@ func (s *Scenario) addBranches(spec *regionSpec, profiles []profile, referencedN
 			return yamlfile.Errorf("branch_count", "branches need a profile whose weight is above 0")
 		}
 		branch := Site{
-			Name: formatBranchName(spec.Name, number), Region: s.names.regions.indexes[spec.Name],
+			Name: formatBranchName(spec.Name, number), Region: s.names.regions.getIndex(spec.Name),
 			Profile: drawn.name, Uplinks: drawn.uplinks,
 		}
 		if err := s.addSite(branch); err != nil {
@@ -130,8 +130,8 @@ func listBranchNumbers(spec *regionSpec, branchCount int, referencedNames []stri
 	var numbers []int
 	isReferenced := map[int]bool{}
 	for _, name := range referencedNames {
-		number, err := strconv.Atoi(strings.TrimPrefix(name, spec.Name+"-"))
-		isBranch := err == nil && name == formatBranchName(spec.Name, number) && number >= 1 && number <= spec.BranchCount
+		number, err := strconv.Atoi(name[strings.LastIndexByte(name, '-')+1:])
+		isBranch := err == nil && strings.EqualFold(name, formatBranchName(spec.Name, number)) && number >= 1 && number <= spec.BranchCount
 		if isBranch && !isReferenced[number] {
 			isReferenced[number] = true
 			numbers = append(numbers, number)

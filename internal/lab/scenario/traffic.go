@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -59,17 +60,20 @@ func checkTrafficSpec(spec *trafficSpec) error {
 // matchPolicies returns the names of the policies that a name or a glob selects.
 // A glob matches the built-in default policy only if the file redefines it.
 func (s *Scenario) matchPolicies(pattern string) ([]string, error) {
+	if named := s.PolicySet.ByName(pattern); named != nil {
+		return []string{named.Name}, nil
+	}
 	if _, err := path.Match(pattern, ""); err != nil {
 		return nil, yamlfile.Errorf("policy", "invalid glob %q: %w", pattern, err)
 	}
 	var names []string
 	for _, spec := range s.Policies {
-		if isMatch, _ := path.Match(pattern, spec.Name); isMatch {
+		if isMatch, _ := path.Match(strings.ToLower(pattern), strings.ToLower(spec.Name)); isMatch {
 			names = append(names, spec.Name)
 		}
 	}
 	if len(names) == 0 {
-		return []string{pattern}, s.checkPolicyName("policy", pattern)
+		return nil, s.checkPolicyName("policy", pattern)
 	}
 	return names, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
@@ -80,6 +81,7 @@ func getOrDefault[T cmp.Ordered](field *T, defaultValue T) T {
 }
 
 // nameIndex numbers the names of one kind of object in order of definition.
+// As in the inventory, letter case is ignored.
 type nameIndex struct {
 	kind    string
 	indexes map[string]int
@@ -89,17 +91,25 @@ func newNameIndex(kind string) nameIndex { return nameIndex{kind: kind, indexes:
 
 // addName defines the name in the field at path.
 func (n nameIndex) addName(path, name string) error {
-	if _, exists := n.indexes[name]; exists {
+	if n.getIndex(name) >= 0 {
 		return yamlfile.Errorf(path, "%s %q is already defined", n.kind, name)
 	}
-	n.indexes[name] = len(n.indexes)
-	return checkPresent(path, name != "")
+	n.indexes[strings.ToLower(name)] = len(n.indexes)
+	return yamlfile.PrefixPath(path, policy.ValidateName(name))
+}
+
+// getIndex returns the index of name, or -1 if it is not defined.
+func (n nameIndex) getIndex(name string) int {
+	if index, exists := n.indexes[strings.ToLower(name)]; exists {
+		return index
+	}
+	return -1
 }
 
 // findIndex resolves the name in the field at path.
 func (n nameIndex) findIndex(path, name string) (int, error) {
-	index, exists := n.indexes[name]
-	if !exists && name != "" {
+	index := n.getIndex(name)
+	if index < 0 && name != "" {
 		return 0, yamlfile.Errorf(path, "unknown %s %q", n.kind, name)
 	}
 	return index, checkPresent(path, name != "")

@@ -1,0 +1,212 @@
+package player
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/traffic"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	testSite      mesh.SiteID = 1
+	testFlowRate              = 64 * units.Kbit
+	testFlowEnd               = 20 * time.Second
+	gatewayFlowID             = 77
+)
+
+var (
+	firstPath  = mesh.Path{Site: 2, Local: 1, Remote: 2}
+	secondPath = mesh.Path{Site: 2}
+)
+
+// siteFixture is a Site without generated traffic, and the Client that records its requests.
+type siteFixture struct {
+	t        *testing.T
+	site     *Site
+	genesis  *config.Config
+	recorder history.Recorder
+
+	loads                 map[mesh.Path]units.Rate
+	opens                 []OpenRequest
+	closedIDs, claimedIDs []uint64
+	edits                 []*config.Edit
+}
+
+func (f *siteFixture) OpenFlow(request OpenRequest)      { f.opens = append(f.opens, request) }
+func (f *siteFixture) CloseFlow(id uint64)               { f.closedIDs = append(f.closedIDs, id) }
+func (f *siteFixture) ClaimFlow(id uint64, _ units.Rate) { f.claimedIDs = append(f.claimedIDs, id) }
+func (f *siteFixture) SubmitEdit(edit *config.Edit)      { f.edits = append(f.edits, edit) }
+
+func newSiteFixture(t *testing.T, events string) *siteFixture {
+	t.Helper()
+	s := parseScenario(t, "peers: {count: 0}\ntraffic: []\nevents: ["+events+"]")
+	f := &siteFixture{t: t, loads: map[mesh.Path]units.Rate{}}
+	var err error
+	if f.genesis, err = s.BuildGenesis(underlay.AddressPlan{Topology: s.Topology, Ports: [2]uint16{1, 2}}.GetInventoryEndpoint); err != nil {
+		t.Fatal(err)
+	}
+	f.site, err = NewSite(SiteOptions{Scenario: s, Genesis: f.genesis, Site: testSite, Client: f, Recorder: &f.recorder,
+		OnFlowLoad: func(load FlowLoad) {
+			if f.loads[load.Path] += load.Rate; f.loads[load.Path] == 0 {
+				delete(f.loads, load.Path)
+			}
+		}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// newFlowFixture returns a fixture with one pending flow.
+func newFlowFixture(t *testing.T) *siteFixture {
+	t.Helper()
+	f := newSiteFixture(t, "")
+	f.site.openFlow(0, traffic.Flow{Policy: "voice", Destination: mesh.Destination{Site: 2}, Rate: testFlowRate, End: testFlowEnd})
+	return f
+}
+
+func (f *siteFixture) sendEvent(now time.Duration, kind history.FlowEventKind, path mesh.Path) {
+	id, _ := DecodeTuple(f.opens[0].Tuple)
+	f.site.HandleFlowEvent(history.FlowEvent{Time: now, FlowID: id, Kind: kind, Path: path}, gatewayFlowID)
+}
+
+// checkLoad verifies that only the two directions of path carry the flow. A zero path means no load.
+func (f *siteFixture) checkLoad(path mesh.Path) {
+	f.t.Helper()
+	expected := map[mesh.Path]units.Rate{}
+	if path != (mesh.Path{}) {
+		expected[path], expected[path.Reverse(testSite)] = testFlowRate, testFlowRate
+	}
+	if difference := cmp.Diff(expected, f.loads); difference != "" {
+		f.t.Errorf("loads differ (-expected +actual):\n%s", difference)
+	}
+}
+
+func (f *siteFixture) checkFlowEnded(expectedCloseCount int, expectedKinds ...history.FlowEventKind) {
+	f.t.Helper()
+	f.checkLoad(mesh.Path{})
+	var kinds []history.FlowEventKind
+	for _, event := range f.recorder.Finish().FlowEvents {
+		kinds = append(kinds, event.Kind)
+	}
+	if !slices.Equal(kinds, expectedKinds) || len(f.closedIDs) != expectedCloseCount || len(f.site.flows) != 0 {
+		f.t.Errorf("events %v, %d closes and %d live flows; expected %v, %d and 0",
+			kinds, len(f.closedIDs), len(f.site.flows), expectedKinds, expectedCloseCount)
+	}
+}
+
+func TestLoadFollowsAFlowUntilItsEnd(t *testing.T) {
+	f := newFlowFixture(t)
+	f.sendEvent(0, history.FlowPlaced, firstPath)
+	f.checkLoad(firstPath)
+	f.sendEvent(time.Second, history.FlowMoved, secondPath)
+	f.site.Advance(testFlowEnd - 1)
+	f.checkLoad(secondPath)
+	f.site.Advance(f.site.NextDeadline())
+	f.checkFlowEnded(1, history.FlowPlaced, history.FlowMoved)
+}
+
+func TestFlowThatIsPlacedAfterItsEndIsClosedAtOnce(t *testing.T) {
+	f := newFlowFixture(t)
+	f.site.Advance(testFlowEnd)
+	f.sendEvent(testFlowEnd+time.Second, history.FlowPlaced, firstPath)
+	f.checkFlowEnded(1, history.FlowPlaced)
+}
+
+func TestRefusedFlowIsNotClosed(t *testing.T) {
+	f := newFlowFixture(t)
+	f.sendEvent(0, history.FlowRefused, mesh.Path{})
+	f.site.Advance(testFlowEnd)
+	f.checkFlowEnded(0, history.FlowRefused)
+}
+
+func TestKillAbortsPendingAndNewFlows(t *testing.T) {
+	f := newFlowFixture(t)
+	f.site.HandleProcessChange(time.Second, history.ProcessStopped)
+	f.site.openFlow(2*time.Second, traffic.Flow{End: testFlowEnd})
+	f.checkFlowEnded(0, history.FlowAborted, history.FlowAborted)
+	if len(f.opens) != 1 {
+		t.Errorf("%d open requests, expected none after the first", len(f.opens))
+	}
+}
+
+// newRestartFixture returns a fixture whose gateway was killed with one placed flow, and restarted at 2 s.
+func newRestartFixture(t *testing.T) *siteFixture {
+	t.Helper()
+	f := newFlowFixture(t)
+	f.sendEvent(0, history.FlowPlaced, firstPath)
+	f.site.HandleProcessChange(time.Second, history.ProcessStopped)
+	f.checkLoad(mesh.Path{})
+	f.site.HandleProcessChange(2*time.Second, history.ProcessRunning)
+	return f
+}
+
+func TestRestoredFlowIsClaimed(t *testing.T) {
+	f := newRestartFixture(t)
+	f.sendEvent(3*time.Second, history.FlowBound, firstPath)
+	f.site.Advance(2*time.Second + restoreTimeout)
+	f.checkLoad(firstPath)
+	if !slices.Equal(f.claimedIDs, []uint64{gatewayFlowID}) {
+		t.Errorf("claimed IDs %v, expected [%d]", f.claimedIDs, gatewayFlowID)
+	}
+	f.site.Advance(testFlowEnd)
+	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowBound)
+}
+
+func TestFlowThatIsRestoredAfterTheTimeoutIsClosed(t *testing.T) {
+	f := newRestartFixture(t)
+	f.site.Advance(2*time.Second + restoreTimeout)
+	f.sendEvent(3*time.Second+restoreTimeout, history.FlowBound, firstPath)
+	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowAborted)
+}
+
+func TestEachRepeatIsALabelledEditWithOneOutcome(t *testing.T) {
+	f := newSiteFixture(t, "{at: 1s, action: edit, via: dc-northeast, policy: {name: payment, sla: {latency: 70ms}}, repeat: 4, every: 1s}")
+	f.site.Advance(time.Second)
+	f.site.HandleEditResult(1500*time.Millisecond, EditResult{ID: f.edits[0].ID, Outcome: history.EditAcknowledged, Version: 2})
+	f.site.Advance(2 * time.Second)
+	f.site.HandleProcessChange(2500*time.Millisecond, history.ProcessStopped)
+	f.site.Advance(3 * time.Second)
+	f.site.HandleProcessChange(3500*time.Millisecond, history.ProcessRunning)
+	f.site.Advance(4 * time.Second)
+	f.site.Finish(5 * time.Second)
+
+	var outcomes []string
+	for _, edit := range f.recorder.Finish().Edits {
+		outcomes = append(outcomes, edit.ID+" "+string(edit.Outcome)+" after "+(edit.ReplyTime-edit.RequestTime).String())
+	}
+	expectedOutcomes := []string{"edit-0-0 acknowledged after 500ms", "edit-0-1 unknown after 500ms", "edit-0-2 unknown after 0s", "edit-0-3 unknown after 1s"}
+	if !slices.Equal(outcomes, expectedOutcomes) || len(f.edits) != 3 {
+		t.Errorf("outcomes %q of %d submitted edits, expected %q of 3", outcomes, len(f.edits), expectedOutcomes)
+	}
+	edited, err := f.genesis.Apply(f.edits[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	sla, labels := edited.Policies.ByName("payment").SLA, NewConfigSample(0, edited).Labels
+	if sla.Latency != 70*time.Millisecond || sla.LossPercent != 0.5 || !slices.Equal(labels, []string{"edit-0-0"}) {
+		t.Errorf("SLA %+v and labels %q, expected 70ms, the unchanged 0.5%% and the edit's ID", sla, labels)
+	}
+}
+
+func TestTupleIdentifiesAFlowAtBothEnds(t *testing.T) {
+	expected := history.FlowID{Source: 1 << 16, Number: 0x12345678}
+	tuple := encodeTuple(expected)
+	forward, _ := DecodeTuple(tuple)
+	reverse, isLabFlow := DecodeTuple(tuple.Reverse())
+	if forward != expected || reverse != expected || !isLabFlow {
+		t.Errorf("decoded %v and %v (%t), expected %v", forward, reverse, isLabFlow, expected)
+	}
+	tuple.Destination = tuple.Source
+	if id, isLabFlow := DecodeTuple(tuple); isLabFlow {
+		t.Errorf("tuple %v decodes to %v, expected no lab flow", tuple, id)
+	}
+}
