@@ -8,6 +8,8 @@
 package history
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -82,4 +84,44 @@ type LinkSample struct {
 type LeaderSample struct {
 	Time   time.Duration `json:"time_ns"`
 	Leader mesh.SiteID   `json:"leader"` // 0 if there was none
+}
+
+// ListSiteIDs returns the IDs of all sites in ascending order.
+func (h *History) ListSiteIDs() []mesh.SiteID {
+	ids := make([]mesh.SiteID, len(h.Sites))
+	for index := range ids {
+		ids[index] = mesh.SiteID(index + 1)
+	}
+	return ids
+}
+
+// SiteEdit is an edit and the site that took it.
+type SiteEdit struct {
+	Site mesh.SiteID
+	*Edit
+}
+
+// ListEdits returns the edits of all sites in order of ReplyTime.
+func (h *History) ListEdits() []SiteEdit {
+	var edits []SiteEdit
+	for _, site := range h.ListSiteIDs() {
+		for index := range h.Site(site).Edits {
+			edits = append(edits, SiteEdit{Site: site, Edit: &h.Site(site).Edits[index]})
+		}
+	}
+	slices.SortStableFunc(edits, func(a, b SiteEdit) int { return cmp.Compare(a.ReplyTime, b.ReplyTime) })
+	return edits
+}
+
+// FindFinalConfig returns the ConfigSample with the highest version, or the zero value if there is none.
+func (h *History) FindFinalConfig() ConfigSample {
+	var final ConfigSample
+	for index := range h.Sites {
+		for _, sample := range h.Sites[index].Configs {
+			if sample.Version > final.Version {
+				final = sample
+			}
+		}
+	}
+	return final
 }

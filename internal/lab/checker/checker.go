@@ -1,0 +1,147 @@
+// Package checker judges a run's history against the six promises.
+//
+// A decision may take effect at any time between its request and its reply, and an
+// event may be recorded up to the run's observation delay after it happened. A check
+// reports a violation only if the promise is broken for every such choice of times.
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// MaxExamples is the number of violations that a Verdict describes.
+	MaxExamples = 20
+
+	flowsPerChunk = 2048
+)
+
+// Promises holds the verdict on each promise.
+type Promises struct {
+	EditDurability Verdict `json:"edit_durability"`
+	VersionOrder   Verdict `json:"version_order"`
+	FailedLink     Verdict `json:"failed_link"`
+	MeasurementAge Verdict `json:"measurement_age"`
+	Dwell          Verdict `json:"dwell"`
+	Symmetry       Verdict `json:"symmetry"`
+}
+
+// Verdict is the result of the checks of one promise.
+type Verdict struct {
+	Checked    int         `json:"checked"`
+	Violations int         `json:"violations"`
+	Examples   []Violation `json:"examples,omitempty"` // the earliest MaxExamples violations
+}
+
+// Violation describes one failed check.
+type Violation struct {
+	Time   time.Duration  `json:"time_ns"` // the run time, as in the history
+	Site   string         `json:"site"`
+	Flow   history.FlowID `json:"flow,omitzero"`
+	Detail string         `json:"detail"`
+}
+
+// NamedVerdict is a verdict and the name of its promise.
+type NamedVerdict struct {
+	Name string
+	*Verdict
+}
+
+// List returns the verdicts on P1 to P6, in that order.
+func (p *Promises) List() []NamedVerdict {
+	return []NamedVerdict{
+		{"edit_durability", &p.EditDurability}, {"version_order", &p.VersionOrder}, {"failed_link", &p.FailedLink},
+		{"measurement_age", &p.MeasurementAge}, {"dwell", &p.Dwell}, {"symmetry", &p.Symmetry},
+	}
+}
+
+// CountViolations returns the number of violations of all promises.
+func (p *Promises) CountViolations() int {
+	count := 0
+	for _, verdict := range p.List() {
+		count += verdict.Violations
+	}
+	return count
+}
+
+// Check judges every promise.
+func Check(model *groundtruth.Model) Promises {
+	total := checker{model: model}
+	total.checkEditDurability()
+	total.checkVersionOrder()
+	chunks := parallel.MapChunks(model.Flows, flowsPerChunk, func(flows []history.FlowLog) Promises {
+		chunk := checker{model: model}
+		for index := range flows {
+			chunk.checkFailedLink(&flows[index])
+			chunk.checkMeasurementAge(&flows[index])
+			chunk.checkDwell(&flows[index])
+			chunk.checkSymmetry(&flows[index])
+		}
+		return chunk.Promises
+	})
+	for index, verdict := range total.List() {
+		for _, chunk := range chunks {
+			part := chunk.List()[index]
+			verdict.Checked += part.Checked
+			verdict.Violations += part.Violations
+			verdict.Examples = append(verdict.Examples, part.Examples...)
+		}
+		slices.SortStableFunc(verdict.Examples, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
+		verdict.Examples = slices.Clone(verdict.Examples[:min(len(verdict.Examples), MaxExamples)])
+	}
+	return total.Promises
+}
+
+// checker accumulates the verdicts of one goroutine.
+type checker struct {
+	Promises
+	model *groundtruth.Model
+}
+
+func (c *checker) addViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, detail string) {
+	verdict.Violations++
+	verdict.Examples = append(verdict.Examples, Violation{Time: instant, Site: c.model.Topology.Site(site).Name, Detail: detail})
+}
+
+func (c *checker) addFlowViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, flow *history.FlowLog, detail string) {
+	c.addViolation(verdict, instant, site, fmt.Sprintf("%s flow requested at %v: %s", flow.Policy, flow.RequestTime, detail))
+	verdict.Examples[len(verdict.Examples)-1].Flow = history.FlowID{Source: flow.Source, Number: flow.Number}
+}
+
+// getEffectWindow returns the times at which event may have taken effect.
+func (c *checker) getEffectWindow(flow *history.FlowLog, event history.SiteFlowEvent) history.Interval {
+	earliest := flow.RequestTime
+	if event.Kind != history.FlowPlaced {
+		earliest = max(earliest, c.getEarliestTime(event.Site, event.Time))
+	}
+	return c.addClockUncertainty(history.NewClosedInterval(earliest, event.Time))
+}
+
+// getEarliestTime returns the earliest time of an event in a gateway that was recorded at recordTime.
+// A paused gateway delivers no notification, so only its running time counts as observation delay.
+func (c *checker) getEarliestTime(site mesh.SiteID, recordTime time.Duration) time.Duration {
+	earliest := recordTime
+	for remainder := c.model.History.Run.ObservationDelay; remainder > 0; {
+		state, period := c.model.GetProcessState(site, earliest-1)
+		step := earliest - period.Start
+		if state != history.ProcessPaused {
+			step = min(step, remainder)
+			remainder -= step
+		}
+		earliest -= step
+	}
+	return earliest
+}
+
+func (c *checker) addClockUncertainty(interval history.Interval) history.Interval {
+	uncertainty := c.model.History.Run.ClockUncertainty
+	return history.Interval{Start: interval.Start - uncertainty, End: interval.End + uncertainty}
+}

@@ -1,0 +1,97 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// maxEditTime is the time within which an edit ends (P1).
+	maxEditTime = 5 * time.Second
+	// QuorumSize is the number of replicas that must store an edit.
+	QuorumSize = 3
+)
+
+// checkEditDurability checks P1 on every edit.
+func (c *checker) checkEditDurability() {
+	for _, edit := range c.model.History.ListEdits() {
+		c.EditDurability.Checked++
+		if problem := c.findEditProblem(edit); problem != "" {
+			c.addViolation(&c.EditDurability, edit.ReplyTime, edit.Site,
+				fmt.Sprintf("edit %q, requested at %v, was %s (version %d), but %s", edit.ID, edit.RequestTime, edit.Outcome, edit.Version, problem))
+		}
+	}
+}
+
+// findEditProblem returns why edit breaks P1, or "" if it does not.
+func (c *checker) findEditProblem(edit history.SiteEdit) string {
+	if problem := c.findContentProblem(edit); problem != "" {
+		return problem
+	}
+	deadline := edit.RequestTime + maxEditTime + c.model.History.Run.ObservationDelay
+	if state, period := c.model.GetProcessState(edit.Site, edit.RequestTime); state == history.ProcessRunning && min(period.End, edit.ReplyTime) > deadline {
+		return fmt.Sprintf("it took %v, expected at most %v", edit.ReplyTime-edit.RequestTime, maxEditTime)
+	}
+	if edit.Outcome != history.EditAcknowledged {
+		return ""
+	}
+	window := c.addClockUncertainty(history.NewClosedInterval(edit.RequestTime, edit.ReplyTime))
+	if count := c.countReachableReplicas(edit.Site, window); count < QuorumSize {
+		return fmt.Sprintf("only %d replicas were reachable, expected at least %d", count, QuorumSize)
+	}
+	if version, isConclusive := c.findNewestVersionAfter(window.End - 1); isConclusive && version < edit.Version {
+		return fmt.Sprintf("the final configuration has version %d", version)
+	}
+	return ""
+}
+
+// findContentProblem compares the edit's outcome with every configuration that was read from a gateway.
+func (c *checker) findContentProblem(edit history.SiteEdit) string {
+	for index := range c.model.History.Sites {
+		for _, sample := range c.model.History.Sites[index].Configs {
+			holdsEdit, siteName := slices.Contains(sample.Labels, edit.ID), c.model.Topology.Sites[index].Name
+			if edit.Outcome == history.EditRefused && holdsEdit {
+				return fmt.Sprintf("version %d at %s holds it", sample.Version, siteName)
+			}
+			if edit.Outcome == history.EditAcknowledged && sample.Version >= edit.Version && !holdsEdit {
+				return fmt.Sprintf("version %d at %s lacks it", sample.Version, siteName)
+			}
+		}
+	}
+	return ""
+}
+
+// findNewestVersionAfter returns the highest version of any configuration sample. An acknowledgement at
+// replyTime must be in it if a quorum of replicas ran at the end and had maxEditTime to apply the edit.
+func (c *checker) findNewestVersionAfter(replyTime time.Duration) (version uint64, isConclusive bool) {
+	endTime, runningCount := c.model.History.Scenario.EndTime(), 0
+	for _, replica := range c.model.Topology.Replicas {
+		state, period := c.model.GetProcessState(replica, endTime)
+		if state == history.ProcessRunning && max(period.Start, replyTime)+maxEditTime <= endTime {
+			runningCount++
+		}
+	}
+	return c.model.History.FindFinalConfig().Version, runningCount >= QuorumSize
+}
+
+// countReachableReplicas returns the number of replicas that a message from site could have
+// reached during interval, over any chain of relays and replicas.
+func (c *checker) countReachableReplicas(site mesh.SiteID, interval history.Interval) int {
+	reached := []mesh.SiteID{site}
+	forwarders := slices.Concat(c.model.Topology.Replicas, c.model.Relays)
+	for part := range c.model.SplitByEpoch(interval) {
+		snapshot := c.model.GetUnloadedSnapshot(part.Start)
+		for index := 0; index < len(reached); index++ {
+			for _, next := range forwarders {
+				if !slices.Contains(reached, next) && snapshot.CanSend(reached[index], next) {
+					reached = append(reached, next)
+				}
+			}
+		}
+	}
+	return len(slices.DeleteFunc(reached, func(site mesh.SiteID) bool { return !slices.Contains(c.model.Topology.Replicas, site) }))
+}

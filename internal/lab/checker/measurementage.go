@@ -1,0 +1,96 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// checkMeasurementAge checks P4 on every decision of the flow's source.
+func (c *checker) checkMeasurementAge(flow *history.FlowLog) {
+	for _, event := range flow.Events {
+		var problem string
+		switch {
+		case event.Kind == history.FlowPlaced || event.Kind == history.FlowMoved:
+			if problem = c.findDecisionProblem(flow, event); problem != "" {
+				problem = fmt.Sprintf("%s on [%s] with reason %v and a stated measurement age of %v, %s",
+					event.Kind, c.model.FormatPath(flow.Source, event.Path), event.Reason, event.MeasurementAge, problem)
+			}
+		case event.Kind == history.FlowRemoved && event.Site == flow.Source && event.Time < flow.Lifetime.End && c.model.IsRunning(flow.Source, event.Time):
+			problem = fmt.Sprintf("dropped by its gateway before its planned end at %v", flow.EndTime)
+		default:
+			continue
+		}
+		c.MeasurementAge.Checked++
+		if problem != "" {
+			c.addFlowViolation(&c.MeasurementAge, event.Time, event.Site, flow, problem)
+		}
+	}
+}
+
+// findDecisionProblem returns why a decision breaks P4, or "" if it does not.
+func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteFlowEvent) string {
+	if event.MeasurementAge > mesh.MaxMeasurementAge {
+		return fmt.Sprintf("which exceeds %v", mesh.MaxMeasurementAge)
+	}
+	window := c.getEffectWindow(flow, event)
+	if event.Reason == mesh.ReasonDefaultPath {
+		if preferred, found := c.findPreferredDefaultPath(flow, event.Path, window); found {
+			return fmt.Sprintf("but default_path prefers [%s], which was alive", c.model.FormatPath(flow.Source, preferred))
+		}
+		return ""
+	}
+	tunnels, tunnelCount := underlay.SplitPath(event.Path.Site, event.Path.Reverse(flow.Source))
+	for _, tunnel := range tunnels[:tunnelCount] {
+		sendTime, arrivalTime := c.model.FindLastDelivery(tunnel, window.End-1)
+		receiver := c.model.Topology.Site(tunnel.To.Site).Name
+		switch {
+		case arrivalTime == -scenario.Forever:
+			return fmt.Sprintf("but the path never delivered a packet to %s", receiver)
+		case window.Start-sendTime > mesh.MaxMeasurementAge:
+			return fmt.Sprintf("but the newest packet that the path delivered to %s was sent %v earlier", receiver, window.Start-sendTime)
+		case window.Start-arrivalTime > event.MeasurementAge+c.model.History.Run.ObservationDelay:
+			return fmt.Sprintf("but the path last delivered a packet to %s %v earlier", receiver, window.Start-arrivalTime)
+		}
+	}
+	return ""
+}
+
+// findPreferredDefaultPath returns a path that default_path orders before chosen and that must have
+// answered a probe no later: it is direct, has no NAT, no loss and at most the latency of chosen.
+func (c *checker) findPreferredDefaultPath(flow *history.FlowLog, chosen mesh.Path, window history.Interval) (mesh.Path, bool) {
+	flowPolicy, _ := c.model.GetPolicy(flow.Policy, window.Start)
+	initialPolicy, _ := c.model.GetPolicy(flow.Policy, 0)
+	chosenQuality := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(flow.Source, chosen), window.Start)
+	if !slices.Equal(flowPolicy.DefaultPath, initialPolicy.DefaultPath) {
+		return mesh.Path{}, false // the gateway may not have applied the edit of default_path yet
+	}
+	getRank := func(uplink scenario.UplinkID) int {
+		return slices.Index(flowPolicy.DefaultPath, c.model.GetCarrier(uplink).Transport)
+	}
+	getEnds := func(path mesh.Path) (local, remote scenario.UplinkID) {
+		return scenario.UplinkID{Site: flow.Source, Index: path.Local}, scenario.UplinkID{Site: path.Site, Index: path.Remote}
+	}
+	answersFirst := func(quality underlay.Quality) bool {
+		return quality.RoundTripDelivery() == 1 && quality.Latency() <= chosenQuality.Latency()
+	}
+	chosenLocal, chosenRemote := getEnds(chosen)
+	window.Start -= maxDetectionTime
+	for path := range c.model.GetUnloadedSnapshot(window.Start).Paths(flow.Source, chosen.Site, flowPolicy) {
+		if path.IsRelayed() {
+			break
+		}
+		local, remote := getEnds(path)
+		if max(getRank(local), getRank(remote)) < min(getRank(chosenLocal), getRank(chosenRemote)) &&
+			!c.model.Topology.Uplink(local).NAT && !c.model.Topology.Uplink(remote).NAT &&
+			c.holdsThroughout(groundtruth.NewSymmetricRoute(flow.Source, path), window, answersFirst) {
+			return path, true
+		}
+	}
+	return mesh.Path{}, false
+}

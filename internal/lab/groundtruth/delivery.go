@@ -1,0 +1,112 @@
+package groundtruth
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// sortDeliveries returns each site's delivery periods in order of sending site, then of Start.
+func sortDeliveries(h *history.History) [][]history.DeliveryPeriod {
+	return parallel.Map(h.Sites, func(site history.Site) []history.DeliveryPeriod {
+		return slices.SortedFunc(slices.Values(site.Deliveries), func(a, b history.DeliveryPeriod) int {
+			return cmp.Or(cmp.Compare(a.FromSite, b.FromSite), cmp.Compare(a.Start, b.Start))
+		})
+	})
+}
+
+// ListDeliveries returns the periods in which any tunnel delivered packets from sender to receiver, in order of Start.
+func (m *Model) ListDeliveries(sender, receiver mesh.SiteID) []history.DeliveryPeriod {
+	periods := m.deliveries[receiver-1]
+	start := sort.Search(len(periods), func(index int) bool { return periods[index].FromSite >= sender })
+	end := sort.Search(len(periods), func(index int) bool { return periods[index].FromSite > sender })
+	return periods[start:end]
+}
+
+// ListSenders returns the sites whose packets reached receiver during interval, in ascending order.
+func (m *Model) ListSenders(receiver mesh.SiteID, interval history.Interval) []mesh.SiteID {
+	var senders []mesh.SiteID
+	for _, period := range m.deliveries[receiver-1] {
+		if history.NewClosedInterval(period.Start, period.End).Overlaps(interval) {
+			senders = append(senders, period.FromSite)
+		}
+	}
+	return slices.Compact(senders)
+}
+
+// FindLastDelivery returns upper bounds on the send time and the arrival time of the newest
+// packet that tunnel had delivered at instant. They are -scenario.Forever if there was none.
+func (m *Model) FindLastDelivery(tunnel underlay.Tunnel, instant time.Duration) (sendTime, arrivalTime time.Duration) {
+	sendTime, arrivalTime = -scenario.Forever, -scenario.Forever
+	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
+		if belongsToTunnel(period, tunnel) && period.Start <= instant {
+			arrivalTime = min(period.End, instant)
+			sendTime = arrivalTime - period.MinDelay
+		}
+	}
+	return sendTime, arrivalTime
+}
+
+// FindNextDelivery returns a lower bound on the arrival time of the first packet
+// that was sent into tunnel at or after instant, or scenario.Forever if none arrived.
+func (m *Model) FindNextDelivery(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
+	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
+		if belongsToTunnel(period, tunnel) && period.End-period.MinDelay >= instant {
+			return max(period.Start, instant)
+		}
+	}
+	return scenario.Forever
+}
+
+func belongsToTunnel(period history.DeliveryPeriod, tunnel underlay.Tunnel) bool {
+	return period.FromUplink == tunnel.From.Index && period.ToUplink == tunnel.To.Index
+}
+
+func (m *Model) buildRebinds() {
+	m.rebinds = map[scenario.UplinkID][]time.Duration{}
+	for _, activation := range m.Activations {
+		for _, uplink := range activation.Event.Uplinks {
+			if activation.Event.Action == scenario.ActionRebind && m.Topology.Uplink(uplink).NAT {
+				m.rebinds[uplink] = append(m.rebinds[uplink], activation.Start)
+			}
+		}
+	}
+}
+
+// GetNATState reports whether the receiver's NAT blocks tunnel at instant, and until when that answer holds.
+// After either end rebinds, it blocks the tunnel until a packet arrives with the new address.
+func (m *Model) GetNATState(tunnel underlay.Tunnel, instant time.Duration) (isBlocked bool, end time.Duration) {
+	if len(m.rebinds) == 0 || !m.Topology.Uplink(tunnel.To).NAT {
+		return false, scenario.Forever
+	}
+	lastRebind, nextRebind := -scenario.Forever, scenario.Forever
+	for _, uplink := range [...]scenario.UplinkID{tunnel.From, tunnel.To} {
+		for _, rebind := range m.rebinds[uplink] {
+			if rebind <= instant {
+				lastRebind = max(lastRebind, rebind)
+			} else {
+				nextRebind = min(nextRebind, rebind)
+			}
+		}
+	}
+	if lastRebind == -scenario.Forever {
+		return false, nextRebind
+	}
+	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
+		if !belongsToTunnel(period, tunnel) || period.Start < lastRebind {
+			continue
+		}
+		if period.Start <= instant {
+			return false, nextRebind
+		}
+		return true, min(period.Start, nextRebind)
+	}
+	return true, nextRebind
+}

@@ -1,0 +1,195 @@
+// Package groundtruth answers questions about the true state of a finished run
+// at any instant: the quality of a path, the paths that existed, which gateways
+// ran and which policy applied. It reads the history's record of the underlay and
+// of the lab's own actions, and evaluates paths with package underlay.
+package groundtruth
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// Model is the ground truth of one run. It is immutable and safe for concurrent use.
+type Model struct {
+	History  *history.History
+	Topology *scenario.Topology
+	Relays   []mesh.SiteID
+	Flows    []history.FlowLog
+	// Activations are the periods in which events were active, in order of onset. Each flap is one.
+	Activations []Activation
+	// HealthyNetwork has no fault and empty queues.
+	HealthyNetwork *underlay.Network
+
+	networks   timeline[*underlay.Network] // with faults, without link states
+	links      []linkTimeline              // by link ID
+	processes  []timeline[history.ProcessState]
+	policies   map[string]timeline[*policy.Policy]
+	deliveries [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
+	rebinds    map[scenario.UplinkID][]time.Duration // ascending
+	epochs     timeline[Epoch]
+}
+
+// Activation is one period in which an event was active. It ends at scenario.Forever if the event was not undone.
+type Activation struct {
+	history.Interval
+	Event scenario.Event // with the leader resolved
+}
+
+// Epoch numbers the periods in which no fault, process state or policy changes.
+type Epoch int
+
+// NewModel indexes h, which must not change afterwards.
+func NewModel(h *history.History) (*Model, error) {
+	if err := h.Validate(); err != nil {
+		return nil, err
+	}
+	policies, err := buildPolicyTimelines(h)
+	if err != nil {
+		return nil, err
+	}
+	m := &Model{
+		History:        h,
+		Topology:       h.Scenario.Topology,
+		Flows:          h.JoinFlows(),
+		HealthyNetwork: underlay.NewNetwork(h.Scenario.Topology),
+		processes:      buildProcessTimelines(h),
+		policies:       policies,
+		deliveries:     sortDeliveries(h),
+	}
+	for _, site := range m.Topology.Sites {
+		if site.Relay {
+			m.Relays = append(m.Relays, site.ID)
+		}
+	}
+	m.links = buildLinkTimelines(h.Links, m.HealthyNetwork.LinkCount())
+	m.buildActivations()
+	m.buildNetworks()
+	m.buildRebinds()
+	m.buildEpochs()
+	return m, nil
+}
+
+func (m *Model) buildActivations() {
+	activeIndexes := map[int]int{} // by event index
+	for _, fault := range m.History.Faults {
+		if fault.Active {
+			activeIndexes[fault.Event] = len(m.Activations)
+			interval := history.Interval{Start: fault.Time, End: scenario.Forever}
+			m.Activations = append(m.Activations, Activation{Interval: interval, Event: m.History.ResolveEvent(fault)})
+		} else if index, isActive := activeIndexes[fault.Event]; isActive {
+			m.Activations[index].End = fault.Time
+			delete(activeIndexes, fault.Event)
+		}
+	}
+}
+
+// buildNetworks creates one network for each distinct set of active link faults, so flaps share theirs.
+func (m *Model) buildNetworks() {
+	m.networks = newTimeline(m.HealthyNetwork)
+	activeEvents := map[int]scenario.Event{}
+	networks := map[string]*underlay.Network{}
+	for _, fault := range m.History.Faults {
+		event := m.History.ResolveEvent(fault)
+		switch {
+		case !event.Action.IsLinkFault():
+			continue
+		case fault.Active:
+			activeEvents[fault.Event] = event
+		default:
+			delete(activeEvents, fault.Event)
+		}
+		indexes := slices.Sorted(maps.Keys(activeEvents))
+		key := fmt.Sprint(indexes)
+		if networks[key] == nil {
+			networks[key] = underlay.NewNetwork(m.Topology)
+			for _, index := range indexes {
+				networks[key].SetFault(activeEvents[index], true)
+			}
+		}
+		m.networks.set(fault.Time, networks[key])
+	}
+}
+
+func buildProcessTimelines(h *history.History) []timeline[history.ProcessState] {
+	timelines := make([]timeline[history.ProcessState], len(h.Sites))
+	for index := range timelines {
+		timelines[index] = newTimeline(history.ProcessRunning)
+		for _, change := range h.Sites[index].ProcessChanges {
+			timelines[index].set(change.Time, change.State)
+		}
+	}
+	return timelines
+}
+
+func (m *Model) buildEpochs() {
+	starts := slices.Clone(m.networks.starts)
+	for _, process := range m.processes {
+		starts = append(starts, process.starts...)
+	}
+	for _, versions := range m.policies {
+		starts = append(starts, versions.starts...)
+	}
+	slices.Sort(starts)
+	m.epochs = newTimeline(Epoch(0))
+	for index, start := range slices.Compact(starts) {
+		m.epochs.set(start, Epoch(index))
+	}
+}
+
+// GetEpoch returns the epoch that contains instant.
+func (m *Model) GetEpoch(instant time.Duration) Epoch {
+	epoch, _ := m.epochs.get(instant)
+	return epoch
+}
+
+// SplitByEpoch yields the consecutive parts of interval that each lie in one epoch.
+func (m *Model) SplitByEpoch(interval history.Interval) iter.Seq[history.Interval] {
+	return func(yield func(history.Interval) bool) {
+		for remainder := interval; !remainder.IsEmpty(); {
+			_, period := m.epochs.get(remainder.Start)
+			if !yield(remainder.Intersect(period)) {
+				return
+			}
+			remainder.Start = period.End
+		}
+	}
+}
+
+// GetProcessState returns the state of a gateway at instant, and the period for which that state lasted.
+func (m *Model) GetProcessState(site mesh.SiteID, instant time.Duration) (history.ProcessState, history.Interval) {
+	return m.processes[site-1].get(instant)
+}
+
+// IsRunning reports whether a gateway was neither paused nor stopped at instant.
+func (m *Model) IsRunning(site mesh.SiteID, instant time.Duration) bool {
+	state, _ := m.GetProcessState(site, instant)
+	return state == history.ProcessRunning
+}
+
+// FormatPath names the sites and carriers of source's path, as in "east-1/mpls > dc-east/mpls".
+func (m *Model) FormatPath(source mesh.SiteID, path mesh.Path) string {
+	if path == (mesh.Path{}) {
+		return "no path"
+	}
+	formatTunnel := func(tunnel underlay.Tunnel) string {
+		return m.formatUplink(tunnel.From) + " > " + m.formatUplink(tunnel.To)
+	}
+	tunnels, tunnelCount := underlay.SplitPath(source, path)
+	if tunnelCount == 1 {
+		return formatTunnel(tunnels[0])
+	}
+	return formatTunnel(tunnels[0]) + ", " + formatTunnel(tunnels[1])
+}
+
+func (m *Model) formatUplink(uplink scenario.UplinkID) string {
+	return m.Topology.Site(uplink.Site).Name + "/" + m.GetCarrier(uplink).Name
+}

@@ -1,0 +1,74 @@
+package groundtruth
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// GetPolicy returns the named policy as of instant, and when it next changes. An edit counts from its reply,
+// if it was acknowledged or is in the final configuration, whichever version a gateway has applied.
+func (m *Model) GetPolicy(name string, instant time.Duration) (*policy.Policy, time.Duration) {
+	versions := m.policies[name]
+	current, period := versions.get(instant)
+	return current, period.End
+}
+
+func buildPolicyTimelines(h *history.History) (map[string]timeline[*policy.Policy], error) {
+	set, err := policy.NewSet(h.Scenario.Policies)
+	if err != nil {
+		return nil, fmt.Errorf("compile the scenario's policies: %w", err)
+	}
+	timelines := map[string]timeline[*policy.Policy]{}
+	for _, initial := range set.All() {
+		timelines[initial.Name] = newTimeline(initial)
+	}
+	finalConfig := h.FindFinalConfig()
+	for _, edit := range h.ListEdits() {
+		patch := h.Scenario.Events[edit.Event].Edit.Policy
+		versions, carriesTraffic := timelines[patch.Name]
+		if !carriesTraffic || edit.Outcome != history.EditAcknowledged && !slices.Contains(finalConfig.Labels, edit.ID) {
+			continue
+		}
+		current, _ := versions.get(edit.ReplyTime)
+		spec := mergeRoutingFields(current.Spec(), patch)
+		if reflect.DeepEqual(spec, current.Spec()) {
+			continue
+		}
+		next, err := policy.Compile(current.ID, spec)
+		if err != nil {
+			return nil, fmt.Errorf("apply committed edit %q: %w", edit.ID, err)
+		}
+		versions.set(edit.ReplyTime, next)
+		timelines[patch.Name] = versions
+	}
+	return timelines, nil
+}
+
+// mergeRoutingFields returns spec with the fields of patch that affect the judgment of a path.
+// It is independent of the gateways' merge, so that an error there does not also change the ground truth.
+func mergeRoutingFields(spec, patch policy.Spec) policy.Spec {
+	spec.Priority = cmp.Or(patch.Priority, spec.Priority)
+	spec.Cost = cmp.Or(patch.Cost, spec.Cost)
+	spec.AllowRelay = cmp.Or(patch.AllowRelay, spec.AllowRelay)
+	if len(patch.Transports) > 0 {
+		spec.Transports = patch.Transports
+	}
+	if len(patch.DefaultPath) > 0 {
+		spec.DefaultPath = patch.DefaultPath
+	}
+	if patch.SLA != nil {
+		current := cmp.Or(spec.SLA, &policy.SLASpec{})
+		spec.SLA = &policy.SLASpec{
+			Latency: cmp.Or(patch.SLA.Latency, current.Latency),
+			Loss:    cmp.Or(patch.SLA.Loss, current.Loss),
+			Jitter:  cmp.Or(patch.SLA.Jitter, current.Jitter),
+		}
+	}
+	return spec
+}

@@ -1,0 +1,136 @@
+package groundtruth
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Route is the two paths of a round trip, both as Source sees them.
+type Route struct {
+	Source          mesh.SiteID
+	Forward, Return mesh.Path
+}
+
+// NewSymmetricRoute returns the route that uses source's path in both directions.
+func NewSymmetricRoute(source mesh.SiteID, path mesh.Path) Route {
+	return Route{Source: source, Forward: path, Return: path}
+}
+
+// AppendTunnels appends the tunnels of r in the order in which a round trip crosses
+// them. It also returns how many of them belong to the forward direction.
+func (r Route) AppendTunnels(tunnels []underlay.Tunnel) (result []underlay.Tunnel, forwardCount int) {
+	forwardTunnels, forwardCount := underlay.SplitPath(r.Source, r.Forward)
+	returnTunnels, returnCount := underlay.SplitPath(r.Return.Site, r.Return.Reverse(r.Source))
+	return append(append(tunnels, forwardTunnels[:forwardCount]...), returnTunnels[:returnCount]...), forwardCount
+}
+
+// AppendTunnelLinks appends the links that a packet crosses in tunnel.
+func (m *Model) AppendTunnelLinks(links []underlay.LinkID, tunnel underlay.Tunnel) []underlay.LinkID {
+	path := mesh.Path{Site: tunnel.To.Site, Local: tunnel.From.Index, Remote: tunnel.To.Index}
+	return m.HealthyNetwork.AppendPathLinks(links, tunnel.From.Site, path)
+}
+
+// Span is a maximal interval in which a route's quality has one class.
+type Span[Class comparable] struct {
+	history.Interval
+	Class Class
+}
+
+// Trace divides interval, exactly, into the spans in which classify returns one
+// class for the route's true quality. A route delivers nothing while its
+// destination or a relay is not running, or while a NAT rebind blocks it. The
+// state of the source gateway is disregarded.
+//
+// classify must be monotonic: if it gives two qualities the same class, it must give
+// that class to every quality between them. Trace then bisects only where the best and
+// the worst quality of an interval differ in class, so its cost follows the number of
+// spans and not the number of link states.
+func Trace[Class comparable](m *Model, route Route, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
+	var spans []Span[Class]
+	for !interval.IsEmpty() {
+		segment := m.findSegment(route, interval.Start)
+		spans = appendSpans(spans, &segment, history.Interval{Start: interval.Start, End: min(interval.End, segment.end)}, classify)
+		interval.Start = segment.end
+	}
+	return spans
+}
+
+func appendSpans[Class comparable](spans []Span[Class], segment *routeSegment, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
+	best, worst, splitTime := segment.computeBounds(interval)
+	class := classify(worst)
+	if splitTime != interval.Start && classify(best) != class {
+		spans = appendSpans(spans, segment, history.Interval{Start: interval.Start, End: splitTime}, classify)
+		return appendSpans(spans, segment, history.Interval{Start: splitTime, End: interval.End}, classify)
+	}
+	if last := len(spans) - 1; last >= 0 && spans[last].Class == class {
+		spans[last].End = interval.End
+		return spans
+	}
+	return append(spans, Span[Class]{Interval: interval, Class: class})
+}
+
+// MeasureRoute returns the true quality of route at instant, by the rules of Trace.
+func (m *Model) MeasureRoute(route Route, instant time.Duration) underlay.Quality {
+	segment := m.findSegment(route, instant)
+	quality, _, _ := segment.computeBounds(history.NewClosedInterval(instant, instant))
+	return quality
+}
+
+// routeSegment is a route during a period in which only its links' queues and loss bursts change.
+type routeSegment struct {
+	model     *Model
+	network   *underlay.Network
+	route     Route
+	isBlocked bool // by a gateway that is not running, or by a NAT
+	end       time.Duration
+}
+
+func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
+	network, period := m.networks.get(instant)
+	segment := routeSegment{model: m, network: network, route: route, end: period.End}
+	tunnels, _ := route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
+	for _, tunnel := range tunnels {
+		isBlocked, end := m.GetNATState(tunnel, instant)
+		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
+			if state, period := m.GetProcessState(site, instant); site != route.Source {
+				isBlocked, end = isBlocked || state != history.ProcessRunning, min(end, period.End)
+			}
+		}
+		segment.isBlocked, segment.end = segment.isBlocked || isBlocked, min(segment.end, end)
+	}
+	return segment
+}
+
+// computeBounds returns bounds on the route's quality during interval. splitTime is the median
+// change of the link that changes most often, or interval.Start if no link changes.
+func (s *routeSegment) computeBounds(interval history.Interval) (best, worst underlay.Quality, splitTime time.Duration) {
+	initial := linkEffect{}.getQuality()
+	if !s.isBlocked {
+		best = underlay.Quality{Forward: initial, Reverse: initial}
+	}
+	worst, splitTime = best, interval.Start
+	maxChangeCount := 0
+	tunnels, forwardCount := s.route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
+	for index, tunnel := range tunnels {
+		bestLoad, worstLoad := initial, initial
+		for _, id := range s.model.AppendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
+			link := &s.model.links[id]
+			first, last := link.findIndex(interval.Start), link.findIndex(interval.End-1)
+			if last-first > maxChangeCount {
+				maxChangeCount, splitTime = last-first, link.starts[(first+last+1)/2]
+			}
+			bounds := link.computeRange(first, last)
+			bestLoad, worstLoad = bestLoad.Append(bounds.best.getQuality()), worstLoad.Append(bounds.worst.getQuality())
+		}
+		bestDirection, worstDirection := &best.Forward, &worst.Forward
+		if index >= forwardCount {
+			bestDirection, worstDirection = &best.Reverse, &worst.Reverse
+		}
+		*bestDirection = bestDirection.Append(s.network.MeasureLoadedTunnel(tunnel, bestLoad))
+		*worstDirection = worstDirection.Append(s.network.MeasureLoadedTunnel(tunnel, worstLoad))
+	}
+	return best, worst, splitTime
+}

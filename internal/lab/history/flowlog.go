@@ -1,0 +1,126 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// FlowLog is one flow with the events of all its ends.
+type FlowLog struct {
+	*Flow
+	Source mesh.SiteID
+	// Lifetime runs from the request to the planned end or the end of the run.
+	Lifetime Interval
+	Events   []SiteFlowEvent // in time order
+}
+
+// SiteFlowEvent is a flow event and the site that recorded it.
+type SiteFlowEvent struct {
+	Site mesh.SiteID
+	*FlowEvent
+}
+
+// HasPath reports whether the event gives the flow a path.
+func (e *FlowEvent) HasPath() bool {
+	return e.Kind == FlowPlaced || e.Kind == FlowMoved || e.Kind == FlowBound
+}
+
+// GetBinding returns the event's path, as the flow's source sees it, and its version.
+func (e SiteFlowEvent) GetBinding() Binding {
+	if e.Site == e.Source {
+		return Binding{Path: e.Path, Version: e.Version}
+	}
+	return Binding{Path: e.Path.Reverse(e.Site), Version: e.Version}
+}
+
+// JoinFlows returns every flow with its events, in order of source and number. It adds
+// a FlowRemoved event where a destination was stopped while it held a binding.
+// Events of a flow whose source has no records are omitted.
+func (h *History) JoinFlows() []FlowLog {
+	firstIndexes := make([]int, len(h.Sites)+1)
+	for index := range h.Sites {
+		firstIndexes[index+1] = firstIndexes[index] + len(h.Sites[index].Flows)
+	}
+	logs := make([]FlowLog, firstIndexes[len(h.Sites)])
+	eventsBySource := h.groupFlowEventsBySource()
+	parallel.Map(h.ListSiteIDs(), func(source mesh.SiteID) struct{} {
+		events := eventsBySource[source-1]
+		slices.SortStableFunc(events, func(a, b SiteFlowEvent) int {
+			return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Time, b.Time))
+		})
+		for number := range h.Site(source).Flows {
+			flow, eventCount := &h.Site(source).Flows[number], 0
+			for eventCount < len(events) && events[eventCount].Number == flow.Number {
+				eventCount++
+			}
+			lifetime := Interval{Start: flow.RequestTime, End: min(flow.EndTime, h.Scenario.EndTime())}
+			logs[firstIndexes[source-1]+number] = FlowLog{Flow: flow, Source: source, Lifetime: lifetime, Events: events[:eventCount]}
+			events = events[eventCount:]
+		}
+		return struct{}{}
+	})
+	return logs
+}
+
+func (h *History) groupFlowEventsBySource() [][]SiteFlowEvent {
+	groups := make([][]SiteFlowEvent, len(h.Sites))
+	for _, id := range h.ListSiteIDs() {
+		site := h.Site(id)
+		for index := range site.FlowEvents {
+			event := &site.FlowEvents[index]
+			group := &groups[event.Source-1]
+			*group = append(*group, SiteFlowEvent{Site: id, FlowEvent: event})
+			if stopTime, isStopped := site.findNextStop(event.Time); isStopped && id != event.Source {
+				removal := &FlowEvent{Time: stopTime, FlowID: event.FlowID, Kind: FlowRemoved}
+				*group = append(*group, SiteFlowEvent{Site: id, FlowEvent: removal})
+			}
+		}
+	}
+	return groups
+}
+
+func (s *Site) findNextStop(start time.Duration) (time.Duration, bool) {
+	for _, change := range s.ProcessChanges {
+		if change.State == ProcessStopped && change.Time >= start {
+			return change.Time, true
+		}
+	}
+	return 0, false
+}
+
+// FindPlacement returns the flow's FlowPlaced event, or nil if it has none.
+func (l *FlowLog) FindPlacement() *FlowEvent {
+	for _, event := range l.Events {
+		if event.Kind == FlowPlaced {
+			return event.FlowEvent
+		}
+	}
+	return nil
+}
+
+// PathChange is a change of a flow's path at one of its ends. From and To are as the source sees them.
+type PathChange struct {
+	SiteFlowEvent
+	From, To mesh.Path
+}
+
+// ListPathChanges returns the changes at all ends in time order. The first path at an end is not a change.
+func (l *FlowLog) ListPathChanges() []PathChange {
+	var changes []PathChange
+	for index, event := range l.Events {
+		for _, previous := range slices.Backward(l.Events[:index]) {
+			if previous.Site != event.Site || !previous.HasPath() {
+				continue
+			}
+			if event.HasPath() && event.Path != previous.Path {
+				changes = append(changes, PathChange{SiteFlowEvent: event, From: previous.GetBinding().Path, To: event.GetBinding().Path})
+			}
+			break
+		}
+	}
+	return changes
+}

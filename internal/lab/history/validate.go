@@ -1,0 +1,176 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// maxRunTime bounds the magnitude of a record's time, so that sums and differences of times do not overflow.
+const maxRunTime = scenario.Forever / 4
+
+// Validate checks that the records are in time order and refer only to what the scenario contains.
+func (h *History) Validate() error {
+	if len(h.Sites) != len(h.Scenario.Topology.Sites) {
+		return fmt.Errorf("history has %d sites, expected the scenario's %d", len(h.Sites), len(h.Scenario.Topology.Sites))
+	}
+	for _, tolerance := range []time.Duration{h.Run.ObservationDelay, h.Run.ClockUncertainty} {
+		if tolerance < 0 || tolerance > time.Hour {
+			return fmt.Errorf("observation delay or clock uncertainty is %v, expected 0s to 1h", tolerance)
+		}
+	}
+	v := validator{History: h, linkCount: underlay.NewNetwork(h.Scenario.Topology).LinkCount(), policyNames: map[string]bool{policy.DefaultName: true}}
+	for _, spec := range h.Scenario.Policies {
+		v.policyNames[spec.Name] = true
+	}
+	return cmp.Or(
+		validateRecords("fault", h.Faults, v.validateFault),
+		validateRecords("link sample", h.Links, v.validateLinkSample),
+		validateRecords("leader sample", h.Leaders, func(sample *LeaderSample) (time.Duration, error) {
+			return sample.Time, v.validateSiteID(max(sample.Leader, 1))
+		}),
+		cmp.Or(parallel.Map(h.ListSiteIDs(), v.validateSite)...),
+	)
+}
+
+// validateRecords checks each record with validate, which also returns the time by which the records are ordered.
+func validateRecords[Record any](kind string, records []Record, validate func(*Record) (time.Duration, error)) error {
+	previousTime := -maxRunTime
+	for index := range records {
+		recordTime, err := validate(&records[index])
+		if err == nil && (recordTime < previousTime || recordTime > maxRunTime) {
+			err = fmt.Errorf("time is out of order, expected %v to %v", previousTime, maxRunTime)
+		}
+		if err != nil {
+			return fmt.Errorf("%s %d at %v: %w", kind, index, recordTime, err)
+		}
+		previousTime = recordTime
+	}
+	return nil
+}
+
+type validator struct {
+	*History
+	linkCount   int
+	policyNames map[string]bool
+}
+
+func (v validator) validateFault(fault *Fault) (time.Duration, error) {
+	return fault.Time, validateIndex("event", fault.Event, len(v.Scenario.Events))
+}
+
+func (v validator) validateLinkSample(sample *LinkSample) (time.Duration, error) {
+	return sample.Time, validateIndex("link", int(sample.Link), v.linkCount)
+}
+
+func validateIndex(name string, index, count int) error {
+	if index < 0 || index >= count {
+		return fmt.Errorf("%s %d does not exist", name, index)
+	}
+	return nil
+}
+
+func validateChoice[Value ~string](name string, value Value, choices ...Value) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("unknown %s %q, expected one of %q", name, value, slices.Clone(choices))
+	}
+	return nil
+}
+
+func (v validator) validateSite(id mesh.SiteID) error {
+	site, flowCount := v.Site(id), uint32(0)
+	err := cmp.Or(
+		validateRecords("flow", site.Flows, func(flow *Flow) (time.Duration, error) {
+			flowCount++
+			return flow.RequestTime, v.validateFlow(flow, flowCount-1)
+		}),
+		validateRecords("flow event", site.FlowEvents, func(event *FlowEvent) (time.Duration, error) {
+			return event.Time, v.validateFlowEvent(id, event)
+		}),
+		validateRecords("edit", site.Edits, func(edit *Edit) (time.Duration, error) { return edit.ReplyTime, v.validateEdit(edit) }),
+		validateRecords("process change", site.ProcessChanges, func(change *ProcessChange) (time.Duration, error) {
+			return change.Time, validateChoice("state", change.State, ProcessRunning, ProcessPaused, ProcessStopped)
+		}),
+		validateRecords("version", site.Versions, func(version *AppliedVersion) (time.Duration, error) { return version.Time, nil }),
+		validateRecords("traffic sample", site.Traffic, func(sample *TrafficSample) (time.Duration, error) { return sample.Time, nil }),
+		validateRecords("usage sample", site.Usage, func(sample *UsageSample) (time.Duration, error) { return sample.Time, nil }),
+		// Several threads may record deliveries, so their order is not checked.
+		validateRecords("delivery period", site.Deliveries, func(period *DeliveryPeriod) (time.Duration, error) {
+			return 0, v.validatePath(id, mesh.Path{Site: period.FromSite, Local: period.ToUplink, Remote: period.FromUplink})
+		}),
+	)
+	if err != nil {
+		return fmt.Errorf("site %d: %w", id, err)
+	}
+	return nil
+}
+
+func (v validator) validateFlow(flow *Flow, expectedNumber uint32) error {
+	switch {
+	case flow.Number != expectedNumber:
+		return fmt.Errorf("number is %d, expected %d", flow.Number, expectedNumber)
+	case !v.policyNames[flow.Policy]:
+		return fmt.Errorf("policy %q does not exist", flow.Policy)
+	case flow.Destination.Service == 0:
+		return v.validateSiteID(flow.Destination.Site)
+	case int(flow.Destination.Service) > len(v.Scenario.Topology.Services):
+		return fmt.Errorf("service %d does not exist", flow.Destination.Service)
+	}
+	return nil
+}
+
+func (v validator) validateFlowEvent(site mesh.SiteID, event *FlowEvent) error {
+	err := cmp.Or(v.validateSiteID(event.Source),
+		validateChoice("kind", event.Kind, FlowPlaced, FlowRefused, FlowMoved, FlowBound, FlowRemoved, FlowAborted))
+	if event.HasPath() {
+		err = cmp.Or(err, v.validatePath(site, event.Path))
+	}
+	switch {
+	case err != nil:
+		return err
+	case event.Source == site:
+		return validateIndex("flow", int(event.Number), len(v.Site(site).Flows))
+	case event.HasPath() && event.Path.Site != event.Source:
+		return fmt.Errorf("path ends at site %d, expected the flow's source %d", event.Path.Site, event.Source)
+	}
+	return validateChoice("kind at a destination", event.Kind, FlowBound, FlowRemoved)
+}
+
+func (v validator) validateEdit(edit *Edit) error {
+	if validateIndex("event", edit.Event, len(v.Scenario.Events)) != nil || v.Scenario.Events[edit.Event].Edit == nil {
+		return fmt.Errorf("event %d is not an edit", edit.Event)
+	}
+	if edit.RequestTime < -maxRunTime || edit.RequestTime > edit.ReplyTime {
+		return fmt.Errorf("request time is %v, expected a time before the reply", edit.RequestTime)
+	}
+	return validateChoice("outcome", edit.Outcome, EditAcknowledged, EditRefused, EditUnknown)
+}
+
+func (v validator) validateSiteID(id mesh.SiteID) error {
+	if id == 0 || int(id) > len(v.Sites) {
+		return fmt.Errorf("site %d does not exist", id)
+	}
+	return nil
+}
+
+func (v validator) validatePath(site mesh.SiteID, path mesh.Path) error {
+	tunnels, tunnelCount := underlay.SplitPath(site, path)
+	for _, tunnel := range tunnels[:tunnelCount] {
+		for _, uplink := range [...]scenario.UplinkID{tunnel.From, tunnel.To} {
+			if err := v.validateSiteID(uplink.Site); err != nil {
+				return err
+			}
+			if int(uplink.Index) >= len(v.Scenario.Topology.Site(uplink.Site).Uplinks) {
+				return fmt.Errorf("uplink %d of site %d does not exist", uplink.Index, uplink.Site)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package metrics
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/checker"
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Edits describes the policy edits of a run.
+type Edits struct {
+	Acknowledged int `json:"acknowledged"`
+	Refused      int `json:"refused"`
+	Unknown      int `json:"unknown"`
+
+	CommitMs          Distribution `json:"commit_ms"`
+	CommitFloorMs     Distribution `json:"commit_floor_ms"`      // a round trip to the leader plus two quorum round trips
+	CommitOverFloorMs Distribution `json:"commit_over_floor_ms"` // includes the fsync
+	RefusalMs         Distribution `json:"refusal_ms"`
+	// MaxAcknowledgementGapMs is the longest time between two consecutive acknowledgements.
+	MaxAcknowledgementGapMs float64 `json:"max_acknowledgement_gap_ms"`
+
+	PropagationMs Distribution `json:"propagation_ms"`
+	// CatchUpMs is the part of PropagationMs whose gateways could not reach the version when it was acknowledged.
+	CatchUpMs Distribution `json:"catch_up_ms"`
+	// SlowestSite is the gateway with the maximum of PropagationMs, and SlowestVersion the version that it waited for.
+	SlowestSite    string `json:"slowest_site,omitempty"`
+	SlowestVersion uint64 `json:"slowest_version,omitempty"`
+}
+
+// propagation is the time that one version took to reach one gateway.
+type propagation struct {
+	site      mesh.SiteID
+	version   uint64
+	delay     time.Duration
+	isCatchUp bool
+}
+
+func (a *analysis) computeEdits() Edits {
+	var result Edits
+	var acknowledged []history.SiteEdit
+	var commitTimes, floors, timesOverFloor, refusalTimes []float64
+	for _, edit := range a.History.ListEdits() {
+		editTime := edit.ReplyTime - edit.RequestTime
+		switch edit.Outcome {
+		case history.EditAcknowledged:
+			if len(acknowledged) > 0 {
+				gap := edit.ReplyTime - acknowledged[len(acknowledged)-1].ReplyTime
+				result.MaxAcknowledgementGapMs = max(result.MaxAcknowledgementGapMs, roundToThousandths(toMilliseconds(gap)))
+			}
+			acknowledged, commitTimes = append(acknowledged, edit), append(commitTimes, toMilliseconds(editTime))
+			if floor, isKnown := a.computeCommitFloor(edit); isKnown {
+				floors, timesOverFloor = append(floors, toMilliseconds(floor)), append(timesOverFloor, toMilliseconds(editTime-floor))
+			}
+		case history.EditRefused:
+			refusalTimes = append(refusalTimes, toMilliseconds(editTime))
+		case history.EditUnknown:
+			result.Unknown++
+		}
+	}
+	result.Acknowledged, result.Refused = len(commitTimes), len(refusalTimes)
+	result.CommitMs, result.RefusalMs = NewDistribution(commitTimes), NewDistribution(refusalTimes)
+	result.CommitFloorMs, result.CommitOverFloorMs = NewDistribution(floors), NewDistribution(timesOverFloor)
+	a.addPropagations(&result, slices.Concat(parallel.Map(acknowledged, a.measurePropagation)...))
+	return result
+}
+
+func (a *analysis) addPropagations(result *Edits, propagations []propagation) {
+	var delays, catchUpDelays []float64
+	var maxDelay time.Duration
+	for _, next := range propagations {
+		delays = append(delays, toMilliseconds(next.delay))
+		if next.isCatchUp {
+			catchUpDelays = append(catchUpDelays, toMilliseconds(next.delay))
+		}
+		if next.delay > maxDelay {
+			maxDelay, result.SlowestSite, result.SlowestVersion = next.delay, a.Topology.Site(next.site).Name, next.version
+		}
+	}
+	result.PropagationMs, result.CatchUpMs = NewDistribution(delays), NewDistribution(catchUpDelays)
+}
+
+// computeCommitFloor returns the network time that edit needed at least, over the fastest paths with empty queues.
+// It is unknown if the last known leader could not reach the edit's site and a quorum at the time of the request.
+func (a *analysis) computeCommitFloor(edit history.SiteEdit) (floor time.Duration, isKnown bool) {
+	var leader mesh.SiteID
+	for _, sample := range a.History.Leaders {
+		if sample.Time <= edit.RequestTime {
+			leader = sample.Leader
+		}
+	}
+	if leader == 0 || !a.IsRunning(leader, edit.RequestTime) {
+		return 0, false
+	}
+	findRoundTripTime := func(site mesh.SiteID) time.Duration {
+		if site == leader {
+			return 0
+		}
+		roundTripTime := scenario.Forever
+		for _, quality := range a.GetUnloadedSnapshot(edit.RequestTime).Paths(leader, site, nil) {
+			if groundtruth.Delivers(quality) {
+				roundTripTime = min(roundTripTime, quality.Latency())
+			}
+		}
+		return roundTripTime
+	}
+	replicaTimes := make([]time.Duration, len(a.Topology.Replicas))
+	for index, replica := range a.Topology.Replicas {
+		replicaTimes[index] = findRoundTripTime(replica)
+	}
+	slices.Sort(replicaTimes)
+	siteTime, quorumTime := findRoundTripTime(edit.Site), replicaTimes[checker.QuorumSize-1]
+	if max(siteTime, quorumTime) == scenario.Forever {
+		return 0, false
+	}
+	return siteTime + 2*quorumTime, true
+}
+
+// measurePropagation returns one sample for each gateway that could reach edit's version before the end of
+// the run. A gateway that never applied the version counts with the time until the end of the run.
+func (a *analysis) measurePropagation(edit history.SiteEdit) []propagation {
+	applyTimes := make([]time.Duration, len(a.History.Sites))
+	for siteIndex := range applyTimes {
+		applyTimes[siteIndex] = scenario.Forever
+		versions := a.History.Sites[siteIndex].Versions
+		if index := slices.IndexFunc(versions, func(applied history.AppliedVersion) bool { return applied.Version >= edit.Version }); index >= 0 {
+			applyTimes[siteIndex] = versions[index].Time
+		}
+	}
+	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Topology.Replicas, a.Relays, []mesh.SiteID{edit.Site}))))
+	canReachVersion := func(site mesh.SiteID, instant time.Duration) bool {
+		return a.IsRunning(site, instant) && slices.ContainsFunc(sources, func(source mesh.SiteID) bool {
+			hasVersion := source == edit.Site || applyTimes[source-1] <= instant
+			return hasVersion && (source == site || a.GetUnloadedSnapshot(instant).CanReach(site, source))
+		})
+	}
+	var samples []propagation
+	for _, site := range a.History.ListSiteIDs() {
+		endTime := max(min(applyTimes[site-1], a.window.End), edit.ReplyTime)
+		for part := range a.SplitByEpoch(history.NewClosedInterval(edit.ReplyTime, endTime)) {
+			if canReachVersion(site, part.Start) {
+				samples = append(samples, propagation{site: site, version: edit.Version, delay: endTime - part.Start, isCatchUp: part.Start > edit.ReplyTime})
+				break
+			}
+		}
+	}
+	return samples
+}

@@ -1,0 +1,177 @@
+package metrics
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// costSettlingTime is the time from an event's onset after which its affected flows' cost ratio counts.
+	costSettlingTime = 35 * time.Second
+	// slowFlowCount is the number of slowest flows that an event lists for each priority class.
+	slowFlowCount = 3
+)
+
+// Event holds the figures of one scenario event. Those of an edit are zero.
+type Event struct {
+	Description      string                 `json:"description"`
+	StartSeconds     float64                `json:"start_s"` // from the end of warmup
+	EndSeconds       float64                `json:"end_s"`
+	Action           scenario.Action        `json:"action"`
+	Regions          []string               `json:"regions,omitempty"`
+	RecoveryMs       ByPriority[Recovery]   `json:"recovery_ms"`
+	WorstSite        string                 `json:"worst_site"`
+	OverloadMs       float64                `json:"overload_ms"`
+	LoadSwingPercent float64                `json:"load_swing_percent"`
+	SettledCostRatio float64                `json:"settled_cost_ratio"`
+	MeteredExit      MeteredExit            `json:"metered_exit,omitzero"`
+	ReconnectMs      Distribution           `json:"reconnect_ms,omitzero"`
+	SlowestFlows     ByPriority[[]SlowFlow] `json:"slowest_flows,omitzero"`
+}
+
+// SlowFlow describes one of the flows that took longest to recover.
+type SlowFlow struct {
+	Flow       history.FlowID `json:"flow"`
+	Policy     string         `json:"policy"`
+	OnsetTime  time.Duration  `json:"onset_ns"` // the run time, as in the history
+	RecoveryMs float64        `json:"recovery_ms"`
+	Steps      []FlowStep     `json:"steps"`
+}
+
+// FlowStep is an event of a slow flow: its last decision before the onset, or any event until its recovery.
+type FlowStep struct {
+	OffsetMs float64               `json:"offset_ms"` // from the onset
+	Site     string                `json:"site"`
+	Kind     history.FlowEventKind `json:"kind"`
+	Reason   mesh.Reason           `json:"reason,omitzero"`
+	Path     string                `json:"path"`
+}
+
+// computeEvents returns the figures and the sorted recovery times of each event, in scenario order.
+func (a *analysis) computeEvents() ([]Event, []ByPriority[[]float64]) {
+	scenarioEvents := a.History.Scenario.Events
+	recoveriesByEvent := make([][]recovery, len(scenarioEvents))
+	for _, next := range slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, a.findRecoveries)...) {
+		recoveriesByEvent[next.fault.Event.Index] = append(recoveriesByEvent[next.fault.Event.Index], next)
+	}
+	times := make([]ByPriority[[]float64], len(scenarioEvents))
+	events := parallel.Map(scenarioEvents, func(event scenario.Event) Event {
+		result := Event{
+			Description:  a.History.Scenario.DescribeEvent(event),
+			StartSeconds: (event.Start - a.window.Start).Seconds(),
+			EndSeconds:   (min(event.End, a.window.End) - a.window.Start).Seconds(),
+			Action:       event.Action,
+		}
+		times[event.Index] = a.addRecoveries(&result, recoveriesByEvent[event.Index])
+		a.addEffects(&result, event, recoveriesByEvent[event.Index])
+		return result
+	})
+	return events, times
+}
+
+func (a *analysis) addRecoveries(result *Event, recoveries []recovery) (times ByPriority[[]float64]) {
+	slices.SortStableFunc(recoveries, func(a, b recovery) int { return cmp.Compare(b.Length(), a.Length()) })
+	criticalRecoveries := slices.DeleteFunc(slices.Clone(recoveries), func(r recovery) bool { return !r.flow.isCritical })
+	result.RecoveryMs.Critical, times.Critical = summarizeRecoveries(criticalRecoveries)
+	result.RecoveryMs.All, times.All = summarizeRecoveries(recoveries)
+	if len(recoveries) > 0 {
+		result.WorstSite = a.Topology.Site(recoveries[0].flow.Source).Name
+		result.SlowestFlows = ByPriority[[]SlowFlow]{Critical: a.describeSlowFlows(criticalRecoveries), All: a.describeSlowFlows(recoveries)}
+	}
+	return times
+}
+
+// addEffects adds the figures that depend on when the event actually began and ended, all its flaps taken together.
+func (a *analysis) addEffects(result *Event, event scenario.Event, recoveries []recovery) {
+	activations := slices.DeleteFunc(slices.Clone(a.faults), func(fault faultScope) bool { return fault.Event.Index != event.Index })
+	if len(activations) == 0 {
+		return
+	}
+	event = activations[0].Event
+	period := history.Interval{Start: activations[0].Start, End: min(activations[len(activations)-1].End, a.window.End)}
+	result.OverloadMs = roundToThousandths(toMilliseconds(a.measureOverload(history.Interval{Start: period.Start, End: a.findNextLinkEvent(event)})))
+	if event.Action == scenario.ActionRebind {
+		return
+	}
+	for _, region := range a.listAffectedRegions(event) {
+		result.Regions = append(result.Regions, a.Topology.Regions[region].Name)
+	}
+	result.LoadSwingPercent = roundToThousandths(a.measureLoadSwing(a.listAffectedRegions(event), period))
+	settled := newPopulation(a.listAffectedFlows(recoveries), history.Interval{Start: period.Start + costSettlingTime, End: period.End})
+	result.SettledCostRatio = a.estimateCostRatios([]population{settled})[0].getMean()
+	if period.End == a.window.End {
+		return
+	}
+	result.MeteredExit = a.measureMeteredExit(period.End)
+	if event.Action == scenario.ActionKill {
+		result.ReconnectMs = a.measureReconnection(event.Sites, period)
+	}
+}
+
+// findNextLinkEvent returns the start of the first link fault that the scenario starts after event, or the end of the run.
+func (a *analysis) findNextLinkEvent(event scenario.Event) time.Duration {
+	next := a.window.End
+	for _, other := range a.History.Scenario.Events {
+		if other.Action.IsLinkFault() && other.Start > event.Start {
+			next = min(next, other.Start)
+		}
+	}
+	return next
+}
+
+// listAffectedFlows returns the flows that share source, destination and policy with a flow
+// of recoveries. Most flows are short, so few of the original ones remain after costSettlingTime.
+func (a *analysis) listAffectedFlows(recoveries []recovery) []*judgedFlow {
+	type flowClass struct {
+		source      mesh.SiteID
+		destination mesh.Destination
+		policy      string
+	}
+	isAffected := map[flowClass]bool{}
+	for _, recovery := range recoveries {
+		isAffected[flowClass{recovery.flow.Source, recovery.flow.Destination, recovery.flow.Policy}] = true
+	}
+	var flows []*judgedFlow
+	for index := range a.flows {
+		if flow := &a.flows[index]; isAffected[flowClass{flow.Source, flow.Destination, flow.Policy}] {
+			flows = append(flows, flow)
+		}
+	}
+	return flows
+}
+
+// describeSlowFlows describes the first slowFlowCount recoveries.
+func (a *analysis) describeSlowFlows(recoveries []recovery) []SlowFlow {
+	slowFlows := make([]SlowFlow, min(len(recoveries), slowFlowCount))
+	for index, recovery := range recoveries[:len(slowFlows)] {
+		flow := recovery.flow
+		var steps []FlowStep
+		for _, event := range flow.Events {
+			if event.Time > recovery.End || event.Time < recovery.Start && event.Site != flow.Source {
+				continue
+			}
+			step := FlowStep{
+				OffsetMs: roundToThousandths(toMilliseconds(event.Time - recovery.Start)),
+				Site:     a.Topology.Site(event.Site).Name, Kind: event.Kind, Reason: event.Reason,
+			}
+			if event.HasPath() {
+				step.Path = a.FormatPath(flow.Source, event.GetBinding().Path)
+			}
+			if event.Time < recovery.Start {
+				steps = nil
+			}
+			steps = append(steps, step)
+		}
+		slowFlows[index] = SlowFlow{
+			Flow: history.FlowID{Source: flow.Source, Number: flow.Number}, Policy: flow.Policy,
+			OnsetTime: recovery.Start, RecoveryMs: roundToThousandths(toMilliseconds(recovery.Length())), Steps: steps,
+		}
+	}
+	return slowFlows
+}

@@ -1,0 +1,147 @@
+package metrics
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/checker"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// FlowMetrics describes a set of flows: all of them, or those of one policy.
+type FlowMetrics struct {
+	FlowCount    int                     `json:"flow_count"`
+	RefusedCount int                     `json:"refused_flow_count"`
+	FlowSeconds  ByPriority[FlowSeconds] `json:"flow_seconds"`
+	CostRatio    float64                 `json:"cost_ratio"`
+	Moves        Moves                   `json:"moves"`
+}
+
+// ByPriority holds a figure for the flows with priority 0 or 1, and for all flows.
+type ByPriority[Figure any] struct {
+	Critical Figure `json:"critical"`
+	All      Figure `json:"all"`
+}
+
+// Classes yields the name and the figure of each priority class, "critical" first.
+func (b *ByPriority[Figure]) Classes() iter.Seq2[string, *Figure] {
+	return func(yield func(string, *Figure) bool) {
+		if yield("critical", &b.Critical) {
+			yield("all", &b.All)
+		}
+	}
+}
+
+// FlowSeconds is the time for which flows were alive, and the parts of it that were out of SLA.
+type FlowSeconds struct {
+	Total            float64           `json:"total"`
+	OutOfSLA         float64           `json:"out_of_sla"`
+	Avoidable        float64           `json:"avoidable"`
+	AvoidablePercent float64           `json:"avoidable_percent"` // of Total
+	AvoidableByCause map[Cause]float64 `json:"avoidable_by_cause"`
+}
+
+// Moves counts path changes at the flows' sources.
+type Moves struct {
+	Total             int                 `json:"total"`
+	OnFailure         int                 `json:"on_failure"`
+	FalseFailures     int                 `json:"false_failures"` // of OnFailure, those whose old path had not failed
+	ByReason          map[mesh.Reason]int `json:"by_reason"`
+	MovedFlowsPercent float64             `json:"moved_flows_percent"` // the share of flows that moved at least once
+}
+
+// computeFlowMetrics returns the metrics of all counted flows, and those of each policy by name.
+func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
+	flowsByPolicy := map[string][]*judgedFlow{}
+	for _, spec := range a.History.Scenario.Policies {
+		flowsByPolicy[spec.Name] = nil
+	}
+	delete(flowsByPolicy, policy.DefaultName)
+	for index := range a.flows {
+		flow := &a.flows[index]
+		flowsByPolicy[flow.Policy] = append(flowsByPolicy[flow.Policy], flow)
+	}
+	names := slices.Sorted(maps.Keys(flowsByPolicy))
+	groups, populations := make([][]*judgedFlow, len(names)), make([]population, len(names))
+	for index, name := range names {
+		groups[index], populations[index] = flowsByPolicy[name], newPopulation(flowsByPolicy[name], a.window)
+	}
+	results := parallel.Map(append(groups, slices.Concat(groups...)), a.summarizeFlows)
+	total, byPolicy := results[len(names)], map[string]FlowMetrics{}
+	var totalCost costEstimate
+	for index, estimate := range a.estimateCostRatios(populations) {
+		results[index].CostRatio = estimate.getMean()
+		byPolicy[names[index]] = results[index]
+		totalCost.add(estimate)
+	}
+	total.CostRatio = totalCost.getMean()
+	return total, byPolicy
+}
+
+// summarizeFlows returns the metrics of flows, except the cost ratio.
+func (a *analysis) summarizeFlows(flows []*judgedFlow) FlowMetrics {
+	metrics := FlowMetrics{FlowCount: len(flows), Moves: a.countMoves(flows)}
+	var criticalFlows []*judgedFlow
+	for _, flow := range flows {
+		if flow.isCritical {
+			criticalFlows = append(criticalFlows, flow)
+		}
+		if slices.ContainsFunc(flow.breaches, func(b breach) bool { return b.cause == CauseRefused }) {
+			metrics.RefusedCount++
+		}
+	}
+	metrics.FlowSeconds = ByPriority[FlowSeconds]{Critical: sumFlowSeconds(criticalFlows), All: sumFlowSeconds(flows)}
+	return metrics
+}
+
+func sumFlowSeconds(flows []*judgedFlow) FlowSeconds {
+	var total, outOfSLA, avoidable time.Duration
+	byCause := map[Cause]time.Duration{}
+	for _, flow := range flows {
+		total += flow.counted.Length()
+		for _, breach := range flow.breaches {
+			outOfSLA += breach.Length()
+			if breach.isAvoidable {
+				avoidable += breach.Length()
+				byCause[breach.cause] += breach.Length()
+			}
+		}
+	}
+	seconds := FlowSeconds{
+		Total:            roundToThousandths(total.Seconds()),
+		OutOfSLA:         roundToThousandths(outOfSLA.Seconds()),
+		Avoidable:        roundToThousandths(avoidable.Seconds()),
+		AvoidablePercent: computePercent(avoidable, total),
+		AvoidableByCause: map[Cause]float64{},
+	}
+	for _, cause := range AvoidableCauses {
+		seconds.AvoidableByCause[cause] = roundToThousandths(byCause[cause].Seconds())
+	}
+	return seconds
+}
+
+func (a *analysis) countMoves(flows []*judgedFlow) Moves {
+	moves, movedFlowCount := Moves{ByReason: map[mesh.Reason]int{}}, 0
+	for _, flow := range flows {
+		previousTotal := moves.Total
+		for _, change := range flow.ListPathChanges() {
+			if change.Kind != history.FlowMoved || !flow.counted.Contains(change.Time) {
+				continue
+			}
+			moves.Total++
+			moves.ByReason[change.Reason]++
+			if change.Reason == mesh.ReasonPathFailed && !checker.HadPathFailed(a.Model, flow.FlowLog, change) {
+				moves.FalseFailures++
+			}
+		}
+		movedFlowCount += min(moves.Total-previousTotal, 1)
+	}
+	moves.OnFailure = moves.ByReason[mesh.ReasonPathFailed]
+	moves.MovedFlowsPercent = roundToThousandths(computePercent(movedFlowCount, len(flows)))
+	return moves
+}

@@ -1,0 +1,57 @@
+// Package metrics computes the performance figures of a run from its history
+// and ground truth. Warmup is not counted. docs/report.md defines each figure.
+package metrics
+
+import (
+	"slices"
+	"sync"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+)
+
+const flowsPerChunk = 1024
+
+// Metrics holds the figures of report.json.
+type Metrics struct {
+	MeanPeerCount float64 `json:"mean_peer_count"`
+	AllRoutingMs  float64 `json:"all_routing_ms"`
+	FlowMetrics
+	Policies  map[string]FlowMetrics `json:"policies"`
+	Decisions Decisions              `json:"decisions"`
+	Events    []Event                `json:"events"`
+	Edits     Edits                  `json:"edits"`
+	Branch    Resources              `json:"branch"`
+	Hub       Resources              `json:"hub"`
+}
+
+// analysis holds what all figures of one run share.
+type analysis struct {
+	*groundtruth.Model
+	window history.Interval // the counted part of the run
+	faults []faultScope     // by index in Activations
+	flows  []judgedFlow     // the counted flows
+}
+
+// Compute returns the figures of a run, and the series from which charts and pooled percentiles are made.
+func Compute(model *groundtruth.Model) (Metrics, Series) {
+	a := &analysis{Model: model, window: history.Interval{Start: model.History.Scenario.Warmup, End: model.History.Scenario.EndTime()}}
+	a.faults = a.buildFaultScopes()
+	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.judgeFlows)...)
+
+	var metrics Metrics
+	var series Series
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		metrics.MeanPeerCount, metrics.AllRoutingMs = a.computeMeanPeerCount(), a.computeAllRoutingTime()
+	})
+	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
+	tasks.Go(func() { metrics.Decisions = a.computeDecisions() })
+	tasks.Go(func() { metrics.Events, series.Recoveries = a.computeEvents() })
+	tasks.Go(func() { metrics.Edits = a.computeEdits() })
+	tasks.Go(func() { metrics.Branch, metrics.Hub = a.computeResources() })
+	tasks.Go(func() { series.TimeSeries = a.computeTimeSeries() })
+	tasks.Wait()
+	return metrics, series
+}

@@ -1,0 +1,113 @@
+package metrics
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+)
+
+const (
+	// stableTime is how long a flow must stay on an adequate path to have recovered.
+	stableTime = 2 * time.Second
+	// maxRecoveryTime is the time above which a flow that ends first, or that the end of the event restores, is unrecovered.
+	maxRecoveryTime = 5 * time.Second
+)
+
+// Recovery is the distribution of recovery times, in milliseconds.
+type Recovery struct {
+	Distribution
+	Unrecovered int `json:"unrecovered"`
+}
+
+// recovery is the period for which one activation of an event kept one flow out of SLA.
+type recovery struct {
+	history.Interval
+	flow          *judgedFlow
+	fault         *faultScope
+	isUnrecovered bool
+}
+
+// findRecoveries returns at most one recovery for each flow and activation.
+func (a *analysis) findRecoveries(flows []judgedFlow) []recovery {
+	var recoveries []recovery
+	for flowIndex := range flows {
+		flow, firstIndex := &flows[flowIndex], len(recoveries)
+		for index, breach := range flow.breaches {
+			if !breach.hasSurvivor || !flow.isOnset(index) {
+				continue
+			}
+			fault := a.findResponsibleFault(flow, breach)
+			if fault == nil || slices.ContainsFunc(recoveries[firstIndex:], func(r recovery) bool { return r.fault == fault }) {
+				continue
+			}
+			// A flow that started during the event, on the best that survived, had nothing to recover from.
+			if next := flow.measureRecovery(index, fault); !next.IsEmpty() || flow.RequestTime < fault.Start {
+				recoveries = append(recoveries, next)
+			}
+		}
+	}
+	return recoveries
+}
+
+// isOnset reports whether the breach with the given index is a path's, and follows a time within SLA or the wait for a decision.
+func (f *judgedFlow) isOnset(index int) bool {
+	if f.breaches[index].route.Source == 0 {
+		return false
+	}
+	return index == 0 || f.breaches[index-1].End < f.breaches[index].Start || f.breaches[index-1].cause == CauseWaiting
+}
+
+// findResponsibleFault returns the most recent active fault on the route of onset,
+// or nil if there is none or the route breaks the SLA on a healthy network too.
+func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *faultScope {
+	route := onset.route
+	flowPolicy, _ := a.GetPolicy(flow.Policy, onset.Start)
+	healthyQuality := underlay.Quality{
+		Forward: a.HealthyNetwork.MeasurePath(route.Source, route.Forward, underlay.EmptyQueues).Forward,
+		Reverse: a.HealthyNetwork.MeasurePath(route.Source, route.Return, underlay.EmptyQueues).Reverse,
+	}
+	if classifyQuality(flowPolicy.SLA, healthyQuality) != causeNone {
+		return nil
+	}
+	for index := len(a.faults) - 1; index >= 0; index-- {
+		if fault := &a.faults[index]; fault.Contains(onset.Start) && a.affectsRoute(fault, route, onset.Start) {
+			return fault
+		}
+	}
+	return nil
+}
+
+// measureRecovery returns the recovery that starts with the breach at onsetIndex. A path is
+// adequate if it meets the SLA, or if it delivers while no path could meet the SLA.
+func (f *judgedFlow) measureRecovery(onsetIndex int, fault *faultScope) recovery {
+	onset := f.breaches[onsetIndex].Start
+	result := recovery{Interval: history.Interval{Start: onset, End: onset}, flow: f, fault: fault}
+	for _, breach := range f.breaches[onsetIndex:] {
+		if breach.Start-result.End >= stableTime || breach.cause == causeSourceDown {
+			break
+		}
+		if breach.isAvoidable || breach.cause == CauseDeadPath || breach.cause == CauseRefused {
+			result.End = breach.End
+		}
+	}
+	endedFirst := result.End+stableTime > f.counted.End
+	result.isUnrecovered = result.Length() > maxRecoveryTime && (endedFirst || result.End >= fault.End)
+	return result
+}
+
+// summarizeRecoveries returns the distribution of recoveries and their sorted times in milliseconds.
+func summarizeRecoveries(recoveries []recovery) (Recovery, []float64) {
+	var summary Recovery
+	times := make([]float64, len(recoveries))
+	for index, recovery := range recoveries {
+		times[index] = toMilliseconds(recovery.Length().Round(100 * time.Microsecond))
+		if recovery.isUnrecovered {
+			summary.Unrecovered++
+		}
+	}
+	summary.Distribution = NewDistribution(times)
+	return summary, times
+}

@@ -1,0 +1,87 @@
+package metrics
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// meteredExitPeriod is how long after a repair the flows on metered uplinks are followed.
+const meteredExitPeriod = time.Minute
+
+// MeteredExit describes the flows that, when an event ended, used more metered uplinks than their best path.
+// A flow that ends before it leaves them, and within ObservedSeconds, is not counted.
+type MeteredExit struct {
+	ObservedSeconds float64      `json:"observed_s"`   // meteredExitPeriod, unless the run ends earlier
+	ExitMs          Distribution `json:"exit_ms"`      // of the flows that left
+	Remaining       int          `json:"remaining"`    // the flows that had not left
+	ExitPercent     float64      `json:"exit_percent"` // the flows that left, as a share of both groups
+}
+
+func (a *analysis) measureMeteredExit(repairTime time.Duration) MeteredExit {
+	observed := history.Interval{Start: repairTime, End: min(repairTime+meteredExitPeriod, a.window.End)}
+	snapshot := a.GetUnloadedSnapshot(repairTime)
+	result := MeteredExit{ObservedSeconds: observed.Length().Seconds()}
+	var exitTimes []float64
+	for index := range a.flows {
+		flow := &a.flows[index]
+		if !flow.counted.Contains(repairTime) {
+			continue
+		}
+		state := flow.GetState(repairTime)
+		if state.Phase != history.PhaseRouted || a.countMeteredUplinks(flow.Source, state.Owner.Path) == 0 {
+			continue
+		}
+		flowPolicy, _ := a.GetPolicy(flow.Policy, repairTime)
+		best := a.findBestPath(snapshot, flow.Source, flowPolicy, state.Owner.Path.Site)
+		if !best.exists() {
+			continue
+		}
+		switch exitTime, hasLeft := a.findMeteredExit(flow, observed, a.countMeteredUplinks(flow.Source, best.Path)); {
+		case hasLeft && exitTime > repairTime:
+			exitTimes = append(exitTimes, toMilliseconds(exitTime-repairTime))
+		case !hasLeft && flow.counted.End >= observed.End:
+			result.Remaining++
+		}
+	}
+	if len(exitTimes)+result.Remaining == 0 {
+		return MeteredExit{}
+	}
+	result.ExitMs = NewDistribution(exitTimes)
+	result.ExitPercent = roundToThousandths(computePercent(len(exitTimes), len(exitTimes)+result.Remaining))
+	return result
+}
+
+// findMeteredExit returns the start of the flow's first state that overlaps observed and has at most maxCount metered uplinks.
+func (a *analysis) findMeteredExit(flow *judgedFlow, observed history.Interval, maxCount int) (time.Duration, bool) {
+	for interval, state := range flow.States() {
+		if interval.Overlaps(observed) && state.Phase == history.PhaseRouted && a.countMeteredUplinks(flow.Source, state.Owner.Path) <= maxCount {
+			return interval.Start, true
+		}
+	}
+	return 0, false
+}
+
+func (a *analysis) countMeteredUplinks(source mesh.SiteID, path mesh.Path) int {
+	return len(a.appendMeteredUplinks(make([]scenario.UplinkID, 0, 4), source, path))
+}
+
+// measureReconnection returns, for each peer that a killed site heard just before the kill, the time from
+// the restart until that peer received a packet from the site, or until the end of the run.
+func (a *analysis) measureReconnection(sites []mesh.SiteID, downtime history.Interval) Distribution {
+	var times []float64
+	for _, site := range sites {
+		for _, peer := range a.ListSenders(site, history.Interval{Start: downtime.Start - history.MaxDeliveryGap, End: downtime.Start}) {
+			contactTime := a.window.End
+			for _, period := range a.ListDeliveries(site, peer) {
+				if period.End-period.MinDelay >= downtime.End {
+					contactTime = min(contactTime, max(period.Start, downtime.End))
+				}
+			}
+			times = append(times, toMilliseconds(contactTime-downtime.End))
+		}
+	}
+	return NewDistribution(times)
+}

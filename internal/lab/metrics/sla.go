@@ -1,0 +1,193 @@
+package metrics
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+// Cause states why a flow is out of SLA.
+type Cause string
+
+// The causes. Where several apply, the first one listed counts.
+const (
+	causeNone       Cause = ""
+	causeSourceDown Cause = "source_down" // never avoidable
+	CauseWaiting    Cause = "waiting"
+	CauseRefused    Cause = "refused"
+	CauseDeadPath   Cause = "dead_path"
+	CauseLoss       Cause = "loss"
+	CauseLatency    Cause = "latency"
+	CauseJitter     Cause = "jitter"
+)
+
+// AvoidableCauses lists the causes of avoidable time.
+var AvoidableCauses = []Cause{CauseWaiting, CauseRefused, CauseDeadPath, CauseLoss, CauseLatency, CauseJitter}
+
+// classifyQuality returns why a path with the given quality breaks sla. It is monotonic, as groundtruth.Trace requires.
+func classifyQuality(sla policy.SLA, quality underlay.Quality) Cause {
+	cause := causeNone
+	switch {
+	case getLossPercent(quality) > sla.LossPercent || quality.Loss() == 1:
+		cause = CauseLoss
+	case quality.Latency() > sla.Latency:
+		cause = CauseLatency
+	case quality.Jitter() > sla.Jitter:
+		cause = CauseJitter
+	}
+	if cause != causeNone && !groundtruth.Delivers(quality) {
+		return CauseDeadPath
+	}
+	return cause
+}
+
+// getLossPercent rounds off floating-point error, so that a loss equal to a limit is within it.
+func getLossPercent(quality underlay.Quality) float64 { return math.Round(quality.Loss()*1e11) / 1e9 }
+
+// judgedFlow is a counted flow and its out-of-SLA periods.
+type judgedFlow struct {
+	*history.FlowLog
+	counted    history.Interval // the part of the lifetime after warmup
+	isCritical bool             // at counted.Start
+	breaches   []breach         // in time order
+}
+
+// breach is a period in which a flow is out of SLA for one cause.
+type breach struct {
+	history.Interval
+	cause       Cause
+	isAvoidable bool
+	hasSurvivor bool              // some permitted path delivers
+	route       groundtruth.Route // zero unless the cause is a path's quality
+}
+
+// availability describes the permitted paths to one or more sites, with empty queues.
+type availability struct {
+	delivers, meetsSLA bool
+}
+
+type availabilityKey struct {
+	source, destination mesh.SiteID
+	policy              *policy.Policy
+	epoch               groundtruth.Epoch
+}
+
+// flowJudge finds the breaches of flows. It is not safe for concurrent use.
+type flowJudge struct {
+	*analysis
+	availabilities map[availabilityKey]availability
+}
+
+func (a *analysis) judgeFlows(logs []history.FlowLog) []judgedFlow {
+	judge := flowJudge{analysis: a, availabilities: map[availabilityKey]availability{}}
+	flows := make([]judgedFlow, 0, len(logs))
+	for index := range logs {
+		flow := judgedFlow{FlowLog: &logs[index], counted: logs[index].Lifetime.Intersect(a.window)}
+		if flow.Policy == policy.DefaultName || flow.counted.IsEmpty() {
+			continue
+		}
+		initialPolicy, _ := a.GetPolicy(flow.Policy, flow.counted.Start)
+		flow.isCritical = initialPolicy.IsCritical()
+		for interval, state := range flow.States() {
+			judge.judgeState(&flow, state, interval.Intersect(a.window))
+		}
+		flows = append(flows, flow)
+	}
+	return flows
+}
+
+// judgeState appends the breaches of an interval in which the flow's ends have one state.
+func (j flowJudge) judgeState(flow *judgedFlow, state history.FlowState, interval history.Interval) {
+	for !interval.IsEmpty() {
+		sourceState, sourcePeriod := j.GetProcessState(flow.Source, interval.Start)
+		flowPolicy, policyEnd := j.GetPolicy(flow.Policy, interval.Start)
+		part := history.Interval{Start: interval.Start, End: min(interval.End, sourcePeriod.End, policyEnd)}
+		switch {
+		case sourceState != history.ProcessRunning:
+			flow.breaches = append(flow.breaches, breach{Interval: part, cause: causeSourceDown})
+		case state.Phase == history.PhaseWaiting:
+			j.addBreach(flow, state, breach{Interval: part, cause: CauseWaiting})
+		case state.Phase == history.PhaseRefused:
+			j.addBreach(flow, state, breach{Interval: part, cause: CauseRefused})
+		default:
+			route := getRoute(flow.Source, state)
+			classify := func(quality underlay.Quality) Cause { return classifyQuality(flowPolicy.SLA, quality) }
+			for _, span := range groundtruth.Trace(j.Model, route, part, classify) {
+				if span.Class != causeNone {
+					j.addBreach(flow, state, breach{Interval: span.Interval, cause: span.Class, route: route})
+				}
+			}
+		}
+		interval.Start = part.End
+	}
+}
+
+func getRoute(source mesh.SiteID, state history.FlowState) groundtruth.Route {
+	return groundtruth.Route{Source: source, Forward: state.Owner.Path, Return: state.ReturnPath}
+}
+
+// addBreach appends next, split where its avoidability changes.
+func (j flowJudge) addBreach(flow *judgedFlow, state history.FlowState, next breach) {
+	firstIndex := len(flow.breaches)
+	for part := range j.SplitByEpoch(next.Interval) {
+		available := j.findAlternatives(flow, state, part.Start)
+		next.Interval, next.isAvoidable, next.hasSurvivor = part, available.meetsSLA, available.delivers
+		if last := len(flow.breaches) - 1; last >= firstIndex &&
+			flow.breaches[last].isAvoidable == next.isAvoidable && flow.breaches[last].hasSurvivor == next.hasSurvivor {
+			flow.breaches[last].End = part.End
+		} else {
+			flow.breaches = append(flow.breaches, next)
+		}
+	}
+}
+
+// findAlternatives describes the paths that the flow could have used at instant. A service's other sites
+// count while the flow has no site, while no path to its site delivers, and if they could meet the SLA
+// when the source chose a site that could not.
+func (j flowJudge) findAlternatives(flow *judgedFlow, state history.FlowState, instant time.Duration) availability {
+	var result availability
+	chosenSite := state.Owner.Path.Site
+	isTiedToSite := state.Phase == history.PhaseRouted && j.getAvailability(flow, chosenSite, instant).delivers
+	for _, site := range j.listDestinationSites(flow.Destination) {
+		if isTiedToSite && site != chosenSite &&
+			(j.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA || !j.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA) {
+			continue
+		}
+		available := j.getAvailability(flow, site, instant)
+		result = availability{delivers: result.delivers || available.delivers, meetsSLA: available.meetsSLA}
+		if result.meetsSLA {
+			break
+		}
+	}
+	return result
+}
+
+func (a *analysis) listDestinationSites(destination mesh.Destination) []mesh.SiteID {
+	if destination.Service != 0 {
+		return a.Topology.Service(destination.Service).Sites
+	}
+	return []mesh.SiteID{destination.Site}
+}
+
+func (j flowJudge) getAvailability(flow *judgedFlow, site mesh.SiteID, instant time.Duration) availability {
+	flowPolicy, _ := j.GetPolicy(flow.Policy, instant)
+	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, epoch: j.GetEpoch(instant)}
+	result, isCached := j.availabilities[key]
+	if isCached {
+		return result
+	}
+	for _, quality := range j.GetUnloadedSnapshot(instant).Paths(flow.Source, site, flowPolicy) {
+		result.meetsSLA = classifyQuality(flowPolicy.SLA, quality) == causeNone
+		result.delivers = result.delivers || result.meetsSLA || groundtruth.Delivers(quality)
+		if result.meetsSLA {
+			break
+		}
+	}
+	j.availabilities[key] = result
+	return result
+}

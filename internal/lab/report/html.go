@@ -1,0 +1,130 @@
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"os"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/checker"
+	"pathmesh.example/pathmesh/internal/lab/metrics"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	pagePolicyCount = 20
+	// colorCount is the number of line colors that report.html defines.
+	colorCount = 6
+)
+
+//go:embed report.html
+var pageSource string
+
+var pageTemplate = template.Must(template.New(HTMLFileName).Funcs(template.FuncMap{"formatNumber": formatNumber}).Parse(pageSource))
+
+// page is the data of pageTemplate.
+type page struct {
+	Scenario, Description, Outcome string
+	Passed                         bool
+	VerdictTables, FigureTables    []table
+	FlowCharts, RecoveryCharts     []chart
+	// The trunks of the regions that events act on, and of the other regions.
+	AffectedTrunkCharts, OtherTrunkCharts []chart
+}
+
+// writeHTML writes one page with inline styles and SVG, no script and no external reference.
+func (r *Report) writeHTML(path string) error {
+	content := page{
+		Scenario: r.Scenario, Description: r.describeRun(), Outcome: r.describeOutcome(), Passed: r.Passed(),
+		VerdictTables: r.buildVerdictTables(checker.MaxExamples),
+		FigureTables:  r.buildFigureTables(pagePolicyCount),
+		FlowCharts: []chart{
+			r.buildFlowChart("Critical flows", r.Series.OutOfSLAFlows.Critical, r.Series.AvoidableFlows.Critical),
+			r.buildFlowChart("All flows", r.Series.OutOfSLAFlows.All, r.Series.AvoidableFlows.All),
+		},
+		RecoveryCharts: r.buildRecoveryCharts(),
+	}
+	content.AffectedTrunkCharts, content.OtherTrunkCharts = r.buildTrunkCharts()
+	var buffer bytes.Buffer
+	if err := pageTemplate.Execute(&buffer, content); err != nil {
+		return fmt.Errorf("render %s: %w", path, err)
+	}
+	return os.WriteFile(path, buffer.Bytes(), 0o644)
+}
+
+func (r *Report) buildFlowChart(title string, outOfSLA, avoidable []float64) chart {
+	return r.buildTimeChart(title, "flows", []line{
+		{Label: "out of SLA", ColorIndex: 0, Points: r.getTimePoints(outOfSLA)},
+		{Label: "avoidably", ColorIndex: 1, Points: r.getTimePoints(avoidable)},
+	})
+}
+
+// getTimePoints places each value of a time series at the middle of its bucket.
+func (r *Report) getTimePoints(series []float64) []point {
+	points := make([]point, len(series))
+	for index, value := range series {
+		points[index] = point{x: (float64(index) + 0.5) * r.Series.BucketSeconds, y: value}
+	}
+	return points
+}
+
+func (r *Report) buildTimeChart(title, unit string, lines []line) chart {
+	result := newChart(title, "seconds after warmup", unit, lines...)
+	result.X.maxValue = max(r.DurationSeconds, 1)
+	for index, event := range r.Events {
+		if event.Action != scenario.ActionEdit {
+			result.Events = append(result.Events, eventBand{Number: index + 1, Description: event.Description, Start: event.StartSeconds, End: event.EndSeconds})
+		}
+	}
+	return result
+}
+
+// buildTrunkCharts returns one chart for each region. If no event acts on a region, all count as affected.
+func (r *Report) buildTrunkCharts() (affected, others []chart) {
+	var lines []line
+	for index, trunk := range r.Series.Trunks {
+		colorIndex := len(lines) / 2 % colorCount
+		lines = append(lines,
+			line{Label: trunk.Carrier, ColorIndex: colorIndex, Points: r.getTimePoints(trunk.LoadMbit)},
+			line{ColorIndex: colorIndex, IsDashed: true, Points: []point{{0, trunk.CapacityMbit}, {r.DurationSeconds, trunk.CapacityMbit}}})
+		if index+1 < len(r.Series.Trunks) && r.Series.Trunks[index+1].Region == trunk.Region {
+			continue
+		}
+		regionChart := r.buildTimeChart(trunk.Region, "Mbit/s", lines)
+		if slices.ContainsFunc(r.Events, func(event metrics.Event) bool { return slices.Contains(event.Regions, trunk.Region) }) {
+			affected = append(affected, regionChart)
+		} else {
+			others = append(others, regionChart)
+		}
+		lines = nil
+	}
+	if len(affected) == 0 {
+		return others, nil
+	}
+	return affected, others
+}
+
+// buildRecoveryCharts returns the cumulative distribution of each event that put flows out of SLA.
+func (r *Report) buildRecoveryCharts() []chart {
+	var charts []chart
+	for index, times := range r.Series.Recoveries {
+		if len(times.All) > 0 {
+			charts = append(charts, newChart(r.labelEvent(index), "recovery time (ms)", "% of flows",
+				line{Label: fmt.Sprintf("all (%d)", len(times.All)), ColorIndex: 0, Points: getPercentilePoints(times.All)},
+				line{Label: fmt.Sprintf("critical (%d)", len(times.Critical)), ColorIndex: 1, Points: getPercentilePoints(times.Critical)}))
+		}
+	}
+	return charts
+}
+
+// getPercentilePoints returns the cumulative distribution of sortedSamples as a step function.
+func getPercentilePoints(sortedSamples []float64) []point {
+	var points []point
+	for percent := 1; percent <= 100 && len(sortedSamples) > 0; percent++ {
+		value := metrics.GetPercentile(sortedSamples, percent)
+		points = append(points, point{value, float64(percent - 1)}, point{value, float64(percent)})
+	}
+	return points
+}

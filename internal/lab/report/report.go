@@ -1,0 +1,137 @@
+// Package report turns a run's history into report.json, report.html and text
+// summaries. docs/report.md describes the files.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathmesh.example/pathmesh/internal/lab/checker"
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/jsonfile"
+	"pathmesh.example/pathmesh/internal/lab/metrics"
+)
+
+// formatVersion identifies the layout of report.json and series.json.
+const formatVersion = 1
+
+// The entries of an output directory.
+const (
+	JSONFileName         = "report.json"
+	HTMLFileName         = "report.html"
+	seriesFileName       = "series.json"
+	historyDirectoryName = "history"
+)
+
+// Report is the result of one run.
+type Report struct {
+	FormatVersion      int          `json:"format_version"`
+	Scenario           string       `json:"scenario"`
+	Seed               uint64       `json:"seed"`
+	Scale              float64      `json:"scale"`
+	Strategy           string       `json:"strategy"`
+	Mode               history.Mode `json:"mode"`
+	Valid              bool         `json:"valid"`
+	InvalidReasons     []string     `json:"invalid_reasons"`
+	GatewayCount       int          `json:"gateway_count"`
+	HostCount          int          `json:"host_count"`
+	WarmupSeconds      float64      `json:"warmup_s"`
+	DurationSeconds    float64      `json:"duration_s"`
+	ObservationDelayMs float64      `json:"observation_delay_ms"`
+	ClockUncertaintyMs float64      `json:"clock_uncertainty_ms"`
+
+	Promises checker.Promises `json:"promises"`
+	metrics.Metrics
+	Series metrics.Series `json:"-"` // stored in series.json
+}
+
+// Passed reports whether the run was valid and violated no promise.
+func (r *Report) Passed() bool { return r.Valid && r.Promises.CountViolations() == 0 }
+
+// Build judges h and computes its figures. It fails only if h is malformed.
+func Build(h *history.History) (*Report, error) {
+	model, err := groundtruth.NewModel(h)
+	if err != nil {
+		return nil, fmt.Errorf("malformed history: %w", err)
+	}
+	report := &Report{
+		FormatVersion:      formatVersion,
+		Scenario:           h.Scenario.Name,
+		Seed:               h.Scenario.Seed,
+		Scale:              h.Scenario.Scale,
+		Strategy:           h.Run.Strategy,
+		Mode:               h.Run.Mode,
+		Valid:              len(h.Run.InvalidReasons) == 0,
+		InvalidReasons:     append([]string{}, h.Run.InvalidReasons...),
+		GatewayCount:       len(h.Sites),
+		HostCount:          h.Run.HostCount,
+		WarmupSeconds:      h.Scenario.Warmup.Seconds(),
+		DurationSeconds:    h.Scenario.Duration.Seconds(),
+		ObservationDelayMs: 1000 * h.Run.ObservationDelay.Seconds(),
+		ClockUncertaintyMs: 1000 * h.Run.ClockUncertainty.Seconds(),
+		Promises:           checker.Check(model),
+	}
+	report.Metrics, report.Series = metrics.Compute(model)
+	return report, nil
+}
+
+// Generate builds the report of h and writes it and h to outputDirectory, unless
+// outputDirectory is empty. It writes h even if h is malformed.
+func Generate(h *history.History, outputDirectory string) (*Report, error) {
+	if outputDirectory == "" {
+		return Build(h)
+	}
+	var writer errgroup.Group
+	writer.Go(func() error { return h.Write(filepath.Join(outputDirectory, historyDirectoryName)) })
+	report, err := Build(h)
+	if err := cmp.Or(writer.Wait(), err); err != nil {
+		return nil, err
+	}
+	return report, report.writeFiles(outputDirectory)
+}
+
+// Regenerate judges the history that Generate stored in outputDirectory, and replaces the report there.
+func Regenerate(outputDirectory string) (*Report, error) {
+	h, err := history.Read(filepath.Join(outputDirectory, historyDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	report, err := Build(h)
+	if err != nil {
+		return nil, err
+	}
+	return report, report.writeFiles(outputDirectory)
+}
+
+func (r *Report) writeFiles(outputDirectory string) error {
+	return cmp.Or(
+		jsonfile.Write(filepath.Join(outputDirectory, JSONFileName), r, "  "),
+		jsonfile.Write(filepath.Join(outputDirectory, seriesFileName), r.Series, ""),
+		r.writeHTML(filepath.Join(outputDirectory, HTMLFileName)),
+	)
+}
+
+// Load reads the report that Generate stored in outputDirectory.
+func Load(outputDirectory string) (*Report, error) {
+	reportPath, seriesPath := filepath.Join(outputDirectory, JSONFileName), filepath.Join(outputDirectory, seriesFileName)
+	report, err := jsonfile.Read[Report](reportPath)
+	if err != nil {
+		return nil, err
+	}
+	if report.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s: format_version is %d, expected %d", reportPath, report.FormatVersion, formatVersion)
+	}
+	series, err := jsonfile.Read[metrics.Series](seriesPath)
+	if err != nil {
+		return nil, err
+	}
+	if len(series.Recoveries) != len(report.Events) {
+		return nil, fmt.Errorf("%s: recovery_ms has %d events, expected the %d of %s", seriesPath, len(series.Recoveries), len(report.Events), JSONFileName)
+	}
+	report.Series = *series
+	return report, nil
+}
