@@ -33,6 +33,8 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 	}
 	root.AddCommand(
 		newScenarioCommand(),
+		newCheckCommand(),
+		newSummarizeCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

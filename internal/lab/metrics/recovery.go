@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,7 +51,18 @@ type Report struct {
 }
 
 // Passed reports whether the run was valid and violated no promise.
-func (r *Report) Passed() bool { return r.Valid && r.Promises.CountViolations() == 0 }
+func (r *Report) Passed() bool { return r.Err() == nil }
+
+// Err returns why the run did not pass, or nil if it did.
+func (r *Report) Err() error {
+	if count := r.Promises.CountViolations(); count > 0 {
+		return fmt.Errorf("the count of promise violations is %d, expected 0", count)
+	}
+	if !r.Valid {
+		return fmt.Errorf("the run is not valid: %s", strings.Join(r.InvalidReasons, "; "))
+	}
+	return nil
+}
 
 // Build judges h and computes its figures. It fails only if h is malformed.
 func Build(h *history.History) (*Report, error) {

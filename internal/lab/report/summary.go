@@ -111,7 +111,9 @@ func formatRecovery(eventLabel, class string, recovery *metrics.Recovery) []stri
 	}
 }
 
-func (r *Report) labelEvent(index int) string { return fmt.Sprintf("%d. %s", index+1, r.Events[index].Description) }
+func (r *Report) labelEvent(index int) string {
+	return fmt.Sprintf("%d. %s", index+1, r.Events[index].Description)
+}
 
 func (r *Report) buildRecoveryTable() table {
 	result := table{Title: "Recovery time (ms)", Columns: recoveryColumns}
