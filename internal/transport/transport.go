@@ -1,28 +1,45 @@
-// Package transport carries authenticated, encrypted messages between gateways.
+// Package transport carries authenticated, encrypted messages between gateways,
+// on direct and relayed paths and through NATs.
+//
+// All paths to one peer share one Noise IK session (initiator.go, responder.go, session.go).
+// Everything is set up on demand: a Send that lacks a session starts a handshake
+// on its path, and one that a NAT would block signals the peer (nat.go). An idle
+// Transport sends nothing.
+//
+// A Transport does no I/O, reads no clock and is deterministic for a given Options.Random.
 package transport
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
 	// MaxMessageSize is the maximum length of a message passed to Send or SendToSite.
-	MaxMessageSize = 1176
+	MaxMessageSize = wire.MaxMessageSize
 	// MaxReliableMessageSize is the maximum length of a message passed to SendReliable.
 	MaxReliableMessageSize = 64 << 20
+
+	// setupInterval is the minimum interval between two passes over the peers with setup work.
+	setupInterval = 10 * time.Millisecond
+	// expiryInterval is the interval between two passes over all peers.
+	expiryInterval = 5 * time.Second
 )
 
-// Handler receives a Transport's events. Its methods may call the Transport's send methods.
+// Handler receives a Transport's events. Its methods may call the Transport's
+// send methods, and those never call the Handler.
 type Handler interface {
-	// HandleMessage delivers a non-empty authenticated message, which is valid only during the call.
+	// HandleMessage delivers a non-empty authenticated message, which is valid only
+	// during the call. Every site and uplink of path exists in the active configuration.
 	HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte)
 	// HandlePeerReady reports that a Send to site that failed or was filtered may now succeed.
 	HandlePeerReady(now mesh.Time, site mesh.SiteID)
-	// HandlePeerRestart reports that the boot nonce of site changed.
+	// HandlePeerRestart reports that the boot nonce of site changed. It precedes every message of the new process.
 	HandlePeerRestart(now mesh.Time, site mesh.SiteID)
 }
 
@@ -34,40 +51,148 @@ type Router interface {
 
 // Options configures a Transport. Every field is required.
 type Options struct {
-	Site    mesh.SiteID
-	Key     config.PrivateKey
-	Config  *config.Config
+	Site   mesh.SiteID
+	Key    config.PrivateKey
+	Config *config.Config
+	// Random supplies the boot nonce and the ephemeral keys. Its seed must be secret and differ at every start.
 	Random  *rand.ChaCha8
 	Sender  mesh.DatagramSender
 	Handler Handler
 	Router  Router
 }
 
-// Transport is the transport layer of one gateway. It is not safe for concurrent use.
-type Transport struct{}
+// Counters holds cumulative event counts.
+type Counters struct {
+	SentPackets, SentBytes         uint64 // UDP payloads
+	ReceivedPackets, ReceivedBytes uint64 // UDP payloads, including rejected ones
+	Handshakes                     uint64 // sessions established
+	Signals                        uint64 // hole punching requests and answers sent
+	RelayedPackets                 uint64 // forwarded for other sites
+	Retransmissions                uint64 // fragments sent again
+	AbandonedMessages              uint64 // reliable messages that were never acknowledged
 
-// New returns a Transport.
-func New(now mesh.Time, options Options) (*Transport, error) { return &Transport{}, nil }
-
-// Receive processes one datagram.
-func (t *Transport) Receive(now mesh.Time, datagram mesh.Datagram) {}
-
-// Send transmits message once on path.
-func (t *Transport) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
-	return false
+	// Rejected packets, by cause.
+	Malformed       uint64
+	UnknownPath     uint64 // the configuration lacks the sender, the relay or an uplink
+	UnknownSession  uint64
+	UnknownVersion  uint64
+	Unauthenticated uint64
+	Replayed        uint64
+	RateLimited     uint64
 }
 
-// SendToSite transmits message once on the best known route to site.
-func (t *Transport) SendToSite(now mesh.Time, site mesh.SiteID, urgency mesh.Urgency, message []byte) {}
+// Transport is the transport layer of one gateway. It is not safe for concurrent use.
+type Transport struct {
+	local    *config.Site
+	config   *config.Config
+	identity *identity
+	random   *rand.Rand
+	sender   mesh.DatagramSender
+	handler  Handler
+	router   Router
+	observer PeerObserver // nil without a data plane
 
-// SendReliable delivers message to site. message must not be modified afterwards.
-func (t *Transport) SendReliable(now mesh.Time, site mesh.SiteID, message []byte) {}
+	peers      map[mesh.SiteID]*peer
+	setupPeers []*peer // those with a non-nil setup, in order of arrival
+	uplinks    [mesh.MaxUplinks]localUplink
+	reliable   reliableState
+	counters   Counters
 
-// SetConfig activates next.
-func (t *Transport) SetConfig(now mesh.Time, next *config.Config) {}
+	lastHandshakeID wire.HandshakeID
+	handshakeBudget tokenBucket
+	recoveryBudget  tokenBucket
+	nextSetupTime   mesh.Time
+	nextExpiryTime  mesh.Time
 
-// Advance runs the timers that are due.
-func (t *Transport) Advance(now mesh.Time) {}
+	// Scratch space, one buffer for each level of encapsulation.
+	nonce          wire.Nonce
+	messageBuffer  [MaxMessageSize]byte     // a fragment or an acknowledgement
+	packetBuffer   [wire.MaxPacketSize]byte // an end-to-end packet
+	carrierBuffer  [wire.MaxPacketSize]byte // a relay or signal message that holds such a packet
+	datagramBuffer [wire.MaxPacketSize]byte // the packet that holds such a message
+}
+
+// New returns a Transport with no peers.
+func New(now mesh.Time, options Options) (*Transport, error) {
+	local := options.Config.Site(options.Site)
+	if local == nil {
+		return nil, fmt.Errorf("site ID %d is not in configuration version %d", options.Site, options.Config.Version)
+	}
+	if options.Site > wire.MaxPacketSiteID {
+		return nil, fmt.Errorf("site ID %d exceeds the wire protocol's maximum of %d", options.Site, wire.MaxPacketSiteID)
+	}
+	identity, err := newIdentity(options.Key, options.Config.MeshID, options.Random)
+	if err != nil {
+		return nil, err
+	}
+	return &Transport{
+		local:           local,
+		config:          options.Config,
+		identity:        identity,
+		random:          rand.New(options.Random),
+		sender:          options.Sender,
+		handler:         options.Handler,
+		router:          options.Router,
+		peers:           make(map[mesh.SiteID]*peer),
+		reliable:        reliableState{deadline: mesh.Never},
+		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
+		handshakeBudget: newTokenBucket(handshakesPerSecond, handshakeBurst),
+		recoveryBudget:  newTokenBucket(recoveriesPerSecond, recoveryBurst),
+		nextExpiryTime:  now.Add(expiryInterval),
+	}, nil
+}
+
+// SetConfig activates next. Sessions with sites that next revokes or gives another key end at once.
+func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
+	previousLocal := t.local
+	t.config = next
+	// A revoked gateway keeps its last entry. Its peers reject it.
+	if local := next.Site(t.local.ID); local != nil {
+		t.local = local
+	}
+	for id, p := range t.peers {
+		previous, site := p.site, next.Site(id)
+		switch {
+		case site == nil:
+			t.removePeer(p)
+		case site.PublicKey != previous.PublicKey:
+			// The holder of the new key is another process, so its first session reports a restart.
+			replacement := &peer{site: site, bootNonce: p.bootNonce, useTime: p.useTime}
+			t.removePeer(p)
+			t.peers[id] = replacement
+		case site != previous || t.local != previousLocal:
+			p.site = site
+			for path := range p.allTunnels() {
+				if !isSameAttachment(previousLocal.Uplink(path.Local), t.local.Uplink(path.Local)) ||
+					!isSameAttachment(previous.Uplink(path.Remote), site.Uplink(path.Remote)) {
+					p.tunnels[path.Local][path.Remote] = nil
+				}
+			}
+			t.publishPeer(p)
+		}
+	}
+}
+
+// Advance runs the timers that are due and sends the acknowledgements that Receive queued.
+func (t *Transport) Advance(now mesh.Time) {
+	if now >= t.reliable.deadline {
+		t.advanceReliable(now)
+	}
+	if len(t.setupPeers) > 0 && now >= t.nextSetupTime {
+		t.nextSetupTime = now.Add(setupInterval)
+		t.advanceSetups(now)
+	}
+	if now >= t.nextExpiryTime {
+		t.nextExpiryTime = now.Add(expiryInterval)
+		t.expirePeers(now)
+	}
+}
 
 // NextDeadline returns the time of the next timer that cannot wait for a tick.
-func (t *Transport) NextDeadline() mesh.Time { return mesh.Never }
+func (t *Transport) NextDeadline() mesh.Time { return t.reliable.deadline }
+
+// Counters returns the event counts since New.
+func (t *Transport) Counters() Counters { return t.counters }
+
+// PeerCount returns the number of sites for which t holds state.
+func (t *Transport) PeerCount() int { return len(t.peers) }

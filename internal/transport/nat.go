@@ -1,0 +1,180 @@
+package transport
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// A NAT admits packets only from endpoints to which it has recently sent. To open a tunnel to
+// a NATed uplink, a site sends one packet of that tunnel, an initiation or a ping, as a signal:
+// over another path to the peer and through the peer's home relays. The peer answers on
+// the tunnel itself, which creates the mapping. If the requester is behind a NAT too, the
+// answer is also signalled, and the relays tell each side the other's public endpoint.
+
+const (
+	// An open tunnel is signalled again when a packet has had no answer for minSilence, and
+	// either maxUnansweredCount packets have had none or the tunnel has been silent for maxSilence.
+	minSilence         = 250 * time.Millisecond
+	maxSilence         = 1250 * time.Millisecond
+	maxUnansweredCount = 4
+
+	// minRebindInterval limits how often reports of a new public endpoint cause packets to all peers.
+	minRebindInterval = time.Second
+	// rebindActivityWindow selects the tunnels to repair after a rebind: those that delivered within it.
+	rebindActivityWindow = 10 * time.Second
+)
+
+var (
+	pingMessage = []byte{byte(wire.MessagePing)}
+	pongMessage = []byte{byte(wire.MessagePong)}
+)
+
+// localUplink is the state of one of the local site's uplinks.
+type localUplink struct {
+	receiveTime    mesh.Time      // arrival of the last authenticated packet
+	publicEndpoint netip.AddrPort // after the last rebind, as a peer reported it
+	rebindTime     mesh.Time
+}
+
+// getSignalPath returns the path whose stream and nonces the signalled packets of tunnel use.
+// They differ from the tunnel's own, so that a relay cannot pass a signal off as a direct packet.
+func getSignalPath(tunnel mesh.Path) mesh.Path {
+	tunnel.Relay = math.MaxUint32
+	return tunnel
+}
+
+// maintainMapping accounts for a Send on a dynamic tunnel, and punches a hole if the tunnel is closed or silent.
+func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunnel *tunnel) {
+	if tunnel.unansweredCount == 0 {
+		// A packet that closely follows a received one is probably the reply to it, and expects no answer.
+		if isRecent(now, tunnel.receiveTime, minSilence/2) {
+			return
+		}
+		tunnel.firstUnansweredTime = now
+	}
+	isSilent := now.Sub(tunnel.firstUnansweredTime) >= minSilence &&
+		(tunnel.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, tunnel.punchTime), maxSilence))
+	tunnel.unansweredCount++
+	if (isSilent || !tunnel.isOpen(now)) && tunnel.signalBackoff.tryAttempt(now) {
+		t.punchHole(now, p, path, pingMessage)
+	}
+}
+
+// punchHole sends message on the dynamic tunnel path, which opens a local NAT, and as a signal. p must have a session.
+func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path, message []byte) {
+	// Most NATs use one public endpoint for all destinations, so another tunnel to the same uplink may know it better.
+	tunnel := p.ensureTunnel(path)
+	_, sibling := p.findLatestTunnel(func(other mesh.Path) bool { return other.Remote == path.Remote })
+	if sibling != nil && !tunnel.isOpen(now) {
+		t.setEndpoint(p, tunnel, sibling.endpoint)
+	}
+	t.sendDirect(p, path, mesh.Urgent, message)
+	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), mesh.Urgent, message))
+}
+
+// answerPing sends a pong back the way that from came.
+func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
+	if from.isSignalled && p.current != nil && p.ensureTunnel(from.path).isDynamic {
+		t.punchHole(now, p, from.path, pongMessage)
+	} else {
+		t.Send(now, from.path, mesh.Urgent, pongMessage)
+	}
+}
+
+// sendSignal sends packet, which belongs to the direct path, to p by other paths.
+func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []byte) {
+	t.counters.Signals++
+	hasRelay := false
+	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
+	for _, relay := range t.config.HomeRelays(path.Site) {
+		if relay != t.local.ID && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
+			hasRelay = true
+		}
+	}
+	// Only a relay's copy states a local NAT's public endpoint. A copy without it must not arrive first, because the peer drops duplicates.
+	if p.current != nil && (!hasRelay || isPublic(t.local.Uplink(path.Local))) {
+		if otherPath, other := p.findLatestTunnel(func(other mesh.Path) bool { return other != path }); other != nil && other.isOpen(now) {
+			t.sendDirect(p, otherPath, mesh.Urgent, wire.AppendSignalDelivery(t.carrierBuffer[:0], wire.SignalDelivery{Packet: packet}))
+		}
+	}
+}
+
+// sendSignalRequest sends request to relay from uplink, so that the relay sees that uplink's public endpoint.
+// It uses a tunnel that is known to work, or else all of them, and reports whether there is any.
+func (t *Transport) sendSignalRequest(now mesh.Time, relay *peer, uplink mesh.UplinkIndex, request []byte) (isSent bool) {
+	latestPath, latest := relay.findLatestTunnel(func(path mesh.Path) bool { return path.Local == uplink })
+	for path := range allTunnelsBetween(t.local, relay.site) {
+		if path.Local == uplink && (latest == nil || !latest.isLive(now) || path == latestPath) {
+			t.sendSetupMessage(now, relay, path, request)
+			isSent = true
+		}
+	}
+	return isSent
+}
+
+// forwardSignal passes a signal to a site that keeps tunnels to this relay open. It uses the uplink that the signal
+// concerns, and also the one that delivered last if that differs: an idle uplink may have been rebound unnoticed.
+func (t *Transport) forwardSignal(now mesh.Time, target *peer, uplink mesh.UplinkIndex, delivery wire.SignalDelivery) {
+	if target.current == nil {
+		return
+	}
+	message := wire.AppendSignalDelivery(t.carrierBuffer[:0], delivery)
+	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
+	if preferred != nil && preferred.isOpen(now) {
+		t.sendDirect(target, path, mesh.Urgent, message)
+		if preferred.isLive(now) {
+			return
+		}
+	}
+	if path, latest := target.findLatestTunnel(func(mesh.Path) bool { return true }); latest != preferred && latest.isOpen(now) {
+		t.sendDirect(target, path, mesh.Urgent, message)
+	}
+}
+
+// handleSignalDelivery processes a signal that p sent itself or forwarded as a relay.
+func (t *Transport) handleSignalDelivery(now mesh.Time, p *peer, from *arrival, message []byte) error {
+	delivery, err := wire.ParseSignalDelivery(message)
+	if err != nil {
+		return err
+	}
+	header, ok := wire.ParsePacketHeader(delivery.Packet)
+	if !ok || !from.isDirect() || (header.Sender != p.site.ID && !p.site.Relay) {
+		return fmt.Errorf("%w: site %d cannot deliver a signal of site %d on path %+v", wire.ErrMalformed, p.site.ID, header.Sender, from.path)
+	}
+	t.receivePacket(now, &arrival{path: header.Tunnel(), source: delivery.Source, time: from.time, isSignalled: true}, header, delivery.Packet)
+	return nil
+}
+
+// handleEndpointChange repairs all tunnels of a local uplink as soon as one peer
+// reports that the uplink's public endpoint changed. The others have not noticed yet.
+func (t *Transport) handleEndpointChange(now mesh.Time, from *arrival, message []byte) error {
+	endpoint, err := wire.ParseEndpointChange(message)
+	if err != nil {
+		return err
+	}
+	uplink := &t.uplinks[from.path.Local]
+	if isPublic(t.local.Uplink(from.path.Local)) || endpoint == uplink.publicEndpoint || isRecent(now, uplink.rebindTime, minRebindInterval) {
+		return nil
+	}
+	uplink.publicEndpoint, uplink.rebindTime = endpoint, now
+	for _, site := range slices.Sorted(maps.Keys(t.peers)) {
+		p := t.peers[site]
+		for path, tunnel := range p.allTunnels() {
+			switch {
+			case path.Local != from.path.Local || path == from.path || p.current == nil || !isRecent(now, tunnel.receiveTime, rebindActivityWindow):
+			case tunnel.isDynamic:
+				t.punchHole(now, p, path, pingMessage)
+			default:
+				t.sendDirect(p, path, mesh.Urgent, pongMessage)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// measureRecovery sends an echo request on path at every interval, and returns the time until the first reply.
+// background, if not nil, runs once a second.
+func (n *testNetwork) measureRecovery(site mesh.SiteID, path mesh.Path, interval time.Duration, background func()) time.Duration {
+	n.tb.Helper()
+	node, startTime := n.getNode(site), n.now
+	node.received = nil
+	n.runPeriodically(5*time.Second, interval, func() {
+		if node.requestEcho(path); background != nil && n.now.Sub(startTime)%time.Second == 0 {
+			background()
+		}
+	})
+	for _, reply := range node.received {
+		if reply.path == path {
+			return reply.time.Sub(startTime)
+		}
+	}
+	n.tb.Fatalf("site %d has no echo reply on %+v after 5 s", site, path)
+	return 0
+}
+
+func TestSilenceRepairsReboundTunnel(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		source       mesh.SiteID
+		path         mesh.Path
+		reboundSites []mesh.SiteID
+	}{
+		"remote end":             {branchA, mesh.Path{Site: officeA, Local: 1}, []mesh.SiteID{officeA}},
+		"local end":              {officeA, mesh.Path{Site: branchA, Remote: 1}, []mesh.SiteID{officeA}},
+		"remote end of two NATs": {officeA, mesh.Path{Site: officeB}, []mesh.SiteID{officeB}},
+		"local end of two NATs":  {officeA, mesh.Path{Site: officeB}, []mesh.SiteID{officeA}},
+		"both ends":              {officeA, mesh.Path{Site: officeB}, []mesh.SiteID{officeA, officeB}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			network.connectHomeRelays()
+			network.measureEcho(testCase.source, testCase.path)
+			network.connectHomeRelays()
+			for _, site := range testCase.reboundSites {
+				network.getNode(site).links[0].rebindNAT()
+			}
+			// The worst case: the rebound sites send nothing of their own for a second.
+			rebindTime := network.now
+			elapsed := network.measureRecovery(testCase.source, testCase.path, 100*time.Millisecond, func() {
+				if network.now > rebindTime {
+					network.probeHomeRelays()
+				}
+			})
+			if elapsed > 1500*time.Millisecond {
+				t.Errorf("tunnel delivered again after %v, expected at most 1.5s", elapsed)
+			}
+		})
+	}
+}
+
+func TestOneReportOfRebindRepairsAllTunnels(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectHomeRelays()
+	paths := map[mesh.SiteID]mesh.Path{branchA: {Site: officeA, Local: 1}, officeB: {Site: officeA}}
+	network.measureEcho(branchA, paths[branchA])
+	network.measureEcho(officeB, paths[officeB])
+	network.runFor(time.Second)
+	network.getNode(officeA).links[0].rebindNAT()
+	network.measureEcho(officeA, mesh.Path{Site: relayA, Remote: 1})
+	network.runFor(2 * roundTrip)
+	for source, path := range paths {
+		if elapsed := network.measureEcho(source, path); elapsed != roundTrip {
+			t.Errorf("echo of site %d took %v, expected %v", source, elapsed, roundTrip)
+		}
+	}
+}
+
+func TestDelayedPacketDoesNotRestoreOldEndpoint(t *testing.T) {
+	network := newTestNetwork(t)
+	office, path := network.getNode(officeA), mesh.Path{Site: branchA, Remote: 1}
+	network.measureEcho(officeA, path)
+	office.links[0].delay = time.Second
+	office.Send(network.now, path, mesh.Routine, []byte{oneWay})
+	office.links[0].delay = uplinkDelay
+	office.links[0].rebindNAT()
+	network.measureEcho(officeA, path)
+	network.runFor(2 * time.Second)
+	branch := network.getNode(branchA)
+	if endpoint := branch.GetEndpoint(path.Reverse(officeA)); endpoint != office.links[0].endpoint || len(branch.received) != 1 {
+		t.Errorf("endpoint %v after %d delayed messages, expected %v after 1", endpoint, len(branch.received), office.links[0].endpoint)
+	}
+}
+
+func TestExpiredMappingIsPunchedOverAnotherTunnel(t *testing.T) {
+	network := newTestNetwork(t)
+	network.getNode(relayA).Transport, network.getNode(relayB).Transport = nil, nil
+	cellularPath := mesh.Path{Site: branchB, Local: 1, Remote: 2}
+	network.measureEcho(branchA, mesh.Path{Site: branchB})
+	for range 2 {
+		if network.getNode(branchA).Send(network.now, cellularPath, mesh.Routine, []byte{oneWay}) {
+			t.Error("Send on a tunnel with no NAT mapping returned true")
+		}
+		if elapsed := network.measureEcho(branchA, cellularPath); elapsed > 2*roundTrip {
+			t.Errorf("echo took %v, expected at most %v", elapsed, 2*roundTrip)
+		}
+		network.runFor(natTimeout)
+	}
+}
+
+func TestSignalsBackOff(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectHomeRelays()
+	branch, path := network.getNode(branchA), mesh.Path{Site: officeA, Local: 1}
+	network.measureEcho(branchA, path)
+	countSignals := func() uint64 {
+		initialCount := branch.Counters().Signals
+		network.runPeriodically(16*time.Second, 20*time.Millisecond, func() { branch.requestEcho(path) })
+		return branch.Counters().Signals - initialCount
+	}
+	if count := countSignals(); count != 0 {
+		t.Errorf("sent %d signals for a working tunnel, expected 0", count)
+	}
+	network.getNode(officeA).links[0].isDown = true
+	if count := countSignals(); count < 10 || count > 13 {
+		t.Errorf("sent %d signals in 16 s for a failed tunnel, expected 10 to 13", count)
+	}
+}
+
+func TestIsolatedSiteRejoins(t *testing.T) {
+	for _, outage := range []time.Duration{5 * time.Minute, idleTimeout + time.Minute} {
+		network := newTestNetwork(t)
+		network.connectHomeRelays()
+		office, path := network.getNode(officeA), mesh.Path{Site: officeB, Local: 1}
+		network.measureEcho(officeA, path)
+		office.links[0].isDown, office.links[1].isDown = true, true
+		network.runPeriodically(outage, 10*time.Second, network.probeHomeRelays)
+		network.runPeriodically(10*time.Second, time.Second, func() {
+			network.probeHomeRelays()
+			office.requestEcho(path)
+		})
+		office.links[1].isDown = false
+		office.links[1].rebindNAT()
+		if elapsed := network.measureRecovery(officeA, path, time.Second, network.probeHomeRelays); elapsed > 3*time.Second {
+			t.Errorf("rejoined %v after an outage of %v, expected at most 3s", elapsed, outage)
+		}
+	}
+}

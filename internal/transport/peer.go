@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"iter"
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// peer is the state for one remote site.
+type peer struct {
+	site    *config.Site
+	current *session  // sends and receives; nil before the first handshake
+	useTime mesh.Time // of the last attempt to send or the last authenticated packet
+	route   learnedRoute
+	tunnels [mesh.MaxUplinks][mesh.MaxUplinks]*tunnel // by local and remote uplink; nil until used
+
+	replaced    []*session // receive only; newest first
+	unconfirmed *session   // answers an initiation that may be a replay; the peer's first packet confirms it
+
+	bootNonce        uint64           // of the last confirmed session; 0 if there was none
+	lastInitiationID wire.HandshakeID // of the last initiation that was answered
+	secret           *staticSecret    // nil until used
+	envelopeBudget   tokenBucket      // zero until used
+	setup            *setup           // nil unless a session, a tunnel or a route is being set up
+	transfers        *peerTransfers   // nil until a reliable message is exchanged
+}
+
+// ensurePeer returns the state for site, which must be in the configuration.
+func (t *Transport) ensurePeer(now mesh.Time, site mesh.SiteID) *peer {
+	p := t.peers[site]
+	if p == nil {
+		p = &peer{site: t.config.Site(site), useTime: now}
+		t.peers[site] = p
+	}
+	return p
+}
+
+// ensureSecret reports whether p.secret is available. It is not if the peer's public key is invalid.
+func (t *Transport) ensureSecret(p *peer) bool {
+	if p.secret == nil {
+		secret, err := t.identity.deriveStaticSecret(p.site.PublicKey.Exchange)
+		if err != nil {
+			secret = new(staticSecret) // prevents a second scalar multiplication
+		}
+		p.secret = secret
+	}
+	return p.secret.setupKey != nil
+}
+
+// removePeer discards p. The lists that still refer to p drop it when they find it empty.
+func (t *Transport) removePeer(p *peer) {
+	t.discardTransfers(p)
+	*p = peer{site: p.site}
+	delete(t.peers, p.site.ID)
+	t.publishPeer(p)
+}
+
+// expirePeers sends nothing and draws no random number, so the order of the map does not matter.
+func (t *Transport) expirePeers(now mesh.Time) {
+	for _, p := range t.peers {
+		if now.Sub(p.useTime) >= idleTimeout {
+			t.removePeer(p)
+			continue
+		}
+		t.expireSessions(now, p)
+		t.expireEndpoints(now, p)
+		t.expireReassemblies(now, p)
+	}
+}
+
+// isRemoteSite reports whether site is another site of the configuration.
+func (t *Transport) isRemoteSite(site mesh.SiteID) bool {
+	return site != t.local.ID && t.config.Site(site) != nil
+}
+
+// isValidPath reports whether the configuration has the sites and uplinks of path, and each leg stays within a network.
+func (t *Transport) isValidPath(path mesh.Path) bool {
+	if path.Site == t.local.ID {
+		return false
+	}
+	local, remote := t.local.Uplink(path.Local), t.config.Site(path.Site).Uplink(path.Remote)
+	if !path.IsRelayed() {
+		return path.RelayIn == 0 && path.RelayOut == 0 && canJoin(local, remote)
+	}
+	relay := t.config.Site(path.Relay)
+	return relay != nil && relay.Relay && path.Relay != t.local.ID && path.Relay != path.Site &&
+		canJoin(local, relay.Uplink(path.RelayIn)) && canJoin(relay.Uplink(path.RelayOut), remote)
+}
+
+// canJoin reports whether both uplinks exist and a tunnel can join them.
+func canJoin(first, second *config.Uplink) bool {
+	return first != nil && second != nil && first.CanReach(second)
+}
+
+// isSameAttachment reports whether an uplink exists in two versions and is reached in the same way in both.
+func isSameAttachment(previous, next *config.Uplink) bool {
+	return canJoin(previous, next) && previous.Endpoint == next.Endpoint && previous.NAT == next.NAT
+}
+
+// allTunnelsBetween iterates over the direct paths from local to remote that the inventory permits.
+func allTunnelsBetween(local, remote *config.Site) iter.Seq[mesh.Path] {
+	return func(yield func(mesh.Path) bool) {
+		for localIndex := range local.Uplinks {
+			for remoteIndex := range remote.Uplinks {
+				path := mesh.Path{Site: remote.ID, Local: mesh.UplinkIndex(localIndex), Remote: mesh.UplinkIndex(remoteIndex)}
+				if local.Uplinks[localIndex].CanReach(&remote.Uplinks[remoteIndex]) && !yield(path) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetEndpoint returns the remote endpoint of the first leg of path. It is invalid if unknown.
+func (t *Transport) GetEndpoint(path mesh.Path) netip.AddrPort {
+	leg := path.FirstLeg()
+	if p := t.peers[leg.Site]; p != nil && t.isValidPath(leg) {
+		return p.getEndpoint(leg)
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"crypto/hmac"
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// arrival describes how a packet reached the local site.
+type arrival struct {
+	path   mesh.Path
+	source netip.AddrPort // the sender's endpoint; invalid on a relayed path and in some signals
+	time   mesh.Time
+	// isSignalled marks a packet that belongs to the direct path but came inside a signal. It is no evidence that path delivers.
+	isSignalled bool
+}
+
+// isDirect reports whether the packet was a datagram of its own.
+func (a *arrival) isDirect() bool { return !a.isSignalled && !a.path.IsRelayed() }
+
+// Receive processes one datagram, and modifies its payload.
+func (t *Transport) Receive(now mesh.Time, datagram mesh.Datagram) {
+	t.counters.ReceivedPackets++
+	t.counters.ReceivedBytes += uint64(len(datagram.Payload))
+	header, ok := wire.ParsePacketHeader(datagram.Payload)
+	if !ok || len(datagram.Payload) > wire.MaxPacketSize {
+		t.counters.Malformed++
+		return
+	}
+	from := arrival{path: header.Tunnel(), source: datagram.Remote, time: datagram.ArrivalTime}
+	from.path.Local = datagram.Uplink
+	t.receivePacket(now, &from, header, datagram.Payload)
+}
+
+// receivePacket processes a datagram, or the packet inside a relay or signal message.
+func (t *Transport) receivePacket(now mesh.Time, from *arrival, header wire.PacketHeader, packet []byte) {
+	path := from.path
+	switch {
+	case header.Tunnel() != mesh.Path{Site: path.Site, Local: path.Local, Remote: path.Remote} || !t.isValidPath(path):
+		t.counters.UnknownPath++
+	case header.Type == wire.PacketControl:
+		t.receiveControlPacket(now, from, packet)
+	case header.Type.IsHandshake() || (header.Type == wire.PacketEnvelope && from.isDirect()):
+		t.receiveSetupPacket(now, from, packet)
+	default:
+		t.counters.Malformed++
+	}
+}
+
+func (t *Transport) receiveControlPacket(now mesh.Time, from *arrival, packet []byte) {
+	header, ok := wire.ParseSessionHeader(packet)
+	if !ok || len(packet) == wire.SessionHeaderSize+wire.TagSize {
+		t.counters.Malformed++
+		return
+	}
+	p := t.ensurePeer(now, header.Sender)
+	s := p.findSession(header.KeyID)
+	if s == nil {
+		t.counters.UnknownSession++
+		t.recoverSession(now, p, from)
+		return
+	}
+	streamPath := from.path
+	if from.isSignalled {
+		streamPath = getSignalPath(streamPath)
+	}
+	message, isNewest, ok := t.openMessage(s, streamPath, header.Counter, packet)
+	if !ok {
+		return
+	}
+	s.activityTime, p.useTime = now, now
+	isConfirmation := s == p.unconfirmed
+	hasRestarted := isConfirmation && t.activateSession(now, p, s)
+	hasOpened := isNewest && t.recordArrival(now, p, from)
+	messageType := wire.MessageType(message[0])
+	// A discovery sends pings on all paths, so the last to arrive took the slowest.
+	if !from.isSignalled && (messageType != wire.MessagePing || isConfirmation) {
+		t.learnRoute(now, p, from, messageType == wire.MessagePong)
+	}
+	if isConfirmation || hasOpened {
+		t.announcePeer(now, p, hasRestarted)
+	}
+	switch {
+	case messageType.Protocol() == wire.ProtocolTransport:
+		if t.handleTransportMessage(now, p, from, message) != nil {
+			t.counters.Malformed++
+		}
+	case !from.isSignalled:
+		t.handler.HandleMessage(now, from.time, from.path, message)
+	}
+}
+
+// handleTransportMessage ignores unknown message types, which a later release may define.
+func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival, message []byte) error {
+	switch wire.MessageType(message[0]) {
+	case wire.MessagePing:
+		t.answerPing(now, p, from)
+	case wire.MessagePong:
+		// The signal may have revealed an endpoint that the local NAT does not admit yet.
+		if from.isSignalled {
+			t.Send(now, from.path, mesh.Urgent, pongMessage)
+		}
+	case wire.MessageRelayRequest, wire.MessageRelayDelivery, wire.MessageSignalRequest:
+		return t.handleRelayMessage(now, from, message, false)
+	case wire.MessageSignalDelivery:
+		return t.handleSignalDelivery(now, p, from, message)
+	case wire.MessageEndpointChange:
+		return t.handleEndpointChange(now, from, message)
+	case wire.MessageFragment:
+		return t.handleFragment(now, p, from, message)
+	case wire.MessageFragmentAck:
+		return t.handleFragmentAck(now, p, message)
+	}
+	return nil
+}
+
+// receiveSetupPacket checks the tag before any other work. A packet from outside the mesh
+// therefore costs one HMAC, and at most one scalar multiplication for each site that it names.
+func (t *Transport) receiveSetupPacket(now mesh.Time, from *arrival, packet []byte) {
+	setupPacket, ok := wire.ParseSetupPacket(packet)
+	if !ok {
+		t.counters.Malformed++
+		return
+	}
+	if setupPacket.Version != wire.Version {
+		t.counters.UnknownVersion++
+		return
+	}
+	p := t.ensurePeer(now, setupPacket.Sender)
+	if !t.ensureSecret(p) || !hmac.Equal(setupPacket.Tag, p.secret.computeTag(setupPacket.Authenticated)) {
+		t.counters.Unauthenticated++
+		return
+	}
+	p.useTime = now
+	var err error
+	switch setupPacket.Type {
+	case wire.PacketInitiation:
+		err = t.handleInitiation(now, p, from, setupPacket.Body)
+	case wire.PacketResponse:
+		err = t.handleResponse(now, p, from, setupPacket.Body)
+	default:
+		err = t.handleEnvelope(now, p, from, setupPacket.Body)
+	}
+	if err != nil {
+		t.counters.Malformed++
+	}
+}

@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// A relayed packet is an ordinary end-to-end packet inside a message of each leg's
+// own session. The relay authenticates both of its neighbors and cannot decrypt the packet.
+//
+// Handshake packets and signals may instead travel in an envelope, a setup packet.
+// The sessions of both legs and the end-to-end session are thus set up in parallel.
+
+// Envelopes can be replayed, so those of each peer have a budget.
+const (
+	envelopesPerSecond = 1000
+	envelopeBurst      = 1000
+)
+
+// sendRelayed is Send for a valid relayed path to p.
+func (t *Transport) sendRelayed(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
+	relay := t.ensurePeer(now, path.Relay)
+	hasFirstLeg := t.prepareTunnel(now, relay, path.FirstLeg())
+	hasSession := t.prepareSession(now, p, path)
+	if !hasFirstLeg {
+		if setup := t.ensureSetup(now, relay); !slices.Contains(setup.relayedSites, path.Site) {
+			setup.relayedSites = append(setup.relayedSites, path.Site)
+		}
+	}
+	if !hasFirstLeg || !hasSession {
+		return false
+	}
+	packet := t.sealMessage(t.packetBuffer[:0], p.current, path, urgency, message)
+	t.sendDirect(relay, path.FirstLeg(), urgency, t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+	return true
+}
+
+// encodeRelayMessage returns a message that is valid until the next call.
+func (t *Transport) encodeRelayMessage(messageType wire.MessageType, otherLeg mesh.Path, packet []byte) []byte {
+	return wire.AppendRelayedPacket(t.carrierBuffer[:0], messageType, wire.RelayedPacket{OtherLeg: otherLeg, Packet: packet})
+}
+
+// relayHandshakePacket sends packet on the relayed path, and sets up the first leg for the packets that will follow.
+func (t *Transport) relayHandshakePacket(now mesh.Time, path mesh.Path, packet []byte) {
+	relay := t.ensurePeer(now, path.Relay)
+	t.prepareTunnel(now, relay, path.FirstLeg())
+	t.sendSetupMessage(now, relay, path.FirstLeg(), t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+}
+
+// sendSetupMessage sends a relay message that holds a handshake packet or a signal on the direct path.
+// It uses an envelope unless p has recently shown that it holds a session.
+func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) {
+	p.useTime = now
+	if p.current != nil && isRecent(now, p.current.activityTime, livenessWindow) {
+		t.sendDirect(p, path, mesh.Urgent, message)
+	} else if t.ensureSecret(p) {
+		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, message))
+	}
+}
+
+// handleEnvelope processes the message of an envelope whose tag is valid.
+func (t *Transport) handleEnvelope(now mesh.Time, p *peer, from *arrival, message []byte) error {
+	if p.envelopeBudget == (tokenBucket{}) {
+		p.envelopeBudget = newTokenBucket(envelopesPerSecond, envelopeBurst)
+	}
+	if !p.envelopeBudget.takeToken(now) {
+		t.counters.RateLimited++
+		return nil
+	}
+	// The source is unproven. It serves for an answer in another envelope, and does not open the tunnel.
+	if tunnel := p.ensureTunnel(from.path); !tunnel.isOpen(now) {
+		t.setEndpoint(p, tunnel, from.source)
+	}
+	return t.handleRelayMessage(now, from, message, true)
+}
+
+// handleRelayMessage processes a message with the layout of wire.RelayedPacket.
+func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []byte, isFromEnvelope bool) error {
+	relayed, err := wire.ParseRelayedPacket(message)
+	if err != nil {
+		return err
+	}
+	messageType, leg := wire.MessageType(message[0]), relayed.OtherLeg
+	header, ok := wire.ParsePacketHeader(relayed.Packet)
+	needsSession := !header.Type.IsHandshake() && messageType != wire.MessageSignalRequest
+	if !ok || !from.isDirect() || (needsSession && isFromEnvelope) {
+		return fmt.Errorf("%w: relay message type %d cannot hold packet type %d on path %+v", wire.ErrMalformed, messageType, header.Type, from.path)
+	}
+	switch {
+	case messageType == wire.MessageRelayDelivery:
+		t.receivePacket(now, &arrival{path: mesh.JoinLegs(from.path, leg), time: from.time}, header, relayed.Packet)
+	case !t.local.Relay || header.Sender != from.path.Site || leg.Site == from.path.Site:
+		t.counters.UnknownPath++
+	case messageType == wire.MessageSignalRequest && t.isRemoteSite(leg.Site) && len(relayed.Packet) <= wire.MaxSetupPacketSize:
+		t.counters.RelayedPackets++
+		t.forwardSignal(now, t.ensurePeer(now, leg.Site), leg.Remote, wire.SignalDelivery{Source: from.source, Packet: relayed.Packet})
+	case messageType == wire.MessageRelayRequest && t.isValidPath(leg):
+		t.counters.RelayedPackets++
+		t.forwardPacket(now, from.path, leg, header, relayed.Packet)
+	default:
+		t.counters.UnknownPath++
+	}
+	return nil
+}
+
+// forwardPacket relays packet from inboundLeg to outboundLeg. If that leg must first be set up, the packet waits for it.
+func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Path, header wire.PacketHeader, packet []byte) {
+	target := t.ensurePeer(now, outboundLeg.Site)
+	isReady := t.prepareTunnel(now, target, outboundLeg)
+	message := t.encodeRelayMessage(wire.MessageRelayDelivery, inboundLeg, packet)
+	if header.Type.IsHandshake() {
+		t.sendSetupMessage(now, target, outboundLeg, message)
+		isReady = target.ensureTunnel(outboundLeg).isOpen(now)
+	} else if isReady {
+		t.sendDirect(target, outboundLeg, header.Urgency, message)
+	}
+	if !isReady {
+		t.holdMessage(now, target, outboundLeg, header.Urgency, message)
+	}
+}

@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// Copies of one signal arrive through several relays. One reply per minReplyInterval answers them all.
+	minReplyInterval = minRetryInterval / 2
+	maxRecentReplies = 16
+)
+
+// deferredInitiation is an authenticated initiation that arrived while the handshake budget was exhausted.
+type deferredInitiation struct {
+	from arrival
+	body []byte
+}
+
+// handleInitiation answers an initiation whose tag is valid.
+//
+// No clock tells whether it is a replay from an earlier run of either process.
+// It therefore changes nothing but p.unconfirmed: the session in use, the endpoints and
+// the boot nonce change only when a packet proves that the peer holds the new keys.
+func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body []byte) error {
+	received, err := wire.ParseHandshake(body)
+	if err != nil {
+		return err
+	}
+	switch id := received.ID; {
+	case p.unconfirmed != nil && p.unconfirmed.handshakeID == id:
+		// A retry, or a copy on another path.
+	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence:
+		t.counters.Replayed++
+		return nil
+	case p.getInitiation() != nil && t.local.ID < p.site.ID:
+		// Of two simultaneous initiations, that of the lower site ID completes.
+		// It is repeated on this path, in case its own paths do not deliver.
+		p.setup.handshake.recovery = new(*from)
+		t.advanceHandshake(now, p)
+		return nil
+	case !t.handshakeBudget.takeToken(now):
+		t.ensureSetup(now, p).deferred = &deferredInitiation{from: *from, body: bytes.Clone(body)}
+		return nil
+	default:
+		created, err := t.createResponderSession(now, p, received)
+		if err != nil {
+			return err
+		}
+		p.unconfirmed, p.lastInitiationID = created, id
+		t.ensureSetup(now, p).replies = nil
+		t.publishPeer(p)
+	}
+	t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.unconfirmed.response)
+	return nil
+}
+
+func (t *Transport) answerDeferredInitiation(now mesh.Time, p *peer) {
+	deferred := p.setup.deferred
+	if deferred == nil || !t.handshakeBudget.hasToken(now) {
+		return
+	}
+	p.setup.deferred = nil
+	if t.handleInitiation(now, p, &deferred.from, deferred.body) != nil {
+		t.counters.Malformed++
+	}
+}
+
+func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire.Handshake) (*session, error) {
+	noiseState, err := t.identity.newNoiseState(p.secret, received.ID, false)
+	if err != nil {
+		return nil, err
+	}
+	payload, _, _, err := noiseState.ReadMessage(nil, received.NoiseMessage)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(noiseState.PeerStatic(), p.site.PublicKey.Exchange[:]) {
+		return nil, fmt.Errorf("initiation from site %d has static key %x, expected the inventory's", p.site.ID, noiseState.PeerStatic())
+	}
+	parameters, err := wire.ParseSessionParameters(payload)
+	if err != nil {
+		return nil, err
+	}
+	keyID := t.allocateKeyID(p)
+	response, receiveState, sendState, err := noiseState.WriteMessage(wire.AppendHandshakeID(nil, received.ID), t.encodeSessionParameters(keyID))
+	if err != nil {
+		return nil, err
+	}
+	created := newSession(now, received.ID, keyID, parameters, sendState, receiveState)
+	created.response = response
+	return created, nil
+}
+
+// sendHandshakeReply sends a handshake packet back the way that from came.
+func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) {
+	setup := t.ensureSetup(now, p)
+	isAnswered := slices.ContainsFunc(setup.replies, func(reply arrival) bool {
+		return reply.path == from.path && reply.source == from.source && now.Sub(reply.time) < minReplyInterval
+	})
+	if isAnswered || !t.isValidPath(from.path) {
+		return
+	}
+	setup.replies = appendBounded(setup.replies, maxRecentReplies, arrival{path: from.path, source: from.source, time: now})
+	packet := t.sealSetupPacket(nil, p, from.path, packetType, body)
+	if from.path.IsRelayed() {
+		t.relayHandshakePacket(now, from.path, packet)
+		return
+	}
+	tunnel, endpoint := p.ensureTunnel(from.path), from.source
+	if !endpoint.IsValid() {
+		endpoint = tunnel.endpoint
+	}
+	t.sendDatagram(from.path.Local, endpoint, packet)
+	if from.isSignalled && tunnel.isDynamic {
+		t.sendSignal(now, p, from.path, packet)
+	}
+}

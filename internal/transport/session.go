@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"crypto/cipher"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// A session that is in use is replaced at a random age between minRekeyAge and twice that.
+	minRekeyAge = 5 * time.Minute
+	// maxSessionAge ends a session that could not be replaced.
+	maxSessionAge = 30 * time.Minute
+	// idleTimeout ends a session that receives nothing, and removes a peer that is not used.
+	idleTimeout = 6 * time.Minute
+	// standbyTimeout is the idleTimeout of a replaced or unconfirmed session.
+	standbyTimeout = time.Minute
+	// maxSessionCount bounds the confirmed sessions with one peer.
+	maxSessionCount = 3
+)
+
+// SessionKeys is the immutable part of a session. It is safe for concurrent use.
+type SessionKeys struct {
+	SendCipher, ReceiveCipher cipher.AEAD
+	SendKeyID, ReceiveKeyID   uint8
+}
+
+// session is the result of one handshake.
+type session struct {
+	keys          SessionKeys
+	streams       []pathStream
+	handshakeID   wire.HandshakeID
+	peerBootNonce uint64
+	creationTime  mesh.Time
+	rekeyTime     mesh.Time
+	activityTime  mesh.Time // of the creation, the last received packet or the replacement
+	response      []byte    // while unconfirmed: the handshake body that answers a repeated initiation
+}
+
+func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
+	return &session{
+		keys:          SessionKeys{SendCipher: newAEAD(sendState), ReceiveCipher: newAEAD(receiveState), SendKeyID: remote.KeyID, ReceiveKeyID: keyID},
+		handshakeID:   id,
+		peerBootNonce: remote.BootNonce,
+		creationTime:  now,
+		activityTime:  now,
+	}
+}
+
+// stream numbers a session's control packets on one path. With one sequence for
+// all paths, a burst on a fast path would push a slow path's packets out of the replay window.
+type stream struct {
+	sendCounter uint32
+	received    replayWindow
+}
+
+type pathStream struct {
+	path   mesh.Path
+	stream *stream
+}
+
+func (s *session) ensureStream(path mesh.Path) *stream {
+	for _, entry := range s.streams {
+		if entry.path == path {
+			return entry.stream
+		}
+	}
+	created := new(stream)
+	s.streams = append(s.streams, pathStream{path: path, stream: created})
+	return created
+}
+
+// sealMessage appends a control packet with message for path to buffer. It returns nil if the path's counter is exhausted.
+func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgency mesh.Urgency, message []byte) []byte {
+	stream := s.ensureStream(path)
+	if stream.sendCounter > math.MaxUint32/2 {
+		s.rekeyTime = 0
+		if stream.sendCounter == math.MaxUint32 {
+			return nil
+		}
+	}
+	header := wire.AppendSessionHeader(buffer, wire.SessionHeader{
+		PacketHeader: wire.NewPacketHeader(wire.PacketControl, t.local.ID, path, urgency),
+		KeyID:        s.keys.SendKeyID,
+		Counter:      stream.sendCounter,
+	})
+	t.nonce = wire.NewNonce(wire.PacketControl, path, stream.sendCounter)
+	stream.sendCounter++
+	return s.keys.SendCipher.Seal(header, t.nonce[:], message, header)
+}
+
+// openMessage decrypts a control packet in place. isNewest is false if a later packet of path overtook it.
+func (t *Transport) openMessage(s *session, path mesh.Path, counter uint32, packet []byte) (message []byte, isNewest, ok bool) {
+	t.nonce = wire.NewNonce(wire.PacketControl, path.Reverse(t.local.ID), counter)
+	header, ciphertext := packet[:wire.SessionHeaderSize], packet[wire.SessionHeaderSize:]
+	message, err := s.keys.ReceiveCipher.Open(ciphertext[:0], t.nonce[:], ciphertext, header)
+	if err != nil {
+		t.counters.Unauthenticated++
+		return nil, false, false
+	}
+	window := &s.ensureStream(path).received
+	if !window.acceptCounter(uint64(counter)) {
+		t.counters.Replayed++
+		return nil, false, false
+	}
+	return message, window.next == uint64(counter)+1, true
+}
+
+// findSession returns the session that receives packets with keyID, or nil.
+func (p *peer) findSession(keyID uint8) *session {
+	if p.current != nil && p.current.keys.ReceiveKeyID == keyID {
+		return p.current
+	}
+	if p.unconfirmed != nil && p.unconfirmed.keys.ReceiveKeyID == keyID {
+		return p.unconfirmed
+	}
+	for _, s := range p.replaced {
+		if s.keys.ReceiveKeyID == keyID {
+			return s
+		}
+	}
+	return nil
+}
+
+// allocateKeyID returns a key ID that no session or initiation of p uses. It is
+// random, so that it rarely matches a session from before a restart.
+func (t *Transport) allocateKeyID(p *peer) uint8 {
+	keyID := uint8(t.random.Uint32())
+	for p.findSession(keyID) != nil || (p.getInitiation() != nil && p.getInitiation().keyID == keyID) {
+		keyID++
+	}
+	return keyID
+}
+
+// activateSession makes s, which the peer has proven to hold, the session for sending.
+// Replaced sessions still receive, so a key rotation loses no packet.
+// It reports whether the peer has restarted since its previous session.
+func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
+	hasRestarted = p.bootNonce != 0 && p.bootNonce != s.peerBootNonce
+	if hasRestarted {
+		p.replaced = nil
+		t.restartTransfers(now, p)
+	} else if p.current != nil {
+		p.current.activityTime = now
+		p.replaced = slices.Insert(p.replaced[:min(len(p.replaced), maxSessionCount-2)], 0, p.current)
+	}
+	if p.unconfirmed == s || (p.unconfirmed != nil && p.unconfirmed.peerBootNonce != s.peerBootNonce) {
+		p.unconfirmed = nil
+	}
+	if p.setup != nil {
+		p.setup.handshake = handshake{}
+	}
+	s.response = nil
+	s.rekeyTime = now.Add(minRekeyAge + time.Duration(t.random.Int64N(int64(minRekeyAge))))
+	p.current, p.bootNonce = s, s.peerBootNonce
+	t.counters.Handshakes++
+	t.publishPeer(p)
+	return hasRestarted
+}
+
+// expireSessions discards the sessions of p that are idle or too old.
+func (t *Transport) expireSessions(now mesh.Time, p *peer) {
+	hasChanged := false
+	isExpired := func(s *session, timeout time.Duration) bool {
+		expired := s != nil && (now.Sub(s.activityTime) >= timeout || now.Sub(s.creationTime) >= maxSessionAge)
+		hasChanged = hasChanged || expired
+		return expired
+	}
+	if isExpired(p.current, idleTimeout) {
+		p.current = nil
+	}
+	if isExpired(p.unconfirmed, standbyTimeout) {
+		p.unconfirmed = nil
+	}
+	p.replaced = slices.DeleteFunc(p.replaced, func(s *session) bool { return isExpired(s, standbyTimeout) })
+	if hasChanged {
+		t.publishPeer(p)
+	}
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// setupLifetime is how long the setup state of a peer outlives its last use.
+	setupLifetime = 5 * time.Second
+	// A message waits for a session, a tunnel or a route for at most maxHoldTime, among at most maxHeldMessages.
+	maxHoldTime     = time.Second
+	maxHeldMessages = 16
+)
+
+// setup is the temporary state of a peer while a session, a tunnel or a route to it is missing.
+type setup struct {
+	useTime      mesh.Time
+	handshake    handshake
+	deferred     *deferredInitiation // the peer's initiation, waiting for the handshake budget
+	replies      []arrival           // recently answered with a handshake packet
+	discovery    discovery
+	heldMessages []heldMessage
+	relayedSites []mesh.SiteID // sites to which a Send through this peer failed
+}
+
+type heldMessage struct {
+	path     mesh.Path // zero for the best route
+	urgency  mesh.Urgency
+	message  []byte
+	holdTime mesh.Time
+}
+
+// ensureSetup returns p.setup and extends its lifetime.
+func (t *Transport) ensureSetup(now mesh.Time, p *peer) *setup {
+	if p.setup == nil {
+		p.setup = new(setup)
+		t.setupPeers = append(t.setupPeers, p)
+	}
+	p.setup.useTime = now
+	return p.setup
+}
+
+// advanceSetups serves the peers in order of arrival, so that the handshake budget starves none.
+func (t *Transport) advanceSetups(now mesh.Time) {
+	for _, p := range t.setupPeers {
+		if p.setup != nil {
+			t.advanceDiscovery(now, p)
+			t.answerDeferredInitiation(now, p)
+			t.advanceHandshake(now, p)
+		}
+	}
+	t.setupPeers = slices.DeleteFunc(t.setupPeers, func(p *peer) bool {
+		if p.setup != nil && now.Sub(p.setup.useTime) >= setupLifetime {
+			p.setup = nil
+		}
+		return p.setup == nil
+	})
+}
+
+// holdMessage keeps a copy of message until releaseMessages can send it. It drops the oldest message if there are too many.
+func (t *Transport) holdMessage(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
+	setup := t.ensureSetup(now, p)
+	setup.heldMessages = appendBounded(setup.heldMessages, maxHeldMessages,
+		heldMessage{path: path, urgency: urgency, message: bytes.Clone(message), holdTime: now})
+}
+
+// releaseMessages sends the held messages of p that can be sent now.
+func (t *Transport) releaseMessages(now mesh.Time, p *peer) {
+	if p.setup == nil {
+		return
+	}
+	p.setup.heldMessages = slices.DeleteFunc(p.setup.heldMessages, func(held heldMessage) bool {
+		if held.path == (mesh.Path{}) {
+			held.path = p.route.path
+		}
+		return now.Sub(held.holdTime) >= maxHoldTime || t.Send(now, held.path, held.urgency, held.message)
+	})
+}
+
+// announcePeer resumes everything that waited for a session with p or a tunnel to it.
+func (t *Transport) announcePeer(now mesh.Time, p *peer, hasRestarted bool) {
+	var relayedSites []mesh.SiteID
+	if p.setup != nil {
+		relayedSites, p.setup.relayedSites = p.setup.relayedSites, nil
+	}
+	if hasRestarted {
+		t.handler.HandlePeerRestart(now, p.site.ID)
+	}
+	for _, site := range append(relayedSites, p.site.ID) {
+		if ready := t.peers[site]; ready != nil {
+			t.releaseMessages(now, ready)
+			t.resumeTransfers(now, ready)
+			t.handler.HandlePeerReady(now, site)
+		}
+	}
+}
+
+// appendBounded appends element to list, after removing the first element if list already has maxLength.
+func appendBounded[T any](list []T, maxLength int, element T) []T {
+	if len(list) >= maxLength {
+		list = slices.Delete(list, 0, 1)
+	}
+	return append(list, element)
+}
