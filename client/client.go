@@ -17,6 +17,7 @@ const baseURL = "http://localhost"
 // Client is a client of one gateway. It is safe for concurrent use.
 type Client struct {
 	Flows  pathmeshv1connect.FlowServiceClient
+	Config pathmeshv1connect.ConfigServiceClient
 	Status pathmeshv1connect.StatusServiceClient
 
 	httpClient *http.Client
@@ -37,6 +38,7 @@ func New(socketPath string) *Client {
 	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
 	return &Client{
 		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, withoutGzip),
+		Config: pathmeshv1connect.NewConfigServiceClient(httpClient, baseURL, withoutGzip),
 		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, withoutGzip),
 
 		httpClient: httpClient,
