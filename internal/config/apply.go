@@ -69,10 +69,7 @@ func (t *transaction) applyOperation(operation Operation) error {
 	}
 	switch operation.Kind {
 	case KindPolicy:
-		if operation.Action == ActionReorder && operation.Name == "" {
-			return t.policies.reorderPolicies(operation.Order, operation.PreviousOrder)
-		}
-		return entryTable[policy.Spec]{t.policies.getPolicy, t.policies.putPolicy, t.policies.deletePolicy}.applyOperation(operation)
+		return t.policies.applyOperation(operation)
 	case KindSite:
 		return t.inventory.siteTable().applyOperation(operation)
 	case KindService:

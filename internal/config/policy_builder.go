@@ -17,6 +17,27 @@ func newPolicyBuilder(base *Config) *policyBuilder {
 	return &policyBuilder{policies: slices.Clone(base.Policies.All()), lastID: base.lastPolicyID}
 }
 
+// ApplyToPolicies returns the result of policy operations on set. Unlike Config.Apply, it may reuse the ID of a deleted policy.
+func ApplyToPolicies(set *policy.Set, operations []Operation) (*policy.Set, error) {
+	builder := policyBuilder{policies: slices.Clone(set.All())}
+	for _, entry := range set.All() {
+		builder.lastID = max(builder.lastID, entry.ID)
+	}
+	for _, operation := range operations {
+		if err := builder.applyOperation(operation); err != nil {
+			return nil, fmt.Errorf("%s: %w", operation.describeTarget(), err)
+		}
+	}
+	return policy.AssembleSet(builder.policies, set)
+}
+
+func (b *policyBuilder) applyOperation(operation Operation) error {
+	if operation.Action == ActionReorder && operation.Name == "" {
+		return b.reorderPolicies(operation.Order, operation.PreviousOrder)
+	}
+	return entryTable[policy.Spec]{b.getPolicy, b.putPolicy, b.deletePolicy}.applyOperation(operation)
+}
+
 func (b *policyBuilder) findPolicy(name string) int {
 	return slices.IndexFunc(b.policies, func(candidate *policy.Policy) bool { return isSameName(candidate.Name, name) })
 }
