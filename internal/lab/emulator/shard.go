@@ -41,7 +41,7 @@ func newShard(emulator *Emulator, sockets shardSockets, random *rand.Rand) *shar
 		emulator:    emulator,
 		random:      random,
 		transmitter: underlay.NewTransmitter(emulator.options.Network),
-		queue:       delayQueue{buckets: map[int64]*bucket{}, nextTick: int64(emulator.options.Now() / tickInterval)},
+		queue:       delayQueue{buckets: map[int64]*bucket{}},
 	}
 	for index, socket := range sockets {
 		s.readers[index], s.writers[index] = socket.NewReader(batchSize, maxPayloadSize), socket.NewWriter(batchSize)
@@ -51,6 +51,7 @@ func newShard(emulator *Emulator, sockets shardSockets, random *rand.Rand) *shar
 
 func (s *shard) run(ctx context.Context) error {
 	now := s.emulator.options.Now
+	s.queue.nextTick = int64(now() / tickInterval)
 	for ctx.Err() == nil {
 		tickTime := now().Truncate(tickInterval)
 		isDrained := true

@@ -31,6 +31,7 @@ const (
 
 	defaultJoinTimeout    = 2 * time.Minute
 	defaultSilenceTimeout = 15 * time.Second
+	closeTimeout          = time.Second
 )
 
 // Kind is the type of a frame.
@@ -145,8 +146,13 @@ func (g *Group) Join(handler Handler) error {
 
 // Close sends the queued frames, then closes all connections.
 func (g *Group) Close() {
+	lingerTimer := time.AfterFunc(closeTimeout, func() { g.cancel(net.ErrClosed) })
+	defer lingerTimer.Stop()
 	for _, p := range g.listMonitoredPeers() {
 		g.flushOutbox(p.index)
+		if g.IsRoot() && p.isConnected.Load() {
+			<-p.ctx.Done() // The root disconnects last, so that no host misses the last barrier's release.
+		}
 	}
 	g.cancel(net.ErrClosed)
 	g.workers.Wait()

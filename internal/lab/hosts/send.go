@@ -32,7 +32,7 @@ func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
 	box := &p.outbox
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	if len(box.frames) > maxOutboxSize+maxFrameSize || kind == KindPacket && len(box.frames) > maxOutboxSize {
+	if kind == KindPacket && len(box.frames) > maxOutboxSize {
 		p.markLost(fmt.Errorf("%d bytes are waiting to be sent to it", len(box.frames)))
 	}
 	if p.ctx.Err() != nil {

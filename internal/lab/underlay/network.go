@@ -138,9 +138,12 @@ func (n *Network) rebuildLink(id LinkID) {
 	for _, fault := range n.faults[id] {
 		if fault.Action == scenario.ActionFail {
 			next.loss = 1
-		} else {
-			next.addDegradation(fault.Degradation)
+			continue
 		}
+		if site, _ := n.findUplink(id); site != nil && !site.Named {
+			fault.Degradation.Capacity = fault.Degradation.BranchCapacity
+		}
+		next.addDegradation(fault.Degradation)
 	}
 	next.queueDelay, next.overflowLoss = previous.queueDelay, previous.overflowLoss
 	next.outage = previous.outage && next.hasLossBursts()
@@ -174,16 +177,21 @@ func (n *Network) getHealthyLink(id LinkID) link {
 	if id < n.firstUplinkLink {
 		return link{capacity: n.topology.Trunks[id/2].Capacity}
 	}
-	if id >= n.firstCoreLink {
+	site, index := n.findUplink(id)
+	if site == nil || index >= len(site.Uplinks) {
 		return link{}
 	}
-	number := int(id-n.firstUplinkLink) / 2
-	uplinks := n.topology.Sites[number/mesh.MaxUplinks].Uplinks
-	if number%mesh.MaxUplinks >= len(uplinks) {
-		return link{loss: 1}
-	}
-	uplink := uplinks[number%mesh.MaxUplinks]
+	uplink := site.Uplinks[index]
 	return link{delay: uplink.Delay, jitter: uplink.Jitter, loss: uplink.Loss, capacity: uplink.Capacity}
+}
+
+// findUplink returns the site and uplink index of a link. The site is nil for a trunk or the core.
+func (n *Network) findUplink(id LinkID) (*scenario.Site, int) {
+	if id < n.firstUplinkLink || id >= n.firstCoreLink {
+		return nil, 0
+	}
+	number := int(id-n.firstUplinkLink) / 2
+	return &n.topology.Sites[number/mesh.MaxUplinks], number % mesh.MaxUplinks
 }
 
 func (n *Network) setPartition(event scenario.Event, active bool) {

@@ -1,0 +1,147 @@
+package launcher
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// The entries of a gateway's directory.
+const (
+	settingsFileName     = "gateway.yaml"
+	keyFileName          = "gateway.key"
+	dataDirectoryName    = "data"
+	runtimeDirectoryName = "run"
+)
+
+const (
+	// maxSocketPathLength is the capacity of sockaddr_un.sun_path.
+	maxSocketPathLength = 107
+	maxSnapshotAttempts = 100
+)
+
+// settingsFile is the part of a gateway's settings that the lab sets. It is written as JSON, which is valid YAML.
+type settingsFile struct {
+	KeyFile          string           `json:"key_file"`
+	GenesisFile      string           `json:"genesis_file"`
+	DataDirectory    string           `json:"data_directory"`
+	RuntimeDirectory string           `json:"runtime_directory"`
+	HTTPListen       string           `json:"http_listen"`
+	Strategy         string           `json:"strategy,omitzero"`
+	TickInterval     units.Duration   `json:"tick_interval,omitzero"`
+	LogLevel         string           `json:"log_level,omitzero"`
+	Uplinks          []uplinkSettings `json:"uplinks"`
+}
+
+type uplinkSettings struct {
+	Name   string         `json:"name"`
+	Listen netip.AddrPort `json:"listen"`
+}
+
+// GetAPISocket returns the path of the API socket of the site with the given name.
+func (l *Launcher) GetAPISocket(siteName string) string {
+	return settings.GetAPISocket(filepath.Join(l.getSiteDirectory(siteName), runtimeDirectoryName))
+}
+
+func (l *Launcher) getSiteDirectory(siteName string) string {
+	return filepath.Join(l.Directory(), sitesDirectoryName, siteName)
+}
+
+// AddGateway writes the files of a gateway whose uplinks bind port. It does not start the process.
+func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16) (*Gateway, error) {
+	if socket := l.GetAPISocket(site.Name); len(socket) > maxSocketPathLength {
+		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d; select a shorter --directory", socket, len(socket), maxSocketPathLength)
+	}
+	directory := l.getSiteDirectory(site.Name)
+	gateway := &Gateway{
+		launcher: l, name: site.Name, directory: directory,
+		logPath: filepath.Join(cmp.Or(l.options.LogDirectory, directory), site.Name+".log"),
+	}
+	file := settingsFile{
+		KeyFile: keyFileName, GenesisFile: filepath.Join(l.Directory(), genesisFileName),
+		DataDirectory: dataDirectoryName, RuntimeDirectory: runtimeDirectoryName, HTTPListen: "off",
+		Strategy: l.options.Strategy, TickInterval: units.Duration(l.options.TickInterval), LogLevel: l.options.LogLevel,
+	}
+	for index, uplink := range site.Uplinks {
+		address := underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})
+		file.Uplinks = append(file.Uplinks, uplinkSettings{Name: uplink.Name, Listen: netip.AddrPortFrom(address, port)})
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
+	err = cmp.Or(err,
+		os.MkdirAll(directory, 0o700),
+		os.WriteFile(filepath.Join(directory, settingsFileName), append(text, '\n'), 0o600),
+		config.WriteKeyFile(filepath.Join(directory, keyFileName), key),
+		os.WriteFile(gateway.logPath, nil, 0o600),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("write the files of gateway %s: %w", site.Name, err)
+	}
+	l.gateways = append(l.gateways, gateway)
+	return gateway, nil
+}
+
+// diskImage holds the files of a data directory, by relative path.
+type diskImage map[string][]byte
+
+// SaveDisk copies the data directory for a later start with scenario.DiskOld.
+// The gateway keeps running, so the copy is repeated until two in a row are equal.
+func (g *Gateway) SaveDisk() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for attempt := range maxSnapshotAttempts {
+		image, err := readDiskImage(os.DirFS(filepath.Join(g.directory, dataDirectoryName)))
+		if err != nil {
+			return fmt.Errorf("save the disk of gateway %s: %w", g.name, err)
+		}
+		if attempt > 0 && maps.EqualFunc(image, g.savedDisk, bytes.Equal) {
+			return nil
+		}
+		g.savedDisk = image
+	}
+	return fmt.Errorf("the disk of gateway %s changed during each of %d copies", g.name, maxSnapshotAttempts)
+}
+
+func readDiskImage(directory fs.FS) (diskImage, error) {
+	image := diskImage{}
+	err := fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			image[path], err = fs.ReadFile(directory, path)
+		}
+		if errors.Is(err, fs.ErrNotExist) { // renamed by the gateway
+			delete(image, path)
+			return nil
+		}
+		return err
+	})
+	return image, err
+}
+
+func (g *Gateway) restoreDirectories(disk scenario.Disk, reboot bool) (err error) {
+	if reboot {
+		err = os.RemoveAll(filepath.Join(g.directory, runtimeDirectoryName))
+	}
+	if disk != scenario.DiskIntact {
+		err = cmp.Or(err, os.RemoveAll(filepath.Join(g.directory, dataDirectoryName)))
+	}
+	if disk == scenario.DiskOld {
+		for name, data := range g.savedDisk {
+			path := filepath.Join(g.directory, dataDirectoryName, name)
+			err = cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600))
+		}
+	}
+	return err
+}

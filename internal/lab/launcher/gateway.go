@@ -1,0 +1,141 @@
+package launcher
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	// niceIncrement lowers the gateways' CPU priority, so that their bursts do not delay the emulator.
+	niceIncrement = 10
+	logTailSize   = 600
+)
+
+// Gateway is one site's process and files. It is safe for concurrent use.
+//
+// It uses process IDs directly, because exec.Cmd.Wait would occupy one thread per
+// gateway. An ID is used only until it is reaped, so it never refers to another process.
+type Gateway struct {
+	launcher  *Launcher
+	name      string
+	directory string
+	logPath   string
+
+	mutex     sync.Mutex
+	processID int // 0 unless the process is running or paused
+	killedID  int // of a killed process that is not reaped yet
+	savedDisk diskImage
+}
+
+// Start starts the gateway, which must not be running. If reboot is true, it clears the runtime directory first.
+func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
+	if err := g.reapKilledProcess(); err != nil {
+		return err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if err := g.restoreDirectories(disk, reboot); err != nil {
+		return fmt.Errorf("restore the disk of gateway %s: %w", g.name, err)
+	}
+	result := make(chan error)
+	g.launcher.forkRequests <- func() { result <- g.forkProcess() }
+	if err := <-result; err != nil {
+		return fmt.Errorf("start gateway %s: %w", g.name, err)
+	}
+	return nil
+}
+
+func (g *Gateway) forkProcess() error {
+	log, err := os.OpenFile(g.logPath, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	binary := g.launcher.options.Binary
+	g.processID, err = syscall.ForkExec(binary, []string{binary, "run", "--config", filepath.Join(g.directory, settingsFileName)}, &syscall.ProcAttr{
+		// The first entry of a name applies. With one thread per core, 3,000 gateways would exceed a pid_max of 32,768.
+		Env:   append([]string{"GOMAXPROCS=1"}, os.Environ()...),
+		Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
+		// In its own process group, the gateway does not receive the terminal's signals.
+		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
+	})
+	if err != nil {
+		return fmt.Errorf("execute %s: %w", binary, err)
+	}
+	// getpriority(2) returns 20 minus the nice value. If the process has already exited, CheckRunning reports that.
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, g.processID, 20-priority+niceIncrement)
+	}
+	return nil
+}
+
+// Kill sends SIGKILL. Like Pause and Resume, it has no effect if there is no process.
+func (g *Gateway) Kill() error { return g.sendSignal(syscall.SIGKILL) }
+
+// Pause sends SIGSTOP.
+func (g *Gateway) Pause() error { return g.sendSignal(syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (g *Gateway) Resume() error { return g.sendSignal(syscall.SIGCONT) }
+
+func (g *Gateway) sendSignal(signal syscall.Signal) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.processID == 0 {
+		return nil
+	}
+	if err := syscall.Kill(g.processID, signal); err != nil {
+		return fmt.Errorf("send signal %d to gateway %s: %w", signal, g.name, err)
+	}
+	if signal == syscall.SIGKILL {
+		g.processID, g.killedID = 0, g.processID
+	}
+	return nil
+}
+
+// CheckRunning returns an error, once, if the process has ended other than by Kill.
+func (g *Gateway) CheckRunning() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.processID == 0 {
+		return nil
+	}
+	status, hasEnded, err := waitForProcess(g.processID, syscall.WNOHANG)
+	if err != nil || !hasEnded {
+		return err
+	}
+	g.processID = 0
+	cause := fmt.Sprintf("exited with code %d", status.ExitStatus())
+	if status.Signaled() {
+		cause = fmt.Sprintf("ended by signal %d (%[1]v)", status.Signal())
+	}
+	log, _ := os.ReadFile(g.logPath) // without the log, the cause is still reported
+	return fmt.Errorf("gateway %s %s; %s ends with: %s", g.name, cause, g.logPath, bytes.TrimSpace(log[max(len(log)-logTailSize, 0):]))
+}
+
+func (g *Gateway) reapKilledProcess() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.killedID == 0 {
+		return nil
+	}
+	_, _, err := waitForProcess(g.killedID, 0)
+	g.killedID = 0
+	return err
+}
+
+func waitForProcess(processID, options int) (status syscall.WaitStatus, hasEnded bool, err error) {
+	for {
+		endedID, err := syscall.Wait4(processID, &status, options, nil)
+		if !errors.Is(err, syscall.EINTR) {
+			return status, endedID == processID, os.NewSyscallError("wait4", err)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+// Package launcher runs unmodified "pathmesh run" processes for the lab: it
+// writes their files, starts, signals and measures them, and rolls their disks back.
+//
+// It needs no privilege. The kernel kills every gateway when the lab's process
+// ends, however it ends, so no gateway is ever left behind.
+package launcher
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	binaryName      = "pathmesh"
+	genesisFileName = "genesis"
+)
+
+// Options configures the gateway processes.
+type Options struct {
+	// Binary is the gateway's executable. The default is the pathmesh beside this program or on PATH.
+	Binary string
+	// Directory holds the gateways' files and is kept. The default is a temporary directory that Close removes.
+	Directory string
+	// LogDirectory receives SITE.log for each gateway. The default is each gateway's own directory.
+	LogDirectory string
+	// Strategy, TickInterval and LogLevel are gateway settings. Zero values select the gateway's defaults.
+	Strategy     string
+	TickInterval time.Duration
+	LogLevel     string
+}
+
+// Launcher owns the gateway processes of one host.
+type Launcher struct {
+	options     Options
+	isTemporary bool
+	lock        *os.File
+	gateways    []*Gateway
+	// forkRequests run on the parent thread of all gateways. PR_SET_PDEATHSIG fires when that thread ends.
+	forkRequests chan func()
+}
+
+// New finds the binary and acquires an empty directory.
+func New(options Options) (*Launcher, error) {
+	l := &Launcher{options: options, isTemporary: options.Directory == "", forkRequests: make(chan func())}
+	var err error
+	if l.options.Binary, err = findBinary(options.Binary); err != nil {
+		return nil, err
+	}
+	if options.LogDirectory != "" {
+		if err := os.MkdirAll(options.LogDirectory, 0o755); err != nil {
+			return nil, fmt.Errorf("create the log directory: %w", err)
+		}
+	}
+	if l.options.Directory, l.lock, err = acquireDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	go func() {
+		runtime.LockOSThread()
+		for fork := range l.forkRequests {
+			fork()
+		}
+	}()
+	return l, nil
+}
+
+// Binary returns the absolute path of the gateway's executable.
+func (l *Launcher) Binary() string { return l.options.Binary }
+
+// Directory returns the absolute path of the directory that holds the gateways' files.
+func (l *Launcher) Directory() string { return l.options.Directory }
+
+// OperatorKeyFile returns the path of the key that may sign edits.
+func (l *Launcher) OperatorKeyFile() string { return filepath.Join(l.Directory(), operatorKeyName) }
+
+// WriteSharedFiles writes the genesis file and the operator's key.
+func (l *Launcher) WriteSharedFiles(s *scenario.Scenario, genesis *config.Config) error {
+	return errors.Join(
+		config.WriteGenesisFile(filepath.Join(l.Directory(), genesisFileName), genesis),
+		config.WriteKeyFile(l.OperatorKeyFile(), s.OperatorKey()),
+	)
+}
+
+// Close kills and reaps all gateways and releases the directory. No other call may be in progress.
+func (l *Launcher) Close() error {
+	var err error
+	for _, gateway := range l.gateways {
+		err = errors.Join(err, gateway.Kill())
+	}
+	for _, gateway := range l.gateways {
+		err = errors.Join(err, gateway.reapKilledProcess())
+	}
+	close(l.forkRequests)
+	if l.isTemporary {
+		err = errors.Join(err, os.RemoveAll(l.Directory()))
+	}
+	return errors.Join(err, l.lock.Close())
+}
+
+func findBinary(path string) (string, error) {
+	if path == "" {
+		path = binaryName
+		if executable, err := os.Executable(); err == nil {
+			if sibling, err := exec.LookPath(filepath.Join(filepath.Dir(executable), binaryName)); err == nil {
+				path = sibling
+			}
+		}
+	}
+	path, err := exec.LookPath(path)
+	if err != nil {
+		return "", fmt.Errorf("find the gateway binary (put %s beside this program or on PATH, or set --gateway-binary): %w", binaryName, err)
+	}
+	return filepath.Abs(path)
+}

@@ -1,0 +1,39 @@
+package launcher
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadCPUTime returns the user plus system time of the current process. It returns false if there is none.
+// It reads the process's CPU clock, because /proc/PID/stat counts in steps of 10 ms.
+func (g *Gateway) ReadCPUTime() (time.Duration, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	const schedulerClock = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	var reading unix.Timespec
+	if g.processID == 0 || unix.ClockGettime(int32(^g.processID<<3|schedulerClock), &reading) != nil {
+		return 0, false
+	}
+	return time.Duration(reading.Nano()), true
+}
+
+// ReadMemory returns the proportional set size of the current process in bytes, or 0 if there is none.
+func (g *Gateway) ReadMemory() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", g.processID))
+	if err != nil {
+		return 0
+	}
+	_, field, _ := strings.Cut(string(rollup), "\nPss:")
+	var kibibytes int64
+	if _, err := fmt.Sscan(field, &kibibytes); err != nil {
+		return 0
+	}
+	return kibibytes << 10
+}
