@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/clock"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+func newFlowsCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "flows", Short: "List owned flows and inbound bindings", GroupID: groupInspect, Args: cobra.NoArgs}
+	request := &pathmeshv1.ListFlowsRequest{}
+	command.Flags().StringVar(&request.Policy, "policy", "", "list only flows of the policy with this `name`")
+	command.Flags().StringVar(&request.Site, "site", "", "list only flows whose remote site has this `name`")
+	limit := command.Flags().Uint32("limit", 1000, "maximum `number` of flows to list; 0 lists all")
+	command.RunE = func(*cobra.Command, []string) error {
+		response, err := listFlows(command.Context(), options.newClient(), request, *limit)
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, response, func(output *textOutput) {
+			writeFlowTable(output, response)
+			if response.GetNextPageToken() != 0 {
+				output.writeLinef("Stopped after %d flows. Use --limit 0 to list all.", *limit)
+			}
+		})
+	}
+	return command
+}
+
+// listFlows concatenates pages until it has limit flows, or all of them if limit is 0.
+func listFlows(ctx context.Context, gateway *client.Client, request *pathmeshv1.ListFlowsRequest, limit uint32) (*pathmeshv1.ListFlowsResponse, error) {
+	var flows []*pathmeshv1.Flow
+	for {
+		if limit > 0 {
+			request.PageSize = limit - uint32(len(flows))
+		}
+		page, err := gateway.Flows.ListFlows(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		flows, request.PageToken = append(flows, page.GetFlows()...), page.GetNextPageToken()
+		if request.GetPageToken() == 0 || (limit > 0 && len(flows) >= int(limit)) {
+			page.Flows = flows
+			return page, nil
+		}
+	}
+}
+
+func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) {
+	output.writeRow("ID", "OWNER", "POLICY", "PATH", "ON PATH", "REASON", "VERSION", "RATE", "SERVICE", "TUPLE")
+	for _, flow := range response.GetFlows() {
+		decision, owner, timeOnPath := flow.GetDecision(), "local", ""
+		if flow.GetInbound() {
+			owner = "remote"
+		}
+		if decision.GetPath() != nil {
+			timeOnPath = time.Duration(response.GetBoottimeNs() - decision.GetBoottimeNs()).Round(time.Second).String()
+		}
+		output.writeRow(formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, decision.GetReason(),
+			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), formatTuple(flow.GetTuple()))
+	}
+}
+
+func formatTuple(tuple *pathmeshv1.FiveTuple) string {
+	if tuple == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %s > %s", tuple.GetProtocol(), tuple.GetSource(), tuple.GetDestination())
+}
+
+func newFlowWatchCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "watch", Short: "Print decisions, moves and inbound bindings until interrupted", Args: cobra.NoArgs}
+	request := &pathmeshv1.WatchFlowsRequest{}
+	command.Flags().BoolVar(&request.IncludeExisting, "existing", false, "also print every current flow")
+	command.RunE = func(*cobra.Command, []string) error {
+		stream, err := options.newClient().Flows.WatchFlows(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			for _, event := range stream.Msg().GetEvents() {
+				if err := options.printStreamItem(command, event, func(output *textOutput) { writeFlowEvent(output, event) }); err != nil {
+					return err
+				}
+			}
+		}
+		if command.Context().Err() == nil {
+			err = stream.Err()
+		}
+		return err
+	}
+	return command
+}
+
+func writeFlowEvent(output *textOutput, event *pathmeshv1.FlowEvent) {
+	flow, decision := event.GetFlow(), event.GetFlow().GetDecision()
+	details := fmt.Sprintf("reason=%s version=%s", decision.GetReason(), formatDecisionVersion(decision))
+	if event.GetCloseCause() != "" {
+		details = "cause=" + event.GetCloseCause()
+	}
+	if event.GetPreviousPath() != nil {
+		details += fmt.Sprintf(" previous=%q", event.GetPreviousPath().Format())
+	}
+	wallTime := time.Now().Add(mesh.Time(event.GetBoottimeNs()).Sub(clock.Read()))
+	kind := strings.ToLower(strings.TrimPrefix(event.GetKind().String(), "FLOW_EVENT_KIND_"))
+	output.writeLinef("%s %-8s id=%d policy=%s path=%q %s", wallTime.Format("15:04:05.000"), kind,
+		flow.GetId(), formatFlowPolicy(flow), decision.GetPath().Format(), details)
+}

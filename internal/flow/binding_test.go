@@ -1,0 +1,196 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+func TestGatewaysOnDifferentVersionsUseOnePathPerFlow(t *testing.T) {
+	network, oldSite, newSite, _ := newTestNetwork(t, 1)
+	next := configtest.Apply(t, network.config, configtest.NewOperation(t, config.ActionCreate, config.KindPolicy, "video", "priority=2"))
+	newSite.SetConfig(network.now, next)
+	oldSite.placementUplink, newSite.placementUplink = 0, 2
+
+	videoRequest := newSite.newTupleRequest(oldSite, 2)
+	videoRequest.Policy = next.Policies.ByName("video")
+	for _, testCase := range []struct {
+		owner, remote *testSite
+		request       Request
+	}{{oldSite, newSite, oldSite.newTupleRequest(newSite, 1)}, {newSite, oldSite, videoRequest}} {
+		forward := testCase.owner.openFlow(testCase.request).Decision
+		network.runFor(tickInterval)
+		reverse := testCase.remote.FindByTuple(testCase.request.Tuple.Reverse()).Info().Decision
+		expectEqual(t, "reverse path", reverse.Path, forward.Path.Reverse(testCase.owner.id))
+		expectEqual(t, "reverse version", reverse.Version, testCase.owner.config.Version)
+	}
+}
+
+func TestSimultaneousOpenIsOwnedByLowerSiteID(t *testing.T) {
+	network, lower, higher, _ := newTestNetwork(t, 1)
+	higher.placementUplink = 2
+	winner := lower.openFlow(lower.newTupleRequest(higher, 1))
+	request := higher.newTupleRequest(lower, 1)
+	higher.openFlow(request)
+	network.runFor(tickInterval)
+	expectEqual(t, "flow of the tuple at the lower site", lower.FindByTuple(request.Tuple.Reverse()).ID(), winner.ID)
+	expectEqual(t, "flow of the tuple at the higher site", higher.FindByTuple(request.Tuple).ID(), winner.ID)
+	event := higher.getOnlyEvent(EventClosed)
+	expectEqual(t, "close cause", event.Cause, CauseSuperseded)
+	expectEqual(t, "successor", event.Successor, winner.ID)
+	network.runFor(symmetryTimeout)
+	network.checkSymmetry()
+}
+
+func TestSimultaneousOpenSurvivesEarlyCloseByLowerSite(t *testing.T) {
+	network, lower, higher, _ := newTestNetwork(t, 1)
+	network.dropMessages(func(message testMessage) bool { return message.source == lower && !message.isAck() })
+	request := lower.newTupleRequest(higher, 1)
+	closed, survivor := lower.openFlow(request), higher.openFlow(higher.newTupleRequest(lower, 1))
+	network.runFor(time.Second)
+	lower.closeID(closed.ID)
+	network.heal()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "flow of the tuple", lower.FindByTuple(request.Tuple).ID(), survivor.ID)
+	network.checkSymmetry()
+}
+
+func TestBindingUsesFlowPathAndThenAnyLivePath(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	var uplinks []byte
+	network.dropMessages(func(message testMessage) bool {
+		if !message.isAck() {
+			uplinks = append(uplinks, '0'+byte(message.path.Local))
+		}
+		return !message.isAck() && message.path.Local == 0
+	})
+	owner.openFlow(owner.newRequest(remote))
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "uplinks of the attempts", string(uplinks), "02")
+	network.checkSymmetry()
+}
+
+func TestDelayedDuplicatesChangeNothing(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{oneWayDelay, 40 * time.Second} }
+	moved, closed := owner.openFlow(owner.newRequest(remote)).ID, owner.openFlow(owner.newRequest(remote)).ID
+	network.runFor(time.Second)
+	owner.moveID(moved, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	owner.closeID(closed)
+	network.runFor(time.Second)
+	eventCount := len(remote.events)
+	network.runFor(90 * time.Second)
+	expectEqual(t, "event count", len(remote.events), eventCount)
+	network.checkSymmetry()
+}
+
+func TestCloseThatOvertakesBindingLeavesTombstone(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{40 * time.Second} }
+	id := owner.openFlow(owner.newRequest(remote)).ID
+	network.runFor(tickInterval)
+	network.heal()
+	owner.closeID(id)
+	network.runFor(time.Minute)
+	expectEqual(t, "events at the remote site", len(remote.events), 0)
+
+	owner.openFlow(owner.newRequest(remote))
+	network.runFor(time.Second)
+	expectEqual(t, "tombstones after the floor rose", len(remote.peerBySite[owner.id].tombstones.queue), 0)
+}
+
+func TestSlowPathIsAcknowledgedDespiteShortTimeouts(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{time.Second} }
+	id := owner.openFlow(owner.newRequest(remote)).ID
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(5 * time.Second)
+	expectEqual(t, "end of the dwell time", owner.Find(id).DwellEnd(), startTime.Add(2*time.Second+dwellTime))
+	expectEqual(t, "messages in flight", len(network.messages), 0)
+}
+
+func TestRateChangeReachesPeer(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	opened := owner.openFlow(owner.newRequest(remote))
+	network.runFor(0) // The binding is now in flight.
+	expectNoError(t, owner.SetRate(network.now, opened.ID, units.Mbit))
+	network.runFor(2 * time.Second)
+	expectEqual(t, "remote uplink rate", remote.UplinkRate(opened.Decision.Path.Remote), units.Mbit)
+
+	packetCount := network.packetCount
+	expectNoError(t, owner.SetRate(network.now, opened.ID, units.Mbit+units.Kbit))
+	network.runFor(2 * time.Second)
+	expectEqual(t, "packet count after a small change", network.packetCount, packetCount)
+}
+
+func TestPartitionHealsWithoutLeakOrBacklog(t *testing.T) {
+	for _, duration := range []time.Duration{45 * time.Second, 4 * time.Minute, 10 * time.Minute} {
+		network, owner, remote, _ := newTestNetwork(t, 1)
+		owner.openFlow(owner.newTupleRequest(remote, 1))
+		moved, closed := owner.openFlow(owner.newRequest(remote)).ID, owner.openFlow(owner.newRequest(remote)).ID
+		network.runFor(time.Second)
+		network.partition()
+		owner.closeID(closed)
+		for uplink := range mesh.UplinkIndex(uplinkCount) {
+			owner.moveID(moved, newPath(remote.id, uplink), mesh.ReasonPathFailed)
+			network.runFor(duration / uplinkCount)
+		}
+
+		network.heal()
+		network.packetCount = 0
+		network.runFor(symmetryTimeout)
+		owner.checkBindings()
+		expectEqual(t, "packets after the heal", network.packetCount, 2)
+		network.runFor(resyncGracePeriod + 2*time.Second)
+		network.checkSymmetry()
+	}
+}
+
+func TestIdleFlowKeepsItsBinding(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.openFlow(owner.newRequest(remote))
+	network.runFor(3 * bindingTimeout)
+	expectEqual(t, "events at the remote site", len(remote.events), 1)
+	network.checkSymmetry()
+}
+
+func TestBindingOfDeadOwnerExpires(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.openFlow(owner.newRequest(remote))
+	network.runFor(time.Second)
+	owner.isPaused = true
+	network.runFor(bindingTimeout + 3*maintenanceInterval)
+	expectEqual(t, "cause", remote.getOnlyEvent(EventUnbound).Cause, CauseExpired)
+	expectEqual(t, "peer count", len(remote.peers), 0)
+
+	owner.isPaused = false
+	network.runFor(symmetryTimeout)
+	network.checkSymmetry()
+}
+
+// A Veltora branch opens 1.2 flows per second and is the destination of 0.53.
+func TestBranchBindingTrafficIsUnder5Kbit(t *testing.T) {
+	const (
+		flowsPerSecond = 1.2 + 0.53
+		flowCount      = 200
+		packetOverhead = 20 + 8 + 32 // IPv4, UDP and the transport's header and authentication tag
+	)
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	for port := range uint16(flowCount) {
+		id := owner.openFlow(owner.newTupleRequest(remote, port)).ID
+		network.runFor(time.Second)
+		owner.closeID(id)
+		network.runFor(time.Second)
+	}
+	expectEqual(t, "packet count", network.packetCount, 4*flowCount)
+	bytesPerFlow := float64(network.byteCount+network.packetCount*packetOverhead) / flowCount
+	rate := units.Rate(8 * bytesPerFlow * flowsPerSecond)
+	t.Logf("%.0f bytes per flow, %v", bytesPerFlow, rate)
+	if rate > 5*units.Kbit {
+		t.Errorf("binding traffic is %v, expected at most 5kbit", rate)
+	}
+}
