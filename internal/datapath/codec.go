@@ -1,0 +1,199 @@
+// Package datapath encrypts, decrypts and relays data packets outside the routing
+// core, with the sessions and endpoints that the transport publishes.
+//
+//	direct:  session header (9), encrypted IP packet, tag (16)
+//	relayed: session header (9), relay leg (4), direct packet, tag (16)
+//
+// The outer tag of a relayed packet authenticates one leg. It encrypts nothing, because the inner packet is already encrypted.
+package datapath
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.zx2c4.com/wireguard/replay"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	directOverhead = wire.SessionHeaderSize + wire.TagSize
+	legOverhead    = wire.SessionHeaderSize + wire.RelayLegSize + wire.TagSize
+
+	// rekeyCounter is the packet count of one stream at which its session should be replaced.
+	rekeyCounter = math.MaxUint32 / 2
+)
+
+// Codec holds the data plane's view of all sessions. It is safe for concurrent use.
+type Codec struct {
+	site mesh.SiteID
+
+	mutex      sync.RWMutex // guards the fields below, and every peer and session
+	peers      map[mesh.SiteID]*peer
+	rekeySites []mesh.SiteID
+}
+
+type peer struct {
+	state    *transport.PeerState
+	sessions []*session
+	counters map[mesh.Path]*pathCounters
+}
+
+// session holds the streams of one set of keys for as long as the transport publishes those keys, so no nonce is used twice.
+type session struct {
+	keys    *transport.SessionKeys
+	streams map[streamKey]*stream
+}
+
+type streamKey struct {
+	path       mesh.Path
+	packetType wire.PacketType
+}
+
+// stream numbers a session's packets of one type on one path.
+type stream struct {
+	streamKey
+	keys        *transport.SessionKeys
+	counters    *pathCounters
+	sendCounter atomic.Uint64
+
+	receiveMutex sync.Mutex
+	nextCounter  uint64 // one more than the highest received counter
+	replayFilter replay.Filter
+}
+
+type pathCounters struct{ sent, received, expected atomic.Uint32 }
+
+// NewCodec returns a Codec for the local site, with no sessions.
+func NewCodec(site mesh.SiteID) *Codec {
+	return &Codec{site: site, peers: make(map[mesh.SiteID]*peer)}
+}
+
+// SetPeerState is a transport.PeerObserver.
+func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(state.Sessions) == 0 {
+		delete(c.peers, site)
+		return
+	}
+	p := c.peers[site]
+	if p == nil {
+		p = &peer{counters: make(map[mesh.Path]*pathCounters)}
+		c.peers[site] = p
+	}
+	p.state = state
+	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !slices.Contains(state.Sessions, s.keys) })
+	for _, keys := range state.Sessions {
+		if p.findSession(keys.ReceiveKeyID) == nil {
+			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream)})
+		}
+	}
+}
+
+// ReadCounters returns the packet counts of path. They exclude packets that the local site relays.
+func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.peers[path.Site]; p != nil {
+		if counters := p.counters[path]; counters != nil {
+			return mesh.DataCounters{Sent: counters.sent.Load(), Received: counters.received.Load(), Expected: counters.expected.Load()}
+		}
+	}
+	return mesh.DataCounters{}
+}
+
+// TakeRekeyRequests returns, once, the sites whose sessions have used half of a stream's counters.
+func (c *Codec) TakeRekeyRequests() []mesh.SiteID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sites := c.rekeySites
+	c.rekeySites = nil
+	return sites
+}
+
+func (c *Codec) requestRekey(site mesh.SiteID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rekeySites = append(c.rekeySites, site)
+}
+
+// getPeerState returns nil if there is no session with site.
+func (c *Codec) getPeerState(site mesh.SiteID) *transport.PeerState {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.peers[site]; p != nil {
+		return p.state
+	}
+	return nil
+}
+
+// findSession returns the session that receives with keyID, or nil. p may be nil.
+func (p *peer) findSession(keyID uint8) *session {
+	if p != nil {
+		for _, s := range p.sessions {
+			if s.keys.ReceiveKeyID == keyID {
+				return s
+			}
+		}
+	}
+	return nil
+}
+
+// findStream returns the keys of a session and its stream, each nil if it does not exist.
+func (c *Codec) findStream(key streamKey, keyID uint8) (*transport.SessionKeys, *stream) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if s := c.peers[key.path.Site].findSession(keyID); s != nil {
+		return s.keys, s.streams[key]
+	}
+	return nil, nil
+}
+
+// ensureStream returns a stream of the session with keys, or nil if that session has ended.
+func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream {
+	if foundKeys, found := c.findStream(key, keys.ReceiveKeyID); foundKeys == keys && found != nil {
+		return found
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p := c.peers[key.path.Site]
+	s := p.findSession(keys.ReceiveKeyID)
+	if s == nil || s.keys != keys {
+		return nil
+	}
+	if s.streams[key] == nil {
+		s.streams[key] = &stream{streamKey: key, keys: keys, counters: p.ensureCounters(key)}
+	}
+	return s.streams[key]
+}
+
+// ensureCounters returns the counters of a stream. Those of a relay leg are not reported.
+func (p *peer) ensureCounters(key streamKey) *pathCounters {
+	if key.packetType != wire.PacketData {
+		return new(pathCounters)
+	}
+	if p.counters[key.path] == nil {
+		p.counters[key.path] = new(pathCounters)
+	}
+	return p.counters[key.path]
+}
+
+// acceptCounter records an authenticated packet and reports whether it is not a replay.
+func (s *stream) acceptCounter(counter uint32) bool {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	if !s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64) {
+		return false
+	}
+	if next := uint64(counter) + 1; next > s.nextCounter {
+		s.counters.expected.Add(uint32(next - s.nextCounter))
+		s.nextCounter = next
+	}
+	s.counters.received.Add(1)
+	return true
+}

@@ -1,0 +1,74 @@
+package datapath
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Opener authenticates and decapsulates datagrams. It is not safe for concurrent use.
+type Opener struct {
+	codec *Codec
+	nonce wire.Nonce
+}
+
+// NewOpener returns an Opener.
+func (c *Codec) NewOpener() *Opener { return &Opener{codec: c} }
+
+// Open processes a datagram that arrived on uplink. ok is false if it is malformed, forged or replayed.
+//
+// If route.IsTransit, payload is the part of datagram to pass to a Sealer with that route.
+// Otherwise payload is buffer with the decrypted IP packet appended, and route.Path leads back to its sender.
+// buffer must not overlap datagram.
+func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, datagram []byte) (payload []byte, route Route, ok bool) {
+	header, ok := wire.ParseSessionHeader(datagram)
+	if !ok || header.ReceiverUplink != uplink {
+		return nil, Route{}, false
+	}
+	path := header.Tunnel()
+	if header.Type != wire.PacketData {
+		legType := header.Type
+		var otherLeg mesh.Path
+		datagram, otherLeg = o.openLeg(header, datagram)
+		if header, ok = wire.ParseSessionHeader(datagram); !ok || header.Type != wire.PacketData {
+			return nil, Route{}, false
+		}
+		if legType == wire.PacketDataToRelay {
+			return datagram, Route{Path: otherLeg, InboundLeg: path}, header.Sender == path.Site && otherLeg.Site != path.Site
+		}
+		path = mesh.JoinLegs(path, otherLeg)
+	}
+	payload, ok = o.openPacket(buffer, path, header, datagram, wire.SessionHeaderSize)
+	return payload, Route{Path: path}, ok
+}
+
+// openLeg returns the packet inside a datagram to or from a relay, or nil.
+func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []byte, otherLeg mesh.Path) {
+	if len(datagram) < legOverhead || (header.Type != wire.PacketDataToRelay && header.Type != wire.PacketDataFromRelay) {
+		return nil, mesh.Path{}
+	}
+	tagOffset := len(datagram) - wire.TagSize
+	if _, ok := o.openPacket(nil, header.Tunnel(), header, datagram, tagOffset); !ok {
+		return nil, mesh.Path{}
+	}
+	body := datagram[wire.SessionHeaderSize:tagOffset]
+	return body[wire.RelayLegSize:], wire.DecodeRelayLeg([wire.RelayLegSize]byte(body))
+}
+
+// openPacket authenticates packet and appends the decryption of packet[ciphertextOffset:] to buffer.
+// Only an authenticated packet creates state.
+func (o *Opener) openPacket(buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int) ([]byte, bool) {
+	key := streamKey{path: path, packetType: header.Type}
+	keys, stream := o.codec.findStream(key, header.KeyID)
+	if keys == nil {
+		return nil, false
+	}
+	o.nonce = wire.NewNonce(header.Type, path.Reverse(o.codec.site), header.Counter)
+	plaintext, err := keys.ReceiveCipher.Open(buffer, o.nonce[:], packet[ciphertextOffset:], packet[:ciphertextOffset])
+	if err != nil {
+		return nil, false
+	}
+	if stream == nil {
+		stream = o.codec.ensureStream(key, keys)
+	}
+	return plaintext, stream != nil && stream.acceptCounter(header.Counter)
+}

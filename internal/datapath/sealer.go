@@ -1,0 +1,116 @@
+package datapath
+
+import (
+	"math"
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Route is where a payload goes. It is comparable.
+type Route struct {
+	Path mesh.Path
+	// InboundLeg is set only for a packet that the local site relays. Path is then the outbound leg.
+	InboundLeg mesh.Path
+}
+
+// IsTransit reports whether the local site relays the payload for two other sites.
+func (r Route) IsTransit() bool { return r.InboundLeg.Site != 0 }
+
+// Hop describes the datagrams of a Route.
+type Hop struct {
+	Uplink   mesh.UplinkIndex
+	Endpoint netip.AddrPort
+	Overhead int // bytes that Seal adds to a payload
+}
+
+// Sealer encapsulates payloads for one route at a time. It is not safe for concurrent use.
+type Sealer struct {
+	codec    *Codec
+	endToEnd *stream // nil for a transit route
+	leg      *stream // nil for a direct path
+	otherLeg mesh.Path
+	nonce    wire.Nonce
+}
+
+// NewSealer returns a Sealer with no route.
+func (c *Codec) NewSealer() *Sealer { return &Sealer{codec: c} }
+
+// SetRoute looks up the current sessions and endpoint of route, and reports whether they all exist.
+// Call it again for each batch of packets, so that key rotations and rebinds take effect.
+func (s *Sealer) SetRoute(route Route) (Hop, bool) {
+	tunnel := route.Path.FirstLeg()
+	state := s.codec.getPeerState(tunnel.Site)
+	if state == nil {
+		return Hop{}, false
+	}
+	hop := Hop{Uplink: tunnel.Local, Endpoint: state.Endpoints[tunnel.Local][tunnel.Remote]}
+	var ok bool
+	switch {
+	case route.IsTransit():
+		s.endToEnd, s.leg, s.otherLeg = nil, s.getStream(tunnel, wire.PacketDataFromRelay), route.InboundLeg
+		hop.Overhead, ok = legOverhead, s.leg != nil
+	case route.Path.IsRelayed():
+		s.endToEnd, s.leg, s.otherLeg = s.getStream(route.Path, wire.PacketData), s.getStream(tunnel, wire.PacketDataToRelay), route.Path.SecondLeg()
+		hop.Overhead, ok = directOverhead+legOverhead, s.endToEnd != nil && s.leg != nil
+	default:
+		s.endToEnd, s.leg = s.getStream(tunnel, wire.PacketData), nil
+		hop.Overhead, ok = directOverhead, s.endToEnd != nil
+	}
+	return hop, ok && hop.Endpoint.IsValid()
+}
+
+// getStream returns a stream of the session for sending, or nil if there is none.
+func (s *Sealer) getStream(path mesh.Path, packetType wire.PacketType) *stream {
+	if state := s.codec.getPeerState(path.Site); state != nil && state.Current != nil {
+		return s.codec.ensureStream(streamKey{path: path, packetType: packetType}, state.Current)
+	}
+	return nil
+}
+
+// Seal appends the datagram for payload to buffer, which must not overlap it. The last SetRoute must have succeeded.
+// It appends nothing if the session has no unused counter.
+func (s *Sealer) Seal(buffer, payload []byte) []byte {
+	if s.leg == nil {
+		return s.appendEncrypted(buffer, payload)
+	}
+	packet, counter, ok := s.appendHeader(buffer, s.leg)
+	if !ok {
+		return buffer
+	}
+	packet = wire.AppendRelayLeg(packet, s.otherLeg)
+	headerEnd := len(packet)
+	if s.endToEnd == nil {
+		packet = append(packet, payload...)
+	} else if packet = s.appendEncrypted(packet, payload); len(packet) == headerEnd {
+		return buffer
+	}
+	s.nonce = wire.NewNonce(s.leg.packetType, s.leg.path, counter)
+	return s.leg.keys.SendCipher.Seal(packet, s.nonce[:], nil, packet[len(buffer):])
+}
+
+func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
+	packet, counter, ok := s.appendHeader(buffer, s.endToEnd)
+	if !ok {
+		return buffer
+	}
+	s.endToEnd.counters.sent.Add(1)
+	s.nonce = wire.NewNonce(wire.PacketData, s.endToEnd.path, counter)
+	return s.endToEnd.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])
+}
+
+func (s *Sealer) appendHeader(buffer []byte, stream *stream) (packet []byte, counter uint32, ok bool) {
+	next := stream.sendCounter.Add(1) - 1
+	if next > math.MaxUint32 {
+		return nil, 0, false
+	}
+	if next == rekeyCounter {
+		s.codec.requestRekey(stream.path.Site)
+	}
+	return wire.AppendSessionHeader(buffer, wire.SessionHeader{
+		PacketHeader: wire.NewPacketHeader(stream.packetType, s.codec.site, stream.path, mesh.Routine),
+		KeyID:        stream.keys.SendKeyID,
+		Counter:      uint32(next),
+	}), uint32(next), true
+}

@@ -1,0 +1,89 @@
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+	"golang.zx2c4.com/wireguard/tun"
+)
+
+const (
+	cloneDevicePath = "/dev/net/tun"
+
+	// deviceOffset is the space that the device needs before each packet, for its offload header.
+	deviceOffset = 16
+	// deviceBufferSize lets the device coalesce packets in place. The kernel backs only the pages that are used.
+	deviceBufferSize = deviceOffset + 1<<16 - 1
+	// deviceBufferStride is not a multiple of the page size, so that the packets of a batch use different cache sets.
+	deviceBufferStride = 1<<16 + 23*64
+)
+
+// Device is the part of a TUN device that carries packets. See tun.Device.
+type Device interface {
+	Read(buffers [][]byte, sizes []int, offset int) (packetCount int, err error)
+	Write(buffers [][]byte, offset int) (int, error)
+	Close() error
+}
+
+// OpenDevice creates a TUN device with segmentation offloads and brings it up.
+// The kernel removes it, with its routes, when it is closed or the process ends.
+func OpenDevice(name string, mtu int) (Device, error) {
+	device, err := createDevice(name)
+	switch {
+	case errors.Is(err, os.ErrPermission):
+		return nil, fmt.Errorf("create TUN device %q, which requires CAP_NET_ADMIN: %w", name, err)
+	case errors.Is(err, unix.EBUSY):
+		return nil, fmt.Errorf("create TUN device %q: a network interface with that name exists", name)
+	case err != nil:
+		return nil, fmt.Errorf("create TUN device %q: %w", name, err)
+	}
+	link, err := netlink.LinkByName(name)
+	if err == nil {
+		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err), device.Close())
+	}
+	return device, nil
+}
+
+// createDevice is tun.CreateTUN without its monitoring goroutines, which wake the process every second.
+func createDevice(name string) (Device, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_TUN_EXCL)
+	descriptor, err := unix.Open(cloneDevicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: cloneDevicePath, Err: err}
+	}
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
+	return device, err
+}
+
+func newDeviceBuffers(count int) [][]byte {
+	buffers, memory := make([][]byte, count), make([]byte, count*deviceBufferStride)
+	for index := range buffers {
+		buffers[index] = memory[index*deviceBufferStride:][:deviceBufferSize:deviceBufferSize]
+	}
+	return buffers
+}
+
+// isDeviceFailure distinguishes a failed read, which is permanent, from a malformed offload header.
+func isDeviceFailure(err error) bool {
+	_, isPathError := errors.AsType[*os.PathError](err)
+	return isPathError || errors.Is(err, os.ErrClosed)
+}
+
+func (f *Forwarder) writeDevice(buffers [][]byte) {
+	if _, err := f.options.Device.Write(buffers, deviceOffset); err != nil {
+		f.countDrop(DropOutputError)
+	}
+}
