@@ -42,6 +42,8 @@ type Timeline struct {
 
 type step struct {
 	time  time.Duration
+	event *scenario.Event // nil for the step that saves the disks
+	isEnd bool            // the step ends an active period of event
 	apply func() error
 }
 
@@ -55,7 +57,7 @@ func NewTimeline(s *scenario.Scenario, cluster Cluster) *Timeline {
 		}
 	}
 	slices.Sort(rollbackSites)
-	timeline.scheduleStep(s.Warmup, func() error { return applyToEach(slices.Compact(rollbackSites), cluster.SaveDisk) })
+	timeline.scheduleStep(step{time: s.Warmup, apply: func() error { return applyToEach(slices.Compact(rollbackSites), cluster.SaveDisk) }})
 	for _, event := range s.Events {
 		timeline.AddEvent(event)
 	}
@@ -67,14 +69,27 @@ func (t *Timeline) AddEvent(event scenario.Event) {
 	if event.Action == scenario.ActionEdit {
 		return
 	}
-	t.scheduleStep(event.Start, func() error {
+	t.scheduleStep(step{time: event.Start, event: &event, apply: func() error {
 		var leader mesh.SiteID
 		if event.TargetsLeader {
 			leader = t.cluster.FindLeader()
 			event = event.ResolveLeader(leader)
 		}
 		return t.beginPeriod(&event, leader, event.Start)
-	})
+	}})
+}
+
+// EndEvent cancels the remaining steps of an event, and undoes it at the run time now if it is active.
+func (t *Timeline) EndEvent(now time.Duration, eventIndex int) error {
+	isOfEvent := func(s step) bool { return s.event != nil && s.event.Index == eventIndex }
+	undoEvent := func() error { return nil }
+	for _, pending := range t.steps {
+		if isOfEvent(pending) && pending.isEnd {
+			undoEvent = pending.apply
+		}
+	}
+	t.now, t.steps = now, slices.DeleteFunc(t.steps, isOfEvent)
+	return undoEvent()
 }
 
 // Faults returns the record of every step applied so far, for history.History.
@@ -101,9 +116,9 @@ func (t *Timeline) Advance(now time.Duration) error {
 	return nil
 }
 
-func (t *Timeline) scheduleStep(stepTime time.Duration, apply func() error) {
-	index := sort.Search(len(t.steps), func(index int) bool { return t.steps[index].time > stepTime })
-	t.steps = slices.Insert(t.steps, index, step{time: stepTime, apply: apply})
+func (t *Timeline) scheduleStep(next step) {
+	index := sort.Search(len(t.steps), func(index int) bool { return t.steps[index].time > next.time })
+	t.steps = slices.Insert(t.steps, index, next)
 }
 
 // beginPeriod activates event for the period that begins at onset, and schedules its end and the next flap.
@@ -112,11 +127,11 @@ func (t *Timeline) beginPeriod(event *scenario.Event, leader mesh.SiteID, onset 
 	if flap := event.Flap; flap.Down > 0 {
 		end = min(end, onset+flap.Down)
 		if nextOnset := onset + flap.Down + flap.Up; nextOnset < event.End {
-			t.scheduleStep(nextOnset, func() error { return t.beginPeriod(event, leader, nextOnset) })
+			t.scheduleStep(step{time: nextOnset, event: event, apply: func() error { return t.beginPeriod(event, leader, nextOnset) }})
 		}
 	}
 	if event.Action != scenario.ActionRebind {
-		t.scheduleStep(end, func() error { return t.setFault(event, leader, false) })
+		t.scheduleStep(step{time: end, event: event, isEnd: true, apply: func() error { return t.setFault(event, leader, false) }})
 	}
 	return t.setFault(event, leader, true)
 }

@@ -1,6 +1,7 @@
 package player
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -129,5 +130,16 @@ func TestTimelineRecordsFaults(t *testing.T) {
 	}
 	if len(calls) != 4 {
 		t.Errorf("calls %q, expected a pause, two rebinds and a resume", calls)
+	}
+}
+
+func TestEndEventUndoesAnActiveFlapOnceAndCancelsTheRest(t *testing.T) {
+	cluster := &recordingCluster{}
+	timeline := NewTimeline(parseScenario(t, "events: [{action: fail, uplinks: {}, flap: {down: 2s, up: 3s}}]"), cluster)
+	if err := errors.Join(timeline.Advance(0), timeline.EndEvent(0, 0), timeline.EndEvent(0, 0), timeline.Advance(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	if difference := cmp.Diff([]string{"0s fail true", "0s fail false"}, cluster.calls); difference != "" {
+		t.Errorf("calls differ (-expected +actual):\n%s", difference)
 	}
 }
