@@ -22,3 +22,13 @@ func (x *Path) Format() string {
 }
 
 func formatName(name string, number uint32) string { return cmp.Or(name, fmt.Sprint("#", number)) }
+
+// Format returns the path, followed by its measurements if it is alive and by its state otherwise.
+func (x *PathStatus) Format() string {
+	measurements := x.GetMeasurements()
+	if measurements == nil || x.GetState() != "alive" {
+		return fmt.Sprintf("%s (%s)", x.GetPath().Format(), x.GetState())
+	}
+	return fmt.Sprintf("%s (latency %.1fms, jitter %.1fms, loss %.2f%%)",
+		x.GetPath().Format(), measurements.LatencyMs, measurements.JitterMs, measurements.LossPercent)
+}

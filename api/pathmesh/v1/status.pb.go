@@ -79,9 +79,10 @@ type GetStatusResponse struct {
 	Uplinks        []*UplinkStatus `protobuf:"bytes,13,rep,name=uplinks,proto3" json:"uplinks,omitempty"`
 	PeerCount      uint32          `protobuf:"varint,14,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	// Peers with at least one live path.
-	ReachablePeerCount uint32 `protobuf:"varint,15,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`
-	OwnedFlowCount     uint32 `protobuf:"varint,16,opt,name=owned_flow_count,json=ownedFlowCount,proto3" json:"owned_flow_count,omitempty"`
-	InboundFlowCount   uint32 `protobuf:"varint,17,opt,name=inbound_flow_count,json=inboundFlowCount,proto3" json:"inbound_flow_count,omitempty"`
+	ReachablePeerCount uint32         `protobuf:"varint,15,opt,name=reachable_peer_count,json=reachablePeerCount,proto3" json:"reachable_peer_count,omitempty"`
+	OwnedFlowCount     uint32         `protobuf:"varint,16,opt,name=owned_flow_count,json=ownedFlowCount,proto3" json:"owned_flow_count,omitempty"`
+	InboundFlowCount   uint32         `protobuf:"varint,17,opt,name=inbound_flow_count,json=inboundFlowCount,proto3" json:"inbound_flow_count,omitempty"`
+	Counters           *EventCounters `protobuf:"bytes,18,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -235,6 +236,83 @@ func (x *GetStatusResponse) GetInboundFlowCount() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetCounters() *EventCounters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+// Totals since the process started.
+type EventCounters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Placements and refusals of new flows, and moves of owned flows, by reason.
+	FlowDecisions map[string]uint64 `protobuf:"bytes,1,rep,name=flow_decisions,json=flowDecisions,proto3" json:"flow_decisions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	FlowMoves     map[string]uint64 `protobuf:"bytes,2,rep,name=flow_moves,json=flowMoves,proto3" json:"flow_moves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PathFailures  uint64            `protobuf:"varint,3,opt,name=path_failures,json=pathFailures,proto3" json:"path_failures,omitempty"`
+	Stalls        uint64            `protobuf:"varint,4,opt,name=stalls,proto3" json:"stalls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventCounters) Reset() {
+	*x = EventCounters{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventCounters) ProtoMessage() {}
+
+func (x *EventCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventCounters.ProtoReflect.Descriptor instead.
+func (*EventCounters) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EventCounters) GetFlowDecisions() map[string]uint64 {
+	if x != nil {
+		return x.FlowDecisions
+	}
+	return nil
+}
+
+func (x *EventCounters) GetFlowMoves() map[string]uint64 {
+	if x != nil {
+		return x.FlowMoves
+	}
+	return nil
+}
+
+func (x *EventCounters) GetPathFailures() uint64 {
+	if x != nil {
+		return x.PathFailures
+	}
+	return 0
+}
+
+func (x *EventCounters) GetStalls() uint64 {
+	if x != nil {
+		return x.Stalls
+	}
+	return 0
+}
+
 type UplinkStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -262,7 +340,7 @@ type UplinkStatus struct {
 
 func (x *UplinkStatus) Reset() {
 	*x = UplinkStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +352,7 @@ func (x *UplinkStatus) String() string {
 func (*UplinkStatus) ProtoMessage() {}
 
 func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +365,7 @@ func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStatus.ProtoReflect.Descriptor instead.
 func (*UplinkStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UplinkStatus) GetName() string {
@@ -401,7 +479,7 @@ type PacketCounters struct {
 
 func (x *PacketCounters) Reset() {
 	*x = PacketCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +491,7 @@ func (x *PacketCounters) String() string {
 func (*PacketCounters) ProtoMessage() {}
 
 func (x *PacketCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +504,7 @@ func (x *PacketCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketCounters.ProtoReflect.Descriptor instead.
 func (*PacketCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PacketCounters) GetPackets() uint64 {
@@ -469,7 +547,7 @@ type PathMeasurements struct {
 
 func (x *PathMeasurements) Reset() {
 	*x = PathMeasurements{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +559,7 @@ func (x *PathMeasurements) String() string {
 func (*PathMeasurements) ProtoMessage() {}
 
 func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +572,7 @@ func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMeasurements.ProtoReflect.Descriptor instead.
 func (*PathMeasurements) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PathMeasurements) GetLatencyMs() float64 {
@@ -566,7 +644,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +656,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +669,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PathStatus) GetPath() *Path {
@@ -623,7 +701,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +713,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +726,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 type ListPeersResponse struct {
@@ -660,7 +738,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +750,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +763,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPeersResponse) GetPeers() []*PeerStatus {
@@ -714,7 +792,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +804,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +817,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerStatus) GetSite() string {
@@ -815,7 +893,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +905,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +918,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPathsRequest) GetSite() string {
@@ -859,7 +937,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +949,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +962,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPathsResponse) GetPaths() []*PathStatus {
@@ -907,7 +985,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +997,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1010,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1003,7 +1081,7 @@ type ExplainFlowResponse struct {
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1093,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1106,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1125,7 +1203,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1215,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1228,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1200,7 +1278,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1290,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1303,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1251,7 +1329,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1341,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1354,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1310,7 +1388,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1400,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1413,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1457,22 +1535,26 @@ type FlowMove struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Policy    string                 `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
 	FlowCount uint32                 `protobuf:"varint,2,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
-	// The first of the flows.
-	FlowId uint64 `protobuf:"varint,3,opt,name=flow_id,json=flowId,proto3" json:"flow_id,omitempty"`
+	// The IDs of the first 32 flows.
+	FlowIds []uint64 `protobuf:"varint,3,rep,packed,name=flow_ids,json=flowIds,proto3" json:"flow_ids,omitempty"`
 	// The remote site owns the flows and moved them.
 	Inbound bool `protobuf:"varint,4,opt,name=inbound,proto3" json:"inbound,omitempty"`
 	// As in Decision.
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Both paths as this gateway measured them at the time of the move.
-	From          *PathStatus `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
-	To            *PathStatus `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	From *PathStatus `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
+	To   *PathStatus `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	// The tuple of the first flow, if it has one.
+	Tuple *FiveTuple `protobuf:"bytes,8,opt,name=tuple,proto3" json:"tuple,omitempty"`
+	// As in Decision.
+	BoottimeNs    int64 `protobuf:"varint,9,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1566,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1579,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -1514,11 +1596,11 @@ func (x *FlowMove) GetFlowCount() uint32 {
 	return 0
 }
 
-func (x *FlowMove) GetFlowId() uint64 {
+func (x *FlowMove) GetFlowIds() []uint64 {
 	if x != nil {
-		return x.FlowId
+		return x.FlowIds
 	}
-	return 0
+	return nil
 }
 
 func (x *FlowMove) GetInbound() bool {
@@ -1549,6 +1631,20 @@ func (x *FlowMove) GetTo() *PathStatus {
 	return nil
 }
 
+func (x *FlowMove) GetTuple() *FiveTuple {
+	if x != nil {
+		return x.Tuple
+	}
+	return nil
+}
+
+func (x *FlowMove) GetBoottimeNs() int64 {
+	if x != nil {
+		return x.BoottimeNs
+	}
+	return 0
+}
+
 type SetUplinkDrainedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Uplink  string                 `protobuf:"bytes,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
@@ -1561,7 +1657,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1669,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1682,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -1619,7 +1715,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1727,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1740,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -1659,7 +1755,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd3\x04\n" +
+	"\x10GetStatusRequest\"\x8b\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -1679,7 +1775,20 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"peer_count\x18\x0e \x01(\rR\tpeerCount\x120\n" +
 	"\x14reachable_peer_count\x18\x0f \x01(\rR\x12reachablePeerCount\x12(\n" +
 	"\x10owned_flow_count\x18\x10 \x01(\rR\x0eownedFlowCount\x12,\n" +
-	"\x12inbound_flow_count\x18\x11 \x01(\rR\x10inboundFlowCount\"\xc0\x03\n" +
+	"\x12inbound_flow_count\x18\x11 \x01(\rR\x10inboundFlowCount\x126\n" +
+	"\bcounters\x18\x12 \x01(\v2\x1a.pathmesh.v1.EventCountersR\bcounters\"\xec\x02\n" +
+	"\rEventCounters\x12T\n" +
+	"\x0eflow_decisions\x18\x01 \x03(\v2-.pathmesh.v1.EventCounters.FlowDecisionsEntryR\rflowDecisions\x12H\n" +
+	"\n" +
+	"flow_moves\x18\x02 \x03(\v2).pathmesh.v1.EventCounters.FlowMovesEntryR\tflowMoves\x12#\n" +
+	"\rpath_failures\x18\x03 \x01(\x04R\fpathFailures\x12\x16\n" +
+	"\x06stalls\x18\x04 \x01(\x04R\x06stalls\x1a@\n" +
+	"\x12FlowDecisionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
+	"\x0eFlowMovesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x03\n" +
 	"\fUplinkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x1c\n" +
@@ -1779,16 +1888,19 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x04path\x18\a \x01(\v2\x11.pathmesh.v1.PathH\x00R\x04path\x12%\n" +
 	"\rstall_seconds\x18\b \x01(\x01H\x00R\fstallSeconds\x12+\n" +
 	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04moveB\b\n" +
-	"\x06detail\"\xe2\x01\n" +
+	"\x06detail\"\xb3\x02\n" +
 	"\bFlowMove\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1d\n" +
 	"\n" +
-	"flow_count\x18\x02 \x01(\rR\tflowCount\x12\x17\n" +
-	"\aflow_id\x18\x03 \x01(\x04R\x06flowId\x12\x18\n" +
+	"flow_count\x18\x02 \x01(\rR\tflowCount\x12\x19\n" +
+	"\bflow_ids\x18\x03 \x03(\x04R\aflowIds\x12\x18\n" +
 	"\ainbound\x18\x04 \x01(\bR\ainbound\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12+\n" +
 	"\x04from\x18\x06 \x01(\v2\x17.pathmesh.v1.PathStatusR\x04from\x12'\n" +
-	"\x02to\x18\a \x01(\v2\x17.pathmesh.v1.PathStatusR\x02to\"a\n" +
+	"\x02to\x18\a \x01(\v2\x17.pathmesh.v1.PathStatusR\x02to\x12,\n" +
+	"\x05tuple\x18\b \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x1f\n" +
+	"\vboottime_ns\x18\t \x01(\x03R\n" +
+	"boottimeNs\"a\n" +
 	"\x17SetUplinkDrainedRequest\x12\x16\n" +
 	"\x06uplink\x18\x01 \x01(\tR\x06uplink\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
@@ -1816,71 +1928,79 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: pathmesh.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: pathmesh.v1.GetStatusResponse
-	(*UplinkStatus)(nil),             // 2: pathmesh.v1.UplinkStatus
-	(*PacketCounters)(nil),           // 3: pathmesh.v1.PacketCounters
-	(*PathMeasurements)(nil),         // 4: pathmesh.v1.PathMeasurements
-	(*PathStatus)(nil),               // 5: pathmesh.v1.PathStatus
-	(*ListPeersRequest)(nil),         // 6: pathmesh.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),        // 7: pathmesh.v1.ListPeersResponse
-	(*PeerStatus)(nil),               // 8: pathmesh.v1.PeerStatus
-	(*ListPathsRequest)(nil),         // 9: pathmesh.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),        // 10: pathmesh.v1.ListPathsResponse
-	(*ExplainFlowRequest)(nil),       // 11: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),      // 12: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                // 13: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),        // 14: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 15: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                    // 16: pathmesh.v1.Event
-	(*FlowMove)(nil),                 // 17: pathmesh.v1.FlowMove
-	(*SetUplinkDrainedRequest)(nil),  // 18: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil), // 19: pathmesh.v1.SetUplinkDrainedResponse
-	(*Path)(nil),                     // 20: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),          // 21: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                     // 22: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),    // 23: google.protobuf.Timestamp
+	(*EventCounters)(nil),            // 2: pathmesh.v1.EventCounters
+	(*UplinkStatus)(nil),             // 3: pathmesh.v1.UplinkStatus
+	(*PacketCounters)(nil),           // 4: pathmesh.v1.PacketCounters
+	(*PathMeasurements)(nil),         // 5: pathmesh.v1.PathMeasurements
+	(*PathStatus)(nil),               // 6: pathmesh.v1.PathStatus
+	(*ListPeersRequest)(nil),         // 7: pathmesh.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),        // 8: pathmesh.v1.ListPeersResponse
+	(*PeerStatus)(nil),               // 9: pathmesh.v1.PeerStatus
+	(*ListPathsRequest)(nil),         // 10: pathmesh.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),        // 11: pathmesh.v1.ListPathsResponse
+	(*ExplainFlowRequest)(nil),       // 12: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),      // 13: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                // 14: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),        // 15: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 16: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                    // 17: pathmesh.v1.Event
+	(*FlowMove)(nil),                 // 18: pathmesh.v1.FlowMove
+	(*SetUplinkDrainedRequest)(nil),  // 19: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil), // 20: pathmesh.v1.SetUplinkDrainedResponse
+	nil,                              // 21: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                              // 22: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*Path)(nil),                     // 23: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),          // 24: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                     // 25: pathmesh.v1.Flow
+	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
+	(*FiveTuple)(nil),                // 27: pathmesh.v1.FiveTuple
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
-	2,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
-	3,  // 1: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	3,  // 2: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	20, // 3: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	4,  // 4: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	8,  // 5: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	5,  // 6: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	5,  // 7: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	21, // 8: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	22, // 9: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	17, // 10: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	13, // 11: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	5,  // 12: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	16, // 13: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	23, // 14: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	20, // 15: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	17, // 16: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	5,  // 17: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	5,  // 18: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	2,  // 19: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	0,  // 20: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	6,  // 21: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	9,  // 22: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	11, // 23: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	14, // 24: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	18, // 25: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	1,  // 26: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	7,  // 27: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	10, // 28: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	12, // 29: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	15, // 30: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	19, // 31: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
+	2,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
+	21, // 2: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	22, // 3: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	4,  // 4: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	4,  // 5: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	23, // 6: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	5,  // 7: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	9,  // 8: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	6,  // 9: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	6,  // 10: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	24, // 11: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	25, // 12: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	18, // 13: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	14, // 14: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	6,  // 15: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	17, // 16: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	26, // 17: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	23, // 18: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	18, // 19: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	6,  // 20: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	6,  // 21: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	27, // 22: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	3,  // 23: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	0,  // 24: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	7,  // 25: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	10, // 26: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	12, // 27: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	15, // 28: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	19, // 29: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	1,  // 30: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	8,  // 31: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	11, // 32: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	13, // 33: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	16, // 34: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	20, // 35: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	30, // [30:36] is the sub-list for method output_type
+	24, // [24:30] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -1890,13 +2010,13 @@ func file_pathmesh_v1_status_proto_init() {
 	}
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_path_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[11].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[12].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[12].OneofWrappers = []any{}
 	file_pathmesh_v1_status_proto_msgTypes[13].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[16].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[17].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
@@ -1909,7 +2029,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+const eventTimeLayout = "2006-01-02 15:04:05.000"
+
+func init() { registerCommands(newEventsCommand) }
+
+func newEventsCommand(options *globalOptions) *cobra.Command {
+	var follow bool
+	command := &cobra.Command{
+		Use:               "events",
+		Short:             "Show recent moves, failures and configuration changes",
+		GroupID:           groupInspect,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(command *cobra.Command, _ []string) error { return options.printEvents(command, follow) },
+	}
+	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing new events until interrupted")
+	return command
+}
+
+func (o *globalOptions) printEvents(command *cobra.Command, follow bool) error {
+	statusClient := o.newClient().Status
+	request := &pathmeshv1.ListEventsRequest{Wait: follow}
+	for {
+		response, err := statusClient.ListEvents(command.Context(), request)
+		if follow && command.Context().Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, event := range response.Events {
+			request.AfterSequence = event.Sequence
+			err := o.printStreamItem(command, event, func(output *textOutput) {
+				output.writeLinef("%s  %-16s  %s", event.Time.AsTime().Local().Format(eventTimeLayout), event.Kind, event.Summary)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if !follow {
+			return nil
+		}
+	}
+}

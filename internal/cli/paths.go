@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+func init() { registerCommands(newPeersCommand, newPathsCommand) }
+
+func newPeersCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:               "peers",
+		Short:             "List the sites that this gateway probes",
+		GroupID:           groupInspect,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := options.newClient().Status.ListPeers(command.Context(), &pathmeshv1.ListPeersRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output *textOutput) { writePeers(output, response.Peers) })
+		},
+	}
+}
+
+func writePeers(output *textOutput, peers []*pathmeshv1.PeerStatus) {
+	output.writeRow("SITE", "REGION", "VERSION", "LIVE PATHS", "OWNED", "INBOUND", "LATENCY", "FASTEST PATH")
+	for _, peer := range peers {
+		var version, latency string
+		if peer.Version != 0 {
+			version = fmt.Sprint(peer.Version)
+		}
+		if measurements := peer.FastestPath.GetMeasurements(); measurements != nil {
+			latency = formatMilliseconds(measurements.LatencyMs)
+		}
+		output.writeRow(peer.Site, peer.Region, version, fmt.Sprintf("%d of %d", peer.LivePathCount, peer.PathCount),
+			fmt.Sprint(peer.OwnedFlowCount), fmt.Sprint(peer.InboundFlowCount), latency, peer.FastestPath.GetPath().Format())
+	}
+}
+
+func newPathsCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "paths [SITE]",
+		Short: "List the measured paths to one peer or to all",
+		Long: `List the measured paths to one peer or to all.
+
+The figures cover the last 10 s. Latency is the round-trip time, jitter and loss
+are those of the worse direction, and AGE is that of the oldest sample.`,
+		GroupID:           groupInspect,
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: options.completePeerName,
+		RunE: func(command *cobra.Command, _ []string) error {
+			response, err := options.newClient().Status.ListPaths(command.Context(), &pathmeshv1.ListPathsRequest{Site: command.Flags().Arg(0)})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output *textOutput) {
+				output.writeRow(pathStatusHeadings...)
+				for _, status := range response.Paths {
+					output.writeRow(formatPathStatus(status)...)
+				}
+			})
+		},
+	}
+}
+
+var pathStatusHeadings = []string{"PATH", "STATE", "LATENCY", "STDDEV", "JITTER", "LOSS", "SAMPLES", "AGE"}
+
+// formatPathStatus returns one cell for each of pathStatusHeadings.
+func formatPathStatus(status *pathmeshv1.PathStatus) []string {
+	cells := []string{status.Path.Format(), status.State}
+	measurements := status.Measurements
+	if measurements == nil {
+		return slices.Concat(cells, make([]string, len(pathStatusHeadings)-len(cells)))
+	}
+	return append(cells, formatMilliseconds(measurements.LatencyMs), formatMilliseconds(measurements.LatencyStddevMs),
+		formatMilliseconds(measurements.JitterMs), fmt.Sprintf("%.2f%%", measurements.LossPercent),
+		fmt.Sprint(measurements.SampleCount), fmt.Sprintf("%.1fs", measurements.AgeMs/1000))
+}
+
+func formatMilliseconds(milliseconds float64) string { return fmt.Sprintf("%.1fms", milliseconds) }
+
+func (o *globalOptions) completePeerName(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	if response, err := o.newClient().Status.ListPeers(command.Context(), &pathmeshv1.ListPeersRequest{}); err == nil && len(arguments) == 0 {
+		for _, peer := range response.Peers {
+			names = append(names, peer.Site)
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

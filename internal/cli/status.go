@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+func init() { registerCommands(newStatusCommand) }
+
+func newStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:               "status",
+		Short:             "Show the gateway's state and its uplinks",
+		GroupID:           groupInspect,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := options.newClient().Status.GetStatus(command.Context(), &pathmeshv1.GetStatusRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, status, func(output *textOutput) { writeGatewayStatus(output, status) })
+		},
+	}
+}
+
+func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse) {
+	state, configuration := "ready", status.ConfigState
+	if status.NotReadyReason != "" {
+		state = "not ready: " + status.NotReadyReason
+	}
+	if status.Version != 0 {
+		configuration = fmt.Sprint("version ", status.Version)
+	}
+	output.writeRow("Site:", fmt.Sprintf("%s (%s)", status.Site, strings.Join(listSiteAttributes(status), ", ")))
+	output.writeRow("State:", state)
+	output.writeRow("Configuration:", configuration)
+	output.writeRow("Peers:", fmt.Sprintf("%d of %d reachable", status.ReachablePeerCount, status.PeerCount))
+	output.writeRow("Flows:", fmt.Sprintf("%d owned, %d inbound", status.OwnedFlowCount, status.InboundFlowCount))
+	output.writeRow("Process:", fmt.Sprintf("pathmesh %s, strategy %s, up %s", status.SoftwareVersion, status.Strategy, formatSeconds(status.UptimeSeconds)))
+	output.writeLinef("")
+	output.writeRow("UPLINK", "STATE", "TRANSPORT", "FLOWS", "LOAD", "CAPACITY", "INTERFACE", "SOCKET")
+	for _, uplink := range status.Uplinks {
+		output.writeRow(uplink.Name, appendQualifier(uplink.State, "drained", uplink.Drained), appendQualifier(uplink.Transport, "metered", uplink.Metered),
+			fmt.Sprint(uplink.FlowCount), formatRoundedRate(uplink.FlowRateBps), formatRoundedRate(uplink.CapacityBps),
+			uplink.Interface, cmp.Or(uplink.Error, uplink.Listen))
+	}
+}
+
+func listSiteAttributes(status *pathmeshv1.GetStatusResponse) []string {
+	attributes := []string{"region " + status.Region}
+	if status.Relay {
+		attributes = append(attributes, "relay")
+	}
+	if status.Replica {
+		attributes = append(attributes, appendQualifier("replica", "leader", status.Leader))
+	}
+	return attributes
+}
+
+func appendQualifier(text, qualifier string, applies bool) string {
+	if applies {
+		return text + ", " + qualifier
+	}
+	return text
+}
+
+func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+// formatRoundedRate keeps three significant digits.
+func formatRoundedRate(bitsPerSecond uint64) string {
+	step := uint64(1)
+	for bitsPerSecond/step >= 1000 {
+		step *= 10
+	}
+	return units.Rate((bitsPerSecond + step/2) / step * step).String()
+}
