@@ -12,6 +12,11 @@ const (
 	dwellTime = mesh.MinDwellTime + 100*time.Millisecond
 	// maxMoveDelay is the age at which the decision of an unfinished MoveGroup is discarded.
 	maxMoveDelay = time.Second
+	// prefetchLength is the number of flows that MoveGroup loads into the cache at a time.
+	prefetchLength = 64
+	// minImmediateFlushLength is the number of queued moves above which it is cheaper
+	// to encode them while they are cached than to share a message with later ones.
+	minImmediateFlushLength = 32
 )
 
 // groupMove is the remainder of a MoveGroup call.
@@ -97,7 +102,10 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 		target.flows = slices.Grow(target.flows, flowCount)
 		target.peer.urgentQueue = slices.Grow(target.peer.urgentQueue, flowCount)
 	}
-	for range flowCount {
+	for index := range flowCount {
+		if index%prefetchLength == 0 {
+			prefetchFlows(group.flows[max(move.cursor-prefetchLength, 0):move.cursor])
+		}
 		move.cursor--
 		if flow := group.flows[move.cursor]; flow.mayMove(now, decision.Reason) {
 			t.moveFlow(now, flow, target, &decision)
@@ -105,6 +113,9 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 	}
 	if move.cursor == 0 {
 		group.move = nil
+	}
+	if len(target.peer.urgentQueue) >= minImmediateFlushLength {
+		t.flushPeer(now, target.peer, 2*flowCount)
 	}
 }
 
@@ -123,6 +134,20 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 	t.joinGroup(now, flow, target)
 	t.enqueueDecision(now, target.peer, flow, mesh.Urgent)
 	t.emitEvent(now, flow, event)
+}
+
+// prefetchFlows loads flows into the processor's cache. The cache misses of this short loop
+// overlap, whereas those of moveFlow would occur one at a time (journal/flow-table-speed.md).
+//
+//go:noinline
+func prefetchFlows(flows []*Flow) (checksum uint64) {
+	for _, flow := range flows {
+		checksum += uint64(flow.id) + flow.version + uint64(flow.reason)
+		if flow.tuple != nil {
+			checksum += uint64(flow.tuple.key.Source[0] + flow.tuple.key.Protocol)
+		}
+	}
+	return checksum
 }
 
 // setDwellEnd sets when the dwell time of a placed flow expires.

@@ -84,6 +84,11 @@ func (t *Table) enqueueCloseOfID(now mesh.Time, peer *peer, id ID) {
 	t.enqueueClose(now, peer, &Flow{id: id, state: stateClosed, flags: flagPeerMayKnow, path: mesh.Path{Site: peer.site}})
 }
 
+func (t *Table) enqueueKeepalive(now mesh.Time, peer *peer, urgency mesh.Urgency) {
+	peer.needsKeepalive = true
+	t.scheduleFlushByUrgency(now, peer, urgency)
+}
+
 // enqueueRate queues a rate change. It waits for an outstanding acknowledgement
 // instead of invalidating it, so that frequent rate changes cannot delay the dwell time.
 func (t *Table) enqueueRate(now mesh.Time, peer *peer, flow *Flow) {
@@ -188,10 +193,14 @@ func (t *Table) maintainPeers(now mesh.Time) {
 		case isIdle:
 			peer.contactTime = now
 		case silence >= resyncTimeout:
+			// The new base replaces the discarded closes, so it must be delivered even if no flow remains.
+			discardsRecords := slices.ContainsFunc(peer.sentMessages, func(message sentMessage) bool { return len(message.flows) > 0 })
 			t.resyncPeer(now, peer)
+			if discardsRecords {
+				t.enqueueKeepalive(now, peer, mesh.Routine)
+			}
 		case silence >= keepaliveInterval:
-			peer.needsKeepalive = true
-			t.scheduleFlush(peer, now)
+			t.enqueueKeepalive(now, peer, mesh.Routine)
 		}
 		if now.Sub(peer.receiveTime) < bindingTimeout {
 			return false

@@ -51,8 +51,8 @@ func (t *Table) awaitHandBack(now mesh.Time, destination mesh.Destination) bool 
 		}
 		peer := t.getPeer(now, site)
 		if peer.handBackDeadline == 0 {
-			peer.handBackDeadline, peer.needsKeepalive = now.Add(handBackTimeout), true
-			t.scheduleFlushByUrgency(now, peer, mesh.Urgent)
+			peer.handBackDeadline = now.Add(handBackTimeout)
+			t.enqueueKeepalive(now, peer, mesh.Urgent)
 		}
 		mustWait = mustWait || peer.isAwaitingHandBack(now)
 	}
