@@ -49,3 +49,20 @@ type Destination struct {
 	Site    SiteID    `json:"site,omitempty"`
 	Service ServiceID `json:"service,omitempty"`
 }
+
+// UplinkSet is a set of one site's uplinks. The zero value is empty.
+type UplinkSet uint8
+
+// AllUplinks contains every UplinkIndex.
+const AllUplinks UplinkSet = 1<<MaxUplinks - 1
+
+// Contains reports whether index is in s.
+func (s UplinkSet) Contains(index UplinkIndex) bool { return s&(1<<index) != 0 }
+
+// With returns s with index added if isMember is true, and removed otherwise.
+func (s UplinkSet) With(index UplinkIndex, isMember bool) UplinkSet {
+	if isMember {
+		return s | 1<<index
+	}
+	return s &^ (1 << index)
+}

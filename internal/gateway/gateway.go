@@ -1,0 +1,205 @@
+// Package gateway composes the routing core of one site.
+//
+// The core does no I/O. Datagrams, API calls and the time go in; datagrams,
+// events and the next deadline come out. On each wake-up a driver reads the clock,
+// passes every queued datagram to Receive, makes its API calls, and calls Advance.
+// It wakes at NextDeadline, for an urgent datagram, for an API call and for the
+// completion of an executor job. The daemon and the simulator are the two drivers.
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/configplane"
+	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/linkstate"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// DefaultTickInterval is the default interval at which routine work is batched.
+	DefaultTickInterval = 50 * time.Millisecond
+	// stallThreshold is by how much a wake-up must be late to count as a stall.
+	stallThreshold = 50 * time.Millisecond
+)
+
+// Options configures a Gateway.
+type Options struct {
+	Site         mesh.SiteID
+	Key          config.PrivateKey
+	Genesis      *config.Config
+	Strategy     selector.Strategy
+	TickInterval time.Duration // 0 selects DefaultTickInterval
+	// Seed determines all randomness, session keys included. It must be secret and differ at every start.
+	Seed [32]byte
+
+	Storage  configplane.Storage
+	Executor mesh.Executor
+	Sender   mesh.DatagramSender
+
+	// The remaining fields are optional. The callbacks must not modify the Gateway.
+	Logger      *slog.Logger
+	OnFlowEvent func(flow.Event)
+	OnEvent     func(Event)
+}
+
+// Gateway is the routing core of one site. It is not safe for concurrent use.
+type Gateway struct {
+	site         mesh.SiteID
+	strategy     selector.Strategy
+	tickInterval time.Duration
+	onEvent      func(Event)
+
+	plane     *configplane.Plane
+	transport *transport.Transport
+	prober    *probe.Prober
+	database  *linkstate.Database
+	selector  *selector.Selector
+	flows     *flow.Table
+
+	startTime    mesh.Time
+	lastRunTime  mesh.Time
+	nextTickTime mesh.Time
+}
+
+// New returns a Gateway that runs the newest version in options.Storage. It sends nothing until Advance.
+func New(now mesh.Time, options Options) (*Gateway, error) {
+	g := &Gateway{
+		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
+		tickInterval: cmp.Or(options.TickInterval, DefaultTickInterval),
+		startTime:    now, lastRunTime: now, nextTickTime: now,
+	}
+	source := rand.NewChaCha8(options.Seed)
+	random, links := rand.New(source), (*dispatcher)(g)
+
+	var err error
+	g.plane, err = configplane.New(now, configplane.Options{
+		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
+		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
+		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load configuration: %w", err)
+	}
+	active := g.plane.Config()
+	if active.Site(options.Site) == nil {
+		return nil, fmt.Errorf("site ID %d is not in the inventory of version %d", options.Site, active.Version)
+	}
+	g.database = linkstate.New(linkstate.Options{
+		Conventional:  options.Strategy == selector.StrategyConventional,
+		GetUplinkRate: func(uplink mesh.UplinkIndex) units.Rate { return g.flows.UplinkRate(uplink) },
+	})
+	g.prober = probe.New(now, probe.Options{
+		Site: options.Site, Config: active, TickInterval: g.tickInterval, Random: random, Sender: links,
+		Conventional:   options.Strategy == selector.StrategyConventional,
+		NewObserver:    g.database.NewObserver,
+		OnStateChange:  g.handlePathState,
+		OnCheckPassed:  func() { g.selector.HandleCheckPassed() },
+		OnUplinkChange: g.handleUplinkState,
+		OnPeerVersion:  g.plane.ObservePeerVersion,
+	})
+	g.transport, err = transport.New(now, transport.Options{
+		Site: options.Site, Key: options.Key, Config: active, Random: source,
+		Sender: options.Sender, Handler: links, Router: g.prober,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start transport: %w", err)
+	}
+	g.selector = selector.New(now, selector.Options{
+		Strategy: options.Strategy, Config: active, Random: random,
+		Prober: g.prober, Database: g.database, Sender: g.transport,
+	})
+	g.flows = flow.NewTable(now, flow.Options{
+		Site: options.Site, Config: active, Random: source,
+		Selector: g.selector, Sender: g.transport, Router: g.prober, OnEvent: options.OnFlowEvent,
+	})
+	g.selector.SetFlowTable(g.flows)
+	g.applyState(now, g.plane.State())
+	g.setStandingProbes(now, active)
+	g.activateServiceSites(now, active)
+	return g, nil
+}
+
+// Flows returns the flow table.
+func (g *Gateway) Flows() *flow.Table { return g.flows }
+
+// ConfigPlane returns the component that edits and replicates the configuration.
+func (g *Gateway) ConfigPlane() *configplane.Plane { return g.plane }
+
+// Transport returns the transport layer.
+func (g *Gateway) Transport() *transport.Transport { return g.transport }
+
+// Config returns the active configuration.
+func (g *Gateway) Config() *config.Config { return g.plane.Config() }
+
+// Receive processes one datagram.
+func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
+	g.detectStall(now)
+	g.transport.Receive(now, datagram)
+}
+
+// Advance does the work that is due. Each component runs after those whose results
+// it consumes, so that a verdict, the moves and their bindings take one wake-up.
+func (g *Gateway) Advance(now mesh.Time) {
+	g.detectStall(now)
+	if now >= g.nextTickTime {
+		tickTime := now.Add(-(now.Sub(g.nextTickTime) % g.tickInterval))
+		g.nextTickTime = tickTime.Add(g.tickInterval)
+		g.prober.Tick(now, tickTime)
+		g.database.Tick(now, g.prober)
+		g.selector.Tick(now)
+	}
+	g.prober.Advance(now)
+	g.selector.Advance(now)
+	g.prober.Advance(now) // sends the checks that the selector started
+	g.flows.Advance(now)
+	g.plane.Advance(now)
+	g.transport.Advance(now)
+}
+
+// NextDeadline returns the latest time at which Advance must be called.
+func (g *Gateway) NextDeadline() mesh.Time {
+	return min(g.nextTickTime, g.prober.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.transport.NextDeadline())
+}
+
+// SetUplinkPresent applies the kernel's link state of a local uplink.
+func (g *Gateway) SetUplinkPresent(now mesh.Time, uplink mesh.UplinkIndex, isPresent bool) {
+	g.prober.SetUplinkPresent(now, uplink, isPresent)
+}
+
+// SetUplinkDrained sets whether both ends move flows off a local uplink, as their dwell times allow.
+func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrained bool) {
+	g.prober.SetUplinkDrained(uplink, isDrained)
+}
+
+// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it blames no link.
+func (g *Gateway) detectStall(now mesh.Time) {
+	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
+		g.prober.HandleStall(now)
+		g.emitEvent(Event{Kind: EventStall, Time: now, Duration: idleTime})
+	}
+	g.lastRunTime = now
+}
+
+func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
+	g.transport.SetConfig(now, next)
+	g.prober.SetConfig(now, next)
+	g.selector.SetConfig(now, next)
+	g.flows.SetConfig(now, next)
+	g.setStandingProbes(now, next)
+	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
+}
+
+func (g *Gateway) applyState(now mesh.Time, state configplane.State) {
+	g.selector.SetEnabled(now, state != configplane.StateCatchingUp)
+	g.flows.SetProvisional(state == configplane.StateProvisional)
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/selector"
+)
+
+const (
+	// maxRelayNeighborCount bounds the other relays that one relay probes at probe.RateIntense.
+	maxRelayNeighborCount = 12
+	// maxStartupSiteCount bounds the service sites that a gateway measures before it has flows to them.
+	maxStartupSiteCount = 16
+)
+
+// setStandingProbes sets the paths that are probed regardless of traffic: those to the home relays,
+// which signal and relay for this site; those between replicas; and those between relays, whose
+// many samples reveal light loss on their regions' trunks even when they have few other peers.
+func (g *Gateway) setStandingProbes(now mesh.Time, active *config.Config) {
+	for _, monitor := range g.prober.Monitors() {
+		g.prober.SetBaseRate(monitor, probe.RateNone)
+	}
+	for _, relay := range active.HomeRelays(g.site) {
+		g.setUnmeteredRate(now, active.Site(relay), probe.RateNormal)
+		g.setKeepalives(now, active.Site(relay))
+	}
+	if active.IsReplica(g.site) {
+		for _, replica := range active.Replicas() {
+			g.setUnmeteredRate(now, active.Site(replica), probe.RateNormal)
+		}
+	}
+	relays := active.Relays()
+	if ownIndex := slices.Index(relays, g.site); ownIndex >= 0 {
+		for offset := 1; offset < min(len(relays), maxRelayNeighborCount+1); offset++ {
+			g.setUnmeteredRate(now, active.Site(relays[(ownIndex+offset)%len(relays)]), g.getRelayRate())
+		}
+	}
+}
+
+func (g *Gateway) getRelayRate() probe.Rate {
+	if g.strategy == selector.StrategyConventional {
+		return probe.RateNormal
+	}
+	return probe.RateIntense
+}
+
+func (g *Gateway) setUnmeteredRate(now mesh.Time, site *config.Site, rate probe.Rate) {
+	for path, attributes := range g.prober.Tunnels(site) {
+		if attributes.MeteredCount == 0 {
+			g.prober.SetBaseRate(g.prober.MonitorPath(now, path), rate)
+		}
+	}
+}
+
+// setKeepalives keeps one tunnel from each metered local uplink to an unmetered uplink of relay open.
+func (g *Gateway) setKeepalives(now mesh.Time, relay *config.Site) {
+	var covered mesh.UplinkSet
+	for path := range g.prober.Tunnels(relay) {
+		if g.prober.Site().Uplinks[path.Local].Metered && !relay.Uplinks[path.Remote].Metered && !covered.Contains(path.Local) {
+			covered = covered.With(path.Local, true)
+			g.prober.SetBaseRate(g.prober.MonitorPath(now, path), probe.RateKeepalive)
+		}
+	}
+}
+
+// activateServiceSites starts measuring the likeliest destinations, so that their first flows need not take the default path.
+func (g *Gateway) activateServiceSites(now mesh.Time, active *config.Config) {
+	initialPeerCount := len(g.prober.Peers())
+	for service := range active.Services() {
+		for _, site := range service.Sites {
+			if len(g.prober.Peers())-initialPeerCount >= maxStartupSiteCount {
+				return
+			}
+			g.prober.ActivatePeer(now, site, now.Add(selector.PeerIdleTimeout))
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Status summarizes a gateway.
+type Status struct {
+	Site     *config.Site
+	Strategy selector.Strategy
+	Uptime   time.Duration
+	Uplinks  []UplinkStatus // indexed like Site.Uplinks
+	PathCounts
+	PeerCount, ReachablePeerCount int
+}
+
+// UplinkStatus summarizes a local uplink.
+type UplinkStatus struct {
+	IsDown, IsSuspect, IsDrained bool
+	Rate                         units.Rate // of the owned and the inbound flows
+	PathCounts
+}
+
+// PathCounts counts monitored paths by verdict. A path without a verdict is in PathCount only.
+type PathCounts struct {
+	PathCount, LivePathCount, FailedPathCount int
+}
+
+func (c *PathCounts) addMonitor(monitor *probe.Monitor) {
+	c.PathCount++
+	if monitor.State() == probe.StateAlive {
+		c.LivePathCount++
+	} else if monitor.State() >= probe.StateDown {
+		c.FailedPathCount++
+	}
+}
+
+// Peer summarizes a remote site.
+type Peer struct {
+	Site     mesh.SiteID
+	Version  uint64
+	ProofAge time.Duration // since the start of the latest completed round trip; 0 if there was none
+	Latency  time.Duration // of the path that control messages take; 0 if there is none
+	PathCounts
+}
+
+// GetStatus returns the gateway's summary.
+func (g *Gateway) GetStatus(now mesh.Time) Status {
+	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime), PeerCount: len(g.prober.Peers())}
+	verdicts := g.prober.UplinkStatus()
+	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
+		status.Uplinks = append(status.Uplinks, UplinkStatus{
+			IsDown: verdicts.Down.Contains(index), IsDrained: verdicts.Drained.Contains(index),
+			IsSuspect: g.prober.IsUplinkSuspect(index), Rate: g.flows.UplinkRate(index),
+		})
+	}
+	for _, monitor := range g.prober.Monitors() {
+		status.addMonitor(monitor)
+		status.Uplinks[monitor.Path.Local].addMonitor(monitor)
+	}
+	for _, peer := range g.prober.Peers() {
+		if peer.IsReachable() {
+			status.ReachablePeerCount++
+		}
+	}
+	return status
+}
+
+// ListPeers returns the peers in the order of their site IDs.
+func (g *Gateway) ListPeers(now mesh.Time) []Peer {
+	peers := make([]Peer, 0, len(g.prober.Peers()))
+	for _, probed := range g.prober.Peers() {
+		peer := Peer{Site: probed.Site.ID, Version: probed.Version}
+		if probed.LastProofTime() != 0 {
+			peer.ProofAge = now.Sub(probed.LastProofTime())
+		}
+		_, peer.Latency, _ = g.prober.SelectControlPath(now, peer.Site, 0)
+		for _, monitor := range probed.Monitors() {
+			peer.addMonitor(monitor)
+		}
+		peers = append(peers, peer)
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Compare(a.Site, b.Site) })
+	return peers
+}
+
+// ListPaths returns the monitored paths to site, or to all peers if site is 0.
+func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []selector.PathStatus {
+	monitors := g.prober.Monitors()
+	if site != 0 {
+		monitors = g.prober.FindPeer(site).Monitors()
+	}
+	paths := make([]selector.PathStatus, len(monitors))
+	for index, monitor := range monitors {
+		paths[index] = g.selector.DescribePath(now, monitor)
+	}
+	return paths
+}
+
+// ExplainFlow evaluates the paths to destination under flowPolicy, without side effects.
+func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) selector.Explanation {
+	return g.selector.Explain(now, destination, flowPolicy)
+}
+
+// PredictedMove is the effect of a configuration on the owned flows with one policy and path.
+type PredictedMove struct {
+	Policy    string
+	Path      mesh.Path
+	FlowCount int
+	// Decision has the reason mesh.ReasonUnreachable if the flows would lose every permitted path.
+	Decision mesh.Decision
+}
+
+// PreviewConfig returns the owned flows that the policies of next would move, by the current measurements.
+func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedMove {
+	var moves []PredictedMove
+	for group := range g.flows.Groups() {
+		nextPolicy := cmp.Or(next.Policies.ByID(group.Policy.ID), next.Policies.Default())
+		decision, wouldMove := g.selector.PreviewMove(now, group.Path, nextPolicy)
+		if _, movesAnyway := g.selector.PreviewMove(now, group.Path, group.Policy); wouldMove && !movesAnyway {
+			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})
+		}
+	}
+	return moves
+}

@@ -1,0 +1,112 @@
+package linkstate
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// sustainedSpan is how long a rise in latency must last before it is a breach and not a spike.
+	sustainedSpan = 240 * time.Millisecond
+	// minJitterSampleCount is the shortest run of delay differences that is tested for a rise in jitter.
+	minJitterSampleCount = 8
+	// rootMeanFactor converts the squared mean of the square roots of half-normal values to their mean.
+	rootMeanFactor = 1.18
+)
+
+type delayEntry = probe.Entry[probe.DelaySample]
+
+// addDelayMeans sets the latency and jitter variables to their means over the window.
+func (e *Estimate) addDelayMeans(entries []delayEntry) {
+	if e.SampleCount = len(entries); e.SampleCount == 0 {
+		return
+	}
+	e.OldestTime = min(e.OldestTime, entries[0].Time)
+	var latency moments
+	var jitter [2]moments
+	for index, entry := range entries {
+		latency.add(float64(entry.Sample.RoundTripMs))
+		e.Metrics.LatencyMaxMs = max(e.Metrics.LatencyMaxMs, float64(entry.Sample.RoundTripMs))
+		for direction := range jitter {
+			if differenceMs, ok := getDelayDifference(entries, index, direction); ok {
+				jitter[direction].add(differenceMs)
+			}
+		}
+	}
+	e.Metrics.LatencyMs, e.Metrics.LatencyStddevMs = latency.mean(), latency.stddev()
+	e.Metrics.JitterMs = max(jitter[0].mean(), jitter[1].mean())
+}
+
+// getDelayDifference returns by how much the inbound (direction 0) or outbound (1)
+// one-way delay of entries[index] differs from the one before. ok is false if it has no new value.
+func getDelayDifference(entries []delayEntry, index, direction int) (differenceMs float64, ok bool) {
+	if index == 0 {
+		return 0, false
+	}
+	current, previous := &entries[index], &entries[index-1]
+	subtract := func(a, b wire.Timestamp) float64 { return math.Abs(probe.ToMilliseconds(a.Sub(b))) }
+	if direction == 0 {
+		return subtract(current.Sample.Inbound, previous.Sample.Inbound), true
+	}
+	// Two probes that echo the same one repeat its outbound delay.
+	return subtract(current.Sample.Outbound, previous.Sample.Outbound), current.Time != previous.Time
+}
+
+// addDelayTrends sets LowerBound and Latest, and raises Metrics where the newest samples are significantly worse than the window.
+func (e *Estimate) addDelayTrends(entries []delayEntry) {
+	lastIndex := len(entries) - 1
+	if lastIndex < 0 {
+		return
+	}
+	noiseMs := 1.5 * e.Metrics.JitterMs
+	e.Latest.LatencyMs = float64(entries[lastIndex].Sample.RoundTripMs) - noiseMs
+	if sustainedMs, ok := findSustainedLatency(entries); ok {
+		meanBoundMs := e.Metrics.LatencyMs - 3*e.Metrics.LatencyStddevMs/math.Sqrt(float64(len(entries)))
+		e.LowerBound.LatencyMs = max(sustainedMs-noiseMs, min(meanBoundMs, sustainedMs+noiseMs))
+	}
+	for direction := range 2 {
+		e.addJitterTrend(entries, direction)
+	}
+	e.Metrics.LatencyMs = max(e.Metrics.LatencyMs, e.LowerBound.LatencyMs, e.Latest.LatencyMs-2*noiseMs)
+	e.Metrics.JitterMs = max(e.Metrics.JitterMs, e.LowerBound.JitterMs)
+}
+
+// addJitterTrend tests the newest 8, 16, 32, ... delay differences of one direction.
+// It averages their square roots, so that the two large differences of one spike weigh little.
+func (e *Estimate) addJitterTrend(entries []delayEntry, direction int) {
+	var roots moments
+	testCount := float64(minJitterSampleCount)
+	for index := len(entries) - 1; index > 0; index-- {
+		differenceMs, ok := getDelayDifference(entries, index, direction)
+		if !ok {
+			continue
+		}
+		roots.add(math.Sqrt(differenceMs))
+		if roots.count == 1 {
+			e.Latest.JitterMs = max(e.Latest.JitterMs, e.Metrics.JitterMs, differenceMs-3*e.Metrics.JitterMs)
+		}
+		if roots.count == testCount {
+			jitterMs := rootMeanFactor * roots.mean() * roots.mean()
+			e.LowerBound.JitterMs = max(e.LowerBound.JitterMs, jitterMs/(1+1.5/math.Sqrt(testCount)))
+			testCount *= 2
+		}
+	}
+}
+
+// findSustainedLatency returns the lowest of the newest round-trip times that span sustainedSpan. ok is false if the window is shorter.
+func findSustainedLatency(entries []delayEntry) (latencyMs float64, ok bool) {
+	getReplyTime := func(entry *delayEntry) mesh.Time { return entry.Time.Add(probe.FromMilliseconds(entry.Sample.HoldMs)) }
+	newest := &entries[len(entries)-1]
+	lowestMs := newest.Sample.RoundTripMs
+	for index := len(entries) - 2; index >= 0; index-- {
+		lowestMs = min(lowestMs, entries[index].Sample.RoundTripMs)
+		if getReplyTime(newest).Sub(getReplyTime(&entries[index])) >= sustainedSpan {
+			return float64(lowestMs), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,70 @@
+package linkstate
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+)
+
+// pathState is the database's part of one monitored path. It implements probe.PathObserver.
+type pathState struct {
+	database *Database
+	monitor  *probe.Monitor
+	uplink   *uplinkState
+	corridor *corridor // nil if the path is not pooled
+	member   lossMember
+
+	nextGrowthSampleTime mesh.Time
+	received, sent       findings // in the latest probe of each direction
+
+	estimate           *Estimate // allocated on first use
+	estimateExpiryTime mesh.Time
+	estimateGeneration uint32
+}
+
+// NewObserver returns the observer of a new monitor.
+func (d *Database) NewObserver(monitor *probe.Monitor) probe.PathObserver {
+	state := &pathState{database: d, monitor: monitor, uplink: &d.uplinks[monitor.Path.Local]}
+	// The samples of a relayed path cannot be attributed to a trunk.
+	if !d.options.Conventional && !monitor.Path.IsRelayed() {
+		state.corridor = state.uplink.findCorridor(monitor.RemoteTrunk)
+		state.member = lossMember{source: uint32(monitor.Path.Site), samples: &monitor.Loss}
+	}
+	return state
+}
+
+func getPathState(monitor *probe.Monitor) *pathState { return monitor.Observer.(*pathState) }
+
+func (s *pathState) crossesTrunk() bool { return s.monitor.LocalTrunk != s.monitor.RemoteTrunk }
+
+func (s *pathState) getQueuePool() *queuePool {
+	if s.crossesTrunk() {
+		return &s.uplink.trunkQueue
+	}
+	return &s.uplink.localQueue
+}
+
+// ObserveDelay implements probe.PathObserver.
+func (s *pathState) ObserveDelay(now mesh.Time, roundTrip time.Duration) {
+	s.estimateExpiryTime = 0
+	if s.corridor == nil || now < s.nextGrowthSampleTime {
+		return
+	}
+	s.nextGrowthSampleTime = now.Add(growthSampleInterval)
+	if baselineMs, ok := computeBaseline(now, s.monitor.Delay.Entries(now)); ok {
+		s.getQueuePool().addSample(now, float32(probe.ToMilliseconds(roundTrip))-baselineMs)
+	}
+}
+
+// ObserveLoss implements probe.PathObserver.
+func (s *pathState) ObserveLoss(sampleTime mesh.Time, sample probe.LossSample) {
+	s.estimateExpiryTime = 0
+	if s.corridor == nil || sample.DetectionTime.Sub(sampleTime) > maxDetectionLag {
+		return
+	}
+	s.corridor.addSample(&s.member, sample)
+	if s.crossesTrunk() {
+		s.uplink.trunk.addSample(&s.corridor.trunkMember, sample)
+	}
+}

@@ -1,0 +1,213 @@
+package probe
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// downProbeCount unanswered requests are necessary for StateDown.
+	downProbeCount = 3
+	// failureProbeCount unanswered requests are necessary for StateFailed. A path that
+	// delivers half of its round trips loses that many in a row once in a million trains.
+	failureProbeCount = 20
+	// trainInterval separates the requests of a train after the first downProbeCount.
+	trainInterval = 20 * time.Millisecond
+
+	// spikeTolerance is the sudden rise in one-way delay that causes no verdict.
+	spikeTolerance = 115 * time.Millisecond
+	// stepTolerance is the sudden rise in one-way delay that does not cause StateFailed.
+	stepTolerance = 650 * time.Millisecond
+
+	// conventionalMissCount missed probes start a check if Options.Conventional is set.
+	conventionalMissCount = 3
+	// checkGranularity is the minimum interval between two passes over the active checks.
+	checkGranularity = 2 * time.Millisecond
+	// minCheckInterval limits how often the same path is checked on demand.
+	minCheckInterval = 250 * time.Millisecond
+)
+
+// check is a train of requests on one path. The first answer ends it. The zero value is inactive.
+type check struct {
+	startTime     mesh.Time
+	silenceTime   mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
+	evidenceTime  mesh.Time // the send time of the first probe that is known to be unanswered
+	nextProbeTime mesh.Time
+	downProbeTime mesh.Time // the send time of request number downProbeCount
+	lastProbeTime mesh.Time
+	probeCount    int
+}
+
+// IsChecking reports whether a check of the path is waiting for an answer.
+func (m *Monitor) IsChecking() bool { return m.check.startTime != 0 }
+
+// IsOverdue reports whether the first request of a check has timed out.
+func (m *Monitor) IsOverdue(now mesh.Time) bool {
+	return m.IsChecking() && now.Sub(m.check.startTime) >= m.Timeout(now)
+}
+
+// LastCheckTime returns when the latest check began, or 0.
+func (m *Monitor) LastCheckTime() mesh.Time { return m.lastCheckTime }
+
+// Check tests whether the path delivers, unless a check is active or one failed a moment ago.
+// The requests leave in the next Advance.
+func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive || monitor.lastCheckTime == 0 || now.Sub(monitor.lastCheckTime) >= minCheckInterval {
+		p.startCheck(now, monitor, 0, now)
+	}
+}
+
+func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, silenceTime, evidenceTime mesh.Time) {
+	if monitor.IsChecking() || monitor.isRemoved {
+		return
+	}
+	monitor.check = check{startTime: now, silenceTime: silenceTime, evidenceTime: evidenceTime, nextProbeTime: now}
+	monitor.lastCheckTime, p.checkDeadline = now, now
+	if !monitor.isListed {
+		monitor.isListed = true
+		p.checkedMonitors = append(p.checkedMonitors, monitor)
+	}
+}
+
+// repeatCheck restarts the check of an idle path. On a path in use it only adds a request, so that the train completes.
+func (p *Prober) repeatCheck(now mesh.Time, monitor *Monitor) {
+	if monitor.isInUse() {
+		p.sendRequest(now, monitor)
+		return
+	}
+	monitor.check = check{}
+	p.startCheck(now, monitor, 0, now)
+}
+
+// missAllowance returns for how long after the first missed probe no check starts.
+func (p *Prober) missAllowance() time.Duration {
+	if p.options.Conventional {
+		return (conventionalMissCount - 1) * probeIntervals[RateNormal]
+	}
+	return 0
+}
+
+// handleOverdueProbe starts a check if the probe that the peer announced is later than the path's jitter explains.
+func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) {
+	dueTime := monitor.overdueTime.Add(-schedulingMargin)
+	if now.Sub(dueTime) <= monitor.delayMargin(now) {
+		return
+	}
+	monitor.overdueTime = mesh.Never
+	if monitor.state == StateAlive {
+		p.startCheck(now, monitor, dueTime.Add(-p.missAllowance()), now)
+		p.suspectUplink(now, monitor)
+	}
+}
+
+// reviewAcknowledgement runs after a probe arrived. It starts a check if that probe should have acknowledged more than it did.
+func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Monitor) {
+	monitor.check.silenceTime = 0
+	if monitor.state != StateAlive {
+		// The path may be back. One request proves it sooner than the schedule would.
+		if now.Sub(monitor.lastSendTime) >= minCheckInterval && monitor.rate(now) != RateNone {
+			p.sendRequest(now, monitor)
+		}
+		return
+	}
+	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance()
+	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) {
+		p.startCheck(now, monitor, 0, monitor.unacknowledgedTime)
+		p.suspectUplink(now, monitor)
+	}
+}
+
+// recordProof handles the completion of a round trip that began at echoTime, later than all before it.
+func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time) {
+	latestSendTime := echoTime.Add(wire.TimestampResolution) // echoTime is truncated
+	if latestSendTime > monitor.lastSendTime {
+		monitor.unacknowledgedTime = 0
+	} else if latestSendTime > monitor.unacknowledgedTime {
+		monitor.unacknowledgedTime = monitor.lastSendTime
+	}
+	// A round trip that began before the suspicion does not refute it.
+	if monitor.IsChecking() && (latestSendTime > monitor.check.evidenceTime || monitor.proofTime == 0) {
+		monitor.check = check{}
+		p.options.OnCheckPassed()
+	}
+	if latestSendTime > monitor.suspicionTime {
+		p.setState(now, monitor, StateAlive)
+	}
+	monitor.proofTime = echoTime
+	p.recordUplinkProof(now, monitor.Path.Local, latestSendTime)
+}
+
+// verdictTime returns when a rise of tolerance in the one-way delays no longer explains the missing packets.
+func (c *check) verdictTime(timeout, tolerance time.Duration) mesh.Time {
+	if c.silenceTime != 0 {
+		return c.silenceTime.Add(tolerance)
+	}
+	return c.evidenceTime.Add(timeout + 2*tolerance)
+}
+
+// advanceCheck sends the requests and gives the verdicts that are due, and returns the check's next deadline.
+func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
+	c, timeout := &monitor.check, monitor.Timeout(now)
+	p.sendTrain(now, monitor, timeout)
+	deadline := c.nextProbeTime
+
+	// The conventional strategy gives no verdict on a path in use before its train is complete.
+	if c.probeCount >= downProbeCount && (!p.options.Conventional || !monitor.isInUse()) {
+		downTime := max(c.downProbeTime.Add(timeout), c.verdictTime(timeout, spikeTolerance))
+		if now < downTime {
+			return min(deadline, downTime)
+		}
+		p.markDown(now, monitor, c.evidenceTime)
+		if !monitor.isInUse() {
+			monitor.check = check{}
+			return mesh.Never
+		}
+	}
+	if c.probeCount < failureProbeCount {
+		return deadline
+	}
+	if failureTime := max(c.lastProbeTime.Add(timeout), c.verdictTime(timeout, stepTolerance)); now < failureTime {
+		return failureTime
+	}
+	p.markDown(now, monitor, c.evidenceTime)
+	monitor.check = check{}
+	p.setState(now, monitor, StateFailed)
+	return mesh.Never
+}
+
+// sendTrain sends the requests of the check that are due. A path in use gets downProbeCount at
+// once and the rest of the train if they time out. An idle path gets one first, which usually suffices.
+func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duration) {
+	c := &monitor.check
+	burstCount, trainCount := 1, downProbeCount
+	if monitor.isInUse() {
+		burstCount, trainCount = downProbeCount, failureProbeCount
+	}
+	for c.probeCount < trainCount {
+		switch {
+		case c.probeCount == burstCount:
+			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout))
+		case c.probeCount >= downProbeCount:
+			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
+		}
+		if now < c.nextProbeTime {
+			return
+		}
+		p.sendRequest(now, monitor)
+		c.lastProbeTime = now
+		if c.probeCount++; c.probeCount == downProbeCount {
+			c.downProbeTime = now
+		}
+	}
+	c.nextProbeTime = mesh.Never
+}
+
+// markDown sets StateDown, unless the path has a verdict already. Only a round trip that begins after suspicionTime reverses it.
+func (p *Prober) markDown(now mesh.Time, monitor *Monitor, suspicionTime mesh.Time) {
+	if monitor.state < StateDown {
+		monitor.suspicionTime = suspicionTime
+		p.setState(now, monitor, StateDown)
+	}
+}

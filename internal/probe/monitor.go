@@ -1,0 +1,154 @@
+package probe
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// State is the verdict on a path.
+type State uint8
+
+const (
+	// StateUnknown means that no probe has been answered or has timed out yet.
+	StateUnknown State = iota
+	// StateAlive means that no verdict has followed the latest completed round trip.
+	StateAlive
+	// StateDown means that the path stopped answering. This verdict is fast, and a
+	// large step in delay also causes it, so it does not override the dwell time.
+	StateDown
+	// StateFailed means that a whole probe train went unanswered. It overrides the dwell time.
+	StateFailed
+)
+
+func (s State) String() string { return [...]string{"unknown", "alive", "down", "failed"}[s] }
+
+const (
+	// initialTimeout applies until a path's round-trip time is known.
+	initialTimeout = 300 * time.Millisecond
+	// schedulingMargin is the allowance for the timer and scheduling latency of both ends.
+	schedulingMargin = 20 * time.Millisecond
+	// timeoutSampleCount is the number of latest round trips from which timeouts follow.
+	timeoutSampleCount = 8
+)
+
+// Monitor holds the probe schedule, samples and verdict of one path. Its exported fields are read-only.
+type Monitor struct {
+	// Tick reads these three times of every monitor, so they share a cache line.
+	nextSendTime mesh.Time
+	overdueTime  mesh.Time // when the peer's next probe counts as missed; mesh.Never if it announced none
+	inbound      inboundState
+	outbound     outboundState
+
+	Path mesh.Path
+	Attributes
+	Peer     *Peer
+	Observer PathObserver
+	Delay    Window[DelaySample]
+	Loss     Window[LossSample]
+
+	state              State
+	sequenceNumber     uint16        // of the latest probe sent
+	roundTrip          time.Duration // the latest, of any age: for timeouts, never for decisions
+	proofTime          mesh.Time     // the start of the latest completed round trip
+	suspicionTime      mesh.Time     // see markDown
+	outageEndTime      mesh.Time
+	lastSendTime       mesh.Time
+	unacknowledgedTime mesh.Time // the send time of a probe that no echo covers yet; 0 if none
+	lastCheckTime      mesh.Time
+	check              check
+	demand             demand
+	isListed           bool // in Prober.checkedMonitors
+	isRemoved          bool
+}
+
+// MonitorPath returns the monitor of path, which it creates if necessary.
+// It returns nil if the inventory has no such path.
+func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
+	peer := p.peersByID[path.Site]
+	for _, monitor := range peer.Monitors() {
+		if monitor.Path == path {
+			return monitor
+		}
+	}
+	attributes, ok := p.DescribePath(path)
+	if !ok {
+		return nil
+	}
+	if peer == nil {
+		peer = &Peer{Site: p.config.Site(path.Site)}
+		p.peersByID[path.Site] = peer
+		p.peers = append(p.peers, peer)
+	}
+	monitor := &Monitor{
+		Path: path, Attributes: attributes, Peer: peer,
+		nextSendTime: p.drawSendTime(RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
+	}
+	monitor.Observer = p.options.NewObserver(monitor)
+	peer.monitors = append(peer.monitors, monitor)
+	p.monitors = append(p.monitors, monitor)
+	return monitor
+}
+
+// State returns the verdict on the path.
+func (m *Monitor) State() State { return m.state }
+
+// ProofTime returns the start of the latest completed round trip, or 0.
+func (m *Monitor) ProofTime() mesh.Time { return m.proofTime }
+
+// IsProven reports whether the path may take a flow at now (P3).
+func (m *Monitor) IsProven(now mesh.Time) bool {
+	return m.state == StateAlive && now.Sub(m.proofTime) < mesh.MaxProofAge
+}
+
+// HasProofSince reports whether a round trip that began at or after startTime has completed.
+func (m *Monitor) HasProofSince(startTime mesh.Time) bool {
+	return m.proofTime.Add(wire.TimestampResolution) > startTime // proofTime is truncated
+}
+
+// OutageEndTime returns when the path last recovered from an outage that other paths to the peer did not share.
+func (m *Monitor) OutageEndTime() mesh.Time { return m.outageEndTime }
+
+// Timeout returns the time after which the reply to a request is overdue.
+func (m *Monitor) Timeout(now mesh.Time) time.Duration {
+	if m.proofTime == 0 {
+		return initialTimeout
+	}
+	return m.roundTrip + m.delayMargin(now)
+}
+
+// delayMargin returns by how much a packet may be later than the previous one without being overdue.
+func (m *Monitor) delayMargin(now mesh.Time) time.Duration {
+	entries := m.Delay.Entries(now)
+	if len(entries) < timeoutSampleCount/2 {
+		return schedulingMargin + m.roundTrip/2
+	}
+	entries = entries[max(0, len(entries)-timeoutSampleCount):]
+	lowest, highest := entries[0].Sample.RoundTripMs, entries[0].Sample.RoundTripMs
+	for _, entry := range entries[1:] {
+		lowest, highest = min(lowest, entry.Sample.RoundTripMs), max(highest, entry.Sample.RoundTripMs)
+	}
+	return schedulingMargin + FromMilliseconds(highest-lowest)
+}
+
+func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {
+	previous, peer := monitor.state, monitor.Peer
+	if state == previous {
+		return
+	}
+	monitor.state = state
+	switch {
+	case previous == StateAlive:
+		peer.aliveCount--
+	case state == StateAlive:
+		if peer.aliveCount++; peer.aliveCount == 1 {
+			peer.reachableTime = now
+		}
+		// After a restart or a partition all paths to the peer return together, and none is the worse for it.
+		if monitor.proofTime != 0 && now.Sub(peer.reachableTime) > mesh.MaxProofAge {
+			monitor.outageEndTime = now
+		}
+	}
+	p.options.OnStateChange(now, monitor)
+}

@@ -1,0 +1,207 @@
+// Package probe measures paths and decides whether they deliver.
+//
+// Both ends of a path send probes on their own schedules. Each probe echoes the
+// newest one received and announces when the next is due, so one packet per
+// interval in each direction gives both ends latency, jitter, loss and a proof of
+// liveness. A probe that is overdue or unacknowledged starts a check, a train of
+// requests that ends in a proof or a verdict (check.go). Misses on several paths
+// of one uplink give a verdict for the whole uplink (uplink.go).
+//
+// The package does no I/O and is not safe for concurrent use.
+package probe
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Sender transmits a message once on path, and reports whether it could.
+type Sender interface {
+	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
+}
+
+// PathObserver pools the samples of one path, and produces and consumes the reports that its probes carry.
+type PathObserver interface {
+	ObserveDelay(now mesh.Time, roundTrip time.Duration)
+	ObserveLoss(sampleTime mesh.Time, sample LossSample)
+	// ObserveReport receives the peer's report, which was sent after minSendTime.
+	ObserveReport(minSendTime mesh.Time, report *wire.Report)
+	BuildReport(now mesh.Time) wire.Report
+}
+
+// Options configures a Prober. Every field but Conventional is required.
+type Options struct {
+	Site         mesh.SiteID
+	Config       *config.Config
+	TickInterval time.Duration
+	Random       *rand.Rand
+	Sender       Sender
+	// Conventional starts a check after three missed probes instead of one, and gives no uplink verdicts.
+	Conventional bool
+
+	NewObserver func(monitor *Monitor) PathObserver
+	// The callbacks must not call the Prober.
+	OnStateChange  func(now mesh.Time, monitor *Monitor)
+	OnCheckPassed  func()
+	OnUplinkChange func(now mesh.Time, uplink mesh.UplinkIndex, isUp bool)
+	OnPeerVersion  func(now mesh.Time, site mesh.SiteID, version uint64)
+}
+
+// Prober schedules the probes of one gateway and holds their results.
+type Prober struct {
+	options Options
+	config  *config.Config
+	site    *config.Site
+
+	peersByID map[mesh.SiteID]*Peer
+	peers     []*Peer
+	monitors  []*Monitor
+	uplinks   [mesh.MaxUplinks]uplinkState
+	status    wire.UplinkStatus
+
+	checkedMonitors []*Monitor // a superset of the monitors with an active check
+	checkDeadline   mesh.Time
+
+	tickTime   mesh.Time // the scheduled time of the latest tick
+	resumeTime mesh.Time // the start, or the end of the latest stall
+	buffer     []byte
+}
+
+// New returns a Prober whose first tick is at now. options.Config must contain options.Site.
+func New(now mesh.Time, options Options) *Prober {
+	return &Prober{
+		options:       options,
+		config:        options.Config,
+		site:          options.Config.Site(options.Site),
+		peersByID:     make(map[mesh.SiteID]*Peer),
+		checkDeadline: mesh.Never,
+		tickTime:      now,
+		resumeTime:    now,
+	}
+}
+
+// Site returns the inventory entry of the local site.
+func (p *Prober) Site() *config.Site { return p.site }
+
+// Monitors returns the monitors of all peers. The slice is valid until the next Tick or SetConfig.
+func (p *Prober) Monitors() []*Monitor { return p.monitors }
+
+// SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
+func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
+	p.config = next
+	if site := next.Site(p.options.Site); site != nil {
+		p.site = site
+	}
+	for _, monitor := range p.monitors {
+		if attributes, ok := p.DescribePath(monitor.Path); !ok || attributes != monitor.Attributes {
+			p.setState(now, monitor, StateUnknown)
+			monitor.isRemoved = true
+		}
+	}
+	p.deleteRemovedMonitors()
+	for _, peer := range p.peers {
+		peer.Site = next.Site(peer.Site.ID)
+		if peer.activeUntil > now {
+			p.addUnmeteredTunnels(now, peer.Site)
+		}
+	}
+}
+
+// Tick sends the scheduled probes and looks for overdue ones. tickTime is the scheduled time of this tick.
+func (p *Prober) Tick(now, tickTime mesh.Time) {
+	p.tickTime = tickTime
+	hasRemovals := false
+	for _, monitor := range p.monitors {
+		if now > monitor.overdueTime {
+			p.handleOverdueProbe(now, monitor)
+		}
+		if now >= monitor.nextSendTime {
+			p.sendScheduledProbe(now, monitor)
+			hasRemovals = hasRemovals || monitor.isRemoved
+		}
+		if now >= monitor.inbound.settleTime {
+			monitor.recordLoss(now, LossSample{Inbound: monitor.inbound.settleGaps()})
+		}
+	}
+	if hasRemovals {
+		p.deleteRemovedMonitors()
+	}
+}
+
+// Advance runs the checks that are due.
+func (p *Prober) Advance(now mesh.Time) {
+	if now < p.checkDeadline {
+		return
+	}
+	deadline := mesh.Never
+	for index := range p.uplinks {
+		deadline = min(deadline, p.advanceUplinkCheck(now, mesh.UplinkIndex(index)))
+	}
+	p.checkedMonitors = slices.DeleteFunc(p.checkedMonitors, func(monitor *Monitor) bool {
+		if monitor.IsChecking() {
+			deadline = min(deadline, p.advanceCheck(now, monitor))
+		}
+		monitor.isListed = monitor.IsChecking()
+		return !monitor.isListed
+	})
+	p.checkDeadline = max(deadline, now.Add(checkGranularity))
+}
+
+// NextDeadline returns when Advance next has work.
+func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
+
+// HandleStall discards all evidence of failure, because the gateway did not run for a
+// while and may have missed packets. Call it before the queued packets are handled.
+func (p *Prober) HandleStall(now mesh.Time) {
+	p.resumeTime = now
+	for index := range p.uplinks {
+		p.uplinks[index].check = uplinkCheck{}
+	}
+	for _, monitor := range p.monitors {
+		monitor.overdueTime, monitor.unacknowledgedTime = mesh.Never, 0
+		monitor.inbound.discardGaps()
+		if monitor.state == StateFailed {
+			p.setState(now, monitor, StateDown)
+		}
+		if monitor.IsChecking() || monitor.isInUse() {
+			monitor.check = check{}
+			p.Check(now, monitor)
+		}
+	}
+}
+
+// IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
+func (p *Prober) IsIsolated(now mesh.Time) bool {
+	lastArrivalTime := mesh.Time(0)
+	for index := range p.uplinks {
+		lastArrivalTime = max(lastArrivalTime, p.uplinks[index].lastArrivalTime)
+	}
+	return p.ProbingDuration(now, lastArrivalTime) > mesh.MaxMeasurementAge
+}
+
+// ProbingDuration returns for how long after since the gateway has probed without a stall.
+func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
+	return min(now, p.tickTime).Sub(max(since, p.resumeTime))
+}
+
+func (p *Prober) deleteRemovedMonitors() {
+	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
+	for _, monitor := range p.monitors {
+		if monitor.isRemoved {
+			monitor.check = check{}
+			monitor.Peer.monitors = slices.DeleteFunc(monitor.Peer.monitors, isRemoved)
+		}
+	}
+	p.monitors = slices.DeleteFunc(p.monitors, isRemoved)
+	p.peers = slices.DeleteFunc(p.peers, func(peer *Peer) bool {
+		if len(peer.monitors) == 0 {
+			delete(p.peersByID, peer.Site.ID)
+		}
+		return len(peer.monitors) == 0
+	})
+}

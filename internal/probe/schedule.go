@@ -1,0 +1,137 @@
+package probe
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Rate is a class of probe frequency. Both ends of a path send at the higher of their two rates.
+type Rate uint8
+
+const (
+	// RateNone is for paths that are only checked on demand.
+	RateNone Rate = iota
+	// RateKeepalive keeps the tunnels from an idle metered uplink to the home relays usable.
+	RateKeepalive
+	// RateNormal is for every path in use and every unmetered tunnel to an active peer.
+	RateNormal
+	// RateFast is for paths with critical flows.
+	RateFast
+	// RateIntense is for paths whose SLA is in doubt, and for the tunnels between relays.
+	RateIntense
+)
+
+var probeIntervals = [...]time.Duration{
+	RateNone:      time.Second, // how often an idle monitor is tested for removal
+	RateKeepalive: 2 * time.Second,
+	RateNormal:    time.Second,
+	RateFast:      150 * time.Millisecond,
+	RateIntense:   50 * time.Millisecond,
+}
+
+// demand records who needs a path to be probed, and how often.
+type demand struct {
+	baseRate      Rate // see SetBaseRate
+	flowRate      Rate // see SetFlowRate
+	boostRate     Rate // see BoostRate
+	peerRate      Rate // requested by the peer's latest probe
+	isInUseByPeer bool
+	boostEndTime  mesh.Time
+}
+
+// SetBaseRate sets the rate at which the path is probed regardless of traffic.
+func (p *Prober) SetBaseRate(monitor *Monitor, rate Rate) {
+	monitor.demand.baseRate = rate
+	p.advanceSchedule(monitor, rate)
+}
+
+// SetFlowRate sets the rate that the flows owned on the path need. RateNone means that there are none.
+func (p *Prober) SetFlowRate(monitor *Monitor, rate Rate) {
+	monitor.demand.flowRate = rate
+	p.advanceSchedule(monitor, rate)
+}
+
+// BoostRate probes the path at rate or faster for duration. It does not replace an active boost of a higher rate.
+func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
+	if now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
+		return
+	}
+	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration)
+	p.advanceSchedule(monitor, rate)
+}
+
+// Expedite sends an additional probe now, so that the peer gets a changed report without delay.
+func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive && monitor.rate(now) >= RateNormal {
+		p.sendProbe(now, monitor, mesh.Routine, false)
+	}
+}
+
+func (m *Monitor) isInUse() bool { return m.demand.flowRate != RateNone }
+
+// CarriesFlows reports whether either end owns flows on the path.
+func (m *Monitor) CarriesFlows() bool { return m.isInUse() || m.demand.isInUseByPeer }
+
+// localRate returns the rate that this end needs.
+func (m *Monitor) localRate(now mesh.Time) Rate {
+	rate := max(m.demand.baseRate, m.demand.flowRate)
+	if now < m.demand.boostEndTime {
+		rate = max(rate, m.demand.boostRate)
+	}
+	if rate < RateNormal && m.MeteredCount == 0 && !m.Path.IsRelayed() && now < m.Peer.activeUntil {
+		return RateNormal
+	}
+	return rate
+}
+
+// rate returns the rate at which this end sends.
+func (m *Monitor) rate(now mesh.Time) Rate {
+	rate := m.localRate(now)
+	if now.Sub(m.inbound.arrivalTime) < WindowDuration {
+		rate = max(rate, m.demand.peerRate)
+	}
+	if m.state != StateAlive && rate != RateNone && !m.isInUse() {
+		return RateNormal
+	}
+	return rate
+}
+
+// advanceSchedule moves the next probe forward if it is more than one interval of rate away.
+func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
+	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > probeIntervals[rate] {
+		monitor.nextSendTime = min(monitor.nextSendTime, p.drawSendTime(rate))
+	}
+}
+
+// drawSendTime returns a random tick within one interval of rate. Random phases
+// spread an uplink's probes evenly, so that its failure is noticed early.
+func (p *Prober) drawSendTime(rate Rate) mesh.Time {
+	tickCount := 1 + p.options.Random.Int64N(p.countTicks(rate))
+	return p.tickTime.Add(time.Duration(tickCount) * p.options.TickInterval)
+}
+
+// countTicks returns the interval of rate in whole ticks.
+func (p *Prober) countTicks(rate Rate) int64 {
+	return max(1, int64(probeIntervals[rate]/p.options.TickInterval))
+}
+
+// sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
+func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
+	rate := monitor.rate(now)
+	if rate < monitor.outbound.rate {
+		// Paths that slow down together must not stay in phase.
+		monitor.nextSendTime = p.drawSendTime(rate)
+	} else {
+		monitor.nextSendTime = p.tickTime.Add(time.Duration(p.countTicks(rate)) * p.options.TickInterval)
+	}
+	switch {
+	case rate != RateNone && monitor.state != StateAlive:
+		p.sendRequest(now, monitor)
+	case rate != RateNone || monitor.outbound.rate != RateNone: // the last probe announces that none follows
+		p.sendProbe(now, monitor, mesh.Routine, false)
+	default:
+		lastUseTime := max(monitor.inbound.arrivalTime, monitor.lastCheckTime)
+		monitor.isRemoved = now.Sub(lastUseTime) > WindowDuration
+	}
+}

@@ -1,0 +1,245 @@
+package probe
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// An uplink check tests the paths to the nearest peers, which time out first,
+	// and to random others, so that a failure of the nearest ones alone gives no verdict.
+	nearestTestCount = 4
+	randomTestCount  = 2
+	// verdictPeerCount peers must be overdue for a verdict on an uplink, or all if it has fewer, but never one alone.
+	verdictPeerCount = 3
+	// uplinkTestLead is how long before the earliest verdict the paths are tested. Until then routine probes can end the check.
+	uplinkTestLead = 90 * time.Millisecond
+)
+
+// uplinkState pools the liveness evidence of all paths on one local uplink.
+type uplinkState struct {
+	lastArrivalTime mesh.Time
+	lastProofTime   mesh.Time
+	downTime        mesh.Time // of the latest verdict
+	check           uplinkCheck
+}
+
+// uplinkCheck tests whether the miss on one path has its cause in the local uplink. The zero value is inactive.
+type uplinkCheck struct {
+	evidenceTime mesh.Time // a round trip that begins after it, on any path, ends the check
+	verdictTime  mesh.Time // the earliest
+	isSilent     bool      // the evidence is a missed arrival, so any arrival ends the check
+	tested       []*Monitor
+}
+
+// UplinkStatus returns the local uplinks that are down or drained.
+func (p *Prober) UplinkStatus() wire.UplinkStatus { return p.status }
+
+// IsUplinkSuspect reports whether a check is testing the paths of uplink.
+func (p *Prober) IsUplinkSuspect(uplink mesh.UplinkIndex) bool {
+	return len(p.uplinks[uplink].check.tested) > 0
+}
+
+// SetUplinkDrained announces to all peers whether uplink is being drained.
+func (p *Prober) SetUplinkDrained(uplink mesh.UplinkIndex, isDrained bool) {
+	p.status.Drained = p.status.Drained.With(uplink, isDrained)
+}
+
+// SetUplinkPresent applies the kernel's link state of uplink.
+func (p *Prober) SetUplinkPresent(now mesh.Time, uplink mesh.UplinkIndex, isPresent bool) {
+	if !isPresent {
+		p.setUplinkDown(now, uplink)
+	}
+	for _, monitor := range p.monitors {
+		switch {
+		case monitor.Path.Local != uplink:
+		case !isPresent:
+			p.setState(now, monitor, StateFailed)
+		case monitor.rate(now) != RateNone:
+			p.sendRequest(now, monitor)
+		}
+	}
+}
+
+// FindUplinkStatus returns whether any uplink on the path of monitor is down, and whether any is drained.
+func (p *Prober) FindUplinkStatus(monitor *Monitor) (isDown, isDrained bool) {
+	path := monitor.Path
+	addUplink := func(status wire.UplinkStatus, uplink mesh.UplinkIndex) {
+		isDown, isDrained = isDown || status.Down.Contains(uplink), isDrained || status.Drained.Contains(uplink)
+	}
+	addUplink(p.status, path.Local)
+	addUplink(monitor.Peer.Uplinks, path.Remote)
+	if path.IsRelayed() {
+		if relay := p.peersByID[path.Relay]; relay != nil {
+			addUplink(relay.Uplinks, path.RelayIn)
+			addUplink(relay.Uplinks, path.RelayOut)
+		}
+	}
+	return isDown, isDrained
+}
+
+func (p *Prober) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Time) {
+	uplink := &p.uplinks[index]
+	uplink.lastArrivalTime = max(uplink.lastArrivalTime, arrivalTime)
+	if uplink.check.isSilent {
+		uplink.check = uplinkCheck{}
+	}
+}
+
+func (p *Prober) recordUplinkProof(now mesh.Time, index mesh.UplinkIndex, proofTime mesh.Time) {
+	uplink := &p.uplinks[index]
+	uplink.lastProofTime = max(uplink.lastProofTime, proofTime)
+	if uplink.check.verdictTime != 0 && proofTime > uplink.check.evidenceTime {
+		uplink.check = uplinkCheck{}
+	}
+	if p.status.Down.Contains(index) && proofTime > uplink.downTime {
+		p.status.Down = p.status.Down.With(index, false)
+		p.options.OnUplinkChange(now, index, true)
+	}
+}
+
+// suspectUplink starts an uplink check if nothing on the uplink contradicts the evidence of monitor's check.
+func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
+	uplink, c := &p.uplinks[monitor.Path.Local], &monitor.check
+	isSilent := c.silenceTime != 0
+	isContradicted := uplink.lastProofTime > c.evidenceTime || isSilent && uplink.lastArrivalTime > c.silenceTime
+	if p.options.Conventional || isContradicted || p.status.Down.Contains(monitor.Path.Local) {
+		return
+	}
+	if verdictTime := c.verdictTime(monitor.roundTrip, spikeTolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
+		uplink.check = uplinkCheck{evidenceTime: c.evidenceTime, verdictTime: verdictTime, isSilent: isSilent, tested: uplink.check.tested}
+		p.checkDeadline = now
+	}
+}
+
+// advanceUplinkCheck tests paths or gives the verdict when it is due, and returns the check's next deadline.
+func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
+	c := &p.uplinks[index].check
+	if c.verdictTime == 0 {
+		return mesh.Never
+	}
+	if len(c.tested) == 0 {
+		if testTime := c.verdictTime.Add(-uplinkTestLead); now < testTime {
+			return testTime
+		}
+		c.tested = p.selectTestPaths(index)
+		for _, monitor := range c.tested {
+			p.Check(now, monitor)
+		}
+	}
+	if len(c.tested) < 2 {
+		*c = uplinkCheck{}
+		return mesh.Never
+	}
+	overdueTimes := make([]mesh.Time, 0, nearestTestCount+randomTestCount)
+	for _, monitor := range c.tested {
+		overdueTimes = append(overdueTimes, monitor.lastCheckTime.Add(monitor.Timeout(now)))
+	}
+	slices.Sort(overdueTimes)
+	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
+		return verdictTime
+	}
+	p.setUplinkDown(now, index)
+	return mesh.Never
+}
+
+// selectTestPaths returns live direct paths on the uplink, each to a different peer.
+func (p *Prober) selectTestPaths(index mesh.UplinkIndex) []*Monitor {
+	var candidates []*Monitor
+	isCandidate := func(monitor *Monitor) bool {
+		return monitor.Path.Local == index && monitor.state == StateAlive && !monitor.Path.IsRelayed() && monitor.outbound.rate != RateNone
+	}
+	for _, peer := range p.peers {
+		if monitorIndex := slices.IndexFunc(peer.monitors, isCandidate); monitorIndex >= 0 {
+			candidates = append(candidates, peer.monitors[monitorIndex])
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *Monitor) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	testCount := min(len(candidates), nearestTestCount+randomTestCount)
+	for i := nearestTestCount; i < testCount; i++ {
+		j := i + p.options.Random.IntN(len(candidates)-i)
+		candidates[i], candidates[j] = candidates[j], candidates[i]
+	}
+	return candidates[:testCount]
+}
+
+// setUplinkDown gives the verdict on a local uplink and tells the peers over the surviving paths.
+func (p *Prober) setUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
+	p.uplinks[index].check, p.uplinks[index].downTime = uplinkCheck{}, now
+	if p.status.Down.Contains(index) {
+		return
+	}
+	p.status.Down = p.status.Down.With(index, true)
+	p.options.OnUplinkChange(now, index, false)
+	for _, peer := range p.peers {
+		urgency, isAffected := mesh.Routine, false
+		for _, monitor := range peer.monitors {
+			if monitor.Path.Local == index {
+				isAffected = true
+				if monitor.demand.isInUseByPeer || peer.Site.Relay {
+					urgency = mesh.Urgent
+				}
+				p.applyUplinkVerdict(now, monitor)
+			}
+		}
+		if isAffected {
+			p.notifyPeer(now, peer, urgency)
+		}
+	}
+}
+
+// notifyPeer sends the uplink status on every live path to peer. If there is none and the
+// peer's flows depend on the notice, it tries the tunnels that are not normally probed.
+func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
+	for _, monitor := range peer.monitors {
+		if monitor.state == StateAlive {
+			p.sendProbe(now, monitor, urgency, false)
+		}
+	}
+	if peer.IsReachable() || urgency != mesh.Urgent {
+		return
+	}
+	for path := range p.Tunnels(peer.Site) {
+		if !p.status.Down.Contains(path.Local) {
+			p.Check(now, p.MonitorPath(now, path))
+		}
+	}
+}
+
+// applyUplinkVerdict marks a path over a dead uplink as down, and starts the train that its flows need for StateFailed.
+func (p *Prober) applyUplinkVerdict(now mesh.Time, monitor *Monitor) {
+	p.markDown(now, monitor, now)
+	if monitor.isInUse() && monitor.state == StateDown {
+		p.startCheck(now, monitor, max(monitor.inbound.arrivalTime, now.Add(-spikeTolerance)), now)
+	}
+}
+
+// recordPeerStatus applies what probe says about the peer's own uplinks. It affects only paths that end at the peer or cross it.
+func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, probe *wire.Probe) {
+	peer := source.Peer
+	if peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < WindowDuration && probe.SendTime.Sub(peer.statusTimestamp) < 0 {
+		return // a faster path has delivered a newer status
+	}
+	newlyDown := probe.Uplinks.Down &^ peer.Uplinks.Down
+	peer.Uplinks, peer.statusTime, peer.statusTimestamp = probe.Uplinks, arrivalTime, probe.SendTime
+	if newlyDown == 0 {
+		return
+	}
+	for _, monitor := range peer.monitors {
+		if newlyDown.Contains(monitor.Path.Remote) {
+			p.applyUplinkVerdict(now, monitor)
+		}
+	}
+	if !peer.Site.Relay {
+		return
+	}
+	for _, monitor := range p.monitors {
+		if path := monitor.Path; path.Relay == peer.Site.ID && (newlyDown.Contains(path.RelayIn) || newlyDown.Contains(path.RelayOut)) {
+			p.applyUplinkVerdict(now, monitor)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package selector
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/probe"
+)
+
+// defaultRank is the position of a path in a policy's default_path order. Lower is better.
+type defaultRank int
+
+const noDefaultRank defaultRank = 1 << 20
+
+// computeDefaultRank orders direct paths before relayed ones, then by the least
+// preferred transport on the path, and then by the inventory order of the uplinks.
+func computeDefaultRank(flowPolicy *policy.Policy, path mesh.Path, attributes probe.Attributes) defaultRank {
+	if !isPermitted(flowPolicy, path, attributes) {
+		return noDefaultRank
+	}
+	transportIndex := 0
+	for index, transport := range flowPolicy.DefaultPath {
+		if attributes.Transports.Contains(transport) {
+			transportIndex = index
+		}
+	}
+	if path.IsRelayed() {
+		transportIndex += len(flowPolicy.DefaultPath)
+	}
+	return defaultRank((transportIndex*mesh.MaxUplinks+int(path.Local))*mesh.MaxUplinks + int(path.Remote))
+}
+
+// findDefaultTunnel returns the first tunnel to sites in default order, without regard to measurements.
+func (s *Selector) findDefaultTunnel(sites []mesh.SiteID, flowPolicy *policy.Policy) (best mesh.Path, ok bool) {
+	bestRank := noDefaultRank
+	for _, site := range sites {
+		for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
+			if rank := computeDefaultRank(flowPolicy, path, attributes); rank < bestRank {
+				best, bestRank = path, rank
+			}
+		}
+	}
+	return best, bestRank != noDefaultRank
+}
+
+// checkDefaultTunnel checks the default tunnel, which nothing else measures if it is metered.
+func (s *Selector) checkDefaultTunnel(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy) {
+	if path, ok := s.findDefaultTunnel(sites, flowPolicy); ok {
+		s.checkPath(now, path)
+	}
+}
+
+// placeByDefaultOrder decides for a destination that had no fresh measurement when the flow
+// arrived (P4): it takes the first path in default order that its check shows alive.
+func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, proven []candidate) mesh.Decision {
+	var best *candidate
+	bestRank, firstAnswerTime := noDefaultRank, now
+	for index := range proven {
+		monitor := proven[index].monitor
+		firstAnswerTime = min(firstAnswerTime, monitor.Peer.MeasuredTime())
+		if rank := computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes); rank < bestRank {
+			best, bestRank = &proven[index], rank
+		}
+	}
+	if now.Sub(firstAnswerTime) < betterPathTimeout {
+		for _, site := range sites {
+			for _, monitor := range s.prober.FindPeer(site).Monitors() {
+				if monitor.IsChecking() && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < bestRank {
+					return mesh.Decision{Reason: mesh.ReasonPending}
+				}
+			}
+		}
+	}
+	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
+}

@@ -1,0 +1,164 @@
+package selector
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// The interval between the rounds of an exploration doubles from minRoundInterval to maxRoundInterval.
+	minRoundInterval = 50 * time.Millisecond
+	maxRoundInterval = 6400 * time.Millisecond
+	// maxBlockedRoundInterval applies while a flow has no path at all.
+	maxBlockedRoundInterval = 1600 * time.Millisecond
+	// explorationIdleTimeout is how long an exploration is kept after a flow last needed it.
+	explorationIdleTimeout = 3 * time.Second
+	// relayIdleTimeout is how long a queried relay stays an active peer.
+	relayIdleTimeout = 15 * time.Second
+)
+
+// explorationKey identifies the policies that share an exploration, because they permit the same paths.
+type explorationKey struct {
+	site       mesh.SiteID
+	transports policy.TransportSet
+	allowRelay bool
+}
+
+// exploration is the search for metered and relayed paths to one site.
+type exploration struct {
+	flowPolicy    *policy.Policy // of the highest priority that needed it
+	startTime     mesh.Time
+	lastNeedTime  mesh.Time
+	lastRoundTime mesh.Time
+}
+
+// explore measures the metered tunnels to sites and asks relays for their legs, in rounds
+// that become rarer while the need lasts. isBlocked is true if the flow has no path at all.
+func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
+	for _, site := range sites {
+		key := explorationKey{site, flowPolicy.Transports, flowPolicy.AllowRelay}
+		e := s.explorations[key]
+		if e == nil {
+			e = &exploration{flowPolicy: flowPolicy, startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
+			s.explorations[key] = e
+		}
+		if e.lastNeedTime = now; flowPolicy.Priority <= e.flowPolicy.Priority {
+			e.flowPolicy = flowPolicy
+		}
+		interval := min(minRoundInterval+e.lastRoundTime.Sub(e.startTime), maxRoundInterval)
+		if isBlocked {
+			interval = min(interval, maxBlockedRoundInterval)
+		}
+		if now.Sub(e.lastRoundTime) >= interval {
+			e.lastRoundTime = now
+			s.runRound(now, site, e)
+		}
+	}
+}
+
+// restartExplorations makes the next round for site immediate, because its paths have changed.
+func (s *Selector) restartExplorations(site mesh.SiteID, flowPolicy *policy.Policy) {
+	delete(s.explorations, explorationKey{site, flowPolicy.Transports, flowPolicy.AllowRelay})
+}
+
+func (s *Selector) expireExplorations(now mesh.Time) {
+	for key, e := range s.explorations {
+		if now.Sub(e.lastNeedTime) > explorationIdleTimeout {
+			delete(s.explorations, key)
+		}
+	}
+}
+
+func (s *Selector) runRound(now mesh.Time, site mesh.SiteID, e *exploration) {
+	s.checkTunnels(now, site, e.flowPolicy, true)
+	if !e.flowPolicy.AllowRelay {
+		return
+	}
+	for _, relay := range s.listRelays(site, now.Sub(e.startTime) > 2*minRoundInterval) {
+		s.prober.ActivatePeer(now, relay, now.Add(relayIdleTimeout))
+		if path, _, ok := s.prober.SelectControlPath(now, relay, 0); ok {
+			s.sender.Send(now, path, mesh.Urgent, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
+		} else {
+			s.checkTunnels(now, relay, e.flowPolicy, false)
+		}
+	}
+}
+
+// checkTunnels checks the permitted tunnels to site that lack a proof.
+func (s *Selector) checkTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool) {
+	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
+		if isPermitted(flowPolicy, path, attributes) && (includesMetered || attributes.MeteredCount == 0) {
+			s.checkPath(now, path)
+		}
+	}
+}
+
+func (s *Selector) checkPath(now mesh.Time, path mesh.Path) {
+	monitor := s.prober.MonitorPath(now, path)
+	if isDown, _ := s.prober.FindUplinkStatus(monitor); !isDown && !monitor.IsProven(now) {
+		s.prober.Check(now, monitor)
+	}
+}
+
+// listRelays returns the relays to ask for legs to site: the home relays of both ends,
+// which have one leg measured already, and one random other if includesRandom is true.
+func (s *Selector) listRelays(site mesh.SiteID, includesRandom bool) []mesh.SiteID {
+	localSite := s.prober.Site().ID
+	relays := slices.Concat(s.config.HomeRelays(localSite), s.config.HomeRelays(site))
+	if all := s.config.Relays(); includesRandom && len(all) > 0 {
+		relays = append(relays, all[s.random.IntN(len(all))])
+	}
+	slices.Sort(relays)
+	return slices.DeleteFunc(slices.Compact(relays), func(relay mesh.SiteID) bool { return relay == site || relay == localSite })
+}
+
+// HandleLegReport checks, end to end, the most promising path through relay for each exploration of the reported site.
+// The report only selects what to measure. No decision uses it.
+func (s *Selector) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
+	for transports := range policy.AllTransports + 1 {
+		if e := s.explorations[explorationKey{report.Site, transports, true}]; e != nil {
+			if path, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok {
+				s.checkPath(now, path)
+			}
+		}
+	}
+}
+
+// composeRelayedPath returns the combination of a live tunnel to relay and a reported leg with the lowest predicted cost.
+func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy) (best mesh.Path, ok bool) {
+	var bestPrediction candidate
+	for _, monitor := range s.prober.FindPeer(relay).Monitors() {
+		if monitor.State() != probe.StateAlive || monitor.Path.IsRelayed() || monitor.IsOverdue(now) {
+			continue
+		}
+		first := s.database.EstimatePath(now, monitor).Metrics
+		for _, leg := range report.Legs {
+			path := mesh.Path{
+				Site: report.Site, Relay: relay,
+				Local: monitor.Path.Local, RelayIn: monitor.Path.Remote, RelayOut: leg.RelayOut, Remote: leg.Remote,
+			}
+			attributes, exists := s.prober.DescribePath(path)
+			if !exists || !isPermitted(flowPolicy, path, attributes) {
+				continue
+			}
+			metrics := first
+			metrics.LatencyMs += float64(leg.LatencyMs)
+			metrics.JitterMs = max(metrics.JitterMs, float64(leg.JitterMs))
+			metrics.LossPercent += float64(leg.LossPercent)
+			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
+			prediction := candidate{cost: flowPolicy.Cost(&metrics)}
+			if !flowPolicy.SLA.IsMetBy(&metrics) {
+				prediction.tier = tierOutOfSLA
+			}
+			if !ok || prediction.isBetterThan(&bestPrediction) {
+				best, bestPrediction, ok = path, prediction, true
+			}
+		}
+	}
+	return best, ok
+}

@@ -1,0 +1,145 @@
+package selector
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+)
+
+const (
+	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
+	maxMovesPerTick = 100_000
+	// siteSearchTime, plus two round trips, is how long metered and relayed paths to a
+	// flow's site are sought before the flow moves to another site of its service.
+	siteSearchTime = 140 * time.Millisecond
+)
+
+// failureState tracks one episode in which a path in use does not answer. The zero value means none.
+type failureState struct {
+	isListed      bool      // in Selector.failing
+	suspicionTime mesh.Time // when the episode began
+	searchTime    mesh.Time // when the search for metered and relayed paths began
+}
+
+func (s *Selector) markFailing(u *usage) {
+	if !u.failure.isListed {
+		u.failure.isListed = true
+		s.failing = append(s.failing, u)
+	}
+}
+
+// failOver handles the paths that are down or being checked, critical flows first.
+func (s *Selector) failOver(now mesh.Time) {
+	s.failing = slices.DeleteFunc(s.failing, func(u *usage) bool {
+		if len(u.groups) == 0 || u.isAlive() && !u.monitor.IsChecking() {
+			u.failure = failureState{}
+		} else if u.failure.suspicionTime == 0 {
+			u.failure.suspicionTime = now
+		}
+		return !u.failure.isListed
+	})
+	for _, isCritical := range [...]bool{true, false} {
+		for _, u := range s.failing {
+			s.groups = append(s.groups[:0], u.groups...)
+			for _, group := range s.groups {
+				if group.Policy.IsCritical() == isCritical && !group.IsMoving() && (isCritical || s.moveBudget > 0) {
+					s.failOverGroup(now, u, group)
+				}
+			}
+		}
+	}
+}
+
+// failOverGroup looks for the next path of group while its own is being checked, and moves it on a verdict.
+func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
+	state, minProofTime := probe.StateFailed, mesh.Time(0)
+	if u.monitor != nil {
+		state = u.monitor.State()
+		// Unless the cause is known to be one uplink, it may affect the alternatives too, so they need a new proof.
+		if isUplinkDown, _ := s.prober.FindUplinkStatus(u.monitor); !isUplinkDown {
+			minProofTime = u.failure.suspicionTime
+		}
+		if state != probe.StateFailed {
+			s.prober.Check(now, u.monitor)
+		}
+	}
+	hasVerdict := state >= probe.StateDown
+	isOverdue := hasVerdict || u.monitor.IsOverdue(now)
+	if !isOverdue && !group.Policy.IsCritical() {
+		return
+	}
+
+	sites := s.listSites(mesh.Destination{Site: u.path.Site})
+	ranked := s.rankPaths(now, sites, group.Policy, minProofTime)
+	isWaiting := ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
+	if isOverdue && !ranked.isSatisfactory() && (!isWaiting || u.failure.searchTime != 0) {
+		if u.failure.searchTime == 0 {
+			u.failure.searchTime = now
+			s.restartExplorations(u.path.Site, group.Policy)
+		}
+		s.explore(now, sites, group.Policy, len(ranked.candidates) == 0)
+		if len(ranked.candidates) == 0 && group.Destination.Service != 0 {
+			ranked = s.rankOtherSites(now, u, group, minProofTime)
+			isWaiting = false
+		}
+	}
+	switch {
+	case !hasVerdict:
+	case len(ranked.candidates) == 0:
+		s.moveToDefaultPath(now, u, group)
+	case isWaiting && now.Sub(u.failure.suspicionTime) < 2*betterPathTimeout && (!ranked.isSatisfactory() || isFallback(ranked.candidates[0].monitor)):
+	default:
+		s.evacuateGroup(now, group, ranked, state == probe.StateFailed)
+	}
+}
+
+// rankOtherSites ranks the paths to all sites of the group's service. Moving there breaks the
+// flows' connections, so the ranking is empty until the search for a path to their site has had its time.
+func (s *Selector) rankOtherSites(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time) ranking {
+	sites := s.listSites(group.Destination)
+	isWaiting := s.checkUnproven(now, sites, group.Policy, minProofTime)
+	searchDuration := siteSearchTime
+	if u.monitor != nil {
+		searchDuration += 2 * u.monitor.Timeout(now)
+	}
+	if now.Sub(u.failure.searchTime) < searchDuration {
+		return ranking{}
+	}
+	ranked := s.rankPaths(now, sites, group.Policy, minProofTime)
+	if len(ranked.candidates) == 0 && !isWaiting {
+		s.explore(now, sites, group.Policy, true)
+	}
+	return ranked
+}
+
+// evacuateGroup moves the flows of group to ranked paths: all if the path has failed, and otherwise those outside their dwell time.
+func (s *Selector) evacuateGroup(now mesh.Time, group *flow.Group, ranked ranking, hasFailed bool) {
+	decide := func() mesh.Decision {
+		return s.choosePath(ranked.candidates, group.Policy, spreadEvenly).decide(now, mesh.ReasonPathFailed, ranked.oldestTime)
+	}
+	if hasFailed {
+		s.table.MoveGroup(now, group, decide())
+		return
+	}
+	for movable := range group.Movable(now) {
+		s.table.Move(now, movable, decide())
+		s.moveBudget--
+	}
+}
+
+// moveToDefaultPath moves the flows of group to the default path once none of their paths has answered for a whole window (P4).
+func (s *Selector) moveToDefaultPath(now mesh.Time, u *usage, group *flow.Group) {
+	silenceStartTime := u.failure.suspicionTime
+	if peer := s.prober.FindPeer(u.path.Site); peer != nil {
+		silenceStartTime = max(silenceStartTime, peer.LastProofTime())
+	}
+	if s.prober.ProbingDuration(now, silenceStartTime) < mesh.MaxMeasurementAge {
+		return
+	}
+	if path, ok := s.findDefaultTunnel([]mesh.SiteID{u.path.Site}, group.Policy); ok && path != u.path {
+		s.table.MoveGroup(now, group, mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath})
+	}
+}

@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// MessageLegQuery asks a relay for its tunnels to a site.
+	MessageLegQuery = MessageType(ProtocolLinkState) + iota
+	// MessageLegReport answers a MessageLegQuery.
+	MessageLegReport
+)
+
+const maxLegCount = mesh.MaxUplinks * mesh.MaxUplinks
+
+// LegMessage is a MessageLegQuery, which has no legs, or a MessageLegReport. Its layout, with sizes in bytes:
+//
+//	type 1, site 4
+//	each leg: relay uplink (high four bits) and remote uplink 1, latency 2, jitter 1, loss 1
+type LegMessage struct {
+	Type MessageType
+	Site mesh.SiteID
+	Legs []Leg
+}
+
+// Leg is a relay's measurement of one live tunnel to a site.
+type Leg struct {
+	RelayOut, Remote      mesh.UplinkIndex
+	LatencyMs             uint16
+	JitterMs, LossPercent float32
+}
+
+// Append appends the encoding of m to buffer.
+func (m LegMessage) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(m.Type)), uint32(m.Site))
+	for _, leg := range m.Legs {
+		buffer = append(buffer, byte(leg.RelayOut<<4|leg.Remote))
+		buffer = binary.BigEndian.AppendUint16(buffer, leg.LatencyMs)
+		buffer = append(buffer, encodeMagnitude(leg.JitterMs), encodeMagnitude(leg.LossPercent))
+	}
+	return buffer
+}
+
+// ParseLegMessage decodes a MessageLegQuery or a MessageLegReport.
+func ParseLegMessage(message []byte) (LegMessage, error) {
+	reader := NewReader(message)
+	result := LegMessage{Type: MessageType(reader.ReadUint8()), Site: mesh.SiteID(reader.ReadUint32())}
+	for reader.Len() > 0 {
+		if len(result.Legs) == maxLegCount {
+			return LegMessage{}, fmt.Errorf("%w: leg report has more than %d legs", ErrMalformed, maxLegCount)
+		}
+		uplinks := mesh.UplinkIndex(reader.ReadUint8())
+		result.Legs = append(result.Legs, Leg{
+			RelayOut: uplinks >> 4, Remote: uplinks & 0x0f,
+			LatencyMs: reader.ReadUint16(), JitterMs: reader.readMagnitude(), LossPercent: reader.readMagnitude(),
+		})
+	}
+	return result, reader.Err()
+}
