@@ -125,9 +125,8 @@ func computeSharedSecret(privateKey *ecdh.PrivateKey, publicKey []byte) ([]byte,
 	return privateKey.ECDH(parsedKey)
 }
 
-// newAEAD returns the cipher of state in a form that takes explicit nonces and does not allocate.
-func newAEAD(state *noise.CipherState) cipher.AEAD {
-	key := state.UnsafeKey()
+// newAEAD returns AES-256-GCM. Unlike a noise.Cipher, it takes whole nonces and does not allocate.
+func newAEAD(key [32]byte) cipher.AEAD {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("AES rejected a %d-byte key: %v", len(key), err))

@@ -31,6 +31,11 @@ type SessionKeys struct {
 	SendKeyID, ReceiveKeyID   uint8
 }
 
+// NewSessionKeys returns the ciphers for the keys of the two directions.
+func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
+	return SessionKeys{SendCipher: newAEAD(sendKey), ReceiveCipher: newAEAD(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
+}
+
 // session is the result of one handshake.
 type session struct {
 	keys          SessionKeys
@@ -45,7 +50,7 @@ type session struct {
 
 func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
 	return &session{
-		keys:          SessionKeys{SendCipher: newAEAD(sendState), ReceiveCipher: newAEAD(receiveState), SendKeyID: remote.KeyID, ReceiveKeyID: keyID},
+		keys:          NewSessionKeys(sendState.UnsafeKey(), receiveState.UnsafeKey(), remote.KeyID, keyID),
 		handshakeID:   id,
 		peerBootNonce: remote.BootNonce,
 		creationTime:  now,
