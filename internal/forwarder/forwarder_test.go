@@ -148,7 +148,10 @@ func TestMSSIsClamped(t *testing.T) {
 		return ippackettest.NewPacket(serverTuple, 0, ippackettest.NewSegment(serverTuple, byte(ippacket.FlagSYN), 2, 4, byte(mss>>8), byte(mss)))
 	}
 	m.client.injectPackets(newSYN(1460))
-	m.server.expectPackets(newSYN(DefaultMTU - 40))
+	const expectedMSS, checksumLowByte = DefaultMTU - 40, 37
+	expected := newSYN(expectedMSS)
+	expected[checksumLowByte] = 1460 - expectedMSS
+	m.server.expectPackets(expected)
 }
 
 func TestFlowReportsItsRateAndExpiresWhenIdle(t *testing.T) {

@@ -104,10 +104,12 @@ func TestUnreachableErrorMatchesReferenceEncoder(t *testing.T) {
 		for _, payloadSize := range []int{1, 1300} {
 			packet := newTestPacket(tuple, policy.ProtocolTCP, syn, bytes.Repeat([]byte{0xf3}, payloadSize))
 			reference := icmp.Message{Type: ipv4.ICMPTypeDestinationUnreachable, Code: 1, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 548)]}}
+			var pseudoHeader []byte
 			if tuple == tuple6 {
+				pseudoHeader = icmp.IPv6PseudoHeader(tuple.Destination.Addr().AsSlice(), tuple.Source.Addr().AsSlice())
 				reference = icmp.Message{Type: ipv6.ICMPTypeDestinationUnreachable, Code: 3, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 1232)]}}
 			}
-			expected, err := reference.Marshal(icmp.IPv6PseudoHeader(tuple.Destination.Addr().AsSlice(), tuple.Source.Addr().AsSlice()))
+			expected, err := reference.Marshal(pseudoHeader)
 			reply := NewUnreachableError(packet)
 			var header Header
 			if err != nil || !header.Parse(reply) || !bytes.Equal(reply[header.payloadOffset:], expected) {
