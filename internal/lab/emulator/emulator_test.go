@@ -1,0 +1,240 @@
+package emulator
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const east, west = underlaytest.East, underlaytest.West
+
+var startTime = time.Now()
+
+func newEmulator(tb testing.TB, s *scenario.Scenario, ports Ports, shardCount int, sites ...mesh.SiteID) *Emulator {
+	tb.Helper()
+	sockets, err := Listen(ports, shardCount)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(sockets.Close)
+	recorders := map[mesh.SiteID]*history.Recorder{}
+	for _, site := range sites {
+		recorders[site] = &history.Recorder{}
+	}
+	return New(Options{
+		Network: underlay.NewNetwork(s.Topology), Sockets: sockets, Recorders: recorders,
+		Now:       func() time.Duration { return time.Since(startTime) },
+		NewRandom: func(shardIndex int) *rand.Rand { return s.NewRandom("shard", shardIndex) },
+	})
+}
+
+func runEmulator(t *testing.T, e *Emulator) {
+	result := make(chan error)
+	go func() { result <- e.Run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// uplinkSocket stands in for one uplink of a gateway.
+type uplinkSocket struct {
+	tb         testing.TB
+	connection *net.UDPConn
+	endpoint   netip.AddrPort // as in the inventory
+}
+
+func bindUplink(tb testing.TB, e *Emulator, site mesh.SiteID, index mesh.UplinkIndex) uplinkSocket {
+	tb.Helper()
+	uplink := scenario.UplinkID{Site: site, Index: index}
+	address := netip.AddrPortFrom(underlay.GetLocalAddress(uplink), e.options.Sockets.Ports.Gateway)
+	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(tb.Context(), 20*time.Second)
+	tb.Cleanup(cancel)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	return uplinkSocket{tb: tb, connection: connection, endpoint: e.plan.GetInventoryEndpoint(uplink)}
+}
+
+func (u uplinkSocket) sendText(text string, destination netip.AddrPort) {
+	u.tb.Helper()
+	if _, err := u.connection.WriteToUDPAddrPort([]byte(text), destination); err != nil {
+		u.tb.Fatal(err)
+	}
+}
+
+// expectText returns the source of the next datagram.
+func (u uplinkSocket) expectText(expected string) netip.AddrPort {
+	u.tb.Helper()
+	buffer := make([]byte, maxPayloadSize)
+	size, source, err := u.connection.ReadFromUDPAddrPort(buffer)
+	if err != nil || string(buffer[:size]) != expected {
+		u.tb.Fatalf("received %q (error %v), expected %q", buffer[:max(size, 0)], err, expected)
+	}
+	return source
+}
+
+func TestPacketArrivesAfterItsDelayFromTheAdvertisedEndpoint(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 2, east, west)
+	runEmulator(t, e)
+	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
+	sendTime := time.Now()
+	sender.sendText("probe", receiver.endpoint)
+	if source := receiver.expectText("probe"); source != sender.endpoint {
+		t.Errorf("source %s, expected %s", source, sender.endpoint)
+	}
+	if delay := time.Since(sendTime); delay < 21*time.Millisecond {
+		t.Errorf("delay %v, expected 22ms", delay)
+	}
+	if byteCount := e.ReadUplinkBytes(west)[underlaytest.MPLS]; byteCount != 33 {
+		t.Errorf("%d bytes received, expected 33", byteCount)
+	}
+	if periods := e.options.Recorders[west].Finish().Deliveries; len(periods) != 1 || periods[0].FromSite != east {
+		t.Errorf("delivery records %+v, expected one from site %d", periods, east)
+	}
+}
+
+func TestNATFiltersAndRebinds(t *testing.T) {
+	s := underlaytest.NewScenario(t, 1)
+	s.Topology.Site(east).Uplinks[underlaytest.ISP].Loss = 0
+	e := newEmulator(t, s, Ports{}, 2, east, west)
+	runEmulator(t, e)
+	public, private := bindUplink(t, e, east, underlaytest.ISP), bindUplink(t, e, west, underlaytest.LTE)
+	private.sendText("first", public.endpoint)
+	oldEndpoint := public.expectText("first")
+
+	e.RebindUplink(scenario.UplinkID{Site: west, Index: underlaytest.LTE})
+	public.sendText("to the old endpoint", oldEndpoint)
+	private.sendText("second", public.endpoint)
+	newEndpoint := public.expectText("second")
+	if newEndpoint.Addr() == oldEndpoint.Addr() || newEndpoint.Port() == oldEndpoint.Port() {
+		t.Errorf("endpoint %s after the rebind, expected another address and port than %s", newEndpoint, oldEndpoint)
+	}
+	public.sendText("to the new endpoint", newEndpoint)
+	private.expectText("to the new endpoint")
+}
+
+func TestPacketsCrossHostsThatShareTheirPorts(t *testing.T) {
+	s := underlaytest.NewScenario(t, 1)
+	emulators := map[mesh.SiteID]*Emulator{east: newEmulator(t, s, Ports{}, 1, east)}
+	emulators[west] = newEmulator(t, s, emulators[east].options.Sockets.Ports, 1, west)
+	for _, e := range emulators {
+		e.options.ForwardPacket = func(site mesh.SiteID, frame []byte) {
+			if err := emulators[site].InjectPacket(frame); err != nil {
+				t.Error(err)
+			}
+		}
+		runEmulator(t, e)
+	}
+	client, server := bindUplink(t, emulators[east], east, underlaytest.MPLS), bindUplink(t, emulators[west], west, underlaytest.MPLS)
+	client.sendText("request", server.endpoint)
+	server.sendText("reply", server.expectText("request"))
+	client.expectText("reply")
+	for site, e := range emulators {
+		if byteCount := e.ReadUplinkBytes(site)[underlaytest.MPLS]; byteCount != 68 {
+			t.Errorf("site %d: %d bytes, expected 68", site, byteCount)
+		}
+	}
+}
+
+func TestStalledEmulatorReportsLagAndDrops(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 1, east, west)
+	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
+	payload := string(make([]byte, maxPayloadSize))
+	const packetCount = 2 * socketBufferSize / maxPayloadSize
+	for range packetCount {
+		sender.sendText(payload, receiver.endpoint)
+	}
+	time.Sleep(100 * time.Millisecond)
+	runEmulator(t, e)
+	var total Statistics
+	for deadline := time.Now().Add(20 * time.Second); total.PacketCount+total.DropCount < packetCount; time.Sleep(tickInterval) {
+		statistics, err := e.DrainStatistics()
+		if total.Add(statistics); err != nil || time.Now().After(deadline) {
+			t.Fatalf("statistics %+v (error %v), expected %d packets in total", total, err, packetCount)
+		}
+	}
+	if total.DropCount == 0 || total.LateCount == 0 || total.MaxLag < 78*time.Millisecond {
+		t.Errorf("statistics %+v, expected drops, late packets and a lag of at least 78ms", total)
+	}
+}
+
+func TestDelayQueueReleasesPacketsAtTheNearestTick(t *testing.T) {
+	queue := delayQueue{buckets: map[int64]*bucket{}, nextTick: 2}
+	expectedTimes := []time.Duration{15 * time.Second, 5 * time.Millisecond, 6 * time.Millisecond, 2 * time.Millisecond}
+	payload := []byte{0}
+	for _, dueTime := range []time.Duration{15 * time.Second, 5400 * time.Microsecond, 5600 * time.Microsecond, 1} {
+		queue.addPacket(packet{dueTime: dueTime, payload: payload})
+		payload[0]++
+	}
+	releaseTimes := make([]time.Duration, len(expectedTimes))
+	for now := time.Duration(0); now < 20*time.Second; now += tickInterval {
+		queue.removeDuePackets(now, func(packets []packet) { releaseTimes[packets[0].payload[0]] += now })
+	}
+	if !slices.Equal(releaseTimes, expectedTimes) {
+		t.Errorf("release times %v, expected %v", releaseTimes, expectedTimes)
+	}
+}
+
+func FuzzInjectPacket(f *testing.F) {
+	e := newEmulator(f, underlaytest.NewScenario(f, 1), Ports{}, 1, west)
+	endpoint := e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: west})
+	f.Add((&packet{sendTime: 1, dueTime: 2, source: endpoint, destination: endpoint, payload: []byte("probe")}).appendFrame(nil))
+	f.Add(make([]byte, frameHeaderSize))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		e.shards[0].injected = nil
+		if e.InjectPacket(frame) == nil && !slices.Equal(e.shards[0].injected[0].appendFrame(nil), frame) {
+			t.Errorf("frame %x does not encode to itself", frame)
+		}
+	})
+}
+
+// BenchmarkForwardPacket measures one shard's cost per packet in the full-size network, system calls included.
+func BenchmarkForwardPacket(b *testing.B) {
+	s, err := scenario.Load("veltora", scenario.Options{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	var sites []mesh.SiteID
+	for _, site := range s.Topology.Sites {
+		sites = append(sites, site.ID)
+	}
+	e := newEmulator(b, s, Ports{}, 1, sites...)
+	connections := make([]*net.UDPConn, len(sites)+1)
+	for _, site := range sites {
+		connections[site] = bindUplink(b, e, site, 0).connection
+	}
+	shard, random, payload := e.shards[0], s.NewRandom("traffic", 0), make([]byte, 64)
+	var now, busyTime time.Duration
+	e.options.Now = func() time.Duration { return now }
+	for ; b.Loop(); now += tickInterval {
+		for sentCount := 0; sentCount < batchSize; {
+			site := &s.Topology.Sites[random.IntN(len(sites))]
+			destination := e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: site.Peers[random.IntN(len(site.Peers))]})
+			if !site.Uplinks[0].NAT && destination.IsValid() {
+				uplinkSocket{tb: b, connection: connections[site.ID]}.sendText(string(payload), destination)
+				sentCount++
+			}
+		}
+		batchStart := time.Now()
+		messages, _ := shard.readers[0].ReadQueued()
+		shard.acceptMessages(messages, e.plan.Ports[0])
+		shard.queue.removeDuePackets(now, shard.deliverPackets)
+		busyTime += time.Since(batchStart)
+	}
+	b.ReportMetric(float64(busyTime)/float64(shard.statistics.PacketCount), "ns/packet")
+}

@@ -1,0 +1,171 @@
+package hosts
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/hosts/hoststest"
+)
+
+// newGroups returns hostCount groups whose clocks start at different times.
+func newGroups(t *testing.T, hostCount int, options Options) []*Group {
+	t.Helper()
+	options.Addresses = hoststest.NewLoopbackList(t, hostCount)
+	groups := make([]*Group, hostCount)
+	for options.Index = range groups {
+		group, err := NewGroup(t.Context(), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		group.clock.startTime = group.clock.startTime.Add(-time.Duration(options.Index) * time.Hour)
+		t.Cleanup(group.Close)
+		groups[options.Index] = group
+	}
+	return groups
+}
+
+func runOnEach(groups []*Group, run func(*Group)) {
+	var running sync.WaitGroup
+	for _, group := range groups {
+		running.Go(func() { run(group) })
+	}
+	running.Wait()
+}
+
+func joinGroups(t *testing.T, groups []*Group, handleFrame func(*Group, Kind, []byte)) {
+	t.Helper()
+	runOnEach(groups, func(group *Group) {
+		if err := group.Join(func(_ int, kind Kind, payload []byte) error { handleFrame(group, kind, payload); return nil }); err != nil {
+			t.Error(err)
+		}
+	})
+	if t.Failed() {
+		t.FailNow()
+	}
+}
+
+func assertErrorContains(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected one that contains %q", err, expected)
+	}
+}
+
+func TestHostsAgreeOnClockAndBarrierValue(t *testing.T) {
+	groups := newGroups(t, 4, Options{})
+	joinGroups(t, groups, nil)
+	runOnEach(groups, func(group *Group) {
+		if value, err := group.ReduceMax(int64(group.Index() % 3)); value != 2 || err != nil {
+			t.Errorf("host %d: barrier value %d (error %v), expected 2", group.Index(), value, err)
+		}
+		before, reading, after := groups[0].Now(), group.Now(), groups[0].Now()
+		if bound := group.ClockError(); reading < before-bound || reading > after+bound {
+			t.Errorf("host %d: clock %v, expected %v to %v ± %v", group.Index(), reading, before, after, bound)
+		}
+	})
+}
+
+func TestTreeConnectsEveryHostToTheRoot(t *testing.T) {
+	groups := newGroups(t, treeFanout+4, Options{})
+	replies := make(chan byte, len(groups))
+	joinGroups(t, groups, func(group *Group, kind Kind, payload []byte) {
+		switch {
+		case group.IsRoot():
+			replies <- payload[0]
+		case kind == KindLinkStates:
+			group.SendToChildren(kind, payload)
+			group.SendToParent(KindLoad, []byte{byte(group.Index())})
+		default:
+			group.SendToParent(kind, payload)
+		}
+	})
+	groups[0].SendToChildren(KindLinkStates, nil)
+	for senders := map[byte]bool{}; len(senders) < len(groups)-1; {
+		select {
+		case sender := <-replies:
+			senders[sender] = true
+		case <-time.After(30 * time.Second):
+			t.Fatalf("replies from %d hosts, expected %d", len(senders), len(groups)-1)
+		}
+	}
+}
+
+func TestBarrierContinuesWithoutLostHost(t *testing.T) {
+	for name, loseHost := range map[string]func(*testing.T, *Group){
+		"disconnected": func(_ *testing.T, group *Group) { group.Close() },
+		"silent": func(t *testing.T, group *Group) {
+			group.peers[rootIndex].silenceTimer.Stop()
+			group.peers[rootIndex].outbox.mutex.Lock()
+			t.Cleanup(group.peers[rootIndex].outbox.mutex.Unlock)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			groups := newGroups(t, 3, Options{SilenceTimeout: 3 * time.Second})
+			joinGroups(t, groups, nil)
+			loseHost(t, groups[2])
+			runOnEach(groups[:2], func(group *Group) {
+				if value, err := group.ReduceMax(int64(group.Index())); value != 1 || err != nil {
+					t.Errorf("host %d: barrier value %d (error %v), expected 1", group.Index(), value, err)
+				}
+			})
+			losses := groups[0].ListLostHosts()
+			if len(losses) != 1 {
+				t.Fatalf("lost hosts %v, expected one", losses)
+			}
+			assertErrorContains(t, losses[0], "host 2")
+		})
+	}
+}
+
+func TestLossOfRootStopsOtherHosts(t *testing.T) {
+	groups := newGroups(t, 2, Options{})
+	joinGroups(t, groups, nil)
+	groups[0].cancel(nil)
+	_, err := groups[1].ReduceMax(0)
+	assertErrorContains(t, err, "host 0")
+	assertErrorContains(t, context.Cause(groups[1].Context()), "was lost")
+}
+
+func TestJoinNamesMissingHost(t *testing.T) {
+	for index, expected := range []string{"host 1", "host 0"} {
+		assertErrorContains(t, newGroups(t, 2, Options{JoinTimeout: 50 * time.Millisecond})[index].Join(nil), expected)
+	}
+}
+
+func TestRootRefusesOtherRunsAndUnlistedAddresses(t *testing.T) {
+	groups := newGroups(t, 2, Options{})
+	var joining sync.WaitGroup
+	t.Cleanup(joining.Wait)
+	joining.Go(func() { _ = groups[0].Join(nil) })
+	groups[1].options.RunDigest[0] = 1
+	assertErrorContains(t, groups[1].Join(nil), "the scenario, seed, scale")
+
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+	connection, err := dialer.Dial("tcp", groups[0].options.Addresses[0].String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	_, _ = connection.Write(appendFrame(nil, kindHello, make([]byte, helloSize))) // may already be closed
+	if reply, _ := io.ReadAll(connection); len(reply) != 0 {
+		t.Errorf("reply %q to an unlisted address, expected none", reply)
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(appendFrame(nil, KindLoad, []byte("load")))
+	f.Add([]byte{0, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		kind, payload, err := readFrame(bytes.NewReader(data), nil, maxRefusalSize)
+		if err == nil && !bytes.HasPrefix(data, appendFrame(nil, kind, payload)) {
+			t.Errorf("frame %x does not encode to itself", data)
+		}
+	})
+}

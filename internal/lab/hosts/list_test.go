@@ -1,0 +1,68 @@
+package hosts
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func resolveTestName(name string) ([]netip.Addr, error) {
+	if name != "node1" {
+		return nil, fmt.Errorf("lookup %s: no such host", name)
+	}
+	return []netip.Addr{netip.MustParseAddr("127.0.0.9"), netip.MustParseAddr("127.0.0.5")}, nil
+}
+
+func TestReadListAcceptsFileFromWindowsEditor(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "hosts")
+	if err := os.WriteFile(path, []byte("\ufeff127.0.0.1\r\n\r\n# comment\r\n  127.0.0.2:9000 # second\r\n[::1]:80"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	addresses, err := ReadList(t.Context(), path)
+	if expected := "[127.0.0.1:7480 127.0.0.2:9000 [::1]:80]"; err != nil || fmt.Sprint(addresses) != expected {
+		t.Errorf("addresses %v (error %v), expected %s", addresses, err, expected)
+	}
+}
+
+func TestParseListNamesTheInvalidLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"# empty":             "hosts: no hosts",
+		"node1\nnode2":        "hosts:2: lookup node2",
+		"node1\n\n127.0.0.5":  "hosts:3: address 127.0.0.5:7480 is listed twice",
+		"node1:65535":         `hosts:1: port "65535", expected 1 to 65532`,
+		"127.0.0.1 localhost": "hosts:1: entry",
+	} {
+		if _, err := parseList("hosts", text, resolveTestName); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%q: error %v, expected prefix %q", text, err, expected)
+		}
+	}
+}
+
+func FuzzParseList(f *testing.F) {
+	f.Add("node1:80 # comment\n::1\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		addresses, _ := parseList("hosts", text, resolveTestName)
+		for _, address := range addresses {
+			if !address.IsValid() || address.Port() == 0 {
+				t.Errorf("%q: invalid address %s", text, address)
+			}
+		}
+	})
+}
+
+func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
+	topology := &scenario.Topology{Replicas: []mesh.SiteID{1, 6, 11, 7, 2}}
+	for index := range 11 {
+		topology.Sites = append(topology.Sites, scenario.Site{ID: mesh.SiteID(index + 1)})
+	}
+	if hostIndexes, expected := AssignSites(topology, 5)[1:], []int{0, 4, 0, 1, 2, 1, 3, 3, 4, 0, 2}; !slices.Equal(hostIndexes, expected) {
+		t.Errorf("host indexes %v, expected %v", hostIndexes, expected)
+	}
+}
