@@ -19,9 +19,10 @@ const (
 // It is safe for concurrent use, and recorders of different sites share nothing.
 // The caller passes the records of each type in time order.
 type Recorder struct {
-	mutex   sync.Mutex
-	tunnels map[uint64]*tunnelState // by Delivery.getTunnelKey
-	site    Site
+	mutex     sync.Mutex
+	tunnels   map[uint64]*tunnelState // by Delivery.getTunnelKey
+	site      Site
+	flowCount uint32 // includes discarded flows
 }
 
 // Delivery is a packet that passed the underlay and the receiver's NAT.
@@ -86,7 +87,8 @@ func (r *Recorder) closePeriod(tunnel *tunnelState) {
 func (r *Recorder) RecordFlow(flow Flow) uint32 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	flow.Number = uint32(len(r.site.Flows))
+	flow.Number = r.flowCount
+	r.flowCount++
 	r.site.Flows = append(r.site.Flows, flow)
 	return flow.Number
 }
@@ -120,7 +122,7 @@ func appendRecord[Record any](r *Recorder, records *[]Record, record Record) {
 	*records = append(*records, record)
 }
 
-// Finish returns the records and resets the recorder, so later calls do not change the result.
+// Finish returns the records and removes them from the recorder, so later calls do not change the result.
 func (r *Recorder) Finish() Site {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -131,3 +133,6 @@ func (r *Recorder) Finish() Site {
 	r.site, r.tunnels = Site{}, nil
 	return site
 }
+
+// Discard frees the records so far, for a cluster that runs without a report. Flow numbers keep counting.
+func (r *Recorder) Discard() { r.Finish() }

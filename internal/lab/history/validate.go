@@ -136,11 +136,21 @@ func (v validator) validateFlowEvent(site mesh.SiteID, event *FlowEvent) error {
 	case err != nil:
 		return err
 	case event.Source == site:
-		return validateIndex("flow", int(event.Number), len(v.Site(site).Flows))
+		return validateSourceEvent(v.Site(site).Flows, event)
 	case event.HasPath() && event.Path.Site != event.Source:
 		return fmt.Errorf("path ends at site %d, expected the flow's source %d", event.Path.Site, event.Source)
 	}
 	return validateChoice("kind at a destination", event.Kind, FlowBound, FlowRemoved)
+}
+
+func validateSourceEvent(flows []Flow, event *FlowEvent) error {
+	if err := validateIndex("flow", int(event.Number), len(flows)); err != nil {
+		return err
+	}
+	if requestTime := flows[event.Number].RequestTime; event.Time < requestTime {
+		return fmt.Errorf("time precedes the flow's request at %v", requestTime)
+	}
+	return nil
 }
 
 func (v validator) validateEdit(edit *Edit) error {

@@ -79,7 +79,9 @@ func ReadLines[Record any](path string, add func(Record) error) (err error) {
 			batch = batch[:0]
 		}
 	}
-	if err := scanner.Err(); err != nil {
+	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return fmt.Errorf("read %s: a line exceeds the limit of %d bytes", path, maxLineSize)
+	} else if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return decodeLines(path, batch, add)

@@ -1,0 +1,57 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestDwell(t *testing.T) {
+	const violation = "from [east-1/isp > dc-west/isp] to [east-1/mpls > dc-west/mpls]"
+	// The flow moves to isp at 2 s, and back at the given time.
+	moveTwice := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).
+				Move(2, fixture.ISPPath, mesh.ReasonPathFailed).Move(instant, fixture.MPLSPath, mesh.ReasonPathFailed)
+		}
+	}
+	moveTwiceWithDelay := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.Run.ObservationDelay = 100 * time.Millisecond
+			moveTwice(instant)(b)
+		}
+	}
+	bindLate := func(b *fixture.Builder) {
+		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).
+			Move(2, fixture.ISPPath, mesh.ReasonSLABreach).Bind(2.5, fixture.ISPPath).
+			Move(32, fixture.MPLSPath, mesh.ReasonSLABreach).Bind(32.1, fixture.MPLSPath)
+	}
+	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"after 30 s":                    {nil, moveTwice(32), ""},
+		"just before 30 s":              {nil, moveTwice(31.999), violation},
+		"failover starts the dwell":     {[]string{"{at: 1500ms, for: 2s, action: fail, trunk: {region: east, carrier: mpls}}"}, moveTwice(20), violation},
+		"failed at the move":            {faultISP("at: 20s, action: fail"), moveTwice(20), ""},
+		"fails after the move":          {faultISP("at: 20001ms, action: fail"), moveTwice(20), violation},
+		"failed for 100 ms":             {faultISP("at: 17s, for: 100ms, action: fail"), moveTwice(20), ""},
+		"failed for 99 ms":              {faultISP("at: 18s, for: 99ms, action: fail"), moveTwice(20), violation},
+		"failed over 3 s ago":           {faultISP("at: 10s, for: 7050ms, action: fail"), moveTwice(20), violation},
+		"round-trip delivery of 49%":    {faultISP("at: 10s, action: degrade, loss: 30%"), moveTwice(20), ""},
+		"round-trip delivery of 50.4%":  {faultISP("at: 10s, action: degrade, loss: 29%"), moveTwice(20), "round-trip delivery 50.4%"},
+		"900 ms of delay":               {faultISP("at: 10s, action: degrade, delay: 900ms"), moveTwice(20), violation},
+		"paused destination":            {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: dc-west}}"}, moveTwice(20), ""},
+		"paused source":                 {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: east-1}}"}, moveTwice(20), violation},
+		"within the observation delay":  {nil, moveTwiceWithDelay(31.9), ""},
+		"beyond the observation delay":  {nil, moveTwiceWithDelay(31.8), violation},
+		"notification held by a pause":  {[]string{"{at: 1200ms, for: 750ms, action: pause, sites: {name: east-1}}"}, moveTwiceWithDelay(31.2), ""},
+		"destination sees under 30 s":   {nil, bindLate, "29.6s after its previous change"},
+		"destination mirrors a failure": {faultISP("at: 31s, action: fail"), bindLate, ""},
+		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
+			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
+			moveTwice(20)(b)
+		}, ""},
+	})
+}

@@ -1,0 +1,51 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const failUplink = "{at: 10s, action: fail, uplinks: {name: east-1, carrier: mpls}}"
+
+func TestFailedLink(t *testing.T) {
+	const violation = "has delivered no round trip since 20s"
+	placeFlow := func(request, reply float64, path mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) { b.OpenFlow(request, 90).Place(reply, path) }
+	}
+	placeAtDeadline := placeFlow(13, 13, fixture.MPLSPath)
+	placeOnDefault := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(instant, 90).AddEvent(fixture.EastBranch, instant,
+				history.FlowEvent{Kind: history.FlowPlaced, Path: fixture.MPLSPath, Reason: mesh.ReasonDefaultPath})
+		}
+	}
+	isolation := []string{failUplink, "{at: 10s, for: 20s, action: fail, uplinks: {name: east-1}}"}
+	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
+		"just before 3 s":            {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
+		"at 3 s":                     {[]string{failUplink}, placeAtDeadline, violation},
+		"requested before 3 s":       {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
+		"another uplink":             {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
+		"repaired before the reply":  {[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), ""},
+		"99% loss":                   {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
+		"remote uplink, one way":     {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
+		"trunk":                      {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},
+		"core":                       {[]string{"{at: 10s, action: fail, core: {between: [east, west], network: private}}"}, placeAtDeadline, violation},
+		"minority side of a split":   {[]string{"{at: 10s, action: partition, side: {region: east}}"}, placeAtDeadline, violation},
+		"stopped relay":              {[]string{"{at: 10s, action: kill, sites: {name: dc-north}}"}, placeFlow(13, 13, fixture.RelayedPath), violation},
+		"paused destination":         {[]string{"{at: 10s, action: pause, sites: {name: dc-west}}"}, placeAtDeadline, violation},
+		"source that just resumed":   {[]string{failUplink, "{at: 5s, for: 8s, action: pause, sites: {name: east-1}}"}, placeAtDeadline, violation},
+		"default path":               {[]string{failUplink}, placeOnDefault(25), violation},
+		"isolated gateway":           {isolation, placeOnDefault(25), ""},
+		"2 s after isolation ends":   {isolation, placeOnDefault(32), ""},
+		"3 s after isolation ends":   {isolation, placeOnDefault(33), violation},
+		"NAT mapping never restored": {[]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, placeFlow(13, 13, fixture.LTEPath), violation},
+		"within clock uncertainty": {[]string{failUplink}, func(b *fixture.Builder) {
+			b.Run.ClockUncertainty = time.Millisecond
+			placeAtDeadline(b)
+		}, ""},
+	})
+}
