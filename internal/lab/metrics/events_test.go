@@ -12,8 +12,8 @@ import (
 )
 
 // moveBothEnds records a move whose binding arrives 15 ms later.
-func moveBothEnds(flow fixture.Flow, instant float64, path mesh.Path) fixture.Flow {
-	return flow.Move(instant, path, mesh.ReasonPathFailed).Bind(instant+0.015, path)
+func moveBothEnds(flow fixture.Flow, instant float64, path mesh.Path) {
+	flow.Move(instant, path, mesh.ReasonPathFailed).Bind(instant+0.015, path)
 }
 
 func TestRecoveryTime(t *testing.T) {

@@ -124,7 +124,7 @@ func TestSummaryStatesTheOutcome(t *testing.T) {
 			"P5 dwell held 2 0", "2. fail trunk east/mpls critical 1 0 200 200 200", "PASSED: the run is valid and no promise was violated",
 		}},
 		"violated": {buildForkedHistory(t, "ff"), false, []string{
-			"P2 version_order VIOLATED 10 1", "P2 version_order 11.2s dc-far - version 2 has digest ff, but digest 22 at dc-east",
+			"P2 version_order VIOLATED 10 1", "P2 version_order 30.2s dc-far - version 2 has digest ff, but digest 22 at dc-east",
 		}},
 		"invalid": {invalid, false, []string{"INVALID: the figures do not count: the emulator dropped 3 packets"}},
 	} {

@@ -200,15 +200,15 @@ func (f Flow) Bind(instant float64, path mesh.Path) Flow {
 func BuildExample(tb testing.TB, recoverySeconds float64) *history.History {
 	tb.Helper()
 	b := NewBuilder(tb,
-		"{at: 1s, action: edit, via: east-1, policy: {name: payment, priority: 1}}",
+		"{at: 20s, action: edit, via: east-1, policy: {name: payment, priority: 1}}",
 		"{at: 10s, for: 50s, action: fail, trunk: {region: east, carrier: mpls}}",
 		"{at: 70s, for: 5s, action: kill, sites: {name: dc-far}}")
 	b.Leaders = []history.LeaderSample{{Leader: DCEast}}
 	b.SetLinkState(11, underlay.LinkState{Link: EastISPTrunkOut, Load: 123_456_789, QueueDelay: time.Millisecond})
-	b.AddEdit("a", 1, 1.1, history.EditAcknowledged, 2)
+	b.AddEdit("a", 20, 20.1, history.EditAcknowledged, 2)
 	b.AddFinalConfig(DCEast, 2, "a")
 	for _, site := range b.ListSiteIDs() {
-		b.AddVersion(site, 1.2, 2, "22")
+		b.AddVersion(site, 20.2, 2, "22")
 	}
 	b.AddDeliveries(MPLSPath, 0, 10, 0)
 	b.AddDeliveries(ISPPath, 0, 90, 0)
