@@ -1,0 +1,23 @@
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+
+.PHONY: build demo test lint generate clean
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
+
+demo: build
+	bin/pathmesh-lab demo
+
+test:
+	go test -race -timeout 30m ./...
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+generate:
+	$(BUF) generate
+
+clean:
+	rm -rf bin dist out
