@@ -64,10 +64,16 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, silenceTime, eviden
 		return
 	}
 	monitor.check = check{startTime: now, silenceTime: silenceTime, evidenceTime: evidenceTime, nextProbeTime: now}
-	monitor.lastCheckTime, p.checkDeadline = now, now
+	monitor.lastCheckTime = now
+	p.watchMonitor(now, monitor)
+}
+
+// watchMonitor makes the next Advance visit monitor.
+func (p *Prober) watchMonitor(now mesh.Time, monitor *Monitor) {
+	p.checkDeadline = now
 	if !monitor.isListed {
 		monitor.isListed = true
-		p.checkedMonitors = append(p.checkedMonitors, monitor)
+		p.watchedMonitors = append(p.watchedMonitors, monitor)
 	}
 }
 
@@ -90,16 +96,21 @@ func (p *Prober) missAllowance() time.Duration {
 }
 
 // handleOverdueProbe starts a check if the probe that the peer announced is later than the path's jitter explains.
-func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) {
+// It returns when to look again.
+func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
+	if monitor.overdueTime == mesh.Never {
+		return mesh.Never
+	}
 	dueTime := monitor.overdueTime.Add(-schedulingMargin)
-	if now.Sub(dueTime) <= monitor.delayMargin(now) {
-		return
+	if missTime := dueTime.Add(monitor.delayMargin(now)); now < missTime {
+		return missTime
 	}
 	monitor.overdueTime = mesh.Never
 	if monitor.state == StateAlive {
 		p.startCheck(now, monitor, dueTime.Add(-p.missAllowance()), now)
 		p.suspectUplink(now, monitor)
 	}
+	return mesh.Never
 }
 
 // reviewAcknowledgement runs after a probe arrived. It starts a check if that probe should have acknowledged more than it did.
@@ -156,6 +167,9 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	// The conventional strategy gives no verdict on a path in use before its train is complete.
 	if c.probeCount >= downProbeCount && (!p.options.Conventional || !monitor.isInUse()) {
 		downTime := max(c.downProbeTime.Add(timeout), c.verdictTime(timeout, spikeTolerance))
+		if monitor.isStreaming(now) {
+			downTime = c.downProbeTime.Add(timeout)
+		}
 		if now < downTime {
 			return min(deadline, downTime)
 		}

@@ -24,6 +24,7 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		Version:        p.config.Version,
 		Echo:           monitor.inbound.buildEcho(now),
 		Uplinks:        p.status,
+		Data:           p.sampleData(now, monitor),
 		Report:         monitor.Observer.BuildReport(now),
 	}
 	if monitor.outbound.rate = monitor.rate(now); monitor.outbound.rate != RateNone {
@@ -69,6 +70,7 @@ func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, messa
 		p.recordRoundTrip(now, arrivalTime, echoTime, monitor, &probe)
 		if isNewest {
 			monitor.Observer.ObserveReport(echoTime.Add(probe.Echo.HoldTime), &probe.Report)
+			monitor.recordPeerData(now, probe.Data)
 			p.recordPeerStatus(now, arrivalTime, monitor, &probe)
 		}
 	}

@@ -58,8 +58,9 @@ type Monitor struct {
 	unacknowledgedTime mesh.Time // the send time of a probe that no echo covers yet; 0 if none
 	lastCheckTime      mesh.Time
 	check              check
+	data               *dataState // nil unless the forwarder is on and the path carries flows
 	demand             demand
-	isListed           bool // in Prober.checkedMonitors
+	isListed           bool // in Prober.watchedMonitors
 	isRemoved          bool
 }
 
@@ -137,7 +138,7 @@ func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {
 	if state == previous {
 		return
 	}
-	monitor.state = state
+	monitor.state, monitor.data = state, nil // data that was lost in an outage is no sample of the loss rate
 	switch {
 	case previous == StateAlive:
 		peer.aliveCount--

@@ -64,12 +64,13 @@ type Prober struct {
 	uplinks   [mesh.MaxUplinks]uplinkState
 	status    wire.UplinkStatus
 
-	checkedMonitors []*Monitor // a superset of the monitors with an active check
+	watchedMonitors []*Monitor // those that cannot wait for a tick: they are being checked, or streaming
 	checkDeadline   mesh.Time
 
-	tickTime   mesh.Time // the scheduled time of the latest tick
-	resumeTime mesh.Time // the start, or the end of the latest stall
-	buffer     []byte
+	tickTime         mesh.Time                              // the scheduled time of the latest tick
+	resumeTime       mesh.Time                              // the start, or the end of the latest stall
+	readDataCounters func(path mesh.Path) mesh.DataCounters // nil without a forwarder
+	buffer           []byte
 }
 
 // New returns a Prober whose first tick is at now. options.Config must contain options.Site.
@@ -142,11 +143,15 @@ func (p *Prober) Advance(now mesh.Time) {
 	for index := range p.uplinks {
 		deadline = min(deadline, p.advanceUplinkCheck(now, mesh.UplinkIndex(index)))
 	}
-	p.checkedMonitors = slices.DeleteFunc(p.checkedMonitors, func(monitor *Monitor) bool {
+	p.watchedMonitors = slices.DeleteFunc(p.watchedMonitors, func(monitor *Monitor) bool {
+		isStreaming := monitor.isStreaming(now) && !monitor.isRemoved
+		if isStreaming {
+			deadline = min(deadline, p.handleOverdueProbe(now, monitor))
+		}
 		if monitor.IsChecking() {
 			deadline = min(deadline, p.advanceCheck(now, monitor))
 		}
-		monitor.isListed = monitor.IsChecking()
+		monitor.isListed = isStreaming || monitor.IsChecking()
 		return !monitor.isListed
 	})
 	p.checkDeadline = max(deadline, now.Add(checkGranularity))

@@ -48,6 +48,7 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 //	echo, optional:          send time 3, hold time 3, received count 1, lost count 1
 //	uplink status, optional: drained set (high four bits) and down set 1
 //	report, optional:        age 1, loss 2, trunk loss 2, queue delay 1
+//	data counters, optional: sent 4, received 4, expected 4
 type Probe struct {
 	IsRequest      bool
 	InUse          bool  // the sender owns flows on the path
@@ -59,6 +60,7 @@ type Probe struct {
 	Echo           Echo
 	Uplinks        UplinkStatus
 	Report         Report
+	Data           mesh.DataCounters // of the sender's forwarder
 }
 
 // Echo acknowledges the newest probe that the sender received on the path.
@@ -95,6 +97,7 @@ const (
 	probeFlagEcho
 	probeFlagUplinks
 	probeFlagReport
+	probeFlagData
 )
 
 // Append appends the encoding of p to buffer.
@@ -128,6 +131,12 @@ func (p *Probe) Append(buffer []byte) []byte {
 			encodeMagnitude(report.Loss.Percent), encodeMagnitude(report.Loss.MinPercent),
 			encodeMagnitude(report.TrunkLoss.Percent), encodeMagnitude(report.TrunkLoss.MinPercent),
 			encodeMagnitude(report.QueueDelayMs))
+	}
+	if p.Data != (mesh.DataCounters{}) {
+		buffer[flagsIndex] |= probeFlagData
+		for _, counter := range [...]uint32{p.Data.Sent, p.Data.Received, p.Data.Expected} {
+			buffer = binary.BigEndian.AppendUint32(buffer, counter)
+		}
 	}
 	return buffer
 }
@@ -165,6 +174,9 @@ func ParseProbe(message []byte) (Probe, error) {
 			TrunkLoss:    LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
 			QueueDelayMs: reader.readMagnitude(),
 		}
+	}
+	if flags&probeFlagData != 0 {
+		probe.Data = mesh.DataCounters{Sent: reader.ReadUint32(), Received: reader.ReadUint32(), Expected: reader.ReadUint32()}
 	}
 	return probe, reader.Err()
 }
