@@ -32,6 +32,7 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newRunCommand(),
 		newScenarioCommand(),
 		newCheckCommand(),
 		newSummarizeCommand(),

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/selector"
+)
+
+// runFlags are the flags of the run command.
+type runFlags struct {
+	scenario        *scenarioFlags
+	outputDirectory string
+	strategy        selector.Strategy
+	tickInterval    time.Duration
+	simulate        bool
+	simulation      *simulationFlags
+	profiles        *profileFlags
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run SCENARIO --output DIR",
+		Short: "Play a scenario, check the promises and write the report",
+		Long: `Play a scenario, check the promises and write DIR/report.json, DIR/report.html and DIR/history/.
+
+SCENARIO is a file or the name of a built-in scenario; "pathmesh-lab scenario" lists those.
+The exit code is 0 only if the run was valid and no promise was violated.`,
+		Example: `  pathmesh-lab run uplink-failure --scale 0.1 --output out
+  pathmesh-lab run herd --simulate --strategy conventional --output out`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := &runFlags{scenario: addScenarioFlags(command), simulation: addSimulationFlags(command), profiles: addProfileFlags(command)}
+	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
+	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
+	addStrategyFlags(command, &flags.strategy, &flags.tickInterval)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })
+	}
+	return command
+}
+
+func addStrategyFlags(command *cobra.Command, strategy *selector.Strategy, tickInterval *time.Duration) {
+	command.Flags().TextVar(strategy, "strategy", *strategy, "the gateways' path selection `strategy`; conventional is the baseline")
+	command.Flags().DurationVar(tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
+}
+
+func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error {
+	expanded, err := f.scenario.loadScenario(nameOrPath)
+	if err != nil {
+		return err
+	}
+	return playAndReport(command, f.outputDirectory, func() (*history.History, error) {
+		return f.runSimulation(command, expanded)
+	})
+}
+
+// playAndReport calls play and reports on its history, unless that is nil. It
+// returns an error if the run is not valid or violated a promise.
+func playAndReport(command *cobra.Command, outputDirectory string, play func() (*history.History, error)) error {
+	// An unusable output directory must fail before the run, not after it.
+	if outputDirectory != "" {
+		if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+			return fmt.Errorf("create the output directory: %w", err)
+		}
+	}
+	record, err := play()
+	if err != nil || record == nil {
+		return err
+	}
+	result, err := report.Generate(record, outputDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(result.WriteSummary(command.OutOrStdout()), result.Err())
+}

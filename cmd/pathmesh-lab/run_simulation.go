@@ -1,0 +1,61 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/simulator"
+)
+
+// simulationProgressInterval is the minimum wall time between two progress lines.
+const simulationProgressInterval = 5 * time.Second
+
+// simulationFlags are the flags of the run command that apply only with --simulate.
+type simulationFlags struct {
+	window       time.Duration
+	workerCount  int
+	eventLogPath string
+}
+
+func addSimulationFlags(command *cobra.Command) *simulationFlags {
+	flags := &simulationFlags{}
+	command.Flags().DurationVar(&flags.window, "window", simulator.DefaultWindow, "with --simulate: the `period` for which sites run independently")
+	command.Flags().IntVar(&flags.workerCount, "workers", 0, "with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
+	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")
+	return flags
+}
+
+func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (record *history.History, err error) {
+	startTime := time.Now()
+	progressTime := startTime
+	options := simulator.Options{
+		Strategy:     f.strategy,
+		TickInterval: f.tickInterval,
+		Window:       f.simulation.window,
+		WorkerCount:  f.simulation.workerCount,
+		OnProgress: func(now time.Duration) {
+			if time.Since(progressTime) >= simulationProgressInterval || s.EndTime()-now < time.Second {
+				progressTime = time.Now()
+				command.PrintErrf("simulated %.0f s of %.0f s with %d gateways in %.1f s\n",
+					now.Seconds(), s.EndTime().Seconds(), len(s.Topology.Sites), time.Since(startTime).Seconds())
+			}
+		},
+	}
+	if f.simulation.eventLogPath != "" {
+		file, createError := os.Create(f.simulation.eventLogPath)
+		if createError != nil {
+			return nil, fmt.Errorf("create the event log: %w", createError)
+		}
+		writer := bufio.NewWriter(file)
+		defer func() { err = errors.Join(err, writer.Flush(), file.Close()) }()
+		options.EventLog = writer
+	}
+	return simulator.Run(command.Context(), s, options)
+}

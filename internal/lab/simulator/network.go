@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// packetCountBits is the width of the sender's packet count in packet.sequenceNumber. The sender's site ID is above it.
+const packetCountBits = 44
+
+// SendDatagram implements mesh.DatagramSender. The links' state at the time of sending decides loss and delay.
+func (n *node) SendDatagram(datagram mesh.Datagram) {
+	sim := n.simulation
+	source := n.interfaces[datagram.Uplink].SendPacket(n.now, datagram.Remote, len(datagram.Payload))
+	to, exists := sim.plan.LookupUplink(datagram.Remote.Addr())
+	if !exists {
+		return
+	}
+	from := scenario.UplinkID{Site: n.site.ID, Index: datagram.Uplink}
+	transmission := n.worker.transmitter.Transmit(n.random, underlay.Tunnel{From: from, To: to}, len(datagram.Payload))
+	urgency := mesh.Routine
+	if wire.IsUrgent(datagram.Payload) {
+		urgency = mesh.Urgent
+	}
+	receiver := sim.getNode(to.Site)
+	for _, delay := range transmission.Delays[:transmission.CopyCount] {
+		n.sentPacketCount++
+		readableTime := max(n.now+delay, sim.windowEnd)
+		p := packetPool.Get().(*packet)
+		*p = packet{
+			readableTime: readableTime, sequenceNumber: uint64(n.site.ID)<<packetCountBits | n.sentPacketCount,
+			urgency: urgency, toUplink: to.Index, from: from,
+			sendTime: n.now, arrivalTime: n.now + delay,
+			source: source, destination: datagram.Remote, payload: append(p.payload[:0], datagram.Payload...),
+		}
+		receiver.inbox.pushPacket(p)
+		if urgency == mesh.Urgent {
+			receiver.requestVisit(readableTime)
+		}
+	}
+}
+
+// admitPackets passes the readable packets through the NAT into the gateway's socket buffers.
+func (n *node) admitPackets() {
+	for p := n.inbox.popPacket(n.now); p != nil; p = n.inbox.popPacket(n.now) {
+		if !n.interfaces[p.toUplink].AdmitPacket(p.arrivalTime, p.source, p.destination, len(p.payload)) {
+			packetPool.Put(p)
+			continue
+		}
+		n.recorder.RecordDelivery(history.Delivery{
+			From: p.from, To: p.toUplink, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
+			SendTime: p.sendTime, ArrivalTime: p.arrivalTime,
+		})
+		if n.process == nil || !n.process.bufferPacket(p) {
+			packetPool.Put(p)
+		}
+	}
+}
+
+func (n *node) recordTraffic(now time.Duration) {
+	sample := history.TrafficSample{Time: now}
+	for index := range n.interfaces {
+		sample.UplinkBytes[index] = n.interfaces[index].SentBytes + n.interfaces[index].ReceivedBytes
+	}
+	n.recorder.RecordTraffic(sample)
+}

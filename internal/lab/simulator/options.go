@@ -1,0 +1,49 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/selector"
+)
+
+const (
+	// DefaultWindow is the default of Options.Window.
+	DefaultWindow = 5 * time.Millisecond
+	minWindow     = 10 * time.Microsecond
+
+	maxWorkerCount = 1024
+	// minSitesPerWorker keeps the default worker count low where a window holds too little work to share.
+	minSitesPerWorker = 100
+)
+
+// Options configures a simulation. The zero value selects every default.
+type Options struct {
+	Strategy     selector.Strategy
+	TickInterval time.Duration // of every gateway
+	// Window is the period for which sites run independently. A packet whose delay is shorter
+	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
+	Window time.Duration
+	// WorkerCount is the number of threads. It does not affect the history.
+	WorkerCount int
+	// EventLog, if not nil, receives one line for each gateway.Event and each process change, in time order.
+	EventLog io.Writer
+	// OnProgress, if not nil, is called at every whole second of run time.
+	OnProgress func(now time.Duration)
+}
+
+func (o *Options) applyDefaults(siteCount int) error {
+	o.Window = cmp.Or(o.Window, DefaultWindow)
+	if o.Window < minWindow || o.Window > underlay.StepInterval {
+		return fmt.Errorf("window %v is out of range, expected %v to %v", o.Window, minWindow, underlay.StepInterval)
+	}
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(runtime.GOMAXPROCS(0), 1+siteCount/minSitesPerWorker))
+	if o.WorkerCount < 1 || o.WorkerCount > maxWorkerCount {
+		return fmt.Errorf("worker count %d is out of range, expected 1 to %d", o.WorkerCount, maxWorkerCount)
+	}
+	return nil
+}

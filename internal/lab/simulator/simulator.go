@@ -1,0 +1,221 @@
+// Package simulator runs a scenario in virtual time, on the production gateway core and the lab's underlay model.
+//
+// Virtual time advances in short windows. Within a window, sites run in parallel
+// and share no mutable state except their inboxes: a packet becomes readable
+// no earlier than the end of the window in which it was sent, and keeps its true
+// arrival time as its timestamp. Faults and queue dynamics run on one thread
+// between windows. Each site has its own random source, so the history depends
+// on the scenario and the options, and not on the number of workers.
+package simulator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// startupTime is how long before run time 0 the first gateway starts.
+	startupTime = 5 * time.Second
+	// A run with edits continues past its end until they are answered, for at most
+	// maxEditWait, and then for editPropagationTime before it reads the configurations.
+	maxEditWait         = 6 * time.Second
+	editPropagationTime = time.Second
+)
+
+// publicPorts are the UDP ports of the simulated uplinks. No socket is opened.
+var publicPorts = [2]uint16{4500, 4501}
+
+// simulation is the state of one run. During a window, nodes only read it, except for visitTimes.
+type simulation struct {
+	scenario *scenario.Scenario
+	options  Options
+	genesis  *config.Config
+	plan     underlay.AddressPlan
+	network  *underlay.Network
+	dynamics *underlay.Dynamics
+	timeline *player.Timeline
+	history  *history.History
+	pool     *workerPool
+
+	nodes []*node // by site index
+	// visitTimes holds, by site index, a lower bound on the run time of each node's next event.
+	visitTimes []atomic.Int64
+	now        time.Duration // the start of the current window
+	windowEnd  time.Duration
+
+	dueNodes  []*node              // reused by runWindow
+	linkBytes []underlay.LinkBytes // reused by stepUnderlay
+}
+
+// Run simulates s and returns its history. A panic in a gateway is returned as an error.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*history.History, error) {
+	if err := options.applyDefaults(len(s.Topology.Sites)); err != nil {
+		return nil, err
+	}
+	sim, err := newSimulation(s, options)
+	if err != nil {
+		return nil, err
+	}
+	defer sim.pool.stopWorkers()
+	if err := sim.runUntil(ctx, s.EndTime()); err != nil {
+		return nil, err
+	}
+	if s.HasEdits() {
+		if err := sim.completeEdits(ctx); err != nil {
+			return nil, err
+		}
+	}
+	sim.history.Faults = sim.timeline.Faults()
+	for _, node := range sim.nodes {
+		node.player.Finish(sim.now)
+		sim.history.Sites = append(sim.history.Sites, node.recorder.Finish())
+	}
+	return sim.history, nil
+}
+
+func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
+	sim := &simulation{
+		scenario: s,
+		options:  options,
+		plan:     underlay.AddressPlan{Topology: s.Topology, Ports: publicPorts},
+		network:  underlay.NewNetwork(s.Topology),
+		history: &history.History{
+			Scenario: s,
+			Run:      history.Run{Mode: history.ModeSimulated, Strategy: options.Strategy.String(), HostCount: 1, StartupTime: startupTime},
+		},
+		visitTimes: make([]atomic.Int64, len(s.Topology.Sites)),
+		now:        -startupTime,
+	}
+	sim.dynamics = underlay.NewDynamics(sim.network, s.NewRandom("loss bursts", 0))
+	sim.timeline = player.NewTimeline(s, sim)
+	var err error
+	if sim.genesis, err = s.BuildGenesis(sim.plan.GetInventoryEndpoint); err != nil {
+		return nil, err
+	}
+	for index := range s.Topology.Sites {
+		node, err := newNode(sim, &s.Topology.Sites[index])
+		if err != nil {
+			return nil, err
+		}
+		sim.nodes = append(sim.nodes, node)
+	}
+	sim.pool = newWorkerPool(options.WorkerCount, sim.network)
+	return sim, nil
+}
+
+func (s *simulation) getNode(site mesh.SiteID) *node { return s.nodes[site-1] }
+
+func (s *simulation) runUntil(ctx context.Context, endTime time.Duration) error {
+	for s.now < endTime {
+		s.windowEnd = min(endTime, getNextMultiple(s.now, s.options.Window), getNextMultiple(s.now, underlay.StepInterval))
+		if s.now < s.scenario.EndTime() {
+			if err := s.timeline.Advance(s.now); err != nil {
+				return err
+			}
+			s.windowEnd = min(s.windowEnd, s.timeline.NextDeadline())
+		}
+		if err := cmp.Or(ctx.Err(), s.runWindow()); err != nil {
+			return fmt.Errorf("simulate run time %v: %w", s.now, err)
+		}
+		s.now = s.windowEnd
+		if s.now%underlay.StepInterval == 0 {
+			s.stepUnderlay()
+		}
+		if s.now%time.Second == 0 {
+			collapseHeapPages()
+		}
+		if s.now%time.Second == 0 && s.now >= 0 && s.now <= s.scenario.EndTime() {
+			s.recordSamples()
+		}
+	}
+	return nil
+}
+
+// getNextMultiple returns the lowest multiple of interval above now, which may be negative.
+func getNextMultiple(now, interval time.Duration) time.Duration {
+	return now + interval - (now%interval+interval)%interval
+}
+
+// runWindow runs every node that has an event before windowEnd. Named sites have the
+// lowest indexes, so the longest tasks start first.
+func (s *simulation) runWindow() error {
+	s.dueNodes = s.dueNodes[:0]
+	for index := range s.visitTimes {
+		if s.visitTimes[index].Load() < int64(s.windowEnd) {
+			s.dueNodes = append(s.dueNodes, s.nodes[index])
+		}
+	}
+	err := s.pool.runNodes(s.dueNodes)
+	return cmp.Or(err, s.writeEventLog())
+}
+
+// stepUnderlay turns the load that the workers collected into link states. Queues stay empty before run time 0.
+func (s *simulation) stepUnderlay() {
+	for _, worker := range s.pool.workers {
+		for _, load := range worker.flowLoads {
+			s.addFlowLoad(load)
+		}
+		worker.flowLoads = worker.flowLoads[:0]
+		if s.now%underlay.SampleInterval != 0 {
+			continue
+		}
+		s.linkBytes = worker.transmitter.DrainBytes(s.linkBytes[:0])
+		if s.now > 0 {
+			s.dynamics.AddControlBytes(s.linkBytes)
+		}
+	}
+	if s.now <= 0 {
+		return
+	}
+	for _, state := range s.dynamics.Step(s.now) {
+		s.network.SetLinkState(state)
+		s.history.Links = append(s.history.Links, history.LinkSample{Time: s.now, LinkState: state})
+	}
+}
+
+func (s *simulation) addFlowLoad(load player.FlowLoad) {
+	s.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
+}
+
+func (s *simulation) recordSamples() {
+	for _, node := range s.nodes {
+		node.recordTraffic(s.now)
+	}
+	if s.scenario.HasEdits() {
+		s.history.Leaders = append(s.history.Leaders, history.LeaderSample{Time: s.now, Leader: s.FindLeader()})
+	}
+	if s.options.OnProgress != nil {
+		s.options.OnProgress(s.now)
+	}
+}
+
+// completeEdits waits for the replies to the last edits and records the configuration of each running replica.
+func (s *simulation) completeEdits(ctx context.Context) error {
+	deadline := s.now + maxEditWait
+	for _, node := range s.nodes {
+		for node.player.HasPendingEdits() && s.now < deadline {
+			if err := s.runUntil(ctx, s.now+underlay.SampleInterval); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.runUntil(ctx, s.now+editPropagationTime); err != nil {
+		return err
+	}
+	for _, replica := range s.scenario.Topology.Replicas {
+		if node := s.getNode(replica); node.isRunning() {
+			node.recorder.RecordConfig(player.NewConfigSample(s.now, node.process.gateway.Config()))
+		}
+	}
+	return nil
+}

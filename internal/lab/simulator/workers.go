@@ -1,0 +1,135 @@
+package simulator
+
+import (
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+)
+
+// spinCount is the number of polls, about 50 µs in total, before a thread blocks on a latch.
+// Waking a blocked thread takes longer than most windows wait.
+const spinCount = 100_000
+
+// worker is the state of one thread. The coordinator accesses it between windows.
+type worker struct {
+	transmitter *underlay.Transmitter
+	flowLoads   []player.FlowLoad // since the last underlay step
+}
+
+// workerPool runs the nodes of each window in parallel. The calling goroutine is workers[0].
+type workerPool struct {
+	workers    []*worker
+	nextBatch  *batch
+	firstError atomic.Pointer[error]
+	waitGroup  sync.WaitGroup
+}
+
+// batch is the work of one window. Workers claim its nodes one at a time, so a
+// thread that the operating system deschedules delays at most one node.
+type batch struct {
+	published latch
+	nodes     []*node
+	next      *batch // nil in the batch that stops the workers
+
+	claimedCount   atomic.Int32
+	completedCount atomic.Int32
+	completed      latch
+}
+
+func newBatch() *batch {
+	return &batch{published: latch{channel: make(chan struct{})}, completed: latch{channel: make(chan struct{})}}
+}
+
+func newWorkerPool(workerCount int, network *underlay.Network) *workerPool {
+	first := newBatch()
+	pool := &workerPool{nextBatch: first}
+	for range workerCount {
+		pool.workers = append(pool.workers, &worker{transmitter: underlay.NewTransmitter(network)})
+	}
+	for _, worker := range pool.workers[1:] {
+		pool.waitGroup.Add(1)
+		go pool.runWorker(worker, first) // an argument, unlike a captured variable, does not keep every batch reachable
+	}
+	return pool
+}
+
+func (p *workerPool) runWorker(worker *worker, current *batch) {
+	defer p.waitGroup.Done()
+	for ; current != nil; current = current.next {
+		current.published.waitUntilSet()
+		p.runBatch(worker, current)
+	}
+}
+
+// runNodes returns when every node has run to the end of the window.
+func (p *workerPool) runNodes(nodes []*node) error {
+	if len(nodes) > 1 && len(p.workers) > 1 {
+		current := p.nextBatch
+		p.nextBatch = newBatch()
+		current.nodes, current.next = nodes, p.nextBatch
+		current.published.set()
+		p.runBatch(p.workers[0], current)
+		current.completed.waitUntilSet()
+	} else {
+		for _, node := range nodes {
+			p.runNode(p.workers[0], node)
+		}
+	}
+	if err := p.firstError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (p *workerPool) runBatch(worker *worker, current *batch) {
+	nodeCount, completedCount := int32(len(current.nodes)), int32(0)
+	for count := current.claimedCount.Add(1); count <= nodeCount; count = current.claimedCount.Add(1) {
+		p.runNode(worker, current.nodes[count-1])
+		completedCount++
+	}
+	if completedCount > 0 && current.completedCount.Add(completedCount) == nodeCount {
+		current.completed.set()
+	}
+}
+
+func (p *workerPool) runNode(worker *worker, node *node) {
+	var err error
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+		if err != nil {
+			p.firstError.CompareAndSwap(nil, new(fmt.Errorf("site %s: %w", node.site.Name, err)))
+		}
+	}()
+	err = node.runWindow(worker)
+}
+
+func (p *workerPool) stopWorkers() {
+	p.nextBatch.published.set()
+	p.waitGroup.Wait()
+}
+
+// latch is a one-time event whose waiters spin briefly before they block.
+type latch struct {
+	isSet   atomic.Bool
+	channel chan struct{}
+}
+
+func (l *latch) set() {
+	l.isSet.Store(true)
+	close(l.channel)
+}
+
+func (l *latch) waitUntilSet() {
+	for range spinCount {
+		if l.isSet.Load() {
+			return
+		}
+	}
+	<-l.channel
+}
