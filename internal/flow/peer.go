@@ -193,12 +193,8 @@ func (t *Table) maintainPeers(now mesh.Time) {
 		case isIdle:
 			peer.contactTime = now
 		case silence >= resyncTimeout:
-			// The new base replaces the discarded closes, so it must be delivered even if no flow remains.
-			discardsRecords := slices.ContainsFunc(peer.sentMessages, func(message sentMessage) bool { return len(message.flows) > 0 })
 			t.resyncPeer(now, peer)
-			if discardsRecords {
-				t.enqueueKeepalive(now, peer, mesh.Routine)
-			}
+			fallthrough // The new base replaces the discarded closes, so it must be delivered even if no flow remains.
 		case silence >= keepaliveInterval:
 			t.enqueueKeepalive(now, peer, mesh.Routine)
 		}

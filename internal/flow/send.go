@@ -35,6 +35,8 @@ const (
 	// Retransmissions of closes, rates and keepalives back off linearly.
 	routineRetryStep     = 100 * time.Millisecond
 	maxRoutineRetryDelay = 2 * time.Second
+	// idleRetryDelay applies to a keepalive for a peer with no owned flows.
+	idleRetryDelay = 30 * time.Second
 )
 
 // sentMessage is an unacknowledged update message.
@@ -105,13 +107,20 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 	}
 	if peer.inFlightCount < previousInFlightCount {
 		peer.attempt++
-		if len(peer.urgentQueue) > 0 || peer.attempt == 1 {
-			t.scheduleFlush(peer, now)
-		} else {
-			t.scheduleFlush(peer, now.Add(min(time.Duration(peer.attempt)*routineRetryStep, maxRoutineRetryDelay)))
-		}
+		t.scheduleFlush(peer, now.Add(peer.getRetryDelay(now)))
 	}
 	return flowCount
+}
+
+// getRetryDelay returns the time from a timeout to the retransmission.
+func (p *peer) getRetryDelay(now mesh.Time) time.Duration {
+	switch {
+	case len(p.urgentQueue) > 0 || p.attempt == 1 || p.isAwaitingHandBack(now):
+		return 0
+	case len(p.routineQueue) == 0 && len(p.groups) == 0:
+		return idleRetryDelay
+	}
+	return min(time.Duration(p.attempt)*routineRetryStep, maxRoutineRetryDelay)
 }
 
 // getRetryUrgency returns mesh.Urgent if the two ends may disagree on the path of flow.
