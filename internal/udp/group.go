@@ -19,6 +19,8 @@ type Queue struct {
 	// Coalesce enables UDP_GRO: one received Message may hold several datagrams.
 	// The Reader's message size must then be MaxCoalescedSize.
 	Coalesce bool
+	// Priority is the SO_PRIORITY of sent packets, from 0 to 6. It selects the band of the interface's queue.
+	Priority int
 }
 
 // ListenGroup binds one socket per queue to the same address and port. The kernel
@@ -94,6 +96,7 @@ func setSocketOptions(descriptor int, options Options, queue Queue) error {
 		{address == netip.IPv4Unspecified(), "IP_PKTINFO", unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{options.Timestamps, "SO_TIMESTAMPNS", unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
 		{queue.Coalesce, "UDP_GRO", unix.SOL_UDP, unix.UDP_GRO, 1},
+		{queue.Priority != 0, "SO_PRIORITY", unix.SOL_SOCKET, unix.SO_PRIORITY, queue.Priority},
 	} {
 		if !option.isRequired {
 			continue

@@ -16,6 +16,8 @@ const (
 	socketBufferSize = 8 << 20
 	receiveBatchSize = 16
 	sendBatchSize    = 32
+	// controlPriority (TC_PRIO_INTERACTIVE) lets probes pass data packets in the interface's queue.
+	controlPriority = 6
 )
 
 // The sockets of one port. The kernel selects one by the packet's first byte.
@@ -106,7 +108,7 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 }
 
 func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
-	queues := []udp.Queue{routineSocketIndex: {}, urgentSocketIndex: {}, dataSocketIndex: {Blocking: true, Coalesce: true}}
+	queues := []udp.Queue{routineSocketIndex: {Priority: controlPriority}, urgentSocketIndex: {}, dataSocketIndex: {Blocking: true, Coalesce: true}}
 	hasForwarder := p.options.SetDataSocket != nil
 	if !hasForwarder {
 		queues = queues[:dataSocketIndex]

@@ -60,8 +60,12 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 		}
 		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence})
 	}))
+	return newGuardedServer(listenAddress, mux)
+}
+
+func newGuardedServer(listenAddress netip.Addr, handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:        guardRequests(listenAddress, mux),
+		Handler:        guardRequests(listenAddress, handler),
 		ReadTimeout:    10 * time.Second,
 		WriteTimeout:   30 * time.Second,
 		IdleTimeout:    2 * time.Minute,
