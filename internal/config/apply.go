@@ -28,21 +28,30 @@ func (c *Config) ApplyUnverified(edit *Edit) (*Config, error) {
 	if edit.IfVersion != 0 && edit.IfVersion != c.Version {
 		return nil, fmt.Errorf("%w: the edit requires version %d, and the current version is %d", ErrConflict, edit.IfVersion, c.Version)
 	}
-	transaction := transaction{base: c, policies: newPolicyBuilder(c), changedEntries: map[entryKey]bool{}}
+	transaction := newTransaction(c)
 	for _, operation := range edit.Operations {
 		if err := transaction.applyOperation(operation); err != nil {
-			return nil, fmt.Errorf("%s: %w", operation.describeTarget(), err)
+			return nil, &OperationError{Operation: operation, Err: err}
 		}
 	}
 	return transaction.commit()
 }
 
-func (o Operation) describeTarget() string {
-	if o.Action == ActionReorder {
-		return fmt.Sprintf("%.16s order", o.Kind)
-	}
-	return fmt.Sprintf("%.16s %.128q", o.Kind, o.Name)
+// OperationError is the error of one operation of an edit.
+type OperationError struct {
+	Operation Operation
+	Err       error
 }
+
+// Error truncates the values that it quotes, because the text travels back to the operator as the reason for a refusal.
+func (e *OperationError) Error() string {
+	if e.Operation.Action == ActionReorder {
+		return fmt.Sprintf("%.16s order: %.1024v", e.Operation.Kind, e.Err)
+	}
+	return fmt.Sprintf("%.16s %.128q: %.1024v", e.Operation.Kind, e.Operation.Name, e.Err)
+}
+
+func (e *OperationError) Unwrap() error { return e.Err }
 
 // transaction accumulates the operations of one edit.
 type transaction struct {
@@ -51,6 +60,10 @@ type transaction struct {
 	inventory *inventoryBuilder // nil until an operation changes the inventory
 	// changedEntries limits an edit to one operation per entry, which bounds the time to apply it.
 	changedEntries map[entryKey]bool
+}
+
+func newTransaction(base *Config) *transaction {
+	return &transaction{base: base, policies: newPolicyBuilder(base), changedEntries: map[entryKey]bool{}}
 }
 
 type entryKey struct {
@@ -64,22 +77,37 @@ func (t *transaction) applyOperation(operation Operation) error {
 		return errors.New("the edit has more than one operation for it")
 	}
 	t.changedEntries[key] = true
-	if operation.Kind != KindPolicy && t.inventory == nil {
+	table := t.getTable(operation.Kind)
+	if table == nil {
+		return errors.New("unknown kind, expected policy, site, service, operator or carrier")
+	}
+	return table.applyOperation(operation)
+}
+
+// operationTarget holds the entries of one Kind.
+type operationTarget interface {
+	applyOperation(operation Operation) error
+	listFields(name string) []fields.Field
+}
+
+// getTable returns nil for an unknown kind.
+func (t *transaction) getTable(kind Kind) operationTarget {
+	if kind != KindPolicy && t.inventory == nil {
 		t.inventory = newInventoryBuilder(t.base.inventory)
 	}
-	switch operation.Kind {
+	switch kind {
 	case KindPolicy:
-		return t.policies.applyOperation(operation)
+		return t.policies
 	case KindSite:
-		return t.inventory.siteTable().applyOperation(operation)
+		return t.inventory.siteTable()
 	case KindService:
-		return t.inventory.serviceTable().applyOperation(operation)
+		return t.inventory.serviceTable()
 	case KindOperator:
-		return t.inventory.operatorTable().applyOperation(operation)
+		return t.inventory.operatorTable()
 	case KindCarrier:
-		return t.inventory.carrierTable().applyOperation(operation)
+		return t.inventory.carrierTable()
 	}
-	return errors.New("unknown kind, expected policy, site, service, operator or carrier")
+	return nil
 }
 
 func (t *transaction) commit() (_ *Config, err error) {
@@ -121,6 +149,11 @@ func (b *inventoryBuilder) operatorTable() entryTable[OperatorSpec] {
 
 func (b *inventoryBuilder) carrierTable() entryTable[CarrierSpec] {
 	return entryTable[CarrierSpec]{b.getCarrier, b.putCarrier, b.deleteCarrier}
+}
+
+func (t entryTable[Spec]) listFields(name string) []fields.Field {
+	spec, _ := t.get(name)
+	return fields.Flatten(spec)
 }
 
 func (t entryTable[Spec]) applyOperation(operation Operation) error {

@@ -58,6 +58,26 @@ func AppendUpdate[Spec any](operations []Operation, kind Kind, name string, prev
 	return append(operations, update)
 }
 
+// AddPreviousValues returns operations for display, with the state in c of each changed entry as their preconditions.
+func (c *Config) AddPreviousValues(operations []Operation) []Operation {
+	operations = slices.Clone(operations)
+	pending := newTransaction(c)
+	for index := range operations {
+		operation := &operations[index]
+		if table := pending.getTable(operation.Kind); table != nil {
+			operation.Preconditions = table.listFields(operation.Name)
+		}
+		if operation.Action == ActionReorder && operation.PreviousOrder == nil {
+			for _, entry := range c.Policies.All() {
+				if slices.Contains(operation.Order, entry.Name) {
+					operation.PreviousOrder = append(operation.PreviousOrder, entry.Name)
+				}
+			}
+		}
+	}
+	return operations
+}
+
 // EncodeUndo returns the record, kept in the history, from which the policies of previous are rebuilt given those of next.
 func EncodeUndo(previous, next *Config) []byte {
 	operations := DiffPolicies(next.Policies, previous.Policies)

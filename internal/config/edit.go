@@ -103,18 +103,41 @@ type Operation struct {
 	PreviousOrder []string `json:"previous_order,omitempty"`
 }
 
-// SignEdit completes draft with the mesh ID and the name of the operator that has key, and signs it.
-func (c *Config) SignEdit(key PrivateKey, draft Edit) (*Edit, error) {
-	publicKey := key.Public()
-	index := slices.IndexFunc(c.operators, func(operator OperatorSpec) bool { return operator.PublicKey == publicKey })
-	if index < 0 {
-		return nil, fmt.Errorf("%w: no operator in version %d has the public key %v", ErrUnauthorized, c.Version, publicKey)
+// FindOperatorName returns the name of the operator with key, or an error that wraps ErrUnauthorized.
+func (c *Config) FindOperatorName(key PublicKey) (string, error) {
+	for _, operator := range c.operators {
+		if operator.PublicKey == key {
+			return operator.Name, nil
+		}
 	}
-	draft.MeshID, draft.Operator, draft.Time = c.MeshID.String(), c.operators[index].Name, draft.Time.UTC()
+	return "", fmt.Errorf("%w: no operator in version %d has the public key %v", ErrUnauthorized, c.Version, key)
+}
+
+// SignEdit completes draft with the mesh ID and the name of the operator that has key, and signs it.
+func (c *Config) SignEdit(key PrivateKey, draft Edit) (_ *Edit, err error) {
+	if draft.Operator, err = c.FindOperatorName(key.Public()); err != nil {
+		return nil, err
+	}
+	payload, err := c.EncodePayload(draft)
+	if err != nil {
+		return nil, err
+	}
+	return SignPayload(key, payload)
+}
+
+// EncodePayload completes draft with the mesh ID, checks it against the limits of an edit, and returns its JSON payload.
+func (c *Config) EncodePayload(draft Edit) ([]byte, error) {
+	draft.MeshID, draft.Time = c.MeshID.String(), draft.Time.UTC()
 	payload, err := json.Marshal(draft)
 	if err != nil {
 		return nil, fmt.Errorf("encode edit: %w", err)
 	}
+	_, err = ParseEdit(payload, make([]byte, ed25519.SignatureSize))
+	return payload, err
+}
+
+// SignPayload returns the edit with payload, signed with key.
+func SignPayload(key PrivateKey, payload []byte) (*Edit, error) {
 	return ParseEdit(payload, ed25519.Sign(key.SigningKey(), append([]byte(signaturePrefix), payload...)))
 }
 

@@ -25,7 +25,7 @@ func ApplyToPolicies(set *policy.Set, operations []Operation) (*policy.Set, erro
 	}
 	for _, operation := range operations {
 		if err := builder.applyOperation(operation); err != nil {
-			return nil, fmt.Errorf("%s: %w", operation.describeTarget(), err)
+			return nil, &OperationError{Operation: operation, Err: err}
 		}
 	}
 	return policy.AssembleSet(builder.policies, set)
@@ -35,7 +35,13 @@ func (b *policyBuilder) applyOperation(operation Operation) error {
 	if operation.Action == ActionReorder && operation.Name == "" {
 		return b.reorderPolicies(operation.Order, operation.PreviousOrder)
 	}
-	return entryTable[policy.Spec]{b.getPolicy, b.putPolicy, b.deletePolicy}.applyOperation(operation)
+	return b.table().applyOperation(operation)
+}
+
+func (b *policyBuilder) listFields(name string) []fields.Field { return b.table().listFields(name) }
+
+func (b *policyBuilder) table() entryTable[policy.Spec] {
+	return entryTable[policy.Spec]{b.getPolicy, b.putPolicy, b.deletePolicy}
 }
 
 func (b *policyBuilder) findPolicy(name string) int {

@@ -51,6 +51,9 @@ func ParseFile(name string, content []byte) (*File, error) {
 	return file, nil
 }
 
+// Set returns the compiled policies of f.
+func (f *File) Set() *policy.Set { return f.set }
+
 // ExportPolicies returns the document that holds the named policies of version, or all of them if names is empty.
 func (h *History) ExportPolicies(version uint64, names []string) (Document, error) {
 	set, _, err := h.rebuildPolicies(version)

@@ -3,8 +3,8 @@ package editplan
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/policy"
@@ -20,11 +20,26 @@ type Entry struct {
 	Undo    []config.Operation // restores the policies of the previous version
 }
 
+// ListOperations returns the operations of e for display, with the policy values that they overwrote as their preconditions.
+func (e Entry) ListOperations() []config.Operation {
+	undoByName := map[string]config.Operation{}
+	for _, undo := range e.Undo {
+		undoByName[strings.ToLower(undo.Name)] = undo
+	}
+	operations := slices.Clone(e.Edit.Operations)
+	for index, operation := range operations {
+		if undo, ok := undoByName[strings.ToLower(operation.Name)]; ok && operation.Kind == config.KindPolicy {
+			operations[index].Preconditions, operations[index].PreviousOrder = undo.Changes, undo.Order
+		}
+	}
+	return operations
+}
+
 // History gives access to one version and to the edits that led to it.
 type History struct {
 	Current *config.Config
-	// Entries yields the edits from Current.Version backwards. It is used only if an earlier version is needed.
-	Entries iter.Seq2[Entry, error]
+	// FetchPage returns up to limit edits from lastVersion backwards. It is called only if an earlier version is needed.
+	FetchPage func(lastVersion, limit uint64) ([]Entry, error)
 }
 
 // Plan is the content of an edit.
@@ -51,30 +66,27 @@ func (h *History) PlanRollback(version uint64) (Plan, error) {
 // rebuildPolicies returns the policies of version, with arbitrary IDs, and the later edits that changed a policy, oldest first.
 func (h *History) rebuildPolicies(version uint64) (*policy.Set, []Entry, error) {
 	set, setVersion := h.Current.Policies, h.Current.Version
-	if version == setVersion {
-		return set, nil, nil
-	}
 	if version == 0 || version > setVersion {
 		return nil, nil, fmt.Errorf("version %d does not exist on this gateway, expected 1 to %d", version, setVersion)
 	}
-	var laterEntries []Entry
-	for entry, err := range h.Entries {
-		if err != nil {
-			return nil, nil, fmt.Errorf("%w: %w", ErrHistoryUnavailable, err)
-		}
-		if entry.Version != setVersion {
-			break
-		}
-		if len(entry.Undo) > 0 {
-			if set, err = config.ApplyToPolicies(set, entry.Undo); err != nil {
-				return nil, nil, fmt.Errorf("%w: undo version %d: %w", ErrHistoryUnavailable, entry.Version, err)
+	var page, laterEntries []Entry
+	for ; setVersion > version; setVersion, page = setVersion-1, page[1:] {
+		var err error
+		if len(page) == 0 {
+			if page, err = h.FetchPage(setVersion, setVersion-version); err != nil {
+				return nil, nil, err
 			}
-			laterEntries = append(laterEntries, entry)
 		}
-		if setVersion--; setVersion == version {
-			slices.Reverse(laterEntries)
-			return set, laterEntries, nil
+		if len(page) == 0 || page[0].Version != setVersion {
+			return nil, nil, fmt.Errorf("%w: version %d is needed, and the replicas keep no version before %d", ErrHistoryUnavailable, version, setVersion)
+		}
+		if set, err = config.ApplyToPolicies(set, page[0].Undo); err != nil {
+			return nil, nil, fmt.Errorf("%w: undo version %d: %w", ErrHistoryUnavailable, setVersion, err)
+		}
+		if len(page[0].Undo) > 0 {
+			laterEntries = append(laterEntries, page[0])
 		}
 	}
-	return nil, nil, fmt.Errorf("%w: version %d is needed, and the replicas keep no version before %d", ErrHistoryUnavailable, version, setVersion)
+	slices.Reverse(laterEntries)
+	return set, laterEntries, nil
 }

@@ -28,8 +28,24 @@ import (
 type Site struct {
 	config.SiteSpec
 	Line int
+	// Changes holds the non-empty cells, including those with a default value such as "false".
+	Changes []fields.Field
 
-	assignedPaths []string // the fields that a row has set
+	uplinkLines []int // by index in Uplinks
+}
+
+// LocateError rewrites an error from the validation of s, which came from the file with fileName, to name the line and the column.
+func (s *Site) LocateError(fileName string, err error) error {
+	line := s.Line
+	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
+		for index, uplinkLine := range s.uplinkLines {
+			if strings.Contains(fieldError.Path, yamlfile.IndexPath("uplinks", index)) {
+				line = uplinkLine
+			}
+		}
+		err = &yamlfile.FieldError{Path: fieldError.Path[strings.LastIndex(fieldError.Path, ".")+1:], Err: fieldError.Err}
+	}
+	return fmt.Errorf("%s:%d: %w", fileName, line, err)
 }
 
 // Load reads the file at path and parses it as Parse does.
@@ -128,7 +144,7 @@ func (p *parser) addRow(cells []string) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(site.mergeFields(values.siteFields), site.addUplinks(&values))
+	return cmp.Or(site.mergeFields(values.siteFields), site.addUplinks(&values, p.line))
 }
 
 func (p *parser) splitRow(cells []string) (values row, err error) {
@@ -180,8 +196,8 @@ func (s *Site) mergeFields(changes []fields.Field) error {
 		isUnchanged := strings.EqualFold(s.Region, previous.Region) && s.Relay == previous.Relay &&
 			s.PublicKey == previous.PublicKey && slices.Equal(s.Prefixes, previous.Prefixes)
 		switch {
-		case !slices.Contains(s.assignedPaths, change.Path):
-			s.assignedPaths = append(s.assignedPaths, change.Path)
+		case !slices.ContainsFunc(s.Changes, func(other fields.Field) bool { return other.Path == change.Path }):
+			s.Changes = append(s.Changes, change)
 		case isUnchanged:
 			s.SiteSpec = previous
 		default:
@@ -191,7 +207,7 @@ func (s *Site) mergeFields(changes []fields.Field) error {
 	return nil
 }
 
-func (s *Site) addUplinks(values *row) error {
+func (s *Site) addUplinks(values *row, line int) error {
 	for index, changes := range values.uplinkFields {
 		uplink := config.UplinkSpec{Name: values.uplinkNames[index]}
 		if err := fields.Apply(&uplink, changes); err != nil {
@@ -209,7 +225,10 @@ func (s *Site) addUplinks(values *row) error {
 		if slices.ContainsFunc(s.Uplinks, func(other config.UplinkSpec) bool { return strings.EqualFold(other.Name, uplink.Name) }) {
 			return fmt.Errorf("site %q has uplink %q twice; name two uplinks of one carrier in an uplink column", s.Name, uplink.Name)
 		}
-		s.Uplinks = append(s.Uplinks, uplink)
+		s.Uplinks, s.uplinkLines = append(s.Uplinks, uplink), append(s.uplinkLines, line)
+		for _, change := range changes {
+			s.Changes = append(s.Changes, fields.Field{Path: "uplinks." + uplink.Name + "." + change.Path, Value: change.Value})
+		}
 	}
 	return nil
 }

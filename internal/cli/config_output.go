@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+// printValue is printResult for a value in the form of a configuration file.
+func printValue[T any](command *cobra.Command, options *globalOptions, value T, writeText func(*textOutput)) error {
+	if !options.jsonOutput {
+		return options.printResult(command, nil, writeText)
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// printDocument prints value as JSON under --json, and otherwise as YAML.
+func printDocument[T any](command *cobra.Command, options *globalOptions, value T) error {
+	if options.jsonOutput {
+		return printValue(command, options, value, nil)
+	}
+	encoded, err := yamlfile.Encode(value)
+	if err == nil {
+		_, err = command.OutOrStdout().Write(encoded)
+	}
+	return err
+}
+
+var actionSymbols = map[config.Action]string{config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-"}
+
+func writeOperations(output *textOutput, indent string, operations []*pathmeshv1.Operation) {
+	for _, operation := range operations {
+		if config.Action(operation.Action) == config.ActionReorder {
+			output.writeLinef("%s~ policy order: %s", indent, formatOrder(operation.PreviousOrder, operation.Order))
+			continue
+		}
+		output.writeLinef("%s%s %s %s", indent, actionSymbols[config.Action(operation.Action)], operation.Kind, operation.Name)
+		for _, change := range operation.Changes {
+			value := formatFieldValue(change.Value)
+			if change.PreviousValue != nil {
+				value = formatFieldValue(change.PreviousValue) + " -> " + value
+			}
+			output.writeLinef("%s    %s: %s", indent, change.Field, value)
+		}
+	}
+}
+
+func formatFieldValue(value *string) string {
+	switch {
+	case value == nil:
+		return "(unset)"
+	case *value == "":
+		return `""`
+	}
+	return escapeControlCharacters(*value)
+}
+
+// formatOrder lists the part of order that differs from previous.
+func formatOrder(previous, order []string) string {
+	start, end := 0, len(order)
+	for len(previous) == len(order) && start < end && previous[start] == order[start] {
+		start++
+	}
+	for len(previous) == len(order) && start < end && previous[end-1] == order[end-1] {
+		end--
+	}
+	return formatNameList(order[start:end])
+}
+
+// formatNameList abbreviates a long list to its first and last names.
+func formatNameList(names []string) string {
+	const namesPerEnd = 4
+	if len(names) <= 2*namesPerEnd+1 {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s, (%d more), %s", formatNameList(names[:namesPerEnd]), len(names)-2*namesPerEnd, formatNameList(names[len(names)-namesPerEnd:]))
+}
+
+func formatQuantity(count int, singular, plural string) string {
+	if count == 1 {
+		return "1 " + singular
+	}
+	return fmt.Sprintf("%d %s", count, plural)
+}
+
+func writePlan(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
+	writeOperations(output, "", plan.Operations)
+	if len(plan.Operations) == 0 {
+		output.writeLinef("no changes to version %d", plan.Version)
+	}
+	if len(plan.RetainedOperations) > 0 {
+		output.writeLinef("kept these edits, which were made after the file was exported:")
+		writeOperations(output, "  ", plan.RetainedOperations)
+	}
+	if names := plan.RetainedPolicies; len(names) > 0 {
+		output.writeLinef("kept %s that the file omits (see --prune): %s", formatQuantity(len(names), "policy", "policies"), formatNameList(names))
+	}
+}
+
+func writeFlowImpacts(output *textOutput, impacts []*pathmeshv1.FlowImpact) {
+	var movedCount, unreachableCount int
+	if len(impacts) > 0 {
+		output.writeLinef("")
+		output.writeRow("POLICY", "DESTINATION", "FLOWS", "CURRENT PATH", "AFTER THE EDIT")
+	}
+	for _, impact := range impacts {
+		nextPath := "NO PATH"
+		if impact.NextPath == nil {
+			unreachableCount += int(impact.FlowCount)
+		} else {
+			movedCount += int(impact.FlowCount)
+			nextPath = impact.NextPath.Format()
+		}
+		output.writeRow(impact.Policy, impact.Destination, fmt.Sprint(impact.FlowCount), impact.CurrentPath.Format(), nextPath)
+	}
+	output.writeLinef("dry run: on this gateway, %s would move and %d would lose every path", formatQuantity(movedCount, "live flow", "live flows"), unreachableCount)
+}

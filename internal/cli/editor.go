@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/editplan"
+)
+
+// The exit codes of a command that edits. 0 means acknowledged or nothing to change, and 1 an error before any submission.
+const (
+	exitRefused = 2
+	exitUnknown = 3
+)
+
+const operatorKeyVariable = "PATHMESH_OPERATOR_KEY"
+
+// planRefusalCodes are the errors of PlanEdit that reject the edit itself, as opposed to a failure to reach the gateway.
+var planRefusalCodes = []connect.Code{
+	connect.CodeInvalidArgument, connect.CodeAborted, connect.CodeFailedPrecondition, connect.CodePermissionDenied, connect.CodeResourceExhausted,
+}
+
+// editor plans, signs and submits the edits of one command.
+type editor struct {
+	options   *globalOptions
+	command   *cobra.Command
+	keyPath   string
+	message   string
+	ifVersion uint64
+	dryRun    bool
+}
+
+// newEditor adds the --key flag to command.
+func newEditor(options *globalOptions, command *cobra.Command) *editor {
+	e := &editor{options: options, command: command}
+	command.Flags().StringVar(&e.keyPath, "key", os.Getenv(operatorKeyVariable), "the operator's private key `file`; overrides $"+operatorKeyVariable)
+	return e
+}
+
+// withEditor adds the flags of every editing command to command, and makes it call run.
+func withEditor(options *globalOptions, command *cobra.Command, run func(e *editor, arguments []string) error) *cobra.Command {
+	e, flags := newEditor(options, command), command.Flags()
+	flags.StringVarP(&e.message, "message", "m", "", "reason for the edit, kept in the history")
+	flags.Uint64Var(&e.ifVersion, "if-version", 0, "refuse the edit unless this `version` is the newest")
+	flags.BoolVar(&e.dryRun, "dry-run", false, "change nothing; show the changes and their effect on this gateway's live flows")
+	if command.Long == "" {
+		command.Long = command.Short + "."
+	}
+	command.Long += "\n\n" + exitCodeHelp
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if flags.Changed("if-version") && e.ifVersion == 0 {
+			return errors.New("--if-version is 0, expected a version of at least 1")
+		}
+		return run(e, arguments)
+	}
+	return command
+}
+
+const exitCodeHelp = "Exit status: 0 acknowledged, 1 error before submission, 2 refused, 3 outcome unknown."
+
+func (e *editor) submitOperations(operations ...config.Operation) error {
+	list := &pathmeshv1.OperationList{Operations: editplan.EncodeOperations(operations)}
+	return e.submitChange(&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_OperationList{OperationList: list}})
+}
+
+// submitChange completes request from the flags, and prints its plan and then, unless it is a dry run, its outcome.
+func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
+	request.IfVersion, request.Message, request.PreviewFlows = e.ifVersion, e.message, e.dryRun
+	if e.keyPath == "" && !e.dryRun {
+		return fmt.Errorf("an edit must be signed: give the operator's private key file with --key or $%s", operatorKeyVariable)
+	}
+	plan, operator, err := e.planChange(request)
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && slices.Contains(planRefusalCodes, refusal.Code()) {
+		return e.reportRefusal(refusal.Message())
+	}
+	if err != nil {
+		return err
+	}
+	if e.dryRun || len(plan.Operations) == 0 {
+		return e.options.printResult(e.command, plan, func(output *textOutput) {
+			if writePlan(output, plan); len(plan.Operations) > 0 {
+				writeFlowImpacts(output, plan.FlowImpacts)
+			}
+		})
+	}
+	submission, err := operator.SignPlan(request, plan)
+	if err != nil {
+		return err
+	}
+	return reportEditResult(e.command, e.options, submitEdit(e.command, e.options, plan.Id, submission), plan)
+}
+
+// planChange returns a nil operator if no key is given.
+func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmeshv1.PlanEditResponse, operator *client.Operator, err error) {
+	if e.keyPath != "" {
+		if operator, err = client.LoadOperator(e.keyPath); err != nil {
+			return nil, nil, err
+		}
+		request.OperatorPublicKey = operator.PublicKey()
+	}
+	gateway := e.options.newClient()
+	defer gateway.Close()
+	plan, err = gateway.Config.PlanEdit(e.command.Context(), request)
+	return plan, operator, err
+}
+
+func (e *editor) reportRefusal(reason string) error {
+	return reportEditResult(e.command, e.options, &pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason}, nil)
+}
+
+// reportEditResult prints result, after plan if that is not nil, and returns the error that sets the exit code.
+func reportEditResult(command *cobra.Command, options *globalOptions, result *pathmeshv1.EditResult, plan *pathmeshv1.PlanEditResponse) error {
+	isAcknowledged := result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_ACKNOWLEDGED
+	err := options.printResult(command, result, func(output *textOutput) {
+		if isAcknowledged && plan != nil {
+			writePlan(output, plan)
+		}
+		if isAcknowledged {
+			output.writeLinef("acknowledged: edit %s is version %d", result.Id, result.Version)
+		}
+	})
+	if err != nil {
+		command.PrintErrln("pathmesh:", err) // the exit code must still state the outcome
+	}
+	switch {
+	case isAcknowledged:
+		return nil
+	case result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED:
+		return &exitError{code: exitRefused, err: fmt.Errorf("refused: %s", result.Reason)}
+	}
+	const format = "unknown: edit %[1]s may or may not commit: %[2]s\nlook it up with 'pathmesh edit status %[1]s', or submit it again with 'pathmesh edit retry %[1]s'"
+	return &exitError{code: exitUnknown, err: fmt.Errorf(format, result.Id, result.Reason)}
+}

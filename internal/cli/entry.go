@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/fields"
+)
+
+// fetchConfig returns the gateway's current configuration version.
+func (o *globalOptions) fetchConfig(command *cobra.Command) (*config.Config, error) {
+	gateway := o.newClient()
+	defer gateway.Close()
+	response, err := gateway.Config.GetSnapshot(command.Context(), &pathmeshv1.GetSnapshotRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return config.DecodeSnapshot(response.Snapshot)
+}
+
+// entryCommands builds the subcommands that all kinds of configuration entries share.
+type entryCommands[Spec any] struct {
+	options   *globalOptions
+	kind      config.Kind
+	listSpecs func(*config.Config) []Spec
+	columns   []string
+	formatRow func(*config.Config, Spec) []string // the first cell is the entry's name
+}
+
+func (c entryCommands[Spec]) newListCommand(summary string) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: summary, Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			current, err := c.options.fetchConfig(command)
+			if err != nil {
+				return err
+			}
+			specs := append([]Spec{}, c.listSpecs(current)...)
+			return printValue(command, c.options, specs, func(output *textOutput) {
+				output.writeRow(c.columns...)
+				for _, spec := range specs {
+					output.writeRow(c.formatRow(current, spec)...)
+				}
+			})
+		},
+	}
+}
+
+func (c entryCommands[Spec]) newAddCommand(summary, example string) *cobra.Command {
+	command := &cobra.Command{Use: "add NAME [FIELD=VALUE...]", Short: summary, Example: example, Args: requireArguments(1, unlimitedArguments)}
+	return withEditor(c.options, command, func(e *editor, arguments []string) error {
+		changes, err := parseChanges(nil, arguments[1:])
+		if err != nil {
+			return err
+		}
+		return e.submitOperations(config.Operation{Action: config.ActionCreate, Kind: c.kind, Name: arguments[0], Changes: changes})
+	})
+}
+
+func (c entryCommands[Spec]) newSetCommand(example string) *cobra.Command {
+	command := &cobra.Command{
+		Use: "set NAME [FIELD=VALUE...]", Short: fmt.Sprintf("Change fields of one %s", c.kind), Example: example,
+		Args: requireArguments(1, unlimitedArguments), ValidArgsFunction: c.completeNames,
+	}
+	unsetPaths := command.Flags().StringSlice("unset", nil, "`fields` to remove")
+	return withEditor(c.options, command, func(e *editor, arguments []string) error {
+		changes, err := parseChanges(*unsetPaths, arguments[1:])
+		if err != nil {
+			return err
+		}
+		if len(changes) == 0 {
+			return errors.New("no field to change, expected FIELD=VALUE or --unset FIELD")
+		}
+		return e.submitOperations(config.Operation{Action: config.ActionUpdate, Kind: c.kind, Name: arguments[0], Changes: changes})
+	})
+}
+
+func (c entryCommands[Spec]) newDeleteCommand(name, alias, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use: name + " NAME...", Aliases: []string{alias}, Short: summary,
+		Args: requireArguments(1, unlimitedArguments), ValidArgsFunction: c.completeNames,
+	}
+	return withEditor(c.options, command, func(e *editor, names []string) error {
+		operations := make([]config.Operation, len(names))
+		for index, entryName := range names {
+			operations[index] = config.Operation{Action: config.ActionDelete, Kind: c.kind, Name: entryName}
+		}
+		return e.submitOperations(operations...)
+	})
+}
+
+func (c entryCommands[Spec]) completeNames(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	var names []cobra.Completion
+	if current, err := c.options.fetchConfig(command); err == nil {
+		for _, spec := range c.listSpecs(current) {
+			names = append(names, c.formatRow(current, spec)[0])
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
+
+// parseChanges returns the removal of unsetPaths, then the FIELD=VALUE assignments.
+func parseChanges(unsetPaths, assignments []string) ([]fields.Field, error) {
+	var changes []fields.Field
+	for _, path := range unsetPaths {
+		changes = append(changes, fields.Field{Path: path, Absent: true})
+	}
+	for _, assignment := range assignments {
+		var change fields.Field
+		if err := change.UnmarshalText([]byte(assignment)); err != nil {
+			return nil, err
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/sitecsv"
+	"pathmesh.example/pathmesh/internal/yamlfile"
+)
+
+func init() { registerCommands(newInitCommand, newExportGenesisCommand) }
+
+func newInitCommand(options *globalOptions) *cobra.Command {
+	var inputs genesisInputs
+	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) { return inputs.buildGenesis(command) })
+	command.Use = "init --inventory FILE"
+	command.Short = "Create version 1 of the configuration, as the genesis file that every gateway starts from"
+	command.Flags().StringVar(&inputs.inventoryPath, "inventory", "", "YAML `file` of carriers, sites, services, replicas and operators")
+	command.Flags().StringVar(&inputs.sitesPath, "sites", "", "CSV `file` of further sites")
+	command.Flags().StringVar(&inputs.policiesPath, "policies", "", "YAML policy `file` (default: only the built-in policy)")
+	cobra.CheckErr(command.MarkFlagRequired("inventory"))
+	return command
+}
+
+func newExportGenesisCommand(options *globalOptions) *cobra.Command {
+	command := newGenesisCommand(options, options.fetchConfig)
+	command.Use = "export-genesis"
+	command.Short = "Write this gateway's configuration version as the genesis file of a site that was added later"
+	return command
+}
+
+func newGenesisCommand(options *globalOptions, getGenesis func(*cobra.Command) (*config.Config, error)) *cobra.Command {
+	command := &cobra.Command{GroupID: groupSetup, Args: requireArguments(0, 0)}
+	outputPath := command.Flags().StringP("output", "o", "genesis.bin", "`file` to write")
+	force := command.Flags().Bool("force", false, "overwrite an existing output file")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		genesis, err := getGenesis(command)
+		if err != nil {
+			return err
+		}
+		if info, err := os.Stat(*outputPath); err == nil && (!*force || !info.Mode().IsRegular()) {
+			return fmt.Errorf("%s already exists; choose another --output, or overwrite a regular file with --force", *outputPath)
+		}
+		if err := config.WriteGenesisFile(*outputPath, genesis); err != nil {
+			return err
+		}
+		summary := genesisSummary{genesis.MeshID.String(), genesis.Version, genesis.SiteCount(), len(genesis.Policies.All())}
+		return printValue(command, options, summary, func(output *textOutput) {
+			output.writeLinef("wrote %s: version %d of mesh %.16s, with %s and %s", *outputPath, summary.Version, summary.MeshID,
+				formatQuantity(summary.SiteCount, "site", "sites"), formatQuantity(summary.PolicyCount, "policy", "policies"))
+		})
+	}
+	return command
+}
+
+type genesisSummary struct {
+	MeshID      string `json:"mesh_id"`
+	Version     uint64 `json:"version"`
+	SiteCount   int    `json:"site_count"`
+	PolicyCount int    `json:"policy_count"`
+}
+
+type genesisInputs struct{ inventoryPath, sitesPath, policiesPath string }
+
+func (i genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, error) {
+	var inventory config.InventorySpec
+	source, err := yamlfile.Load(i.inventoryPath, &inventory)
+	if err != nil {
+		return nil, err
+	}
+	var importedSites []sitecsv.Site
+	if i.sitesPath != "" {
+		if importedSites, err = sitecsv.Load(i.sitesPath); err != nil {
+			return nil, err
+		}
+	}
+	var policies []policy.Spec
+	if i.policiesPath != "" {
+		file, err := loadPolicyFile(command, i.policiesPath)
+		if err != nil {
+			return nil, err
+		}
+		policies = file.Policies
+	}
+	firstImportedIndex := len(inventory.Sites)
+	for _, site := range importedSites {
+		inventory.Sites = append(inventory.Sites, site.SiteSpec)
+	}
+	genesis, err := config.NewGenesis(inventory, policies)
+	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
+		for index, site := range importedSites {
+			if strings.HasPrefix(fieldError.Path, yamlfile.IndexPath("sites", firstImportedIndex+index)) {
+				return nil, site.LocateError(i.sitesPath, err)
+			}
+		}
+	}
+	return genesis, source.Locate(err)
+}

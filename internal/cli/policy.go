@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/policy"
+)
+
+func init() { registerCommands(newPolicyCommand) }
+
+func newPolicyCommand(options *globalOptions) *cobra.Command {
+	policies := entryCommands[policy.Spec]{
+		options: options, kind: config.KindPolicy,
+		listSpecs: func(current *config.Config) []policy.Spec { return current.Policies.Specs() },
+		columns:   []string{"NAME", "PRIORITY", "MATCH", "SLA"},
+		formatRow: func(current *config.Config, spec policy.Spec) []string {
+			return []string{spec.Name, strconv.Itoa(current.Policies.ByName(spec.Name).Priority), formatFields(spec.Match), formatFields(spec.SLA)}
+		},
+	}
+	get, move := newPolicyGetCommand(options), newPolicyMoveCommand(options)
+	get.ValidArgsFunction, move.ValidArgsFunction = policies.completeNames, policies.completeNames
+	return newParentCommand("policy", "Read and edit the traffic policies", groupConfigure,
+		policies.newListCommand("List the policies in match order"),
+		policies.newAddCommand("Add a policy after the existing ones", "  pathmesh policy add video priority=2 match.dscp=af41,af42 sla.latency=150ms"),
+		policies.newSetCommand("  pathmesh policy set payment sla.latency=70ms labels.owner=finance --unset sla.jitter"),
+		policies.newDeleteCommand("delete", "remove", "Delete policies"),
+		get, move, newPolicyApplyCommand(options), newPolicyDiffCommand(options), newPolicyValidateCommand(options),
+		newPolicyHistoryCommand(options), newPolicyRollbackCommand(options), newReplicationStatusCommand(options),
+	)
+}
+
+func formatFields[T any](value *T) string {
+	if value == nil {
+		return ""
+	}
+	if list := fields.Flatten(*value); len(list) > 0 {
+		return joinValues(list, " ")
+	}
+	return "any"
+}
+
+func joinValues[T fmt.Stringer](values []T, separator string) string {
+	texts := make([]string, len(values))
+	for index, value := range values {
+		texts[index] = value.String()
+	}
+	return strings.Join(texts, separator)
+}
+
+func newPolicyMoveCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "move NAME --before OTHER", Short: "Change a policy's position in the match order", Args: requireArguments(1, 1)}
+	successorName := command.Flags().String("before", "", "the `policy` that is to follow it; 'default' moves it to the end")
+	cobra.CheckErr(command.MarkFlagRequired("before"))
+	return withEditor(options, command, func(e *editor, arguments []string) error {
+		current, err := options.fetchConfig(command)
+		if err != nil {
+			return err
+		}
+		reordered, err := movePolicy(current.Policies, arguments[0], *successorName)
+		if err != nil {
+			return e.reportRefusal(err.Error())
+		}
+		return e.submitOperations(config.DiffPolicies(current.Policies, reordered)...)
+	})
+}
+
+func movePolicy(set *policy.Set, name, successorName string) (*policy.Set, error) {
+	moved := set.ByName(name)
+	if moved == nil {
+		return nil, fmt.Errorf("policy %q does not exist", name)
+	}
+	others := slices.DeleteFunc(slices.Clone(set.All()), func(other *policy.Policy) bool { return other == moved })
+	index := slices.Index(others, set.ByName(successorName))
+	if index < 0 {
+		return nil, fmt.Errorf("--before is %q, expected the name of another policy", successorName)
+	}
+	return policy.AssembleSet(slices.Insert(others, index, moved), nil)
+}
+
+func newPolicyRollbackCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rollback VERSION",
+		Short: "Restore the policies of an earlier version",
+		Long:  "Commit a new version that has the policies of an earlier version. The inventory does not change.",
+		Args:  requireArguments(1, 1),
+	}
+	return withEditor(options, command, func(e *editor, arguments []string) error {
+		version, err := parseVersion(arguments[0])
+		if err != nil {
+			return err
+		}
+		return e.submitChange(&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_RollbackVersion{RollbackVersion: version}})
+	})
+}
+
+func parseVersion(text string) (uint64, error) {
+	version, err := strconv.ParseUint(strings.TrimPrefix(text, "v"), 10, 64)
+	if err != nil || version == 0 {
+		return 0, fmt.Errorf("invalid version %q, expected a positive integer", text)
+	}
+	return version, nil
+}
+
+func newPolicyHistoryCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "history", Short: "Show who changed what and when, newest first, inventory edits included", Args: requireArguments(0, 0)}
+	limit := command.Flags().Uint32P("limit", "n", 20, "maximum `number` of edits; 0 for all")
+	lastVersion := command.Flags().Uint64("version", 0, "newest `version` to show (default: the newest that exists)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		history, err := fetchHistory(command, options, &pathmeshv1.ListHistoryRequest{LastVersion: *lastVersion, Limit: *limit})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, history, func(output *textOutput) { writeHistory(output, history.Entries) })
+	}
+	return command
+}
+
+// fetchHistory concatenates pages until it has request.Limit entries, or all entries if that is 0.
+func fetchHistory(command *cobra.Command, options *globalOptions, request *pathmeshv1.ListHistoryRequest) (*pathmeshv1.ListHistoryResponse, error) {
+	gateway := options.newClient()
+	defer gateway.Close()
+	history := &pathmeshv1.ListHistoryResponse{}
+	for request.Limit = cmp.Or(request.Limit, math.MaxUint32); request.Limit > 0; {
+		page, err := gateway.Config.ListHistory(command.Context(), request)
+		if len(page.GetEntries()) == 0 {
+			return history, err
+		}
+		history.Entries = append(history.Entries, page.Entries...)
+		request.Limit -= uint32(len(page.Entries))
+		request.LastVersion = page.Entries[len(page.Entries)-1].Version - 1
+	}
+	return history, nil
+}
+
+func writeHistory(output *textOutput, entries []*pathmeshv1.HistoryEntry) {
+	if len(entries) == 0 {
+		output.writeLinef("no edits")
+	}
+	for _, entry := range entries {
+		output.writeLinef("version %d  %s  by %s  edit %s", entry.Version, entry.Time, entry.Operator, entry.Id)
+		if entry.Message != "" {
+			output.writeLinef("  message: %s", escapeControlCharacters(entry.Message))
+		}
+		if entry.Source != "" {
+			output.writeLinef("  source: %s", escapeControlCharacters(entry.Source))
+		}
+		writeOperations(output, "  ", entry.Operations)
+	}
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+func init() { registerCommands(newReplicaCommand) }
+
+func newReplicaCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("replica", "Inspect and repair the five replicas that commit edits", groupConfigure,
+		newReplicationStatusCommand(options), newReplicaReplaceCommand(options), newReplicaVouchCommand(options), newReplicaRestoreCommand(options))
+}
+
+func newReplicationStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "status", Short: "Show the replicas' health and the version that each site runs", Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			gateway := options.newClient()
+			defer gateway.Close()
+			status, err := gateway.Config.GetReplicationStatus(command.Context(), &pathmeshv1.GetReplicationStatusRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, status, func(output *textOutput) { writeReplicationStatus(output, status) })
+		},
+	}
+}
+
+func writeReplicationStatus(output *textOutput, status *pathmeshv1.GetReplicationStatusResponse) {
+	formatNumber := func(number uint64, zeroText string) string {
+		if number == 0 {
+			return zeroText
+		}
+		return strconv.FormatUint(number, 10)
+	}
+	output.writeLinef("%s runs version %d (%s)", status.Local.Site, status.Local.Version, status.Local.State)
+	output.writeLinef("")
+	output.writeRow("REPLICA", "REGION", "STATE", "TERM", "VERSION", "DETAIL")
+	for _, replica := range status.Replicas {
+		output.writeRow(replica.Site, replica.Region, replica.State, formatNumber(replica.Term, ""), formatNumber(replica.Version, ""), replica.Detail)
+	}
+	output.writeLinef("")
+	output.writeRow("VERSION", "COUNT", "SITES")
+	for _, spread := range status.Versions {
+		output.writeRow(formatNumber(spread.Version, "unknown"), strconv.Itoa(len(spread.Sites)), formatNameList(spread.Sites))
+	}
+}
+
+// newReplicaReplaceCommand is 'site set', restricted to replicas.
+func newReplicaReplaceCommand(options *globalOptions) *cobra.Command {
+	command := newSiteCommands(options).newSetCommand("  pathmesh replica replace dc-east public_key=pmpub1_... uplinks.mpls.endpoint=172.16.0.9:7470")
+	command.Use = "replace SITE public_key=KEY [FIELD=VALUE...]"
+	command.Short = "Give a replica's site the key, and optionally the uplinks, of new hardware"
+	command.Long = command.Short + `.
+Then start the new machine with an empty data directory and the output of 'pathmesh export-genesis'.
+It catches up and votes without further steps. Replace one replica at a time.
+
+` + exitCodeHelp
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		current, err := options.fetchConfig(command)
+		if err != nil {
+			return err
+		}
+		if site := current.SiteByName(arguments[0]); site == nil || !current.IsReplica(site.ID) {
+			return fmt.Errorf("%q is not a replica, expected one of: %s", arguments[0], formatNameList(current.ListSiteNames(current.Replicas())))
+		}
+		return nil
+	}
+	return command
+}
+
+func newReplicaVouchCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "vouch",
+		Short: "Declare that this replica's disk is current, so that it votes without proof",
+		Long: `Declare that this replica's disk has lost no write, so that it votes without proof.
+
+Use it when edits are refused because too few replicas are proven, for example when one is
+dead and two have rebooted. Never vouch for a disk that was replaced, restored from a backup
+or rolled back: that can lose an acknowledged edit.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			gateway := options.newClient()
+			defer gateway.Close()
+			response, err := gateway.Config.VouchForReplica(command.Context(), &pathmeshv1.VouchForReplicaRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output *textOutput) {
+				output.writeLinef("vouched for this replica's disk; 'pathmesh replica status' shows the group")
+			})
+		},
+	}
+}
+
+func newReplicaRestoreCommand(options *globalOptions) *cobra.Command {
+	request := &pathmeshv1.RestoreReplicasRequest{}
+	command := &cobra.Command{
+		Use:   "restore",
+		Short: "Restart the replica group from the newest signed version, after its disks were lost",
+		Long: `Restart the replica group from the newest signed version that this replica can reach.
+
+Run it on one replica, after the replicas' disks were lost or rolled back. First reconnect as many
+gateways as possible: an edit that no reachable replica or gateway holds is lost.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			gateway := options.newClient()
+			defer gateway.Close()
+			response, err := gateway.Config.RestoreReplicas(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output *textOutput) {
+				output.writeLinef("restored the replica group; 'pathmesh replica status' shows it")
+			})
+		},
+	}
+	command.Flags().BoolVar(&request.AllowMissing, "allow-missing", false, "proceed without replicas that are permanently lost")
+	return command
+}

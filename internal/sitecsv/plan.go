@@ -1,0 +1,68 @@
+package sitecsv
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+// maxBatchTextSize bounds the names, paths and values in one edit, in bytes. The rest of an edit is left for their JSON syntax.
+const maxBatchTextSize = config.MaxEditSize / 4
+
+// PlanImport validates sites against current and returns the operations that import them, as the
+// batches of one or more edits. An existing site that differs is an error unless update is true.
+func PlanImport(current *config.Config, fileName string, sites []Site, update bool) ([][]config.Operation, error) {
+	imported, err := applySites(current, fileName, sites)
+	if err != nil {
+		return nil, err
+	}
+	var updates, creations []config.Operation
+	for _, site := range sites {
+		existing, spec := current.SiteByName(site.Name), imported.ExportSite(imported.SiteByName(site.Name))
+		if existing == nil {
+			creations = append(creations, config.NewCreation(config.KindSite, spec.Name, spec))
+			continue
+		}
+		updates = config.AppendUpdate(updates, config.KindSite, spec.Name, current.ExportSite(existing), spec)
+		if len(updates) > 0 && !update {
+			change, previous := updates[0].Changes[0], updates[0].Preconditions[0]
+			return nil, site.LocateError(fileName, fmt.Errorf("site %q exists, and its %s is %s, not %s; --update changes existing sites",
+				spec.Name, change.Path, previous.FormatValue(), change.FormatValue()))
+		}
+	}
+	// Updates precede creations, because they may release a prefix that a new site takes.
+	return splitIntoBatches(append(updates, creations...)), nil
+}
+
+func applySites(current *config.Config, fileName string, sites []Site) (*config.Config, error) {
+	var edit config.Edit
+	for _, site := range sites {
+		edit.Operations = append(edit.Operations, config.Operation{Action: config.ActionSet, Kind: config.KindSite, Name: site.Name, Changes: site.Changes})
+	}
+	imported, err := current.ApplyUnverified(&edit)
+	if failure, ok := errors.AsType[*config.OperationError](err); ok {
+		index := slices.IndexFunc(sites, func(site Site) bool { return site.Name == failure.Operation.Name })
+		return nil, sites[index].LocateError(fileName, failure.Err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	return imported, nil
+}
+
+func splitIntoBatches(operations []config.Operation) [][]config.Operation {
+	var batches [][]config.Operation
+	start, textSize := 0, 0
+	for index, operation := range operations {
+		if textSize > maxBatchTextSize {
+			batches, start, textSize = append(batches, operations[start:index]), index, 0
+		}
+		textSize += len(operation.Name)
+		for _, change := range operation.Changes {
+			textSize += len(change.Path) + len(change.Value)
+		}
+	}
+	return append(batches, operations[start:])
+}
