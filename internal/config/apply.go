@@ -72,7 +72,7 @@ type entryKey struct {
 }
 
 func (t *transaction) applyOperation(operation Operation) error {
-	key := entryKey{operation.Kind, foldName(operation.Name)}
+	key := entryKey{operation.Kind, policy.FoldName(operation.Name)}
 	if t.changedEntries[key] {
 		return errors.New("the edit has more than one operation for it")
 	}

@@ -59,7 +59,7 @@ func putByID[Entry any](entries *[]Entry, id int, entry Entry, maxCount int) err
 
 // internName returns the ID of name in names, and appends name if it is new.
 func internName(names *[]string, name string) (int, error) {
-	if index := slices.IndexFunc(*names, func(other string) bool { return isSameName(other, name) }); index >= 0 {
+	if index := slices.IndexFunc(*names, func(other string) bool { return policy.IsSameName(other, name) }); index >= 0 {
 		return index + 1, nil
 	}
 	id := len(*names) + 1
@@ -97,7 +97,7 @@ var errCarrierImmutable = errors.New("a carrier cannot be changed or deleted; ad
 func (b *inventoryBuilder) deleteCarrier(string) error { return errCarrierImmutable }
 
 func (b *inventoryBuilder) resolveSite(name string) *Site {
-	if id, ok := b.addedSites[foldName(name)]; ok {
+	if id, ok := b.addedSites[policy.FoldName(name)]; ok {
 		return b.Site(id)
 	}
 	if site := b.base.SiteByName(name); site != nil {
@@ -146,7 +146,7 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 	if previous := b.resolveSite(spec.Name); previous != nil {
 		site.ID, site.Uplinks = previous.ID, assignUplinkIndexes(previous.Uplinks, site.Uplinks)
 	} else {
-		b.addedSites[foldName(site.Name)] = site.ID
+		b.addedSites[policy.FoldName(site.Name)] = site.ID
 	}
 	return putByID(&b.sites, int(site.ID), site, maxSiteCount)
 }

@@ -32,7 +32,7 @@ func DiffPolicies(previous, next *policy.Set) []Operation {
 			orderedNames = append(orderedNames, entry.Name)
 		}
 	}
-	if !slices.EqualFunc(unorderedNames, orderedNames, isSameName) {
+	if !slices.EqualFunc(unorderedNames, orderedNames, policy.IsSameName) {
 		operations = append(operations, Operation{Action: ActionReorder, Kind: KindPolicy, Order: orderedNames, PreviousOrder: unorderedNames})
 	}
 	return operations

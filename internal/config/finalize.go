@@ -41,7 +41,7 @@ type siteIndex []uint64
 
 func hashName(name string) uint32 {
 	hash := fnv.New32a()
-	hash.Write([]byte(foldName(name)))
+	hash.Write([]byte(policy.FoldName(name)))
 	return hash.Sum32()
 }
 

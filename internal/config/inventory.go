@@ -8,6 +8,7 @@ import (
 	"github.com/gaissmai/bart"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // ReplicaCount is the size of the replica group.
@@ -61,7 +62,7 @@ func (v *inventory) Site(id mesh.SiteID) *Site { return getByID(v.sites, id) }
 
 // SiteByName returns the site with name, ignoring case, or nil.
 func (v *inventory) SiteByName(name string) *Site {
-	return v.findSite(v.sitesByName, hashName(name), func(site *Site) bool { return isSameName(site.Name, name) })
+	return v.findSite(v.sitesByName, hashName(name), func(site *Site) bool { return policy.IsSameName(site.Name, name) })
 }
 
 // SiteByExchangeKey returns the site with the X25519 public key, or nil.
@@ -89,7 +90,7 @@ func (v *inventory) Service(id mesh.ServiceID) *Service { return getByID(v.servi
 // ServiceByName returns the service with name, ignoring case, or nil.
 func (v *inventory) ServiceByName(name string) *Service {
 	for service := range v.Services() {
-		if isSameName(service.Name, name) {
+		if policy.IsSameName(service.Name, name) {
 			return service
 		}
 	}
@@ -103,7 +104,7 @@ func (v *inventory) Services() iter.Seq[*Service] { return iterateNonNil(v.servi
 func (v *inventory) Operators() []OperatorSpec { return v.operators }
 
 func (v *inventory) findOperator(name string) int {
-	return slices.IndexFunc(v.operators, func(operator OperatorSpec) bool { return isSameName(operator.Name, name) })
+	return slices.IndexFunc(v.operators, func(operator OperatorSpec) bool { return policy.IsSameName(operator.Name, name) })
 }
 
 // Carriers returns the carriers in ID order.
@@ -117,7 +118,7 @@ func (v *inventory) Carriers() []CarrierSpec {
 
 // findCarrier returns the ID of the carrier with name, or 0.
 func (v *inventory) findCarrier(name string) CarrierID {
-	return CarrierID(1 + slices.IndexFunc(v.carriers, func(entry carrier) bool { return isSameName(entry.Name, name) }))
+	return CarrierID(1 + slices.IndexFunc(v.carriers, func(entry carrier) bool { return policy.IsSameName(entry.Name, name) }))
 }
 
 // CarrierName returns the name of the carrier with id, or "".

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/fields"
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
@@ -45,7 +46,7 @@ func (b *policyBuilder) table() entryTable[policy.Spec] {
 }
 
 func (b *policyBuilder) findPolicy(name string) int {
-	return slices.IndexFunc(b.policies, func(candidate *policy.Policy) bool { return isSameName(candidate.Name, name) })
+	return slices.IndexFunc(b.policies, func(candidate *policy.Policy) bool { return policy.IsSameName(candidate.Name, name) })
 }
 
 func (b *policyBuilder) getPolicy(name string) (policy.Spec, bool) {
@@ -88,7 +89,7 @@ func (b *policyBuilder) reorderPolicies(names, previousOrder []string) error {
 		indexes, ordered = append(indexes, index), append(ordered, b.policies[index])
 	}
 	slices.Sort(indexes)
-	hasName := func(index int, name string) bool { return isSameName(b.policies[index].Name, name) }
+	hasName := func(index int, name string) bool { return policy.IsSameName(b.policies[index].Name, name) }
 	if previousOrder != nil && !slices.EqualFunc(indexes, previousOrder, hasName) {
 		return fmt.Errorf("%w with a concurrent edit that changed the order", ErrConflict)
 	}

@@ -80,7 +80,7 @@ func (s *Site) FindUplink(name string) (mesh.UplinkIndex, bool) {
 }
 
 func findUplink(uplinks []Uplink, name string) int {
-	return slices.IndexFunc(uplinks, func(uplink Uplink) bool { return !uplink.IsVacant() && isSameName(uplink.Name, name) })
+	return slices.IndexFunc(uplinks, func(uplink Uplink) bool { return !uplink.IsVacant() && policy.IsSameName(uplink.Name, name) })
 }
 
 // validate checks the properties of s that do not depend on other inventory entries.
@@ -155,8 +155,3 @@ func assignUplinkIndexes(previous, uplinks []Uplink) []Uplink {
 	}
 	return assigned
 }
-
-// foldName returns the form in which names are compared: they are case-insensitive.
-func foldName(name string) string { return strings.ToLower(name) }
-
-func isSameName(a, b string) bool { return strings.EqualFold(a, b) }

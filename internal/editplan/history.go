@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/policy"
@@ -24,11 +23,11 @@ type Entry struct {
 func (e Entry) ListOperations() []config.Operation {
 	undoByName := map[string]config.Operation{}
 	for _, undo := range e.Undo {
-		undoByName[strings.ToLower(undo.Name)] = undo
+		undoByName[policy.FoldName(undo.Name)] = undo
 	}
 	operations := slices.Clone(e.Edit.Operations)
 	for index, operation := range operations {
-		if undo, ok := undoByName[strings.ToLower(operation.Name)]; ok && operation.Kind == config.KindPolicy {
+		if undo, ok := undoByName[policy.FoldName(operation.Name)]; ok && operation.Kind == config.KindPolicy {
 			operations[index].Preconditions, operations[index].PreviousOrder = undo.Changes, undo.Order
 		}
 	}

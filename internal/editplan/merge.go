@@ -3,7 +3,6 @@ package editplan
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/fields"
@@ -11,7 +10,7 @@ import (
 )
 
 // merger performs a three-way merge of file and current, which both descend from base.
-// Its maps and name lists hold lower-case policy names.
+// Its maps and name lists hold folded policy names.
 type merger struct {
 	base, current *policy.Set
 	file          *File
@@ -30,7 +29,7 @@ func (m *merger) mergePolicies() (Plan, error) {
 	var plan Plan
 	fileNames := listNames(m.file.Policies)
 	for _, spec := range m.current.Specs() {
-		if !slices.Contains(fileNames, strings.ToLower(spec.Name)) && m.mergeOmittedPolicy(spec) && spec.Name != policy.DefaultName {
+		if !slices.Contains(fileNames, policy.FoldName(spec.Name)) && m.mergeOmittedPolicy(spec) && spec.Name != policy.DefaultName {
 			plan.RetainedPolicies = append(plan.RetainedPolicies, spec.Name)
 		}
 	}
@@ -50,12 +49,12 @@ func (m *merger) mergePolicies() (Plan, error) {
 		if operation.Action == config.ActionReorder {
 			return hasSameOrder(fileNames, listNames(specs))
 		}
-		return !slices.Contains(fileNames, strings.ToLower(operation.Name))
+		return !slices.Contains(fileNames, policy.FoldName(operation.Name))
 	})
 	return plan, nil
 }
 
-func (m *merger) addPolicy(spec policy.Spec) { m.merged[strings.ToLower(spec.Name)] = spec }
+func (m *merger) addPolicy(spec policy.Spec) { m.merged[policy.FoldName(spec.Name)] = spec }
 
 func (m *merger) mergeListedPolicy(fileSpec policy.Spec) {
 	base, current := m.base.ByName(fileSpec.Name), m.current.ByName(fileSpec.Name)
@@ -175,7 +174,7 @@ func diffSpecs(previous, next policy.Spec) []fields.Field {
 func listNames(specs []policy.Spec) []string {
 	names := make([]string, len(specs))
 	for index, spec := range specs {
-		names[index] = strings.ToLower(spec.Name)
+		names[index] = policy.FoldName(spec.Name)
 	}
 	return names
 }

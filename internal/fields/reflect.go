@@ -62,6 +62,9 @@ func appendValue(list []Field, path string, value reflect.Value) []Field {
 // maps and nested structs that target references. An error is a *yamlfile.FieldError.
 func Apply[T any](target *T, changes []Field) error {
 	for _, change := range changes {
+		if change.Path == "" || strings.HasSuffix(change.Path, ".") {
+			return yamlfile.Errorf(change.Path, "field name is empty or ends with a dot")
+		}
 		if err := applyChange(reflect.ValueOf(target).Elem(), change.Path, change); err != nil {
 			return yamlfile.PrefixPath(change.Path, err)
 		}

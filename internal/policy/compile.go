@@ -57,7 +57,7 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 
 // normalize gives equivalent spellings of s one representation, so that they compare equal.
 func (s *Spec) normalize() {
-	if strings.EqualFold(s.Name, DefaultName) {
+	if IsSameName(s.Name, DefaultName) {
 		s.Name = DefaultName
 	}
 	if s.SLA != nil && *s.SLA == (SLASpec{}) {
@@ -66,7 +66,7 @@ func (s *Spec) normalize() {
 	if len(s.Labels) == 0 {
 		s.Labels = nil
 	}
-	s.Cost = strings.Join(strings.Fields(s.Cost), " ")
+	s.Cost = strings.Join(strings.Fields(strings.ToValidUTF8(s.Cost, "\ufffd")), " ")
 }
 
 func getOrDefault[T any](value *T, defaultValue T) T {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
@@ -38,7 +37,7 @@ type setIndex struct {
 // NewSet compiles specs and assigns IDs in order. It moves the default policy
 // to the end, or adds the built-in one. An error is a *yamlfile.FieldError under "policies".
 func NewSet(specs []Spec) (*Set, error) {
-	isDefault := func(spec Spec) bool { return strings.EqualFold(spec.Name, DefaultName) }
+	isDefault := func(spec Spec) bool { return IsSameName(spec.Name, DefaultName) }
 	if !slices.ContainsFunc(specs, isDefault) {
 		specs = append(slices.Clip(specs), Spec{Name: DefaultName})
 	}
@@ -55,13 +54,13 @@ func NewSet(specs []Spec) (*Set, error) {
 			id = lastID
 		}
 		compiled, err := Compile(id, spec)
-		if seenNames[strings.ToLower(spec.Name)] {
+		if seenNames[FoldName(spec.Name)] {
 			err = yamlfile.Errorf("name", "policy %q is defined twice", spec.Name)
 		}
 		if err != nil {
 			return nil, yamlfile.PrefixPath(yamlfile.IndexPath("policies", index), err)
 		}
-		policies[index], seenNames[strings.ToLower(spec.Name)] = compiled, true
+		policies[index], seenNames[FoldName(spec.Name)] = compiled, true
 	}
 	defaultIndex := slices.IndexFunc(specs, isDefault)
 	set, err := AssembleSet(slices.Concat(policies[:defaultIndex], policies[defaultIndex+1:], policies[defaultIndex:defaultIndex+1]), nil)
@@ -92,7 +91,7 @@ func AssembleSet(policies []*Policy, previous *Set) (*Set, error) {
 		if set.ByName(policy.Name) != nil || set.ByID(policy.ID) != nil {
 			return nil, fmt.Errorf("policy name %q or ID %d is not unique", policy.Name, policy.ID)
 		}
-		set.indexByName[strings.ToLower(policy.Name)], set.indexByID[policy.ID] = index, index
+		set.indexByName[FoldName(policy.Name)], set.indexByID[policy.ID] = index, index
 	}
 	return set, nil
 }
@@ -140,7 +139,7 @@ func (s *Set) Default() *Policy { return s.policies[len(s.policies)-1] }
 
 // ByName returns the policy with name, or nil.
 func (s *Set) ByName(name string) *Policy {
-	if index, ok := s.indexByName[strings.ToLower(name)]; ok {
+	if index, ok := s.indexByName[FoldName(name)]; ok {
 		return s.policies[index]
 	}
 	return nil

@@ -34,6 +34,27 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// FoldName returns the form of name by which it is compared and indexed: names are case-insensitive.
+func FoldName(name string) string { return strings.Map(foldRune, name) }
+
+// IsSameName reports whether a and b have the same FoldName.
+func IsSameName(a, b string) bool { return strings.EqualFold(a, b) }
+
+// foldRune maps all runes that strings.EqualFold equates, and no others, to one of them. unicode.ToLower
+// does not (for example "ſ" and "s"), and an index that disagreed with a comparison could admit a duplicate.
+func foldRune(r rune) rune {
+	smallest := r
+	if r >= utf8.RuneSelf {
+		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+			smallest = min(smallest, other)
+		}
+	}
+	if smallest < utf8.RuneSelf {
+		return unicode.ToLower(smallest)
+	}
+	return smallest
+}
+
 // ValidatePrefixes checks that each prefix is in canonical form. An error is a *yamlfile.FieldError under path.
 func ValidatePrefixes(path string, prefixes []netip.Prefix) error {
 	for index, prefix := range prefixes {
@@ -123,6 +144,9 @@ func validateLabels(labels map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
 		if err := ValidateName(key); err != nil {
 			return yamlfile.PrefixPath("labels", err)
+		}
+		if strings.HasSuffix(key, ".") {
+			return yamlfile.Errorf("labels", "key %q ends with a dot", key)
 		}
 		if value := labels[key]; len(value) > maxLabelValueLength || !utf8.ValidString(value) {
 			return yamlfile.Errorf("labels."+key, "value has %d bytes, expected UTF-8 text of at most %d", len(value), maxLabelValueLength)

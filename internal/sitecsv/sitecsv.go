@@ -21,6 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/fields"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
@@ -97,7 +98,7 @@ func findHeader(text []byte) (*csv.Reader, []string) {
 type parser struct {
 	columns      []column
 	sites        []Site
-	indexByName  map[string]int // by lower-case name
+	indexByName  map[string]int // by folded name
 	currentIndex int            // of the site of the previous row, or -1
 	line         int
 }
@@ -174,10 +175,10 @@ func (p *parser) splitRow(cells []string) (values row, err error) {
 
 // selectSite returns the site that a row describes. An empty name, as under a merged cell, continues the previous row's site.
 func (p *parser) selectSite(name string) (*Site, error) {
-	if index, exists := p.indexByName[strings.ToLower(name)]; exists {
+	if index, exists := p.indexByName[policy.FoldName(name)]; exists {
 		p.currentIndex = index
 	} else if name != "" {
-		p.currentIndex, p.indexByName[strings.ToLower(name)] = len(p.sites), len(p.sites)
+		p.currentIndex, p.indexByName[policy.FoldName(name)] = len(p.sites), len(p.sites)
 		p.sites = append(p.sites, Site{SiteSpec: config.SiteSpec{Name: name}, Line: p.line})
 	}
 	if p.currentIndex < 0 {

@@ -16,7 +16,7 @@ import (
 // The limits on alias expansion, by which a small file can describe a huge or cyclic value.
 const (
 	maxAliasDepth   = 16
-	maxAliasedNodes = 1 << 20
+	maxAliasedNodes = 500_000
 )
 
 // decoder stores YAML nodes in Go values and records the line of each field.
@@ -45,6 +45,9 @@ func (d *decoder) resolveAlias(node *yaml.Node, path string, visit func(*yaml.No
 
 func (d *decoder) decodeNode(node *yaml.Node, target reflect.Value, path string) error {
 	return d.resolveAlias(node, path, func(node *yaml.Node) error {
+		if isNull(node) && target.Kind() == reflect.Slice {
+			return d.decodeSequence(node, target, path) // a key whose elements are all commented out is an empty list, not an absent one
+		}
 		if isNull(node) {
 			return nil
 		}

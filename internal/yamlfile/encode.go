@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
+	"unicode"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -37,7 +39,10 @@ func readJSONNode(decoder *json.Decoder) (*yaml.Node, error) {
 	node := &yaml.Node{Kind: yaml.ScalarNode}
 	switch token := token.(type) {
 	case string:
-		node.SetString(token)
+		node.Tag, node.Value = "!!str", token
+		if token == "<<" || strings.ContainsFunc(token, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			node.Style = yaml.DoubleQuotedStyle // the only style that represents every string exactly
+		}
 	case json.Number:
 		node.Value = token.String()
 	case json.Delim:
