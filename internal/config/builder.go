@@ -170,8 +170,11 @@ func (b *inventoryBuilder) resolveUplinks(specs []UplinkSpec) ([]Uplink, error) 
 // newUplink returns the uplink of spec with the properties of the existing carrier carrierID.
 func (v *inventory) newUplink(carrierID CarrierID, spec UplinkSpec) Uplink {
 	entry := &v.carriers[carrierID-1]
+	if spec.Name == "" || policy.IsSameName(spec.Name, entry.Name) {
+		spec.Name = GetDefaultUplinkName(entry.Name)
+	}
 	return Uplink{
-		Name: cmp.Or(spec.Name, GetDefaultUplinkName(entry.Name)), Carrier: entry.Name, CarrierID: carrierID,
+		Name: spec.Name, Carrier: entry.Name, CarrierID: carrierID,
 		Network: entry.Network, NetworkID: entry.networkID, Transport: entry.Transport,
 		Capacity: spec.Capacity, Metered: spec.Metered, NAT: spec.NAT, Endpoint: spec.Endpoint,
 	}
