@@ -32,7 +32,10 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDemoCommand(),
 		newRunCommand(),
+		newUpCommand(),
+		newFaultCommand(),
 		newScenarioCommand(),
 		newCheckCommand(),
 		newSummarizeCommand(),

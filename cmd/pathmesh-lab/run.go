@@ -22,6 +22,7 @@ type runFlags struct {
 	tickInterval    time.Duration
 	simulate        bool
 	simulation      *simulationFlags
+	process         *processFlags
 	profiles        *profileFlags
 }
 
@@ -37,9 +38,13 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
   pathmesh-lab run herd --simulate --strategy conventional --output out`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := &runFlags{scenario: addScenarioFlags(command), simulation: addSimulationFlags(command), profiles: addProfileFlags(command)}
+	flags := &runFlags{
+		scenario: addScenarioFlags(command), simulation: addSimulationFlags(command),
+		process: addProcessFlags(command), profiles: addProfileFlags(command),
+	}
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
 	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
+	command.MarkFlagsMutuallyExclusive("simulate", "hosts")
 	addStrategyFlags(command, &flags.strategy, &flags.tickInterval)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })
@@ -58,7 +63,10 @@ func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error 
 		return err
 	}
 	return playAndReport(command, f.outputDirectory, func() (*history.History, error) {
-		return f.runSimulation(command, expanded)
+		if f.simulate {
+			return f.runSimulation(command, expanded)
+		}
+		return f.runProcesses(command, expanded)
 	})
 }
 

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/hosts/hoststest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const processScenario = "testdata/processes.yaml"
+
+// labCommand is a command that runs in the background.
+type labCommand struct {
+	interrupt context.CancelFunc
+	wait      func() error
+
+	mutex  sync.Mutex
+	output strings.Builder
+}
+
+func startLabCommand(t *testing.T, arguments ...string) *labCommand {
+	ctx, interrupt := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	command := &labCommand{interrupt: interrupt, wait: sync.OnceValue(func() error { return <-result })}
+	go func() { result <- executeCommand(ctx, arguments, command, command) }()
+	t.Cleanup(func() {
+		if err := command.wait(); t.Failed() {
+			t.Logf("%v: error %v, output:\n%s", arguments, err, command.readOutput())
+		}
+	})
+	return command
+}
+
+func (c *labCommand) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.output.Write(data)
+}
+
+func (c *labCommand) readOutput() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.output.String()
+}
+
+func waitForText(t *testing.T, expected string, readText func() string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(readText(), expected); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting for %q in:\n%s", expected, readText())
+		}
+	}
+}
+
+func TestGatewayProcesses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs gateway processes in real time")
+	}
+	binary := filepath.Join(t.TempDir(), "pathmesh")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../pathmesh").CombinedOutput(); err != nil {
+		t.Fatalf("build the gateway: %v\n%s", err, output)
+	}
+	for name, test := range map[string]func(*testing.T, string){
+		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsReported, "up": testUpAndFault,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, binary)
+		})
+	}
+}
+
+func testRunOnOneHost(t *testing.T, binary string) {
+	outputDirectory := t.TempDir()
+	err := startLabCommand(t, "run", processScenario, "--gateway-binary", binary, "--output", outputDirectory).wait()
+	checkProcessRun(t, outputDirectory, err)
+}
+
+func startHosts(t *testing.T, binary, outputDirectory string) (commands []*labCommand) {
+	var list []byte
+	for _, address := range hoststest.NewLoopbackList(t, 3) {
+		list = fmt.Appendln(list, address)
+	}
+	listPath := filepath.Join(t.TempDir(), "hosts")
+	if err := os.WriteFile(listPath, list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for index := range 3 {
+		commands = append(commands, startLabCommand(t, "run", processScenario, "--gateway-binary", binary,
+			"--output", outputDirectory, "--hosts", listPath, "--host-index", fmt.Sprint(index)))
+	}
+	return commands
+}
+
+func testRunOnThreeHosts(t *testing.T, binary string) {
+	outputDirectory := t.TempDir()
+	commands := startHosts(t, binary, outputDirectory)
+	for _, command := range commands[1:] {
+		if err := command.wait(); err != nil {
+			t.Error(err)
+		}
+	}
+	if run := checkProcessRun(t, outputDirectory, commands[0].wait()); run.HostCount != 3 || run.ClockUncertainty <= 0 {
+		t.Errorf("%d hosts with clock uncertainty %v, expected 3 and a positive value", run.HostCount, run.ClockUncertainty)
+	}
+}
+
+func testLostHostIsReported(t *testing.T, binary string) {
+	outputDirectory := t.TempDir()
+	commands := startHosts(t, binary, outputDirectory)
+	waitForText(t, "fault 1 begins", commands[2].readOutput)
+	commands[2].interrupt()
+	if err := commands[0].wait(); err == nil {
+		t.Error("host 0 succeeded, expected an invalid run")
+	}
+	if err := commands[1].wait(); err != nil {
+		t.Error(err)
+	}
+	if reasons := readProcessHistory(t, outputDirectory).Run.InvalidReasons; len(reasons) == 0 || !strings.HasPrefix(reasons[0], "host 2") {
+		t.Errorf("invalid reasons %q, expected the loss of host 2", reasons)
+	}
+}
+
+func readProcessHistory(t *testing.T, outputDirectory string) *history.History {
+	t.Helper()
+	record, err := history.Read(filepath.Join(outputDirectory, "history"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return record
+}
+
+// checkProcessRun checks a run of processScenario that ended with runErr.
+func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history.Run {
+	t.Helper()
+	record := readProcessHistory(t, outputDirectory)
+	// An overloaded test machine may make the lab late. The run must then say so, and has no verdict.
+	reasons := record.Run.InvalidReasons
+	if isOnlyLate := len(reasons) > 0 && !slices.ContainsFunc(reasons, func(reason string) bool { return !strings.Contains(reason, " late, ") }); !isOnlyLate && runErr != nil {
+		t.Errorf("run: %v", runErr)
+	}
+	east1, east2, west1 := record.Site(6), record.Site(7), record.Site(8)
+	for description, isRecorded := range map[string]bool{
+		"a failover":           slices.ContainsFunc(east1.FlowEvents, func(event history.FlowEvent) bool { return event.Reason == mesh.ReasonPathFailed }),
+		"an acknowledged edit": slices.ContainsFunc(east1.Edits, func(edit history.Edit) bool { return edit.Outcome == history.EditAcknowledged }),
+		"flow load on a trunk": slices.ContainsFunc(record.Links, func(sample history.LinkSample) bool { return sample.Load > 5e6 }),
+		"a flow after restart": slices.ContainsFunc(west1.FlowEvents, func(event history.FlowEvent) bool {
+			return event.Kind == history.FlowPlaced && event.Time > 5*time.Second
+		}),
+		"pause and resume": len(east2.ProcessChanges) == 2,
+		"memory usage":     slices.ContainsFunc(east2.Usage, func(sample history.UsageSample) bool { return sample.MemoryBytes > 1<<20 }),
+	} {
+		if !isRecorded {
+			t.Errorf("the history does not contain %s", description)
+		}
+	}
+	return record.Run
+}
+
+func testUpAndFault(t *testing.T, binary string) {
+	directory := t.TempDir()
+	up := startLabCommand(t, "up", "veltora", "--scale", "0.001", "--gateway-binary", binary, "--directory", directory, "--listen", "127.0.0.1:0")
+	waitForText(t, "Press Ctrl-C", up.readOutput)
+	readStatus := func() string {
+		output, err := exec.Command(binary, "status", "--socket", filepath.Join(directory, "sites/hub-plains/run/api.sock")).CombinedOutput()
+		return fmt.Sprint(string(output), "error ", err)
+	}
+	expectFaultOutput := func(arguments, expected string) {
+		t.Helper()
+		command := startLabCommand(t, append([]string{"fault", "--directory", directory}, strings.Fields(arguments)...)...)
+		if output := fmt.Sprint(command.wait(), command.readOutput()); !strings.Contains(output, expected) {
+			t.Errorf("fault %s: output %q, expected %q", arguments, output, expected)
+		}
+	}
+	expectFaultOutput("fail --trunk region=atlantis,carrier=mpls", `"atlantis"`)
+	expectFaultOutput("rebind --uplinks carrier=mpls", "matches nothing")
+	expectFaultOutput("kill --sites name=hub-plains --disk empty", "added fault 0")
+	waitForText(t, "exit status", readStatus)
+	expectFaultOutput("partition --side regions=britain,europe --for 1h", "added fault 1")
+	expectFaultOutput("edit --via dc-europe --policy name=payment,sla.latency=70ms --at 3s", "refused")
+	expectFaultOutput("heal 1", "healed fault 1")
+	expectFaultOutput("heal 1", "fault 1 does not exist or has ended")
+	expectFaultOutput("list", "fault 0: ")
+	expectFaultOutput("heal", "healed fault 0")
+	waitForText(t, "error <nil>", readStatus)
+
+	up.interrupt()
+	if err := up.wait(); err != nil {
+		t.Error(err)
+	}
+	waitForText(t, "exit status", readStatus)
+	expectFaultOutput("list", "no lab is running")
+}

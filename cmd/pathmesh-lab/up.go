@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"pathmesh.example/pathmesh/internal/lab/control"
+	"pathmesh.example/pathmesh/internal/lab/launcher"
+	"pathmesh.example/pathmesh/internal/lab/liveview"
+	"pathmesh.example/pathmesh/internal/lab/runner"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+// interactiveDuration replaces the duration of a scenario that runs until it is interrupted.
+const interactiveDuration = 10 * 365 * 24 * time.Hour
+
+var defaultViewAddress = netip.MustParseAddrPort("127.0.0.1:7490")
+
+func getDefaultLabDirectory() string {
+	return filepath.Join(os.TempDir(), fmt.Sprint("pathmesh-lab-", os.Geteuid()))
+}
+
+func newUpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "up [SCENARIO]",
+		Short: "Start a cluster with traffic and keep it running until interrupted",
+		Long: `Start a cluster of gateway processes and keep it running until interrupted.
+
+The scenario's traffic continues indefinitely and its events play once. The default is "veltora", which has no events.
+Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and watch the live view in a browser.`,
+		Example: `  pathmesh-lab up
+  pathmesh-lab up herd --strategy conventional`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addClusterFlags(command)
+	var viewAddress netip.AddrPort
+	command.Flags().TextVar(&viewAddress, "listen", defaultViewAddress, "the live view's `address`; if the default is in use, a free port")
+	command.Flags().StringVar(&flags.gateways.Directory, "directory", getDefaultLabDirectory(), "the `directory` for the gateways' files and sockets")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		s, err := flags.loadScenario(append(arguments, "veltora")[0])
+		if err != nil {
+			return err
+		}
+		s.Duration = interactiveDuration
+		viewListener, err := listenForView(viewAddress)
+		if err != nil {
+			return err
+		}
+		defer viewListener.Close()
+		options := flags.buildOptions()
+		options.Interactive = true
+		cluster, err := runner.Start(command.Context(), s, options)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, cluster.Close()) }()
+		controlListener, err := control.Listen(cluster.Launcher().Directory())
+		if err != nil {
+			return err
+		}
+		options.Logf("%s", formatInstructions(s, cluster.Launcher(), viewListener.Addr()))
+		if err := serveCluster(cluster, controlListener, viewListener, viewAddress.Addr()); command.Context().Err() == nil {
+			return err
+		}
+		return nil // interrupted
+	}
+	return command
+}
+
+func listenForView(address netip.AddrPort) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address.String())
+	if errors.Is(err, syscall.EADDRINUSE) && address == defaultViewAddress {
+		return listenForView(netip.AddrPortFrom(address.Addr(), 0))
+	}
+	return listener, err
+}
+
+// serveCluster serves the control socket and the live view until the cluster stops, and returns the cause.
+func serveCluster(cluster *runner.Cluster, controlListener, viewListener net.Listener, viewAddress netip.Addr) error {
+	var view liveview.View
+	controlServer, viewServer := control.NewServer(cluster), view.NewServer(viewAddress)
+	group, ctx := errgroup.WithContext(cluster.Context())
+	group.Go(func() error { return controlServer.Serve(controlListener) })
+	group.Go(func() error { return viewServer.Serve(viewListener) })
+	view.CollectSamples(ctx, cluster.ReadStatus)
+	err := errors.Join(context.Cause(ctx), controlServer.Close(), viewServer.Close())
+	_ = group.Wait() // An error other than http.ErrServerClosed is the cause of ctx.
+	return err
+}
+
+func formatInstructions(s *scenario.Scenario, files *launcher.Launcher, viewAddress net.Addr) string {
+	topology := s.Topology
+	site := topology.Sites[len(topology.Sites)-1]
+	faultCommand := quoteForShell(os.Args[0]) + " fault"
+	if files.Directory() != getDefaultLabDirectory() {
+		faultCommand += " --directory " + quoteForShell(files.Directory())
+	}
+	return fmt.Sprintf(`
+Live view: http://%[1]s/
+
+In another terminal, query a gateway and edit a policy through it:
+  export PATHMESH_SOCKET=%[2]s
+  export PATHMESH_OPERATOR_KEY=%[3]s
+  %[4]s status
+  %[4]s flows
+  %[4]s policy set default priority=5
+
+Fail a trunk, then heal it:
+  %[5]s fail --trunk region=%[6]s,carrier=%[7]s
+  %[5]s heal
+
+Press Ctrl-C to stop all gateways.
+`, viewAddress, quoteForShell(files.GetAPISocket(site.Name)), quoteForShell(files.OperatorKeyFile()), quoteForShell(files.Binary()),
+		faultCommand, quoteForShell(topology.Regions[site.Region].Name), quoteForShell(topology.Carriers[site.Uplinks[0].Carrier].Name))
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+func quoteForShell(word string) string {
+	if shellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

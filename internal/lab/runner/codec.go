@@ -1,0 +1,83 @@
+package runner
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+)
+
+// recordCountSize is the size of the count that precedes a list of fixed-size big-endian records.
+const recordCountSize = 4
+
+// loadUpdate is the change of load in one subtree of hosts. Its frame holds the two lists in order.
+type loadUpdate struct {
+	flowLoads    []player.FlowLoad
+	controlBytes []underlay.LinkBytes
+}
+
+func (u loadUpdate) encode() []byte {
+	return appendRecords(appendRecords(nil, u.flowLoads), u.controlBytes)
+}
+
+func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpdate, err error) {
+	update.flowLoads, payload, err = decodeRecords(payload, func(load player.FlowLoad) bool {
+		tunnels, tunnelCount := underlay.SplitPath(load.Source, load.Path)
+		return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
+			return !hasUplink(network.Topology(), tunnel.From) || !hasUplink(network.Topology(), tunnel.To)
+		})
+	})
+	if err == nil {
+		update.controlBytes, _, err = decodeRecords(payload, func(count underlay.LinkBytes) bool { return hasLink(network, count.Link) })
+	}
+	return update, err
+}
+
+func decodeLinkStates(payload []byte, network *underlay.Network) ([]underlay.LinkState, error) {
+	states, _, err := decodeRecords(payload, func(state underlay.LinkState) bool { return hasLink(network, state.Link) })
+	return states, err
+}
+
+func hasLink(network *underlay.Network, link underlay.LinkID) bool {
+	return link >= 0 && int(link) < network.LinkCount()
+}
+
+func hasUplink(topology *scenario.Topology, uplink scenario.UplinkID) bool {
+	return uplink.Site > 0 && int(uplink.Site) <= len(topology.Sites) && int(uplink.Index) < len(topology.Site(uplink.Site).Uplinks)
+}
+
+type record interface {
+	player.FlowLoad | underlay.LinkBytes | underlay.LinkState
+}
+
+func appendRecords[R record](payload []byte, records []R) []byte {
+	payload, err := binary.Append(binary.BigEndian.AppendUint32(payload, uint32(len(records))), binary.BigEndian, records)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", records, err)) // a field has no fixed size
+	}
+	return payload
+}
+
+func decodeRecords[R record](payload []byte, isValid func(R) bool) (records []R, remainder []byte, err error) {
+	if len(payload) < recordCountSize {
+		return nil, nil, fmt.Errorf("%T has %d bytes, expected at least %d", records, len(payload), recordCountSize)
+	}
+	count, payload := int(binary.BigEndian.Uint32(payload)), payload[recordCountSize:]
+	size := count * binary.Size(new(R))
+	if size > len(payload) {
+		return nil, nil, fmt.Errorf("%T has %d bytes, expected %d for %d records", records, len(payload), size, count)
+	}
+	records = make([]R, count)
+	if _, err := binary.Decode(payload, binary.BigEndian, records); err != nil {
+		return nil, nil, err
+	}
+	for _, decoded := range records {
+		if !isValid(decoded) {
+			return nil, nil, fmt.Errorf("record %+v does not match the topology", decoded)
+		}
+	}
+	return records, payload[size:], nil
+}

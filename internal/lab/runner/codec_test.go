@@ -1,0 +1,53 @@
+package runner
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+var sampleUpdate = loadUpdate{
+	flowLoads:    []player.FlowLoad{{Source: 1, Path: mesh.Path{Site: 2, Relay: 3, Remote: 1, RelayOut: 1}, Rate: -64000, Elastic: true}},
+	controlBytes: []underlay.LinkBytes{{Link: 7, ByteCount: 1500}},
+}
+
+func TestFramesRoundTrip(t *testing.T) {
+	network := underlay.NewNetwork(underlaytest.NewScenario(t, 1).Topology)
+	if decoded, err := decodeLoadUpdate(sampleUpdate.encode(), network); err != nil || !reflect.DeepEqual(decoded, sampleUpdate) {
+		t.Errorf("load %+v (error %v), expected %+v", decoded, err, sampleUpdate)
+	}
+	states := []underlay.LinkState{{Link: 3, Load: 1e9, QueueDelay: time.Millisecond, OverflowLoss: 0.25, Overloaded: true}}
+	if decoded, err := decodeLinkStates(appendRecords(nil, states), network); err != nil || !slices.Equal(decoded, states) {
+		t.Errorf("states %+v (error %v), expected %+v", decoded, err, states)
+	}
+	states[0].Link = underlay.LinkID(network.LinkCount())
+	if _, err := decodeLinkStates(appendRecords(nil, states), network); err == nil {
+		t.Error("no error for a link outside the topology")
+	}
+}
+
+// FuzzDecodeLoadUpdate checks that no accepted frame makes the link model panic.
+func FuzzDecodeLoadUpdate(f *testing.F) {
+	network := underlay.NewNetwork(underlaytest.NewScenario(f, 1).Topology)
+	f.Add(sampleUpdate.encode())
+	f.Add(loadUpdate{flowLoads: []player.FlowLoad{{Source: 99}}}.encode())
+	f.Add([]byte{255, 255, 255, 255})
+	f.Fuzz(func(_ *testing.T, payload []byte) {
+		update, err := decodeLoadUpdate(payload, network)
+		if err != nil {
+			return
+		}
+		dynamics := underlay.NewDynamics(network, nil)
+		for _, load := range update.flowLoads {
+			dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
+		}
+		dynamics.AddControlBytes(update.controlBytes)
+		dynamics.Step(time.Second)
+	})
+}

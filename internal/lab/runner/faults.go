@@ -1,0 +1,151 @@
+package runner
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// leaderQueryTimeout bounds the delay that a replica that is still starting adds to an event.
+const leaderQueryTimeout = 300 * time.Millisecond
+
+// faultDriver plays the timeline in real time. Every host plays all link faults,
+// and the process faults of its own sites. It implements player.Cluster.
+type faultDriver struct {
+	cluster         *Cluster
+	deadlineChanged chan struct{} // wakes run
+
+	mutex       sync.Mutex // guards the fields below
+	timeline    *player.Timeline
+	events      []scenario.Event // the scenario's, then those of AddFault; healing sets End
+	loggedCount int              // of timeline.Faults
+}
+
+func newFaultDriver(c *Cluster) *faultDriver {
+	f := &faultDriver{cluster: c, deadlineChanged: make(chan struct{}, 1), events: slices.Clone(c.scenario.Events)}
+	f.timeline = player.NewTimeline(c.scenario, f)
+	return f
+}
+
+// run applies exactly the steps before the end of the run, so all hosts make the same calls of FindLeader.
+func (f *faultDriver) run() error {
+	c := f.cluster
+	if c.options.Interactive {
+		for id := range c.sites {
+			_ = f.SaveDisk(id) // reports errors through the cluster
+		}
+	}
+	for {
+		deadline, err := f.advanceTimeline()
+		if err != nil || deadline >= c.scenario.EndTime() && !c.options.Interactive {
+			return err
+		}
+		select {
+		case <-time.After(deadline - c.Now()):
+		case <-f.deadlineChanged:
+		case <-c.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// advanceTimeline applies and logs the due steps, and returns the next deadline.
+func (f *faultDriver) advanceTimeline() (time.Duration, error) {
+	c := f.cluster
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	deadline := f.timeline.NextDeadline()
+	err := f.timeline.Advance(min(c.Now(), c.scenario.EndTime()-1))
+	c.monitor.observeLag(faultLag, c.Now()-deadline)
+	for _, fault := range f.timeline.Faults()[f.loggedCount:] {
+		phase := "ends"
+		if fault.Active {
+			phase = "begins"
+		}
+		event := f.events[fault.Event]
+		if event.TargetsLeader {
+			event = event.ResolveLeader(fault.Leader)
+		}
+		c.options.Logf("%s fault %d %s: %s", FormatRunTime(fault.Time), fault.Event, phase, c.scenario.DescribeEvent(event))
+		f.loggedCount++
+	}
+	return f.timeline.NextDeadline(), err
+}
+
+func (f *faultDriver) FindLeader() mesh.SiteID {
+	leader, _ := f.cluster.group.ReduceMax(int64(f.cluster.findLocalLeader())) // an error has stopped the cluster
+	return mesh.SiteID(leader)
+}
+
+func (f *faultDriver) SetLinkFault(event *scenario.Event, active bool) error {
+	f.cluster.links.setFault(event, active)
+	return nil
+}
+
+func (f *faultDriver) RebindUplink(uplink scenario.UplinkID) error {
+	f.cluster.emulator.RebindUplink(uplink)
+	return nil
+}
+
+// SaveDisk copies in the background, so that many copies do not delay the next fault.
+func (f *faultDriver) SaveDisk(id mesh.SiteID) error {
+	return f.applyToLocalSite(id, func(s *site) error {
+		f.cluster.startWorker(s.gateway.SaveDisk)
+		return nil
+	})
+}
+
+func (f *faultDriver) StartGateway(id mesh.SiteID, disk scenario.Disk, reboot bool) error {
+	return f.applyToLocalSite(id, func(s *site) error {
+		s.restartGateway(disk, reboot)
+		return nil
+	})
+}
+
+func (f *faultDriver) KillGateway(id mesh.SiteID) error {
+	return f.applyToLocalSite(id, (*site).killGateway)
+}
+
+func (f *faultDriver) PauseGateway(id mesh.SiteID) error {
+	return f.applyToLocalSite(id, (*site).pauseGateway)
+}
+
+func (f *faultDriver) ResumeGateway(id mesh.SiteID) error {
+	return f.applyToLocalSite(id, (*site).resumeGateway)
+}
+
+func (f *faultDriver) applyToLocalSite(id mesh.SiteID, apply func(*site) error) error {
+	if site := f.cluster.sites[id]; site != nil {
+		return apply(site)
+	}
+	return nil
+}
+
+// findLocalLeader returns the first replica of this host to answer that it leads, or 0.
+func (c *Cluster) findLocalLeader() mesh.SiteID {
+	ctx, cancel := context.WithTimeout(c.ctx, leaderQueryTimeout)
+	defer cancel()
+	replicas := c.listRunningReplicas()
+	answers := make(chan mesh.SiteID, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			var answer mesh.SiteID
+			if status, err := replica.getSession().client.Config.GetLocalState(ctx, &pathmeshv1.GetLocalStateRequest{}); err == nil && status.IsLeader {
+				answer = replica.spec.ID
+			}
+			answers <- answer
+		}()
+	}
+	for range replicas {
+		if leader := <-answers; leader != 0 {
+			return leader
+		}
+	}
+	return 0
+}

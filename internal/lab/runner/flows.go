@@ -1,0 +1,132 @@
+package runner
+
+import (
+	"encoding/hex"
+	"net/netip"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// ignoredRequestID marks commands whose errors do not matter. An open's request ID is its flow number plus 1.
+const ignoredRequestID = 0
+
+var flowEventKinds = map[pathmeshv1.FlowEventKind]history.FlowEventKind{
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_DECIDED:  history.FlowPlaced,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_MOVED:    history.FlowMoved,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_CLOSED:   history.FlowRemoved,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_RESTORED: history.FlowBound,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_BOUND:    history.FlowBound,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_REBOUND:  history.FlowBound,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND:  history.FlowRemoved,
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING: history.FlowBound,
+}
+
+// playerClient implements player.Client. The player calls it with site.mutex held.
+type playerClient struct{ site *site }
+
+func (p playerClient) OpenFlow(request player.OpenRequest) {
+	tuple := request.Tuple
+	open := &pathmeshv1.OpenFlowRequest{
+		Tuple:   &pathmeshv1.FiveTuple{Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String()},
+		Policy:  request.Policy,
+		RateBps: uint64(request.Rate),
+	}
+	if topology := p.site.cluster.scenario.Topology; request.Destination.Site != 0 {
+		open.Site = topology.Site(request.Destination.Site).Name
+	} else {
+		open.Service = topology.Service(request.Destination.Service).Name
+	}
+	p.site.session.queueCommandLocked(client.NewOpenCommand(uint64(request.Number)+1, open))
+}
+
+func (p playerClient) CloseFlow(gatewayFlowID uint64) {
+	p.site.session.queueCommandLocked(client.NewCloseCommand(ignoredRequestID, gatewayFlowID))
+}
+
+func (p playerClient) ClaimFlow(gatewayFlowID uint64, rate units.Rate) {
+	p.site.session.queueCommandLocked(client.NewSetRateCommand(ignoredRequestID, gatewayFlowID, uint64(rate)))
+}
+
+func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error {
+	site, c := s.site, s.site.cluster
+	site.mutex.Lock()
+	defer site.mutex.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	for _, applied := range response.Versions {
+		site.version = applied.Version
+		site.recorder.RecordVersion(history.AppliedVersion{Time: c.group.Now(), Version: applied.Version, Digest: hex.EncodeToString(applied.Digest)})
+	}
+	if len(response.Events) > 0 && site.state == history.ProcessRunning {
+		c.monitor.observeLag(notificationLag, s.getRunningTimeSince(mesh.Time(response.Events[0].BoottimeNs)))
+	}
+	for _, event := range response.Events {
+		if err := site.handleFlowEventLocked(event); err != nil {
+			return err
+		}
+	}
+	for _, failure := range response.Errors {
+		if failure.RequestId != ignoredRequestID {
+			site.flows.Refused++
+			id := history.FlowID{Source: site.spec.ID, Number: uint32(failure.RequestId - 1)}
+			site.player.HandleFlowEvent(history.FlowEvent{Time: c.Now(), FlowID: id, Kind: history.FlowRefused}, 0)
+		}
+	}
+	return nil
+}
+
+// handleFlowEventLocked ignores the flows of other clients.
+func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
+	id, isLabFlow := decodeFlowID(event.GetFlow().GetTuple())
+	if !isLabFlow {
+		return nil
+	}
+	record := history.FlowEvent{Time: s.cluster.Now(), FlowID: id, Kind: flowEventKinds[event.Kind]}
+	if decision := event.Flow.GetDecision(); record.Kind != history.FlowRemoved {
+		if err := record.Reason.UnmarshalText([]byte(decision.GetReason())); err != nil {
+			return err
+		}
+		record.Path, record.Version, record.Provisional = decodePath(decision.Path), decision.Version, decision.Provisional
+		record.MeasurementAge = time.Duration(decision.MeasurementAgeNs)
+	}
+	switch {
+	case record.Kind == history.FlowPlaced && record.Path == mesh.Path{}:
+		record.Kind = history.FlowRefused
+		s.flows.Refused++
+	case record.Kind == history.FlowPlaced:
+		s.flows.Placed++
+	case record.Kind == history.FlowMoved:
+		s.flows.Moved++
+		if onFlowMove := s.cluster.options.OnFlowMove; onFlowMove != nil {
+			onFlowMove(record.Time, s.spec, event)
+		}
+	}
+	s.player.HandleFlowEvent(record, event.Flow.Id)
+	return nil
+}
+
+func decodeFlowID(tuple *pathmeshv1.FiveTuple) (history.FlowID, bool) {
+	source, sourceErr := netip.ParseAddrPort(tuple.GetSource())
+	destination, destinationErr := netip.ParseAddrPort(tuple.GetDestination())
+	if sourceErr != nil || destinationErr != nil {
+		return history.FlowID{}, false
+	}
+	return player.DecodeTuple(policy.FiveTuple{Source: source, Destination: destination})
+}
+
+// decodePath returns the zero Path for nil.
+func decodePath(path *pathmeshv1.Path) mesh.Path {
+	return mesh.Path{
+		Site: mesh.SiteID(path.GetSiteId()), Relay: mesh.SiteID(path.GetRelayId()),
+		Local: mesh.UplinkIndex(path.GetLocalUplinkIndex()), Remote: mesh.UplinkIndex(path.GetRemoteUplinkIndex()),
+		RelayIn: mesh.UplinkIndex(path.GetRelayInUplinkIndex()), RelayOut: mesh.UplinkIndex(path.GetRelayOutUplinkIndex()),
+	}
+}

@@ -1,0 +1,146 @@
+package runner
+
+import (
+	"sync"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/hosts"
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+)
+
+// linkFeedback turns the load that gateways place on links into the delay and loss
+// of their packets. On each step, load travels one level up the tree of hosts.
+// The root integrates the queues and sends the changed link states down.
+type linkFeedback struct {
+	cluster *Cluster
+
+	loadMutex    sync.Mutex // guards the load since the last step
+	flowLoads    []player.FlowLoad
+	controlBytes map[underlay.LinkID]int64
+
+	// mutex guards the fields below. network is a copy of the emulator's, so that a step does not stall packets.
+	mutex    sync.Mutex
+	network  *underlay.Network
+	dynamics *underlay.Dynamics   // nil unless this host is the root
+	states   []underlay.LinkState // the latest, by link
+	samples  []history.LinkSample // in lab time
+}
+
+func newLinkFeedback(c *Cluster) *linkFeedback {
+	network := underlay.NewNetwork(c.scenario.Topology)
+	l := &linkFeedback{
+		cluster: c, controlBytes: map[underlay.LinkID]int64{},
+		network: network, states: make([]underlay.LinkState, network.LinkCount()),
+	}
+	if c.group.IsRoot() {
+		l.dynamics = underlay.NewDynamics(network, c.scenario.NewRandom("loss bursts", 0))
+	}
+	return l
+}
+
+func (l *linkFeedback) run() error {
+	c := l.cluster
+	var sampleTime time.Duration
+	for {
+		stepTime := c.group.Now().Truncate(underlay.StepInterval) + underlay.StepInterval
+		if err := sleep(c.ctx, stepTime-c.group.Now()); err != nil {
+			return err
+		}
+		// Draining in the middle of a sample interval lets the counts reach the root within that interval.
+		if stepTime >= sampleTime {
+			sampleTime = (stepTime + underlay.SampleInterval/2).Truncate(underlay.SampleInterval) + underlay.SampleInterval/2
+			l.addLoad(loadUpdate{controlBytes: c.emulator.DrainBytes()})
+		}
+		if update := l.drainLoad(); c.group.IsRoot() {
+			l.stepDynamics(update)
+		} else if len(update.flowLoads)+len(update.controlBytes) > 0 {
+			c.group.SendToParent(hosts.KindLoad, update.encode())
+		}
+		c.monitor.observeLag(queueLag, c.group.Now()-stepTime)
+	}
+}
+
+func (l *linkFeedback) addFlowLoad(load player.FlowLoad) {
+	l.addLoad(loadUpdate{flowLoads: []player.FlowLoad{load}})
+}
+
+func (l *linkFeedback) addLoad(update loadUpdate) {
+	l.loadMutex.Lock()
+	defer l.loadMutex.Unlock()
+	l.flowLoads = append(l.flowLoads, update.flowLoads...)
+	for _, count := range update.controlBytes {
+		l.controlBytes[count.Link] += count.ByteCount
+	}
+}
+
+func (l *linkFeedback) drainLoad() loadUpdate {
+	l.loadMutex.Lock()
+	defer l.loadMutex.Unlock()
+	update := loadUpdate{flowLoads: l.flowLoads, controlBytes: make([]underlay.LinkBytes, 0, len(l.controlBytes))}
+	for link, byteCount := range l.controlBytes {
+		update.controlBytes = append(update.controlBytes, underlay.LinkBytes{Link: link, ByteCount: byteCount})
+	}
+	l.flowLoads = nil
+	clear(l.controlBytes)
+	return update
+}
+
+func (l *linkFeedback) stepDynamics(update loadUpdate) {
+	c := l.cluster
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, load := range update.flowLoads {
+		l.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
+	}
+	l.dynamics.AddControlBytes(update.controlBytes)
+	states := l.dynamics.Step(c.group.Now())
+	if len(states) == 0 {
+		return
+	}
+	l.publishStates(states)
+	now := c.group.Now()
+	for _, state := range states {
+		l.states[state.Link] = state
+		if !c.options.Interactive {
+			l.samples = append(l.samples, history.LinkSample{Time: now, LinkState: state})
+		}
+	}
+}
+
+// publishStates applies states to this host's emulator and sends them to its children.
+func (l *linkFeedback) publishStates(states []underlay.LinkState) {
+	if group := l.cluster.group; group.HostCount() > 1 {
+		group.SendToChildren(hosts.KindLinkStates, appendRecords(nil, states))
+	}
+	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) {
+		for _, state := range states {
+			network.SetLinkState(state)
+		}
+	})
+}
+
+func (l *linkFeedback) setFault(event *scenario.Event, active bool) {
+	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { network.SetFault(*event, active) })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.network.SetFault(*event, active)
+}
+
+func (l *linkFeedback) handleLoadFrame(payload []byte) error {
+	update, err := decodeLoadUpdate(payload, l.network)
+	if err == nil {
+		l.addLoad(update)
+	}
+	return err
+}
+
+func (l *linkFeedback) handleStateFrame(payload []byte) error {
+	states, err := decodeLinkStates(payload, l.network)
+	if err == nil {
+		l.publishStates(states)
+	}
+	return err
+}

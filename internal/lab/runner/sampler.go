@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/emulator"
+	"pathmesh.example/pathmesh/internal/lab/history"
+)
+
+const (
+	progressInterval = 5 * time.Second
+	// usageInterval is long because reading a process's PSS walks its page tables.
+	usageInterval = time.Minute
+)
+
+// runSampler reads the counters of the emulator at every whole second until the end of the run.
+func (c *Cluster) runSampler() error {
+	var recentPackets emulator.Statistics // since the last progress line
+	for sampleTime := time.Duration(0); sampleTime <= c.scenario.EndTime(); sampleTime += time.Second {
+		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
+			return err
+		}
+		for id, site := range c.sites {
+			site.recorder.RecordTraffic(history.TrafficSample{Time: sampleTime, UplinkBytes: c.emulator.ReadUplinkBytes(id)})
+			if c.options.Interactive {
+				site.recorder.Discard()
+			}
+		}
+		packets, err := c.sampleHealth()
+		if err != nil {
+			return err
+		}
+		recentPackets.Add(packets)
+		if c.options.Interactive {
+			continue
+		}
+		if c.scenario.HasEdits() {
+			c.leaders = append(c.leaders, history.LeaderSample{Time: sampleTime, Leader: c.findLocalLeader()})
+		}
+		if sampleTime > 0 && sampleTime%progressInterval == 0 {
+			c.logProgress(sampleTime, recentPackets)
+			recentPackets = emulator.Statistics{}
+		}
+	}
+	return nil
+}
+
+// sampleHealth updates the monitor and returns the emulator's statistics since the previous call.
+func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
+	packets, err := c.emulator.DrainStatistics()
+	c.monitor.addHealth(Health{Packets: packets, ClockError: c.group.ClockError()})
+	for _, loss := range c.group.ListLostHosts() {
+		c.monitor.addFailure(loss)
+	}
+	for _, site := range c.sites {
+		if err := site.gateway.CheckRunning(); err != nil {
+			c.monitor.addFailure(err)
+			c.options.Logf("%s %v", FormatRunTime(c.Now()), err)
+		}
+	}
+	return packets, err
+}
+
+func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
+	var flows FlowCounts
+	for _, site := range c.sites {
+		flows.add(site.readStatus().flows)
+	}
+	c.options.Logf("%s %3d%%  flows: %d placed, %d moved, %d refused; emulator: %.0f packets/s, lag up to %v",
+		FormatRunTime(now), 100*now/c.scenario.EndTime(), flows.Placed, flows.Moved, flows.Refused,
+		float64(packets.PacketCount)/progressInterval.Seconds(), packets.MaxLag.Round(time.Millisecond))
+}
+
+// runUsageSampler records each process's CPU time and memory from the end of warmup to the end of the run.
+func (c *Cluster) runUsageSampler() error {
+	for sampleTime := c.scenario.Warmup; ; sampleTime = min(sampleTime+usageInterval, c.scenario.EndTime()) {
+		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
+			return err
+		}
+		for _, site := range c.sites {
+			site.recordUsage(false)
+		}
+		for _, site := range c.sites {
+			site.recordUsage(true)
+		}
+		if sampleTime == c.scenario.EndTime() {
+			return nil
+		}
+	}
+}
+
+func (s *site) recordUsage(includeMemory bool) {
+	var sample history.UsageSample
+	session := s.getSession()
+	if includeMemory {
+		sample.MemoryBytes = s.gateway.ReadMemory()
+	}
+	cpuTime, isRunning := s.gateway.ReadCPUTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isRunning && session.ctx.Err() == nil {
+		sample.Time, sample.CPUTime = s.cluster.Now(), cpuTime
+		s.recorder.RecordUsage(sample)
+	}
+}

@@ -1,0 +1,121 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/clock"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// session is the lifetime of one gateway process and of the flow stream to it.
+type session struct {
+	site        *site
+	client      *client.Client
+	ctx         context.Context // canceled when the process is killed or the cluster stops
+	cancel      context.CancelFunc
+	launched    chan struct{} // closed once the process exists
+	isConnected atomic.Bool
+	// commandsQueued wakes sendCommands.
+	commandsQueued chan struct{}
+
+	// Guarded by site.mutex.
+	commands        []*pathmeshv1.FlowCommand
+	stateChangeTime mesh.Time // of the last pause or resume
+}
+
+// startSession starts the gateway's process in the background. Commands are queued until its API answers.
+func (s *site) startSession(disk scenario.Disk, reboot bool) *session {
+	next := &session{
+		site:           s,
+		client:         client.New(s.cluster.launcher.GetAPISocket(s.spec.Name)),
+		launched:       make(chan struct{}),
+		commandsQueued: make(chan struct{}, 1),
+	}
+	next.ctx, next.cancel = context.WithCancel(s.cluster.ctx)
+	s.mutex.Lock()
+	s.session = next
+	s.mutex.Unlock()
+	s.cluster.startWorker(func() error {
+		defer next.client.Close()
+		err := s.gateway.Start(disk, reboot)
+		close(next.launched)
+		if err != nil {
+			return err
+		}
+		if err := next.runStream(); next.ctx.Err() == nil {
+			s.cluster.monitor.addFailure(fmt.Errorf("the flow stream of gateway %s ended: %w", s.spec.Name, err))
+		}
+		return nil
+	})
+	return next
+}
+
+// runStream handles the gateway's responses until the stream fails or the session ends.
+func (s *session) runStream() error {
+	stream, response, err := s.connectStream()
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	s.isConnected.Store(true)
+	s.site.cluster.workers.Go(func() { s.sendCommands(stream) })
+	for ; err == nil; response, err = stream.Receive() {
+		if err := s.handleResponse(response); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// connectStream retries until the gateway has sent its first response.
+func (s *session) connectStream() (*client.FlowStream, *pathmeshv1.StreamFlowsResponse, error) {
+	for {
+		if err := sleep(s.ctx, pollInterval); err != nil {
+			return nil, nil, err
+		}
+		stream, err := s.client.OpenFlowStream(s.ctx, true)
+		if err != nil {
+			continue
+		}
+		if response, err := stream.Receive(); err == nil {
+			return stream, response, nil
+		}
+		stream.Close()
+	}
+}
+
+// sendCommands runs in its own goroutine, because Send blocks while the gateway is paused.
+func (s *session) sendCommands(stream *client.FlowStream) {
+	for {
+		select {
+		case <-s.commandsQueued:
+		case <-s.ctx.Done():
+			return
+		}
+		s.site.mutex.Lock()
+		commands := s.commands
+		s.commands = nil
+		s.site.mutex.Unlock()
+		if stream.Send(commands...) != nil {
+			return // Receive returns the cause.
+		}
+	}
+}
+
+func (s *session) queueCommandLocked(command *pathmeshv1.FlowCommand) {
+	s.commands = append(s.commands, command)
+	notify(s.commandsQueued)
+}
+
+func (s *session) markStateChange() { s.stateChangeTime = clock.Read() }
+
+// getRunningTimeSince returns how long the running gateway has been able to send a notification of an event at eventTime.
+func (s *session) getRunningTimeSince(eventTime mesh.Time) time.Duration {
+	return clock.Read().Sub(max(eventTime, s.stateChangeTime))
+}

@@ -1,0 +1,111 @@
+package runner
+
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	// apiTimeout is how long a new process may take to open its API socket.
+	apiTimeout = 30 * time.Second
+	// versionTimeout is how long the lab waits for all gateways to confirm their first
+	// version. It then starts anyway: a topology may contain unreachable sites.
+	versionTimeout = 45 * time.Second
+	// startDelay is the time from the last gateway's readiness to run time 0, in which all hosts learn of it.
+	startDelay   = 200 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
+)
+
+// startGateways starts the named sites first, and only as many processes at a time as can boot in parallel.
+func (c *Cluster) startGateways() error {
+	c.options.Logf("starting %d gateway processes in %s", len(c.sites), c.launcher.Directory())
+	launchTime := c.group.Now()
+	group, ctx := errgroup.WithContext(c.ctx)
+	group.SetLimit(2 * runtime.NumCPU())
+	for _, id := range slices.Sorted(maps.Keys(c.sites)) {
+		if ctx.Err() == nil {
+			group.Go(c.sites[id].bootGateway)
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := c.waitForVersions(); err != nil {
+		return err
+	}
+	readyTime, err := c.group.ReduceMax(int64(c.group.Now()))
+	if err != nil {
+		return err
+	}
+	// A barrier that waited for a lost host ends long after readyTime, so the origin takes a second one.
+	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
+	c.origin, c.startupTime = time.Duration(origin), time.Duration(readyTime)-launchTime
+	return err
+}
+
+func (s *site) bootGateway() error {
+	session := s.startSession(scenario.DiskIntact, false)
+	isConnected, err := s.waitUntil(s.cluster.group.Now()+apiTimeout, session.isConnected.Load)
+	if err == nil && !isConnected {
+		return fmt.Errorf("gateway %s did not open its API socket within %v", s.spec.Name, apiTimeout)
+	}
+	return err
+}
+
+func (c *Cluster) waitForVersions() error {
+	deadline := c.group.Now() + versionTimeout
+	var unconfirmedNames []string
+	for _, site := range c.sites {
+		hasVersion, err := site.waitUntil(deadline, func() bool { return site.readStatus().version > 0 })
+		if err != nil {
+			return err
+		}
+		if !hasVersion {
+			unconfirmedNames = append(unconfirmedNames, site.spec.Name)
+		}
+	}
+	if len(unconfirmedNames) > 0 {
+		c.options.Logf("%d gateways, such as %s, have no confirmed version after %v", len(unconfirmedNames), slices.Min(unconfirmedNames), versionTimeout)
+	}
+	return nil
+}
+
+// waitUntil polls condition until the lab time deadline. It fails if the gateway exits or the cluster stops.
+func (s *site) waitUntil(deadline time.Duration, condition func() bool) (bool, error) {
+	for !condition() {
+		if err := s.gateway.CheckRunning(); err != nil || s.cluster.group.Now() > deadline {
+			return false, err
+		}
+		if err := sleep(s.cluster.ctx, pollInterval); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (c *Cluster) startPlayback() error {
+	c.options.Logf("all %d gateways were ready after %.1f s", len(c.scenario.Topology.Sites), c.startupTime.Seconds())
+	if err := sleep(c.ctx, -c.Now()); err != nil {
+		return err
+	}
+	// Lag during the cold start does not invalidate the run.
+	if _, err := c.emulator.DrainStatistics(); err != nil {
+		return err
+	}
+	c.monitor.resetHealth()
+	c.faults = newFaultDriver(c)
+	for _, work := range []func() error{c.faults.run, c.runSampler, c.runUsageSampler} {
+		c.playback.Go(func() { c.stopOnError(work()) })
+	}
+	for _, site := range c.sites {
+		c.startWorker(site.runPlayer)
+	}
+	return nil
+}
