@@ -77,7 +77,7 @@ func (r *Replica) handleEditRequest(now mesh.Time, from requester, request *wire
 	switch {
 	case err != nil:
 		r.sendReply(now, from, newInvalidReply(err))
-	case !r.IsLeader():
+	case !r.IsLeader() || r.member.countLiveVoters(now, func(int) bool { return true }) < wire.ReplicaQuorum:
 		r.sendUnavailable(now, from, reasonNoQuorum)
 	default:
 		submission := &editSubmission{request: request, requester: from, edit: edit}
@@ -155,19 +155,25 @@ func (m *member) checkKeyChange(now mesh.Time, next *config.Config) error {
 	if changedIndex < 0 {
 		return nil
 	}
-	remainingCount := 0
-	for index, contactTime := range m.voterContactTimes {
-		isLive := index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < contactTimeout
-		isKeySettled := m.keyChangeTimes[index] == 0 || now.Sub(m.keyChangeTimes[index]) >= keyChangeSettleTime
-		if index != changedIndex && isLive && isKeySettled {
-			remainingCount++
-		}
-	}
+	remainingCount := m.countLiveVoters(now, func(index int) bool {
+		return index != changedIndex && (m.keyChangeTimes[index] == 0 || now.Sub(m.keyChangeTimes[index]) >= keyChangeSettleTime)
+	})
 	if remainingCount < wire.ReplicaQuorum {
 		return fmt.Errorf("changing the key of replica %s would leave %d voting replicas, expected at least %d",
 			next.Site(m.replica.sites[changedIndex]).Name, remainingCount, wire.ReplicaQuorum)
 	}
 	return nil
+}
+
+// countLiveVoters counts the leader and the voters that it has recently heard, if isCounted is true for their replica index.
+func (m *member) countLiveVoters(now mesh.Time, isCounted func(index int) bool) int {
+	count := 0
+	for index, contactTime := range m.voterContactTimes {
+		if isCounted(index) && (index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < contactTimeout) {
+			count++
+		}
+	}
+	return count
 }
 
 // findKeyChange returns the index of the replica whose key differs between two consecutive versions, or -1.

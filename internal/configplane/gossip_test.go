@@ -1,0 +1,202 @@
+package configplane_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/configplane"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+func connectPeers(nodes []*node) {
+	for _, n := range nodes {
+		n.trafficPeers = nodes
+	}
+}
+
+func (n *node) waitForState(timeout time.Duration, expectedState configplane.State, expectedVersion uint64) {
+	n.cluster.tb.Helper()
+	n.cluster.waitUntil(timeout, fmt.Sprintf("site %d is %v on version %d", n.site, expectedState, expectedVersion), func() bool {
+		return n.plane.State() == expectedState && n.getVersion() == expectedVersion
+	})
+}
+
+func TestHealedSplitTakesOneTransferPerGateway(t *testing.T) {
+	c := newCluster(t, 16)
+	minority := append(c.replicas()[1:3], c.nodes[8:]...)
+	connectPeers(c.branches())
+	c.isolateNodes(minority...)
+	for range 15 {
+		c.runFor(4 * time.Second)
+		c.branch().commitEdits(1)
+	}
+	c.runFor(time.Second)
+	c.healNetwork()
+	transferCounts := map[*node]int{}
+	c.filter = func(_, to *node, message wire.ConfigMessage) bool {
+		if _, isUpdate := message.(*wire.Update); isUpdate {
+			transferCounts[to]++
+		}
+		return true
+	}
+	c.waitUntilConverged(3 * time.Second)
+	c.runFor(3 * time.Second)
+	for _, n := range c.nodes[8:] {
+		if transferCounts[n] != 1 {
+			t.Errorf("site %d received %d updates, expected 1", n.site, transferCounts[n])
+		}
+	}
+}
+
+func TestQuietHalvesWithoutRelaysRejoinAfterLongSplit(t *testing.T) {
+	inventory := configtest.NewInventory(9)
+	inventory.Sites[0].Relay, inventory.Sites[1].Relay = false, false
+	c := newStoppedCluster(t, inventory, 1)
+	startNodes(c.nodes...)
+	c.waitUntilConverged(4 * time.Second)
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(100 * time.Millisecond) // neighbors get pushes
+	c.isolateNodes(c.nodes[6:]...)
+	c.branch().commitEdits(3)
+	c.runFor(10 * time.Minute)
+	c.healNetwork()
+	c.waitUntilConverged(3 * time.Second)
+}
+
+func TestGatewaysConvergeWithoutReplicasRelaysOrTraffic(t *testing.T) {
+	c := newCluster(t, 16)
+	killNodes(c.nodes[6:]...)
+	c.branch().commitEdits(3)
+	c.runFor(4 * time.Second)
+	killNodes(c.replicas()...)
+	startNodes(c.branches()...)
+	c.branch().waitForState(0, configplane.StateConfirmed, 4)
+	c.waitUntilConverged(15 * time.Second)
+}
+
+func TestIdleBranchSendsAlmostNothing(t *testing.T) {
+	c := newCluster(t, 6)
+	c.runFor(5 * time.Second)
+	messageCount := 0
+	c.filter = func(from, _ *node, message wire.ConfigMessage) bool {
+		if from == c.branch() && message != nil {
+			messageCount++
+		}
+		return true
+	}
+	c.runFor(2 * time.Minute)
+	if messageCount > 5 {
+		t.Errorf("%d messages in 2 minutes, expected at most 5", messageCount)
+	}
+}
+
+func TestLaggardBeyondTheKeptEditsGetsSnapshot(t *testing.T) {
+	c := newCluster(t, 7)
+	killNodes(c.nodes[6])
+	var changes []string
+	for index := range 500 {
+		changes = append(changes, fmt.Sprintf("labels.key-%d=%s", index, strings.Repeat("x", 200)))
+	}
+	for range 4 {
+		checkResult(t, c.branch().submitEdit(c.newEdit(0, changes...)), acknowledged, "")
+	}
+	c.runFor(4 * time.Second)
+	snapshotCount := 0
+	c.filter = func(_, _ *node, message wire.ConfigMessage) bool {
+		if update, ok := message.(*wire.Update); ok && update.Snapshot != nil {
+			snapshotCount++
+		}
+		return true
+	}
+	startNodes(c.nodes[6])
+	c.waitUntilConverged(2 * time.Second)
+	startNodes(c.nodes[6])
+	c.nodes[6].waitForState(0, configplane.StateConfirmed, 5)
+	if snapshotCount != 1 {
+		t.Errorf("%d snapshots were sent, expected 1", snapshotCount)
+	}
+}
+
+func TestOldDiskIsConfirmedOnlyByThreeConfirmedPeers(t *testing.T) {
+	c := newCluster(t, 12)
+	connectPeers(c.branches())
+	oldDisks := c.cloneDisks()
+	c.branch().commitEdits(3)
+	c.waitUntilConverged(time.Second)
+	killNodes(c.replicas()...)
+	killNodes(c.nodes[11])
+	restored := c.nodes[5:9] // four restored neighbors and two confirmed peers do not suffice
+	for _, n := range restored {
+		n.rebootWithDisk(oldDisks[n])
+		n.waitForState(0, configplane.StateCatchingUp, 1)
+	}
+	c.runFor(10 * time.Second)
+	c.branch().waitForState(0, configplane.StateProvisional, 4)
+	startNodes(c.branch())
+	c.branch().waitForState(0, configplane.StateCatchingUp, 4) // a restart confirms nothing
+	startNodes(c.nodes[11])
+	c.waitUntilConverged(10 * time.Second)
+}
+
+func TestOneProvenReplicaConfirmsEmptyDisk(t *testing.T) {
+	c := newCluster(t, 6)
+	c.branch().commitEdits(3)
+	c.waitUntilConverged(time.Second)
+	killNodes(c.nodes[:4]...)
+	wipeNodes(c.branch())
+	c.branch().waitForState(4*time.Second, configplane.StateConfirmed, 4)
+}
+
+func TestReplicaThatJustResumedConfirmsNoOldVersion(t *testing.T) {
+	c := newCluster(t, 6)
+	_, followers := c.waitForLeader()
+	followers[0].pauseFor(8 * time.Second)
+	c.isolateNodes(followers[0])
+	c.branch().commitEdits(3)
+	c.runFor(4 * time.Second)
+	c.healNetwork()
+	c.isolateNodes(c.branch(), followers[0])
+	wipeNodes(c.branch())
+	c.runFor(4500 * time.Millisecond)
+	c.healNetwork()
+	c.waitUntilConverged(3 * time.Second)
+}
+
+func TestGatewayWithFullDiskRoutesProvisionally(t *testing.T) {
+	c := newCluster(t, 6)
+	c.nodes[0].commitEdits(1)
+	c.branch().diskError = syscall.ENOSPC
+	wipeNodes(c.branch())
+	c.branch().waitForState(2*time.Second, configplane.StateProvisional, 1)
+	c.branch().diskError = nil
+	c.waitUntilConverged(3 * time.Second)
+}
+
+func TestGenesisFileMayBeReplacedOnlyByExport(t *testing.T) {
+	c := newCluster(t, 6)
+	n := c.branch()
+	n.commitEdits(2)
+	c.waitUntilConverged(time.Second)
+	n.genesis = n.plane.Config()
+	n.commitEdits(2)
+	c.waitUntilConverged(time.Second)
+	startNodes(n)
+	n.waitForState(0, configplane.StateConfirmed, 5)
+	n.genesis = configtest.New(t, 7)
+	checkError(t, n.startProcess(), "does not belong to this genesis file")
+}
+
+func TestObservePeerVersionAndIdleAdvanceDoNotAllocate(t *testing.T) {
+	c := newCluster(t, 6)
+	plane := c.branch().plane
+	if allocationCount := testing.AllocsPerRun(100, func() {
+		plane.ObservePeerVersion(c.now, 1, 1)
+		plane.Advance(c.now)
+	}); allocationCount != 0 {
+		t.Errorf("%v allocations, expected 0", allocationCount)
+	}
+}
