@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/selector"
 )
 
 // Defaults that other packages also refer to.
@@ -26,8 +29,8 @@ type Settings struct {
 	RuntimeDirectory string // must be emptied by a reboot and by nothing else
 	APISocket        string
 	HTTPListen       netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
-	Strategy         string         // empty for the default strategy
-	TickInterval     time.Duration  // 0 for the gateway's default
+	Strategy         selector.Strategy
+	TickInterval     time.Duration // 0 for the gateway's default
 	LogLevel         slog.Level
 	LogJSON          bool
 	Uplinks          []Uplink
@@ -43,12 +46,22 @@ type Uplink struct {
 
 // Forwarder configures the built-in data plane.
 type Forwarder struct {
-	Enabled bool
-	Device  string // name of the TUN device
-	MTU     int    // of the TUN device; 0 for the forwarder's default
+	Enabled bool   `yaml:"enabled"`
+	Device  string `yaml:"device"` // name of the TUN device
+	MTU     int    `yaml:"mtu"`    // of the TUN device; 0 for the forwarder's default
 }
 
 // GetAPISocket returns the default path of the API socket of a gateway that uses runtimeDirectory.
 func GetAPISocket(runtimeDirectory string) string {
 	return filepath.Join(runtimeDirectory, "api.sock")
+}
+
+// FindUplink returns the settings of the uplink called name, or the zero Uplink if there are none.
+func (s *Settings) FindUplink(name string) Uplink {
+	for _, uplink := range s.Uplinks {
+		if strings.EqualFold(uplink.Name, name) {
+			return uplink
+		}
+	}
+	return Uplink{}
 }
