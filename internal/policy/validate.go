@@ -22,7 +22,10 @@ const (
 // ValidateName checks the name of a policy, a label or an inventory entry.
 // The excluded characters separate values on the command line and in edits.
 func ValidateName(name string) error {
-	isExcluded := func(r rune) bool { return r == ',' || r == '=' || r == utf8.RuneError || !unicode.IsPrint(r) }
+	isExcluded := func(r rune) bool {
+		// unicode.IsPrint is not used: it changes with every Unicode version, and replicas on different releases must agree.
+		return r == ',' || r == '=' || unicode.IsControl(r) || (r >= utf8.RuneSelf && (r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.Z)))
+	}
 	switch {
 	case name == "":
 		return errors.New("a name is required")

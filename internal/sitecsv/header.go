@@ -24,6 +24,7 @@ var fieldsByTitle = map[string]string{
 	"uplink": fieldUplink, "uplinkname": fieldUplink, "carrier": "carrier", "capacity": "capacity",
 	"metered": "metered", "nat": "nat", "endpoint": "endpoint",
 	"note": fieldIgnored, "notes": fieldIgnored, "comment": fieldIgnored, "comments": fieldIgnored,
+	"remarks": fieldIgnored, "description": fieldIgnored,
 }
 
 var (

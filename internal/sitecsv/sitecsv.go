@@ -5,7 +5,6 @@
 package sitecsv
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -17,6 +16,7 @@ import (
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/fields"
@@ -60,11 +60,11 @@ func Load(path string) ([]Site, error) {
 
 // Parse returns the sites in data in order of first appearance. An error names the file, the line and the column.
 func Parse(name string, data []byte) ([]Site, error) {
-	text, _, err := transform.Bytes(textunicode.BOMOverride(textunicode.UTF8.NewDecoder()), data)
+	text, _, err := transform.Bytes(transform.Chain(textunicode.BOMOverride(textunicode.UTF8.NewDecoder()), norm.NFC), data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	reader, header := findHeader(text)
+	reader, header := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	if reader == nil {
 		return nil, fmt.Errorf("%s: no header in the first %d rows, expected the columns site, region, public_key, carrier and capacity", name, maxTitleRowCount)
 	}
@@ -82,9 +82,9 @@ func Parse(name string, data []byte) ([]Site, error) {
 const maxTitleRowCount = 20
 
 // findHeader returns the first row that names two known columns under some delimiter, and a reader at the next row.
-func findHeader(text []byte) (*csv.Reader, []string) {
+func findHeader(text string) (*csv.Reader, []string) {
 	for _, delimiter := range ",;\t|" {
-		reader := csv.NewReader(bytes.NewReader(text))
+		reader := csv.NewReader(strings.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 		for range maxTitleRowCount {
 			if row, err := reader.Read(); err == nil && countKnownColumns(row) >= 2 {

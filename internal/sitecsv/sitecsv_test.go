@@ -48,6 +48,7 @@ func TestSpreadsheetVariantsGiveTheSameSite(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":                  cleanFile,
 		"BOM, CRLF, semicolons":  "\ufeffsep=;\r\n" + strings.NewReplacer("\n", "\r\n", ",", ";").Replace(cleanFile),
+		"CR, decomposed accents": strings.NewReplacer("\n", "\r", "ü", "u\u0308").Replace(cleanFile),
 		"UTF-16 with tabs":       string(utf16File),
 		"title and empty rows":   "Site list,,\n\n" + header + ",,,\n" + firstRow + header + secondRow + ",,,\n",
 		"padding, empty columns": strings.NewReplacer("\n", ",,\n", ",", " , ").Replace(cleanFile),

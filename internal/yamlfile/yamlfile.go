@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -69,6 +70,8 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 			return nil, errors.New("file is empty")
 		case errors.Is(err, io.EOF):
 			return root, nil
+		case err != nil && strings.HasSuffix(err.Error(), "cannot start any token"):
+			return nil, fmt.Errorf("%w; indent with spaces, not tabs, and quote a value that starts with @, %% or `", err)
 		case err != nil:
 			return nil, err
 		case isNull(document.Content[0]):

@@ -56,7 +56,7 @@ func TestDecodeErrorsNameFileLineAndField(t *testing.T) {
 		"\ncount: 1.5":                          "test.yaml:2: count: invalid value",
 		"items: a":                              "test.yaml:1: items: found a single value, expected a list",
 		"items:\n  - name: a\n  -\n":            "test.yaml:3: items[1]: list element is empty",
-		"name: a\nitems:\n\t- name: b":          "test.yaml: yaml: line 3",
+		"name: a\nitems:\n\t- name: b":          "line 3: found character that cannot start any token; indent with spaces",
 		"name: a\n---\nname: b":                 "a second YAML document starts at line 2",
 		"# comment only":                        "test.yaml: file is empty",
 		"&cycle {items: [*cycle]}":              "aliases exceed the maximum",
