@@ -95,3 +95,11 @@ func (e encoder) encodeFlowEvent(notification *flowNotification) *pathmeshv1.Flo
 	}
 	return message
 }
+
+func (e encoder) encodeFlowEvents(notifications []flowNotification) []*pathmeshv1.FlowEvent {
+	events := make([]*pathmeshv1.FlowEvent, len(notifications))
+	for index := range notifications {
+		events[index] = e.encodeFlowEvent(&notifications[index])
+	}
+	return events
+}
