@@ -1,0 +1,64 @@
+package flow
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// handleAck also accepts the acknowledgement of a message that timed out, so a timeout shorter than the round trip is harmless.
+func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
+	index := slices.IndexFunc(peer.sentMessages, func(message sentMessage) bool { return message.sequence == ack.Sequence })
+	if index < 0 {
+		return
+	}
+	message := peer.sentMessages[index]
+	peer.sentMessages = slices.Delete(peer.sentMessages, index, index+1)
+	if message.deadline != mesh.Never {
+		peer.inFlightCount--
+	}
+	peer.attempt, peer.contactTime, peer.needsKeepalive = 0, max(peer.contactTime, message.sendTime), false
+	for _, recordIndex := range ack.RefusedRecords {
+		if recordIndex >= len(message.flows) {
+			continue
+		}
+		if flow := message.flows[recordIndex]; flow.state == statePlaced && flow.isCarriedBy(peer, ack.Sequence) {
+			t.closeFlow(now, flow, CausePeerTableFull)
+		}
+	}
+	for _, flow := range message.flows {
+		t.acknowledgeFlow(now, peer, flow, ack.Sequence)
+	}
+	t.sendTime = min(t.sendTime, peer.flushTime) // The window may have opened.
+	if !ack.IsHandingBack {
+		t.completeHandBack(now, peer)
+	}
+}
+
+// isCarriedBy reports whether the message with sequence, which listed the owned flow, carried its current state.
+func (f *Flow) isCarriedBy(peer *peer, sequence uint64) bool {
+	return f.path.Site == peer.site && f.sequence != sequenceUnsent && f.sequence <= sequence
+}
+
+func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence uint64) {
+	if flow.hasFlag(flagHandingBack) {
+		// The owner now retransmits a binding or a close, unless it has since given up.
+		peer.stopHandBack(flow)
+		flow.limitLifetime(now.Add(resyncGracePeriod))
+	}
+	if flow.state >= stateInbound || !flow.isCarriedBy(peer, sequence) {
+		return
+	}
+	flow.sequence = sequenceAcknowledged
+	if flow.state == stateClosed {
+		return
+	}
+	flow.flags |= flagPeerHasTuple | flagPeerHasPath
+	if flow.dwellEnd == mesh.Never {
+		flow.setDwellEnd(now.Add(dwellTime))
+	}
+	if flow.hasFlag(flagRateChanged) {
+		t.enqueueRate(now, peer, flow)
+	}
+}
