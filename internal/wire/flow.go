@@ -105,11 +105,11 @@ type FlowUpdateWriter struct {
 
 // Reset starts a message with header.
 func (w *FlowUpdateWriter) Reset(header FlowUpdate) {
-	message := append(w.message[:0], byte(MessageFlowUpdate), byte(header.AckUrgency))
-	message = binary.BigEndian.AppendUint32(message, header.BootNonce)
-	message = binary.AppendUvarint(message, header.Sequence)
-	message = binary.AppendUvarint(message, header.Sequence-header.Floor)
-	w.message = binary.AppendUvarint(message, header.Sequence-header.Base)
+	w.message = append(w.message[:0], byte(MessageFlowUpdate), byte(header.AckUrgency))
+	w.message = binary.BigEndian.AppendUint32(w.message, header.BootNonce)
+	w.message = binary.AppendUvarint(w.message, header.Sequence)
+	w.message = binary.AppendUvarint(w.message, header.Sequence-header.Floor)
+	w.message = binary.AppendUvarint(w.message, header.Sequence-header.Base)
 	w.previous = FlowRecord{ID: uint64(header.BootNonce) << 32}
 }
 
