@@ -18,7 +18,7 @@ func init() { registerCommands(newInitCommand, newExportGenesisCommand) }
 
 func newInitCommand(options *globalOptions) *cobra.Command {
 	var inputs genesisInputs
-	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) { return inputs.buildGenesis(command) })
+	command := newGenesisCommand(options, inputs.buildGenesis)
 	command.Use = "init --inventory FILE"
 	command.Short = "Create version 1 of the configuration, as the genesis file that every gateway starts from"
 	command.Flags().StringVar(&inputs.inventoryPath, "inventory", "", "YAML `file` of carriers, sites, services, replicas and operators")
@@ -68,7 +68,7 @@ type genesisSummary struct {
 
 type genesisInputs struct{ inventoryPath, sitesPath, policiesPath string }
 
-func (i genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, error) {
+func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, error) {
 	var inventory config.InventorySpec
 	source, err := yamlfile.Load(i.inventoryPath, &inventory)
 	if err != nil {

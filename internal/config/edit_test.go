@@ -59,11 +59,11 @@ func TestContentDigestIgnoresTime(t *testing.T) {
 
 func TestParseEditRejectsMalformedPayloads(t *testing.T) {
 	for payload, expected := range map[string]string{
-		`{"id":"a","operations":[{}],"if_verison":3}`: "unknown field",
-		`{"id":"a","operations":[{}]} {}`:             "unexpected data",
-		`{"id":"a"}`:                                  "operation count is 0",
-		`{"operations":[{}]}`:                         "invalid edit ID",
-		strings.Repeat(" ", config.MaxEditSize):       "exceeds the maximum",
+		`{"id":"a","operations":[{}],"ifversion":3}`: "unknown field",
+		`{"id":"a","operations":[{}]} {}`:            "unexpected data",
+		`{"id":"a"}`:                                 "operation count is 0",
+		`{"operations":[{}]}`:                        "invalid edit ID",
+		strings.Repeat(" ", config.MaxEditSize):      "exceeds the maximum",
 	} {
 		if _, err := config.ParseEdit([]byte(payload), make([]byte, 64)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.50s: error %v, expected %q", payload, err, expected)

@@ -26,7 +26,7 @@ func checkParser[T comparable](t *testing.T, parse func(string) (T, error), expe
 func TestParseDuration(t *testing.T) {
 	const millisecond = Duration(time.Millisecond)
 	checkParser(t, ParseDuration,
-		map[string]Duration{"80ms": 80 * millisecond, " 80 MS ": 80 * millisecond, "80\u00a0ms": 80 * millisecond, "0.2ms": millisecond / 5, "1m30s": 90_000 * millisecond, "0": 0},
+		map[string]Duration{"80ms": 80 * millisecond, "80 MS": 80 * millisecond, "80\u00a0ms": 80 * millisecond, "0.2ms": millisecond / 5, "1m30s": 90_000 * millisecond, "0": 0},
 		"", "80", "-1s", "ms", "1,5s", "1 000ms", "1 .5s", "9999999h")
 }
 

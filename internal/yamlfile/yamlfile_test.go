@@ -50,7 +50,7 @@ func TestDecodeErrorsNameFileLineAndField(t *testing.T) {
 		exponentialAliases += fmt.Sprintf("- &a%d {items: [%s]}\n", level+1, strings.Repeat(fmt.Sprintf("*a%d,", level), 20))
 	}
 	for document, expected := range map[string]string{
-		"name: a\nitems:\n  - nmae: b":          "test.yaml:3: items[0].nmae: unknown field, expected one of: count, delay,",
+		"name: a\nitems:\n  - size: b":          "test.yaml:3: items[0].size: unknown field, expected one of: count, delay,",
 		"items:\n  - {}\n  - delay: 80":         `test.yaml:3: items[1].delay: invalid duration "80"`,
 		"name: a\nName: b":                      "test.yaml:2: name: duplicate key, first defined at line 1",
 		"\ncount: 1.5":                          "test.yaml:2: count: invalid value",
