@@ -21,9 +21,10 @@ const statusTimeout = 3 * time.Second
 type StatusFunc func(ctx context.Context, request *pathmeshv1.GetStatusRequest) (*pathmeshv1.GetStatusResponse, error)
 
 // NewHandler returns a handler that calls getStatus once per scrape.
-func NewHandler(getStatus StatusFunc) http.Handler {
+func NewHandler(getStatus StatusFunc, extraCollectors ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector(getStatus), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(extraCollectors...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/daemon"
+	"pathmesh.example/pathmesh/internal/settings"
+)
+
+func init() { registerCommands(newRunCommand) }
+
+func newRunCommand(*globalOptions) *cobra.Command {
+	var settingsPath string
+	command := &cobra.Command{
+		Use:     "run",
+		Short:   "Run the gateway until SIGINT or SIGTERM",
+		GroupID: groupSetup,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for flag, field := range map[string]string{"socket": "api_socket", "json": "log_format"} {
+				if command.Flags().Changed(flag) {
+					return fmt.Errorf("--%s does not apply to run; set %s in %s", flag, field, settingsPath)
+				}
+			}
+			gatewaySettings, err := settings.Load(settingsPath)
+			if err != nil {
+				return err
+			}
+			return daemon.Run(command.Context(), daemon.Options{
+				Settings: gatewaySettings, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
+			})
+		},
+	}
+	command.Flags().StringVarP(&settingsPath, "config", "c", settings.DefaultFile, "`path` of the settings file")
+	return command
+}
+
+// notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.
+func notifySystemd() error {
+	socketPath := os.Getenv("NOTIFY_SOCKET")
+	if socketPath == "" {
+		return nil
+	}
+	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
+	if err == nil {
+		defer connection.Close()
+		_, err = connection.Write([]byte("READY=1"))
+	}
+	if err != nil {
+		return fmt.Errorf("report readiness to $NOTIFY_SOCKET: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+// Package daemon runs a gateway as a process: it connects the routing core to
+// sockets, the clock, the disk, the local API and the HTTP interface.
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"pathmesh.example/pathmesh/internal/buildinfo"
+	"pathmesh.example/pathmesh/internal/clock"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/loop"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/store"
+	"pathmesh.example/pathmesh/internal/uplink"
+)
+
+// Options configures Run.
+type Options struct {
+	Settings  *settings.Settings
+	LogOutput io.Writer
+	// OwnsProcess lets the gateway tune the Go runtime, which affects the whole process.
+	OwnsProcess bool
+	// OnStarted is called once the API socket accepts connections.
+	OnStarted func() error
+}
+
+// daemon holds the parts of a running gateway. Each start step fills in some of them.
+type daemon struct {
+	settings *settings.Settings
+	logger   *slog.Logger
+	// tasks run concurrently, once every step has succeeded, until their context is done.
+	tasks []func(ctx context.Context) error
+	// cleanups run in reverse order after all tasks have returned.
+	cleanups []func()
+	// collectors provide the metrics that the status API does not.
+	collectors []prometheus.Collector
+
+	key     config.PrivateKey
+	genesis *config.Config
+	site    mesh.SiteID
+	storage *store.Disk
+	loop    *loop.Loop
+	ports   *uplink.Ports
+	gateway *gateway.Gateway
+	uplinks *uplinkManager
+}
+
+// Run runs a gateway until ctx is done or a part of it fails.
+func Run(ctx context.Context, options Options) error {
+	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
+	defer stopLogger()
+	d := &daemon{settings: options.Settings, logger: logger}
+	defer d.runCleanups()
+
+	for _, start := range []func() error{d.loadIdentity, d.openStorage, d.createLoop, d.createGateway, d.bindUplinks, d.startServers} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	if options.OwnsProcess {
+		d.tuneRuntime()
+	}
+	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name, "software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
+	defer logger.Info("gateway stopped")
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range d.tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	group.Go(options.OnStarted)
+	return group.Wait()
+}
+
+func (d *daemon) addTask(task func(ctx context.Context) error) { d.tasks = append(d.tasks, task) }
+
+func (d *daemon) addCleanup(cleanup func()) { d.cleanups = append(d.cleanups, cleanup) }
+
+func (d *daemon) runCleanups() {
+	for _, cleanup := range slices.Backward(d.cleanups) {
+		cleanup()
+	}
+}
+
+func (d *daemon) loadIdentity() (err error) {
+	if d.key, err = config.ReadKeyFile(d.settings.KeyFile); err != nil {
+		return fmt.Errorf("key_file: %w", err)
+	}
+	if d.genesis, err = config.ReadGenesisFile(d.settings.GenesisFile); err != nil {
+		return fmt.Errorf("genesis_file: %w", err)
+	}
+	site := d.genesis.SiteByPublicKey(d.key.Public())
+	if site == nil {
+		return fmt.Errorf("no site in %s (version %d) has the key in %s; a site that was added or rekeyed later needs a genesis file exported after that edit",
+			d.settings.GenesisFile, d.genesis.Version, d.settings.KeyFile)
+	}
+	d.site = site.ID
+	return nil
+}
+
+func (d *daemon) openStorage() (err error) {
+	if d.storage, err = store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory); err != nil {
+		return err
+	}
+	for _, path := range []string{d.settings.DataDirectory, d.settings.RuntimeDirectory} {
+		lock, err := lockDirectory(path)
+		if err != nil {
+			return err
+		}
+		d.addCleanup(func() { _ = lock.Close() })
+	}
+	if !isInMemory(d.settings.RuntimeDirectory) {
+		d.logger.Warn("runtime_directory is not on a tmpfs, so a restored data directory may pass as current", "path", d.settings.RuntimeDirectory)
+	}
+	return nil
+}
+
+func (d *daemon) createLoop() (err error) {
+	if d.loop, err = loop.New(); err != nil {
+		return err
+	}
+	d.addCleanup(d.loop.Close)
+	if d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor}); err != nil {
+		return err
+	}
+	d.addCleanup(d.ports.Close)
+	return nil
+}
+
+func (d *daemon) createGateway() (err error) {
+	executor := loop.NewExecutor(d.loop)
+	d.addCleanup(executor.Wait) // Disk writes must end before the directories are unlocked.
+	options := gateway.Options{
+		Site: d.site, Key: d.key, Genesis: d.genesis,
+		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval,
+		Storage: d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
+		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
+	}
+	rand.Read(options.Seed[:])
+	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
+		return err
+	}
+	d.addTask(func(ctx context.Context) error { return d.loop.Run(ctx, d.gateway, d.ports) })
+	return nil
+}

@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"golang.org/x/net/netutil"
+
+	"pathmesh.example/pathmesh/internal/apiserver"
+	"pathmesh.example/pathmesh/internal/exporter"
+	"pathmesh.example/pathmesh/internal/web"
+)
+
+// maxHTTPConnectionCount keeps unauthenticated clients from exhausting file descriptors.
+const maxHTTPConnectionCount = 128
+
+func (d *daemon) startServers() error {
+	statusService := apiserver.NewStatusService(d.loop, d.site, d.uplinks, d.logger)
+	apiListener, err := listenOnAPISocket(d.settings.APISocket)
+	if err != nil {
+		return fmt.Errorf("api_socket: %w", err)
+	}
+	d.addServer(apiListener, apiserver.New(
+		apiserver.NewFlowService(d.loop, d.site),
+		statusService.NewHandler,
+	))
+	if !d.settings.HTTPListen.IsValid() {
+		return nil
+	}
+	httpListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(d.settings.HTTPListen))
+	if err != nil {
+		return fmt.Errorf("http_listen: %w", err)
+	}
+	metrics := exporter.NewHandler(statusService.GetStatus, d.collectors...)
+	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), web.NewServer(d.settings.HTTPListen.Addr(), statusService, metrics))
+	d.logger.Info("serving the web page and metrics", "url", "http://"+httpListener.Addr().String())
+	return nil
+}
+
+func (d *daemon) addServer(listener net.Listener, server *http.Server) {
+	server.ErrorLog = slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn)
+	d.addCleanup(func() { _ = listener.Close() })
+	d.addTask(func(ctx context.Context) error {
+		// Streams never end by themselves, so a graceful shutdown would only wait.
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,149 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/apiserver"
+	"pathmesh.example/pathmesh/internal/clock"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/uplink"
+)
+
+// bindRetryInterval covers failures that no link notification ends, such as a port in use.
+const bindRetryInterval = time.Second
+
+// uplinkManager keeps the ports and the core's view of them in step with the inventory,
+// the kernel's interfaces and the operator's drains. It implements apiserver.Uplinks.
+// Except for SaveDrain, its methods run on the loop's goroutine.
+type uplinkManager struct {
+	*drainFile
+	settings     *settings.Settings
+	logger       *slog.Logger
+	ports        *uplink.Ports
+	siteID       mesh.SiteID
+	startWatcher func()
+
+	site       *config.Site // the inventory entry that the ports match
+	links      []uplink.Link
+	bindings   [mesh.MaxUplinks]uplink.Binding
+	bindErrors [mesh.MaxUplinks]error
+	retryTime  mesh.Time
+}
+
+func (d *daemon) bindUplinks() error {
+	drains, err := loadDrainFile(d.settings.DataDirectory)
+	if err != nil {
+		d.logger.Warn("all uplinks are undrained", "error", err)
+	}
+	m := &uplinkManager{drainFile: drains, settings: d.settings, logger: d.logger, ports: d.ports, siteID: d.site}
+	d.uplinks = m
+
+	// A gateway whose uplinks are all on loopback never watches links. Otherwise
+	// any interface change on a lab host would wake thousands of processes.
+	watcherNeeded := make(chan struct{})
+	m.startWatcher = sync.OnceFunc(func() {
+		m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
+		close(watcherNeeded)
+	})
+	d.addTask(func(ctx context.Context) error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-watcherNeeded:
+		}
+		return uplink.WatchLinks(ctx, func(links []uplink.Link) {
+			d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+				m.links = links
+				m.Reconcile(now, g)
+			})
+		})
+	})
+	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
+		if now >= m.retryTime || g.Config().Site(m.siteID) != m.site {
+			m.Reconcile(now, g)
+		}
+	})
+	m.Reconcile(clock.Read(), d.gateway)
+	return m.checkInitialBindings()
+}
+
+// checkInitialBindings fails for errors that waiting does not resolve. A missing interface or address is not one.
+func (m *uplinkManager) checkInitialBindings() error {
+	if m.site == nil {
+		return errors.New("this gateway's site has been revoked")
+	}
+	for index, err := range m.bindErrors {
+		if errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) {
+			return fmt.Errorf("uplink %s: %w", m.site.Uplinks[index].Name, err)
+		}
+	}
+	for _, local := range m.settings.Uplinks {
+		if _, ok := m.site.FindUplink(local.Name); !ok {
+			m.logger.Warn("the settings name an uplink that the inventory does not give this site", "uplink", local.Name)
+		}
+	}
+	return nil
+}
+
+// Reconcile implements apiserver.Uplinks.
+func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
+	m.site, m.retryTime = g.Config().Site(m.siteID), mesh.Never
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		entry := m.site.Uplink(index)
+		if entry == nil {
+			m.ports.Unbind(index)
+			continue
+		}
+		err := m.bindUplink(index, entry)
+		if err != nil {
+			m.retryTime = now.Add(bindRetryInterval)
+		}
+		g.SetUplinkPresent(now, index, err == nil)
+		g.SetUplinkDrained(now, index, m.isDrained(entry.Name))
+	}
+}
+
+func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink) error {
+	binding := resolveBinding(m.settings.FindUplink(entry.Name), entry.Endpoint)
+	if binding.DependsOnLinks() {
+		m.startWatcher()
+	}
+	err := m.ports.Bind(index, binding, m.links)
+	switch previousErr := m.bindErrors[index]; {
+	case err != nil && (previousErr == nil || previousErr.Error() != err.Error()):
+		m.logger.Warn("uplink is absent", "uplink", entry.Name, "error", err)
+	case err == nil && (previousErr != nil || binding != m.bindings[index]):
+		m.logger.Info("uplink is bound", "uplink", entry.Name, "listen", binding.Address, "interface", binding.Interface)
+	}
+	m.bindings[index], m.bindErrors[index] = binding, err
+	return err
+}
+
+// ReadSocketState implements apiserver.Uplinks.
+func (m *uplinkManager) ReadSocketState(index mesh.UplinkIndex) apiserver.SocketState {
+	return apiserver.SocketState{Binding: m.bindings[index], Err: m.bindErrors[index], Counters: m.ports.ReadCounters(index)}
+}
+
+// resolveBinding fills in what the settings omit from the uplink's endpoint in the inventory, which may be invalid.
+func resolveBinding(local settings.Uplink, endpoint netip.AddrPort) uplink.Binding {
+	if local.Listen.IsValid() || local.Interface == "" {
+		return uplink.Binding{Address: cmp.Or(local.Listen, endpoint), Interface: local.Interface}
+	}
+	wildcard := netip.IPv4Unspecified()
+	if endpoint.Addr().Is6() {
+		wildcard = netip.IPv6Unspecified()
+	}
+	return uplink.Binding{Address: netip.AddrPortFrom(wildcard, cmp.Or(endpoint.Port(), settings.DefaultPort)), Interface: local.Interface}
+}
