@@ -55,10 +55,10 @@ type pendingMove struct {
 	flowIDs   []uint64
 }
 
-func newEventRecorder(coreLoop *loop.Loop, localSite mesh.SiteID, logger *slog.Logger) *eventRecorder {
+func newEventRecorder(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, logger *slog.Logger) *eventRecorder {
 	// Counters exist from the start, because Prometheus cannot see the first increase of a new series.
 	r := &eventRecorder{
-		localSite: localSite, logger: logger,
+		localSite: localSite, config: active, logger: logger,
 		decisionCounts: map[mesh.Reason]uint64{}, moveCounts: map[mesh.Reason]uint64{mesh.ReasonDefaultPath: 0},
 	}
 	for reason := mesh.ReasonWithinSLA; reason <= mesh.ReasonShed; reason++ {

@@ -50,8 +50,8 @@ type StatusService struct {
 }
 
 // NewStatusService returns a service that records the events of coreLoop and writes them to logger.
-func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, uplinks Uplinks, logger *slog.Logger) *StatusService {
-	return &StatusService{loop: coreLoop, localSite: localSite, uplinks: uplinks, recorder: newEventRecorder(coreLoop, localSite, logger)}
+func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, uplinks Uplinks, logger *slog.Logger) *StatusService {
+	return &StatusService{loop: coreLoop, localSite: localSite, uplinks: uplinks, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
 }
 
 // NewHandler is the Service function of s.

@@ -19,7 +19,7 @@ import (
 const maxHTTPConnectionCount = 128
 
 func (d *daemon) startServers() error {
-	statusService := apiserver.NewStatusService(d.loop, d.site, d.uplinks, d.logger)
+	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), d.uplinks, d.logger)
 	apiListener, err := listenOnAPISocket(d.settings.APISocket)
 	if err != nil {
 		return fmt.Errorf("api_socket: %w", err)

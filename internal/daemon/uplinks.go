@@ -106,11 +106,14 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 			m.ports.Unbind(index)
 			continue
 		}
+		wasAbsent := m.bindErrors[index] != nil
 		err := m.bindUplink(index, entry)
 		if err != nil {
 			m.retryTime = now.Add(bindRetryInterval)
 		}
-		g.SetUplinkPresent(now, index, err == nil)
+		if err != nil || wasAbsent {
+			g.SetUplinkPresent(now, index, err == nil)
+		}
 		g.SetUplinkDrained(now, index, m.isDrained(entry.Name))
 	}
 }
