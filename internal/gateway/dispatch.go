@@ -30,7 +30,9 @@ func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte
 	case message.Type == wire.MessageLegReport:
 		d.selector.HandleLegReport(now, path.Site, message)
 	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay:
-		d.transport.Send(now, path, mesh.Urgent, d.database.ReportLegs(now, d.prober, site).Append(nil))
+		if report, ok := d.database.ReportLegs(now, d.prober, site); ok {
+			d.transport.Send(now, path, mesh.Urgent, report.Append(nil))
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	sustainedSpan = 240 * time.Millisecond
 	// minJitterSampleCount is the shortest run of delay differences that is tested for a rise in jitter.
 	minJitterSampleCount = 8
+	// maxTrendSampleCount is the longest run that is tested.
+	maxTrendSampleCount = 32
 	// rootMeanFactor converts the squared mean of the square roots of half-normal values to their mean.
 	rootMeanFactor = 1.18
 )
@@ -64,10 +66,7 @@ func (e *Estimate) addDelayTrends(entries []delayEntry) {
 	}
 	noiseMs := 1.5 * e.Metrics.JitterMs
 	e.Latest.LatencyMs = float64(entries[lastIndex].Sample.RoundTripMs) - noiseMs
-	if sustainedMs, ok := findSustainedLatency(entries); ok {
-		meanBoundMs := e.Metrics.LatencyMs - 3*e.Metrics.LatencyStddevMs/math.Sqrt(float64(len(entries)))
-		e.LowerBound.LatencyMs = max(sustainedMs-noiseMs, min(meanBoundMs, sustainedMs+noiseMs))
-	}
+	e.addLatencyTrend(entries)
 	for direction := range 2 {
 		e.addJitterTrend(entries, direction)
 	}
@@ -75,12 +74,12 @@ func (e *Estimate) addDelayTrends(entries []delayEntry) {
 	e.Metrics.JitterMs = max(e.Metrics.JitterMs, e.LowerBound.JitterMs)
 }
 
-// addJitterTrend tests the newest 8, 16, 32, ... delay differences of one direction.
+// addJitterTrend tests the newest 8, 16 and 32 delay differences of one direction.
 // It averages their square roots, so that the two large differences of one spike weigh little.
 func (e *Estimate) addJitterTrend(entries []delayEntry, direction int) {
 	var roots moments
 	testCount := float64(minJitterSampleCount)
-	for index := len(entries) - 1; index > 0; index-- {
+	for index := len(entries) - 1; index > 0 && testCount <= maxTrendSampleCount; index-- {
 		differenceMs, ok := getDelayDifference(entries, index, direction)
 		if !ok {
 			continue
@@ -97,16 +96,17 @@ func (e *Estimate) addJitterTrend(entries []delayEntry, direction int) {
 	}
 }
 
-// findSustainedLatency returns the lowest of the newest round-trip times that span sustainedSpan. ok is false if the window is shorter.
-func findSustainedLatency(entries []delayEntry) (latencyMs float64, ok bool) {
+// addLatencyTrend bounds the mean of every run of newest round trips that spans at least sustainedSpan, and keeps the highest bound.
+func (e *Estimate) addLatencyTrend(entries []delayEntry) {
 	getReplyTime := func(entry *delayEntry) mesh.Time { return entry.Time.Add(probe.FromMilliseconds(entry.Sample.HoldMs)) }
-	newest := &entries[len(entries)-1]
-	lowestMs := newest.Sample.RoundTripMs
-	for index := len(entries) - 2; index >= 0; index-- {
-		lowestMs = min(lowestMs, entries[index].Sample.RoundTripMs)
-		if getReplyTime(newest).Sub(getReplyTime(&entries[index])) >= sustainedSpan {
-			return float64(lowestMs), true
+	latestStartTime := getReplyTime(&entries[len(entries)-1]).Add(-sustainedSpan)
+	var latency moments
+	for index := len(entries) - 1; index >= max(0, len(entries)-maxTrendSampleCount); index-- {
+		latency.add(float64(entries[index].Sample.RoundTripMs))
+		if getReplyTime(&entries[index]) <= latestStartTime {
+			// A few samples can agree by chance, so the window's jitter is the least deviation assumed.
+			errorMs := max(latency.stddev(), e.Metrics.JitterMs) / math.Sqrt(latency.count)
+			e.LowerBound.LatencyMs = max(e.LowerBound.LatencyMs, latency.mean()-pathBreachScore*errorMs)
 		}
 	}
-	return 0, false
 }

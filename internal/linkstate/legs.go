@@ -11,14 +11,15 @@ import (
 )
 
 // maxLegProofAge is the age of a tunnel's proof at which a query makes the relay check it.
-const maxLegProofAge = 5 * time.Second
+const maxLegProofAge = 500 * time.Millisecond
 
 // ReportLegs answers a query for the tunnels from the local relay to site. It checks
 // those that it is not measuring, so that a repeated query finds them: the unmetered
 // ones always, and the metered ones if no unmetered one is alive or still unknown.
-func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.Site) wire.LegMessage {
-	report := wire.LegMessage{Type: wire.MessageLegReport, Site: site.ID}
-	hasUnmeteredLeg := false
+// ok is false if it has no answer yet. A report without legs means that the relay cannot reach site.
+func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.Site) (report wire.LegMessage, ok bool) {
+	report = wire.LegMessage{Type: wire.MessageLegReport, Site: site.ID}
+	hasUnmeteredLeg, isWaiting := false, false
 	for _, isMetered := range [...]bool{false, true} {
 		for path, attributes := range prober.Tunnels(site) {
 			if (attributes.MeteredCount > 0) != isMetered || isMetered && hasUnmeteredLeg {
@@ -32,7 +33,9 @@ func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.
 				continue
 			}
 			hasUnmeteredLeg = hasUnmeteredLeg || !isMetered
-			if estimate := d.EstimatePath(now, monitor); estimate.SampleCount > 0 {
+			if estimate := d.EstimatePath(now, monitor); estimate.SampleCount == 0 {
+				isWaiting = true
+			} else {
 				report.Legs = append(report.Legs, wire.Leg{
 					RelayOut: path.Local, Remote: path.Remote,
 					LatencyMs:   uint16(min(estimate.Metrics.LatencyMs, math.MaxUint16)),
@@ -42,5 +45,5 @@ func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.
 			}
 		}
 	}
-	return report
+	return report, len(report.Legs) > 0 || !isWaiting
 }

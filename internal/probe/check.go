@@ -31,13 +31,14 @@ const (
 
 // check is a train of requests on one path. The first answer ends it. The zero value is inactive.
 type check struct {
-	startTime     mesh.Time
-	silenceTime   mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
-	evidenceTime  mesh.Time // the send time of the first probe that is known to be unanswered
-	nextProbeTime mesh.Time
-	downProbeTime mesh.Time // the send time of request number downProbeCount
-	lastProbeTime mesh.Time
-	probeCount    int
+	startTime       mesh.Time
+	silenceTime     mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
+	evidenceTime    mesh.Time // the send time of the first probe that is known to be unanswered
+	nextProbeTime   mesh.Time
+	downProbeTime   mesh.Time // the send time of request number downProbeCount
+	lastProbeTime   mesh.Time
+	probeCount      int
+	isInboundOnTime bool // the suspicion concerns the outbound direction alone
 }
 
 // IsChecking reports whether a check of the path is waiting for an answer.
@@ -55,16 +56,17 @@ func (m *Monitor) LastCheckTime() mesh.Time { return m.lastCheckTime }
 // The requests leave in the next Advance.
 func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
 	if monitor.state == StateAlive || monitor.lastCheckTime == 0 || now.Sub(monitor.lastCheckTime) >= minCheckInterval {
-		p.startCheck(now, monitor, 0, now)
+		p.startCheck(now, monitor, check{evidenceTime: now})
 	}
 }
 
-func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, silenceTime, evidenceTime mesh.Time) {
+// startCheck starts a check with the evidence in suspicion, unless one is active.
+func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 	if monitor.IsChecking() || monitor.isRemoved {
 		return
 	}
-	monitor.check = check{startTime: now, silenceTime: silenceTime, evidenceTime: evidenceTime, nextProbeTime: now}
-	monitor.lastCheckTime = now
+	suspicion.startTime, suspicion.nextProbeTime = now, now
+	monitor.check, monitor.lastCheckTime = suspicion, now
 	p.watchMonitor(now, monitor)
 }
 
@@ -84,7 +86,7 @@ func (p *Prober) repeatCheck(now mesh.Time, monitor *Monitor) {
 		return
 	}
 	monitor.check = check{}
-	p.startCheck(now, monitor, 0, now)
+	p.startCheck(now, monitor, check{evidenceTime: now})
 }
 
 // missAllowance returns for how long after the first missed probe no check starts.
@@ -107,7 +109,7 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 	}
 	monitor.overdueTime = mesh.Never
 	if monitor.state == StateAlive {
-		p.startCheck(now, monitor, dueTime.Add(-p.missAllowance()), now)
+		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance())})
 		p.suspectUplink(now, monitor)
 	}
 	return mesh.Never
@@ -125,7 +127,7 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 	}
 	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance()
 	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) {
-		p.startCheck(now, monitor, 0, monitor.unacknowledgedTime)
+		p.startCheck(now, monitor, check{evidenceTime: monitor.unacknowledgedTime, isInboundOnTime: true})
 		p.suspectUplink(now, monitor)
 	}
 }
@@ -154,6 +156,9 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 func (c *check) verdictTime(timeout, tolerance time.Duration) mesh.Time {
 	if c.silenceTime != 0 {
 		return c.silenceTime.Add(tolerance)
+	}
+	if c.isInboundOnTime {
+		return c.evidenceTime.Add(timeout + tolerance)
 	}
 	return c.evidenceTime.Add(timeout + 2*tolerance)
 }

@@ -77,6 +77,7 @@ func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, messa
 	if isNewest {
 		p.recordAnnouncement(now, arrivalTime, monitor, &probe)
 	}
+	p.updateDueTime(monitor)
 	if now.Sub(arrivalTime) < maxReplyDelay {
 		p.reviewAcknowledgement(now, arrivalTime, monitor)
 		if probe.IsRequest {

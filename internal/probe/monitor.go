@@ -35,18 +35,18 @@ const (
 
 // Monitor holds the probe schedule, samples and verdict of one path. Its exported fields are read-only.
 type Monitor struct {
-	// Tick reads these three times of every monitor, so they share a cache line.
-	nextSendTime mesh.Time
-	overdueTime  mesh.Time // when the peer's next probe counts as missed; mesh.Never if it announced none
-	inbound      inboundState
-	outbound     outboundState
-
 	Path mesh.Path
 	Attributes
 	Peer     *Peer
 	Observer PathObserver
 	Delay    Window[DelaySample]
 	Loss     Window[LossSample]
+
+	index        int // in Prober.monitors
+	nextSendTime mesh.Time
+	overdueTime  mesh.Time // when the peer's next probe counts as missed; mesh.Never if it announced none
+	inbound      inboundState
+	outbound     outboundState
 
 	state              State
 	sequenceNumber     uint16        // of the latest probe sent
@@ -83,12 +83,12 @@ func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{
-		Path: path, Attributes: attributes, Peer: peer,
+		Path: path, Attributes: attributes, Peer: peer, index: len(p.monitors),
 		nextSendTime: p.drawSendTime(RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.Observer = p.options.NewObserver(monitor)
 	peer.monitors = append(peer.monitors, monitor)
-	p.monitors = append(p.monitors, monitor)
+	p.monitors, p.dueTimes = append(p.monitors, monitor), append(p.dueTimes, monitor.nextSendTime)
 	return monitor
 }
 

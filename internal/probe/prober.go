@@ -61,6 +61,7 @@ type Prober struct {
 	peersByID map[mesh.SiteID]*Peer
 	peers     []*Peer
 	monitors  []*Monitor
+	dueTimes  []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
 	uplinks   [mesh.MaxUplinks]uplinkState
 	status    wire.UplinkStatus
 
@@ -117,7 +118,11 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 func (p *Prober) Tick(now, tickTime mesh.Time) {
 	p.tickTime = tickTime
 	hasRemovals := false
-	for _, monitor := range p.monitors {
+	for index, dueTime := range p.dueTimes {
+		if now < dueTime {
+			continue
+		}
+		monitor := p.monitors[index]
 		if now > monitor.overdueTime {
 			p.handleOverdueProbe(now, monitor)
 		}
@@ -128,10 +133,16 @@ func (p *Prober) Tick(now, tickTime mesh.Time) {
 		if now >= monitor.inbound.settleTime {
 			monitor.recordLoss(now, LossSample{Inbound: monitor.inbound.settleGaps()})
 		}
+		p.updateDueTime(monitor)
 	}
 	if hasRemovals {
 		p.deleteRemovedMonitors()
 	}
+}
+
+// updateDueTime must follow every change that gives monitor earlier work in Tick.
+func (p *Prober) updateDueTime(monitor *Monitor) {
+	p.dueTimes[monitor.index] = min(monitor.nextSendTime, monitor.overdueTime, monitor.inbound.settleTime)
 }
 
 // Advance runs the checks that are due.
@@ -203,6 +214,10 @@ func (p *Prober) deleteRemovedMonitors() {
 		}
 	}
 	p.monitors = slices.DeleteFunc(p.monitors, isRemoved)
+	for index, monitor := range p.monitors {
+		p.dueTimes[index], monitor.index = p.dueTimes[monitor.index], index
+	}
+	p.dueTimes = p.dueTimes[:len(p.monitors)]
 	p.peers = slices.DeleteFunc(p.peers, func(peer *Peer) bool {
 		if len(peer.monitors) == 0 {
 			delete(p.peersByID, peer.Site.ID)

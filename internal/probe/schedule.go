@@ -101,6 +101,7 @@ func (m *Monitor) rate(now mesh.Time) Rate {
 func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
 	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > probeIntervals[rate] {
 		monitor.nextSendTime = min(monitor.nextSendTime, p.drawSendTime(rate))
+		p.updateDueTime(monitor)
 	}
 }
 
@@ -130,6 +131,11 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		p.sendRequest(now, monitor)
 	case rate != RateNone || monitor.outbound.rate != RateNone: // the last probe announces that none follows
 		p.sendProbe(now, monitor, mesh.Routine, false)
+		if requested := monitor.localRate(now); requested != RateNone && !monitor.IsChecking() {
+			// The peer adopts the requested rate at its next tick, whatever it has announced.
+			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + probeIntervals[requested]
+			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance()+schedulingMargin))
+		}
 	default:
 		lastUseTime := max(monitor.inbound.arrivalTime, monitor.lastCheckTime)
 		monitor.isRemoved = now.Sub(lastUseTime) > WindowDuration

@@ -214,7 +214,8 @@ func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
 func (p *Prober) applyUplinkVerdict(now mesh.Time, monitor *Monitor) {
 	p.markDown(now, monitor, now)
 	if monitor.isInUse() && monitor.state == StateDown {
-		p.startCheck(now, monitor, max(monitor.inbound.arrivalTime, now.Add(-spikeTolerance)), now)
+		onsetTime := now.Add(-spikeTolerance) // the latest that the verdict allows
+		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: max(monitor.inbound.arrivalTime, onsetTime)})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
@@ -35,13 +36,36 @@ type exploration struct {
 	startTime     mesh.Time
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
+	relays        []relayAnswer
+}
+
+// relayAnswer is the latest leg report of one relay.
+type relayAnswer struct {
+	relay   *config.Site
+	hasLegs bool
+}
+
+func newExplorationKey(site mesh.SiteID, flowPolicy *policy.Policy) explorationKey {
+	return explorationKey{site, flowPolicy.Transports, flowPolicy.AllowRelay}
+}
+
+// isSiteUnreachable reports whether relays in two regions, and all that answered, have no leg to the site.
+func (e *exploration) isSiteUnreachable() bool {
+	hasTwoRegions := false
+	for _, answer := range e.relays {
+		if answer.hasLegs {
+			return false
+		}
+		hasTwoRegions = hasTwoRegions || answer.relay.RegionID != e.relays[0].relay.RegionID
+	}
+	return hasTwoRegions
 }
 
 // explore measures the metered tunnels to sites and asks relays for their legs, in rounds
 // that become rarer while the need lasts. isBlocked is true if the flow has no path at all.
 func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
 	for _, site := range sites {
-		key := explorationKey{site, flowPolicy.Transports, flowPolicy.AllowRelay}
+		key := newExplorationKey(site, flowPolicy)
 		e := s.explorations[key]
 		if e == nil {
 			e = &exploration{flowPolicy: flowPolicy, startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
@@ -61,9 +85,12 @@ func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *polic
 	}
 }
 
-// restartExplorations makes the next round for site immediate, because its paths have changed.
-func (s *Selector) restartExplorations(site mesh.SiteID, flowPolicy *policy.Policy) {
-	delete(s.explorations, explorationKey{site, flowPolicy.Transports, flowPolicy.AllowRelay})
+// restartExploration discards an exploration that began before changeTime, when the paths to site changed.
+func (s *Selector) restartExploration(site mesh.SiteID, flowPolicy *policy.Policy, changeTime mesh.Time) {
+	key := newExplorationKey(site, flowPolicy)
+	if e := s.explorations[key]; e != nil && e.startTime < changeTime {
+		delete(s.explorations, key)
+	}
 }
 
 func (s *Selector) expireExplorations(now mesh.Time) {
@@ -122,6 +149,8 @@ func (s *Selector) listRelays(site mesh.SiteID, includesRandom bool) []mesh.Site
 func (s *Selector) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
 	for transports := range policy.AllTransports + 1 {
 		if e := s.explorations[explorationKey{report.Site, transports, true}]; e != nil {
+			e.relays = slices.DeleteFunc(e.relays, func(answer relayAnswer) bool { return answer.relay.ID == relay })
+			e.relays, s.hasNewInput = append(e.relays, relayAnswer{s.config.Site(relay), len(report.Legs) > 0}), true
 			if path, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok {
 				s.checkPath(now, path)
 			}

@@ -12,9 +12,9 @@ import (
 const (
 	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
 	maxMovesPerTick = 100_000
-	// siteSearchTime, plus two round trips, is how long metered and relayed paths to a
-	// flow's site are sought before the flow moves to another site of its service.
-	siteSearchTime = 140 * time.Millisecond
+	// siteSearchTimeout is how long metered and relayed paths to a flow's site are sought before
+	// the flow moves to another site of its service, unless the relays cannot reach the site either.
+	siteSearchTimeout = 700 * time.Millisecond
 )
 
 // failureState tracks one episode in which a path in use does not answer. The zero value means none.
@@ -78,12 +78,11 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	if isOverdue && !ranked.isSatisfactory() && (!isWaiting || u.failure.searchTime != 0) {
 		if u.failure.searchTime == 0 {
 			u.failure.searchTime = now
-			s.restartExplorations(u.path.Site, group.Policy)
 		}
+		s.restartExploration(u.path.Site, group.Policy, u.failure.searchTime)
 		s.explore(now, sites, group.Policy, len(ranked.candidates) == 0)
 		if len(ranked.candidates) == 0 && group.Destination.Service != 0 {
-			ranked = s.rankOtherSites(now, u, group, minProofTime)
-			isWaiting = false
+			ranked, isWaiting = s.rankOtherSites(now, u, group, minProofTime)
 		}
 	}
 	switch {
@@ -96,23 +95,20 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	}
 }
 
-// rankOtherSites ranks the paths to all sites of the group's service. Moving there breaks the
-// flows' connections, so the ranking is empty until the search for a path to their site has had its time.
-func (s *Selector) rankOtherSites(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time) ranking {
+// rankOtherSites ranks the paths to all sites of the group's service, and reports whether more answers are expected.
+// Moving there breaks the flows' connections, so the ranking is empty until the search for a path to their own site has failed.
+func (s *Selector) rankOtherSites(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time) (ranked ranking, isWaiting bool) {
 	sites := s.listSites(group.Destination)
-	isWaiting := s.checkUnproven(now, sites, group.Policy, minProofTime)
-	searchDuration := siteSearchTime
-	if u.monitor != nil {
-		searchDuration += 2 * u.monitor.Timeout(now)
+	s.checkUnproven(now, sites, group.Policy, minProofTime)
+	if now.Sub(u.failure.searchTime) < siteSearchTimeout && !s.explorations[newExplorationKey(u.path.Site, group.Policy)].isSiteUnreachable() {
+		return ranking{}, true
 	}
-	if now.Sub(u.failure.searchTime) < searchDuration {
-		return ranking{}
-	}
-	ranked := s.rankPaths(now, sites, group.Policy, minProofTime)
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return site == u.path.Site })
+	ranked, isWaiting = s.rankPaths(now, sites, group.Policy, minProofTime), s.checkUnproven(now, sites, group.Policy, minProofTime)
 	if len(ranked.candidates) == 0 && !isWaiting {
 		s.explore(now, sites, group.Policy, true)
 	}
-	return ranked
+	return ranked, isWaiting
 }
 
 // evacuateGroup moves the flows of group to ranked paths: all if the path has failed, and otherwise those outside their dwell time.

@@ -16,7 +16,7 @@ const (
 	hysteresisShare = 0.2
 	// A flow within its SLA moves to save driftShare of its cost, if that is also more than minDriftSaving.
 	driftShare     = 0.5
-	minDriftSaving = 20
+	minDriftSaving = 50
 	// reviewInterval is the mean interval at which a path in use is compared with its alternatives.
 	reviewInterval = time.Second
 
