@@ -1,0 +1,85 @@
+package apiserver
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/configplane"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func (s *configService) GetLocalState(ctx context.Context, _ *pathmeshv1.GetLocalStateRequest) (state *pathmeshv1.GetLocalStateResponse, err error) {
+	err = callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+		current, plane := g.Config(), g.ConfigPlane()
+		state = &pathmeshv1.GetLocalStateResponse{
+			Version: current.Version, Digest: current.Digest().String(), MeshId: current.MeshID.String(),
+			State: plane.State().String(), IsReplica: current.IsReplica(s.localSite), IsLeader: plane.IsLeader(),
+		}
+		if site := current.Site(s.localSite); site != nil {
+			state.Site = site.Name
+		}
+		return nil
+	})
+	return state, err
+}
+
+func (s *configService) GetReplicationStatus(ctx context.Context, _ *pathmeshv1.GetReplicationStatusRequest) (*pathmeshv1.GetReplicationStatusResponse, error) {
+	response := &pathmeshv1.GetReplicationStatusResponse{}
+	var queries errgroup.Group
+	queries.Go(func() (err error) { response.Local, err = s.GetLocalState(ctx, nil); return err })
+	queries.Go(func() (err error) { response.Replicas, err = s.queryReplicas(ctx); return err })
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (s *configService) queryReplicas(ctx context.Context) ([]*pathmeshv1.ReplicaStatus, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func([]*pathmeshv1.ReplicaStatus, error)) {
+		g.ConfigPlane().QueryReplicas(now, func(_ mesh.Time, statuses []configplane.ReplicaStatus) {
+			complete(encodeReplicaStatuses(g.Config(), statuses), nil)
+		})
+	})
+}
+
+func encodeReplicaStatuses(current *config.Config, statuses []configplane.ReplicaStatus) []*pathmeshv1.ReplicaStatus {
+	messages := make([]*pathmeshv1.ReplicaStatus, len(statuses))
+	for index, status := range statuses {
+		messages[index] = &pathmeshv1.ReplicaStatus{
+			Site: status.Name, Region: current.Site(status.Site).Region, State: status.Phase.String(),
+			Term: status.Term, Version: status.Version, Detail: status.Detail,
+		}
+		if status.IsLeader {
+			messages[index].State = "leader"
+		}
+	}
+	return messages
+}
+
+func (s *configService) VouchForReplica(ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest) (*pathmeshv1.VouchForReplicaResponse, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.VouchForReplicaResponse, error)) {
+		g.ConfigPlane().Vouch(now, newRepairCallback(complete))
+	})
+}
+
+func (s *configService) RestoreReplicas(ctx context.Context, request *pathmeshv1.RestoreReplicasRequest) (*pathmeshv1.RestoreReplicasResponse, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.RestoreReplicasResponse, error)) {
+		g.ConfigPlane().Restore(now, request.AllowMissing, newRepairCallback(complete))
+	})
+}
+
+// newRepairCallback completes a call with an empty response, or with the replica's refusal.
+func newRepairCallback[Response any](complete func(*Response, error)) func(mesh.Time, error) {
+	return func(_ mesh.Time, err error) {
+		if err != nil {
+			complete(nil, connect.NewError(connect.CodeFailedPrecondition, err))
+			return
+		}
+		complete(new(Response), nil)
+	}
+}
