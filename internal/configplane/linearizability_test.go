@@ -46,8 +46,10 @@ func runFaultSchedule(tb testing.TB, seed uint64) *faultSchedule {
 	startNodes(s.nodes...)
 	faultRate := 0.05 + 0.4*s.random.Float64()
 	for endTime := s.now.Add(scheduleDuration); s.now < endTime; {
-		if n := selectRandom(s, s.nodes); n.process != nil {
-			s.startOperation(n)
+		for _, n := range s.drawNodes(2) {
+			if n.process != nil {
+				s.startOperation(n)
+			}
 		}
 		s.runFor(s.drawDuration(100 * time.Millisecond))
 		if s.random.Float64() < faultRate {
@@ -138,7 +140,10 @@ func (s *faultSchedule) startOperation(n *node) {
 	case choice < 2:
 		edit = s.newEdit(n.getVersion() + s.random.Uint64N(2))
 	case choice < 3 && len(s.unknownEdits) > 0:
-		edit, submit, isRetry = selectRandom(s, s.unknownEdits), n.plane.RetryEdit, true
+		edit, submit, isRetry = s.unknownEdits[len(s.unknownEdits)-1], n.plane.RetryEdit, true
+	case choice == 7: // copies of one edit race
+		s.recordOperation(n, edit, clientInput{editID: edit.ID, isRetry: true}, n.plane.RetryEdit)
+		submit, isRetry = n.plane.RetryEdit, true
 	case choice < 5 && len(s.operations) > 0:
 		recent := selectRandom(s, s.operations[max(len(s.operations)-4, 0):])
 		edit, isLookup = &config.Edit{ID: recent.Input.(clientInput).editID}, true
@@ -146,15 +151,17 @@ func (s *faultSchedule) startOperation(n *node) {
 			n.plane.LookUpEdit(now, edit.ID, onResult)
 		}
 	}
-	// An operation is unknown, and may take effect at any later time, until it has another result.
+	s.recordOperation(n, edit, clientInput{edit.ID, edit.IfVersion, isLookup, isRetry}, submit)
+}
+
+// recordOperation starts an operation. It is unknown, and may take effect at any later time, until it has another result.
+func (s *faultSchedule) recordOperation(n *node, edit *config.Edit, input clientInput, submit func(mesh.Time, *config.Edit, resultCallback)) {
 	index := len(s.operations)
-	s.operations = append(s.operations, porcupine.Operation{
-		Input: clientInput{edit.ID, edit.IfVersion, isLookup, isRetry}, Call: int64(s.now), Output: configplane.EditResult{}, Return: math.MaxInt64,
-	})
+	s.operations = append(s.operations, porcupine.Operation{Input: input, Call: int64(s.now), Output: configplane.EditResult{}, Return: math.MaxInt64})
 	n.wake(func(now mesh.Time) {
 		submit(now, edit, func(now mesh.Time, result configplane.EditResult) {
 			s.recordResult(edit.ID, result)
-			if result.Outcome == unknown && !isLookup {
+			if result.Outcome == unknown && !input.isLookup {
 				s.unknownEdits = append(s.unknownEdits, edit)
 			} else {
 				s.operations[index].Output, s.operations[index].Return = result, int64(now)
@@ -167,8 +174,15 @@ func (s *faultSchedule) startOperation(n *node) {
 // versions, the final history, tells which unknown edits took effect.
 func isLinearizable(operations []porcupine.Operation, versions map[config.EditID]uint64) bool {
 	var observable []porcupine.Operation
+	hasUnknownAttempt := map[config.EditID]bool{}
 	for _, operation := range operations {
 		input := operation.Input.(clientInput)
+		if operation.Return == math.MaxInt64 && !input.isLookup {
+			if hasUnknownAttempt[input.editID] {
+				continue // the first attempt's interval contains this one, which would only double the search
+			}
+			hasUnknownAttempt[input.editID] = true
+		}
 		if step := newModelStep(input, operation.Output.(configplane.EditResult), versions[input.editID]); step != nil {
 			operation.Input = step
 			observable = append(observable, operation)

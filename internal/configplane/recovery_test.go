@@ -214,3 +214,16 @@ func TestLogsAreCompactedAndHistoryIsKept(t *testing.T) {
 		t.Errorf("retry of the first edit: %+v, expected version 2", result)
 	}
 }
+
+func TestEditThatIsTwiceInTheLogAppliesOnceAfterPowerLoss(t *testing.T) {
+	c := newCluster(t, 7)
+	edit := c.newEdit(0)
+	c.nodes[6].startEdit(edit)
+	checkResult(t, c.branch().retryEdit(edit), acknowledged, "")
+	c.branch().commitEdits(1)
+	rebootNodes(c.replicas()...)
+	c.checkRecovery()
+	if versions := c.branch().fetchVersions(); len(versions) != 3 {
+		t.Errorf("history %v, expected 3 versions", versions)
+	}
+}

@@ -21,7 +21,7 @@ const (
 	// keyChangeSettleTime is the time after a replica's key change in which messages under its old key may still arrive.
 	keyChangeSettleTime = 3 * time.Second
 
-	reasonNoQuorum = "the leader cannot reach a majority of the replicas"
+	reasonNoQuorum = "no quorum: the leader cannot reach a majority of the replicas"
 )
 
 // requester is the address of a reply.

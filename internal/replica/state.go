@@ -120,7 +120,7 @@ func (s *stateMachine) applyEdit(edit *config.Edit) wire.ReplicaReply {
 func (s *stateMachine) findReply(edit *config.Edit) (wire.ReplicaReply, bool) {
 	outcome, ok := s.outcomeByID[edit.ID]
 	switch {
-	case !ok || s.isTentative:
+	case !ok:
 		return wire.ReplicaReply{}, false
 	case outcome.ContentDigest != edit.ContentDigest():
 		return newInvalidReply(fmt.Errorf("edit ID %q belongs to an earlier edit with other contents", edit.ID)), true

@@ -1,25 +1,30 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 const (
 	directoryMode = 0o750
 	fileMode      = 0o600
+	bootIDPath    = "/proc/sys/kernel/random/boot_id"
 )
 
 // Disk is the Storage of a real gateway. The caller ensures that one process uses it at a time.
 type Disk struct {
 	dataDirectory    string
 	runtimeDirectory string
+	// bootID starts every marker, so that a reboot voids the markers even in a runtime directory that is no tmpfs.
+	bootID []byte
 }
 
-// OpenDisk creates both directories if necessary. runtimeDirectory must be cleared by every reboot.
+// OpenDisk creates both directories if necessary.
 func OpenDisk(dataDirectory, runtimeDirectory string) (*Disk, error) {
 	for _, directory := range []string{dataDirectory, runtimeDirectory} {
 		if err := os.MkdirAll(directory, directoryMode); err != nil {
@@ -30,7 +35,11 @@ func OpenDisk(dataDirectory, runtimeDirectory string) (*Disk, error) {
 	if err := syncDirectory(dataDirectory); err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
-	return &Disk{dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory}, nil
+	bootID, err := readOptionalFile(bootIDPath)
+	if err != nil {
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	return &Disk{dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory, bootID: bootID}, nil
 }
 
 // ReadFile implements Storage.
@@ -38,7 +47,7 @@ func (d *Disk) ReadFile(name string) ([]byte, error) { return readOptionalFile(d
 
 // ReplaceFile implements Storage.
 func (d *Disk) ReplaceFile(name string, data []byte) error {
-	if err := replaceFile(d.dataPath(name), data); err != nil {
+	if err := replaceFile(d.dataPath(name), func(path string) error { return writeFileAt(path, os.O_CREATE, 0, data) }); err != nil {
 		return err
 	}
 	return syncDirectory(d.dataDirectory)
@@ -50,11 +59,17 @@ func (d *Disk) AppendFile(name string, offset int, data []byte) error {
 }
 
 // ReadMarker implements Storage.
-func (d *Disk) ReadMarker(name string) ([]byte, error) { return readOptionalFile(d.markerPath(name)) }
+func (d *Disk) ReadMarker(name string) ([]byte, error) {
+	data, err := readOptionalFile(d.markerPath(name))
+	if marker, ok := bytes.CutPrefix(data, d.bootID); ok {
+		return marker, err
+	}
+	return nil, err
+}
 
-// WriteMarker implements Storage.
+// WriteMarker implements Storage. A marker needs no fsync, because it is void after a reboot.
 func (d *Disk) WriteMarker(name string, marker []byte) error {
-	return replaceFile(d.markerPath(name), marker)
+	return replaceFile(d.markerPath(name), func(path string) error { return os.WriteFile(path, slices.Concat(d.bootID, marker), fileMode) })
 }
 
 func (d *Disk) dataPath(name string) string { return filepath.Join(d.dataDirectory, name) }
@@ -72,9 +87,9 @@ func readOptionalFile(path string) ([]byte, error) {
 }
 
 // replaceFile uses a fixed temporary name, so that killed processes leave at most one temporary file.
-func replaceFile(path string, data []byte) error {
+func replaceFile(path string, writeFile func(temporaryPath string) error) error {
 	temporaryPath := path + ".tmp"
-	if err := writeFileAt(temporaryPath, os.O_CREATE, 0, data); err != nil {
+	if err := writeFile(temporaryPath); err != nil {
 		_ = os.Remove(temporaryPath) // frees space on a full disk; the next attempt overwrites a leftover
 		return err
 	}

@@ -5,11 +5,6 @@ const (
 	typeSurveyReply
 )
 
-func init() {
-	configMessageFactories[typeSurveyRequest] = func() ConfigMessage { return new(SurveyRequest) }
-	configMessageFactories[typeSurveyReply] = func() ConfigMessage { return new(SurveyReply) }
-}
-
 // SurveyRequest asks a relay or a replica for the configuration versions of its live peers.
 type SurveyRequest struct {
 	RequestID uint64 `cbor:"1,keyasint"`

@@ -19,7 +19,7 @@
  *   COPY_FROM_THREE  A wiped replica copies the state of three others and keeps its Raft ID.
  *   STALE_STATUS     Rule 3 accepts statuses from different times, without the echo of all five fresh IDs.
  *
- * model_test.go runs all of these. To print a counterexample: spin -run -DBFS ... and then spin -t.
+ * ../model_test.go runs all of these.
  */
 
 #ifndef MAX_TERM
