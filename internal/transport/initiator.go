@@ -144,12 +144,19 @@ func (t *Transport) sendInitiation(now mesh.Time, p *peer, path mesh.Path) {
 // restart, this reaches each peer by the path and the NAT mapping that it is using.
 // The packet is not authenticated, so it must not affect an existing session.
 func (t *Transport) recoverSession(now mesh.Time, p *peer, from *arrival) {
-	if p.current != nil && isRecent(now, p.current.activityTime, livenessWindow) {
+	if p.isSessionLive(now) {
 		return
 	}
 	if !t.recoveryBudget.takeToken(now) {
 		t.counters.RateLimited++
 		return
+	}
+	if p.current != nil && !p.current.hasReceived {
+		// The confirmation may have been lost, which leaves the peer sending in its previous session.
+		t.answerPing(now, p, from)
+		if isRecent(now, p.current.creationTime, minRetryInterval) {
+			return
+		}
 	}
 	t.ensureSetup(now, p).handshake.recovery = new(*from)
 	t.advanceHandshake(now, p)

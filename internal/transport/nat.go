@@ -63,29 +63,49 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 		(tunnel.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, tunnel.punchTime), maxSilence))
 	tunnel.unansweredCount++
 	if (isSilent || !tunnel.isOpen(now)) && tunnel.signalBackoff.tryAttempt(now) {
-		t.punchHole(now, p, path, pingMessage)
+		t.punchHole(now, p, path)
 	}
 }
 
-// punchHole sends message on the dynamic tunnel path, which opens a local NAT, and as a signal. p must have a session.
-func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path, message []byte) {
+// punchHole sends a ping on the dynamic tunnel path, which opens a local NAT, and as a signal. p must have a session.
+func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 	// Most NATs use one public endpoint for all destinations, so another tunnel to the same uplink may know it better.
 	tunnel := p.ensureTunnel(path)
 	_, sibling := p.findLatestTunnel(func(other mesh.Path) bool { return other.Remote == path.Remote })
 	if sibling != nil && !tunnel.isOpen(now) {
 		t.setEndpoint(p, tunnel, sibling.endpoint)
 	}
-	t.sendDirect(p, path, mesh.Urgent, message)
-	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), mesh.Urgent, message))
+	t.sendDirect(p, path, mesh.Urgent, pingMessage)
+	t.signalMessage(now, p, path, pingMessage)
 }
 
 // answerPing sends a pong back the way that from came.
 func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
 	if from.isSignalled && p.current != nil && p.ensureTunnel(from.path).isDynamic {
-		t.punchHole(now, p, from.path, pongMessage)
+		t.sendPongToSource(p, from)
+		t.signalMessage(now, p, from.path, pongMessage)
 	} else {
 		t.Send(now, from.path, mesh.Urgent, pongMessage)
 	}
+}
+
+// sendPongToSource sends a pong on the tunnel of a signal, to the endpoint that the signal states if it does.
+func (t *Transport) sendPongToSource(p *peer, from *arrival) {
+	if p.current != nil {
+		t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), t.sealMessage(t.datagramBuffer[:0], p.current, from.path, mesh.Urgent, pongMessage))
+	}
+}
+
+func (p *peer) getReplyEndpoint(from *arrival) netip.AddrPort {
+	if from.source.IsValid() {
+		return from.source
+	}
+	return p.getEndpoint(from.path)
+}
+
+// signalMessage is sendSignal for a message. p must have a session.
+func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) {
+	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), mesh.Urgent, message))
 }
 
 // sendSignal sends packet, which belongs to the direct path, to p by other paths.
@@ -170,7 +190,7 @@ func (t *Transport) handleEndpointChange(now mesh.Time, from *arrival, message [
 			switch {
 			case path.Local != from.path.Local || path == from.path || p.current == nil || !isRecent(now, tunnel.receiveTime, rebindActivityWindow):
 			case tunnel.isDynamic:
-				t.punchHole(now, p, path, pingMessage)
+				t.punchHole(now, p, path)
 			default:
 				t.sendDirect(p, path, mesh.Urgent, pongMessage)
 			}

@@ -202,6 +202,14 @@ func (n *testNetwork) recordPackets() *[]*testPacket {
 	return &packets
 }
 
+// dropPacket drops the packet with index among those that are sent from now on.
+func (n *testNetwork) dropPacket(index int) {
+	n.filter = func(*testPacket) bool {
+		index--
+		return index != -1
+	}
+}
+
 // probeHomeRelays sends on all tunnels from every site to its home relays, as a gateway's probes do.
 func (n *testNetwork) probeHomeRelays() {
 	for _, node := range n.nodes {

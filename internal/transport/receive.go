@@ -68,11 +68,17 @@ func (t *Transport) receiveControlPacket(now mesh.Time, from *arrival, packet []
 	}
 	message, isNewest, ok := t.openMessage(s, streamPath, header.Counter, packet)
 	if !ok {
+		// After a restart, a new session can have the key ID of the one that the peer still uses.
+		if !s.hasReceived {
+			t.recoverSession(now, p, from)
+		}
 		return
 	}
-	s.activityTime, p.useTime = now, now
+	s.activityTime, s.hasReceived, p.useTime = now, true, now
 	isConfirmation := s == p.unconfirmed
 	hasRestarted := isConfirmation && t.activateSession(now, p, s)
+	// Once the peer sends in the current session, a packet of a replaced one has been overtaken too.
+	isNewest = isNewest && (s == p.current || !p.isSessionLive(now))
 	hasOpened := isNewest && t.recordArrival(now, p, from)
 	messageType := wire.MessageType(message[0])
 	// A discovery sends pings on all paths, so the last to arrive took the slowest.
@@ -100,7 +106,7 @@ func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival
 	case wire.MessagePong:
 		// The signal may have revealed an endpoint that the local NAT does not admit yet.
 		if from.isSignalled {
-			t.Send(now, from.path, mesh.Urgent, pongMessage)
+			t.sendPongToSource(p, from)
 		}
 	case wire.MessageRelayRequest, wire.MessageRelayDelivery, wire.MessageSignalRequest:
 		return t.handleRelayMessage(now, from, message, false)

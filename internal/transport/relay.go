@@ -54,7 +54,7 @@ func (t *Transport) relayHandshakePacket(now mesh.Time, path mesh.Path, packet [
 // It uses an envelope unless p has recently shown that it holds a session.
 func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) {
 	p.useTime = now
-	if p.current != nil && isRecent(now, p.current.activityTime, livenessWindow) {
+	if p.isSessionLive(now) {
 		t.sendDirect(p, path, mesh.Urgent, message)
 	} else if t.ensureSecret(p) {
 		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, message))

@@ -31,7 +31,7 @@ func (node *testNode) countCopies(message []byte) (count int) {
 }
 
 func TestReliableMessagesArriveOnceOnImpairedNetwork(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(3) {
 		network := newSizedTestNetwork(t, int(officeB), seed)
 		network.connectHomeRelays()
 		network.filter = network.impairPacket

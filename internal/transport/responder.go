@@ -111,12 +111,8 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 		t.relayHandshakePacket(now, from.path, packet)
 		return
 	}
-	tunnel, endpoint := p.ensureTunnel(from.path), from.source
-	if !endpoint.IsValid() {
-		endpoint = tunnel.endpoint
-	}
-	t.sendDatagram(from.path.Local, endpoint, packet)
-	if from.isSignalled && tunnel.isDynamic {
+	t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), packet)
+	if from.isSignalled && p.ensureTunnel(from.path).isDynamic {
 		t.sendSignal(now, p, from.path, packet)
 	}
 }

@@ -45,7 +45,8 @@ type session struct {
 	creationTime  mesh.Time
 	rekeyTime     mesh.Time
 	activityTime  mesh.Time // of the creation, the last received packet or the replacement
-	response      []byte    // while unconfirmed: the handshake body that answers a repeated initiation
+	hasReceived   bool
+	response      []byte // while unconfirmed: the handshake body that answers a repeated initiation
 }
 
 func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
@@ -133,6 +134,11 @@ func (p *peer) findSession(keyID uint8) *session {
 	return nil
 }
 
+// isSessionLive reports whether p has recently shown that it holds the current session.
+func (p *peer) isSessionLive(now mesh.Time) bool {
+	return p.current != nil && p.current.hasReceived && isRecent(now, p.current.activityTime, livenessWindow)
+}
+
 // allocateKeyID returns a key ID that no session or initiation of p uses. It is
 // random, so that it rarely matches a session from before a restart.
 func (t *Transport) allocateKeyID(p *peer) uint8 {
@@ -155,8 +161,11 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		p.current.activityTime = now
 		p.replaced = slices.Insert(p.replaced[:min(len(p.replaced), maxSessionCount-2)], 0, p.current)
 	}
-	if p.unconfirmed == s || (p.unconfirmed != nil && p.unconfirmed.peerBootNonce != s.peerBootNonce) {
+	if p.unconfirmed == s {
 		p.unconfirmed = nil
+	} else if p.unconfirmed != nil && p.unconfirmed.peerBootNonce != s.peerBootNonce {
+		// If its process is the newer one after all, it repeats the initiation, which must then be answered.
+		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
 	}
 	if p.setup != nil {
 		p.setup.handshake = handshake{}

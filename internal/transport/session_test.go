@@ -49,11 +49,8 @@ func TestHigherSiteConnectsWhileLowerInitiatesOnFailedPath(t *testing.T) {
 
 func TestHandshakeSurvivesLossOfAnyPacket(t *testing.T) {
 	for lostIndex := range 3 {
-		network, packetCount := newTestNetwork(t), 0
-		network.filter = func(*testPacket) bool {
-			packetCount++
-			return packetCount != lostIndex+1
-		}
+		network := newTestNetwork(t)
+		network.dropPacket(lostIndex)
 		if elapsed, limit := network.measureEcho(branchA, pathToBranchB), minRetryInterval+tickInterval+2*roundTrip; elapsed > limit {
 			t.Errorf("echo took %v after the loss of packet %d, expected at most %v", elapsed, lostIndex, limit)
 		}
@@ -109,6 +106,18 @@ func TestRestartIsRepairedAndReportedOnce(t *testing.T) {
 				t.Errorf("recovered after %v with restarts %v, expected at most 1s and site %d", elapsed, restarts, testCase.path.Site)
 			}
 		})
+	}
+}
+
+func TestRestartIsRepairedDespiteLossOfAnyPacket(t *testing.T) {
+	for lostIndex := range 4 {
+		network := newTestNetwork(t)
+		network.measureEcho(branchA, pathToBranchB)
+		network.getNode(branchB).startProcess()
+		network.dropPacket(lostIndex)
+		if elapsed := network.measureRecovery(branchA, pathToBranchB, 200*time.Millisecond, nil); elapsed > 400*time.Millisecond+roundTrip {
+			t.Errorf("recovered %v after the loss of packet %d, expected the third request to be answered", elapsed, lostIndex)
+		}
 	}
 }
 

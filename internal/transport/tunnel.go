@@ -94,8 +94,10 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 		if !tunnel.isDynamic || !from.source.IsValid() {
 			return false
 		}
-		tunnel.punchTime = from.time
-		t.setEndpoint(p, tunnel, from.source)
+		// A signal may have been delayed, so it does not redirect a tunnel that is delivering.
+		if tunnel.punchTime = from.time; !tunnel.isLive(now) {
+			t.setEndpoint(p, tunnel, from.source)
+		}
 		return true
 	}
 	wasOpen := tunnel.isOpen(now)
