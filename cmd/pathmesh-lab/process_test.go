@@ -118,7 +118,7 @@ func testRunOnThreeHosts(t *testing.T, binary string) {
 func testLostHostIsReported(t *testing.T, binary string) {
 	outputDirectory := t.TempDir()
 	commands := startHosts(t, binary, outputDirectory)
-	waitForText(t, "fault 1 begins", commands[2].readOutput)
+	waitForText(t, "fault 2 begins", commands[2].readOutput)
 	commands[2].interrupt()
 	if err := commands[0].wait(); err == nil {
 		t.Error("host 0 succeeded, expected an invalid run")
@@ -184,14 +184,14 @@ func testUpAndFault(t *testing.T, binary string) {
 	}
 	expectFaultOutput("fail --trunk region=atlantis,carrier=mpls", `"atlantis"`)
 	expectFaultOutput("rebind --uplinks carrier=mpls", "matches nothing")
-	expectFaultOutput("kill --sites name=hub-plains --disk empty", "added fault 0")
+	expectFaultOutput("kill --sites name=hub-plains --disk empty", "added fault 1")
 	waitForText(t, "exit status", readStatus)
-	expectFaultOutput("partition --side regions=britain,europe --for 1h", "added fault 1")
+	expectFaultOutput("partition --side regions=britain,europe --for 1h", "added fault 2")
 	expectFaultOutput("edit --via dc-europe --policy name=payment,sla.latency=70ms --at 3s", "refused")
-	expectFaultOutput("heal 1", "healed fault 1")
-	expectFaultOutput("heal 1", "fault 1 does not exist or has ended")
-	expectFaultOutput("list", "fault 0: ")
-	expectFaultOutput("heal", "healed fault 0")
+	expectFaultOutput("heal 2", "healed fault 2")
+	expectFaultOutput("heal 2", "fault 2 does not exist or has ended")
+	expectFaultOutput("list", "fault 1: ")
+	expectFaultOutput("heal", "healed fault 1")
 	waitForText(t, "error <nil>", readStatus)
 
 	up.interrupt()

@@ -14,7 +14,7 @@ import (
 )
 
 func resolveTestName(name string) ([]netip.Addr, error) {
-	if name != "node1" {
+	if name != "a.example" {
 		return nil, fmt.Errorf("lookup %s: no such host", name)
 	}
 	return []netip.Addr{netip.MustParseAddr("127.0.0.9"), netip.MustParseAddr("127.0.0.5")}, nil
@@ -34,9 +34,9 @@ func TestReadListAcceptsFileFromWindowsEditor(t *testing.T) {
 func TestParseListNamesTheInvalidLine(t *testing.T) {
 	for text, expected := range map[string]string{
 		"# empty":             "hosts: no hosts",
-		"node1\nnode2":        "hosts:2: lookup node2",
-		"node1\n\n127.0.0.5":  "hosts:3: address 127.0.0.5:7480 is listed twice",
-		"node1:65535":         `hosts:1: port "65535", expected 1 to 65532`,
+		"a.example\nb.example":        "hosts:2: lookup b.example",
+		"a.example\n\n127.0.0.5":  "hosts:3: address 127.0.0.5:7480 is listed twice",
+		"a.example:65535":         `hosts:1: port "65535", expected 1 to 65532`,
 		"127.0.0.1 localhost": "hosts:1: entry",
 	} {
 		if _, err := parseList("hosts", text, resolveTestName); err == nil || !strings.HasPrefix(err.Error(), expected) {
@@ -46,7 +46,7 @@ func TestParseListNamesTheInvalidLine(t *testing.T) {
 }
 
 func FuzzParseList(f *testing.F) {
-	f.Add("node1:80 # comment\n::1\n")
+	f.Add("a.example:80 # comment\n::1\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		addresses, _ := parseList("hosts", text, resolveTestName)
 		for _, address := range addresses {

@@ -72,7 +72,7 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 		if event.TargetsLeader {
 			event = event.ResolveLeader(fault.Leader)
 		}
-		c.options.Logf("%s fault %d %s: %s", FormatRunTime(fault.Time), fault.Event, phase, c.scenario.DescribeEvent(event))
+		c.options.Logf("%s fault %d %s: %s", FormatRunTime(fault.Time), fault.Event+1, phase, c.scenario.DescribeEvent(event))
 		f.loggedCount++
 	}
 	return f.timeline.NextDeadline(), err

@@ -14,7 +14,7 @@ import (
 
 // Fault is a fault of the scenario, or one that AddEvent added.
 type Fault struct {
-	ID           int     `json:"id"`
+	ID           int     `json:"id"` // the event's index plus 1, as the report numbers events
 	Description  string  `json:"description"`
 	StartSeconds float64 `json:"start_seconds"`
 	EndSeconds   float64 `json:"end_seconds,omitzero"` // 0 if it lasts until it is healed
@@ -105,8 +105,8 @@ func (c *Cluster) HealFaults(ids []int) ([]Fault, error) {
 	c.faults.mutex.Lock()
 	defer c.faults.mutex.Unlock()
 	for _, fault := range faults {
-		c.faults.events[fault.ID].End = c.Now()
-		if err := c.faults.timeline.EndEvent(c.Now(), fault.ID); err != nil {
+		c.faults.events[fault.ID-1].End = c.Now()
+		if err := c.faults.timeline.EndEvent(c.Now(), fault.ID-1); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +114,7 @@ func (c *Cluster) HealFaults(ids []int) ([]Fault, error) {
 }
 
 func (c *Cluster) describeFault(event scenario.Event) Fault {
-	fault := Fault{ID: event.Index, Description: c.scenario.DescribeEvent(event), StartSeconds: event.Start.Seconds()}
+	fault := Fault{ID: event.Index + 1, Description: c.scenario.DescribeEvent(event), StartSeconds: event.Start.Seconds()}
 	if event.End != scenario.Forever {
 		fault.EndSeconds = event.End.Seconds()
 	}
