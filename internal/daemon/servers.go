@@ -26,6 +26,7 @@ func (d *daemon) startServers() error {
 	}
 	d.addServer(apiListener, apiserver.New(
 		apiserver.NewFlowService(d.loop, d.site),
+		apiserver.NewConfigService(d.loop, d.site),
 		statusService.NewHandler,
 	))
 	if !d.settings.HTTPListen.IsValid() {
