@@ -91,7 +91,7 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, explan
 	for _, candidate := range explanation.Candidates {
 		response.Candidates = append(response.Candidates, &pathmeshv1.Candidate{
 			Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
-			Cost: encodeOptional(candidate.Cost, candidate.SampleCount > 0), Current: candidate.Path == info.Decision.Path,
+			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,
 		})
 	}
 	slices.SortStableFunc(response.Candidates, func(a, b *pathmeshv1.Candidate) int {
@@ -105,6 +105,11 @@ func encodeOptional(value float64, isPresent bool) *float64 {
 		return nil
 	}
 	return &value
+}
+
+// isScored is false for a path that stopped answering, whose samples predate that verdict.
+func isScored(candidate *selector.Candidate) bool {
+	return candidate.SampleCount > 0 && candidate.State == probe.StateAlive
 }
 
 func describeExclusion(candidate *selector.Candidate) string {
@@ -123,7 +128,7 @@ func describeExclusion(candidate *selector.Candidate) string {
 
 func listSLABreaches(sla policy.SLA, candidate *selector.Candidate) (breaches []string) {
 	checkLimit := func(name string, metrics policy.Metrics) {
-		if candidate.SampleCount > 0 && !sla.IsMetBy(&metrics) {
+		if isScored(candidate) && !sla.IsMetBy(&metrics) {
 			breaches = append(breaches, name)
 		}
 	}

@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/buildinfo"
@@ -61,11 +64,28 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "pathmesh:", err)
+	fmt.Fprintln(stderr, "pathmesh:", describeError(err))
 	if exit, ok := errors.AsType[*exitError](err); ok {
 		return exit.code
 	}
 	return 1
+}
+
+// describeError omits the API's status code, and says what to check if the API socket did not answer.
+func describeError(err error) string {
+	apiError, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return err.Error()
+	}
+	message := cmp.Or(apiError.Message(), apiError.Error())
+	if dialError, ok := errors.AsType[*net.OpError](apiError); ok && dialError.Op == "dial" {
+		advice := "start it, or select its socket with --socket"
+		if errors.Is(dialError, os.ErrPermission) {
+			advice = "run as root or as a member of the socket's group"
+		}
+		message = fmt.Sprintf("cannot reach the gateway at %s (%v); %s", dialError.Addr, dialError.Err, advice)
+	}
+	return strings.Replace(err.Error(), apiError.Error(), message, 1)
 }
 
 func newRootCommand() *cobra.Command {

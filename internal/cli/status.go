@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -9,25 +10,44 @@ import (
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/units"
 )
+
+const statusPollInterval = 250 * time.Millisecond
 
 func init() { registerCommands(newStatusCommand) }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var waitTimeout time.Duration
+	command := &cobra.Command{
 		Use:               "status",
 		Short:             "Show the gateway's state and its uplinks",
 		GroupID:           groupInspect,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := options.newClient().Status.GetStatus(command.Context(), &pathmeshv1.GetStatusRequest{})
+			status, err := fetchStatus(command.Context(), options.newClient(), waitTimeout)
 			if err != nil {
 				return err
 			}
 			return options.printResult(command, status, func(output *textOutput) { writeGatewayStatus(output, status) })
 		},
+	}
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this `duration` for the gateway to be ready, and fail if it is not")
+	return command
+}
+
+// fetchStatus requires the gateway to be ready only if waitTimeout is positive.
+func fetchStatus(ctx context.Context, gatewayClient *client.Client, waitTimeout time.Duration) (*pathmeshv1.GetStatusResponse, error) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(statusPollInterval) {
+		status, err := gatewayClient.Status.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
+		if err == nil && waitTimeout > 0 && status.NotReadyReason != "" {
+			err = fmt.Errorf("%s is not ready after %v: %s", status.Site, waitTimeout, status.NotReadyReason)
+		}
+		if err == nil || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return status, err
+		}
 	}
 }
 

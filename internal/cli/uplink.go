@@ -12,8 +12,6 @@ import (
 	"pathmesh.example/pathmesh/client"
 )
 
-const drainPollInterval = 250 * time.Millisecond
-
 func init() { registerCommands(newUplinkCommand) }
 
 func newUplinkCommand(options *globalOptions) *cobra.Command {
@@ -62,7 +60,7 @@ The drain lasts until "uplink undrain", across restarts too.`,
 func waitUntilUplinkIsEmpty(ctx context.Context, gatewayClient *client.Client, name string, timeout time.Duration) (*pathmeshv1.UplinkStatus, error) {
 	deadline := time.Now().Add(timeout)
 	for {
-		time.Sleep(drainPollInterval)
+		time.Sleep(statusPollInterval)
 		status, err := gatewayClient.Status.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
 		if err != nil {
 			return nil, err

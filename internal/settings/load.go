@@ -82,7 +82,7 @@ func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 		return filepath.Join(baseDirectory, path)
 	}
 	s.KeyFile = resolvePath(spec.KeyFile, "site.key")
-	s.GenesisFile = resolvePath(spec.GenesisFile, "genesis")
+	s.GenesisFile = resolvePath(spec.GenesisFile, "genesis.bin")
 	s.DataDirectory = resolvePath(spec.DataDirectory, "/var/lib/pathmesh")
 	s.RuntimeDirectory = resolvePath(spec.RuntimeDirectory, DefaultRuntimeDirectory)
 	s.APISocket = resolvePath(spec.APISocket, GetAPISocket(s.RuntimeDirectory))

@@ -634,7 +634,8 @@ func (x *PathMeasurements) GetAgeMs() float64 {
 type PathStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// alive (may take new flows), unverified (no recent round trip) or failed.
+	// unknown (no probe has completed), alive, down (stopped answering, so it takes
+	// no new flows) or failed (confirmed, so its flows leave despite their dwell time).
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Absent if no measurement is fresh.
 	Measurements  *PathMeasurements `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
@@ -1193,7 +1194,7 @@ type Candidate struct {
 	Exclusion string `protobuf:"bytes,2,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	// The SLA limits that the measurements break: latency, jitter, loss.
 	SlaBreaches []string `protobuf:"bytes,3,rep,name=sla_breaches,json=slaBreaches,proto3" json:"sla_breaches,omitempty"`
-	// Absent without measurements.
+	// Absent unless the path is alive and measured.
 	Cost *float64 `protobuf:"fixed64,4,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
 	// The live flow uses this path.
 	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
@@ -1370,7 +1371,7 @@ type Event struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// version_applied, uplink_up, uplink_down, uplink_drained, uplink_undrained,
-	// path_failed, path_recovered, stall or flows_moved.
+	// path_down, path_failed, path_recovered, stall or flows_moved.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The details as one line of text.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`

@@ -73,7 +73,7 @@ func NewMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway {
 
 func newGateway(tb testing.TB, genesis *config.Config, site *config.Site) *Gateway {
 	tb.Helper()
-	directory, err := os.MkdirTemp("", "pathmesh") //nolint:usetesting // TempDir's path can exceed a Unix socket's limit.
+	directory, err := os.MkdirTemp("", "pathmesh") // TempDir's path can exceed a Unix socket's limit.
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -1,0 +1,51 @@
+# Example Prometheus alert rules. They assume one mesh, scraped by a job named "pathmesh".
+groups:
+  - name: pathmesh
+    rules:
+      - alert: PathmeshGatewayDown
+        expr: up{job="pathmesh"} == 0 or pathmesh_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.instance }} is down or cannot route."}
+      - alert: PathmeshFlowsRefused
+        expr: rate(pathmesh_flow_decisions_total{reason=~"unreachable|shed"}[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses flows as {{ $labels.reason }}."}
+      - alert: PathmeshNoReplicaLeader
+        expr: absent(pathmesh_replica_leader == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "No replica leads, so edits are refused. Routing continues."}
+      - alert: PathmeshUplinkDown
+        expr: pathmesh_uplink_up == 0 unless pathmesh_uplink_drained == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} is down."}
+      - alert: PathmeshUplinkLeftDrained
+        expr: pathmesh_uplink_drained == 1
+        for: 12h
+        labels: {severity: warning}
+        annotations: {summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} has been drained for 12 hours."}
+      - alert: PathmeshMeteredUplinkInUse
+        expr: pathmesh_uplink_flows > 0 and pathmesh_uplink_metered == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has carried flows on metered uplink {{ $labels.uplink }} for 30 minutes."}
+      - alert: PathmeshFlowsOutOfSLA
+        expr: >-
+          sum without (reason) (rate(pathmesh_flow_decisions_total{reason=~"best_effort|default_path"}[5m]))
+          / sum without (reason) (rate(pathmesh_flow_decisions_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of new flows at {{ $labels.instance }} have no path within their SLA."}
+      - alert: PathmeshConfigurationBehind
+        expr: pathmesh_config_version < scalar(max(pathmesh_config_version offset 2m))
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is behind the mesh, at version {{ $value }}."}
+      - alert: PathmeshGatewayOverloaded
+        expr: increase(pathmesh_stalls_total[10m]) > 3 or rate(pathmesh_control_drops_total{direction="received"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} stalls or overflows its socket buffers."}

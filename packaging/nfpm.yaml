@@ -1,0 +1,30 @@
+# Debian package definition. build.sh sets the variables and runs nfpm from the repository root.
+name: pathmesh
+arch: ${PACKAGE_ARCH}
+platform: linux
+version: ${PACKAGE_VERSION}
+version_schema: none
+section: net
+priority: optional
+maintainer: Pathmesh maintainers <maintainers@pathmesh.example>
+description: |-
+  controllerless SD-WAN gateway
+  Pathmesh gateways measure the paths between sites and keep each flow on
+  a path that meets its policy, with no central or regional controller.
+  This package holds the gateway, its CLI and the lab.
+depends:
+  - passwd
+contents:
+  - {src: "${BINARY_DIRECTORY}/pathmesh", dst: /usr/bin/pathmesh, expand: true}
+  - {src: "${BINARY_DIRECTORY}/pathmesh-lab", dst: /usr/bin/pathmesh-lab, expand: true}
+  - {src: packaging/pathmesh.service, dst: /usr/lib/systemd/system/pathmesh.service}
+  - {dst: /etc/pathmesh, type: dir}
+  - {src: "${COMPLETION_DIRECTORY}/bash", dst: /usr/share/bash-completion/completions/pathmesh, expand: true}
+  - {src: "${COMPLETION_DIRECTORY}/zsh", dst: /usr/share/zsh/vendor-completions/_pathmesh, expand: true}
+  - {src: "${COMPLETION_DIRECTORY}/fish", dst: /usr/share/fish/vendor_completions.d/pathmesh.fish, expand: true}
+  - {src: docs, dst: /usr/share/doc/pathmesh/docs, type: tree}
+  - {src: packaging/gateway.yaml, dst: /usr/share/doc/pathmesh/examples/gateway.yaml}
+  - {src: packaging/alerts.yaml, dst: /usr/share/doc/pathmesh/examples/alerts.yaml}
+scripts:
+  postinstall: packaging/postinst
+  preremove: packaging/prerm
