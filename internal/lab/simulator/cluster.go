@@ -85,6 +85,6 @@ func (s *simulation) synchronizeNode(site mesh.SiteID) *node {
 	node.now = s.now
 	node.inbox.collectArrivals()
 	node.admitPackets()
-	node.requestVisit(s.now)
+	s.requestVisit(site, s.now)
 	return node
 }

@@ -1,27 +1,28 @@
 package simulator
 
 import (
-	"github.com/prometheus/procfs"
+	"runtime/debug"
+
 	"golang.org/x/sys/unix"
 )
 
-// minHugePageMappingSize excludes mappings other than the heap's arenas.
-const minHugePageMappingSize = 64 << 20
+const (
+	// heapBytesPerSite is an upper estimate of a simulation's heap, garbage included.
+	heapBytesPerSite = 2 << 20
+	// minHugePageSiteCount is the size below which huge pages gain less than their reservation costs.
+	minHugePageSiteCount = 100
+)
 
-// collapseHeapPages asks Linux to back the heap with huge pages. Every packet touches
-// cold session state, so address translation is a large part of a simulation's time, and
-// the Go runtime leaves huge pages to a system setting that is usually off. Errors
-// are ignored, because the advice affects only speed.
-func collapseHeapPages() {
-	self, err := procfs.Self()
-	if err != nil {
+// reserveHugePages asks Linux to back the address range into which the heap will grow with
+// huge pages. Every packet touches cold session state, so address translation is a large part
+// of a simulation's time, and the Go runtime leaves huge pages to a system setting that is
+// usually off. The range uses no memory until the heap reaches it. See journal/simulator.md.
+func reserveHugePages(siteCount int) {
+	var system unix.Sysinfo_t
+	if siteCount < minHugePageSiteCount || unix.Sysinfo(&system) != nil {
 		return
 	}
-	mappings, _ := self.ProcMaps()
-	for _, mapping := range mappings {
-		if size := mapping.EndAddr - mapping.StartAddr; mapping.Inode == 0 && mapping.Perms.Write && size >= minHugePageMappingSize {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, size, unix.MADV_HUGEPAGE)
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, size, unix.MADV_COLLAPSE)
-		}
-	}
+	reservation := make([]byte, min(uint64(siteCount)*heapBytesPerSite, system.Totalram/2))
+	_ = unix.Madvise(reservation, unix.MADV_HUGEPAGE) // a kernel without huge pages is only slower
+	debug.FreeOSMemory()
 }

@@ -8,13 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // packet is a datagram between its transmission and the receiver's read.
 type packet struct {
-	next *packet // in inbox.arrivals
+	next *packet // in a packetStack
 	// readableTime is arrivalTime, or the end of the window in which the packet was sent if that is later.
 	readableTime time.Duration
 	// sequenceNumber is unique in a run and orders packets of equal readableTime.
@@ -26,31 +28,42 @@ type packet struct {
 	sendTime, arrivalTime time.Duration
 	source, destination   netip.AddrPort
 	payload               []byte
+	// inlinePayload backs payload until a larger packet replaces it, which saves a probe one cache miss.
+	inlinePayload [112]byte
 }
 
-var packetPool = sync.Pool{New: func() any { return new(packet) }}
+var packetPool = sync.Pool{New: func() any {
+	p := new(packet)
+	p.payload = p.inlinePayload[:0]
+	return p
+}}
 
 func (p *packet) isBefore(other *packet) bool {
 	return p.readableTime < other.readableTime || (p.readableTime == other.readableTime && p.sequenceNumber < other.sequenceNumber)
 }
 
-// inbox holds the packets in flight to one site. Any thread may call pushPacket;
-// only the thread that runs the site may call the other methods.
-type inbox struct {
-	arrivals atomic.Pointer[packet] // a lock-free stack of the packets not yet in queues
-	queues   [2]packetHeap          // by mesh.Urgency
+// packetStack is a lock-free stack of the packets that were sent to one site. It is safe for concurrent use.
+type packetStack struct {
+	top atomic.Pointer[packet]
+	_   cpu.CacheLinePad
 }
 
-func (i *inbox) pushPacket(p *packet) {
-	for p.next = i.arrivals.Load(); !i.arrivals.CompareAndSwap(p.next, p); {
-		p.next = i.arrivals.Load()
+func (s *packetStack) pushPacket(p *packet) {
+	for p.next = s.top.Load(); !s.top.CompareAndSwap(p.next, p); {
+		p.next = s.top.Load()
 	}
+}
+
+// inbox orders the packets in flight to one site. It is not safe for concurrent use.
+type inbox struct {
+	arrivals *packetStack
+	queues   [2]packetHeap // by mesh.Urgency
 }
 
 // collectArrivals makes the pushed packets visible to getReadableTime and popPacket.
 // Whether it sees a packet of the current window has no effect, because that is not readable yet.
 func (i *inbox) collectArrivals() {
-	for p := i.arrivals.Swap(nil); p != nil; p = p.next {
+	for p := i.arrivals.top.Swap(nil); p != nil; p = p.next {
 		heap.Push(&i.queues[p.urgency], p)
 	}
 }

@@ -27,20 +27,17 @@ func (n *node) SendDatagram(datagram mesh.Datagram) {
 	if wire.IsUrgent(datagram.Payload) {
 		urgency = mesh.Urgent
 	}
-	receiver := sim.getNode(to.Site)
 	for _, delay := range transmission.Delays[:transmission.CopyCount] {
 		n.sentPacketCount++
 		readableTime := max(n.now+delay, sim.windowEnd)
 		p := packetPool.Get().(*packet)
-		*p = packet{
-			readableTime: readableTime, sequenceNumber: uint64(n.site.ID)<<packetCountBits | n.sentPacketCount,
-			urgency: urgency, toUplink: to.Index, from: from,
-			sendTime: n.now, arrivalTime: n.now + delay,
-			source: source, destination: datagram.Remote, payload: append(p.payload[:0], datagram.Payload...),
-		}
-		receiver.inbox.pushPacket(p)
+		p.readableTime, p.sequenceNumber = readableTime, uint64(n.site.ID)<<packetCountBits|n.sentPacketCount
+		p.urgency, p.from, p.toUplink = urgency, from, to.Index
+		p.sendTime, p.arrivalTime = n.now, n.now+delay
+		p.source, p.destination, p.payload = source, datagram.Remote, append(p.payload[:0], datagram.Payload...)
+		sim.arrivals[to.Site-1].pushPacket(p)
 		if urgency == mesh.Urgent {
-			receiver.requestVisit(readableTime)
+			sim.requestVisit(to.Site, readableTime)
 		}
 	}
 }

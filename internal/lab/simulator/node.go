@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -26,7 +25,7 @@ const (
 )
 
 // node is one site's machine: its clock, disk, network interfaces, gateway process and API client.
-// One thread at a time runs it; other threads access only inbox and visitTime.
+// One thread at a time runs it.
 type node struct {
 	simulation *simulation
 	site       *scenario.Site
@@ -42,7 +41,6 @@ type node struct {
 
 	interfaces      []underlay.Interface
 	inbox           inbox
-	visitTime       *atomic.Int64 // in simulation.visitTimes
 	sentPacketCount uint64
 
 	player     *player.Site
@@ -59,13 +57,13 @@ func newNode(sim *simulation, site *scenario.Site) (*node, error) {
 		launchTime: sim.now,
 		disk:       store.NewMemory(),
 		interfaces: sim.plan.NewInterfaces(site.ID),
-		visitTime:  &sim.visitTimes[site.ID-1],
+		inbox:      inbox{arrivals: &sim.arrivals[site.ID-1]},
 	}
 	n.clockOffset = minUptime + n.drawDuration(maxUptime-minUptime) - n.now
 	if !site.Named {
 		n.launchTime += n.drawDuration(launchPeriod)
 	}
-	n.visitTime.Store(int64(n.launchTime))
+	sim.visitTimes[site.ID-1].Store(int64(n.launchTime))
 	var err error
 	n.player, err = player.NewSite(player.SiteOptions{
 		Scenario: sim.scenario, Genesis: sim.genesis, Site: site.ID,
@@ -90,28 +88,18 @@ func (n *node) isRunning() bool { return n.process != nil && !n.process.isPaused
 func (n *node) runWindow(worker *worker) error {
 	n.worker = worker
 	defer func() { n.worker = nil }()
-	// A sender pushes its packet before it lowers visitTime, so this order loses no wake-up.
-	n.visitTime.Store(int64(scenario.Forever))
+	// A sender pushes its packet before it requests a visit, so this order loses no wake-up.
+	n.simulation.visitTimes[n.site.ID-1].Store(int64(scenario.Forever))
 	n.inbox.collectArrivals()
 	for {
 		next := max(n.getNextEventTime(), n.simulation.now)
 		if next >= n.simulation.windowEnd {
-			n.requestVisit(next)
+			n.simulation.requestVisit(n.site.ID, next)
 			return nil
 		}
 		n.now = max(n.now, next)
 		if err := n.processEvents(); err != nil {
 			return err
-		}
-	}
-}
-
-// requestVisit makes the node run in the window that contains runTime. Any thread may call it.
-func (n *node) requestVisit(runTime time.Duration) {
-	for {
-		current := n.visitTime.Load()
-		if current <= int64(runTime) || n.visitTime.CompareAndSwap(current, int64(runTime)) {
-			return
 		}
 	}
 }

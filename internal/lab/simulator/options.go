@@ -18,7 +18,7 @@ const (
 
 	maxWorkerCount = 1024
 	// minSitesPerWorker keeps the default worker count low where a window holds too little work to share.
-	minSitesPerWorker = 100
+	minSitesPerWorker = 50
 )
 
 // Options configures a simulation. The zero value selects every default.

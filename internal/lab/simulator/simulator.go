@@ -35,7 +35,7 @@ const (
 // publicPorts are the UDP ports of the simulated uplinks. No socket is opened.
 var publicPorts = [2]uint16{4500, 4501}
 
-// simulation is the state of one run. During a window, nodes only read it, except for visitTimes.
+// simulation is the state of one run. During a window, nodes only read it, except for arrivals and visitTimes.
 type simulation struct {
 	scenario *scenario.Scenario
 	options  Options
@@ -47,7 +47,8 @@ type simulation struct {
 	history  *history.History
 	pool     *workerPool
 
-	nodes []*node // by site index
+	nodes    []*node       // by site index
+	arrivals []packetStack // by site index
 	// visitTimes holds, by site index, a lower bound on the run time of each node's next event.
 	visitTimes []atomic.Int64
 	now        time.Duration // the start of the current window
@@ -62,6 +63,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*history.H
 	if err := options.applyDefaults(len(s.Topology.Sites)); err != nil {
 		return nil, err
 	}
+	reserveHugePages(len(s.Topology.Sites))
 	sim, err := newSimulation(s, options)
 	if err != nil {
 		return nil, err
@@ -93,6 +95,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 			Scenario: s,
 			Run:      history.Run{Mode: history.ModeSimulated, Strategy: options.Strategy.String(), HostCount: 1, StartupTime: startupTime},
 		},
+		arrivals:   make([]packetStack, len(s.Topology.Sites)),
 		visitTimes: make([]atomic.Int64, len(s.Topology.Sites)),
 		now:        -startupTime,
 	}
@@ -115,6 +118,17 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 
 func (s *simulation) getNode(site mesh.SiteID) *node { return s.nodes[site-1] }
 
+// requestVisit makes a site's node run in the window that contains runTime. Any thread may call it.
+func (s *simulation) requestVisit(site mesh.SiteID, runTime time.Duration) {
+	visitTime := &s.visitTimes[site-1]
+	for {
+		current := visitTime.Load()
+		if current <= int64(runTime) || visitTime.CompareAndSwap(current, int64(runTime)) {
+			return
+		}
+	}
+}
+
 func (s *simulation) runUntil(ctx context.Context, endTime time.Duration) error {
 	for s.now < endTime {
 		s.windowEnd = min(endTime, getNextMultiple(s.now, s.options.Window), getNextMultiple(s.now, underlay.StepInterval))
@@ -130,9 +144,6 @@ func (s *simulation) runUntil(ctx context.Context, endTime time.Duration) error 
 		s.now = s.windowEnd
 		if s.now%underlay.StepInterval == 0 {
 			s.stepUnderlay()
-		}
-		if s.now%time.Second == 0 {
-			collapseHeapPages()
 		}
 		if s.now%time.Second == 0 && s.now >= 0 && s.now <= s.scenario.EndTime() {
 			s.recordSamples()

@@ -39,6 +39,8 @@ type Flow struct {
 type Generator struct {
 	initialFlows []Flow // sorted by Start
 	sources      []*classSource
+	nextStart    time.Duration
+	nextSource   *classSource // nil if the next flow is initialFlows[0]
 }
 
 // NewGenerator returns the generator of the given site.
@@ -67,6 +69,7 @@ func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 		generator.sources = append(generator.sources, source)
 	}
 	slices.SortStableFunc(generator.initialFlows, func(a, b Flow) int { return cmp.Compare(a.Start, b.Start) })
+	generator.selectNextSource()
 	return generator
 }
 
@@ -75,36 +78,30 @@ func drawEarlyTime(random *rand.Rand, s *scenario.Scenario, maxPeriod time.Durat
 }
 
 // NextStart returns the start time of the next flow, or scenario.Forever if there is none.
-func (g *Generator) NextStart() time.Duration {
-	start, _ := g.findNextSource()
-	return start
-}
+func (g *Generator) NextStart() time.Duration { return g.nextStart }
 
 // NextFlow consumes and returns the flow that starts at NextStart, which must not be scenario.Forever.
 func (g *Generator) NextFlow() Flow {
-	start, source := g.findNextSource()
-	if source == nil {
-		flow := g.initialFlows[0]
-		if g.initialFlows = g.initialFlows[1:]; len(g.initialFlows) == 0 {
-			g.initialFlows = nil // releases the backing array
-		}
-		return flow
+	defer g.selectNextSource()
+	if g.nextSource != nil {
+		g.nextSource.scheduleNextStart(g.nextStart)
+		return g.nextSource.drawFlow(g.nextStart)
 	}
-	source.scheduleNextStart(start)
-	return source.drawFlow(start)
+	flow := g.initialFlows[0]
+	if g.initialFlows = g.initialFlows[1:]; len(g.initialFlows) == 0 {
+		g.initialFlows = nil // releases the backing array
+	}
+	return flow
 }
 
-// findNextSource returns the earliest start time and its source, which is nil for an initial flow.
-func (g *Generator) findNextSource() (time.Duration, *classSource) {
-	start := scenario.Forever
+func (g *Generator) selectNextSource() {
+	g.nextStart, g.nextSource = scenario.Forever, nil
 	if len(g.initialFlows) > 0 {
-		start = g.initialFlows[0].Start
+		g.nextStart = g.initialFlows[0].Start
 	}
-	var earliest *classSource
 	for _, source := range g.sources {
-		if source.nextStart < start {
-			start, earliest = source.nextStart, source
+		if source.nextStart < g.nextStart {
+			g.nextStart, g.nextSource = source.nextStart, source
 		}
 	}
-	return start, earliest
 }
