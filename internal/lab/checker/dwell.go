@@ -18,12 +18,16 @@ const (
 	failureLookback = 3 * time.Second
 )
 
+// minDelayGap is the shortest interruption by a step in delay that counts as a failure.
+// A gateway must tolerate shorter ones, which are latency spikes.
+const minDelayGap = time.Second
+
 // checkDwell checks P5 on every path change that the source or a destination saw.
 func (c *checker) checkDwell(flow *history.FlowLog) {
 	changes := flow.ListPathChanges()
 	for index, change := range changes {
 		c.Dwell.Checked++
-		previous, found := findLastChange(changes[:index], func(other history.PathChange) bool { return other.Site == change.Site })
+		previous, found := findDwellStart(changes[:index], change)
 		if !found || change.Time-c.getEarliestTime(previous.Site, previous.Time) >= mesh.MinDwellTime {
 			continue
 		}
@@ -47,6 +51,20 @@ func (c *checker) checkDwell(flow *history.FlowLog) {
 	}
 }
 
+// findDwellStart returns the change from which the dwell time of change counts. A restarted source gets back
+// the last binding that arrived at the destination. That is no move, and it cancels the moves that never arrived.
+func findDwellStart(earlierChanges []history.PathChange, change history.PathChange) (history.PathChange, bool) {
+	isRestoration := func(other history.PathChange) bool {
+		return other.Kind == history.FlowBound && other.Site == other.Source
+	}
+	if isRestoration(change) {
+		return history.PathChange{}, false
+	}
+	return findLastChange(earlierChanges, func(other history.PathChange) bool {
+		return other.Site == change.Site && other.To == change.From && !isRestoration(other)
+	})
+}
+
 func findLastChange(changes []history.PathChange, matches func(history.PathChange) bool) (history.PathChange, bool) {
 	for _, change := range slices.Backward(changes) {
 		if matches(change) {
@@ -62,8 +80,9 @@ func HadPathFailed(model *groundtruth.Model, flow *history.FlowLog, move history
 	window := c.getEffectWindow(flow, move.SiteFlowEvent)
 	lookback := history.Interval{Start: window.Start - failureLookback, End: window.End}
 	isFailed := func(quality underlay.Quality) bool { return quality.RoundTripDelivery() < groundtruth.MinDelivery }
+	route := groundtruth.NewSymmetricRoute(flow.Source, move.From)
 	var failureTime time.Duration
-	for _, span := range groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(flow.Source, move.From), lookback, isFailed) {
+	for _, span := range groundtruth.Trace(model, route, lookback, isFailed) {
 		if !span.Class {
 			continue
 		}
@@ -71,5 +90,7 @@ func HadPathFailed(model *groundtruth.Model, flow *history.FlowLog, move history
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(model.ListDelayGaps(route), func(gap history.Interval) bool {
+		return gap.Length() >= minDelayGap && gap.Intersect(lookback).Length() >= minFailureTime
+	})
 }

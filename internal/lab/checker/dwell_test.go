@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/history"
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -29,6 +30,13 @@ func TestDwell(t *testing.T) {
 			Move(2, fixture.ISPPath, mesh.ReasonSLABreach).Bind(2.5, fixture.ISPPath).
 			Move(32, fixture.MPLSPath, mesh.ReasonSLABreach).Bind(32.1, fixture.MPLSPath)
 	}
+	restart := []string{"{at: 3s, for: 2s, action: kill, sites: {name: east-1}}"}
+	moveAfterRestart := func(restoredPath, nextPath mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Move(2, fixture.ISPPath, mesh.ReasonSLABreach).
+				AddEvent(fixture.EastBranch, 6, history.FlowEvent{Kind: history.FlowBound, Path: restoredPath}).Move(7, nextPath, mesh.ReasonSLABreach)
+		}
+	}
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
 		"after 30 s":                    {nil, moveTwice(32), ""},
@@ -42,6 +50,11 @@ func TestDwell(t *testing.T) {
 		"round-trip delivery of 49%":    {faultISP("at: 10s, action: degrade, loss: 30%"), moveTwice(20), ""},
 		"round-trip delivery of 50.4%":  {faultISP("at: 10s, action: degrade, loss: 29%"), moveTwice(20), "round-trip delivery 50.4%"},
 		"900 ms of delay":               {faultISP("at: 10s, action: degrade, delay: 900ms"), moveTwice(20), violation},
+		"latency spike":                 {faultISP("at: 19s, action: degrade, delay: 499ms"), moveTwice(20), violation},
+		"no arrival after a delay step": {faultISP("at: 10s, action: degrade, delay: 6s"), moveTwice(20), ""},
+		"arrivals after a delay step":   {faultISP("at: 10s, action: degrade, delay: 6s, direction: out"), moveTwice(20), violation},
+		"restart cancels a lost move":   {restart, moveAfterRestart(fixture.MPLSPath, fixture.LTEPath), ""},
+		"restart keeps the dwell":       {restart, moveAfterRestart(fixture.ISPPath, fixture.MPLSPath), violation},
 		"paused destination":            {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: dc-west}}"}, moveTwice(20), ""},
 		"paused source":                 {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: east-1}}"}, moveTwice(20), violation},
 		"within the observation delay":  {nil, moveTwiceWithDelay(31.9), ""},

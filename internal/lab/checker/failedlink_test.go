@@ -25,11 +25,17 @@ func TestFailedLink(t *testing.T) {
 	}
 	isolation := []string{failUplink, "{at: 10s, for: 20s, action: fail, uplinks: {name: east-1}}"}
 	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
-		"just before 3 s":            {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
-		"at 3 s":                     {[]string{failUplink}, placeAtDeadline, violation},
-		"requested before 3 s":       {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
-		"another uplink":             {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
-		"repaired before the reply":  {[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), ""},
+		"just before 3 s":           {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
+		"at 3 s":                    {[]string{failUplink}, placeAtDeadline, violation},
+		"requested before 3 s":      {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
+		"another uplink":            {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
+		"repaired before the reply": {[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), ""},
+		"two links in succession":   {[]string{failUplink, "{at: 7s, for: 4s, action: fail, trunk: {region: west, carrier: mpls}}"}, placeFlow(12, 12, fixture.MPLSPath), ""},
+		"two faults of one link":    {[]string{failUplink, "{at: 8s, for: 3s, action: fail, uplinks: {name: east-1, carrier: mpls}}"}, placeFlow(12, 12, fixture.MPLSPath), "since 18s"},
+		"only a branch is reachable": {[]string{"{at: 10s, action: partition, side: {profile: branch}}"}, func(b *fixture.Builder) {
+			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch}, 0, 90, 0)
+			placeOnDefault(25)(b)
+		}, violation},
 		"99% loss":                   {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
 		"remote uplink, one way":     {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
 		"trunk":                      {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},

@@ -94,3 +94,9 @@ func (c *checker) findPreferredDefaultPath(flow *history.FlowLog, chosen mesh.Pa
 	}
 	return mesh.Path{}, false
 }
+
+// holdsThroughout reports whether route satisfies a monotonic predicate during all of a non-empty interval.
+func (c *checker) holdsThroughout(route groundtruth.Route, interval history.Interval, predicate func(underlay.Quality) bool) bool {
+	spans := groundtruth.Trace(c.model, route, interval, predicate)
+	return len(spans) == 1 && spans[0].Class
+}

@@ -80,33 +80,31 @@ func (m *Model) buildRebinds() {
 	}
 }
 
-// GetNATState reports whether the receiver's NAT blocks tunnel at instant, and until when that answer holds.
+// getNATState reports whether the receiver's NAT blocks tunnel at instant, and a period for which that answer holds.
 // After either end rebinds, it blocks the tunnel until a packet arrives with the new address.
-func (m *Model) GetNATState(tunnel underlay.Tunnel, instant time.Duration) (isBlocked bool, end time.Duration) {
+func (m *Model) getNATState(tunnel underlay.Tunnel, instant time.Duration) (isBlocked bool, period history.Interval) {
+	period = history.Interval{Start: -scenario.Forever, End: scenario.Forever}
 	if len(m.rebinds) == 0 || !m.Topology.Uplink(tunnel.To).NAT {
-		return false, scenario.Forever
+		return false, period
 	}
-	lastRebind, nextRebind := -scenario.Forever, scenario.Forever
-	for _, uplink := range [...]scenario.UplinkID{tunnel.From, tunnel.To} {
-		for _, rebind := range m.rebinds[uplink] {
-			if rebind <= instant {
-				lastRebind = max(lastRebind, rebind)
-			} else {
-				nextRebind = min(nextRebind, rebind)
-			}
+	for _, rebind := range slices.Concat(m.rebinds[tunnel.From], m.rebinds[tunnel.To]) {
+		if rebind <= instant {
+			period.Start = max(period.Start, rebind)
+		} else {
+			period.End = min(period.End, rebind)
 		}
 	}
-	if lastRebind == -scenario.Forever {
-		return false, nextRebind
+	if period.Start == -scenario.Forever {
+		return false, period
 	}
-	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
-		if !belongsToTunnel(period, tunnel) || period.Start < lastRebind {
+	for _, delivery := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
+		if !belongsToTunnel(delivery, tunnel) || !period.Contains(delivery.Start) {
 			continue
 		}
-		if period.Start <= instant {
-			return false, nextRebind
+		if delivery.Start <= instant {
+			return false, history.Interval{Start: delivery.Start, End: period.End}
 		}
-		return true, min(period.Start, nextRebind)
+		return true, history.Interval{Start: period.Start, End: delivery.Start}
 	}
-	return true, nextRebind
+	return true, period
 }

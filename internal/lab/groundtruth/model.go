@@ -38,12 +38,6 @@ type Model struct {
 	epochs     timeline[Epoch]
 }
 
-// Activation is one period in which an event was active. It ends at scenario.Forever if the event was not undone.
-type Activation struct {
-	history.Interval
-	Event scenario.Event // with the leader resolved
-}
-
 // Epoch numbers the periods in which no fault, process state or policy changes.
 type Epoch int
 
@@ -76,20 +70,6 @@ func NewModel(h *history.History) (*Model, error) {
 	m.buildRebinds()
 	m.buildEpochs()
 	return m, nil
-}
-
-func (m *Model) buildActivations() {
-	activeIndexes := map[int]int{} // by event index
-	for _, fault := range m.History.Faults {
-		if fault.Active {
-			activeIndexes[fault.Event] = len(m.Activations)
-			interval := history.Interval{Start: fault.Time, End: scenario.Forever}
-			m.Activations = append(m.Activations, Activation{Interval: interval, Event: m.History.ResolveEvent(fault)})
-		} else if index, isActive := activeIndexes[fault.Event]; isActive {
-			m.Activations[index].End = fault.Time
-			delete(activeIndexes, fault.Event)
-		}
-	}
 }
 
 // buildNetworks creates one network for each distinct set of active link faults, so flaps share theirs.

@@ -46,3 +46,12 @@ func (t *timeline[Value]) get(instant time.Duration) (Value, history.Interval) {
 	}
 	return t.values[index], period
 }
+
+// findOnset returns since when the value has satisfied predicate, or scenario.Forever if it does not at instant.
+func (t *timeline[Value]) findOnset(instant time.Duration, predicate func(Value) bool) time.Duration {
+	onset := scenario.Forever
+	for index := t.findIndex(instant); index >= 0 && predicate(t.values[index]); index-- {
+		onset = t.starts[index]
+	}
+	return onset
+}

@@ -27,8 +27,8 @@ func (r Route) AppendTunnels(tunnels []underlay.Tunnel) (result []underlay.Tunne
 	return append(append(tunnels, forwardTunnels[:forwardCount]...), returnTunnels[:returnCount]...), forwardCount
 }
 
-// AppendTunnelLinks appends the links that a packet crosses in tunnel.
-func (m *Model) AppendTunnelLinks(links []underlay.LinkID, tunnel underlay.Tunnel) []underlay.LinkID {
+// appendTunnelLinks appends the links that a packet crosses in tunnel.
+func (m *Model) appendTunnelLinks(links []underlay.LinkID, tunnel underlay.Tunnel) []underlay.LinkID {
 	path := mesh.Path{Site: tunnel.To.Site, Local: tunnel.From.Index, Remote: tunnel.To.Index}
 	return m.HealthyNetwork.AppendPathLinks(links, tunnel.From.Site, path)
 }
@@ -91,15 +91,17 @@ type routeSegment struct {
 func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 	network, period := m.networks.get(instant)
 	segment := routeSegment{model: m, network: network, route: route, end: period.End}
+	addCondition := func(isBlocked bool, period history.Interval) {
+		segment.isBlocked, segment.end = segment.isBlocked || isBlocked, min(segment.end, period.End)
+	}
 	tunnels, _ := route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
 	for _, tunnel := range tunnels {
-		isBlocked, end := m.GetNATState(tunnel, instant)
+		addCondition(m.getNATState(tunnel, instant))
 		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
 			if state, period := m.GetProcessState(site, instant); site != route.Source {
-				isBlocked, end = isBlocked || state != history.ProcessRunning, min(end, period.End)
+				addCondition(state != history.ProcessRunning, period)
 			}
 		}
-		segment.isBlocked, segment.end = segment.isBlocked || isBlocked, min(segment.end, end)
 	}
 	return segment
 }
@@ -116,7 +118,7 @@ func (s *routeSegment) computeBounds(interval history.Interval) (best, worst und
 	tunnels, forwardCount := s.route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
 	for index, tunnel := range tunnels {
 		bestLoad, worstLoad := initial, initial
-		for _, id := range s.model.AppendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
+		for _, id := range s.model.appendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
 			link := &s.model.links[id]
 			first, last := link.findIndex(interval.Start), link.findIndex(interval.End-1)
 			if last-first > maxChangeCount {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/parallel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -89,7 +90,7 @@ func (a *analysis) addRecoveries(result *Event, recoveries []recovery) (times By
 
 // addEffects adds the figures that depend on when the event actually began and ended, all its flaps taken together.
 func (a *analysis) addEffects(result *Event, event scenario.Event, recoveries []recovery) {
-	activations := slices.DeleteFunc(slices.Clone(a.faults), func(fault faultScope) bool { return fault.Event.Index != event.Index })
+	activations := slices.DeleteFunc(slices.Clone(a.Activations), func(fault groundtruth.Activation) bool { return fault.Event.Index != event.Index })
 	if len(activations) == 0 {
 		return
 	}
@@ -123,6 +124,25 @@ func (a *analysis) findNextLinkEvent(event scenario.Event) time.Duration {
 		}
 	}
 	return next
+}
+
+// listAffectedRegions returns the indexes of the regions that contain event's targets, in ascending order.
+func (a *analysis) listAffectedRegions(event scenario.Event) []int {
+	var regions []int
+	for _, site := range event.Sites {
+		regions = append(regions, a.Topology.Site(site).Region)
+	}
+	for _, uplink := range event.Uplinks {
+		regions = append(regions, a.Topology.Site(uplink.Site).Region)
+	}
+	if event.Trunk != nil {
+		regions = append(regions, event.Trunk.Region)
+	}
+	if event.Core != nil {
+		regions = append(regions, event.Core.Regions[:]...)
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
 }
 
 // listAffectedFlows returns the flows that share source, destination and policy with a flow

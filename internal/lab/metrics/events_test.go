@@ -143,10 +143,11 @@ func TestMeteredExit(t *testing.T) {
 }
 
 func TestReconnectTime(t *testing.T) {
-	b := fixture.NewBuilder(t, "{at: 10s, for: 10s, action: kill, sites: {name: dc-west}}")
+	b := fixture.NewBuilder(t, "{at: 10s, for: 10s, action: kill, sites: {names: [dc-west, dc-south]}}")
 	b.Site(fixture.DCWest).Deliveries = []history.DeliveryPeriod{
 		{FromSite: fixture.EastBranch, End: fixture.At(90)},
 		{FromSite: fixture.WestBranch, End: fixture.At(90)},
+		{FromSite: fixture.DCSouth, End: fixture.At(10)},
 		{FromSite: fixture.DCFar, End: fixture.At(1)},
 	}
 	b.AddDeliveries(fixture.MPLSPath, 0, 10, 0)

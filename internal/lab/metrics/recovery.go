@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
@@ -25,7 +26,7 @@ type Recovery struct {
 type recovery struct {
 	history.Interval
 	flow          *judgedFlow
-	fault         *faultScope
+	fault         *groundtruth.Activation
 	isUnrecovered bool
 }
 
@@ -61,7 +62,7 @@ func (f *judgedFlow) isOnset(index int) bool {
 
 // findResponsibleFault returns the most recent active fault on the route of onset,
 // or nil if there is none or the route breaks the SLA on a healthy network too.
-func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *faultScope {
+func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *groundtruth.Activation {
 	route := onset.route
 	flowPolicy, _ := a.GetPolicy(flow.Policy, onset.Start)
 	healthyQuality := underlay.Quality{
@@ -71,17 +72,12 @@ func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *faultSc
 	if classifyQuality(flowPolicy.SLA, healthyQuality) != causeNone {
 		return nil
 	}
-	for index := len(a.faults) - 1; index >= 0; index-- {
-		if fault := &a.faults[index]; fault.Contains(onset.Start) && a.affectsRoute(fault, route, onset.Start) {
-			return fault
-		}
-	}
-	return nil
+	return a.FindLatestActivation(route, onset.Start)
 }
 
 // measureRecovery returns the recovery that starts with the breach at onsetIndex. A path is
 // adequate if it meets the SLA, or if it delivers while no path could meet the SLA.
-func (f *judgedFlow) measureRecovery(onsetIndex int, fault *faultScope) recovery {
+func (f *judgedFlow) measureRecovery(onsetIndex int, fault *groundtruth.Activation) recovery {
 	onset := f.breaches[onsetIndex].Start
 	result := recovery{Interval: history.Interval{Start: onset, End: onset}, flow: f, fault: fault}
 	for _, breach := range f.breaches[onsetIndex:] {

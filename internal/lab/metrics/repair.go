@@ -68,12 +68,15 @@ func (a *analysis) countMeteredUplinks(source mesh.SiteID, path mesh.Path) int {
 	return len(a.appendMeteredUplinks(make([]scenario.UplinkID, 0, 4), source, path))
 }
 
-// measureReconnection returns, for each peer that a killed site heard just before the kill, the time from
-// the restart until that peer received a packet from the site, or until the end of the run.
+// measureReconnection returns, for each peer that a killed site heard just before the kill and that ran throughout
+// downtime, the time from the restart until that peer received a packet from the site, or until the end of the run.
 func (a *analysis) measureReconnection(sites []mesh.SiteID, downtime history.Interval) Distribution {
 	var times []float64
 	for _, site := range sites {
 		for _, peer := range a.ListSenders(site, history.Interval{Start: downtime.Start - history.MaxDeliveryGap, End: downtime.Start}) {
+			if state, period := a.GetProcessState(peer, downtime.Start); state != history.ProcessRunning || period.End <= downtime.End {
+				continue
+			}
 			contactTime := a.window.End
 			for _, period := range a.ListDeliveries(site, peer) {
 				if period.End-period.MinDelay >= downtime.End {

@@ -57,7 +57,7 @@ func (r *Report) writeHTML(path string) error {
 func (r *Report) buildFlowChart(title string, outOfSLA, avoidable []float64) chart {
 	return r.buildTimeChart(title, "flows", []line{
 		{Label: "out of SLA", ColorIndex: 0, Points: r.getTimePoints(outOfSLA)},
-		{Label: "avoidably", ColorIndex: 1, Points: r.getTimePoints(avoidable)},
+		{Label: "avoidable", ColorIndex: 1, Points: r.getTimePoints(avoidable)},
 	})
 }
 

@@ -1,0 +1,86 @@
+package groundtruth
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Activation is one period in which an event was active. It ends at scenario.Forever if the event was not undone.
+type Activation struct {
+	history.Interval
+	Event scenario.Event // with the leader resolved
+	// The event's targets. The flaps of one event share these sets.
+	links map[underlay.LinkID]bool
+	sites map[mesh.SiteID]bool
+}
+
+func (m *Model) buildActivations() {
+	latestIndexes := map[int]int{} // in Activations, by event index
+	for _, fault := range m.History.Faults {
+		index, hasBegun := latestIndexes[fault.Event]
+		if !fault.Active {
+			if hasBegun {
+				m.Activations[index].End = min(m.Activations[index].End, fault.Time)
+			}
+			continue
+		}
+		var activation Activation
+		if hasBegun {
+			activation = m.Activations[index]
+		} else {
+			activation = m.newActivation(m.History.ResolveEvent(fault))
+		}
+		activation.Interval = history.Interval{Start: fault.Time, End: scenario.Forever}
+		latestIndexes[fault.Event] = len(m.Activations)
+		m.Activations = append(m.Activations, activation)
+	}
+}
+
+func (m *Model) newActivation(event scenario.Event) Activation {
+	activation := Activation{Event: event, links: map[underlay.LinkID]bool{}, sites: map[mesh.SiteID]bool{}}
+	for _, link := range m.HealthyNetwork.ListFaultLinks(event) {
+		activation.links[link] = true
+	}
+	for _, site := range event.Sites {
+		activation.sites[site] = true
+	}
+	return activation
+}
+
+// separates reports whether the event is a partition between the ends of tunnel.
+func (a *Activation) separates(tunnel underlay.Tunnel) bool {
+	return a.Event.Action == scenario.ActionPartition && a.sites[tunnel.From.Site] != a.sites[tunnel.To.Site]
+}
+
+// FindLatestActivation returns the most recent activation that acts on route at instant, or nil if there is none.
+func (m *Model) FindLatestActivation(route Route, instant time.Duration) *Activation {
+	tunnels, _ := route.AppendTunnels(nil)
+	for index := len(m.Activations) - 1; index >= 0; index-- {
+		activation := &m.Activations[index]
+		if activation.Contains(instant) &&
+			slices.ContainsFunc(tunnels, func(tunnel underlay.Tunnel) bool { return m.affectsTunnel(activation, tunnel, instant) }) {
+			return activation
+		}
+	}
+	return nil
+}
+
+func (m *Model) affectsTunnel(activation *Activation, tunnel underlay.Tunnel, instant time.Duration) bool {
+	crossesLink := slices.ContainsFunc(m.appendTunnelLinks(nil, tunnel), func(link underlay.LinkID) bool { return activation.links[link] })
+	switch activation.Event.Action {
+	case scenario.ActionPartition:
+		return activation.separates(tunnel)
+	case scenario.ActionKill, scenario.ActionPause:
+		return activation.sites[tunnel.From.Site] || activation.sites[tunnel.To.Site]
+	case scenario.ActionRebind:
+		isBlocked, _ := m.getNATState(tunnel, instant)
+		return crossesLink && isBlocked
+	default:
+		return crossesLink
+	}
+}
