@@ -16,11 +16,13 @@ import (
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/exporter"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/loop"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/settings"
 	"pathmesh.example/pathmesh/internal/store"
+	"pathmesh.example/pathmesh/internal/udp"
 	"pathmesh.example/pathmesh/internal/uplink"
 )
 
@@ -44,6 +46,8 @@ type daemon struct {
 	cleanups []func()
 	// collectors provide the metrics that the status API does not.
 	collectors []prometheus.Collector
+	// setDataSocket is nil without a forwarder.
+	setDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
 
 	key     config.PrivateKey
 	genesis *config.Config
@@ -62,7 +66,7 @@ func Run(ctx context.Context, options Options) error {
 	d := &daemon{settings: options.Settings, logger: logger}
 	defer d.runCleanups()
 
-	for _, start := range []func() error{d.loadIdentity, d.openStorage, d.createLoop, d.createGateway, d.bindUplinks, d.startServers} {
+	for _, start := range []func() error{d.loadIdentity, d.openStorage, d.createLoop, d.startForwarder, d.createPorts, d.createGateway, d.bindUplinks, d.startServers} {
 		if err := start(); err != nil {
 			return err
 		}
@@ -128,7 +132,12 @@ func (d *daemon) createLoop() (err error) {
 		return err
 	}
 	d.addCleanup(d.loop.Close)
-	if d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor}); err != nil {
+	d.collectors = append(d.collectors, exporter.NewTransportCollector(d.loop))
+	return nil
+}
+
+func (d *daemon) createPorts() (err error) {
+	if d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor, SetDataSocket: d.setDataSocket}); err != nil {
 		return err
 	}
 	d.addCleanup(d.ports.Close)

@@ -25,7 +25,7 @@ type ingress struct {
 
 	buffers  [][]byte
 	packets  [][]byte // the filled prefixes of buffers, for the next write to the device
-	received batchCount
+	received Traffic
 
 	// The previous accepted packet of this batch.
 	lastSite  mesh.SiteID

@@ -26,13 +26,26 @@ var dropCauseNames = [dropCauseCount]string{
 // String returns the name that metrics use.
 func (c DropCause) String() string { return dropCauseNames[c] }
 
-// Statistics holds totals since Start. Byte counts are of IP packets before encapsulation.
+// Statistics holds totals since Start.
 type Statistics struct {
-	SentPackets, SentBytes         uint64
-	ReceivedPackets, ReceivedBytes uint64
-	RelayedPackets                 uint64
-	Drops                          [dropCauseCount]uint64 // by DropCause
-	FlowCount                      int                    // currently tracked
+	Sent, Received, Relayed Traffic
+	Drops                   [dropCauseCount]uint64 // by DropCause
+	FlowCount               int                    // currently tracked
+}
+
+// Traffic counts packets, and their bytes without the local site's encapsulation.
+type Traffic struct{ Packets, Bytes uint64 }
+
+func (t *Traffic) addPacket(packet []byte) {
+	t.Packets++
+	t.Bytes += uint64(len(packet))
+}
+
+// flushTo adds t to total and resets t. Counting per batch keeps atomic operations off the per-packet path.
+func (t *Traffic) flushTo(total *trafficCounter) {
+	total.packets.Add(t.Packets)
+	total.bytes.Add(t.Bytes)
+	*t = Traffic{}
 }
 
 type counters struct {
@@ -42,21 +55,8 @@ type counters struct {
 
 type trafficCounter struct{ packets, bytes atomic.Uint64 }
 
-// batchCount is the traffic of one batch. Counting per batch keeps atomic operations off the per-packet path.
-type batchCount struct{ packets, bytes uint64 }
-
-func (b *batchCount) addPacket(packet []byte) {
-	b.packets++
-	b.bytes += uint64(len(packet))
-}
-
-// flushTo adds b to total and resets b.
-func (b *batchCount) flushTo(total *trafficCounter) {
-	if b.packets > 0 {
-		total.packets.Add(b.packets)
-		total.bytes.Add(b.bytes)
-		*b = batchCount{}
-	}
+func (c *trafficCounter) loadTraffic() Traffic {
+	return Traffic{Packets: c.packets.Load(), Bytes: c.bytes.Load()}
 }
 
 func (f *Forwarder) countDrop(cause DropCause) { f.counters.drops[cause].Add(1) }
@@ -64,12 +64,7 @@ func (f *Forwarder) countDrop(cause DropCause) { f.counters.drops[cause].Add(1) 
 // ReadStatistics is safe for concurrent use.
 func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
-	statistics := Statistics{
-		SentPackets: c.sent.packets.Load(), SentBytes: c.sent.bytes.Load(),
-		ReceivedPackets: c.received.packets.Load(), ReceivedBytes: c.received.bytes.Load(),
-		RelayedPackets: c.relayed.packets.Load(),
-		FlowCount:      f.cache.countEntries(),
-	}
+	statistics := Statistics{Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(), FlowCount: f.cache.countEntries()}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}

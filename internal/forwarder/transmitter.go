@@ -25,7 +25,7 @@ type transmitter struct {
 	writer      *udp.Writer // nil if route is unusable
 	buffer      []byte
 	segmentSize int
-	queued      batchCount
+	queued      Traffic
 }
 
 type uplinkOutput struct {
@@ -56,8 +56,8 @@ func (t *transmitter) sendPayload(route datapath.Route, payload []byte) {
 
 // canAppend reports whether a datagram of size can join the current message, in which only the last may be shorter.
 func (t *transmitter) canAppend(size int) bool {
-	return size <= t.segmentSize && len(t.buffer) == int(t.queued.packets)*t.segmentSize &&
-		t.queued.packets < udp.MaxSegmentCount && len(t.buffer)+size <= udp.MaxSegmentedSize
+	return size <= t.segmentSize && len(t.buffer) == int(t.queued.Packets)*t.segmentSize &&
+		t.queued.Packets < udp.MaxSegmentCount && len(t.buffer)+size <= udp.MaxSegmentedSize
 }
 
 func (t *transmitter) startMessage(route datapath.Route, payloadSize int) {

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"pathmesh.example/pathmesh/internal/datapath"
+	"pathmesh.example/pathmesh/internal/exporter"
+	"pathmesh.example/pathmesh/internal/forwarder"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// startForwarder creates the TUN device and connects the data plane to the loop, if the settings enable it.
+func (d *daemon) startForwarder() error {
+	settings := d.settings.Forwarder
+	if !settings.Enabled {
+		return nil
+	}
+	mtu := cmp.Or(settings.MTU, forwarder.DefaultMTU)
+	device, err := forwarder.OpenDevice(settings.Device, mtu)
+	if err != nil {
+		return fmt.Errorf("forwarder: %w", err)
+	}
+	codec, routes := datapath.NewCodec(d.site), forwarder.NewRouteInstaller(d.site, settings.Device, d.logger)
+	dataPlane := forwarder.Start(forwarder.Options{
+		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu,
+		Wake: func() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) },
+	})
+	d.addCleanup(func() { _ = dataPlane.Close() })
+	d.setDataSocket = dataPlane.SetUplinkSocket
+	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
+
+	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
+		g.Transport().SetPeerObserver(codec.SetPeerState)
+		g.SetDataCounterReader(codec.ReadCounters)
+	})
+	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
+	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
+		dataPlane.Advance(now, g.Flows(), g.Config())
+		routes.SetConfig(g.Config())
+		for _, site := range codec.TakeRekeyRequests() {
+			g.Transport().RequestRekey(site)
+		}
+	})
+	d.addTask(func(ctx context.Context) error {
+		routes.Run(ctx)
+		return nil
+	})
+	d.addTask(func(ctx context.Context) error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-dataPlane.DeviceFailure():
+			return fmt.Errorf("forwarder: device %q failed: %w", settings.Device, err)
+		}
+	})
+	return nil
+}
