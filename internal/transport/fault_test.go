@@ -14,8 +14,8 @@ import (
 var faultSeedCount = flag.Uint64("fault-seeds", 2, "number of random fault schedules")
 
 func TestAllPathsRecoverFromRandomFaults(t *testing.T) {
-	// These seeds exposed lost confirmations and a reused key ID.
-	seeds := []uint64{219, 458, 832, 1091}
+	// These seeds each exposed a defect (journal/transport-sessions.md).
+	seeds := []uint64{4, 219, 832, 945, 1944}
 	for seed := range *faultSeedCount {
 		seeds = append(seeds, seed)
 	}

@@ -59,6 +59,12 @@ func (p *peer) getInitiation() *initiation {
 	return p.setup.handshake.initiation
 }
 
+func (p *peer) cancelHandshake() {
+	if p.setup != nil {
+		p.setup.handshake = handshake{}
+	}
+}
+
 // requestHandshake adds path to the paths of the handshake with p. A handshake uses only
 // paths on which something was to be sent, so it uses a metered uplink only if its caller does.
 func (t *Transport) requestHandshake(now mesh.Time, p *peer, path mesh.Path) {

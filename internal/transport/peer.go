@@ -17,7 +17,7 @@ type peer struct {
 	route   learnedRoute
 	tunnels [mesh.MaxUplinks][mesh.MaxUplinks]*tunnel // by local and remote uplink; nil until used
 
-	replaced    []*session // receive only; newest first
+	replaced    []*session // receive only; oldest first
 	unconfirmed *session   // answers an initiation that may be a replay; the peer's first packet confirms it
 
 	bootNonce        uint64           // of the last confirmed session; 0 if there was none

@@ -74,20 +74,8 @@ func (t *Transport) receiveControlPacket(now mesh.Time, from *arrival, packet []
 		}
 		return
 	}
-	s.activityTime, s.hasReceived, p.useTime = now, true, now
-	isConfirmation := s == p.unconfirmed
-	hasRestarted := isConfirmation && t.activateSession(now, p, s)
-	// Once the peer sends in the current session, a packet of a replaced one has been overtaken too.
-	isNewest = isNewest && (s == p.current || !p.isSessionLive(now))
-	hasOpened := isNewest && t.recordArrival(now, p, from)
 	messageType := wire.MessageType(message[0])
-	// A discovery sends pings on all paths, so the last to arrive took the slowest.
-	if !from.isSignalled && (messageType != wire.MessagePing || isConfirmation) {
-		t.learnRoute(now, p, from, messageType == wire.MessagePong)
-	}
-	if isConfirmation || hasOpened {
-		t.announcePeer(now, p, hasRestarted)
-	}
+	t.recordPacket(now, p, s, from, messageType, isNewest)
 	switch {
 	case messageType.Protocol() == wire.ProtocolTransport:
 		if t.handleTransportMessage(now, p, from, message) != nil {
@@ -95,6 +83,26 @@ func (t *Transport) receiveControlPacket(now mesh.Time, from *arrival, packet []
 		}
 	case !from.isSignalled:
 		t.handler.HandleMessage(now, from.time, from.path, message)
+	}
+}
+
+// recordPacket updates the session, the tunnel and the route of an authenticated control packet.
+func (t *Transport) recordPacket(now mesh.Time, p *peer, s *session, from *arrival, messageType wire.MessageType, isNewest bool) {
+	s.activityTime, p.useTime = now, now
+	isConfirmation := s == p.unconfirmed
+	hasRestarted := !s.hasReceived && t.confirmSession(now, p, s)
+	// Once the peer sends in the current session, a packet of a replaced one has been overtaken too.
+	isNewest = isNewest && (s == p.current || !p.isSessionLive(now))
+	hasOpened := isNewest && t.recordArrival(now, p, from)
+	if isConfirmation {
+		t.Send(now, from.path, mesh.Routine, pongMessage) // within the initiator's firstPacketTimeout
+	}
+	// A discovery sends pings on all paths, so the last to arrive took the slowest.
+	if !from.isSignalled && (messageType != wire.MessagePing || isConfirmation) {
+		t.learnRoute(now, p, from, messageType == wire.MessagePong)
+	}
+	if isConfirmation || hasOpened {
+		t.announcePeer(now, p, hasRestarted)
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -19,6 +20,14 @@ const (
 type deferredInitiation struct {
 	from arrival
 	body []byte
+}
+
+// handshakeReply records that a packet was answered.
+type handshakeReply struct {
+	path       mesh.Path
+	source     netip.AddrPort
+	packetType wire.PacketType
+	time       mesh.Time
 }
 
 // handleInitiation answers an initiation whose tag is valid.
@@ -99,13 +108,13 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 // sendHandshakeReply sends a handshake packet back the way that from came.
 func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) {
 	setup := t.ensureSetup(now, p)
-	isAnswered := slices.ContainsFunc(setup.replies, func(reply arrival) bool {
-		return reply.path == from.path && reply.source == from.source && now.Sub(reply.time) < minReplyInterval
+	isAnswered := slices.ContainsFunc(setup.replies, func(reply handshakeReply) bool {
+		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType && now.Sub(reply.time) < minReplyInterval
 	})
 	if isAnswered || !t.isValidPath(from.path) {
 		return
 	}
-	setup.replies = appendBounded(setup.replies, maxRecentReplies, arrival{path: from.path, source: from.source, time: now})
+	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{path: from.path, source: from.source, packetType: packetType, time: now})
 	packet := t.sealSetupPacket(nil, p, from.path, packetType, body)
 	if from.path.IsRelayed() {
 		t.relayHandshakePacket(now, from.path, packet)

@@ -15,14 +15,16 @@ import (
 const (
 	// A session that is in use is replaced at a random age between minRekeyAge and twice that.
 	minRekeyAge = 5 * time.Minute
+	// firstPacketTimeout repeats a handshake whose session receives nothing. The responder may have discarded it.
+	firstPacketTimeout = time.Second
 	// maxSessionAge ends a session that could not be replaced.
 	maxSessionAge = 30 * time.Minute
 	// idleTimeout ends a session that receives nothing, and removes a peer that is not used.
 	idleTimeout = 6 * time.Minute
 	// standbyTimeout is the idleTimeout of a replaced or unconfirmed session.
 	standbyTimeout = time.Minute
-	// maxSessionCount bounds the confirmed sessions with one peer.
-	maxSessionCount = 3
+	// maxReplacedSessions bounds the sessions with one peer that only receive.
+	maxReplacedSessions = 2
 )
 
 // SessionKeys is the immutable part of a session. It is safe for concurrent use.
@@ -56,6 +58,7 @@ func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.Ses
 		peerBootNonce: remote.BootNonce,
 		creationTime:  now,
 		activityTime:  now,
+		rekeyTime:     now.Add(firstPacketTimeout),
 	}
 }
 
@@ -158,8 +161,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		p.replaced = nil
 		t.restartTransfers(now, p)
 	} else if p.current != nil {
-		p.current.activityTime = now
-		p.replaced = slices.Insert(p.replaced[:min(len(p.replaced), maxSessionCount-2)], 0, p.current)
+		p.retireSession(now, p.current)
 	}
 	if p.unconfirmed == s {
 		p.unconfirmed = nil
@@ -167,15 +169,36 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		// If its process is the newer one after all, it repeats the initiation, which must then be answered.
 		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
 	}
-	if p.setup != nil {
-		p.setup.handshake = handshake{}
-	}
-	s.response = nil
-	s.rekeyTime = now.Add(minRekeyAge + time.Duration(t.random.Int64N(int64(minRekeyAge))))
+	p.cancelHandshake()
 	p.current, p.bootNonce = s, s.peerBootNonce
 	t.counters.Handshakes++
 	t.publishPeer(p)
 	return hasRestarted
+}
+
+// confirmSession processes the first packet of s, which proves that the peer uses s. It reports whether the peer has restarted.
+func (t *Transport) confirmSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
+	s.hasReceived, s.response = true, nil
+	s.rekeyTime = now.Add(minRekeyAge + time.Duration(t.random.Int64N(int64(minRekeyAge))))
+	switch {
+	case s == p.current:
+		p.cancelHandshake()
+	case s != p.unconfirmed:
+	case p.current != nil && p.current.creationTime > s.creationTime && p.bootNonce == s.peerBootNonce:
+		// The packet was delayed past a later handshake.
+		p.unconfirmed = nil
+		p.retireSession(now, s)
+		t.publishPeer(p)
+	default:
+		return t.activateSession(now, p, s)
+	}
+	return false
+}
+
+// retireSession keeps s for receiving only.
+func (p *peer) retireSession(now mesh.Time, s *session) {
+	s.activityTime = now
+	p.replaced = appendBounded(p.replaced, maxReplacedSessions, s)
 }
 
 // expireSessions discards the sessions of p that are idle or too old.

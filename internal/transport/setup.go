@@ -21,7 +21,7 @@ type setup struct {
 	useTime      mesh.Time
 	handshake    handshake
 	deferred     *deferredInitiation // the peer's initiation, waiting for the handshake budget
-	replies      []arrival           // recently answered with a handshake packet
+	replies      []handshakeReply    // the latest
 	discovery    discovery
 	heldMessages []heldMessage
 	relayedSites []mesh.SiteID // sites to which a Send through this peer failed
