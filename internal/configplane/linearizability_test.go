@@ -174,16 +174,22 @@ func (s *faultSchedule) recordOperation(n *node, edit *config.Edit, input client
 // versions, the final history, tells which unknown edits took effect.
 func isLinearizable(operations []porcupine.Operation, versions map[config.EditID]uint64) bool {
 	var observable []porcupine.Operation
-	hasUnknownAttempt := map[config.EditID]bool{}
+	indexByEdit := map[config.EditID]int{}
 	for _, operation := range operations {
 		input := operation.Input.(clientInput)
-		if operation.Return == math.MaxInt64 && !input.isLookup {
-			if hasUnknownAttempt[input.editID] {
-				continue // the first attempt's interval contains this one, which would only double the search
-			}
-			hasUnknownAttempt[input.editID] = true
+		result, finalVersion := operation.Output.(configplane.EditResult), versions[input.editID]
+		if result.Outcome != unknown && result.Version != finalVersion {
+			return false // lost, or applied after a refusal
 		}
-		if step := newModelStep(input, operation.Output.(configplane.EditResult), versions[input.editID]); step != nil {
+		if finalVersion != 0 && !input.isLookup {
+			// The attempts of one edit are one operation, from the first call to the first acknowledgement.
+			if index, ok := indexByEdit[input.editID]; ok {
+				observable[index].Return = min(observable[index].Return, operation.Return)
+				continue
+			}
+			indexByEdit[input.editID] = len(observable)
+		}
+		if step := newModelStep(input, result, finalVersion); step != nil {
 			operation.Input = step
 			observable = append(observable, operation)
 		}
@@ -202,8 +208,6 @@ func newModelStep(input clientInput, result configplane.EditResult, finalVersion
 	var readVersion uint64
 	_, scanError := fmt.Sscanf(result.Reason, "not committed as of version %d", &readVersion)
 	switch {
-	case result.Outcome != unknown && result.Version != finalVersion: // lost, or applied after a refusal
-		return func(version uint64) (bool, uint64) { return false, version }
 	case scanError == nil:
 		return func(version uint64) (bool, uint64) {
 			return version == readVersion && (finalVersion == 0 || finalVersion > version), version
@@ -214,8 +218,7 @@ func newModelStep(input clientInput, result configplane.EditResult, finalVersion
 		return nil
 	case finalVersion != 0:
 		return func(version uint64) (bool, uint64) {
-			isFirstApplication := finalVersion == version+1 && (input.ifVersion == 0 || input.ifVersion == version)
-			return isFirstApplication || finalVersion <= version, max(version, finalVersion)
+			return finalVersion == version+1 && (input.ifVersion == 0 || input.ifVersion == version), version + 1
 		}
 	case !input.isRetry && strings.Contains(result.Reason, config.ErrConflict.Error()):
 		return func(version uint64) (bool, uint64) { return version != input.ifVersion, version }
