@@ -42,9 +42,8 @@ type Network interface {
 // Loop serializes all access to one gateway. Its methods are safe for concurrent
 // use unless stated otherwise.
 type Loop struct {
-	poller      *poller
-	stopped     chan struct{}
-	wakeupCount atomic.Uint64
+	poller  *poller
+	stopped chan struct{}
 
 	flowSubscribers  subscriberList[func(flow.Event)]
 	eventSubscribers subscriberList[func(gateway.Event)]
@@ -75,9 +74,6 @@ func (l *Loop) Close() {
 
 // Done returns a channel that is closed once no further task will run.
 func (l *Loop) Done() <-chan struct{} { return l.stopped }
-
-// WakeupCount returns the number of wake-ups so far.
-func (l *Loop) WakeupCount() uint64 { return l.wakeupCount.Load() }
 
 // WatchDescriptor makes each datagram that arrives on a socket wake the loop, until the socket is closed.
 func (l *Loop) WatchDescriptor(descriptor int) error { return l.poller.addDescriptor(descriptor) }
@@ -135,7 +131,6 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 	var tasks []Task
 	receive := g.Receive
 	return l.poller.run(func() (mesh.Time, bool) {
-		l.wakeupCount.Add(1)
 		// Tasks are taken before the clock is read. Wherever the process is paused,
 		// a request is therefore never decided at a time before it was made.
 		tasks = l.takeTasks(tasks)

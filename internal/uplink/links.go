@@ -35,6 +35,10 @@ func (b Binding) requiresAddress() bool {
 	return address.IsValid() && !address.IsUnspecified() && !address.IsLoopback()
 }
 
+func (b Binding) canSendFrom(address netip.Addr) bool {
+	return address.Is4() || b.Address.Addr().Is6() && !address.IsLinkLocalUnicast()
+}
+
 // findLink returns the index of the interface that b uses, 0 if it depends on
 // none, or an error that tells the operator why b is unusable.
 func (b Binding) findLink(links []Link) (int, error) {
@@ -57,6 +61,9 @@ func (b Binding) findLink(links []Link) (int, error) {
 		return 0, fmt.Errorf("interface %s is down", links[index].Name)
 	case b.requiresAddress() && !hasAddress(links[index]):
 		return 0, fmt.Errorf("interface %s does not have address %s", b.Interface, b.Address.Addr())
+	case !slices.ContainsFunc(links[index].Addresses, b.canSendFrom):
+		// The kernel would take the source address from another interface.
+		return 0, fmt.Errorf("interface %s has no address for %s", links[index].Name, b.Address)
 	}
 	return links[index].Index, nil
 }

@@ -17,6 +17,7 @@ func TestFindLinkExplainsUnusableBinding(t *testing.T) {
 	links := []Link{
 		{Name: "eth0", Index: 2, IsUp: true, Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1")}},
 		{Name: "eth1", Index: 3, Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.2")}},
+		{Name: "eth2", Index: 4, IsUp: true, Addresses: []netip.Addr{netip.MustParseAddr("fe80::1")}},
 	}
 	for name, testCase := range map[string]struct{ address, interfaceName, expected string }{
 		"loopback":                     {"127.1.2.3:1", "", "0 <nil>"},
@@ -24,6 +25,7 @@ func TestFindLinkExplainsUnusableBinding(t *testing.T) {
 		"interface":                    {"0.0.0.0:1", "eth0", "2 <nil>"},
 		"address without carrier":      {"192.0.2.2:1", "", "0 interface eth1 is down"},
 		"unassigned address":           {"192.0.2.3:1", "", "0 no interface has address 192.0.2.3"},
+		"waiting for DHCP":             {"[::]:1", "eth2", "0 interface eth2 has no address for [::]:1"},
 		"missing interface":            {"0.0.0.0:1", "wwan0", "0 interface wwan0 does not exist"},
 		"address of another interface": {"192.0.2.2:1", "eth0", "0 interface eth0 does not have address 192.0.2.2"},
 	} {
