@@ -29,23 +29,24 @@ func (c *checker) checkFailedLink(flow *history.FlowLog) {
 	if placement.Reason == mesh.ReasonDefaultPath {
 		window.Start -= maxDetectionTime
 	}
-	if !c.wasIsolated(flow.Source, window) {
+	if contact, isConnected := c.findContact(flow.Source, window); isConnected {
 		c.addFlowViolation(&c.FailedLink, placement.Time, flow.Source, flow, fmt.Sprintf(
-			"placed with reason %v on [%s], which has delivered no round trip since %v",
-			placement.Reason, c.model.FormatPath(flow.Source, placement.Path), max(onset, 0)))
+			"placed with reason %v on [%s], which has delivered no round trip since %v, although the gateway could reach %s",
+			placement.Reason, c.model.FormatPath(flow.Source, placement.Path), max(onset, 0), c.model.Topology.Site(contact).Name))
 	}
 }
 
-// wasIsolated reports whether, at some time in interval, site could reach no relay,
-// no replica and no site that it had heard within mesh.MaxMeasurementAge.
-func (c *checker) wasIsolated(site mesh.SiteID, interval history.Interval) bool {
+// findContact reports whether, at every time in interval, site could reach a relay, a replica or
+// a site that it had heard within mesh.MaxMeasurementAge. contact is one of those at the end of interval.
+func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
 	for part := range c.model.SplitByEpoch(interval) {
 		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.End})
-		contacts := slices.Concat(c.model.Relays, c.model.Topology.Replicas, senders)
-		snapshot := c.model.GetUnloadedSnapshot(part.Start)
-		if !slices.ContainsFunc(contacts, func(contact mesh.SiteID) bool { return contact != site && snapshot.CanReach(site, contact) }) {
-			return true
+		candidates, snapshot := slices.Concat(c.model.Relays, c.model.Topology.Replicas, senders), c.model.GetUnloadedSnapshot(part.Start)
+		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool { return candidate != site && snapshot.CanReach(site, candidate) })
+		if index < 0 {
+			return 0, false
 		}
+		contact = candidates[index]
 	}
-	return false
+	return contact, true
 }
