@@ -63,6 +63,13 @@ func waitForText(t *testing.T, expected string, readText func() string) {
 }
 
 func TestGatewayProcesses(t *testing.T) {
+	runProcessTests(t, map[string]func(*testing.T, string){
+		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsReported, "up": testUpAndFault,
+	})
+}
+
+// runProcessTests builds the gateway binary and runs tests in parallel.
+func runProcessTests(t *testing.T, tests map[string]func(t *testing.T, binary string)) {
 	if testing.Short() {
 		t.Skip("runs gateway processes in real time")
 	}
@@ -70,9 +77,7 @@ func TestGatewayProcesses(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../pathmesh").CombinedOutput(); err != nil {
 		t.Fatalf("build the gateway: %v\n%s", err, output)
 	}
-	for name, test := range map[string]func(*testing.T, string){
-		"run": testRunOnOneHost, "hosts": testRunOnThreeHosts, "lost": testLostHostIsReported, "up": testUpAndFault,
-	} {
+	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, binary)

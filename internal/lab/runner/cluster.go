@@ -30,7 +30,7 @@ import (
 )
 
 // sitesPerShard keeps an emulator shard at about a third of a core.
-const sitesPerShard = 250
+const sitesPerShard = 50
 
 // Options configures a Cluster.
 type Options struct {
@@ -137,7 +137,7 @@ func (c *Cluster) createNetwork() (err error) {
 		basePort := c.options.Hosts[0].Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
-	if c.sockets, err = emulator.Listen(ports, min(len(c.sites)/sitesPerShard+1, runtime.GOMAXPROCS(0))); err != nil {
+	if c.sockets, err = emulator.Listen(ports, min(len(c.sites)/sitesPerShard+1, (runtime.GOMAXPROCS(0)+1)/2)); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	network := underlay.NewNetwork(c.scenario.Topology)
