@@ -2,10 +2,6 @@
 package client
 
 import (
-	"context"
-	"net"
-	"net/http"
-
 	"connectrpc.com/connect"
 
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
@@ -20,21 +16,13 @@ type Client struct {
 	Config pathmeshv1connect.ConfigServiceClient
 	Status pathmeshv1connect.StatusServiceClient
 
-	httpClient *http.Client
+	httpClient *socketClient
 }
 
 // New returns a client of the gateway that listens on socketPath. It connects
 // on the first call, and again on the first call after the gateway restarts.
 func New(socketPath string) *Client {
-	transport := &http.Transport{
-		Protocols:          new(http.Protocols),
-		DisableCompression: true,
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socketPath)
-		},
-	}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	httpClient := &http.Client{Transport: transport}
+	httpClient := newSocketClient(socketPath)
 	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
 	return &Client{
 		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, withoutGzip),
@@ -45,5 +33,5 @@ func New(socketPath string) *Client {
 	}
 }
 
-// Close releases the connection. Close every FlowStream first.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+// Close releases the connections. Close every FlowStream first.
+func (c *Client) Close() { c.httpClient.closeIdleConnections() }

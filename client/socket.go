@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+)
+
+const maxIdleConnections = 16
+
+// socketClient implements connect.HTTPClient on a Unix socket. Streams need HTTP/2. Unary
+// calls use HTTP/1.1, which takes fewer goroutine wake-ups (journal/flow-api.md).
+type socketClient struct {
+	unaryTransport, streamTransport *http.Transport
+}
+
+func newSocketClient(socketPath string) *socketClient {
+	dialSocket := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	}
+	var http2 http.Protocols
+	http2.SetUnencryptedHTTP2(true)
+	return &socketClient{
+		unaryTransport:  &http.Transport{DialContext: dialSocket, DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections},
+		streamTransport: &http.Transport{DialContext: dialSocket, DisableCompression: true, Protocols: &http2},
+	}
+}
+
+func (c *socketClient) Do(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") {
+		return c.streamTransport.RoundTrip(request)
+	}
+	return c.unaryTransport.RoundTrip(request)
+}
+
+func (c *socketClient) closeIdleConnections() {
+	c.unaryTransport.CloseIdleConnections()
+	c.streamTransport.CloseIdleConnections()
+}
