@@ -16,10 +16,14 @@ type encoder struct {
 
 // encodePath returns nil for the zero path.
 func (e encoder) encodePath(path mesh.Path) *pathmeshv1.Path {
+	return e.encodePathInto(new(pathmeshv1.Path), path)
+}
+
+func (e encoder) encodePathInto(message *pathmeshv1.Path, path mesh.Path) *pathmeshv1.Path {
 	if path.Site == 0 {
 		return nil
 	}
-	message := &pathmeshv1.Path{SiteId: uint32(path.Site), LocalUplinkIndex: uint32(path.Local), RemoteUplinkIndex: uint32(path.Remote)}
+	*message = pathmeshv1.Path{SiteId: uint32(path.Site), LocalUplinkIndex: uint32(path.Local), RemoteUplinkIndex: uint32(path.Remote)}
 	_, message.LocalUplink = e.getUplinkNames(e.localSite, path.Local)
 	message.Site, message.RemoteUplink = e.getUplinkNames(path.Site, path.Remote)
 	if path.IsRelayed() {
@@ -42,15 +46,25 @@ func (e encoder) getUplinkNames(id mesh.SiteID, index mesh.UplinkIndex) (siteNam
 	return site.Name, ""
 }
 
+// flowStorage holds a Flow message and the messages that it references in one allocation.
+type flowStorage struct {
+	flow     pathmeshv1.Flow
+	decision pathmeshv1.Decision
+	path     pathmeshv1.Path
+	tuple    pathmeshv1.FiveTuple
+}
+
 func (e encoder) encodeFlow(info *flow.Info) *pathmeshv1.Flow {
-	decision := &info.Decision
-	message := &pathmeshv1.Flow{
-		Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate),
-		Decision: &pathmeshv1.Decision{
-			Path: e.encodePath(decision.Path), Version: decision.Version, Reason: decision.Reason.String(),
-			MeasurementAgeNs: int64(decision.MeasurementAge), Provisional: decision.Provisional, BoottimeNs: int64(decision.Time),
-		},
+	return e.encodeFlowInto(new(flowStorage), info)
+}
+
+func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmeshv1.Flow {
+	message, decision := &storage.flow, &info.Decision
+	storage.decision = pathmeshv1.Decision{
+		Path: e.encodePathInto(&storage.path, decision.Path), Version: decision.Version, Reason: decision.Reason.String(),
+		MeasurementAgeNs: int64(decision.MeasurementAge), Provisional: decision.Provisional, BoottimeNs: int64(decision.Time),
 	}
+	*message = pathmeshv1.Flow{Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate), Decision: &storage.decision}
 	if flowPolicy := e.config.Policies.ByID(info.Policy); flowPolicy != nil {
 		message.Policy = flowPolicy.Name
 	}
@@ -59,7 +73,8 @@ func (e encoder) encodeFlow(info *flow.Info) *pathmeshv1.Flow {
 	}
 	if !info.Tuple.IsZero() {
 		tuple := info.Tuple.FiveTuple()
-		message.Tuple = &pathmeshv1.FiveTuple{Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String()}
+		message.Tuple = &storage.tuple
+		storage.tuple = pathmeshv1.FiveTuple{Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String()}
 	}
 	return message
 }
@@ -82,10 +97,17 @@ type flowNotification struct {
 	isExisting bool // reports a flow's current state; Kind is unused
 }
 
-func (e encoder) encodeFlowEvent(notification *flowNotification) *pathmeshv1.FlowEvent {
-	message := &pathmeshv1.FlowEvent{
+type flowEventStorage struct {
+	event        pathmeshv1.FlowEvent
+	flow         flowStorage
+	previousPath pathmeshv1.Path
+}
+
+func (e encoder) encodeFlowEventInto(storage *flowEventStorage, notification *flowNotification) *pathmeshv1.FlowEvent {
+	message := &storage.event
+	*message = pathmeshv1.FlowEvent{
 		Kind: flowEventKinds[notification.Kind], BoottimeNs: int64(notification.Time), RequestId: notification.requestID,
-		Flow: e.encodeFlow(&notification.Info), PreviousPath: e.encodePath(notification.PreviousPath),
+		Flow: e.encodeFlowInto(&storage.flow, &notification.Info), PreviousPath: e.encodePathInto(&storage.previousPath, notification.PreviousPath),
 	}
 	switch {
 	case notification.isExisting:
@@ -96,10 +118,11 @@ func (e encoder) encodeFlowEvent(notification *flowNotification) *pathmeshv1.Flo
 	return message
 }
 
-func (e encoder) encodeFlowEvents(notifications []flowNotification) []*pathmeshv1.FlowEvent {
+// encodeFlowEvents overwrites one element of storage per notification.
+func (e encoder) encodeFlowEvents(storage []flowEventStorage, notifications []flowNotification) []*pathmeshv1.FlowEvent {
 	events := make([]*pathmeshv1.FlowEvent, len(notifications))
 	for index := range notifications {
-		events[index] = e.encodeFlowEvent(&notifications[index])
+		events[index] = e.encodeFlowEventInto(&storage[index], &notifications[index])
 	}
 	return events
 }

@@ -20,6 +20,7 @@ import (
 const (
 	maxFlowSubscribers = 256
 	eventsPerResponse  = 1024
+	smallBatchLength   = 64 // a batch that outgrows this takes its full capacity in one step
 	// A subscriber is disconnected when its unsent events exceed minBacklogLimit plus twice the largest
 	// size of the table since it last caught up. So moving and then closing every flow never exceeds the limit.
 	minBacklogLimit = 1 << 16
@@ -115,17 +116,17 @@ func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
 }
 
 func (s *flowSubscriber) getOpenBatch() *flowBatch {
-	switch count := len(s.openBatches); {
-	case count == 0:
+	if count := len(s.openBatches); count == 0 || len(s.openBatches[count-1].notifications) == eventsPerResponse {
 		s.openBatches = append(s.openBatches, &flowBatch{})
-	case len(s.openBatches[count-1].notifications) == eventsPerResponse:
-		s.openBatches = append(s.openBatches, &flowBatch{notifications: make([]flowNotification, 0, eventsPerResponse)})
 	}
 	return s.openBatches[len(s.openBatches)-1]
 }
 
 func (s *flowSubscriber) addNotification(notification flowNotification) {
 	batch := s.getOpenBatch()
+	if len(batch.notifications) == smallBatchLength {
+		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
+	}
 	batch.notifications = append(batch.notifications, notification)
 }
 
@@ -165,6 +166,7 @@ func (s *flowSubscriber) takeBatch() (batch *flowBatch) {
 
 // sendBatches encodes and sends the subscriber's batches until ctx ends or a send fails.
 func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscriber, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	var storage []flowEventStorage
 	for ctx.Err() == nil {
 		batch := subscriber.takeBatch()
 		if batch == nil {
@@ -176,7 +178,8 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 			}
 			continue
 		}
-		events := encoder{batch.config, s.localSite}.encodeFlowEvents(batch.notifications)
+		storage = slices.Grow(storage[:0], len(batch.notifications))[:len(batch.notifications)]
+		events := encoder{batch.config, s.localSite}.encodeFlowEvents(storage, batch.notifications)
 		if err := send(&pathmeshv1.StreamFlowsResponse{Events: events, Errors: batch.errors, Versions: batch.versions}); err != nil {
 			return err
 		}
