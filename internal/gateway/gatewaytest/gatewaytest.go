@@ -1,0 +1,116 @@
+// Package gatewaytest runs the routing cores of a mesh in virtual time, with direct access to each.
+package gatewaytest
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/store"
+)
+
+// StepDuration is the resolution of virtual time, and the duration of every transmission and disk write.
+const StepDuration = 10 * time.Millisecond
+
+// Mesh is a set of gateways on a network without jitter or capacity limits.
+type Mesh struct {
+	Now   mesh.Time
+	Nodes []*Node // in site order
+
+	uplinks map[netip.AddrPort]nodeUplink
+}
+
+type nodeUplink struct {
+	node   *Node
+	uplink mesh.UplinkIndex
+}
+
+// Node is one gateway. A test may change its exported fields between steps.
+type Node struct {
+	*gateway.Gateway
+	Site           *config.Site
+	IsUplinkFailed [mesh.MaxUplinks]bool // drops both directions silently
+	IsDiskStalled  bool
+	OnFlowEvent    func(event flow.Event)
+	// OnWakeup receives the real time that each wake-up took.
+	OnWakeup func(elapsedTime time.Duration)
+
+	mesh  *Mesh
+	inbox []mesh.Datagram
+	jobs  []func(now mesh.Time)
+}
+
+// NewMesh starts a gateway for each site of genesis, which must have configtest's keys.
+func NewMesh(tb testing.TB, genesis *config.Config) *Mesh {
+	tb.Helper()
+	m := &Mesh{Now: mesh.Time(time.Hour), uplinks: make(map[netip.AddrPort]nodeUplink)}
+	for site := range genesis.Sites() {
+		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
+		var err error
+		node.Gateway, err = gateway.New(m.Now, gateway.Options{
+			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID),
+			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
+		})
+		if err != nil {
+			tb.Fatalf("start %s: %v", site.Name, err)
+		}
+		for index, uplink := range site.Uplinks {
+			m.uplinks[uplink.Endpoint] = nodeUplink{node, mesh.UplinkIndex(index)}
+		}
+		m.Nodes = append(m.Nodes, node)
+	}
+	return m
+}
+
+// RunFor advances virtual time by duration, rounded up to a whole step.
+func (m *Mesh) RunFor(duration time.Duration) {
+	for end := m.Now.Add(duration); m.Now < end; {
+		m.Now = m.Now.Add(StepDuration)
+		for _, node := range m.Nodes {
+			for isDue := true; isDue; isDue = node.Flows().NextDeadline() <= m.Now {
+				node.handleWakeup(m.Now)
+			}
+		}
+	}
+}
+
+func (n *Node) handleWakeup(now mesh.Time) {
+	startTime := time.Now()
+	arrivedCount := 0
+	for ; arrivedCount < len(n.inbox) && n.inbox[arrivedCount].ArrivalTime <= now; arrivedCount++ {
+		n.Receive(now, n.inbox[arrivedCount])
+	}
+	n.inbox = slices.Delete(n.inbox, 0, arrivedCount)
+	jobs := n.jobs
+	if !n.IsDiskStalled {
+		n.jobs = nil
+		for _, job := range jobs {
+			job(now)
+		}
+	}
+	n.Advance(now)
+	n.OnWakeup(time.Since(startTime))
+}
+
+// SendDatagram implements mesh.DatagramSender.
+func (n *Node) SendDatagram(datagram mesh.Datagram) {
+	target, exists := n.mesh.uplinks[datagram.Remote]
+	if !exists || n.IsUplinkFailed[datagram.Uplink] || target.node.IsUplinkFailed[target.uplink] {
+		return
+	}
+	target.node.inbox = append(target.node.inbox, mesh.Datagram{
+		Uplink: target.uplink, Remote: n.Site.Uplinks[datagram.Uplink].Endpoint,
+		Payload: slices.Clone(datagram.Payload), ArrivalTime: n.mesh.Now.Add(StepDuration),
+	})
+}
+
+// Submit implements mesh.Executor.
+func (n *Node) Submit(job func() error, onDone func(now mesh.Time, err error)) {
+	n.jobs = append(n.jobs, func(now mesh.Time) { onDone(now, job()) })
+}
