@@ -14,7 +14,7 @@ import (
 
 const (
 	// niceIncrement lowers the gateways' CPU priority, so that their bursts do not delay the emulator.
-	niceIncrement = 10
+	niceIncrement = 19
 	logTailSize   = 600
 )
 
