@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
@@ -25,14 +26,14 @@ func addProfileFlags(command *cobra.Command) *profileFlags {
 // runProfiled calls run and writes the requested profiles.
 func (f *profileFlags) runProfiled(run func() error) (err error) {
 	if f.memoryProfilePath != "" {
-		file, createError := os.Create(f.memoryProfilePath)
+		file, createError := createFile(f.memoryProfilePath)
 		if createError != nil {
 			return fmt.Errorf("create the memory profile: %w", createError)
 		}
 		defer func() { err = errors.Join(err, pprof.WriteHeapProfile(file), file.Close()) }()
 	}
 	if f.cpuProfilePath != "" {
-		file, createError := os.Create(f.cpuProfilePath)
+		file, createError := createFile(f.cpuProfilePath)
 		if createError != nil {
 			return fmt.Errorf("create the CPU profile: %w", createError)
 		}
@@ -43,4 +44,12 @@ func (f *profileFlags) runProfiled(run func() error) (err error) {
 		defer pprof.StopCPUProfile()
 	}
 	return run()
+}
+
+// createFile also creates the file's directory, which may be an output directory that does not exist yet.
+func createFile(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return os.Create(path)
 }

@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/settings"
 )
 
 // runFlags are the flags of the run command.
@@ -58,6 +59,12 @@ func addStrategyFlags(command *cobra.Command, strategy *selector.Strategy, tickI
 }
 
 func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error {
+	if err := settings.CheckTickInterval(f.tickInterval); err != nil {
+		return fmt.Errorf("--tick: %w", err)
+	}
+	if !f.simulate && *f.simulation != defaultSimulationFlags {
+		return errors.New("--window, --workers and --event-log require --simulate")
+	}
 	expanded, err := f.scenario.loadScenario(nameOrPath)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,9 +23,11 @@ type simulationFlags struct {
 	eventLogPath string
 }
 
+var defaultSimulationFlags = simulationFlags{window: simulator.DefaultWindow}
+
 func addSimulationFlags(command *cobra.Command) *simulationFlags {
 	flags := &simulationFlags{}
-	command.Flags().DurationVar(&flags.window, "window", simulator.DefaultWindow, "with --simulate: the `period` for which sites run independently")
+	command.Flags().DurationVar(&flags.window, "window", defaultSimulationFlags.window, "with --simulate: the `period` for which sites run independently")
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
 	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")
 	return flags
@@ -49,7 +50,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		},
 	}
 	if f.simulation.eventLogPath != "" {
-		file, createError := os.Create(f.simulation.eventLogPath)
+		file, createError := createFile(f.simulation.eventLogPath)
 		if createError != nil {
 			return nil, fmt.Errorf("create the event log: %w", createError)
 		}

@@ -17,7 +17,8 @@ const (
 	minWakeInterval = 100 * time.Microsecond
 
 	// socketBufferSize is the capacity in bytes of each socket: one for each uplink and urgency.
-	socketBufferSize = 4 << 20
+	// It is what Linux grants for the size that the daemon requests.
+	socketBufferSize = 16 << 20
 	// packetOverhead is what Linux charges to a socket buffer for a packet, beyond its payload.
 	packetOverhead = 768
 )

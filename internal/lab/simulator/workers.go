@@ -5,14 +5,14 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
-// spinCount is the number of polls, about 50 µs in total, before a thread blocks on a latch.
-// Waking a blocked thread takes longer than most windows wait.
-const spinCount = 100_000
+// spinTime is how long a thread polls a latch before it blocks. Waking a blocked thread takes about as long.
+const spinTime = 50 * time.Microsecond
 
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
@@ -126,7 +126,7 @@ func (l *latch) set() {
 }
 
 func (l *latch) waitUntilSet() {
-	for range spinCount {
+	for startTime := time.Now(); time.Since(startTime) < spinTime; {
 		if l.isSet.Load() {
 			return
 		}

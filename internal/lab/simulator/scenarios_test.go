@@ -1,0 +1,112 @@
+// These tests run on one thread per simulation, where the race detector finds nothing and is ten times slower.
+//go:build !race
+
+package simulator_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/simulator"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomScenariosKeepThePromises")
+	seedCount = flag.Uint64("seed-count", 3, "the number of seeds of TestRandomScenariosKeepThePromises")
+)
+
+func checkPromises(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	record, err := simulator.Run(t.Context(), s, simulator.Options{WorkerCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := report.Build(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := result.Err(); err != nil {
+		t.Errorf("%v\n%+v", err, result.Promises)
+	}
+	if result.Promises.FailedLink.Checked == 0 {
+		t.Error("no flow was placed")
+	}
+}
+
+func checkRandomScenario(t *testing.T, name string, seed uint64) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkPromises(t, s)
+	})
+}
+
+func TestShortenedBuiltinScenariosKeepThePromises(t *testing.T) {
+	for _, name := range scenario.ListBuiltinNames() {
+		if name == scenario.RandomName {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Parse("small.yaml", []byte("peers: {count: 2}\nextends: "+name), scenario.Options{Scale: 0.003})
+			if err != nil {
+				t.Fatal(err)
+			}
+			compressTimes(s, 2*time.Second, 6*time.Second)
+			checkPromises(t, s)
+		})
+	}
+}
+
+// compressTimes shortens s, and moves its events and traffic periods in proportion.
+func compressTimes(s *scenario.Scenario, warmup, duration time.Duration) {
+	ratio := duration.Seconds() / s.Duration.Seconds()
+	compress := func(runTimes ...*time.Duration) {
+		for _, runTime := range runTimes {
+			if *runTime >= s.Warmup && *runTime != scenario.Forever {
+				*runTime = warmup + time.Duration(ratio*float64(*runTime-s.Warmup))
+			}
+		}
+	}
+	for index := range s.Events {
+		compress(&s.Events[index].Start, &s.Events[index].End)
+	}
+	for index := range s.Traffic {
+		compress(&s.Traffic[index].Start, &s.Traffic[index].Stop)
+	}
+	s.Warmup, s.Duration = warmup, duration
+}
+
+func TestRandomScenariosKeepThePromises(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		checkRandomScenario(t, fmt.Sprint("seed ", seed), seed)
+	}
+}
+
+// BenchmarkVeltora reports the virtual seconds per second after warmup.
+func BenchmarkVeltora(b *testing.B) {
+	for _, scale := range []float64{0.1, 1} {
+		b.Run(fmt.Sprint("scale ", scale), func(b *testing.B) {
+			s, err := scenario.Parse("short.yaml", []byte("extends: veltora\nduration: 20s"), scenario.Options{Scale: scale})
+			if err != nil {
+				b.Fatal(err)
+			}
+			for b.Loop() {
+				wallTimes := map[time.Duration]time.Time{}
+				options := simulator.Options{OnProgress: func(now time.Duration) { wallTimes[now] = time.Now() }}
+				if _, err := simulator.Run(b.Context(), s, options); err != nil {
+					b.Fatal(err)
+				}
+				b.ReportMetric(s.Duration.Seconds()/wallTimes[s.EndTime()].Sub(wallTimes[s.Warmup]).Seconds(), "virtual-s/s")
+			}
+		})
+	}
+}
