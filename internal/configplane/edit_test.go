@@ -231,3 +231,14 @@ func BenchmarkCommit(b *testing.B) {
 		checkResult(b, c.branch().submitEdit(edit), acknowledged, "")
 	}
 }
+
+func TestReplicaThatCannotReceiveDoesNotBlockElections(t *testing.T) {
+	c := newCluster(t, 6)
+	for _, n := range c.nodes {
+		c.blocked[[2]*node{n, c.nodes[0]}] = true
+	}
+	c.runFor(4 * time.Second)
+	leader, _ := c.waitForLeader()
+	killNodes(leader)
+	c.branch().commitEdits(1)
+}

@@ -210,6 +210,10 @@ func (p *process) AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.Sit
 	return sites
 }
 
+func (p *process) SelectControlPath(now mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
+	return mesh.Path{Site: site}, 2 * p.node.cluster.delay, now.Sub(p.probeTimes[site]) < peerTimeout
+}
+
 // hasKeyOf reports whether n's version has the key that peer uses, without which the transport has no session.
 func (n *node) hasKeyOf(peer *node) bool {
 	return n.plane.Config().Site(peer.site).PublicKey == peer.genesis.Site(peer.site).PublicKey

@@ -169,7 +169,7 @@ func TestWipedReplicaCannotVoteTwiceInOneTerm(t *testing.T) {
 	c.filter = func(from, to *node, message wire.ConfigMessage) bool {
 		hasVoted = hasVoted || from == replicaA && isRaftMessage(message, raftpb.MsgVoteResp)
 		if isRaftMessage(message, raftpb.MsgVote) {
-			replicaB.pauseFor(400 * time.Millisecond)
+			replicaB.pauseFor(200 * time.Millisecond) // within the timeout of the campaign
 			return to == replicaA || to == replicaB
 		}
 		return !isRaftMessage(message, raftpb.MsgApp, raftpb.MsgHeartbeat) && (from == replicaL || !isRaftMessage(message, raftpb.MsgPreVote))

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -37,6 +38,8 @@ type Network interface {
 type Peers interface {
 	// AppendLivePeers appends them to sites in a deterministic order.
 	AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.SiteID
+	// SelectControlPath returns, for attempt 0, the best measured path to site.
+	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
 }
 
 // Options configures the configuration plane of one gateway.

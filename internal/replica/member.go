@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,16 +15,6 @@ import (
 )
 
 const (
-	heartbeatInterval = 100 * time.Millisecond
-	// A follower that has not heard its leader for leaderTimeout votes for others,
-	// and campaigns after a further random delay of up to maxCampaignDelay.
-	leaderTimeout    = 500 * time.Millisecond
-	maxCampaignDelay = 400 * time.Millisecond
-	// maxCampaignBackoff bounds the number of doublings of a candidate's timeout, which slow links need.
-	maxCampaignBackoff = 3
-	// checkQuorumHeartbeats is the number of heartbeats after which a leader that heard no quorum steps down.
-	checkQuorumHeartbeats = 15
-
 	maxAppendBytes     = 256 << 10
 	maxInflightAppends = 64
 	maxUncommitted     = 16 << 20
@@ -50,6 +39,7 @@ type member struct {
 	timerDeadline     mesh.Time // the next heartbeat of a leader, or the next campaign
 	leaderContactTime mesh.Time // when the member last led or heard a leader, or started
 	campaignBackoff   int
+	deferral          deferralState
 	confChangeTime    mesh.Time // when the pending membership change was proposed, or 0
 	transfers         [wire.ReplicaCount]transferState
 	keyChangeTimes    [wire.ReplicaCount]mesh.Time
@@ -103,16 +93,6 @@ func (m *member) isVoter() bool {
 
 func (m *member) getTerm() uint64 { return m.node.BasicStatus().GetTerm() }
 
-// isLeaderSilent reports whether the member has been without a leader for duration.
-func (m *member) isLeaderSilent(now mesh.Time, duration time.Duration) bool {
-	return now.Sub(m.leaderContactTime) >= duration
-}
-
-func (m *member) scheduleCampaign(now mesh.Time) {
-	delay := time.Duration(m.replica.options.Random.Int64N(int64(maxCampaignDelay)))
-	m.timerDeadline = now.Add(leaderTimeout<<m.campaignBackoff + delay)
-}
-
 func (m *member) advance(now mesh.Time) {
 	m.processReady(now)
 	if !m.isActive() {
@@ -126,21 +106,6 @@ func (m *member) advance(now mesh.Time) {
 	}
 	m.processReady(now)
 	m.startWrite()
-}
-
-func (m *member) handleTimer(now mesh.Time) {
-	role := m.node.BasicStatus().RaftState
-	if role == raft.StateLeader {
-		m.leaderContactTime, m.timerDeadline = now, now.Add(heartbeatInterval)
-		m.expireSnapshotTransfers(now)
-		m.node.Tick()
-		return
-	}
-	if role == raft.StateCandidate {
-		m.campaignBackoff = min(m.campaignBackoff+1, maxCampaignBackoff)
-	}
-	m.scheduleCampaign(now)
-	m.logRaftError(m.node.Campaign()) // Raft ignores it on a learner
 }
 
 func (m *member) processReady(now mesh.Time) {
@@ -165,18 +130,6 @@ func (m *member) processReady(now mesh.Time) {
 		}
 		m.replica.completeReads(now, ready.ReadStates)
 	}
-}
-
-func (m *member) handleRoleChange(now mesh.Time, role raft.StateType) {
-	if role != raft.StateLeader {
-		m.scheduleCampaign(now)
-		return
-	}
-	m.leaderContactTime, m.timerDeadline, m.campaignBackoff, m.confChangeTime = now, now.Add(heartbeatInterval), 0, 0
-	if m.replica.firstLedTerm == 0 {
-		m.replica.firstLedTerm = m.getTerm()
-	}
-	m.replica.options.Logger.Info("replica became the leader", "term", m.getTerm())
 }
 
 func (m *member) applyEntries(now mesh.Time, message *raftpb.Message) {

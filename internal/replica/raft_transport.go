@@ -48,7 +48,12 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
 		return
 	}
 	isFromLeader := slices.Contains(leaderMessageTypes, message.GetType()) && message.GetTerm() >= m.getTerm()
-	if isFromLeader && message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > m.getLastIndex() {
+	switch messageType := message.GetType(); {
+	case messageType == raftpb.MsgPreVote:
+		m.deferToRival(now, peerIndex, message.GetIndex())
+	case messageType == raftpb.MsgPreVoteResp && m.deferral == deferralActive:
+		return
+	case messageType == raftpb.MsgHeartbeat && isFromLeader && message.GetCommit() > m.getLastIndex():
 		m.replica.stopVoting("the log lacks entries that this replica acknowledged") // an operator vouched for an old disk
 		return
 	}
@@ -60,7 +65,7 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
 		m.voterContactTimes[peerIndex] = now
 	}
 	if isFromLeader {
-		m.leaderContactTime, m.campaignBackoff = now, 0
+		m.leaderContactTime, m.campaignBackoff, m.deferral = now, 0, deferralAllowed
 	}
 	if isFromLeader || message.GetType() == raftpb.MsgVote && m.node.BasicStatus().GetVote() == message.GetFrom() {
 		m.scheduleCampaign(now)

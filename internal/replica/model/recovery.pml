@@ -8,7 +8,7 @@
  * Restarts are unlimited. At any time, at most MAX_BAD_DISKS replicas have lost data and not yet rejoined.
  * Each abstraction permits at least the behavior of the implementation:
  *   - Entries form one global tree, and a log is its last entry. An append can arrive at any later
- *     time, even after its leader is gone. Three acknowledgements commit it, whoever is alive.
+ *     time, even after its leader is gone. Three acknowledgements commit it while its leader still leads.
  *   - Votes and acknowledgements stay in flight when their sender restarts. They count once per replica,
  *     under its old or its fresh Raft ID, which covers the voter sets before, during and after a swap.
  *   - A learner may vote as soon as it has stored the state.
@@ -57,7 +57,7 @@ typedef Campaign {
 typedef Replica {
 	byte term;
 	byte log;
-	byte acknowledged;   /* bit set of uncommitted entries */
+	byte acknowledged;   /* bit set of entries that can still commit */
 	byte voted;          /* bit set of undecided campaigns */
 	byte campaign;       /* its own, or 0 */
 	byte restart_entry;  /* while recovering: the last entry that existed when it drew its fresh ID */
@@ -86,6 +86,7 @@ bool no_loss, no_fork;
 #define HAS_BAD_DISK(index) replicas[index].has_bad_disk
 #define HAS_BOOTSTRAP(index) replicas[index].has_bootstrap
 #define HAS_STATUS(index) (replicas[index].is_recovering || replicas[index].has_old_status)
+#define IS_PROPOSER(index) (replicas[index].is_leader && replicas[index].term == entries[argument].term)
 #define HAS_VOTED(index) (replicas[index].voted >> argument & 1)
 #define HAS_ACKNOWLEDGED(index) (replicas[index].acknowledged >> argument & 1)
 
@@ -104,9 +105,19 @@ inline end_campaign(slot) {
 	FOR_EACH_REPLICA(other) { replicas[other].voted = replicas[other].voted & ~BIT(slot) }
 }
 
+inline clear_acknowledgements(entry) {
+	FOR_EACH_REPLICA(other) { replicas[other].acknowledged = replicas[other].acknowledged & ~BIT(entry) }
+}
+
 inline resign() {
 	end_campaign(self.campaign);
 	self.campaign = 0;
+	for (index : 1 .. entry_count) {
+		if
+		:: self.is_leader && entries[index].term == self.term -> clear_acknowledgements(index)
+		:: else
+		fi
+	}
 	self.is_leader = false
 }
 
@@ -163,13 +174,13 @@ inline acknowledge_entry() {
 	resign();
 	self.term = entries[argument].term;
 	self.log = (CONTAINS(self.log, argument) -> self.log : argument);
-	self.acknowledged = self.acknowledged | (entries[argument].is_committed -> 0 : BIT(argument));
+	self.acknowledged = self.acknowledged | (entries[argument].is_committed || SUM(IS_PROPOSER) == 0 -> 0 : BIT(argument));
 	if
 	:: SUM(HAS_ACKNOWLEDGED) == QUORUM ->
 		check_loss(CONTAINS(argument, last_committed) || CONTAINS(last_committed, argument));
 		last_committed = (CONTAINS(argument, last_committed) -> argument : last_committed);
 		entries[argument].is_committed = true;
-		FOR_EACH_REPLICA(index) { replicas[index].acknowledged = replicas[index].acknowledged & ~BIT(argument) }
+		clear_acknowledgements(argument)
 	:: else
 	fi
 }

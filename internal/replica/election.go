@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// checkQuorumHeartbeats is the number of heartbeats after which a leader that heard no quorum steps down.
+	checkQuorumHeartbeats = 15
+	// leaderTimeout is the silence of its leader after which a follower votes for others.
+	leaderTimeout = 500 * time.Millisecond
+	// campaignTimeout is the time after which a campaign is repeated. It doubles after
+	// each failure, up to maxCampaignBackoff times, which slow links and disks need.
+	campaignTimeout    = 150 * time.Millisecond
+	maxCampaignBackoff = 4
+	// Either timeout is followed by roundTripWeight quorum round trips, up to maxDistanceDelay, and a random
+	// delay. So the replica that would commit fastest usually campaigns first.
+	roundTripWeight  = 4
+	maxDistanceDelay = 400 * time.Millisecond
+	maxRandomDelay   = 150 * time.Millisecond
+)
+
+// deferralState avoids split votes. Raft's pre-vote lets any number of replicas become candidates at once.
+type deferralState uint8
+
+const (
+	deferralAllowed deferralState = iota
+	// deferralActive postpones the local campaign, or abandons its pre-vote, in favor of another replica's.
+	deferralActive
+	// deferralUsed keeps a replica that can send but not receive from postponing the others for ever.
+	deferralUsed
+)
+
+// isLeaderSilent reports whether the member has been without a leader for duration.
+func (m *member) isLeaderSilent(now mesh.Time, duration time.Duration) bool {
+	return now.Sub(m.leaderContactTime) >= duration
+}
+
+func (m *member) scheduleCampaign(now mesh.Time) {
+	status, timeout := m.node.BasicStatus(), campaignTimeout<<m.campaignBackoff
+	if status.RaftState == raft.StateFollower {
+		timeout = max(timeout, leaderTimeout)
+	}
+	randomDelay := time.Duration(m.replica.options.Random.Int64N(int64(maxRandomDelay << m.campaignBackoff)))
+	m.timerDeadline = now.Add(timeout + m.replica.getDistanceDelay(now, status.Lead) + randomDelay)
+}
+
+// deferToRival handles the pre-vote of a rival. If both are in their pre-vote, the lower replica index proceeds.
+func (m *member) deferToRival(now mesh.Time, rivalIndex int, rivalLastIndex uint64) {
+	role := m.node.BasicStatus().RaftState
+	hasPrecedence := role == raft.StateFollower || role == raft.StatePreCandidate && rivalIndex < m.replica.index
+	if hasPrecedence && m.deferral == deferralAllowed && rivalLastIndex >= m.getLastIndex() && m.isLeaderSilent(now, leaderTimeout) {
+		m.deferral = deferralActive
+		m.scheduleCampaign(now)
+	}
+}
+
+// getDistanceDelay returns the campaign delay for this replica's distance from a quorum that excludes leaderID.
+func (r *Replica) getDistanceDelay(now mesh.Time, leaderID uint64) time.Duration {
+	var delays [wire.ReplicaCount]time.Duration
+	for index, site := range r.sites {
+		delays[index] = maxDistanceDelay
+		if _, roundTrip, ok := r.options.Peers.SelectControlPath(now, site, 0); ok && (leaderID == raft.None || index != getReplicaIndex(leaderID)) {
+			delays[index] = min(roundTripWeight*roundTrip, maxDistanceDelay)
+		}
+	}
+	delays[r.index] = 0
+	slices.Sort(delays[:])
+	return delays[wire.ReplicaQuorum-1]
+}
+
+func (m *member) handleTimer(now mesh.Time) {
+	role := m.node.BasicStatus().RaftState
+	if role == raft.StateLeader {
+		m.leaderContactTime, m.timerDeadline = now, now.Add(heartbeatInterval)
+		m.expireSnapshotTransfers(now)
+		m.node.Tick()
+		return
+	}
+	if role == raft.StateCandidate {
+		m.campaignBackoff = min(m.campaignBackoff+1, maxCampaignBackoff)
+	}
+	if m.deferral == deferralActive {
+		m.deferral = deferralUsed
+	}
+	m.scheduleCampaign(now)
+	m.logRaftError(m.node.Campaign()) // Raft ignores it on a learner
+}
+
+func (m *member) handleRoleChange(now mesh.Time, role raft.StateType) {
+	if role == raft.StateCandidate {
+		m.deferral = deferralAllowed
+	}
+	if role != raft.StateLeader {
+		m.scheduleCampaign(now)
+		return
+	}
+	m.leaderContactTime, m.timerDeadline, m.campaignBackoff, m.confChangeTime = now, now.Add(heartbeatInterval), 0, 0
+	if m.replica.firstLedTerm == 0 {
+		m.replica.firstLedTerm = m.getTerm()
+	}
+	m.replica.options.Logger.Info("replica became the leader", "term", m.getTerm())
+}
