@@ -11,6 +11,7 @@ demo: build
 
 test:
 	go test -race -timeout 30m ./...
+	go test -timeout 30m ./internal/lab/simulator
 
 lint:
 	go vet ./...

@@ -10,6 +10,7 @@ type dispatcher Gateway
 
 // HandleMessage passes message to the component that owns its protocol.
 func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
+	d.prober.RecordContact(now)
 	switch wire.MessageType(message[0]).Protocol() {
 	case wire.ProtocolProbe:
 		d.prober.HandleMessage(now, arrivalTime, path, message)
@@ -37,6 +38,7 @@ func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte
 }
 
 func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
+	d.prober.RecordContact(now)
 	d.prober.HandlePeerReady(now, site)
 }
 

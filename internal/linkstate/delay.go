@@ -16,8 +16,8 @@ const (
 	minJitterSampleCount = 8
 	// maxTrendSampleCount is the longest run that is tested.
 	maxTrendSampleCount = 32
-	// rootMeanFactor converts the squared mean of the square roots of half-normal values to their mean.
-	rootMeanFactor = 1.18
+	// geometricMeanFactor converts the geometric mean of half-normal values to their mean.
+	geometricMeanFactor = 1.35
 )
 
 type delayEntry = probe.Entry[probe.DelaySample]
@@ -75,22 +75,22 @@ func (e *Estimate) addDelayTrends(entries []delayEntry) {
 }
 
 // addJitterTrend tests the newest 8, 16 and 32 delay differences of one direction.
-// It averages their square roots, so that the two large differences of one spike weigh little.
+// It takes their geometric mean, so that the few large differences of one spike weigh little.
 func (e *Estimate) addJitterTrend(entries []delayEntry, direction int) {
-	var roots moments
-	testCount := float64(minJitterSampleCount)
+	const offsetMs = 1 // keeps differences near 0 from dominating the product
+	product, count, testCount := 1.0, 0.0, float64(minJitterSampleCount)
 	for index := len(entries) - 1; index > 0 && testCount <= maxTrendSampleCount; index-- {
 		differenceMs, ok := getDelayDifference(entries, index, direction)
 		if !ok {
 			continue
 		}
-		roots.add(math.Sqrt(differenceMs))
-		if roots.count == 1 {
+		product *= differenceMs + offsetMs
+		if count++; count == 1 {
 			e.Latest.JitterMs = max(e.Latest.JitterMs, e.Metrics.JitterMs, differenceMs-3*e.Metrics.JitterMs)
 		}
-		if roots.count == testCount {
-			jitterMs := rootMeanFactor * roots.mean() * roots.mean()
-			e.LowerBound.JitterMs = max(e.LowerBound.JitterMs, jitterMs/(1+1.5/math.Sqrt(testCount)))
+		if count == testCount {
+			jitterMs := geometricMeanFactor * (math.Exp(math.Log(product)/count) - offsetMs)
+			e.LowerBound.JitterMs = max(e.LowerBound.JitterMs, jitterMs/(1+1.5/math.Sqrt(count)))
 			testCount *= 2
 		}
 	}

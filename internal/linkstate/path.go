@@ -12,7 +12,8 @@ type pathState struct {
 	database *Database
 	monitor  *probe.Monitor
 	uplink   *uplinkState
-	corridor *corridor // nil if the path is not pooled
+	corridor *corridor // of the first leg; nil under Options.Conventional
+	isPooled bool      // false on a relayed path, whose samples cannot be attributed to one leg
 	member   lossMember
 
 	nextGrowthSampleTime mesh.Time
@@ -26,8 +27,8 @@ type pathState struct {
 // NewObserver returns the observer of a new monitor.
 func (d *Database) NewObserver(monitor *probe.Monitor) probe.PathObserver {
 	state := &pathState{database: d, monitor: monitor, uplink: &d.uplinks[monitor.Path.Local]}
-	// The samples of a relayed path cannot be attributed to a trunk.
-	if !d.options.Conventional && !monitor.Path.IsRelayed() {
+	if !d.options.Conventional {
+		state.isPooled = !monitor.Path.IsRelayed()
 		state.corridor = state.uplink.findCorridor(monitor.RemoteTrunk)
 		state.member = lossMember{source: uint32(monitor.Path.Site), samples: &monitor.Loss}
 	}
@@ -48,7 +49,7 @@ func (s *pathState) getQueuePool() *queuePool {
 // ObserveDelay implements probe.PathObserver.
 func (s *pathState) ObserveDelay(now mesh.Time, roundTrip time.Duration) {
 	s.estimateExpiryTime = 0
-	if s.corridor == nil || now < s.nextGrowthSampleTime {
+	if !s.isPooled || now < s.nextGrowthSampleTime {
 		return
 	}
 	s.nextGrowthSampleTime = now.Add(growthSampleInterval)
@@ -60,7 +61,7 @@ func (s *pathState) ObserveDelay(now mesh.Time, roundTrip time.Duration) {
 // ObserveLoss implements probe.PathObserver.
 func (s *pathState) ObserveLoss(sampleTime mesh.Time, sample probe.LossSample) {
 	s.estimateExpiryTime = 0
-	if s.corridor == nil || sample.DetectionTime.Sub(sampleTime) > maxDetectionLag {
+	if !s.isPooled || sample.DetectionTime.Sub(sampleTime) > maxDetectionLag {
 		return
 	}
 	s.corridor.addSample(&s.member, sample)

@@ -67,7 +67,7 @@ func (p *lossPool) addSample(member *lossMember, sample probe.LossSample) {
 	} else {
 		p.samples.Add(now, now.Add(-maxDetectionLag), sample)
 	}
-	if sample.Inbound.Lost+sample.Outbound.Lost > 0 {
+	if sample.HasLoss() {
 		member.lastLossTime = now
 		if !member.isListed {
 			member.isListed = true

@@ -19,7 +19,8 @@ const (
 	// growthSpan is the period over which a pool takes its median.
 	growthSpan = 600 * time.Millisecond
 	// maxGrowthSampleCount is the number of latest samples that a pool keeps.
-	maxGrowthSampleCount = 512
+	maxGrowthSampleCount    = 512
+	newestGrowthSampleCount = 32
 	// minQueueDelayMs is the growth below which a pool reports nothing.
 	minQueueDelayMs = 0.3
 
@@ -59,21 +60,30 @@ func (p *queuePool) assess(now mesh.Time) bool {
 	}
 	p.samples = append(p.samples[:0], p.samples[firstIndex:]...)
 
-	// The lower confidence bound of the median is the order statistic three standard deviations below the middle.
-	sampleCount := float64(len(p.samples))
+	// All samples resolve a small growth, and the newest show a fast one sooner.
+	newest := p.samples[max(0, len(p.samples)-newestGrowthSampleCount):]
+	if delayMs := max(boundMedianGrowth(p.samples), boundMedianGrowth(newest)); delayMs > 0 {
+		p.assessment = queueAssessment{delayMs, now.Add(-growthSpan - maxBaselineAge)}
+	}
+	return p.assessment.delayMs > 0
+}
+
+// boundMedianGrowth returns a lower confidence bound of the median of samples, or 0 if it is below minQueueDelayMs.
+// The bound is the order statistic three standard deviations below the middle.
+func boundMedianGrowth(samples []probe.Entry[float32]) float32 {
+	sampleCount := float64(len(samples))
 	rankFromTop := int(sampleCount/2+1.5*math.Sqrt(sampleCount)) + 1
-	grown := make([]float32, 0, 64)
-	for _, entry := range p.samples {
+	grown := make([]float32, 0, maxGrowthSampleCount)
+	for _, entry := range samples {
 		if entry.Sample >= minQueueDelayMs {
 			grown = append(grown, entry.Sample)
 		}
 	}
 	if len(grown) < rankFromTop {
-		return false
+		return 0
 	}
 	slices.Sort(grown)
-	p.assessment = queueAssessment{grown[len(grown)-rankFromTop], now.Add(-growthSpan - maxBaselineAge)}
-	return true
+	return grown[len(grown)-rankFromTop]
 }
 
 // computeBaseline returns the mean round-trip time of the entries in the baseline period. ok is false if there are none.

@@ -62,14 +62,14 @@ func (s *pathState) BuildReport(now mesh.Time) wire.Report {
 }
 
 // ObserveReport implements probe.PathObserver.
-func (s *pathState) ObserveReport(minSendTime mesh.Time, report *wire.Report) {
+func (s *pathState) ObserveReport(minSendTime mesh.Time, report wire.Report) {
 	if s.corridor == nil {
 		return
 	}
 	oldestTime := minSendTime.Add(-report.Age)
 	s.received = findings{loss: lossAssessment{report.Loss, oldestTime}, queue: queueAssessment{report.QueueDelayMs, oldestTime}}
 	// Only a relay is believed about the trunk, because that finding lowers the rank of paths that do not touch it.
-	if s.monitor.Peer.Site.Relay && !s.crossesTrunk() {
+	if s.isPooled && s.monitor.Peer.Site.Relay && !s.crossesTrunk() {
 		s.uplink.reportedTrunkLoss = lossAssessment{report.TrunkLoss, oldestTime}
 	}
 }

@@ -12,7 +12,7 @@ import (
 type Attributes struct {
 	Transports   policy.TransportSet // of every uplink on the path
 	MeteredCount uint8
-	// The trunks at the two ends. They are equal if a direct path crosses no trunk.
+	// The trunks at the two ends of the first leg. They are equal if that leg crosses no trunk.
 	LocalTrunk, RemoteTrunk Trunk
 }
 
@@ -34,7 +34,9 @@ func (p *Prober) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
 	}
 	if ok {
 		attributes.LocalTrunk = Trunk{local.RegionID, local.Uplinks[path.Local].CarrierID}
-		attributes.RemoteTrunk = Trunk{remote.RegionID, remote.Uplinks[path.Remote].CarrierID}
+		leg := path.FirstLeg()
+		next := p.config.Site(leg.Site)
+		attributes.RemoteTrunk = Trunk{next.RegionID, next.Uplinks[leg.Remote].CarrierID}
 	}
 	return attributes, ok
 }

@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// downProbeCount unanswered requests are necessary for StateDown.
-	downProbeCount = 3
+	// downProbeCount unanswered requests are necessary for StateDown, or lossyDownProbeCount on a path with recent loss.
+	downProbeCount      = 3
+	lossyDownProbeCount = 8
 	// failureProbeCount unanswered requests are necessary for StateFailed. A path that
 	// delivers half of its round trips loses that many in a row once in a million trains.
 	failureProbeCount = 20
-	// trainInterval separates the requests of a train after the first downProbeCount.
+	// trainInterval separates the requests of a train after those for StateDown.
 	trainInterval = 20 * time.Millisecond
 
 	// spikeTolerance is the sudden rise in one-way delay that causes no verdict.
 	spikeTolerance = 115 * time.Millisecond
-	// stepTolerance is the sudden rise in one-way delay that does not cause StateFailed.
-	stepTolerance = 650 * time.Millisecond
+	// stepTolerance is half the sudden rise in round-trip time that does not cause StateFailed.
+	stepTolerance = 550 * time.Millisecond
 
 	// conventionalMissCount missed probes start a check if Options.Conventional is set.
 	conventionalMissCount = 3
@@ -31,14 +32,16 @@ const (
 
 // check is a train of requests on one path. The first answer ends it. The zero value is inactive.
 type check struct {
-	startTime       mesh.Time
-	silenceTime     mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
-	evidenceTime    mesh.Time // the send time of the first probe that is known to be unanswered
-	nextProbeTime   mesh.Time
-	downProbeTime   mesh.Time // the send time of request number downProbeCount
-	lastProbeTime   mesh.Time
-	probeCount      int
-	isInboundOnTime bool // the suspicion concerns the outbound direction alone
+	startTime        mesh.Time
+	silenceTime      mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
+	evidenceTime     mesh.Time // the send time of the first probe that is known to be unanswered
+	nextProbeTime    mesh.Time
+	downProbeTime    mesh.Time // the send time of request number downCount
+	lastProbeTime    mesh.Time
+	probeCount       int
+	downCount        int       // the number of requests for StateDown
+	nextQueryTime    mesh.Time // see querySilence
+	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
 }
 
 // IsChecking reports whether a check of the path is waiting for an answer.
@@ -65,7 +68,10 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 	if monitor.IsChecking() || monitor.isRemoved {
 		return
 	}
-	suspicion.startTime, suspicion.nextProbeTime = now, now
+	suspicion.startTime, suspicion.nextProbeTime, suspicion.downCount = now, now, downProbeCount
+	if monitor.isLossy(now) {
+		suspicion.downCount = lossyDownProbeCount
+	}
 	monitor.check, monitor.lastCheckTime = suspicion, now
 	p.watchMonitor(now, monitor)
 }
@@ -90,9 +96,12 @@ func (p *Prober) repeatCheck(now mesh.Time, monitor *Monitor) {
 }
 
 // missAllowance returns for how long after the first missed probe no check starts.
-func (p *Prober) missAllowance() time.Duration {
-	if p.options.Conventional {
+func (p *Prober) missAllowance(now mesh.Time, monitor *Monitor) time.Duration {
+	switch {
+	case p.options.Conventional:
 		return (conventionalMissCount - 1) * probeIntervals[RateNormal]
+	case monitor.isLossy(now):
+		return probeIntervals[monitor.rate(now)]
 	}
 	return 0
 }
@@ -109,7 +118,7 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 	}
 	monitor.overdueTime = mesh.Never
 	if monitor.state == StateAlive {
-		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance())})
+		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance(now, monitor))})
 		p.suspectUplink(now, monitor)
 	}
 	return mesh.Never
@@ -125,9 +134,9 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 		}
 		return
 	}
-	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance()
+	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance(now, monitor)
 	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) {
-		p.startCheck(now, monitor, check{evidenceTime: monitor.unacknowledgedTime, isInboundOnTime: true})
+		p.startCheck(now, monitor, check{evidenceTime: monitor.unacknowledgedTime})
 		p.suspectUplink(now, monitor)
 	}
 }
@@ -152,15 +161,23 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 	p.recordUplinkProof(now, monitor.Path.Local, latestSendTime)
 }
 
-// verdictTime returns when a rise of tolerance in the one-way delays no longer explains the missing packets.
-func (c *check) verdictTime(timeout, tolerance time.Duration) mesh.Time {
+// computeDownTime returns when a spike in the delay of each direction no longer explains the missing packets.
+func (c *check) computeDownTime(timeout time.Duration) mesh.Time {
 	if c.silenceTime != 0 {
-		return c.silenceTime.Add(tolerance)
+		return c.silenceTime.Add(spikeTolerance)
 	}
-	if c.isInboundOnTime {
-		return c.evidenceTime.Add(timeout + tolerance)
+	return c.evidenceTime.Add(timeout + 2*spikeTolerance)
+}
+
+// computeFailureTime returns when a step of twice stepTolerance in the round-trip time no longer explains the missing packets.
+func (c *check) computeFailureTime(timeout time.Duration) mesh.Time {
+	switch {
+	case c.silenceTime == 0:
+		return c.startTime.Add(timeout + 2*stepTolerance)
+	case c.isOutboundSilent:
+		return c.startTime.Add(stepTolerance)
 	}
-	return c.evidenceTime.Add(timeout + 2*tolerance)
+	return c.startTime.Add(2 * stepTolerance)
 }
 
 // advanceCheck sends the requests and gives the verdicts that are due, and returns the check's next deadline.
@@ -170,8 +187,8 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	deadline := c.nextProbeTime
 
 	// The conventional strategy gives no verdict on a path in use before its train is complete.
-	if c.probeCount >= downProbeCount && (!p.options.Conventional || !monitor.isInUse()) {
-		downTime := max(c.downProbeTime.Add(timeout), c.verdictTime(timeout, spikeTolerance))
+	if c.probeCount >= c.downCount && (!p.options.Conventional || !monitor.isInUse()) {
+		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout))
 		if monitor.isStreaming(now) {
 			downTime = c.downProbeTime.Add(timeout)
 		}
@@ -184,11 +201,12 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 			return mesh.Never
 		}
 	}
+	deadline = min(deadline, p.querySilence(now, monitor))
 	if c.probeCount < failureProbeCount {
 		return deadline
 	}
-	if failureTime := max(c.lastProbeTime.Add(timeout), c.verdictTime(timeout, stepTolerance)); now < failureTime {
-		return failureTime
+	if failureTime := max(c.lastProbeTime.Add(timeout), c.computeFailureTime(timeout)); now < failureTime {
+		return min(deadline, failureTime)
 	}
 	p.markDown(now, monitor, c.evidenceTime)
 	monitor.check = check{}
@@ -196,19 +214,19 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	return mesh.Never
 }
 
-// sendTrain sends the requests of the check that are due. A path in use gets downProbeCount at
-// once and the rest of the train if they time out. An idle path gets one first, which usually suffices.
+// sendTrain sends the requests of the check that are due. One usually suffices, so the others for StateDown
+// follow only if it is late. A clean path in use gets them at once, because there a miss is likely a failure.
 func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duration) {
 	c := &monitor.check
-	burstCount, trainCount := 1, downProbeCount
+	trainCount, isEager := c.downCount, false
 	if monitor.isInUse() {
-		burstCount, trainCount = downProbeCount, failureProbeCount
+		trainCount, isEager = failureProbeCount, c.downCount == downProbeCount
 	}
 	for c.probeCount < trainCount {
 		switch {
-		case c.probeCount == burstCount:
+		case c.probeCount == c.downCount, c.probeCount == 1 && !isEager:
 			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout))
-		case c.probeCount >= downProbeCount:
+		case c.probeCount > c.downCount:
 			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
 		}
 		if now < c.nextProbeTime {
@@ -216,7 +234,7 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		}
 		p.sendRequest(now, monitor)
 		c.lastProbeTime = now
-		if c.probeCount++; c.probeCount == downProbeCount {
+		if c.probeCount++; c.probeCount == c.downCount {
 			c.downProbeTime = now
 		}
 	}

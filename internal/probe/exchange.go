@@ -43,6 +43,15 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 
 // HandleMessage processes a message of wire.ProtocolProbe that arrived on path at arrivalTime.
 func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
+	switch wire.MessageType(message[0]) {
+	case wire.MessageProbe, wire.MessageProbeRequest:
+		p.handleProbe(now, arrivalTime, path, message)
+	case wire.MessageSilenceQuery, wire.MessageSilenceConfirmation:
+		p.handleSilenceMessage(now, path, message)
+	}
+}
+
+func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	probe, err := wire.ParseProbe(message)
 	if err != nil {
 		return
@@ -55,7 +64,7 @@ func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, messa
 	countsLoss := monitor.state == StateAlive && monitor.inbound.arrivalTime >= p.resumeTime
 	isNewest := monitor.inbound.recordProbe(arrivalTime, &probe, countsLoss)
 	if monitor.inbound.missing != 0 && monitor.inbound.settleTime == mesh.Never {
-		monitor.inbound.settleTime = arrivalTime.Add(monitor.delayMargin(now))
+		monitor.inbound.settleTime = arrivalTime.Add(max(spikeTolerance-schedulingMargin, monitor.delayMargin(now)))
 	}
 	p.recordUplinkArrival(path.Local, arrivalTime)
 
@@ -69,7 +78,7 @@ func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, messa
 	if echoTime, ok := monitor.validateEcho(now, probe.Echo); ok {
 		p.recordRoundTrip(now, arrivalTime, echoTime, monitor, &probe)
 		if isNewest {
-			monitor.Observer.ObserveReport(echoTime.Add(probe.Echo.HoldTime), &probe.Report)
+			monitor.Observer.ObserveReport(echoTime.Add(probe.Echo.HoldTime), probe.Report)
 			monitor.recordPeerData(now, probe.Data)
 			p.recordPeerStatus(now, arrivalTime, monitor, &probe)
 		}
@@ -116,6 +125,14 @@ func (m *Monitor) recordLoss(now mesh.Time, sample LossSample) {
 	sample.DetectionTime = now
 	m.Loss.Add(now, m.proofTime, sample)
 	m.Observer.ObserveLoss(m.proofTime, sample)
+	if sample.HasLoss() {
+		m.lossTimes = [2]mesh.Time{m.lossTimes[1], m.proofTime}
+	}
+}
+
+// isLossy reports whether the window has more than one lost probe, so that another is no surprise.
+func (m *Monitor) isLossy(now mesh.Time) bool {
+	return m.lossTimes[0] != 0 && now.Sub(m.lossTimes[0]) < WindowDuration
 }
 
 // recordAnnouncement stores what probe says about the peer's schedule, needs and version.
@@ -124,7 +141,7 @@ func (p *Prober) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor
 	p.advanceSchedule(monitor, monitor.demand.peerRate)
 	monitor.overdueTime = mesh.Never
 	if probe.NextInterval != 0 && arrivalTime >= p.resumeTime {
-		monitor.overdueTime = arrivalTime.Add(probe.NextInterval + p.missAllowance() + schedulingMargin)
+		monitor.overdueTime = arrivalTime.Add(probe.NextInterval + p.missAllowance(now, monitor) + schedulingMargin)
 	}
 	if peer := monitor.Peer; probe.Version != peer.Version || now.Sub(peer.versionTime) >= probeIntervals[RateNormal]/2 {
 		peer.Version, peer.versionTime = probe.Version, now

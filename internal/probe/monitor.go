@@ -55,7 +55,8 @@ type Monitor struct {
 	suspicionTime      mesh.Time     // see markDown
 	outageEndTime      mesh.Time
 	lastSendTime       mesh.Time
-	unacknowledgedTime mesh.Time // the send time of a probe that no echo covers yet; 0 if none
+	unacknowledgedTime mesh.Time    // the send time of a probe that no echo covers yet; 0 if none
+	lossTimes          [2]mesh.Time // of the two latest lost probes, the older first
 	lastCheckTime      mesh.Time
 	check              check
 	data               *dataState // nil unless the forwarder is on and the path carries flows
@@ -68,10 +69,8 @@ type Monitor struct {
 // It returns nil if the inventory has no such path.
 func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
 	peer := p.peersByID[path.Site]
-	for _, monitor := range peer.Monitors() {
-		if monitor.Path == path {
-			return monitor
-		}
+	if monitor := peer.findMonitor(path); monitor != nil {
+		return monitor
 	}
 	attributes, ok := p.DescribePath(path)
 	if !ok {
@@ -88,6 +87,9 @@ func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
 	}
 	monitor.Observer = p.options.NewObserver(monitor)
 	peer.monitors = append(peer.monitors, monitor)
+	if !path.IsRelayed() {
+		*peer.getTunnelSlot(path) = monitor
+	}
 	p.monitors, p.dueTimes = append(p.monitors, monitor), append(p.dueTimes, monitor.nextSendTime)
 	return monitor
 }
@@ -97,6 +99,9 @@ func (m *Monitor) State() State { return m.state }
 
 // ProofTime returns the start of the latest completed round trip, or 0.
 func (m *Monitor) ProofTime() mesh.Time { return m.proofTime }
+
+// LastArrivalTime returns when the latest probe arrived, or 0.
+func (m *Monitor) LastArrivalTime() mesh.Time { return m.inbound.arrivalTime }
 
 // IsProven reports whether the path may take a flow at now (P3).
 func (m *Monitor) IsProven(now mesh.Time) bool {

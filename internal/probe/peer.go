@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -15,9 +16,10 @@ type Peer struct {
 	Uplinks wire.UplinkStatus // as it reports them
 
 	monitors        []*Monitor
-	activeUntil     mesh.Time // until when its unmetered tunnels are probed at RateNormal
-	aliveCount      int       // the number of monitors in StateAlive
-	reachableTime   mesh.Time // when aliveCount last became positive
+	tunnels         [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
+	activeUntil     mesh.Time                                  // until when its unmetered tunnels are probed at RateNormal
+	aliveCount      int                                        // the number of monitors in StateAlive
+	reachableTime   mesh.Time                                  // when aliveCount last became positive
 	lastProofTime   mesh.Time
 	measuredTime    mesh.Time      // see MeasuredTime
 	versionTime     mesh.Time      // when Version was last passed to OnPeerVersion
@@ -31,6 +33,23 @@ func (p *Peer) Monitors() []*Monitor {
 		return nil
 	}
 	return p.monitors
+}
+
+func (p *Peer) findMonitor(path mesh.Path) *Monitor {
+	if p == nil {
+		return nil
+	}
+	if !path.IsRelayed() {
+		return *p.getTunnelSlot(path)
+	}
+	if index := slices.IndexFunc(p.monitors, func(monitor *Monitor) bool { return monitor.Path == path }); index >= 0 {
+		return p.monitors[index]
+	}
+	return nil
+}
+
+func (p *Peer) getTunnelSlot(tunnel mesh.Path) **Monitor {
+	return &p.tunnels[tunnel.Local%mesh.MaxUplinks][tunnel.Remote%mesh.MaxUplinks]
 }
 
 // IsReachable reports whether any path to the peer is alive.

@@ -30,7 +30,7 @@ type PathObserver interface {
 	ObserveDelay(now mesh.Time, roundTrip time.Duration)
 	ObserveLoss(sampleTime mesh.Time, sample LossSample)
 	// ObserveReport receives the peer's report, which was sent after minSendTime.
-	ObserveReport(minSendTime mesh.Time, report *wire.Report)
+	ObserveReport(minSendTime mesh.Time, report wire.Report)
 	BuildReport(now mesh.Time) wire.Report
 }
 
@@ -68,7 +68,8 @@ type Prober struct {
 	watchedMonitors []*Monitor // those that cannot wait for a tick: they are being checked, or streaming
 	checkDeadline   mesh.Time
 
-	tickTime         mesh.Time                              // the scheduled time of the latest tick
+	tickTime         mesh.Time // the scheduled time of the latest tick
+	lastContactTime  mesh.Time
 	resumeTime       mesh.Time                              // the start, or the end of the latest stall
 	readDataCounters func(path mesh.Path) mesh.DataCounters // nil without a forwarder
 	buffer           []byte
@@ -193,12 +194,11 @@ func (p *Prober) HandleStall(now mesh.Time) {
 
 // IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
 func (p *Prober) IsIsolated(now mesh.Time) bool {
-	lastArrivalTime := mesh.Time(0)
-	for index := range p.uplinks {
-		lastArrivalTime = max(lastArrivalTime, p.uplinks[index].lastArrivalTime)
-	}
-	return p.ProbingDuration(now, lastArrivalTime) > mesh.MaxMeasurementAge
+	return p.ProbingDuration(now, p.lastContactTime) > mesh.MaxMeasurementAge
 }
+
+// RecordContact notes an authenticated packet of any protocol.
+func (p *Prober) RecordContact(now mesh.Time) { p.lastContactTime = now }
 
 // ProbingDuration returns for how long after since the gateway has probed without a stall.
 func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
@@ -211,6 +211,9 @@ func (p *Prober) deleteRemovedMonitors() {
 		if monitor.isRemoved {
 			monitor.check = check{}
 			monitor.Peer.monitors = slices.DeleteFunc(monitor.Peer.monitors, isRemoved)
+			if !monitor.Path.IsRelayed() {
+				*monitor.Peer.getTunnelSlot(monitor.Path) = nil
+			}
 		}
 	}
 	p.monitors = slices.DeleteFunc(p.monitors, isRemoved)

@@ -134,7 +134,7 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		if requested := monitor.localRate(now); requested != RateNone && !monitor.IsChecking() {
 			// The peer adopts the requested rate at its next tick, whatever it has announced.
 			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + probeIntervals[requested]
-			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance()+schedulingMargin))
+			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance(now, monitor)+schedulingMargin))
 		}
 	default:
 		lastUseTime := max(monitor.inbound.arrivalTime, monitor.lastCheckTime)

@@ -110,7 +110,7 @@ func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
 	if p.options.Conventional || isContradicted || p.status.Down.Contains(monitor.Path.Local) {
 		return
 	}
-	if verdictTime := c.verdictTime(monitor.roundTrip, spikeTolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
+	if verdictTime := c.computeDownTime(monitor.roundTrip); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
 		uplink.check = uplinkCheck{evidenceTime: c.evidenceTime, verdictTime: verdictTime, isSilent: isSilent, tested: uplink.check.tested}
 		p.checkDeadline = now
 	}
@@ -213,9 +213,9 @@ func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
 // applyUplinkVerdict marks a path over a dead uplink as down, and starts the train that its flows need for StateFailed.
 func (p *Prober) applyUplinkVerdict(now mesh.Time, monitor *Monitor) {
 	p.markDown(now, monitor, now)
-	if monitor.isInUse() && monitor.state == StateDown {
-		onsetTime := now.Add(-spikeTolerance) // the latest that the verdict allows
-		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: max(monitor.inbound.arrivalTime, onsetTime)})
+	if monitor.CarriesFlows() && monitor.state == StateDown {
+		// Both ends send requests from now on, so after a step in delay the silence ends within that step.
+		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: now})
 	}
 }
 

@@ -71,6 +71,9 @@ func (s *LossSample) Add(other LossSample) {
 	s.Inbound, s.Outbound = s.Inbound.Plus(other.Inbound), s.Outbound.Plus(other.Outbound)
 }
 
+// HasLoss reports whether a packet was lost in either direction.
+func (s *LossSample) HasLoss() bool { return s.Inbound.Lost+s.Outbound.Lost > 0 }
+
 // LossCount is the outcome of Sent packets.
 type LossCount struct {
 	Sent, Lost uint32

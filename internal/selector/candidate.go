@@ -59,12 +59,36 @@ func (s *Selector) evaluatePath(now mesh.Time, monitor *probe.Monitor, flowPolic
 	switch {
 	case isDrained:
 		result.tier = tierDrained
-	case !flowPolicy.SLA.IsMetBy(&estimate.Metrics):
+	case !flowPolicy.SLA.IsMetBy(&estimate.Metrics) || isMarginal(estimate, flowPolicy):
 		result.tier = tierOutOfSLA
+		if s.strategy == StrategyDefault {
+			result.cost += math.Abs(result.cost) * computeOverflowPenalty(monitor, flowPolicy)
+		}
 	case monitor.OutageEndTime() != 0 && now.Sub(monitor.OutageEndTime()) < outageMemory:
 		result.tier = tierRecentOutage
 	}
 	return result
+}
+
+// computeOverflowPenalty returns the share by which the cost of an out-of-SLA path rises for low priorities.
+//
+// When demand exceeds all paths, equal costs would overload them all equally. The penalty
+// makes every gateway send its low priorities to the same one, the last of the remote site's
+// uplinks, unless that is much worse, so that the others recover for the high priorities.
+func computeOverflowPenalty(monitor *probe.Monitor, flowPolicy *policy.Policy) float64 {
+	const levelCount = policy.LowestPriority - policy.DefaultPriority + 1
+	factor := 1 + float64(max(0, flowPolicy.Priority-policy.DefaultPriority+1))/levelCount
+	laterUplinkCount := mesh.MaxUplinks - 1
+	if !isFallback(monitor) {
+		laterUplinkCount -= int(monitor.Path.Remote)
+	}
+	return math.Pow(factor, float64(laterUplinkCount)) - 1
+}
+
+// isMarginal reports whether the latency is too close to the limit for the number of samples to tell.
+func isMarginal(estimate *linkstate.Estimate, flowPolicy *policy.Policy) bool {
+	const singleSampleError = 0.15
+	return estimate.Metrics.LatencyMs*(1+singleSampleError/float64(estimate.SampleCount)) > probe.ToMilliseconds(flowPolicy.SLA.Latency)
 }
 
 // outageMemory is how long after its recovery a path ranks below stable ones. The last unanswered probe is then still in the window.

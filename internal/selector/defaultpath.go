@@ -61,7 +61,7 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 			best, bestRank = &proven[index], rank
 		}
 	}
-	if now.Sub(firstAnswerTime) < betterPathTimeout {
+	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout {
 		for _, site := range sites {
 			for _, monitor := range s.prober.FindPeer(site).Monitors() {
 				if monitor.IsChecking() && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < bestRank {

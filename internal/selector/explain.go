@@ -88,8 +88,7 @@ func (s *Selector) PreviewMove(now mesh.Time, path mesh.Path, flowPolicy *policy
 		if isExitRequired(cause, &current, best) {
 			return best.decide(now, cause, ranked.oldestTime), true
 		}
-		reason, probability := s.reviewPlacement(&current, best, flowPolicy, cause == mesh.ReasonSLABreach)
-		return best.decide(now, reason, ranked.oldestTime), probability > 0
+		return best.decide(now, mesh.ReasonLowerCost, ranked.oldestTime), s.computeDriftProbability(&current, best, flowPolicy, cause) > 0
 	}
 	if cause != mesh.ReasonPolicyChange {
 		return mesh.Decision{}, false

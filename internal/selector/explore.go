@@ -20,7 +20,9 @@ const (
 	// explorationIdleTimeout is how long an exploration is kept after a flow last needed it.
 	explorationIdleTimeout = 3 * time.Second
 	// relayIdleTimeout is how long a queried relay stays an active peer.
-	relayIdleTimeout = 15 * time.Second
+	relayIdleTimeout = 3 * time.Second
+	// maxRelaySampleCount relays besides the home relays are asked when a path in use has failed.
+	maxRelaySampleCount = 10
 )
 
 // explorationKey identifies the policies that share an exploration, because they permit the same paths.
@@ -36,6 +38,8 @@ type exploration struct {
 	startTime     mesh.Time
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
+	isBlocked     bool // a flow that needs it has no path that delivers
+	sampleIndex   int  // where in the list of all relays the next sample starts
 	relays        []relayAnswer
 }
 
@@ -62,20 +66,20 @@ func (e *exploration) isSiteUnreachable() bool {
 }
 
 // explore measures the metered tunnels to sites and asks relays for their legs, in rounds
-// that become rarer while the need lasts. isBlocked is true if the flow has no path at all.
+// that become rarer while the need lasts. isBlocked is true if the flow has no path that delivers.
 func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
 	for _, site := range sites {
 		key := newExplorationKey(site, flowPolicy)
 		e := s.explorations[key]
 		if e == nil {
-			e = &exploration{flowPolicy: flowPolicy, startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
+			e = &exploration{flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
 			s.explorations[key] = e
 		}
 		if e.lastNeedTime = now; flowPolicy.Priority <= e.flowPolicy.Priority {
 			e.flowPolicy = flowPolicy
 		}
 		interval := min(minRoundInterval+e.lastRoundTime.Sub(e.startTime), maxRoundInterval)
-		if isBlocked {
+		if e.isBlocked = isBlocked; isBlocked {
 			interval = min(interval, maxBlockedRoundInterval)
 		}
 		if now.Sub(e.lastRoundTime) >= interval {
@@ -106,7 +110,7 @@ func (s *Selector) runRound(now mesh.Time, site mesh.SiteID, e *exploration) {
 	if !e.flowPolicy.AllowRelay {
 		return
 	}
-	for _, relay := range s.listRelays(site, now.Sub(e.startTime) > 2*minRoundInterval) {
+	for _, relay := range s.listRelays(now, site, e) {
 		s.prober.ActivatePeer(now, relay, now.Add(relayIdleTimeout))
 		if path, _, ok := s.prober.SelectControlPath(now, relay, 0); ok {
 			s.sender.Send(now, path, mesh.Urgent, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
@@ -132,13 +136,22 @@ func (s *Selector) checkPath(now mesh.Time, path mesh.Path) {
 	}
 }
 
-// listRelays returns the relays to ask for legs to site: the home relays of both ends,
-// which have one leg measured already, and one random other if includesRandom is true.
-func (s *Selector) listRelays(site mesh.SiteID, includesRandom bool) []mesh.SiteID {
+// listRelays returns the relays to ask for legs to site: the home relays of both ends, which
+// have one leg measured already, and from the third round on a random sample of the others.
+func (s *Selector) listRelays(now mesh.Time, site mesh.SiteID, e *exploration) []mesh.SiteID {
 	localSite := s.prober.Site().ID
 	relays := slices.Concat(s.config.HomeRelays(localSite), s.config.HomeRelays(site))
-	if all := s.config.Relays(); includesRandom && len(all) > 0 {
-		relays = append(relays, all[s.random.IntN(len(all))])
+	if all := s.config.Relays(); now.Sub(e.startTime) > 2*minRoundInterval && len(all) > 0 && !e.isSiteUnreachable() {
+		sampleCount := 1
+		if now.Sub(e.startTime) < siteSearchTimeout && e.isBlocked {
+			sampleCount = maxRelaySampleCount
+		}
+		// A relay is sampled in two successive rounds, because the first may only establish a tunnel to it.
+		e.sampleIndex++
+		firstIndex := e.sampleIndex / 2
+		for offset := range min(sampleCount, len(all)) {
+			relays = append(relays, all[(firstIndex+offset)%len(all)])
+		}
 	}
 	slices.Sort(relays)
 	return slices.DeleteFunc(slices.Compact(relays), func(relay mesh.SiteID) bool { return relay == site || relay == localSite })
@@ -151,7 +164,7 @@ func (s *Selector) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 		if e := s.explorations[explorationKey{report.Site, transports, true}]; e != nil {
 			e.relays = slices.DeleteFunc(e.relays, func(answer relayAnswer) bool { return answer.relay.ID == relay })
 			e.relays, s.hasNewInput = append(e.relays, relayAnswer{s.config.Site(relay), len(report.Legs) > 0}), true
-			if path, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok {
+			if path, predicted, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok && (e.isBlocked || predicted < tierOutOfSLA) {
 				s.checkPath(now, path)
 			}
 		}
@@ -159,7 +172,7 @@ func (s *Selector) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 }
 
 // composeRelayedPath returns the combination of a live tunnel to relay and a reported leg with the lowest predicted cost.
-func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy) (best mesh.Path, ok bool) {
+func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy) (best mesh.Path, predicted tier, ok bool) {
 	var bestPrediction candidate
 	for _, monitor := range s.prober.FindPeer(relay).Monitors() {
 		if monitor.State() != probe.StateAlive || monitor.Path.IsRelayed() || monitor.IsOverdue(now) {
@@ -189,5 +202,5 @@ func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report w
 			}
 		}
 	}
-	return best, ok
+	return best, bestPrediction.tier, ok
 }

@@ -6,12 +6,15 @@ import (
 
 	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
 )
 
 const (
 	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
 	maxMovesPerTick = 100_000
+	// maxHoldTime is how long a flow stays on a failed path because every alternative is congested.
+	maxHoldTime = 20 * time.Second
 	// siteSearchTimeout is how long metered and relayed paths to a flow's site are sought before
 	// the flow moves to another site of its service, unless the relays cannot reach the site either.
 	siteSearchTimeout = 700 * time.Millisecond
@@ -20,6 +23,7 @@ const (
 // failureState tracks one episode in which a path in use does not answer. The zero value means none.
 type failureState struct {
 	isListed      bool      // in Selector.failing
+	isHeld        bool      // flows have stayed past their exit period, because the alternatives were congested
 	suspicionTime mesh.Time // when the episode began
 	searchTime    mesh.Time // when the search for metered and relayed paths began
 }
@@ -80,7 +84,7 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 			u.failure.searchTime = now
 		}
 		s.restartExploration(u.path.Site, group.Policy, u.failure.searchTime)
-		s.explore(now, sites, group.Policy, len(ranked.candidates) == 0)
+		s.explore(now, sites, group.Policy, true)
 		if len(ranked.candidates) == 0 && group.Destination.Service != 0 {
 			ranked, isWaiting = s.rankOtherSites(now, u, group, minProofTime)
 		}
@@ -89,10 +93,22 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	case !hasVerdict:
 	case len(ranked.candidates) == 0:
 		s.moveToDefaultPath(now, u, group)
-	case isWaiting && now.Sub(u.failure.suspicionTime) < 2*betterPathTimeout && (!ranked.isSatisfactory() || isFallback(ranked.candidates[0].monitor)):
-	default:
-		s.evacuateGroup(now, group, ranked, state == probe.StateFailed)
+	case !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
+		s.evacuateGroup(now, u, group, ranked)
 	}
+}
+
+// expectsBetterPath reports whether flows should wait for more answers, because a move binds them for the dwell time.
+func (f *failureState) expectsBetterPath(now mesh.Time, ranked *ranking, flowPolicy *policy.Policy, isWaiting bool) bool {
+	isBestFallback := isFallback(ranked.candidates[0].monitor)
+	if ranked.isSatisfactory() {
+		return isWaiting && isBestFallback && now.Sub(f.suspicionTime) < 2*betterPathTimeout
+	}
+	if f.searchTime == 0 {
+		return isWaiting
+	}
+	// A search rarely beats an unmetered tunnel, so critical flows do not wait for it.
+	return now.Sub(f.searchTime) < siteSearchTimeout && (isBestFallback || !flowPolicy.IsCritical())
 }
 
 // rankOtherSites ranks the paths to all sites of the group's service, and reports whether more answers are expected.
@@ -112,18 +128,34 @@ func (s *Selector) rankOtherSites(now mesh.Time, u *usage, group *flow.Group, mi
 }
 
 // evacuateGroup moves the flows of group to ranked paths: all if the path has failed, and otherwise those outside their dwell time.
-func (s *Selector) evacuateGroup(now mesh.Time, group *flow.Group, ranked ranking, hasFailed bool) {
-	decide := func() mesh.Decision {
-		return s.choosePath(ranked.candidates, group.Policy, spreadEvenly).decide(now, mesh.ReasonPathFailed, ranked.oldestTime)
+func (s *Selector) evacuateGroup(now mesh.Time, u *usage, group *flow.Group, ranked ranking) {
+	probability := s.computeExitProbability(group, s.computeEvacuationTime(now, u, group.Policy))
+	if s.moveFlows(now, group, ranked, mesh.ReasonPathFailed, probability) && probability == 1 {
+		u.failure.isHeld = true
 	}
-	if hasFailed {
-		s.table.MoveGroup(now, group, decide())
+	if hasFailed := u.monitor == nil || u.monitor.State() == probe.StateFailed; !hasFailed || group.Len() == 0 {
 		return
 	}
-	for movable := range group.Movable(now) {
-		s.table.Move(now, movable, decide())
-		s.moveBudget--
+	target := s.choosePath(ranked.candidates, group.Policy, spreadEvenly)
+	if probability == 1 && admits(target, group.Policy, mesh.ReasonPathFailed) || now.Sub(u.failure.suspicionTime) >= maxHoldTime {
+		s.table.MoveGroup(now, group, target.decide(now, mesh.ReasonPathFailed, ranked.oldestTime))
 	}
+}
+
+// computeEvacuationTime returns within how long from now the flows of flowPolicy are to leave the dead path of u.
+func (s *Selector) computeEvacuationTime(now mesh.Time, u *usage, flowPolicy *policy.Policy) time.Duration {
+	if u.failure.isHeld {
+		return computeExitPeriod(flowPolicy, lateExitStep)
+	}
+	if u.monitor == nil {
+		return 0
+	}
+	// The failure of a branch's uplink displaces too few flows to overload anything.
+	peer := u.monitor.Peer
+	if isUplinkDown, _ := s.prober.FindUplinkStatus(u.monitor); isUplinkDown && (!peer.Site.Relay || peer.Uplinks.Down == 0) {
+		return 0
+	}
+	return computeExitPeriod(flowPolicy, failureExitStep) - now.Sub(min(u.monitor.LastArrivalTime(), u.failure.suspicionTime))
 }
 
 // moveToDefaultPath moves the flows of group to the default path once none of their paths has answered for a whole window (P4).

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -50,6 +51,12 @@ func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	chosen := s.choosePath(ranked.candidates, flowPolicy, preferLowestCost)
 	if flowPolicy.AllowShed && (chosen.estimate.LowerBound.LossPercent > flowPolicy.SLA.LossPercent || isCongested(chosen.estimate, flowPolicy)) {
 		return mesh.Decision{Reason: mesh.ReasonShed, MeasurementAge: now.Sub(ranked.oldestTime)}
+	}
+	if chosen.tier < tierOutOfSLA && isCongested(chosen.estimate, flowPolicy) {
+		// Demand exceeds the good paths, so the flow leaves them to higher priorities.
+		if index := slices.IndexFunc(ranked.candidates, func(c candidate) bool { return c.tier == tierOutOfSLA && !isFallback(c.monitor) }); index >= 0 {
+			chosen = &ranked.candidates[index]
+		}
 	}
 	return chosen.decidePlacement(now, flowPolicy, ranked.oldestTime)
 }

@@ -60,9 +60,10 @@ type Selector struct {
 	explorations map[explorationKey]*exploration
 
 	lastTickTime mesh.Time
-	failing      []*usage // the usages that Advance revisits: their path is down or being checked
-	hasNewInput  bool     // a verdict or a proof arrived since the last Advance
-	moveBudget   int      // how many flows may still be moved one by one in this wake-up
+	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
+	failing      []*usage      // the usages that Advance revisits: their path is down or being checked
+	hasNewInput  bool          // a verdict or a proof arrived since the last Advance
+	moveBudget   int           // how many flows may still be moved one by one in this wake-up
 
 	// Scratch space.
 	candidates []candidate
@@ -114,7 +115,7 @@ func (s *Selector) HandleCheckPassed() { s.hasNewInput = true }
 // Tick reviews every path in use. Advance must follow it.
 func (s *Selector) Tick(now mesh.Time) {
 	// A stall must not release the moves of its whole duration at once.
-	elapsed := min(now.Sub(s.lastTickTime), 250*time.Millisecond)
+	s.elapsed = min(now.Sub(s.lastTickTime), 250*time.Millisecond)
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
 	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
 	s.expireExplorations(now)
@@ -126,7 +127,7 @@ func (s *Selector) Tick(now mesh.Time) {
 			s.markFailing(u)
 		}
 		if u.isAlive() {
-			s.steerUsage(now, elapsed, u)
+			s.steerUsage(now, u)
 		}
 	}
 }
@@ -138,6 +139,7 @@ func (s *Selector) Advance(now mesh.Time) {
 	}
 	s.hasNewInput = false
 	s.failOver(now)
+	s.elapsed = 0
 	s.table.RetryPending(now)
 }
 

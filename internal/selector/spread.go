@@ -3,6 +3,7 @@ package selector
 import (
 	"math"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
@@ -48,6 +49,9 @@ func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy,
 			continue
 		}
 		weight := math.Exp((minQueueMs - option.estimate.QueueDelayMs) / scaleMs)
+		if mode == spreadEvenly {
+			weight *= computeSeparationWeight(option.monitor.Path, best.monitor.Path)
+		}
 		weightSum += weight
 		switch draw := s.random.Float64(); {
 		case mode == preferLowestCost && draw < weight:
@@ -57,6 +61,19 @@ func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy,
 		}
 	}
 	return chosen
+}
+
+// computeSeparationWeight lowers the weight of path for each uplink that it shares with the lowest-cost
+// path. Critical flows take that one, so a first overload then hits a link that they do not use.
+func computeSeparationWeight(path, lowestCost mesh.Path) float64 {
+	const sharedUplinkWeight = 0.5
+	weight := 1.0
+	for _, isShared := range [...]bool{path.Local == lowestCost.Local, path.Remote == lowestCost.Remote} {
+		if isShared {
+			weight *= sharedUplinkWeight
+		}
+	}
+	return weight
 }
 
 // isComparableTo reports whether c may take load from best: it is in the same tier, and uses no more metered uplinks or relays.

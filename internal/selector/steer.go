@@ -1,11 +1,11 @@
 package selector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/flow"
-	"pathmesh.example/pathmesh/internal/linkstate"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
@@ -20,20 +20,18 @@ const (
 	// reviewInterval is the mean interval at which a path in use is compared with its alternatives.
 	reviewInterval = time.Second
 
-	// exitStep is by how much each priority level below critical lengthens the period over which its flows leave a path.
-	exitStep = 600 * time.Millisecond
-	// The probability, per review, that a flow moves to save cost or to relieve a queue.
-	driftProbability = 0.15
-	yieldProbability = 0.1
-	// congestionDelayMs is the queue growth at which the lowest priority yields. Each higher level tolerates as much again.
-	congestionDelayMs = 10
+	// The probability, per review, that a flow moves to save cost: within its SLA, and where no path meets it.
+	driftProbability         = 0.15
+	breachedDriftProbability = 0.5
 
+	// minFallbackSampleCount round trips must show a metered or relayed path good before flows leave a live path for it.
+	minFallbackSampleCount = 16
 	// boostDuration is how long a path whose SLA is in doubt is probed faster.
 	boostDuration = time.Second
 )
 
 // steerUsage moves flows off the live path of u where there is cause. elapsed is the time since the previous tick.
-func (s *Selector) steerUsage(now mesh.Time, elapsed time.Duration, u *usage) {
+func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 	if len(u.groups) == 0 {
 		return
 	}
@@ -50,49 +48,58 @@ func (s *Selector) steerUsage(now mesh.Time, elapsed time.Duration, u *usage) {
 		}
 		s.prober.BoostRate(now, u.monitor, rate, boostDuration)
 	}
-	isReviewDue := s.random.Int64N(int64(reviewInterval)) < int64(elapsed)
+	isReviewDue := s.random.Int64N(int64(reviewInterval)) < int64(s.elapsed)
 	_, isDrained := s.prober.FindUplinkStatus(u.monitor)
-	if estimate.SampleCount == 0 || !isReviewDue && u.breachTime == 0 && u.isPermitted && !isDrained {
+	if estimate.SampleCount == 0 || !isReviewDue && u.breachTime == 0 && u.isPermitted && !isDrained && estimate.QueueDelayMs < congestionDelayMs {
 		return
 	}
 	s.groups = append(s.groups[:0], u.groups...)
 	for _, group := range s.groups {
 		if s.moveBudget > 0 {
-			s.steerGroup(now, elapsed, u, group, isReviewDue)
+			s.steerGroup(now, u, group, isReviewDue)
 		}
 	}
 }
 
-func (s *Selector) steerGroup(now mesh.Time, elapsed time.Duration, u *usage, group *flow.Group, isReviewDue bool) {
+func (s *Selector) steerGroup(now mesh.Time, u *usage, group *flow.Group, isReviewDue bool) {
 	current := s.evaluatePath(now, u.monitor, group.Policy)
 	cause := findCause(&current, group.Policy)
 	if cause == mesh.ReasonLowerCost && !isReviewDue {
 		return
 	}
 	ranked := s.rankAlternatives(now, u, group.Policy)
-	if cause != mesh.ReasonLowerCost && !ranked.isSatisfactory() {
+	needsFallback := cause != mesh.ReasonLowerCost && cause != mesh.ReasonCongestion
+	if needsFallback && !ranked.isSatisfactory() {
 		s.explore(now, []mesh.SiteID{u.path.Site}, group.Policy, false)
 	}
+	// The current path still delivers, and a move binds a flow for the dwell time, so a few good samples are not enough.
+	if needsFallback && len(ranked.candidates) > 0 && isUndersampled(ranked.candidates[0]) && isExitRequired(cause, &current, &ranked.candidates[0]) {
+		s.prober.BoostRate(now, ranked.candidates[0].monitor, probe.RateIntense, boostDuration/4)
+	}
+	ranked.candidates = slices.DeleteFunc(ranked.candidates, isUndersampled)
 	if len(ranked.candidates) == 0 {
 		return
 	}
-	best, probability, mode := &ranked.candidates[0], 0.0, preferLowestCost
-	switch {
+	ranked.oldestTime = min(ranked.oldestTime, current.estimate.OldestTime)
+	switch best := &ranked.candidates[0]; {
 	case isExitRequired(cause, &current, best):
-		probability, mode = s.computeExitProbability(now, elapsed, u, group.Policy), spreadEvenly
-	case isReviewDue:
-		cause, probability = s.reviewPlacement(&current, best, group.Policy, cause == mesh.ReasonSLABreach)
-	}
-	if probability == 0 {
-		return
-	}
-	for movable := range group.Movable(now) {
-		if s.random.Float64() < probability {
-			oldestTime := min(ranked.oldestTime, current.estimate.OldestTime)
-			s.table.Move(now, movable, s.choosePath(ranked.candidates, group.Policy, mode).decide(now, cause, oldestTime))
-			s.moveBudget--
+		remainingTime := computeExitPeriod(group.Policy, breachExitStep) - now.Sub(cmp.Or(u.breachTime, now))
+		if remainingTime < -exitGrace {
+			remainingTime = computeExitPeriod(group.Policy, lateExitStep)
 		}
+		s.moveFlows(now, group, ranked, cause, s.computeExitProbability(group, remainingTime))
+	case cause == mesh.ReasonCongestion:
+		if current.estimate.QueueDelayMs < 3*computeCongestionLimit(group.Policy) { // not worth the flows' own SLA
+			ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c candidate) bool { return c.tier >= tierOutOfSLA })
+		}
+		s.moveFlows(now, group, ranked, cause, yieldRate*s.elapsed.Seconds())
+	case isReviewDue:
+		s.moveFlows(now, group, ranked, mesh.ReasonLowerCost, s.computeDriftProbability(&current, best, group.Policy, cause))
 	}
+}
+
+func isUndersampled(c candidate) bool {
+	return isFallback(c.monitor) && c.estimate.SampleCount < minFallbackSampleCount
 }
 
 // rankAlternatives ranks the other paths to the site of u.
@@ -104,7 +111,7 @@ func (s *Selector) rankAlternatives(now mesh.Time, u *usage, flowPolicy *policy.
 
 // isExitRequired reports whether cause, a result of findCause, moves flows from current to best regardless of cost.
 func isExitRequired(cause mesh.Reason, current, best *candidate) bool {
-	return cause == mesh.ReasonPolicyChange || cause != mesh.ReasonLowerCost && best.tier < current.tier
+	return cause == mesh.ReasonPolicyChange || (cause == mesh.ReasonDrain || cause == mesh.ReasonSLABreach) && best.tier < current.tier
 }
 
 // findCause returns why flows of flowPolicy must leave current, or mesh.ReasonLowerCost if they need not.
@@ -116,40 +123,30 @@ func findCause(current *candidate, flowPolicy *policy.Policy) mesh.Reason {
 		return mesh.ReasonDrain
 	case !flowPolicy.SLA.IsMetBy(&current.estimate.LowerBound):
 		return mesh.ReasonSLABreach
+	case isCongested(current.estimate, flowPolicy):
+		return mesh.ReasonCongestion
 	}
 	return mesh.ReasonLowerCost
 }
 
-// computeExitProbability returns the probability that a flow which must leave the path of u does so in this tick.
-// Critical flows leave at once. The others leave at uniformly distributed times, so that the queue feedback can direct them.
-func (s *Selector) computeExitProbability(now mesh.Time, elapsed time.Duration, u *usage, flowPolicy *policy.Policy) float64 {
-	remaining := time.Duration(flowPolicy.Priority-policy.LowestCriticalPriority) * exitStep
-	if u.breachTime != 0 {
-		remaining -= now.Sub(u.breachTime)
-	}
-	if s.strategy == StrategyConventional || remaining <= elapsed {
-		return 1
-	}
-	return float64(elapsed) / float64(remaining)
-}
-
-// reviewPlacement returns the reason and the probability of an optional move from current to best.
-func (s *Selector) reviewPlacement(current, best *candidate, flowPolicy *policy.Policy, isBreached bool) (mesh.Reason, float64) {
+// computeDriftProbability returns the probability, per review, that a flow moves from current to best only to save cost.
+func (s *Selector) computeDriftProbability(current, best *candidate, flowPolicy *policy.Policy, cause mesh.Reason) float64 {
+	isBreached := cause == mesh.ReasonSLABreach
 	switch {
 	case best.tier > current.tier || best.tier != tierWithinSLA && !isBreached:
 	case s.strategy == StrategyConventional:
 		if best.isCheaperBy(current, hysteresisShare) {
-			return mesh.ReasonLowerCost, 1
+			return 1
 		}
-	case isCongested(current.estimate, flowPolicy) && best.estimate.QueueDelayMs < current.estimate.QueueDelayMs/2 && !isFallback(best.monitor):
-		return mesh.ReasonCongestion, yieldProbability
 	case best.estimate.QueueDelayMs > current.estimate.QueueDelayMs:
-	case isBreached && best.isCheaperBy(current, hysteresisShare),
-		isFallback(current.monitor) && !isFallback(best.monitor) && best.cost < current.cost,
-		isMuchCheaper(best, current, flowPolicy):
-		return mesh.ReasonLowerCost, driftProbability
+	case isBreached:
+		if best.isCheaperBy(current, hysteresisShare) {
+			return breachedDriftProbability
+		}
+	case isFallback(current.monitor) && !isFallback(best.monitor) && best.cost < current.cost, isMuchCheaper(best, current, flowPolicy):
+		return driftProbability
 	}
-	return mesh.ReasonLowerCost, 0
+	return 0
 }
 
 // isMuchCheaper compares best with the cost that current has at the lower bound of its loss, so that sampling noise moves no flow.
@@ -159,9 +156,4 @@ func isMuchCheaper(best, current *candidate, flowPolicy *policy.Policy) bool {
 	metrics.LossStddevPercent = min(metrics.LossStddevPercent, metrics.LossPercent)
 	optimistic := candidate{cost: flowPolicy.Cost(&metrics)}
 	return best.isCheaperBy(&optimistic, driftShare) && optimistic.cost-best.cost > minDriftSaving
-}
-
-// isCongested reports whether the path's queue has grown so much that flows of flowPolicy should yield.
-func isCongested(estimate *linkstate.Estimate, flowPolicy *policy.Policy) bool {
-	return !flowPolicy.IsCritical() && estimate.QueueDelayMs > congestionDelayMs*float64(1+policy.LowestPriority-flowPolicy.Priority)
 }

@@ -13,6 +13,10 @@ const (
 	MessageProbe = MessageType(ProtocolProbe) + iota
 	// MessageProbeRequest is a probe that the receiver answers immediately.
 	MessageProbeRequest
+	// MessageSilenceQuery asks whether a path, other than the one that carries the query, has been silent.
+	MessageSilenceQuery
+	// MessageSilenceConfirmation repeats a MessageSilenceQuery if the answer is yes.
+	MessageSilenceConfirmation
 )
 
 // Timestamp is the low 24 bits of a clock reading in units of 16.384 µs. It wraps after 275 s.
