@@ -13,7 +13,7 @@ import (
 type Estimate struct {
 	// Metrics is the best estimate. It ranks paths.
 	Metrics policy.Metrics
-	// LowerBound holds lower confidence bounds of latency, jitter and loss. If they break an SLA, the path does.
+	// LowerBound holds lower confidence bounds. If they break an SLA, the path does.
 	LowerBound policy.Metrics
 	// Latest holds the latency, jitter and loss of the newest few samples. If they break an SLA, more samples are needed.
 	Latest policy.Metrics
@@ -51,9 +51,19 @@ func (d *Database) EstimatePath(now mesh.Time, monitor *probe.Monitor) *Estimate
 		local.trunkLoss = lossAssessment{}
 		estimate.addFindings(now, &local)
 		estimate.addFindings(now, &state.received)
+		estimate.completeLowerBound()
 	}
 	state.estimateExpiryTime, state.estimateGeneration = estimate.OldestTime.Add(probe.WindowDuration), d.generation
 	return estimate
+}
+
+// completeLowerBound derives the bounds of the fluctuation variables from those of jitter and loss, which one outlier does not raise.
+func (e *Estimate) completeLowerBound() {
+	bound := &e.LowerBound
+	bound.LatencyStddevMs = min(e.Metrics.LatencyStddevMs, bound.JitterMs)
+	bound.LatencyMaxMs = min(e.Metrics.LatencyMaxMs, bound.LatencyMs+2*bound.LatencyStddevMs)
+	bound.LossStddevPercent = min(e.Metrics.LossStddevPercent, bound.LossPercent)
+	bound.RelayCount, bound.MeteredCount = e.Metrics.RelayCount, e.Metrics.MeteredCount
 }
 
 // recentLossSpan is the trailing period in which a path's loss is tested besides the whole window.

@@ -64,7 +64,7 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	countsLoss := monitor.state == StateAlive && monitor.inbound.arrivalTime >= p.resumeTime
 	isNewest := monitor.inbound.recordProbe(arrivalTime, &probe, countsLoss)
 	if monitor.inbound.missing != 0 && monitor.inbound.settleTime == mesh.Never {
-		monitor.inbound.settleTime = arrivalTime.Add(max(spikeTolerance-schedulingMargin, monitor.delayMargin(now)))
+		monitor.inbound.settleTime = arrivalTime.Add(max(spikeTolerance, monitor.delayMargin(now)))
 	}
 	p.recordUplinkArrival(path.Local, arrivalTime)
 

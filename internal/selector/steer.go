@@ -149,11 +149,8 @@ func (s *Selector) computeDriftProbability(current, best *candidate, flowPolicy 
 	return 0
 }
 
-// isMuchCheaper compares best with the cost that current has at the lower bound of its loss, so that sampling noise moves no flow.
+// isMuchCheaper compares best with the lower bound of the cost of current, so that sampling noise moves no flow.
 func isMuchCheaper(best, current *candidate, flowPolicy *policy.Policy) bool {
-	metrics := current.estimate.Metrics
-	metrics.LossPercent = current.estimate.LowerBound.LossPercent
-	metrics.LossStddevPercent = min(metrics.LossStddevPercent, metrics.LossPercent)
-	optimistic := candidate{cost: flowPolicy.Cost(&metrics)}
+	optimistic := candidate{cost: flowPolicy.Cost(&current.estimate.LowerBound)}
 	return best.isCheaperBy(&optimistic, driftShare) && optimistic.cost-best.cost > minDriftSaving
 }
