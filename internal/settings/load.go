@@ -106,10 +106,8 @@ func (s *Settings) setTickInterval(interval *units.Duration) error {
 	if interval == nil {
 		return nil
 	}
-	if s.TickInterval = time.Duration(*interval); s.TickInterval < minTickInterval || s.TickInterval > maxTickInterval {
-		return yamlfile.Errorf("tick_interval", "%v is out of range, expected %v to %v", s.TickInterval, minTickInterval, maxTickInterval)
-	}
-	return nil
+	s.TickInterval = interval.Duration()
+	return yamlfile.PrefixPath("tick_interval", CheckTickInterval(s.TickInterval))
 }
 
 func (s *Settings) setLogFormat(format string) error {
