@@ -1,7 +1,8 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build demo test lint generate clean
+.PHONY: build demo test lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -16,6 +17,9 @@ test:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+
+package:
+	NFPM="$(NFPM)" packaging/build.sh
 
 generate:
 	$(BUF) generate

@@ -14,8 +14,9 @@ const (
 	// failureProbeCount unanswered requests are necessary for StateFailed. A path that
 	// delivers half of its round trips loses that many in a row once in a million trains.
 	failureProbeCount = 20
-	// trainInterval separates the requests of a train after those for StateDown.
-	trainInterval = 20 * time.Millisecond
+	// The requests after those for StateDown leave in groups of trainGroupSize, trainInterval apart.
+	trainGroupSize = 4
+	trainInterval  = 70 * time.Millisecond
 
 	// spikeTolerance is the sudden rise in one-way delay that causes no verdict.
 	spikeTolerance = 115 * time.Millisecond
@@ -25,7 +26,7 @@ const (
 	// conventionalMissCount missed probes start a check if Options.Conventional is set.
 	conventionalMissCount = 3
 	// checkGranularity is the minimum interval between two passes over the active checks.
-	checkGranularity = 2 * time.Millisecond
+	checkGranularity = 5 * time.Millisecond
 	// minCheckInterval limits how often the same path is checked on demand.
 	minCheckInterval = 250 * time.Millisecond
 )
@@ -41,6 +42,7 @@ type check struct {
 	probeCount       int
 	downCount        int       // the number of requests for StateDown
 	nextQueryTime    mesh.Time // see querySilence
+	isSuspicion      bool      // a missed probe started the check
 	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
 }
 
@@ -117,8 +119,8 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 		return missTime
 	}
 	monitor.overdueTime = mesh.Never
-	if monitor.state == StateAlive {
-		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance(now, monitor))})
+	if monitor.state == StateAlive && (monitor.CarriesFlows() || p.HasSpareBudget()) {
+		p.startCheck(now, monitor, check{isSuspicion: true, evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance(now, monitor))})
 		p.suspectUplink(now, monitor)
 	}
 	return mesh.Never
@@ -129,14 +131,15 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 	monitor.check.silenceTime = 0
 	if monitor.state != StateAlive {
 		// The path may be back. One request proves it sooner than the schedule would.
-		if now.Sub(monitor.lastSendTime) >= minCheckInterval && monitor.rate(now) != RateNone {
+		if now.Sub(monitor.lastSendTime) >= minCheckInterval && monitor.rate(now) != RateNone && p.HasSpareBudget() {
 			p.sendRequest(now, monitor)
 		}
 		return
 	}
 	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance(now, monitor)
-	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) {
-		p.startCheck(now, monitor, check{evidenceTime: monitor.unacknowledgedTime})
+	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) &&
+		(monitor.CarriesFlows() || p.HasSpareBudget()) {
+		p.startCheck(now, monitor, check{isSuspicion: true, evidenceTime: monitor.unacknowledgedTime})
 		p.suspectUplink(now, monitor)
 	}
 }
@@ -151,6 +154,9 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 	}
 	// A round trip that began before the suspicion does not refute it.
 	if monitor.IsChecking() && (latestSendTime > monitor.check.evidenceTime || monitor.proofTime == 0) {
+		if monitor.check.isSuspicion {
+			p.budget.falseSuspicions += p.budget.pathShare
+		}
 		monitor.check = check{}
 		p.options.OnCheckPassed()
 	}
@@ -226,8 +232,12 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		switch {
 		case c.probeCount == c.downCount, c.probeCount == 1 && !isEager:
 			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout))
-		case c.probeCount > c.downCount:
+		case c.probeCount > c.downCount && c.probeCount%trainGroupSize == 0:
 			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
+		}
+		if p.budget.requests >= requestBurst {
+			c.nextProbeTime = max(c.nextProbeTime, p.tickTime.Add(p.options.TickInterval))
+			return
 		}
 		if now < c.nextProbeTime {
 			return

@@ -50,7 +50,7 @@ func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) mesh.DataCounters {
 		monitor.recordDataLoss(now, LossSample{Inbound: data.recordReading(now, p.readDataCounters(monitor.Path))})
 	}
 	if monitor.isStreaming(now) {
-		p.BoostRate(now, monitor, RateIntense, dataIdleTimeout)
+		p.advanceSchedule(monitor, RateIntense)
 		p.watchMonitor(now, monitor)
 	}
 	return data.settled

@@ -34,6 +34,9 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 	if !p.options.Sender.Send(now, monitor.Path, urgency, p.buffer) {
 		return
 	}
+	if isRequest {
+		p.budget.requests += p.budget.pathShare
+	}
 	monitor.sequenceNumber++
 	monitor.lastSendTime = now
 	if monitor.unacknowledgedTime == 0 {

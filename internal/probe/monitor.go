@@ -42,7 +42,8 @@ type Monitor struct {
 	Delay    Window[DelaySample]
 	Loss     Window[LossSample]
 
-	index        int // in Prober.monitors
+	budget       *budget // the prober's
+	index        int     // in Prober.monitors
 	nextSendTime mesh.Time
 	overdueTime  mesh.Time // when the peer's next probe counts as missed; mesh.Never if it announced none
 	inbound      inboundState
@@ -82,7 +83,7 @@ func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{
-		Path: path, Attributes: attributes, Peer: peer, index: len(p.monitors),
+		Path: path, Attributes: attributes, Peer: peer, budget: &p.budget, index: len(p.monitors),
 		nextSendTime: p.drawSendTime(RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.Observer = p.options.NewObserver(monitor)
@@ -126,16 +127,16 @@ func (m *Monitor) Timeout(now mesh.Time) time.Duration {
 
 // delayMargin returns by how much a packet may be later than the previous one without being overdue.
 func (m *Monitor) delayMargin(now mesh.Time) time.Duration {
-	entries := m.Delay.Entries(now)
+	margin, entries := schedulingMargin+m.budget.getMargin(), m.Delay.Entries(now)
 	if len(entries) < timeoutSampleCount/2 {
-		return schedulingMargin + m.roundTrip/2
+		return margin + m.roundTrip/2
 	}
 	entries = entries[max(0, len(entries)-timeoutSampleCount):]
 	lowest, highest := entries[0].Sample.RoundTripMs, entries[0].Sample.RoundTripMs
 	for _, entry := range entries[1:] {
 		lowest, highest = min(lowest, entry.Sample.RoundTripMs), max(highest, entry.Sample.RoundTripMs)
 	}
-	return schedulingMargin + FromMilliseconds(highest-lowest)
+	return margin + FromMilliseconds(highest-lowest)
 }
 
 func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {

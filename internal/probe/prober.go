@@ -66,6 +66,7 @@ type Prober struct {
 	status    wire.UplinkStatus
 
 	watchedMonitors []*Monitor // those that cannot wait for a tick: they are being checked, or streaming
+	budget          budget
 	checkDeadline   mesh.Time
 
 	tickTime         mesh.Time // the scheduled time of the latest tick
@@ -117,6 +118,7 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 
 // Tick sends the scheduled probes and looks for overdue ones. tickTime is the scheduled time of this tick.
 func (p *Prober) Tick(now, tickTime mesh.Time) {
+	p.budget.refill(tickTime.Sub(p.tickTime), len(p.monitors))
 	p.tickTime = tickTime
 	hasRemovals := false
 	for index, dueTime := range p.dueTimes {

@@ -52,9 +52,9 @@ func (p *Prober) SetFlowRate(monitor *Monitor, rate Rate) {
 	p.advanceSchedule(monitor, rate)
 }
 
-// BoostRate probes the path at rate or faster for duration. It does not replace an active boost of a higher rate.
+// BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace an active boost of a higher rate.
 func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
-	if now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
+	if !p.HasSpareBudget() || now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
 		return
 	}
 	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration)
@@ -63,7 +63,8 @@ func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration 
 
 // Expedite sends an additional probe now, so that the peer gets a changed report without delay.
 func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
-	if monitor.state == StateAlive && monitor.rate(now) >= RateNormal {
+	if monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst {
+		p.budget.reports += p.budget.pathShare
 		p.sendProbe(now, monitor, mesh.Routine, false)
 	}
 }
@@ -79,6 +80,9 @@ func (m *Monitor) localRate(now mesh.Time) Rate {
 	if now < m.demand.boostEndTime {
 		rate = max(rate, m.demand.boostRate)
 	}
+	if m.isStreaming(now) {
+		return RateIntense
+	}
 	if rate < RateNormal && m.MeteredCount == 0 && !m.Path.IsRelayed() && now < m.Peer.activeUntil {
 		return RateNormal
 	}
@@ -91,7 +95,7 @@ func (m *Monitor) rate(now mesh.Time) Rate {
 	if now.Sub(m.inbound.arrivalTime) < WindowDuration {
 		rate = max(rate, m.demand.peerRate)
 	}
-	if m.state != StateAlive && rate != RateNone && !m.isInUse() {
+	if m.state != StateAlive && rate != RateNone && (!m.isInUse() || m.state == StateFailed) {
 		return RateNormal
 	}
 	return rate
@@ -126,12 +130,13 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	} else {
 		monitor.nextSendTime = p.tickTime.Add(time.Duration(p.countTicks(rate)) * p.options.TickInterval)
 	}
+	if now < monitor.demand.boostEndTime {
+		p.budget.requests += p.budget.pathShare
+	}
 	switch {
-	case rate != RateNone && monitor.state != StateAlive:
-		p.sendRequest(now, monitor)
 	case rate != RateNone || monitor.outbound.rate != RateNone: // the last probe announces that none follows
 		p.sendProbe(now, monitor, mesh.Routine, false)
-		if requested := monitor.localRate(now); requested != RateNone && !monitor.IsChecking() {
+		if requested := monitor.localRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.IsChecking() {
 			// The peer adopts the requested rate at its next tick, whatever it has announced.
 			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + probeIntervals[requested]
 			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance(now, monitor)+schedulingMargin))

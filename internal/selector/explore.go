@@ -82,7 +82,8 @@ func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *polic
 		if e.isBlocked = isBlocked; isBlocked {
 			interval = min(interval, maxBlockedRoundInterval)
 		}
-		if now.Sub(e.lastRoundTime) >= interval {
+		isUrgent := isBlocked && now.Sub(e.startTime) < siteSearchTimeout
+		if now.Sub(e.lastRoundTime) >= interval && (isUrgent || s.prober.HasSpareBudget()) {
 			e.lastRoundTime = now
 			s.runRound(now, site, e)
 		}

@@ -1,0 +1,48 @@
+package probe
+
+import (
+	"time"
+)
+
+// Late packets cause checks, and checks cost CPU and bandwidth, which makes packets later. Without
+// a limit, an overloaded host or link would stay overloaded by that alone. So probes beyond the
+// schedule draw on a budget, and false suspicions lengthen the timeouts. Both scale with the path count.
+const (
+	// minBudgetPathCount is the path count that a gateway with fewer paths is budgeted for.
+	minBudgetPathCount = 100
+	// The requests per path that may be sent at once, and per second in the long run.
+	requestBurst, requestRate = 6, 0.2
+	// The same for expedited reports.
+	reportBurst, reportRate = 8, 0.1
+
+	// False suspicions are forgotten at suspicionDecayRate per path and second. Beyond
+	// toleratedSuspicions per path, they add up to maxSuspicionMargin to every timeout.
+	suspicionDecayRate  = 0.04
+	toleratedSuspicions = 0.08
+	maxSuspicions       = 0.3
+	maxSuspicionMargin  = 300 * time.Millisecond
+)
+
+// budget holds levels per path. The zero value is a full budget.
+type budget struct {
+	pathShare                          float64 // the level that one event adds
+	requests, reports, falseSuspicions float64
+}
+
+// refill lowers the levels for the elapsed time.
+func (b *budget) refill(elapsed time.Duration, pathCount int) {
+	seconds := elapsed.Seconds()
+	b.pathShare = 1 / float64(max(pathCount, minBudgetPathCount))
+	b.requests = max(0, b.requests-requestRate*seconds)
+	b.reports = max(0, b.reports-reportRate*seconds)
+	b.falseSuspicions = max(0, min(b.falseSuspicions, maxSuspicions)-suspicionDecayRate*seconds)
+}
+
+// getMargin returns by how much the recent false suspicions lengthen timeouts.
+func (b *budget) getMargin() time.Duration {
+	excess := min(max(0, b.falseSuspicions-toleratedSuspicions)/(maxSuspicions-toleratedSuspicions), 1)
+	return time.Duration(excess * float64(maxSuspicionMargin))
+}
+
+// HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
+func (p *Prober) HasSpareBudget() bool { return p.budget.requests < requestBurst/2 }
