@@ -25,23 +25,25 @@ func (c *checker) checkFailedLink(flow *history.FlowLog) {
 	if onset+maxDetectionTime > window.Start {
 		return
 	}
-	// An isolated gateway takes the default path unchecked, and needs as long to detect a repair as a failure.
+	hubs := slices.Concat(c.model.Relays, c.model.Topology.Replicas)
 	if placement.Reason == mesh.ReasonDefaultPath {
-		window.Start -= maxDetectionTime
+		// A gateway that hears nobody takes the default path unchecked (P4). It probes
+		// relays but not replicas, and needs as long to detect a repair as a failure.
+		hubs, window.Start = c.model.Relays, window.Start-maxDetectionTime
 	}
-	if contact, isConnected := c.findContact(flow.Source, window); isConnected {
+	if contact, isConnected := c.findContact(flow.Source, hubs, window); isConnected {
 		c.addFlowViolation(&c.FailedLink, placement.Time, flow.Source, flow, fmt.Sprintf(
 			"placed with reason %v on [%s], which has delivered no round trip since %v, although the gateway could reach %s",
 			placement.Reason, c.model.FormatPath(flow.Source, placement.Path), max(onset, 0), c.model.Topology.Site(contact).Name))
 	}
 }
 
-// findContact reports whether, at every time in interval, site could reach a relay, a replica or
+// findContact reports whether, at every time in interval, site could reach one of hubs or
 // a site that it had heard within mesh.MaxMeasurementAge. contact is one of those at the end of interval.
-func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
+func (c *checker) findContact(site mesh.SiteID, hubs []mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
 	for part := range c.model.SplitByEpoch(interval) {
 		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.End})
-		candidates, snapshot := slices.Concat(c.model.Relays, c.model.Topology.Replicas, senders), c.model.GetUnloadedSnapshot(part.Start)
+		candidates, snapshot := slices.Concat(hubs, senders), c.model.GetUnloadedSnapshot(part.Start)
 		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool { return candidate != site && snapshot.CanReach(site, candidate) })
 		if index < 0 {
 			return 0, false

@@ -55,11 +55,11 @@ func (r *Report) Passed() bool { return r.Err() == nil }
 
 // Err returns why the run did not pass, or nil if it did.
 func (r *Report) Err() error {
-	if count := r.Promises.CountViolations(); count > 0 {
-		return fmt.Errorf("the count of promise violations is %d, expected 0", count)
-	}
 	if !r.Valid {
 		return fmt.Errorf("the run is not valid: %s", strings.Join(r.InvalidReasons, "; "))
+	}
+	if count := r.Promises.CountViolations(); count > 0 {
+		return fmt.Errorf("the count of promise violations is %d, expected 0", count)
 	}
 	return nil
 }
