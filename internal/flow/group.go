@@ -62,6 +62,13 @@ func (g *Group) Movable(now mesh.Time) iter.Seq[*Flow] {
 	}
 }
 
+func (g *Group) hasMovableFlow(now mesh.Time) bool {
+	for range g.Movable(now) {
+		return true
+	}
+	return false
+}
+
 // getGroup returns the group with key. A new group is registered when its first flow joins.
 func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
 	group := t.groups[key]

@@ -21,14 +21,15 @@ const (
 
 // groupMove is the remainder of a MoveGroup call.
 type groupMove struct {
-	decision Decision
-	cursor   int // the flows at lower indexes remain
+	decision       Decision
+	overridesDwell bool
+	cursor         int // the flows at lower indexes remain
 }
 
 // Move applies decision to an owned flow and reports whether the flow changed paths.
 // It refuses within the dwell time unless the reason is ReasonPathFailed.
 func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
-	if flow.group == nil || !isPathChange(flow.group, decision) || !flow.mayMove(now, decision.Reason) {
+	if flow.group == nil || !isPathChange(flow.group, decision) || (now < flow.dwellEnd && decision.Reason != mesh.ReasonPathFailed) {
 		return false
 	}
 	stampedDecision := t.stampDecision(now, decision)
@@ -40,11 +41,20 @@ func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
 // following calls of Advance continue it, critical policies first. Another call replaces
 // the decision. If the decision becomes stale, the move stops and IsMoving becomes false.
 func (t *Table) MoveGroup(now mesh.Time, group *Group, decision mesh.Decision) {
-	if group.Len() == 0 || !isPathChange(group, decision) {
+	t.startGroupMove(now, group, decision, decision.Reason == mesh.ReasonPathFailed)
+}
+
+// MoveMovable is MoveGroup restricted to the flows whose dwell time has expired, whatever the reason.
+func (t *Table) MoveMovable(now mesh.Time, group *Group, decision mesh.Decision) {
+	t.startGroupMove(now, group, decision, false)
+}
+
+func (t *Table) startGroupMove(now mesh.Time, group *Group, decision mesh.Decision, overridesDwell bool) {
+	if group.Len() == 0 || !isPathChange(group, decision) || (!overridesDwell && !group.hasMovableFlow(now)) {
 		return
 	}
 	wasQueued := group.IsMoving()
-	group.move = &groupMove{decision: t.stampDecision(now, decision), cursor: group.Len()}
+	group.move = &groupMove{decision: t.stampDecision(now, decision), overridesDwell: overridesDwell, cursor: group.Len()}
 	if group.Policy.IsCritical() || len(t.criticalMoves) == 0 {
 		t.continueGroupMove(now, group)
 	}
@@ -59,10 +69,6 @@ func (t *Table) MoveGroup(now mesh.Time, group *Group, decision mesh.Decision) {
 
 func isPathChange(group *Group, decision mesh.Decision) bool {
 	return decision.Path.Site != 0 && decision.Path != group.Path
-}
-
-func (f *Flow) mayMove(now mesh.Time, reason mesh.Reason) bool {
-	return reason == mesh.ReasonPathFailed || now >= f.dwellEnd
 }
 
 // continueGroupMoves spends the rest of this wake-up's budget and then renews it.
@@ -107,7 +113,7 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 			prefetchFlows(group.flows[max(move.cursor-prefetchLength, 0):move.cursor])
 		}
 		move.cursor--
-		if flow := group.flows[move.cursor]; flow.mayMove(now, decision.Reason) {
+		if flow := group.flows[move.cursor]; move.overridesDwell || now >= flow.dwellEnd {
 			t.moveFlow(now, flow, target, &decision)
 		}
 	}

@@ -70,6 +70,8 @@ func TestMovableSkipsDwellingFlows(t *testing.T) {
 	for flow := range group.Movable(network.now) {
 		expectEqual(t, "move of a movable flow", owner.moveID(flow.ID(), newPath(remote.id, 2), mesh.ReasonSLABreach), true)
 	}
+	owner.openFlow(owner.newRequest(remote))
+	owner.MoveMovable(network.now, group, mesh.Decision{Path: newPath(remote.id, 2), Reason: mesh.ReasonPathFailed})
 	expectEqual(t, "remaining flows", group.Len(), 1)
 	network.runFor(dwellTime + time.Second)
 	expectEqual(t, "movable flows after the dwell time", len(slices.Collect(group.Movable(network.now))), 1)
