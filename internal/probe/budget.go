@@ -2,6 +2,8 @@ package probe
 
 import (
 	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // Late packets cause checks, and checks cost CPU and bandwidth, which makes packets later. Without
@@ -44,5 +46,19 @@ func (b *budget) getMargin() time.Duration {
 	return time.Duration(excess * float64(maxSuspicionMargin))
 }
 
+// isOverloaded reports whether the timeouts have grown by more than the two ticks that a routine round trip can wait.
+// Nothing is then gained by waking either end early.
+func (p *Prober) isOverloaded() bool { return p.budget.getMargin() > 2*p.options.TickInterval }
+
+// getCheckUrgency returns the urgency of requests and their replies.
+func (p *Prober) getCheckUrgency() mesh.Urgency {
+	if p.isOverloaded() {
+		return mesh.Routine
+	}
+	return mesh.Urgent
+}
+
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
-func (p *Prober) HasSpareBudget() bool { return p.budget.requests < requestBurst/2 }
+func (p *Prober) HasSpareBudget() bool {
+	return p.budget.requests < requestBurst/2 && !p.isOverloaded()
+}

@@ -161,6 +161,9 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 		p.options.OnCheckPassed()
 	}
 	if latestSendTime > monitor.suspicionTime {
+		if monitor.state == StateDown && monitor.proofTime != 0 && now.Sub(monitor.suspicionTime) < 2*stepTolerance && !monitor.isInUse() {
+			p.budget.falseSuspicions += p.budget.pathShare // the check of an idle path ends at its verdict
+		}
 		p.setState(now, monitor, StateAlive)
 	}
 	monitor.proofTime = echoTime

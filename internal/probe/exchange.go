@@ -11,7 +11,7 @@ import (
 const maxReplyDelay = time.Second
 
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
-	p.sendProbe(now, monitor, mesh.Urgent, true)
+	p.sendProbe(now, monitor, p.getCheckUrgency(), true)
 }
 
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
@@ -93,7 +93,7 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	if now.Sub(arrivalTime) < maxReplyDelay {
 		p.reviewAcknowledgement(now, arrivalTime, monitor)
 		if probe.IsRequest {
-			p.sendProbe(now, monitor, mesh.Urgent, false)
+			p.sendProbe(now, monitor, p.getCheckUrgency(), false)
 		}
 	}
 }

@@ -169,6 +169,9 @@ func (p *Prober) Advance(now mesh.Time) {
 		return !monitor.isListed
 	})
 	p.checkDeadline = max(deadline, now.Add(checkGranularity))
+	if p.isOverloaded() {
+		p.checkDeadline = max(deadline, p.tickTime.Add(p.options.TickInterval))
+	}
 }
 
 // NextDeadline returns when Advance next has work.
@@ -178,6 +181,7 @@ func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
 // while and may have missed packets. Call it before the queued packets are handled.
 func (p *Prober) HandleStall(now mesh.Time) {
 	p.resumeTime = now
+	p.budget.falseSuspicions += toleratedSuspicions / 2
 	for index := range p.uplinks {
 		p.uplinks[index].check = uplinkCheck{}
 	}
@@ -187,10 +191,7 @@ func (p *Prober) HandleStall(now mesh.Time) {
 		if monitor.state == StateFailed {
 			p.setState(now, monitor, StateDown)
 		}
-		if monitor.IsChecking() || monitor.isInUse() {
-			monitor.check = check{}
-			p.Check(now, monitor)
-		}
+		monitor.check = check{} // the selector or the next miss starts another
 	}
 }
 
