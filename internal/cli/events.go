@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"context"
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -29,7 +32,7 @@ func (o *globalOptions) printEvents(command *cobra.Command, follow bool) error {
 	request := &pathmeshv1.ListEventsRequest{Wait: follow}
 	for {
 		response, err := statusClient.ListEvents(command.Context(), request)
-		if follow && command.Context().Err() != nil {
+		if follow && errors.Is(command.Context().Err(), context.Canceled) {
 			return nil
 		}
 		if err != nil {

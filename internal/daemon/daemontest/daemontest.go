@@ -101,13 +101,11 @@ func (g *Gateway) Start() {
 	g.tb.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
 	results := make(chan error, 2) // nil once started, then the result of Run
-	reportStart := func() error {
+	options := daemon.Options{Settings: g.Settings, LogOutput: g.tb.Output(), OnStarted: func() error {
 		results <- nil
 		return nil
-	}
-	go func() {
-		results <- daemon.Run(ctx, daemon.Options{Settings: g.Settings, LogOutput: g.tb.Output(), OnStarted: reportStart})
-	}()
+	}}
+	go func() { results <- daemon.Run(ctx, options) }()
 	if err := <-results; err != nil {
 		cancel()
 		g.tb.Fatalf("start %s: %v", g.Site.Name, err)
