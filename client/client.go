@@ -2,6 +2,9 @@
 package client
 
 import (
+	"context"
+	"time"
+
 	"connectrpc.com/connect"
 
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
@@ -9,6 +12,9 @@ import (
 
 // baseURL only fills the request's authority: every connection goes to the Unix socket.
 const baseURL = "http://localhost"
+
+// DefaultTimeout limits a unary call whose context has no deadline.
+const DefaultTimeout = 30 * time.Second
 
 // Client is a client of one gateway. It is safe for concurrent use.
 type Client struct {
@@ -23,13 +29,27 @@ type Client struct {
 // on the first call, and again on the first call after the gateway restarts.
 func New(socketPath string) *Client {
 	httpClient := newSocketClient(socketPath)
-	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
+	options := connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), // Removes gzip.
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(applyDefaultTimeout)),
+	)
 	return &Client{
-		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, withoutGzip),
-		Config: pathmeshv1connect.NewConfigServiceClient(httpClient, baseURL, withoutGzip),
-		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, withoutGzip),
+		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, options),
+		Config: pathmeshv1connect.NewConfigServiceClient(httpClient, baseURL, options),
+		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, options),
 
 		httpClient: httpClient,
+	}
+}
+
+func applyDefaultTimeout(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if _, hasDeadline := ctx.Deadline(); hasDeadline {
+			return call(ctx, request)
+		}
+		ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+		defer cancel()
+		return call(ctx, request)
 	}
 }
 

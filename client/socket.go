@@ -28,10 +28,12 @@ func newSocketClient(socketPath string) *socketClient {
 }
 
 func (c *socketClient) Do(request *http.Request) (*http.Response, error) {
-	if strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") {
-		return c.streamTransport.RoundTrip(request)
+	if !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+") {
+		return c.unaryTransport.RoundTrip(request)
 	}
-	return c.unaryTransport.RoundTrip(request)
+	// The HTTP/2 transport ignores cancellation while it waits for more of the request body.
+	context.AfterFunc(request.Context(), func() { _ = request.Body.Close() })
+	return c.streamTransport.RoundTrip(request)
 }
 
 func (c *socketClient) closeIdleConnections() {

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,7 +34,12 @@ func startProcessMesh(b *testing.B) *daemontest.Gateway {
 		if err := process.Start(); err != nil {
 			b.Fatal(err)
 		}
-		b.Cleanup(func() { _ = process.Wait() })
+		b.Cleanup(func() {
+			_ = process.Wait() // The end of b.Context kills the process.
+			if usage, ok := process.ProcessState.SysUsage().(*syscall.Rusage); ok && gateway == gateways[2] {
+				b.Logf("peak resident memory: %d MB", usage.Maxrss*1024/1e6)
+			}
+		})
 	}
 	daemontest.WaitUntil(b, "site-3 reaches site-1", func() bool {
 		response, _ := gateways[2].Client.Flows.OpenFlow(b.Context(), newTupleRequest(-1))

@@ -117,6 +117,21 @@ func TestStreamClaimsRestoredFlowAndSeesItFailOver(t *testing.T) {
 	}
 }
 
+func TestClosingIdleStreamUnblocksReceive(t *testing.T) {
+	t.Parallel()
+	gateway := daemontest.NewMesh(t, 5)[2]
+	gateway.Start()
+	stream := openRecordedStream(t, gateway)
+	_, err := stream.Receive()
+	time.AfterFunc(50*time.Millisecond, stream.Close)
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	if connect.CodeOf(err) != connect.CodeCanceled {
+		t.Errorf("error %v, expected canceled", err)
+	}
+}
+
 func TestStreamRejectsOversizedBatch(t *testing.T) {
 	t.Parallel()
 	gateway := daemontest.NewMesh(t, 5)[2]
