@@ -23,6 +23,9 @@ const (
 	// pacedFlowRate is the flow rate below which the exit period shrinks in proportion.
 	pacedFlowRate = 128 * units.Kbit
 
+	// minBulkMoveCount is the group size from which flows that all leave at once share one decision.
+	minBulkMoveCount = 8
+
 	// congestionDelayMs is the queue growth at which the lowest priority yields. Each higher level tolerates as much again.
 	congestionDelayMs = 10
 	// yieldRate is the share of the yielding flows that leave a congested path per second.
@@ -53,6 +56,13 @@ func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, r
 	mode := spreadEvenly
 	if reason == mesh.ReasonLowerCost {
 		mode = preferLowestCost
+	}
+	if probability == 1 && group.Len() >= minBulkMoveCount {
+		target := s.choosePath(ranked.candidates, group.Policy, mode)
+		if isHeld = !admits(target, group.Policy, reason); !isHeld {
+			s.table.MoveMovable(now, group, target.decide(now, reason, ranked.oldestTime))
+		}
+		return isHeld
 	}
 	for movable := range group.Movable(now) {
 		s.moveBudget--

@@ -30,6 +30,7 @@ const PeerIdleTimeout = 5 * time.Minute
 type FlowTable interface {
 	Move(now mesh.Time, flow *flow.Flow, decision mesh.Decision) bool
 	MoveGroup(now mesh.Time, group *flow.Group, decision mesh.Decision)
+	MoveMovable(now mesh.Time, group *flow.Group, decision mesh.Decision)
 	RetryPending(now mesh.Time)
 }
 

@@ -55,7 +55,7 @@ func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 	}
 	s.groups = append(s.groups[:0], u.groups...)
 	for _, group := range s.groups {
-		if s.moveBudget > 0 {
+		if s.moveBudget > 0 && !group.IsMoving() {
 			s.steerGroup(now, u, group, isReviewDue)
 		}
 	}
