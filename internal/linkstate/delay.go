@@ -16,6 +16,8 @@ const (
 	minJitterSampleCount = 8
 	// maxTrendSampleCount is the longest run that is tested.
 	maxTrendSampleCount = 32
+	// outlierFactor times the jitter is the most by which noise raises one round trip.
+	outlierFactor = 4.5
 	// geometricMeanFactor converts the geometric mean of half-normal values to their mean.
 	geometricMeanFactor = 1.35
 )
@@ -64,13 +66,12 @@ func (e *Estimate) addDelayTrends(entries []delayEntry) {
 	if lastIndex < 0 {
 		return
 	}
-	noiseMs := 1.5 * e.Metrics.JitterMs
-	e.Latest.LatencyMs = float64(entries[lastIndex].Sample.RoundTripMs) - noiseMs
+	e.Latest.LatencyMs = float64(entries[lastIndex].Sample.RoundTripMs)
 	e.addLatencyTrend(entries)
 	for direction := range 2 {
 		e.addJitterTrend(entries, direction)
 	}
-	e.Metrics.LatencyMs = max(e.Metrics.LatencyMs, e.LowerBound.LatencyMs, e.Latest.LatencyMs-2*noiseMs)
+	e.Metrics.LatencyMs = max(e.Metrics.LatencyMs, e.LowerBound.LatencyMs, e.Latest.LatencyMs-outlierFactor*e.Metrics.JitterMs)
 	e.Metrics.JitterMs = max(e.Metrics.JitterMs, e.LowerBound.JitterMs)
 }
 
@@ -106,7 +107,11 @@ func (e *Estimate) addLatencyTrend(entries []delayEntry) {
 		if getReplyTime(&entries[index]) <= latestStartTime {
 			// A few samples can agree by chance, so the window's jitter is the least deviation assumed.
 			errorMs := max(latency.stddev(), e.Metrics.JitterMs) / math.Sqrt(latency.count)
-			e.LowerBound.LatencyMs = max(e.LowerBound.LatencyMs, latency.mean()-pathBreachScore*errorMs)
+			score := singlePathScore
+			if getReplyTime(&entries[index]) <= latestStartTime.Add(-sustainedSpan) {
+				score = confirmedScore // one spike cannot dominate a run of this length
+			}
+			e.LowerBound.LatencyMs = max(e.LowerBound.LatencyMs, latency.mean()-score*errorMs)
 		}
 	}
 }

@@ -87,8 +87,8 @@ func (e *Estimate) addLoss(now mesh.Time, entries []probe.Entry[probe.LossSample
 		e.Metrics.LossPercent = max(e.Metrics.LossPercent, toPercent(float64(counts.Lost)-float64(ignoredCount), counts))
 		e.Latest.LossPercent = max(e.Latest.LossPercent, toPercent(float64(counts.Lost), counts))
 		e.LowerBound.LossPercent = max(e.LowerBound.LossPercent,
-			toPercent(boundPoissonMean(float64(counts.Lost), pathBreachScore), counts),
-			toPercent(boundPoissonMean(float64(recent.Lost), pathBreachScore), recent))
+			toPercent(boundPoissonMean(float64(counts.Lost), singlePathScore), counts),
+			toPercent(boundPoissonMean(float64(recent.Lost), singlePathScore), recent))
 	}
 	e.Metrics.LossStddevPercent = computeLossStddev(now, entries)
 }

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -33,17 +34,25 @@ func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.
 				continue
 			}
 			hasUnmeteredLeg = hasUnmeteredLeg || !isMetered
-			if estimate := d.EstimatePath(now, monitor); estimate.SampleCount == 0 {
-				isWaiting = true
-			} else {
+			if metrics, isMeasured := d.EstimateLeg(now, monitor); isMeasured {
 				report.Legs = append(report.Legs, wire.Leg{
-					RelayOut: path.Local, Remote: path.Remote,
-					LatencyMs:   uint16(min(estimate.Metrics.LatencyMs, math.MaxUint16)),
-					JitterMs:    float32(estimate.Metrics.JitterMs),
-					LossPercent: float32(estimate.Metrics.LossPercent),
+					RelayOut: path.Local, Remote: path.Remote, LatencyMs: uint16(min(metrics.LatencyMs, math.MaxUint16)),
+					JitterMs: float32(metrics.JitterMs), LossPercent: float32(metrics.LossPercent),
 				})
+			} else {
+				isWaiting = true
 			}
 		}
 	}
 	return report, len(report.Legs) > 0 || !isWaiting
+}
+
+// EstimateLeg returns the metrics by which a tunnel is considered as one leg of a relayed path. A recent outage counts as loss.
+func (d *Database) EstimateLeg(now mesh.Time, monitor *probe.Monitor) (metrics policy.Metrics, isMeasured bool) {
+	const outageLossPercent = 25
+	estimate := d.EstimatePath(now, monitor)
+	if metrics = estimate.Metrics; monitor.HadOutage(now) {
+		metrics.LossPercent = max(metrics.LossPercent, outageLossPercent)
+	}
+	return metrics, estimate.SampleCount > 0
 }

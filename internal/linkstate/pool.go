@@ -156,7 +156,7 @@ func estimateSharedLoss(members []memberLoss, direction int, sentCount uint32) w
 	}
 	return wire.LossEstimate{
 		Percent:    float32(lostCount * percentPerPacket),
-		MinPercent: float32(boundPoissonMean(lostCount, pooledBreachScore) * percentPerPacket),
+		MinPercent: float32(boundPoissonMean(lostCount, confirmedScore) * percentPerPacket),
 	}
 }
 
@@ -164,10 +164,10 @@ func estimateSharedLoss(members []memberLoss, direction int, sentCount uint32) w
 const (
 	// findingScore separates a pool's loss from backgroundLossPercent.
 	findingScore = 3.3
-	// pooledBreachScore bounds the loss of a pool that has passed findingScore.
-	pooledBreachScore = 1.3
-	// pathBreachScore bounds the loss of a single path.
-	pathBreachScore = 3.0
+	// confirmedScore bounds a value that is known not to come from one outlier.
+	confirmedScore = 1.3
+	// singlePathScore bounds a value from the few samples of one path.
+	singlePathScore = 3.0
 )
 
 // boundPoissonMean returns the lower confidence bound, at the standard normal score z,

@@ -114,8 +114,15 @@ func (m *Monitor) HasProofSince(startTime mesh.Time) bool {
 	return m.proofTime.Add(wire.TimestampResolution) > startTime // proofTime is truncated
 }
 
-// OutageEndTime returns when the path last recovered from an outage that other paths to the peer did not share.
-func (m *Monitor) OutageEndTime() mesh.Time { return m.outageEndTime }
+// HadOutage reports whether the last unanswered probe of an outage is still in the window.
+func (m *Monitor) HadOutage(now mesh.Time) bool {
+	return m.outageEndTime != 0 && now.Sub(m.outageEndTime) < WindowDuration-probeIntervals[RateNormal]
+}
+
+// HadOwnOutage is HadOutage without the outages that all paths to the peer shared, such as a restart or a partition.
+func (m *Monitor) HadOwnOutage(now mesh.Time) bool {
+	return m.HadOutage(now) && m.outageEndTime.Sub(m.Peer.reachableTime) > mesh.MaxProofAge
+}
 
 // Timeout returns the time after which the reply to a request is overdue.
 func (m *Monitor) Timeout(now mesh.Time) time.Duration {
@@ -152,8 +159,7 @@ func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {
 		if peer.aliveCount++; peer.aliveCount == 1 {
 			peer.reachableTime = now
 		}
-		// After a restart or a partition all paths to the peer return together, and none is the worse for it.
-		if monitor.proofTime != 0 && now.Sub(peer.reachableTime) > mesh.MaxProofAge {
+		if monitor.proofTime != 0 {
 			monitor.outageEndTime = now
 		}
 	}

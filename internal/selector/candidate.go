@@ -64,7 +64,7 @@ func (s *Selector) evaluatePath(now mesh.Time, monitor *probe.Monitor, flowPolic
 		if s.strategy == StrategyDefault {
 			result.cost += math.Abs(result.cost) * computeOverflowPenalty(monitor, flowPolicy)
 		}
-	case monitor.OutageEndTime() != 0 && now.Sub(monitor.OutageEndTime()) < outageMemory:
+	case monitor.HadOwnOutage(now):
 		result.tier = tierRecentOutage
 	}
 	return result
@@ -90,9 +90,6 @@ func isMarginal(estimate *linkstate.Estimate, flowPolicy *policy.Policy) bool {
 	const singleSampleError = 0.15
 	return estimate.Metrics.LatencyMs*(1+singleSampleError/float64(estimate.SampleCount)) > probe.ToMilliseconds(flowPolicy.SLA.Latency)
 }
-
-// outageMemory is how long after its recovery a path ranks below stable ones. The last unanswered probe is then still in the window.
-const outageMemory = probe.WindowDuration - mesh.MaxProofAge/2
 
 // hashRelay maps the two ends and the relay of path to a value in [0, 1).
 func hashRelay(localSite mesh.SiteID, path mesh.Path) float64 {

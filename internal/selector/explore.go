@@ -23,6 +23,8 @@ const (
 	relayIdleTimeout = 3 * time.Second
 	// maxRelaySampleCount relays besides the home relays are asked when a path in use has failed.
 	maxRelaySampleCount = 10
+	// maxRelayLossPercent is the predicted loss that makes a relayed path poor under any policy.
+	maxRelayLossPercent = 20
 )
 
 // explorationKey identifies the policies that share an exploration, because they permit the same paths.
@@ -165,7 +167,9 @@ func (s *Selector) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 		if e := s.explorations[explorationKey{report.Site, transports, true}]; e != nil {
 			e.relays = slices.DeleteFunc(e.relays, func(answer relayAnswer) bool { return answer.relay.ID == relay })
 			e.relays, s.hasNewInput = append(e.relays, relayAnswer{s.config.Site(relay), len(report.Legs) > 0}), true
-			if path, predicted, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok && (e.isBlocked || predicted < tierOutOfSLA) {
+			// The first path to answer gets a blocked flow, so a poor one is checked only after the good ones had their time.
+			acceptsPoorPath := e.isBlocked && now.Sub(e.startTime) > 2*betterPathTimeout
+			if path, predicted, ok := s.composeRelayedPath(now, relay, report, e.flowPolicy); ok && (acceptsPoorPath || predicted < tierOutOfSLA) {
 				s.checkPath(now, path)
 			}
 		}
@@ -179,7 +183,7 @@ func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report w
 		if monitor.State() != probe.StateAlive || monitor.Path.IsRelayed() || monitor.IsOverdue(now) {
 			continue
 		}
-		first := s.database.EstimatePath(now, monitor).Metrics
+		first, _ := s.database.EstimateLeg(now, monitor)
 		for _, leg := range report.Legs {
 			path := mesh.Path{
 				Site: report.Site, Relay: relay,
@@ -195,7 +199,7 @@ func (s *Selector) composeRelayedPath(now mesh.Time, relay mesh.SiteID, report w
 			metrics.LossPercent += float64(leg.LossPercent)
 			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
 			prediction := candidate{cost: flowPolicy.Cost(&metrics)}
-			if !flowPolicy.SLA.IsMetBy(&metrics) {
+			if !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent > maxRelayLossPercent {
 				prediction.tier = tierOutOfSLA
 			}
 			if !ok || prediction.isBetterThan(&bestPrediction) {

@@ -4,6 +4,7 @@ package gatewaytest
 import (
 	"net/netip"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // StepDuration is the resolution of virtual time, and the duration of every transmission and disk write.
 const StepDuration = 10 * time.Millisecond
 
-// Mesh is a set of gateways on a network without jitter or capacity limits.
+// Mesh is a set of gateways on a network without capacity limits.
 type Mesh struct {
 	Now   mesh.Time
 	Nodes []*Node // in site order
@@ -36,8 +37,12 @@ type Node struct {
 	*gateway.Gateway
 	Site           *config.Site
 	IsUplinkFailed [mesh.MaxUplinks]bool // drops both directions silently
-	IsDiskStalled  bool
-	OnFlowEvent    func(event flow.Event)
+	// Impairments holds an optional function for each uplink, which is called for every datagram that crosses it.
+	Impairments   [mesh.MaxUplinks]Impairment
+	IsDiskStalled bool
+	IsPaused      bool
+	Events        []gateway.Event // all so far
+	OnFlowEvent   func(event flow.Event)
 	// OnWakeup receives the real time that each wake-up took.
 	OnWakeup func(elapsedTime time.Duration)
 
@@ -46,18 +51,26 @@ type Node struct {
 	jobs  []func(now mesh.Time)
 }
 
+// Impairment returns the additional delay of one datagram, and whether it is dropped.
+type Impairment func(isOutbound bool) (delay time.Duration, isDropped bool)
+
 // NewMesh starts a gateway for each site of genesis, which must have configtest's keys.
-func NewMesh(tb testing.TB, genesis *config.Config) *Mesh {
+// modifiers may change each gateway's options.
+func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.Options)) *Mesh {
 	tb.Helper()
 	m := &Mesh{Now: mesh.Time(time.Hour), uplinks: make(map[netip.AddrPort]nodeUplink)}
 	for site := range genesis.Sites() {
 		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
-		var err error
-		node.Gateway, err = gateway.New(m.Now, gateway.Options{
+		options := gateway.Options{
 			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID),
 			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
-		})
-		if err != nil {
+			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) },
+		}
+		for _, modify := range modifiers {
+			modify(&options)
+		}
+		var err error
+		if node.Gateway, err = gateway.New(m.Now, options); err != nil {
 			tb.Fatalf("start %s: %v", site.Name, err)
 		}
 		for index, uplink := range site.Uplinks {
@@ -73,7 +86,7 @@ func (m *Mesh) RunFor(duration time.Duration) {
 	for end := m.Now.Add(duration); m.Now < end; {
 		m.Now = m.Now.Add(StepDuration)
 		for _, node := range m.Nodes {
-			for isDue := true; isDue; isDue = node.Flows().NextDeadline() <= m.Now {
+			for isDue := !node.IsPaused; isDue; isDue = node.Flows().NextDeadline() <= m.Now {
 				node.handleWakeup(m.Now)
 			}
 		}
@@ -101,13 +114,27 @@ func (n *Node) handleWakeup(now mesh.Time) {
 // SendDatagram implements mesh.DatagramSender.
 func (n *Node) SendDatagram(datagram mesh.Datagram) {
 	target, exists := n.mesh.uplinks[datagram.Remote]
-	if !exists || n.IsUplinkFailed[datagram.Uplink] || target.node.IsUplinkFailed[target.uplink] {
+	if !exists {
 		return
 	}
-	target.node.inbox = append(target.node.inbox, mesh.Datagram{
+	outboundDelay, isDroppedOutbound := n.crossUplink(datagram.Uplink, true)
+	inboundDelay, isDroppedInbound := target.node.crossUplink(target.uplink, false)
+	if isDroppedOutbound || isDroppedInbound {
+		return
+	}
+	inbox, arrivalTime := target.node.inbox, n.mesh.Now.Add(StepDuration+outboundDelay+inboundDelay)
+	index := sort.Search(len(inbox), func(i int) bool { return inbox[i].ArrivalTime > arrivalTime })
+	target.node.inbox = slices.Insert(inbox, index, mesh.Datagram{
 		Uplink: target.uplink, Remote: n.Site.Uplinks[datagram.Uplink].Endpoint,
-		Payload: slices.Clone(datagram.Payload), ArrivalTime: n.mesh.Now.Add(StepDuration),
+		Payload: slices.Clone(datagram.Payload), ArrivalTime: arrivalTime,
 	})
+}
+
+func (n *Node) crossUplink(uplink mesh.UplinkIndex, isOutbound bool) (delay time.Duration, isDropped bool) {
+	if n.IsUplinkFailed[uplink] || n.Impairments[uplink] == nil {
+		return 0, n.IsUplinkFailed[uplink]
+	}
+	return n.Impairments[uplink](isOutbound)
 }
 
 // Submit implements mesh.Executor.

@@ -1,0 +1,77 @@
+package wire
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestTimestampSurvivesWraparound(t *testing.T) {
+	wrapTime := mesh.Time(3 << 24 << timestampShift)
+	before, after := wrapTime.Add(-5*TimestampResolution), wrapTime.Add(2*TimestampResolution)
+	if difference := NewTimestamp(before).Sub(NewTimestamp(after)); difference != before.Sub(after) {
+		t.Errorf("difference %v, expected %v", difference, before.Sub(after))
+	}
+	if expanded := NewTimestamp(before + 1).Expand(after); expanded != before {
+		t.Errorf("expanded time %d, expected %d", expanded, before)
+	}
+}
+
+var completeProbe = Probe{
+	IsRequest: true, InUse: true, Rate: 3, SequenceNumber: 65535, SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
+	Echo:    Echo{IsValid: true, ReceivedCount: 200, LostCount: 3, SendTime: 77, HoldTime: 9000 * TimestampResolution},
+	Uplinks: UplinkStatus{Down: 0b1001, Drained: 0b0110},
+	Report:  Report{Age: 3 * time.Second, Loss: LossEstimate{4, 1}, TrunkLoss: LossEstimate{9, 0.25}, QueueDelayMs: 100},
+	Data:    mesh.DataCounters{Sent: 1 << 31, Received: 5, Expected: 6},
+}
+
+func TestProbeKeepsEveryField(t *testing.T) {
+	message := completeProbe.Append(nil)
+	if parsed, err := ParseProbe(message); err != nil || parsed != completeProbe {
+		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, completeProbe)
+	}
+	for length := range message {
+		if _, err := ParseProbe(message[:length]); err == nil {
+			t.Errorf("no error for %d of %d bytes", length, len(message))
+		}
+	}
+}
+
+func TestReportAgeIsNeverUnderstated(t *testing.T) {
+	for age := time.Millisecond; age < mesh.MaxMeasurementAge; age += 7 * time.Millisecond {
+		probe := Probe{Report: Report{Age: age}}
+		if parsed, err := ParseProbe(probe.Append(nil)); err != nil || parsed.Report.Age < age {
+			t.Fatalf("age %v was parsed as %v with error %v", age, parsed.Report.Age, err)
+		}
+	}
+}
+
+// fuzzMeasurementCodec checks that whatever parse accepts is unchanged by encoding and parsing it again.
+func fuzzMeasurementCodec[Message any](f *testing.F, seed Message, encode func(Message, []byte) []byte, parse func([]byte) (Message, error)) {
+	f.Add(encode(seed, nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		first, err := parse(data)
+		if err != nil {
+			return
+		}
+		if second, err := parse(encode(first, nil)); err != nil || !reflect.DeepEqual(first, second) {
+			t.Errorf("%+v became %+v with error %v", first, second, err)
+		}
+	})
+}
+
+func FuzzParseProbe(f *testing.F) {
+	fuzzMeasurementCodec(f, completeProbe, func(probe Probe, buffer []byte) []byte { return probe.Append(buffer) }, ParseProbe)
+}
+
+func FuzzParseLegMessage(f *testing.F) {
+	seed := LegMessage{Type: MessageLegReport, Site: 9, Legs: []Leg{{RelayOut: 1, Remote: 2, LatencyMs: 40, JitterMs: 4, LossPercent: 1}}}
+	fuzzMeasurementCodec(f, seed, LegMessage.Append, ParseLegMessage)
+}
+
+func FuzzParseSilenceMessage(f *testing.F) {
+	seed := SilenceMessage{Type: MessageSilenceQuery, StartTime: 5, Path: mesh.Path{Relay: 3, Local: 1, RelayOut: 2}}
+	fuzzMeasurementCodec(f, seed, SilenceMessage.Append, ParseSilenceMessage)
+}
