@@ -44,8 +44,7 @@ type uplinkState struct {
 	corridors []*corridor // one for each remote trunk
 	// Queue growth on the paths that cross the local trunk, and on those that do not.
 	trunkQueue, localQueue queuePool
-	loadDelayMs            float32 // see computeLoadDelay
-	grant                  grantState
+	loadDelayMs            float32        // see computeLoadDelay
 	reportedTrunkLoss      lossAssessment // from a relay behind the same trunk
 }
 
@@ -72,7 +71,6 @@ func (d *Database) Tick(now mesh.Time, prober *probe.Prober) {
 		state.loadDelayMs = computeLoadDelay(d.options.GetUplinkRate(mesh.UplinkIndex(index)), uplink.Capacity)
 		d.hasFindings = state.assess(now) || d.hasFindings
 	}
-	d.computeGrants(now, len(prober.Site().Uplinks))
 	if !d.hasFindings && !hadFindings {
 		return
 	}

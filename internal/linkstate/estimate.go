@@ -19,8 +19,6 @@ type Estimate struct {
 	Latest policy.Metrics
 	// QueueDelayMs is the recent growth of the round-trip time on the links that the path shares with others.
 	QueueDelayMs float64
-	// WithheldShare is the share of new load that the owners of the path's uplinks do not grant.
-	WithheldShare float64
 	// SampleCount is the number of round trips. If it is 0, the estimate is void.
 	SampleCount int
 	OldestTime  mesh.Time
@@ -117,7 +115,6 @@ func (e *Estimate) addFindings(now mesh.Time, shared *findings) {
 	}
 	if shared.queue.isValid(now) {
 		e.QueueDelayMs = max(e.QueueDelayMs, float64(shared.queue.delayMs))
-		e.WithheldShare = max(e.WithheldShare, float64(shared.withheldPercent)/100)
 	}
 	e.OldestTime = min(e.OldestTime, shared.getOldestTime(now))
 }

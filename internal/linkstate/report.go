@@ -11,7 +11,6 @@ import (
 type findings struct {
 	loss, trunkLoss lossAssessment
 	queue           queueAssessment
-	withheldPercent float32 // valid as long as queue
 }
 
 // collectFindings returns the valid assessments of the local pools that contain the path.
@@ -27,7 +26,7 @@ func (s *pathState) collectFindings(now mesh.Time) findings {
 		result.trunkLoss = trunkLoss
 	}
 	if queue := s.getQueuePool().assessment; queue.isValid(now) {
-		result.queue, result.withheldPercent = queue, s.uplink.grant.withheldPercent
+		result.queue = queue
 	}
 	if s.uplink.loadDelayMs > result.queue.delayMs {
 		result.queue = queueAssessment{s.uplink.loadDelayMs, now}
@@ -55,11 +54,10 @@ func (s *pathState) BuildReport(now mesh.Time) wire.Report {
 		return wire.Report{}
 	}
 	return wire.Report{
-		Age:             max(now.Sub(s.sent.getOldestTime(now)), time.Millisecond),
-		Loss:            s.sent.loss.LossEstimate,
-		TrunkLoss:       s.sent.trunkLoss.LossEstimate,
-		WithheldPercent: s.sent.withheldPercent,
-		QueueDelayMs:    s.sent.queue.delayMs,
+		Age:          max(now.Sub(s.sent.getOldestTime(now)), time.Millisecond),
+		Loss:         s.sent.loss.LossEstimate,
+		TrunkLoss:    s.sent.trunkLoss.LossEstimate,
+		QueueDelayMs: s.sent.queue.delayMs,
 	}
 }
 
@@ -69,7 +67,7 @@ func (s *pathState) ObserveReport(minSendTime mesh.Time, report wire.Report) {
 		return
 	}
 	oldestTime := minSendTime.Add(-report.Age)
-	s.received = findings{withheldPercent: report.WithheldPercent, loss: lossAssessment{report.Loss, oldestTime}, queue: queueAssessment{report.QueueDelayMs, oldestTime}}
+	s.received = findings{loss: lossAssessment{report.Loss, oldestTime}, queue: queueAssessment{report.QueueDelayMs, oldestTime}}
 	// Only a relay is believed about the trunk, because that finding lowers the rank of paths that do not touch it.
 	if s.isPooled && s.monitor.Peer.Site.Relay && !s.crossesTrunk() {
 		s.uplink.reportedTrunkLoss = lossAssessment{report.TrunkLoss, oldestTime}
@@ -80,8 +78,7 @@ func (s *pathState) ObserveReport(minSendTime mesh.Time, report wire.Report) {
 func (s *pathState) hasMaterialChange(now mesh.Time) bool {
 	current := s.collectFindings(now)
 	hasGrown := func(value, previous, margin float32) bool { return value > 1.4*previous+margin }
-	return current.withheldPercent > s.sent.withheldPercent+15 ||
-		hasGrown(current.loss.MinPercent, s.sent.loss.MinPercent, 0.2) ||
+	return hasGrown(current.loss.MinPercent, s.sent.loss.MinPercent, 0.2) ||
 		hasGrown(current.trunkLoss.MinPercent, s.sent.trunkLoss.MinPercent, 0.2) ||
 		hasGrown(current.queue.delayMs, s.sent.queue.delayMs, 0.6)
 }

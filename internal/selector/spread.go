@@ -7,6 +7,13 @@ import (
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
+// A path's weight falls by a factor of e for each queue scale by which its queue has grown
+// more than the least grown one. Critical flows are few and small, so the others yield first.
+const (
+	queueScaleMs         = 1.0
+	criticalQueueScaleMs = 8.0
+)
+
 // choiceMode selects how choosePath treats paths whose queues are equal.
 type choiceMode uint8
 
@@ -26,16 +33,22 @@ func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy,
 	if s.strategy == StrategyConventional || best.tier >= tierOutOfSLA || mode == preferLowestCost && best.estimate.QueueDelayMs == 0 {
 		return best
 	}
+	scaleMs, minQueueMs := queueScaleMs, best.estimate.QueueDelayMs
+	if flowPolicy.IsCritical() {
+		scaleMs = criticalQueueScaleMs
+	}
+	for index := range candidates {
+		if candidates[index].isComparableTo(best) {
+			minQueueMs = min(minQueueMs, candidates[index].estimate.QueueDelayMs)
+		}
+	}
 	chosen, weightSum := best, 0.0
 	for index := range candidates {
 		option := &candidates[index]
 		if !option.isComparableTo(best) {
 			continue
 		}
-		weight := 1 - option.estimate.WithheldShare
-		if flowPolicy.IsCritical() {
-			weight = math.Sqrt(math.Sqrt(weight)) // critical flows are few and small, so the others yield first
-		}
+		weight := math.Exp((minQueueMs - option.estimate.QueueDelayMs) / scaleMs)
 		if mode == spreadEvenly {
 			weight *= computeSeparationWeight(option.monitor.Path, best.monitor.Path)
 		}

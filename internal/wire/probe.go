@@ -51,7 +51,7 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 //	type 1, flags 1, sequence number 2, send time 3, next interval 1, version varint
 //	echo, optional:          send time 3, hold time 3, received count 1, lost count 1
 //	uplink status, optional: drained set (high four bits) and down set 1
-//	report, optional:        age 1, loss 2, trunk loss 2, queue delay 1, withheld share 1
+//	report, optional:        age 1, loss 2, trunk loss 2, queue delay 1
 //	data counters, optional: sent 4, received 4, expected 4
 type Probe struct {
 	IsRequest      bool
@@ -84,11 +84,10 @@ type UplinkStatus struct {
 // Report is what the sender's pooled measurements show about the links that the path shares with other paths.
 // The zero value reports no problem and is not transmitted.
 type Report struct {
-	Age             time.Duration // of the oldest sample, when the probe was sent; positive
-	Loss            LossEstimate  // of the links that the path crosses
-	TrunkLoss       LossEstimate  // of the trunk that both ends share, on a path that does not cross it
-	WithheldPercent float32       // the share of new load that the sender does not grant on its uplink
-	QueueDelayMs    float32       // growth of the round-trip time on the links that the path crosses
+	Age          time.Duration // of the oldest sample, when the probe was sent; positive
+	Loss         LossEstimate  // of the links that the path crosses
+	TrunkLoss    LossEstimate  // of the trunk that both ends share, on a path that does not cross it
+	QueueDelayMs float32       // growth of the round-trip time on the links that the path crosses
 }
 
 // LossEstimate is a loss rate with its lower confidence bound.
@@ -135,7 +134,7 @@ func (p *Probe) Append(buffer []byte) []byte {
 		buffer = append(buffer, encodeDuration(report.Age, reportAgeUnit),
 			encodeMagnitude(report.Loss.Percent), encodeMagnitude(report.Loss.MinPercent),
 			encodeMagnitude(report.TrunkLoss.Percent), encodeMagnitude(report.TrunkLoss.MinPercent),
-			encodeMagnitude(report.QueueDelayMs), byte(report.WithheldPercent))
+			encodeMagnitude(report.QueueDelayMs))
 	}
 	if p.Data != (mesh.DataCounters{}) {
 		buffer[flagsIndex] |= probeFlagData
@@ -174,11 +173,10 @@ func ParseProbe(message []byte) (Probe, error) {
 	}
 	if flags&probeFlagReport != 0 {
 		probe.Report = Report{
-			Age:             time.Duration(max(reader.ReadUint8(), 1)) * reportAgeUnit,
-			Loss:            LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
-			TrunkLoss:       LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
-			QueueDelayMs:    reader.readMagnitude(),
-			WithheldPercent: float32(min(reader.ReadUint8(), 100)),
+			Age:          time.Duration(max(reader.ReadUint8(), 1)) * reportAgeUnit,
+			Loss:         LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
+			TrunkLoss:    LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
+			QueueDelayMs: reader.readMagnitude(),
 		}
 	}
 	if flags&probeFlagData != 0 {
