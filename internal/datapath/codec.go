@@ -81,13 +81,15 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 		delete(c.peers, site)
 		return
 	}
+	isPublished := func(s *session) bool { return slices.Contains(state.Sessions, s.keys) }
 	p := c.peers[site]
-	if p == nil {
+	// No session survives a restart of the peer, whose counters then start from 0.
+	if p == nil || !slices.ContainsFunc(p.sessions, isPublished) {
 		p = &peer{counters: make(map[mesh.Path]*pathCounters)}
 		c.peers[site] = p
 	}
 	p.state = state
-	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !slices.Contains(state.Sessions, s.keys) })
+	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !isPublished(s) })
 	for _, keys := range state.Sessions {
 		if p.findSession(keys.ReceiveKeyID) == nil {
 			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream)})
@@ -167,9 +169,19 @@ func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream
 		return nil
 	}
 	if s.streams[key] == nil {
-		s.streams[key] = &stream{streamKey: key, keys: keys, counters: p.ensureCounters(key)}
+		s.streams[key] = newStream(key, keys, p.ensureCounters(key))
 	}
 	return s.streams[key]
+}
+
+// newStream continues the numbering of the path's previous session, so that the
+// receiver can count the packets that were lost at the end of that session.
+func newStream(key streamKey, keys *transport.SessionKeys, counters *pathCounters) *stream {
+	created := &stream{streamKey: key, keys: keys, counters: counters}
+	if sentCount := counters.sent.Load(); sentCount < rekeyCounter {
+		created.sendCounter.Store(uint64(sentCount))
+	}
+	return created
 }
 
 // ensureCounters returns the counters of a stream. Those of a relay leg are not reported.
@@ -191,7 +203,7 @@ func (s *stream) acceptCounter(counter uint32) bool {
 		return false
 	}
 	if next := uint64(counter) + 1; next > s.nextCounter {
-		s.counters.expected.Add(uint32(next - s.nextCounter))
+		s.counters.expected.Store(uint32(next))
 		s.nextCounter = next
 	}
 	s.counters.received.Add(1)

@@ -104,10 +104,10 @@ func TestOnlyTheUnmodifiedDatagramIsAcceptedOnce(t *testing.T) {
 
 func TestCountersShowLossAcrossKeyRotation(t *testing.T) {
 	m := newTestMesh(t)
-	m.sealPayload(source, Route{Path: directPath}, testPayload) // lost
 	delayed := bytes.Clone(m.sealPayload(source, Route{Path: directPath}, testPayload))
+	m.sealPayload(source, Route{Path: directPath}, testPayload) // lost
 	local, remote := datapathtest.NewSession(1)
-	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local))
+	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local, m.codecs[source].getPeerState(target).Current))
 	m.codecs[target].SetPeerState(source, datapathtest.NewPeerState(endpoints, remote, m.codecs[target].getPeerState(source).Current))
 	m.transferPayload(directPath)
 	m.transferPayload(relayedPath)
@@ -115,6 +115,16 @@ func TestCountersShowLossAcrossKeyRotation(t *testing.T) {
 	sent, received := m.codecs[source].ReadCounters(directPath), m.codecs[target].ReadCounters(directPath.Reverse(source))
 	if (sent != mesh.DataCounters{Sent: 3}) || (received != mesh.DataCounters{Received: 2, Expected: 3}) {
 		t.Errorf("counters %+v and %+v, expected 3 sent and 2 of 3 received", sent, received)
+	}
+}
+
+func TestRestartOfPeerResetsCounters(t *testing.T) {
+	m := newTestMesh(t)
+	m.transferPayload(directPath)
+	local, _ := datapathtest.NewSession(0)
+	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local))
+	if counters := m.codecs[source].ReadCounters(directPath); counters.Sent != 0 {
+		t.Errorf("counters %+v, expected zero", counters)
 	}
 }
 

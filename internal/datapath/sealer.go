@@ -95,7 +95,7 @@ func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
 	if !ok {
 		return buffer
 	}
-	s.endToEnd.counters.sent.Add(1)
+	s.endToEnd.counters.sent.Store(counter + 1)
 	s.nonce = wire.NewNonce(wire.PacketData, s.endToEnd.path, counter)
 	return s.endToEnd.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])
 }

@@ -1,7 +1,7 @@
 package mesh
 
-// DataCounters counts the data packets of one path. The counts are cumulative and wrap around.
-// They restart from 0 only after the last session with the remote site has ended.
+// DataCounters counts the data packets of one path. The counts are cumulative. They restart
+// from 0 when either site restarts, and Sent and Expected also after about 2^31 packets.
 type DataCounters struct {
 	Sent     uint32
 	Received uint32

@@ -12,6 +12,14 @@ const (
 	dataReadInterval = 100 * time.Millisecond
 	// dataIdleTimeout is how long after the last data packet a path still counts as carrying data.
 	dataIdleTimeout = 3 * time.Second
+	// maxDataCounterStep is the largest change between two readings that is not a reset of the counters.
+	maxDataCounterStep = 1 << 24
+
+	// A path has failed, whatever its probes show, if one direction loses dataFailureCount
+	// data packets in a row and delivers none for dataFailureTime. A stalled TCP connection
+	// sends too little for the loss rate alone to move the path's other flows.
+	dataFailureCount = 10
+	dataFailureTime  = time.Second
 )
 
 // dataState turns the forwarder's packet counters of one path into loss samples.
@@ -23,6 +31,24 @@ type dataState struct {
 	peer            mesh.DataCounters // from the peer's latest probe
 	settledPeerSent uint32            // peer.Sent at the latest reading; those packets have arrived by the next, or are lost
 	missingCount    int32             // packets that the latest reading found missing for the first time
+	hasBaseline     bool              // previous.Expected includes the packets that were lost before sampling began
+
+	inboundRun, outboundRun lossRun
+}
+
+// lossRun counts the data packets that one direction has lost since it last delivered one.
+type lossRun struct {
+	startTime mesh.Time
+	count     uint32
+	isFailure bool
+}
+
+func (r *lossRun) recordOutcome(now mesh.Time, outcome LossCount) {
+	if outcome.Sent > outcome.Lost || r.count == 0 || now.Sub(r.startTime) >= WindowDuration {
+		*r = lossRun{startTime: now}
+	}
+	r.count += outcome.Lost
+	r.isFailure = r.count >= dataFailureCount && now.Sub(r.startTime) >= dataFailureTime
 }
 
 // SetDataCounterReader makes the data packets that readCounters counts samples of their paths.
@@ -49,6 +75,11 @@ func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) mesh.DataCounters {
 	if now.Sub(data.readTime) >= dataReadInterval {
 		monitor.recordDataLoss(now, LossSample{Inbound: data.recordReading(now, p.readDataCounters(monitor.Path))})
 	}
+	if monitor.state == StateAlive && (data.inboundRun.isFailure || data.outboundRun.isFailure) {
+		// Probes may reverse the verdict once the flows have left. The loss samples then keep new flows away.
+		p.markDown(now, monitor, now.Add(mesh.MaxProofAge))
+		p.setState(now, monitor, StateFailed)
+	}
 	if monitor.isStreaming(now) {
 		p.advanceSchedule(monitor, RateIntense)
 		p.watchMonitor(now, monitor)
@@ -62,6 +93,7 @@ func (d *dataState) recordReading(now mesh.Time, current mesh.DataCounters) Loss
 		current.Expected = d.settledPeerSent
 	}
 	change, isContinuous := subtractCounters(current, d.previous)
+	isContinuous, d.hasBaseline = isContinuous && d.hasBaseline, d.settledPeerSent != 0 || change.Received != 0
 	if current != d.previous {
 		d.activeTime = now
 	}
@@ -76,6 +108,7 @@ func (d *dataState) recordReading(now mesh.Time, current mesh.DataCounters) Loss
 	outcome := LossCount{Sent: change.Received + uint32(lostCount), Lost: uint32(lostCount)}
 	d.settled.Received += change.Received
 	d.settled.Expected += outcome.Sent
+	d.inboundRun.recordOutcome(now, outcome)
 	return outcome
 }
 
@@ -86,7 +119,9 @@ func (m *Monitor) recordPeerData(now mesh.Time, counters mesh.DataCounters) {
 	}
 	change, isContinuous := subtractCounters(counters, m.data.peer)
 	if isContinuous && m.data.peer != (mesh.DataCounters{}) && change.Expected >= change.Received {
-		m.recordDataLoss(now, LossSample{Outbound: LossCount{Sent: change.Expected, Lost: change.Expected - change.Received}})
+		outcome := LossCount{Sent: change.Expected, Lost: change.Expected - change.Received}
+		m.recordDataLoss(now, LossSample{Outbound: outcome})
+		m.data.outboundRun.recordOutcome(now, outcome)
 	}
 	m.data.peer = counters
 }
@@ -94,7 +129,7 @@ func (m *Monitor) recordPeerData(now mesh.Time, counters mesh.DataCounters) {
 // subtractCounters returns current - previous. isContinuous is false if the counters were reset in between.
 func subtractCounters(current, previous mesh.DataCounters) (change mesh.DataCounters, isContinuous bool) {
 	change = mesh.DataCounters{Received: current.Received - previous.Received, Expected: current.Expected - previous.Expected}
-	return change, int32(change.Received) >= 0 && int32(change.Expected) >= 0
+	return change, max(change.Received, change.Expected) <= maxDataCounterStep
 }
 
 // recordDataLoss stores sample for this path alone. In a pool, one busy path would outweigh all others.
