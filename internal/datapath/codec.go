@@ -203,7 +203,10 @@ func (s *stream) acceptCounter(counter uint32) bool {
 		return false
 	}
 	if next := uint64(counter) + 1; next > s.nextCounter {
-		s.counters.expected.Store(uint32(next))
+		// A slightly lower number is from a replaced session. A much lower one means that the numbering restarted.
+		if expected := s.counters.expected.Load(); uint32(next) > expected || expected-uint32(next) > rekeyCounter/2 {
+			s.counters.expected.Store(uint32(next))
+		}
 		s.nextCounter = next
 	}
 	s.counters.received.Add(1)

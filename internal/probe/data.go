@@ -15,11 +15,12 @@ const (
 	// maxDataCounterStep is the largest change between two readings that is not a reset of the counters.
 	maxDataCounterStep = 1 << 24
 
-	// A path has failed, whatever its probes show, if one direction loses dataFailureCount
-	// data packets in a row and delivers none for dataFailureTime. A stalled TCP connection
-	// sends too little for the loss rate alone to move the path's other flows.
-	dataFailureCount = 10
-	dataFailureTime  = time.Second
+	// A path has failed, whatever its probes show, if one direction delivers no data packet for
+	// dataFailureTime and loses dataFailureCount of them over dataFailureReadings readings.
+	// The count is low because a stalled TCP connection sends only about six packets within the window.
+	dataFailureCount    = 5
+	dataFailureReadings = 3
+	dataFailureTime     = time.Second
 )
 
 // dataState turns the forwarder's packet counters of one path into loss samples.
@@ -36,19 +37,23 @@ type dataState struct {
 	inboundRun, outboundRun lossRun
 }
 
-// lossRun counts the data packets that one direction has lost since it last delivered one.
+// lossRun counts the readings that found data packets lost since one direction last delivered one.
 type lossRun struct {
-	startTime mesh.Time
-	count     uint32
-	isFailure bool
+	startTime    mesh.Time
+	readingCount int
+	lostCount    uint32
+	isFailure    bool
 }
 
 func (r *lossRun) recordOutcome(now mesh.Time, outcome LossCount) {
-	if outcome.Sent > outcome.Lost || r.count == 0 || now.Sub(r.startTime) >= WindowDuration {
+	if outcome.Sent > outcome.Lost || r.readingCount == 0 || now.Sub(r.startTime) >= WindowDuration {
 		*r = lossRun{startTime: now}
 	}
-	r.count += outcome.Lost
-	r.isFailure = r.count >= dataFailureCount && now.Sub(r.startTime) >= dataFailureTime
+	if outcome.Lost > 0 {
+		r.readingCount++
+		r.lostCount += outcome.Lost
+		r.isFailure = r.lostCount >= dataFailureCount && r.readingCount >= dataFailureReadings && now.Sub(r.startTime) >= dataFailureTime
+	}
 }
 
 // SetDataCounterReader makes the data packets that readCounters counts samples of their paths.

@@ -84,6 +84,17 @@ func TestRelayPunchesItsSecondLeg(t *testing.T) {
 	}
 }
 
+func TestRelayHoldsLargestMessageForItsSecondLeg(t *testing.T) {
+	network := newTestNetwork(t)
+	network.measureEcho(officeA, mesh.Path{Site: privateOnly, Relay: relayA, RelayIn: 1})
+	message := network.newMessage(MaxMessageSize)
+	network.getNode(privateOnly).Send(network.now, mesh.Path{Site: officeA, Relay: relayA, RelayOut: 1, Remote: 1}, mesh.Urgent, message)
+	network.runFor(time.Second)
+	if count := network.getNode(officeA).countCopies(message); count != 1 {
+		t.Errorf("received %d copies, expected 1", count)
+	}
+}
+
 func TestRelayCannotReadMessages(t *testing.T) {
 	network := newTestNetwork(t)
 	path := mesh.Path{Site: branchB, Relay: relayA}

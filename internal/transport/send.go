@@ -16,6 +16,11 @@ import (
 // punching, and Handler.HandlePeerReady reports when to try again.
 func (t *Transport) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
 	checkMessageSize(message)
+	return t.sendMessage(now, path, urgency, message)
+}
+
+// sendMessage is Send without the size limit. A relay's delivery on a direct path may exceed it.
+func (t *Transport) sendMessage(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
 	if !t.isValidPath(path) {
 		return false
 	}

@@ -77,7 +77,7 @@ func (t *Transport) releaseMessages(now mesh.Time, p *peer) {
 		if held.path == (mesh.Path{}) {
 			held.path = p.route.path
 		}
-		return now.Sub(held.holdTime) >= maxHoldTime || t.Send(now, held.path, held.urgency, held.message)
+		return now.Sub(held.holdTime) >= maxHoldTime || t.sendMessage(now, held.path, held.urgency, held.message)
 	})
 }
 
