@@ -70,6 +70,9 @@ func (p *peer) cancelHandshake() {
 func (t *Transport) requestHandshake(now mesh.Time, p *peer, path mesh.Path) {
 	h := &t.ensureSetup(now, p).handshake
 	if index := slices.IndexFunc(h.requests, func(request pathRequest) bool { return request.path == path }); index >= 0 {
+		if isRecent(now, h.requests[index].requestTime, busyRetryInterval) {
+			h.backoff.requestCount++
+		}
 		h.requests[index].requestTime = now
 		return
 	}

@@ -13,21 +13,31 @@ const (
 	minRetryInterval = 200 * time.Millisecond
 	// maxRetryDoublings caps the retry interval at 1.6 s, which lets a site rejoin within 3 s.
 	maxRetryDoublings = 3
+	// The cap is busyRetryInterval after busyRequestCount sends. A path that is only probed once a second
+	// backs off fully, and one with an unacknowledged binding recovers within the second that P6 allows.
+	busyRetryInterval = 400 * time.Millisecond
+	busyRequestCount  = 2
 )
 
 // backoff spaces attempts exponentially. The zero value permits an attempt at once.
 type backoff struct {
-	nextTime     mesh.Time
+	attemptTime  mesh.Time
 	attemptCount int
+	requestCount int // since attemptTime
 }
 
 // tryAttempt reports whether an attempt is due, and if so records it.
 func (b *backoff) tryAttempt(now mesh.Time) bool {
-	if now < b.nextTime {
-		return false
+	if b.attemptCount > 0 {
+		interval := minRetryInterval << min(b.attemptCount-1, maxRetryDoublings)
+		if b.requestCount >= busyRequestCount {
+			interval = min(interval, busyRetryInterval)
+		}
+		if now.Sub(b.attemptTime) < interval {
+			return false
+		}
 	}
-	b.nextTime = now.Add(minRetryInterval << min(b.attemptCount, maxRetryDoublings))
-	b.attemptCount++
+	*b = backoff{attemptTime: now, attemptCount: b.attemptCount + 1}
 	return true
 }
 

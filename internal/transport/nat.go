@@ -62,6 +62,7 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 	isSilent := now.Sub(tunnel.firstUnansweredTime) >= minSilence &&
 		(tunnel.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, tunnel.punchTime), maxSilence))
 	tunnel.unansweredCount++
+	tunnel.signalBackoff.requestCount++
 	if (isSilent || !tunnel.isOpen(now)) && tunnel.signalBackoff.tryAttempt(now) {
 		t.punchHole(now, p, path)
 	}

@@ -115,17 +115,22 @@ func TestSignalsBackOff(t *testing.T) {
 	network.connectHomeRelays()
 	branch, path := network.getNode(branchA), mesh.Path{Site: officeA, Local: 1}
 	network.measureEcho(branchA, path)
-	countSignals := func() uint64 {
+	countSignals := func(interval time.Duration) uint64 {
 		initialCount := branch.Counters().Signals
-		network.runPeriodically(16*time.Second, 20*time.Millisecond, func() { branch.requestEcho(path) })
+		network.runPeriodically(16*time.Second, interval, func() { branch.requestEcho(path) })
 		return branch.Counters().Signals - initialCount
 	}
-	if count := countSignals(); count != 0 {
+	if count := countSignals(20 * time.Millisecond); count != 0 {
 		t.Errorf("sent %d signals for a working tunnel, expected 0", count)
 	}
 	network.getNode(officeA).links[0].isDown = true
-	if count := countSignals(); count < 10 || count > 13 {
-		t.Errorf("sent %d signals in 16 s for a failed tunnel, expected 10 to 13", count)
+	for _, step := range []struct {
+		interval      time.Duration
+		expectedCount uint64
+	}{{20 * time.Millisecond, 40}, {time.Second, 8}} {
+		if count := countSignals(step.interval); count != step.expectedCount {
+			t.Errorf("sent %d signals in 16 s for a failed tunnel with a Send every %v, expected %d", count, step.interval, step.expectedCount)
+		}
 	}
 }
 

@@ -170,6 +170,9 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
 	}
 	p.cancelHandshake()
+	for _, tunnel := range p.allTunnels() {
+		tunnel.signalBackoff = backoff{} // The peer is reachable, so a signal may now succeed.
+	}
 	p.current, p.bootNonce = s, s.peerBootNonce
 	t.counters.Handshakes++
 	t.publishPeer(p)
