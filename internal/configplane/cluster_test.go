@@ -213,7 +213,7 @@ func (n *node) commitEdits(count int) {
 func awaitResult[T any](n *node, timeout time.Duration, startCall func(now mesh.Time, onResult func(mesh.Time, T))) T {
 	n.cluster.tb.Helper()
 	var result *T
-	n.process.wake(func(now mesh.Time) { startCall(now, func(_ mesh.Time, value T) { result = &value }) })
+	n.wake(func(now mesh.Time) { startCall(now, func(_ mesh.Time, value T) { result = &value }) })
 	n.cluster.waitUntil(timeout, "a result", func() bool { return result != nil })
 	return *result
 }

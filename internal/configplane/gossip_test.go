@@ -2,6 +2,7 @@ package configplane_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,7 +28,7 @@ func (n *node) waitForState(timeout time.Duration, expectedState configplane.Sta
 
 func TestHealedSplitTakesOneTransferPerGateway(t *testing.T) {
 	c := newCluster(t, 16)
-	minority := append(c.replicas()[1:3], c.nodes[8:]...)
+	minority := slices.Concat(c.nodes[1:3], c.nodes[8:])
 	connectPeers(c.branches())
 	c.isolateNodes(minority...)
 	for range 15 {

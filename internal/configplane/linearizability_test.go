@@ -127,8 +127,7 @@ func (s *faultSchedule) rollBackDisk(duration time.Duration, target *node, disk 
 		return n == target || len(marker) > 0
 	})
 	if len(s.rolledBack) < 2 {
-		// These schedules also cut a rolled-back gateway off with a proven replica that lags, where P2 has its documented limit.
-		s.rolledBack, target.disk, target.appliedVersion = append(s.rolledBack, target), disk.Clone(), 0
+		s.rolledBack, target.disk = append(s.rolledBack, target), disk.Clone()
 		s.stopNodes(duration, true, target)
 	}
 }

@@ -30,7 +30,8 @@ const (
 	provisionalQueryInterval = 2 * time.Second
 	// quorumAnswerTimeout is the time for which only wire.AssuranceQuorum confirms. The other
 	// sources can lag behind a version that this gateway applied just before it stopped.
-	quorumAnswerTimeout = time.Second
+	// It outlasts an election.
+	quorumAnswerTimeout = 2 * time.Second
 	// randomQueryDelay keeps a cold start free of handshakes with random sites.
 	randomQueryDelay   = 3 * time.Second
 	provisionalTimeout = 5 * time.Second
@@ -133,7 +134,7 @@ func (g *Gossip) advanceConfirmation(now mesh.Time) {
 			return now >= entry.expiry && entry.version > g.current.config.Version
 		})
 	}
-	requiredVersion, hasSource := c.getRequiredVersion(now)
+	requiredVersion, hasSource := g.getRequiredVersion(now)
 	switch {
 	case hasSource && g.current.config.Version >= requiredVersion:
 		c.assurances = nil
@@ -147,7 +148,8 @@ func (g *Gossip) advanceConfirmation(now mesh.Time) {
 }
 
 // getRequiredVersion returns the version that confirms this gateway, if enough sources have answered.
-func (c *confirmationState) getRequiredVersion(now mesh.Time) (version uint64, ok bool) {
+func (g *Gossip) getRequiredVersion(now mesh.Time) (version uint64, ok bool) {
+	c := &g.confirmation
 	var quorumVersion, highestVersion uint64
 	hasProvenReplica := false
 	for _, entry := range c.assurances {
@@ -159,6 +161,9 @@ func (c *confirmationState) getRequiredVersion(now mesh.Time) (version uint64, o
 	}
 	if quorumVersion != 0 {
 		return quorumVersion, true
+	}
+	if g.isCatchingUp(now) && now.Sub(c.startTime) < provisionalTimeout {
+		highestVersion = max(highestVersion, g.current.config.Version+1) // a site that gives no assurance is ahead of the sources
 	}
 	hasEnoughSources := hasProvenReplica || len(c.assurances) >= confirmedPeerQuorum
 	return highestVersion, hasEnoughSources && now.Sub(c.startTime) >= quorumAnswerTimeout
@@ -176,8 +181,11 @@ func (g *Gossip) requestAssurances(now mesh.Time) {
 		sites = append(sites, g.sampleSites(g.options.Peers.AppendLivePeers(now, nil), confirmedPeerQuorum+1)...)
 		sites = append(sites, g.sampleSites(active.Relays(), 1)...)
 	}
+	if now.Sub(c.startTime) >= quorumAnswerTimeout/2 {
+		sites = append(sites, active.Replicas()...) // the first proven replica to answer may lag behind another
+	}
 	if now.Sub(c.startTime) >= randomQueryDelay {
-		sites = slices.Concat(sites, active.Replicas(), g.sampleSites(active.Relays(), confirmedPeerQuorum))
+		sites = append(sites, g.sampleSites(active.Relays(), confirmedPeerQuorum)...)
 		for range 2 * confirmedPeerQuorum {
 			sites = append(sites, g.drawSite())
 		}
