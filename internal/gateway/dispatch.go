@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -67,4 +69,9 @@ func (d *dispatcher) AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.
 		}
 	}
 	return sites
+}
+
+// SelectControlPath gives the configuration plane, which is created before the prober, the measured paths.
+func (d *dispatcher) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
+	return d.prober.SelectControlPath(now, site, attempt)
 }

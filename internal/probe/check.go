@@ -22,6 +22,8 @@ const (
 	spikeTolerance = 115 * time.Millisecond
 	// stepTolerance is half the sudden rise in round-trip time that does not cause StateFailed.
 	stepTolerance = 550 * time.Millisecond
+	// maxVerdictAge is how long StateFailed justifies a move. A path has failed if it lost packets within 3 s (P5).
+	maxVerdictAge = 1500 * time.Millisecond
 
 	// conventionalMissCount missed probes start a check if Options.Conventional is set.
 	conventionalMissCount = 3
@@ -63,6 +65,16 @@ func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
 	if monitor.state == StateAlive || monitor.lastCheckTime == 0 || now.Sub(monitor.lastCheckTime) >= minCheckInterval {
 		p.startCheck(now, monitor, check{evidenceTime: now})
 	}
+}
+
+// ConfirmVerdict reports whether a recent request on a path with a verdict has timed out. If StateFailed is too
+// old to justify a move, it repeats the train: the path may have recovered without a round trip to show it yet.
+func (p *Prober) ConfirmVerdict(now mesh.Time, monitor *Monitor) bool {
+	if monitor.state == StateFailed && now.Sub(monitor.failureTime) > maxVerdictAge {
+		monitor.state = StateDown
+		p.Check(now, monitor)
+	}
+	return monitor.state == StateFailed || monitor.IsOverdue(now)
 }
 
 // startCheck starts a check with the evidence in suspicion, unless one is active.
@@ -170,12 +182,12 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 	p.recordUplinkProof(now, monitor.Path.Local, latestSendTime)
 }
 
-// computeDownTime returns when a spike in the delay of each direction no longer explains the missing packets.
-func (c *check) computeDownTime(timeout time.Duration) mesh.Time {
+// computeDownTime returns when a spike of tolerance in the delay of each direction no longer explains the missing packets.
+func (c *check) computeDownTime(timeout, tolerance time.Duration) mesh.Time {
 	if c.silenceTime != 0 {
-		return c.silenceTime.Add(spikeTolerance)
+		return c.silenceTime.Add(tolerance)
 	}
-	return c.evidenceTime.Add(timeout + 2*spikeTolerance)
+	return c.evidenceTime.Add(timeout + 2*tolerance)
 }
 
 // computeFailureTime returns when a step of twice stepTolerance in the round-trip time no longer explains the missing packets.
@@ -197,7 +209,7 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 
 	// The conventional strategy gives no verdict on a path in use before its train is complete.
 	if c.probeCount >= c.downCount && (!p.options.Conventional || !monitor.isInUse()) {
-		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout))
+		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout, spikeTolerance))
 		if monitor.isStreaming(now) {
 			downTime = c.downProbeTime.Add(timeout)
 		}

@@ -54,6 +54,7 @@ type Monitor struct {
 	roundTrip          time.Duration // the latest, of any age: for timeouts, never for decisions
 	proofTime          mesh.Time     // the start of the latest completed round trip
 	suspicionTime      mesh.Time     // see markDown
+	failureTime        mesh.Time     // when the state last became StateFailed
 	outageEndTime      mesh.Time
 	lastSendTime       mesh.Time
 	unacknowledgedTime mesh.Time    // the send time of a probe that no echo covers yet; 0 if none
@@ -152,6 +153,9 @@ func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {
 		return
 	}
 	monitor.state, monitor.data = state, nil // data that was lost in an outage is no sample of the loss rate
+	if state == StateFailed {
+		monitor.failureTime = now
+	}
 	switch {
 	case previous == StateAlive:
 		peer.aliveCount--

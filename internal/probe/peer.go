@@ -52,6 +52,14 @@ func (p *Peer) getTunnelSlot(tunnel mesh.Path) **Monitor {
 	return &p.tunnels[tunnel.Local%mesh.MaxUplinks][tunnel.Remote%mesh.MaxUplinks]
 }
 
+// getUplinkStatus returns Uplinks, unless that report has left the window.
+func (p *Peer) getUplinkStatus(now mesh.Time) wire.UplinkStatus {
+	if now.Sub(p.lastProofTime) >= WindowDuration {
+		return wire.UplinkStatus{}
+	}
+	return p.Uplinks
+}
+
 // IsReachable reports whether any path to the peer is alive.
 func (p *Peer) IsReachable() bool { return p != nil && p.aliveCount > 0 }
 

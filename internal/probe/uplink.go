@@ -16,6 +16,8 @@ const (
 	randomTestCount  = 2
 	// verdictPeerCount peers must be overdue for a verdict on an uplink, or all if it has fewer, but never one alone.
 	verdictPeerCount = 3
+	// uplinkSpikeTolerance is spikeTolerance with less margin, because any of an uplink's many packets ends its silence.
+	uplinkSpikeTolerance = 104 * time.Millisecond
 	// uplinkTestLead is how long before the earliest verdict the paths are tested. Until then routine probes can end the check.
 	uplinkTestLead = 90 * time.Millisecond
 )
@@ -72,11 +74,11 @@ func (p *Prober) FindUplinkStatus(monitor *Monitor) (isDown, isDrained bool) {
 		isDown, isDrained = isDown || status.Down.Contains(uplink), isDrained || status.Drained.Contains(uplink)
 	}
 	addUplink(p.status, path.Local)
-	addUplink(monitor.Peer.Uplinks, path.Remote)
+	addUplink(monitor.Peer.getUplinkStatus(p.tickTime), path.Remote)
 	if path.IsRelayed() {
 		if relay := p.peersByID[path.Relay]; relay != nil {
-			addUplink(relay.Uplinks, path.RelayIn)
-			addUplink(relay.Uplinks, path.RelayOut)
+			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayIn)
+			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayOut)
 		}
 	}
 	return isDown, isDrained
@@ -110,7 +112,7 @@ func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
 	if p.options.Conventional || isContradicted || p.status.Down.Contains(monitor.Path.Local) {
 		return
 	}
-	if verdictTime := c.computeDownTime(monitor.roundTrip); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
+	if verdictTime := c.computeDownTime(monitor.roundTrip, uplinkSpikeTolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
 		uplink.check = uplinkCheck{evidenceTime: c.evidenceTime, verdictTime: verdictTime, isSilent: isSilent, tested: uplink.check.tested}
 		p.checkDeadline = now
 	}

@@ -134,7 +134,9 @@ func (s *Selector) checkTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *pol
 
 func (s *Selector) checkPath(now mesh.Time, path mesh.Path) {
 	monitor := s.prober.MonitorPath(now, path)
-	if isDown, _ := s.prober.FindUplinkStatus(monitor); !isDown && !monitor.IsProven(now) {
+	// Without a relay to keep it warm, only these checks find that a local metered uplink is back.
+	isDown, _ := s.prober.FindUplinkStatus(monitor)
+	if !monitor.IsProven(now) && (!isDown || len(s.config.HomeRelays(s.prober.Site().ID)) == 0) {
 		s.prober.Check(now, monitor)
 	}
 }

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,43 +60,51 @@ func (s *Selector) failOver(now mesh.Time) {
 
 // failOverGroup looks for the next path of group while its own is being checked, and moves it on a verdict.
 func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
-	state, minProofTime := probe.StateFailed, mesh.Time(0)
+	// A path that the inventory no longer has counts as one whose uplink is down.
+	hasVerdict, isUplinkDown := true, true
 	if u.monitor != nil {
-		state = u.monitor.State()
-		// Unless the cause is known to be one uplink, it may affect the alternatives too, so they need a new proof.
-		if isUplinkDown, _ := s.prober.FindUplinkStatus(u.monitor); !isUplinkDown {
-			minProofTime = u.failure.suspicionTime
-		}
-		if state != probe.StateFailed {
+		hasVerdict = u.monitor.State() >= probe.StateDown
+		isUplinkDown, _ = s.prober.FindUplinkStatus(u.monitor)
+		if u.monitor.State() != probe.StateFailed {
 			s.prober.Check(now, u.monitor)
 		}
 	}
-	hasVerdict := state >= probe.StateDown
 	isOverdue := hasVerdict || u.monitor.IsOverdue(now)
 	if !isOverdue && !group.Policy.IsCritical() {
 		return
 	}
-
-	sites := s.listSites(mesh.Destination{Site: u.path.Site})
-	ranked := s.rankPaths(now, sites, group.Policy, minProofTime)
-	isWaiting := ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
-	if isOverdue && !ranked.isSatisfactory() && (!isWaiting || u.failure.searchTime != 0) {
-		if u.failure.searchTime == 0 {
-			u.failure.searchTime = now
-		}
-		s.restartExploration(u.path.Site, group.Policy, u.failure.searchTime)
-		s.explore(now, sites, group.Policy, true)
-		if len(ranked.candidates) == 0 && group.Destination.Service != 0 {
-			ranked, isWaiting = s.rankOtherSites(now, u, group, minProofTime)
-		}
+	// Unless the cause is known to be one uplink, it may affect the alternatives too, so they need a new proof.
+	minProofTime := u.failure.suspicionTime
+	if isUplinkDown {
+		minProofTime = 0
 	}
+	ranked, isWaiting := s.rankReplacements(now, u, group, minProofTime, isOverdue)
 	switch {
 	case !hasVerdict:
 	case len(ranked.candidates) == 0:
 		s.moveToDefaultPath(now, u, group)
+	case u.monitor != nil && !s.prober.ConfirmVerdict(now, u.monitor) && !isUplinkDown:
 	case !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
 		s.evacuateGroup(now, u, group, ranked)
 	}
+}
+
+// rankReplacements ranks the paths that could replace the one of u, and reports whether more answers are expected.
+// If isOverdue is true and no measured path will do, it searches for others.
+func (s *Selector) rankReplacements(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time, isOverdue bool) (ranked ranking, isWaiting bool) {
+	sites := []mesh.SiteID{u.path.Site}
+	ranked = s.rankPaths(now, sites, group.Policy, minProofTime)
+	isWaiting = ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
+	if !isOverdue || ranked.isSatisfactory() || isWaiting && u.failure.searchTime == 0 {
+		return ranked, isWaiting
+	}
+	u.failure.searchTime = cmp.Or(u.failure.searchTime, now)
+	s.restartExploration(u.path.Site, group.Policy, u.failure.searchTime)
+	s.explore(now, sites, group.Policy, true)
+	if len(ranked.candidates) == 0 && group.Destination.Service != 0 {
+		return s.rankOtherSites(now, u, group, minProofTime)
+	}
+	return ranked, isWaiting
 }
 
 // expectsBetterPath reports whether flows should wait for more answers, because a move binds them for the dwell time.
