@@ -9,7 +9,7 @@ import (
 const (
 	// heapBytesPerSite is an upper estimate of a simulation's heap, garbage included.
 	heapBytesPerSite = 2 << 20
-	// minHugePageSiteCount is the size below which huge pages gain less than their reservation costs.
+	// minHugePageSiteCount exempts small simulations, of which tests run many in one process.
 	minHugePageSiteCount = 100
 )
 

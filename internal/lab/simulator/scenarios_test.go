@@ -37,18 +37,6 @@ func checkPromises(t *testing.T, s *scenario.Scenario) {
 	}
 }
 
-func checkRandomScenario(t *testing.T, name string, seed uint64) {
-	t.Helper()
-	t.Run(name, func(t *testing.T) {
-		t.Parallel()
-		s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
-		if err != nil {
-			t.Fatal(err)
-		}
-		checkPromises(t, s)
-	})
-}
-
 func TestShortenedBuiltinScenariosKeepThePromises(t *testing.T) {
 	for _, name := range scenario.ListBuiltinNames() {
 		if name == scenario.RandomName {
@@ -87,7 +75,14 @@ func compressTimes(s *scenario.Scenario, warmup, duration time.Duration) {
 
 func TestRandomScenariosKeepThePromises(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		checkRandomScenario(t, fmt.Sprint("seed ", seed), seed)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkPromises(t, s)
+		})
 	}
 }
 
