@@ -44,11 +44,23 @@ func (c *checker) findContact(site mesh.SiteID, hubs []mesh.SiteID, interval his
 	for part := range c.model.SplitByEpoch(interval) {
 		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.End})
 		candidates, snapshot := slices.Concat(hubs, senders), c.model.GetUnloadedSnapshot(part.Start)
-		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool { return candidate != site && snapshot.CanReach(site, candidate) })
+		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool {
+			return candidate != site && canConfirmPath(snapshot, site, candidate)
+		})
 		if index < 0 {
 			return 0, false
 		}
 		contact = candidates[index]
 	}
 	return contact, true
+}
+
+// canConfirmPath reports whether some path from site to peer delivers a round trip within maxDetectionTime.
+func canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID) bool {
+	for _, quality := range snapshot.Paths(site, peer, nil) {
+		if groundtruth.Delivers(quality) && quality.Latency() <= maxDetectionTime {
+			return true
+		}
+	}
+	return false
 }

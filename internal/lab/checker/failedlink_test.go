@@ -36,6 +36,7 @@ func TestFailedLink(t *testing.T) {
 			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch}, 0, 90, 0)
 			placeOnDefault(25)(b)
 		}, violation},
+		"every answer takes 20 s":    {[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), ""},
 		"99% loss":                   {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
 		"remote uplink, one way":     {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
 		"trunk":                      {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},
