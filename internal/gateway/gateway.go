@@ -124,7 +124,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	})
 	g.selector.SetFlowTable(g.flows)
 	g.applyState(now, g.plane.State())
-	g.setStandingProbes(now, active)
+	g.setStandingProbes(active)
 	g.activateServiceSites(now, active)
 	return g, nil
 }
@@ -198,9 +198,9 @@ func (g *Gateway) detectStall(now mesh.Time) {
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.transport.SetConfig(now, next)
 	g.prober.SetConfig(now, next)
-	g.selector.SetConfig(now, next)
+	g.selector.SetConfig(next)
 	g.flows.SetConfig(now, next)
-	g.setStandingProbes(now, next)
+	g.setStandingProbes(next)
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }
 

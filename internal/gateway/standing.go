@@ -19,23 +19,23 @@ const (
 // setStandingProbes sets the paths that are probed regardless of traffic: those to the home relays,
 // which signal and relay for this site; those between replicas; and those between relays, whose
 // many samples reveal light loss on their regions' trunks even when they have few other peers.
-func (g *Gateway) setStandingProbes(now mesh.Time, active *config.Config) {
+func (g *Gateway) setStandingProbes(active *config.Config) {
 	for _, monitor := range g.prober.Monitors() {
 		g.prober.SetBaseRate(monitor, probe.RateNone)
 	}
 	for _, relay := range active.HomeRelays(g.site) {
-		g.setUnmeteredRate(now, active.Site(relay), probe.RateNormal)
-		g.setKeepalives(now, active.Site(relay))
+		g.setUnmeteredRate(active.Site(relay), probe.RateNormal)
+		g.setKeepalives(active.Site(relay))
 	}
 	if active.IsReplica(g.site) {
 		for _, replica := range active.Replicas() {
-			g.setUnmeteredRate(now, active.Site(replica), probe.RateNormal)
+			g.setUnmeteredRate(active.Site(replica), probe.RateNormal)
 		}
 	}
 	relays := active.Relays()
 	if ownIndex := slices.Index(relays, g.site); ownIndex >= 0 {
 		for offset := 1; offset < min(len(relays), maxRelayNeighborCount+1); offset++ {
-			g.setUnmeteredRate(now, active.Site(relays[(ownIndex+offset)%len(relays)]), g.getRelayRate())
+			g.setUnmeteredRate(active.Site(relays[(ownIndex+offset)%len(relays)]), g.getRelayRate())
 		}
 	}
 }
@@ -47,21 +47,21 @@ func (g *Gateway) getRelayRate() probe.Rate {
 	return probe.RateIntense
 }
 
-func (g *Gateway) setUnmeteredRate(now mesh.Time, site *config.Site, rate probe.Rate) {
+func (g *Gateway) setUnmeteredRate(site *config.Site, rate probe.Rate) {
 	for path, attributes := range g.prober.Tunnels(site) {
 		if attributes.MeteredCount == 0 {
-			g.prober.SetBaseRate(g.prober.MonitorPath(now, path), rate)
+			g.prober.SetBaseRate(g.prober.MonitorPath(path), rate)
 		}
 	}
 }
 
 // setKeepalives keeps one tunnel from each metered local uplink to an unmetered uplink of relay open.
-func (g *Gateway) setKeepalives(now mesh.Time, relay *config.Site) {
+func (g *Gateway) setKeepalives(relay *config.Site) {
 	var covered mesh.UplinkSet
 	for path := range g.prober.Tunnels(relay) {
 		if g.prober.Site().Uplinks[path.Local].Metered && !relay.Uplinks[path.Remote].Metered && !covered.Contains(path.Local) {
 			covered = covered.With(path.Local, true)
-			g.prober.SetBaseRate(g.prober.MonitorPath(now, path), probe.RateKeepalive)
+			g.prober.SetBaseRate(g.prober.MonitorPath(path), probe.RateKeepalive)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.
 			if (attributes.MeteredCount > 0) != isMetered || isMetered && hasUnmeteredLeg {
 				continue
 			}
-			monitor := prober.MonitorPath(now, path)
+			monitor := prober.MonitorPath(path)
 			if now.Sub(monitor.ProofTime()) > maxLegProofAge || monitor.ProofTime() == 0 {
 				prober.Check(now, monitor)
 			}

@@ -59,7 +59,7 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	if err != nil {
 		return
 	}
-	monitor := p.MonitorPath(now, path)
+	monitor := p.MonitorPath(path)
 	if monitor == nil {
 		return
 	}

@@ -69,7 +69,7 @@ type Monitor struct {
 
 // MonitorPath returns the monitor of path, which it creates if necessary.
 // It returns nil if the inventory has no such path.
-func (p *Prober) MonitorPath(now mesh.Time, path mesh.Path) *Monitor {
+func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	peer := p.peersByID[path.Site]
 	if monitor := peer.findMonitor(path); monitor != nil {
 		return monitor

@@ -95,7 +95,7 @@ func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) 
 		peer.activeUntil = max(peer.activeUntil, until)
 		return peer
 	}
-	p.addUnmeteredTunnels(now, p.config.Site(site))
+	p.addUnmeteredTunnels(p.config.Site(site))
 	if peer = p.peersByID[site]; peer != nil {
 		peer.activeUntil = until
 		for _, monitor := range peer.monitors {
@@ -105,10 +105,10 @@ func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) 
 	return peer
 }
 
-func (p *Prober) addUnmeteredTunnels(now mesh.Time, site *config.Site) {
+func (p *Prober) addUnmeteredTunnels(site *config.Site) {
 	for path, attributes := range p.Tunnels(site) {
 		if attributes.MeteredCount == 0 {
-			p.MonitorPath(now, path)
+			p.MonitorPath(path)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	for _, peer := range p.peers {
 		peer.Site = next.Site(peer.Site.ID)
 		if peer.activeUntil > now {
-			p.addUnmeteredTunnels(now, peer.Site)
+			p.addUnmeteredTunnels(peer.Site)
 		}
 	}
 }

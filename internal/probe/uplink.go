@@ -207,7 +207,7 @@ func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
 	}
 	for path := range p.Tunnels(peer.Site) {
 		if !p.status.Down.Contains(path.Local) {
-			p.Check(now, p.MonitorPath(now, path))
+			p.Check(now, p.MonitorPath(path))
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (s *Selector) checkTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *pol
 }
 
 func (s *Selector) checkPath(now mesh.Time, path mesh.Path) {
-	monitor := s.prober.MonitorPath(now, path)
+	monitor := s.prober.MonitorPath(path)
 	// Without a relay to keep it warm, only these checks find that a local metered uplink is back.
 	isDown, _ := s.prober.FindUplinkStatus(monitor)
 	if !monitor.IsProven(now) && (!isDown || len(s.config.HomeRelays(s.prober.Site().ID)) == 0) {

@@ -95,10 +95,10 @@ func (s *Selector) SetEnabled(now mesh.Time, isEnabled bool) {
 }
 
 // SetConfig activates next. The prober must have activated it before.
-func (s *Selector) SetConfig(now mesh.Time, next *config.Config) {
+func (s *Selector) SetConfig(next *config.Config) {
 	s.config = next
 	for _, u := range s.usages {
-		s.attachMonitor(now, u)
+		s.attachMonitor(u)
 	}
 }
 

@@ -38,13 +38,13 @@ type usage struct {
 func (u *usage) isAlive() bool { return u.monitor != nil && u.monitor.State() == probe.StateAlive }
 
 // AddGroup implements flow.Selector.
-func (s *Selector) AddGroup(now mesh.Time, group *flow.Group) {
+func (s *Selector) AddGroup(_ mesh.Time, group *flow.Group) {
 	u := s.usagesByPath[group.Path]
 	if u == nil {
 		u = &usage{path: group.Path}
 		s.usagesByPath[group.Path] = u
 		s.usages = append(s.usages, u)
-		s.attachMonitor(now, u)
+		s.attachMonitor(u)
 	}
 	u.groups, u.isStale = append(u.groups, group), true
 }
@@ -56,9 +56,9 @@ func (s *Selector) RemoveGroup(now mesh.Time, group *flow.Group) {
 	u.groups, u.isStale, u.emptyTime = slices.Delete(u.groups, index, index+1), true, now
 }
 
-func (s *Selector) attachMonitor(now mesh.Time, u *usage) {
+func (s *Selector) attachMonitor(u *usage) {
 	u.isStale = true
-	if monitor := s.prober.MonitorPath(now, u.path); monitor != u.monitor {
+	if monitor := s.prober.MonitorPath(u.path); monitor != u.monitor {
 		if u.monitor = monitor; monitor != nil {
 			s.prober.SetFlowRate(monitor, probe.RateNormal)
 		}
