@@ -49,6 +49,8 @@ more than the promises do:
 - **Delay steps.** Delivery was taken to be a probability. When a fault adds 10 s of delay nothing is lost, but
   nothing arrives for 10 s, and no gateway can tell that from a failure. That interval now counts as one, if it is
   at least 1 s long. Counting every round trip over 2.5 s as failed was rejected: a slow link is not a dead one.
+- **Final configuration.** Three running replicas counted as a quorum. In seed 457 they had all rebooted and a fourth
+  was paused, so none could vote or publish the last edit.
 - **Restored bindings.** A source that moved a flow and was killed before the binding arrived gets the older path
   back. That counted as a second move.
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -43,7 +44,7 @@ func (c *checker) findEditProblem(edit history.SiteEdit) string {
 	if count := c.countReachableReplicas(edit.Site, window); count < QuorumSize {
 		return fmt.Sprintf("only %d replicas were reachable, expected at least %d", count, QuorumSize)
 	}
-	if version, isConclusive := c.findNewestVersionAfter(window.End - 1); isConclusive && version < edit.Version {
+	if version := c.model.History.FindFinalConfig().Version; version < edit.Version && c.hasFinalQuorum(window) {
 		return fmt.Sprintf("the final configuration has version %d", version)
 	}
 	return ""
@@ -65,17 +66,23 @@ func (c *checker) findContentProblem(edit history.SiteEdit) string {
 	return ""
 }
 
-// findNewestVersionAfter returns the highest version of any configuration sample. An acknowledgement at
-// replyTime must be in it if a quorum of replicas ran at the end and had maxEditTime to apply the edit.
-func (c *checker) findNewestVersionAfter(replyTime time.Duration) (version uint64, isConclusive bool) {
-	endTime, runningCount := c.model.History.Scenario.EndTime(), 0
+// hasFinalQuorum reports whether the replicas had the run's last maxEditTime to apply an edit that committed
+// during window. A replica that rebooted since then votes again only with a quorum of others, or with all.
+func (c *checker) hasFinalQuorum(window history.Interval) bool {
+	endTime, runningCount, provenCount := c.model.History.Scenario.EndTime(), 0, 0
 	for _, replica := range c.model.Topology.Replicas {
 		state, period := c.model.GetProcessState(replica, endTime)
-		if state == history.ProcessRunning && max(period.Start, replyTime)+maxEditTime <= endTime {
-			runningCount++
+		if state != history.ProcessRunning || max(period.Start, window.End)+maxEditTime > endTime {
+			continue
+		}
+		runningCount++
+		if !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
+			return activation.Event.Reboot && activation.End > window.Start && slices.Contains(activation.Event.Sites, replica)
+		}) {
+			provenCount++
 		}
 	}
-	return c.model.History.FindFinalConfig().Version, runningCount >= QuorumSize
+	return provenCount >= QuorumSize || runningCount == len(c.model.Topology.Replicas)
 }
 
 // countReachableReplicas returns the number of replicas that a message from site could have

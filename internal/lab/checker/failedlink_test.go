@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,11 @@ func TestFailedLink(t *testing.T) {
 			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch}, 0, 90, 0)
 			placeOnDefault(25)(b)
 		}, violation},
-		"every answer takes 20 s":    {[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), ""},
+		"every answer takes 20 s": {[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), ""},
+		"two rebinds restore the port": {slices.Repeat([]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, 2), func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.LTEPath, 0, 90, 0)
+			placeFlow(13, 13, fixture.LTEPath)(b)
+		}, ""},
 		"99% loss":                   {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
 		"remote uplink, one way":     {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
 		"trunk":                      {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},

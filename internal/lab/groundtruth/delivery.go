@@ -98,6 +98,10 @@ func (m *Model) getNATState(tunnel underlay.Tunnel, instant time.Duration) (isBl
 		return false, period
 	}
 	for _, delivery := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
+		// Two rebinds with no packet between them restore the port, so one period spans both and only bounds the gap.
+		if gapEnd := period.Start + history.MaxDeliveryGap; delivery.Start < period.Start && delivery.End-delivery.MinDelay >= gapEnd {
+			delivery.Start = gapEnd
+		}
 		if !belongsToTunnel(delivery, tunnel) || !period.Contains(delivery.Start) {
 			continue
 		}
