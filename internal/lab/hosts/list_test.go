@@ -33,11 +33,11 @@ func TestReadListAcceptsFileFromWindowsEditor(t *testing.T) {
 
 func TestParseListNamesTheInvalidLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"# empty":             "hosts: no hosts",
-		"a.example\nb.example":        "hosts:2: lookup b.example",
-		"a.example\n\n127.0.0.5":  "hosts:3: address 127.0.0.5:7480 is listed twice",
-		"a.example:65535":         `hosts:1: port "65535", expected 1 to 65532`,
-		"127.0.0.1 localhost": "hosts:1: entry",
+		"# empty":                "hosts: no hosts",
+		"a.example\nb.example":   "hosts:2: lookup b.example",
+		"a.example\n\n127.0.0.5": "hosts:3: address 127.0.0.5:7480 is listed twice",
+		"a.example:65535":        `hosts:1: port "65535", expected 1 to 65532`,
+		"127.0.0.1 localhost":    "hosts:1: entry",
 	} {
 		if _, err := parseList("hosts", text, resolveTestName); err == nil || !strings.HasPrefix(err.Error(), expected) {
 			t.Errorf("%q: error %v, expected prefix %q", text, err, expected)
