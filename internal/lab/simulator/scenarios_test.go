@@ -6,6 +6,7 @@ package simulator_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,8 +74,21 @@ func compressTimes(s *scenario.Scenario, warmup, duration time.Duration) {
 	s.Warmup, s.Duration = warmup, duration
 }
 
+// regressionSeeds have each broken a promise.
+var regressionSeeds = []uint64{
+	5,   // P3: a gateway that heard only handshakes considered itself isolated
+	59,  // P5: an uplink verdict shortened the wait for a failure verdict
+	92,  // P4: an exhausted probe budget kept the default path from being checked
+	144, // P5: a one-way delay step of 767 ms was taken for a failure
+	278, // P6: a relayed path returned late after a restart
+}
+
 func TestRandomScenariosKeepThePromises(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
