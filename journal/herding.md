@@ -1,0 +1,66 @@
+# Herding
+
+## The problem
+
+In `herd`, 17,000 flows and 4 Gbit/s must leave a trunk. The alternative that every gateway prefers has 0.8 Gbit/s to
+spare. Under `conventional` it is overloaded for 52 s and its load swings by half of the region's traffic.
+
+## What each mechanism gains alone
+
+Simulated, 608 gateways, seed 1. Each row removes one mechanism. Cells give the avoidable share of critical time, the
+avoidable flow-seconds of all flows, and `overload_ms`.
+
+| Variant | `herd-elastic` | `busy-trunk-failure` |
+|---|---|---|
+| Complete | 0.088%, 4,498, 0 | 0.054%, 2,697, 0 |
+| Without queue reports | 3.903%, 38,048, 30,310 | 3.147%, 28,311, 12,870 |
+| Without pooled loss | 0.728%, 16,862, 0 | not run |
+| Without spreading | 0.172%, 5,214, 1,920 | 0.054%, 2,692, 320 |
+| Without immediate reports | 0.102%, 5,376, 0 | 0.054%, 2,811, 0 |
+| Without yielding | 0.087%, 5,356, 0 | 0.054%, 2,689, 410 |
+| Without pacing | 0.088%, **2,813**, 280 | 0.290%, 3,238, 1,140 |
+
+The queue report does nearly everything. A branch cannot resolve 1 ms of growth under 2 ms of jitter, but the hub can,
+in 100 ms. Pacing costs bulk flows time whenever the alternatives happen to cope. It stays because it is what protects
+critical flows when they do not.
+
+## Local weights against granted shares
+
+In the granted design (commit `abaef5a`), the receiving gateway extrapolates each uplink's headroom from the growth of
+its load and of its queue, and grants shares in proportion. In the local design it reports the growth alone, and each
+sender weighs paths by exp(−growth). Same setting and cells as above:
+
+| Scenario | Local (chosen) | Granted |
+|---|---|---|
+| `herd-elastic` | 0.088%, 4,498, 0 | 0.090%, 4,993, 0 |
+| `herd-reversed` | 0.119%, 4,447, 0 | 0.148%, 5,215, 1,650 |
+| `herd-no-queue-delay` | 0.092%, 5,249, 9,550 | 0.117%, 5,254, 8,300 |
+| `busy-trunk-failure` | 0.054%, 2,697, 0 | 0.056%, 3,119, 0 |
+| `trunk-capacity-loss` | 0.061%, 3,693, 4,290 | 0.061%, 4,301, 7,000 |
+
+The totals flatter the local design: its weights had diverted 12% of the flows from the trunk during warmup. Per
+affected flow the two are equal. Grants overloaded more, probably because delay is convex in load, so that a linear
+extrapolation overstates the headroom. They need more code and state, so they were removed.
+
+## What failed
+
+- **No pacing after a failure.** 0.63% of critical time in `busy-trunk-failure`, against 0.054%.
+- **Strong class separation.** Sending nearly all bulk to the path that critical flows do not take is a bet that this
+  path is the large one. With weights 1, 0.25 and 0.1 for a shared uplink, `herd-no-queue-delay` gave 0.44%, 0.10% and
+  0.07%, but `herd-reversed`, written to test that bet, gave 0.12%, 0.44% and 0.65%. The weight is now 0.5.
+- **The median over 600 ms.** It lags by 300 ms. Also testing the newest 32 samples took those two scenarios from 0.33%
+  and 0.21% to 0.09% and 0.10% (457 gateways). Faster feedback did more than any weight.
+- **Yielding three times faster.** Flows bounced into the other queue: 0.93% in `herd-reversed`, against 0.44%.
+- **Drifting back for a saving of 20 points.** Each such move starts a dwell, and the next fault found those flows
+  bound for up to 30 s. They were the whole tail of `brownout` and `herd`. The threshold is now 50.
+
+## Excess demand is not solved
+
+In `excess-demand` (310 gateways), critical flows are avoidably out of their SLA for 12.0% of their time under
+`conventional`, 11.7% with plain lowest cost, 9.7% with low priorities preferring one overflow uplink, and 4.4% if the
+backup policy also permits shedding. For 15 s the small trunk stays clean. Then its queue stands, a standing queue shows
+no growth, and it is within the bulk SLA. The load does not oscillate (swing 11% against 53%).
+
+A stronger preference did not help (9.9%), and the present one already takes `all-carriers-degraded` from a
+`cost_ratio` of 1.04 to 1.18, because loss from excess demand and loss from a fault look alike after 5 s. Next to try:
+a configured base round-trip time or capacity per trunk, which is not a measurement and so does not expire.

@@ -1,0 +1,33 @@
+# Seeing light loss
+
+## The problem
+
+A critical path has 64 samples per direction in its window. One loss is 1.6%, three times the payment limit, and 2%
+true loss shows no loss at all in a quarter of the windows. Healthy paths lose 0.1%, and under 1% of flows may ever move.
+
+## Options
+
+Simulated, 608 gateways, seed 1, `brownout`:
+
+| Variant | Avoidable critical time | p99 at 10% loss | p99 at 2% loss |
+|---|---|---|---|
+| Own samples, probed faster when in doubt | 1.074% | 5,525 ms | 22,000 ms (the fault's end) |
+| Pools, reported with the next scheduled probe | 0.194% | 1,113 ms | 3,417 ms |
+| Pools, reported at once (chosen) | 0.174% | 646 ms | 2,739 ms |
+
+Relays probe each other every 50 ms. That costs branches nothing, and gives each trunk several hundred samples a
+second however few branches there are.
+
+## Attribution
+
+Dropping a pool's worst member was the first idea. With two bad regions at once, every other region would still blame
+its own trunk. Instead each member's losses are capped near the common rate, repeatedly, which removes any minority.
+
+## What failed
+
+- **Counting a gap after 20 ms.** The end of a 100 ms spike reorders packets, and the pools took that for loss: 3,019
+  moves in `latency-spikes`. Gaps now wait 115 ms, which adds about 100 ms to loss detection.
+- **Counting every missing probe.** A NAT rebind lost a check's whole burst, which looked like heavy loss, and flows
+  left a good cellular path for a relay on another continent. A run of losses now counts once.
+- **Trusting a few clean samples.** With all carriers degraded, flows moved to unmeasured relayed paths and were bound
+  there for 30 s (`cost_ratio` 1.36). Requiring 16 samples and applying both ends' pools to them gave 1.04.
