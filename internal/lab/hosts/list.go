@@ -23,6 +23,9 @@ const (
 	// MaxHosts is the maximum length of a host list.
 	MaxHosts = 4096
 
+	// A named site costs as much as one branch for every sitesPerBranchCost sites in the mesh.
+	sitesPerBranchCost = 60
+
 	maxListSize = 2 << 20
 	// maxPort leaves room for the emulator's ports, which follow the first host's port.
 	maxPort = 65532
@@ -95,18 +98,24 @@ func parseEntry(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(address.Unmap(), uint16(port)), nil
 }
 
-// AssignSites returns the host index of each site, by site ID. Sites are assigned
-// round-robin, replicas first, so five hosts or more hold at most one replica each.
+// AssignSites returns the host index of each site, by site ID. The replicas go to
+// different hosts if there are enough, and every other site to the host with the least work.
 func AssignSites(topology *scenario.Topology, hostCount int) []int {
-	order := slices.Clone(topology.Replicas)
-	for _, site := range topology.Sites {
-		if !slices.Contains(topology.Replicas, site.ID) {
-			order = append(order, site.ID)
+	hostIndexes, hostCosts := make([]int, len(topology.Sites)+1), make([]int, hostCount)
+	assignSite := func(site *scenario.Site, hostIndex int) {
+		hostIndexes[site.ID] = hostIndex
+		hostCosts[hostIndex]++
+		if site.Named {
+			hostCosts[hostIndex] += len(topology.Sites) / sitesPerBranchCost
 		}
 	}
-	hostIndexes := make([]int, len(order)+1)
-	for position, site := range order {
-		hostIndexes[site] = position % hostCount
+	for position, id := range topology.Replicas {
+		assignSite(topology.Site(id), hostCount-1-position%hostCount) // host 0 has other work
+	}
+	for index := range topology.Sites {
+		if site := &topology.Sites[index]; !slices.Contains(topology.Replicas, site.ID) {
+			assignSite(site, slices.Index(hostCosts, slices.Min(hostCosts)))
+		}
 	}
 	return hostIndexes
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
-	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 func resolveTestName(name string) ([]netip.Addr, error) {
@@ -58,11 +57,21 @@ func FuzzParseList(f *testing.F) {
 }
 
 func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
-	topology := &scenario.Topology{Replicas: []mesh.SiteID{1, 6, 11, 7, 2}}
-	for index := range 11 {
-		topology.Sites = append(topology.Sites, scenario.Site{ID: mesh.SiteID(index + 1)})
+	s, err := scenario.Load("veltora", scenario.Options{Scale: 0.2})
+	if err != nil {
+		t.Fatal(err)
 	}
-	if hostIndexes, expected := AssignSites(topology, 5)[1:], []int{0, 4, 0, 1, 2, 1, 3, 3, 4, 0, 2}; !slices.Equal(hostIndexes, expected) {
-		t.Errorf("host indexes %v, expected %v", hostIndexes, expected)
+	hostIndexes := AssignSites(s.Topology, 12)
+	replicaHosts, siteCounts := map[int]bool{}, make([]int, 12)
+	for _, replica := range s.Topology.Replicas {
+		replicaHosts[hostIndexes[replica]] = true
+	}
+	for _, hostIndex := range hostIndexes[1:] {
+		siteCounts[hostIndex]++
+	}
+	// Each of the 10 hubs costs as much as 11 of the 600 branches.
+	slices.Sort(siteCounts)
+	if len(replicaHosts) != 5 || siteCounts[0] != 49 || siteCounts[9] > 50 || siteCounts[10] < 59 {
+		t.Errorf("replicas on hosts %v and site counts %v, expected 5 hosts, and 49 or 50 sites on each host with a hub", replicaHosts, siteCounts)
 	}
 }

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// batchInterval is the time between writes of packets and link data to one host. A write
+	// costs far more than a packet, and the wait is part of the packet's emulated delay.
+	batchInterval = 4 * time.Millisecond
 	// maxOutboxSize bounds the memory for a host that does not read.
 	maxOutboxSize     = 64 << 20
 	dialRetryInterval = 200 * time.Millisecond
@@ -23,6 +26,7 @@ type outbox struct {
 	frames       []byte
 	pendingBytes int // queued or being written
 	isStarted    bool
+	isUrgent     bool // frames holds one that does not wait for batchInterval
 }
 
 // Send queues a frame for another host without blocking, and does not retain payload.
@@ -43,6 +47,7 @@ func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
 		g.workers.Go(func() { p.markLost(g.writeFrames(p)) })
 	}
 	box.frames = appendFrame(box.frames, kind, payload)
+	box.isUrgent = box.isUrgent || kind >= KindResult
 	box.pendingBytes += frameHeaderSize + len(payload)
 	select {
 	case box.ready <- struct{}{}:
@@ -56,6 +61,12 @@ func (g *Group) flushOutbox(hostIndex int) {
 	for p.ctx.Err() == nil && !p.outbox.isEmpty() {
 		time.Sleep(flushPollInterval)
 	}
+}
+
+func (o *outbox) hasOnlyBatchedFrames() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return !o.isUrgent
 }
 
 func (o *outbox) isEmpty() bool {
@@ -82,9 +93,17 @@ func (g *Group) writeFrames(p *peer) error {
 		case <-p.ctx.Done():
 			return p.ctx.Err()
 		}
+		if box.hasOnlyBatchedFrames() {
+			// All writers wake at the same instant, which costs the process one wake-up.
+			time.Sleep(batchInterval - g.Now()%batchInterval)
+		}
 		box.mutex.Lock()
+		box.isUrgent = false
 		batch, box.frames = box.frames, batch[:0]
 		box.mutex.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
 		if _, err := connection.Write(batch); err != nil {
 			return err
 		}

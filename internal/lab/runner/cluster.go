@@ -29,8 +29,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// sitesPerShard keeps an emulator shard at about a third of a core.
-const sitesPerShard = 50
+const (
+	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
+	sitesPerShard = 60
+	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
+	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
+	maxBurstSitesPerCore = 5
+)
 
 // Options configures a Cluster.
 type Options struct {
@@ -75,7 +80,8 @@ type Cluster struct {
 }
 
 // Start launches this host's gateways, waits until those of all hosts are ready
-// and starts playing s. The cluster runs until ctx is canceled or Close is called.
+// and starts playing s, whose RampPeriod it may set.
+// The cluster runs until ctx is canceled or Close is called.
 func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster, error) {
 	if siteCount := len(s.Topology.Sites); siteCount > underlay.MaxSites {
 		return nil, fmt.Errorf("the scenario has %d sites, expected at most %d", siteCount, underlay.MaxSites)
@@ -161,6 +167,9 @@ func (c *Cluster) createGateways() (err error) {
 	}
 	if err := c.launcher.WriteSharedFiles(c.scenario, c.genesis); err != nil {
 		return err
+	}
+	if len(c.sites) > maxBurstSitesPerCore*runtime.GOMAXPROCS(0) {
+		c.scenario.RampPeriod = c.scenario.Warmup / 2
 	}
 	for _, site := range c.sites {
 		if err := site.createGateway(); err != nil {

@@ -17,16 +17,19 @@ import (
 
 // Scenario is an expanded scenario file. It is immutable and safe for concurrent reads.
 type Scenario struct {
-	Name      string
-	Seed      uint64
-	Scale     float64
-	Warmup    time.Duration
-	Duration  time.Duration // after warmup
-	Topology  *Topology
-	Policies  []policy.Spec // the file's policies, then the filler policies
-	PolicySet *policy.Set   // Policies compiled, with the built-in default policy
-	Traffic   []TrafficClass
-	Events    []Event // in file order
+	Name     string
+	Seed     uint64
+	Scale    float64
+	Warmup   time.Duration
+	Duration time.Duration // after warmup
+	// RampPeriod is the least period over which the initial flows open. It is not part of
+	// the file: the process runner sets it, before use, if many gateways share each core.
+	RampPeriod time.Duration
+	Topology   *Topology
+	Policies   []policy.Spec // the file's policies, then the filler policies
+	PolicySet  *policy.Set   // Policies compiled, with the built-in default policy
+	Traffic    []TrafficClass
+	Events     []Event // in file order
 
 	file  *fileSpec
 	names nameIndexes

@@ -19,6 +19,7 @@ import (
 const (
 	// The flows of the initial steady state, and the flows that activate peers, open at uniformly
 	// random times within these periods, or within the first quarter of warmup if that is shorter.
+	// Scenario.RampPeriod can extend them.
 	maxInitialFlowPeriod = time.Second
 	maxActivationPeriod  = 5 * time.Second
 
@@ -74,7 +75,7 @@ func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 }
 
 func drawEarlyTime(random *rand.Rand, s *scenario.Scenario, maxPeriod time.Duration) time.Duration {
-	return time.Duration(random.Float64() * float64(min(s.Warmup/4, maxPeriod)))
+	return time.Duration(random.Float64() * float64(max(min(s.Warmup/4, maxPeriod), s.RampPeriod)))
 }
 
 // NextStart returns the start time of the next flow, or scenario.Forever if there is none.
