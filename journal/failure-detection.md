@@ -43,10 +43,10 @@ Evidence (a 100 ms spike must pass), plus notice (one way, if the peer owns the 
 - **A path that was just checked on demand announced no next probe.** If it died in the next second, nothing was ever
   overdue, and a flow stayed 21 s. The sender now expects an answer to the rate that it asks for.
 - **650 ms of silence for `failed`.** Random scenarios with one-way delay steps of 700 to 1,000 ms broke P5. Waiting
-  1.1 s would have cost `last-uplink` its target, because about 7% of its critical flows fail twice. The peer now
+  1.1 s would have cost `last-uplink` its target, because an estimated 7% of its critical flows fail twice. The peer now
   confirms over another path that its direction is silent too; then 550 ms each way is enough. Critical p99: 822 ms.
 - **One spike tolerance instead of two when inbound packets are on time.** It cut the outbound-only median from 250 to
-  150 ms, and raised false verdicts under 25 ms of jitter from about 8 to 98 (608 gateways). Reverted.
+  150 ms, and raised false verdicts under 25 ms of jitter from 5 to 98 (608 gateways). Reverted.
 - **Three requests on a lossy path.** At 5% loss, `herd` had 342 false verdicts. Lossy paths now need eight.
 - **An old `failed`.** After a long partition the first path to return took the flows of the others. A verdict older
   than 1.5 s is now repeated before it moves anything.
