@@ -66,21 +66,35 @@ func awaitResult[T any](ctx context.Context, coreLoop *loop.Loop, start func(now
 	}
 }
 
-func (s *configService) getConfig(ctx context.Context) (current *config.Config, err error) {
-	err = callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
-		current = g.Config()
-		return nil
-	})
-	return current, err
+// localConfig is a version on which this gateway routes.
+type localConfig struct {
+	*config.Config
+	isProvisional bool
 }
 
 // waitForVersion returns this gateway's configuration once it has reached version, or after applyTimeout.
-func (s *configService) waitForVersion(ctx context.Context, version uint64) (*config.Config, error) {
+// It fails while the gateway is catching up, because its disk may hold an older version than it has reported before.
+func (s *configService) waitForVersion(ctx context.Context, version uint64) (localConfig, error) {
 	for deadline := time.Now().Add(applyTimeout); ; time.Sleep(versionPollInterval) {
-		if current, err := s.getConfig(ctx); err != nil || current.Version >= version || time.Now().After(deadline) {
+		var current localConfig
+		err := callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+			if state := g.ConfigPlane().State(); state != configplane.StateCatchingUp {
+				current = localConfig{g.Config(), state == configplane.StateProvisional}
+			}
+			return nil
+		})
+		isExpired := time.Now().After(deadline)
+		if err != nil || (current.Config != nil && (current.Version >= version || isExpired)) {
 			return current, err
 		}
+		if isExpired {
+			return current, connect.NewError(connect.CodeUnavailable, errors.New("the gateway has just started and is catching up with the configuration; try again in a few seconds"))
+		}
 	}
+}
+
+func (s *configService) getConfig(ctx context.Context) (localConfig, error) {
+	return s.waitForVersion(ctx, 0)
 }
 
 // convertConfigError gives err the status code that config.proto documents.
@@ -104,7 +118,7 @@ func (s *configService) GetSnapshot(ctx context.Context, _ *pathmeshv1.GetSnapsh
 	if err != nil {
 		return nil, err
 	}
-	return &pathmeshv1.GetSnapshotResponse{Version: current.Version, Snapshot: current.EncodeSnapshot()}, nil
+	return &pathmeshv1.GetSnapshotResponse{Version: current.Version, Snapshot: current.EncodeSnapshot(), Provisional: current.isProvisional}, nil
 }
 
 func (s *configService) GetPolicies(ctx context.Context, request *pathmeshv1.GetPoliciesRequest) (*pathmeshv1.GetPoliciesResponse, error) {
@@ -112,7 +126,7 @@ func (s *configService) GetPolicies(ctx context.Context, request *pathmeshv1.Get
 	if err != nil {
 		return nil, err
 	}
-	document, err := s.newHistory(ctx, current).ExportPolicies(cmp.Or(request.Version, current.Version), request.Names)
+	document, err := s.newHistory(ctx, current.Config).ExportPolicies(cmp.Or(request.Version, current.Version), request.Names)
 	if err != nil {
 		return nil, convertConfigError(err)
 	}
@@ -120,7 +134,7 @@ func (s *configService) GetPolicies(ctx context.Context, request *pathmeshv1.Get
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	return &pathmeshv1.GetPoliciesResponse{Version: document.BaseVersion, PolicyFile: string(encoded)}, nil
+	return &pathmeshv1.GetPoliciesResponse{Version: document.BaseVersion, PolicyFile: string(encoded), Provisional: current.isProvisional}, nil
 }
 
 func (s *configService) SubmitEdit(ctx context.Context, request *pathmeshv1.SubmitEditRequest) (*pathmeshv1.SubmitEditResponse, error) {
@@ -138,7 +152,7 @@ func (s *configService) SubmitEdit(ctx context.Context, request *pathmeshv1.Subm
 	if err != nil {
 		return nil, err
 	}
-	if request.WaitForApply {
+	if request.WaitForApply && result.Version != 0 {
 		_, _ = s.waitForVersion(ctx, result.Version) // The outcome holds even if the wait fails.
 	}
 	return &pathmeshv1.SubmitEditResponse{Result: result}, nil

@@ -49,10 +49,10 @@ func (s *configService) newHistory(ctx context.Context, current *config.Config) 
 }
 
 // getNewestConfig returns this gateway's configuration once it includes the newest edit that a replica reports.
-func (s *configService) getNewestConfig(ctx context.Context) (*config.Config, error) {
+func (s *configService) getNewestConfig(ctx context.Context) (localConfig, error) {
 	entries, err := s.fetchHistoryPage(ctx, 0, 1)
 	if err != nil {
-		return nil, err
+		return localConfig{}, err
 	}
 	if len(entries) == 0 {
 		return s.getConfig(ctx)

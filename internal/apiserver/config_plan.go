@@ -27,12 +27,12 @@ func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEd
 	if err != nil {
 		return nil, convertConfigError(err)
 	}
-	response, err := s.planAgainst(ctx, current, request)
+	response, err := s.planAgainst(ctx, current.Config, request)
 	if len(response.GetOperations()) == 0 && !errors.Is(err, editplan.ErrHistoryUnavailable) {
 		recheckContext, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
 		if newest, recheckErr := s.getNewestConfig(recheckContext); recheckErr == nil && newest.Version > current.Version {
-			response, err = s.planAgainst(ctx, newest, request)
+			response, err = s.planAgainst(ctx, newest.Config, request)
 		}
 	}
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/selector"
 )
 
@@ -17,9 +19,8 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 	var moves []gateway.PredictedMove
 	names := encoder{localSite: s.localSite}
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		isOnRemovedPath := func(move gateway.PredictedMove) bool { return !s.isPathDefined(next, move.Path) }
 		names.config = g.Config()
-		moves = append(slices.DeleteFunc(g.PreviewConfig(now, next), isOnRemovedPath), s.previewRemovedPaths(now, g, next)...)
+		moves = append(s.previewPolicies(now, g, next), s.previewRemovedPaths(now, g, next)...)
 		return nil
 	})
 	impacts := make([]*pathmeshv1.FlowImpact, len(moves))
@@ -36,29 +37,51 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 	return impacts, err
 }
 
-// previewRemovedPaths returns the flows whose path uses a site, an uplink or a relay that next removes,
-// each with the cheapest measured path that remains.
+// previewPolicies returns the flows that the policies of next move off a path that still exists.
+func (s *configService) previewPolicies(now mesh.Time, g *gateway.Gateway, next *config.Config) []gateway.PredictedMove {
+	moves := slices.DeleteFunc(g.PreviewConfig(now, next), func(move gateway.PredictedMove) bool { return !next.HasPath(s.localSite, move.Path) })
+	for index, move := range moves {
+		if move.Decision.Reason == mesh.ReasonUnreachable {
+			moves[index].Decision.Path = s.findRemainingPath(now, g, next, move.Path.Site, cmp.Or(next.Policies.ByName(move.Policy), next.Policies.Default()))
+		}
+	}
+	return moves
+}
+
+// previewRemovedPaths returns the flows whose path uses a site, an uplink or a relay that next removes.
 func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, next *config.Config) []gateway.PredictedMove {
 	var moves []gateway.PredictedMove
 	for group := range g.Flows().Groups() {
-		if s.isPathDefined(next, group.Path) || !s.isPathDefined(g.Config(), group.Path) {
+		if next.HasPath(s.localSite, group.Path) || !g.Config().HasPath(s.localSite, group.Path) {
 			continue
 		}
+		sites := []mesh.SiteID{group.Path.Site}
+		if service := next.Service(group.Destination.Service); service != nil {
+			sites = append(sites, service.Sites...)
+		}
 		move := gateway.PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len()}
-		remaining := slices.DeleteFunc(g.ExplainFlow(now, group.Destination, group.Policy).Candidates, func(candidate selector.Candidate) bool {
-			return !candidate.IsPermitted || !candidate.IsProven || !s.isPathDefined(next, candidate.Path)
-		})
-		if len(remaining) > 0 {
-			move.Decision.Path = slices.MinFunc(remaining, func(a, b selector.Candidate) int { return cmp.Compare(a.Cost, b.Cost) }).Path
+		for index := 0; index < len(sites) && move.Decision.Path.Site == 0; index++ {
+			move.Decision.Path = s.findRemainingPath(now, g, next, sites[index], group.Policy)
 		}
 		moves = append(moves, move)
 	}
 	return moves
 }
 
-func (s *configService) isPathDefined(version *config.Config, path mesh.Path) bool {
-	if relay := version.Site(path.Relay); path.IsRelayed() && (relay.Uplink(path.RelayIn) == nil || relay.Uplink(path.RelayOut) == nil || !relay.Relay) {
-		return false
+// findRemainingPath returns the cheapest live path to site that next and flowPolicy permit, or
+// else one that is not monitored, such as an idle metered or relayed path, or else the zero path.
+func (s *configService) findRemainingPath(now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Path {
+	monitored := g.ExplainFlow(now, mesh.Destination{Site: site}, flowPolicy).Candidates
+	slices.SortFunc(monitored, func(a, b selector.Candidate) int { return cmp.Compare(a.Cost, b.Cost) })
+	for _, candidate := range monitored {
+		if candidate.IsPermitted && candidate.State == probe.StateAlive && next.HasPath(s.localSite, candidate.Path) {
+			return candidate.Path
+		}
 	}
-	return version.Site(s.localSite).Uplink(path.Local) != nil && version.Site(path.Site).Uplink(path.Remote) != nil
+	for path := range next.PermittedPaths(s.localSite, site, flowPolicy) {
+		if !slices.ContainsFunc(monitored, func(candidate selector.Candidate) bool { return candidate.Path == path }) {
+			return path
+		}
+	}
+	return mesh.Path{}
 }

@@ -41,13 +41,11 @@ func newEditCommand(options *globalOptions) *cobra.Command {
 }
 
 func newUnknownResult(id string, err error) *pathmeshv1.EditResult {
-	return &pathmeshv1.EditResult{Id: id, Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_UNKNOWN, Reason: err.Error()}
+	return &pathmeshv1.EditResult{Id: id, Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_UNKNOWN, Reason: describeError(err)}
 }
 
 func lookUpEdit(command *cobra.Command, options *globalOptions, id string) *pathmeshv1.EditResult {
-	gateway := options.newClient()
-	defer gateway.Close()
-	response, err := gateway.Config.LookUpEdit(command.Context(), &pathmeshv1.LookUpEditRequest{Id: id})
+	response, err := options.newClient().Config.LookUpEdit(command.Context(), &pathmeshv1.LookUpEditRequest{Id: id})
 	if err != nil {
 		return newUnknownResult(id, err)
 	}
@@ -69,10 +67,8 @@ func retryEdit(command *cobra.Command, options *globalOptions, id string) *pathm
 
 // submitEdit keeps a copy of the edit for a retry while its outcome is unknown.
 func submitEdit(command *cobra.Command, options *globalOptions, id string, request *pathmeshv1.SubmitEditRequest) *pathmeshv1.EditResult {
-	gateway := options.newClient()
-	defer gateway.Close()
 	request.WaitForApply = true
-	response, err := gateway.Config.SubmitEdit(command.Context(), request)
+	response, err := options.newClient().Config.SubmitEdit(command.Context(), request)
 	result := response.GetResult()
 	if err != nil {
 		result = newUnknownResult(id, err)

@@ -106,9 +106,7 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 		}
 		request.OperatorPublicKey = operator.PublicKey()
 	}
-	gateway := e.options.newClient()
-	defer gateway.Close()
-	plan, err = gateway.Config.PlanEdit(e.command.Context(), request)
+	plan, err = e.options.newClient().Config.PlanEdit(e.command.Context(), request)
 	return plan, operator, err
 }
 

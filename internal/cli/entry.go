@@ -13,13 +13,18 @@ import (
 
 // fetchConfig returns the gateway's current configuration version.
 func (o *globalOptions) fetchConfig(command *cobra.Command) (*config.Config, error) {
-	gateway := o.newClient()
-	defer gateway.Close()
-	response, err := gateway.Config.GetSnapshot(command.Context(), &pathmeshv1.GetSnapshotRequest{})
+	response, err := o.newClient().Config.GetSnapshot(command.Context(), &pathmeshv1.GetSnapshotRequest{})
 	if err != nil {
 		return nil, err
 	}
+	warnIfProvisional(command, response.Provisional)
 	return config.DecodeSnapshot(response.Snapshot)
+}
+
+func warnIfProvisional(command *cobra.Command, isProvisional bool) {
+	if isProvisional {
+		command.PrintErrln("pathmesh: warning: this gateway's version is provisional, and may be older than one that it ran before")
+	}
 }
 
 // entryCommands builds the subcommands that all kinds of configuration entries share.

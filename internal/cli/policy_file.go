@@ -53,12 +53,11 @@ func loadPolicyFile(command *cobra.Command, path string) (*editplan.File, error)
 }
 
 func fetchPolicies(command *cobra.Command, options *globalOptions, version uint64, names []string) (*editplan.File, error) {
-	gateway := options.newClient()
-	defer gateway.Close()
-	response, err := gateway.Config.GetPolicies(command.Context(), &pathmeshv1.GetPoliciesRequest{Version: version, Names: names})
+	response, err := options.newClient().Config.GetPolicies(command.Context(), &pathmeshv1.GetPoliciesRequest{Version: version, Names: names})
 	if err != nil {
 		return nil, err
 	}
+	warnIfProvisional(command, response.Provisional)
 	return editplan.ParseFile(fmt.Sprintf("version %d", response.Version), []byte(response.PolicyFile))
 }
 

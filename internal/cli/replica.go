@@ -20,9 +20,7 @@ func newReplicationStatusCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show the replicas' health and the version that each site runs", Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			gateway := options.newClient()
-			defer gateway.Close()
-			status, err := gateway.Config.GetReplicationStatus(command.Context(), &pathmeshv1.GetReplicationStatusRequest{})
+			status, err := options.newClient().Config.GetReplicationStatus(command.Context(), &pathmeshv1.GetReplicationStatusRequest{})
 			if err != nil {
 				return err
 			}
@@ -85,9 +83,7 @@ dead and two have rebooted. Never vouch for a disk that was replaced, restored f
 or rolled back: that can lose an acknowledged edit.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			gateway := options.newClient()
-			defer gateway.Close()
-			response, err := gateway.Config.VouchForReplica(command.Context(), &pathmeshv1.VouchForReplicaRequest{})
+			response, err := options.newClient().Config.VouchForReplica(command.Context(), &pathmeshv1.VouchForReplicaRequest{})
 			if err != nil {
 				return err
 			}
@@ -109,9 +105,7 @@ Run it on one replica, after the replicas' disks were lost or rolled back. First
 gateways as possible: an edit that no reachable replica or gateway holds is lost.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			gateway := options.newClient()
-			defer gateway.Close()
-			response, err := gateway.Config.RestoreReplicas(command.Context(), request)
+			response, err := options.newClient().Config.RestoreReplicas(command.Context(), request)
 			if err != nil {
 				return err
 			}

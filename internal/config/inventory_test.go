@@ -74,3 +74,22 @@ func TestHomeRelaysSpanRegionsAndAreStable(t *testing.T) {
 		t.Errorf("with one relay: home relays %v and %v, expected [] and [1]", own, other)
 	}
 }
+
+func TestPermittedPathsFollowNetworksAndPolicy(t *testing.T) {
+	base := applyText(t, newTestConfig(t), "update site site-6 !uplinks.mpls")
+	for changes, expectedCount := range map[string]int{
+		"allow_relay=false": 4, "transports=private": 0, "transports=broadband": 1 + 2*1, "transports=private,broadband": 1 + 2*2, "": 4 + 2*4*5,
+	} {
+		version := applyText(t, base, "set policy web "+changes)
+		paths := slices.Collect(version.PermittedPaths(6, 7, version.Policies.ByName("web")))
+		if len(paths) != expectedCount {
+			t.Errorf("%q: %d paths, expected %d", changes, len(paths), expectedCount)
+		}
+		reduced := applyText(t, version, "set site site-1 relay=false; set site site-7 !uplinks.lte")
+		for _, path := range paths {
+			if !version.HasPath(6, path) || reduced.HasPath(6, path) != (path.Relay != 1 && path.Remote != 2) {
+				t.Errorf("%q: path %+v must exist exactly while its relay and its uplinks do", changes, path)
+			}
+		}
+	}
+}

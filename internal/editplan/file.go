@@ -32,7 +32,7 @@ type File struct {
 // ParseFile decodes and validates a policy file. An error names the file, the line and the field.
 func ParseFile(name string, content []byte) (*File, error) {
 	if len(content) > MaxFileSize {
-		return nil, fmt.Errorf("%s: file size %d exceeds the maximum of %d bytes", name, len(content), MaxFileSize)
+		return nil, fmt.Errorf("%s: file size exceeds the maximum of %d bytes", name, MaxFileSize)
 	}
 	file := &File{name: name}
 	source, err := yamlfile.Decode(name, content, &file.Document)

@@ -113,9 +113,11 @@ func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Snapshot      []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Snapshot []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The gateway could not confirm its disk after a restart, so it may have run a newer version before.
+	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *GetSnapshotResponse) GetSnapshot() []byte {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *GetSnapshotResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 type GetPoliciesRequest struct {
@@ -222,7 +231,9 @@ type GetPoliciesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// YAML that PlanEdit accepts as a PolicyFile.
-	PolicyFile    string `protobuf:"bytes,2,opt,name=policy_file,json=policyFile,proto3" json:"policy_file,omitempty"`
+	PolicyFile string `protobuf:"bytes,2,opt,name=policy_file,json=policyFile,proto3" json:"policy_file,omitempty"`
+	// As in GetSnapshotResponse.
+	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +280,13 @@ func (x *GetPoliciesResponse) GetPolicyFile() string {
 		return x.PolicyFile
 	}
 	return ""
+}
+
+func (x *GetPoliciesResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // The state of one field, such as "sla.latency", "labels.owner" or "uplinks.lte.capacity".
@@ -1846,17 +1864,19 @@ var File_pathmesh_v1_config_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/config.proto\x12\vpathmesh.v1\x1a\x16pathmesh/v1/path.proto\"\x14\n" +
-	"\x12GetSnapshotRequest\"K\n" +
+	"\x12GetSnapshotRequest\"m\n" +
 	"\x13GetSnapshotResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\"D\n" +
+	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"D\n" +
 	"\x12GetPoliciesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"P\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"r\n" +
 	"\x13GetPoliciesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vpolicy_file\x18\x02 \x01(\tR\n" +
-	"policyFile\"\x87\x01\n" +
+	"policyFile\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\x87\x01\n" +
 	"\vFieldChange\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x88\x01\x01\x12*\n" +
