@@ -36,6 +36,8 @@ type editor struct {
 	message   string
 	ifVersion uint64
 	dryRun    bool
+	// maxRetryCount is the number of automatic retries after an unknown outcome.
+	maxRetryCount int
 }
 
 // newEditor adds the --key flag to command.
@@ -95,7 +97,12 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	if err != nil {
 		return err
 	}
-	return reportEditResult(e.command, e.options, submitEdit(e.command, e.options, plan.Id, submission), plan)
+	result := submitEdit(e.command, e.options, plan.Id, submission)
+	submission.Retry = true
+	for retryCount := 0; retryCount < e.maxRetryCount && result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_UNKNOWN; retryCount++ {
+		result = submitEdit(e.command, e.options, plan.Id, submission)
+	}
+	return reportEditResult(e.command, e.options, result, plan)
 }
 
 // planChange returns a nil operator if no key is given.

@@ -143,6 +143,7 @@ func fetchHistory(command *cobra.Command, options *globalOptions, request *pathm
 }
 
 func writeHistory(output *textOutput, entries []*pathmeshv1.HistoryEntry) {
+	const maxListedOperations = 20
 	if len(entries) == 0 {
 		output.writeLinef("no edits")
 	}
@@ -154,6 +155,9 @@ func writeHistory(output *textOutput, entries []*pathmeshv1.HistoryEntry) {
 		if entry.Source != "" {
 			output.writeLinef("  source: %s", escapeControlCharacters(entry.Source))
 		}
-		writeOperations(output, "  ", entry.Operations)
+		writeOperations(output, "  ", entry.Operations[:min(len(entry.Operations), maxListedOperations)])
+		if omittedCount := len(entry.Operations) - maxListedOperations; omittedCount > 0 {
+			output.writeLinef("  and %d more, which --json lists", omittedCount)
+		}
 	}
 }

@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/sitecsv"
 )
+
+const maxBatchRetryCount = 3
 
 func newSiteImportCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
@@ -31,14 +36,24 @@ them fails, run the command again: it skips the sites that are already in the in
 		if err != nil {
 			return e.reportRefusal(err.Error())
 		}
-		for _, batch := range batches {
-			if err := e.submitOperations(batch...); err != nil {
-				return err
-			}
-			if e.ifVersion != 0 && !e.dryRun {
-				e.ifVersion++
-			}
-		}
-		return nil
+		return e.submitBatches(batches)
 	})
+}
+
+// submitBatches commits one edit per batch, and stops at the first that is not acknowledged.
+func (e *editor) submitBatches(batches [][]config.Operation) error {
+	e.maxRetryCount = min(len(batches)-1, maxBatchRetryCount)
+	for index, batch := range batches {
+		err := e.submitOperations(batch...)
+		if err != nil && index > 0 && !e.dryRun {
+			err = fmt.Errorf("%w\nthe first %d of %d edits are committed; run the command again to continue", err, index, len(batches))
+		}
+		if err != nil {
+			return err
+		}
+		if e.ifVersion != 0 && !e.dryRun {
+			e.ifVersion++
+		}
+	}
+	return nil
 }

@@ -8,8 +8,9 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-// maxBatchTextSize bounds the names, paths and values in one edit, in bytes. The rest of an edit is left for their JSON syntax.
-const maxBatchTextSize = config.MaxEditSize / 4
+// maxBatchTextSize bounds the names, paths and values in one edit, in bytes. With its JSON syntax
+// an edit then takes under 1 s per hop at 1 Mbit/s, so it commits within the timeout on a slow link.
+const maxBatchTextSize = 64 << 10
 
 // PlanImport validates sites against current and returns the operations that import them, as the
 // batches of one or more edits. An existing site that differs is an error unless update is true.

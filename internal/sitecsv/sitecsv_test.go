@@ -115,7 +115,7 @@ func TestExistingSiteChangesOnlyWithUpdate(t *testing.T) {
 func TestLargeFileIsSplitIntoValidEdits(t *testing.T) {
 	var text strings.Builder
 	text.WriteString(header)
-	for index := range 3000 {
+	for index := range 1000 {
 		key := config.PublicKey{Exchange: [32]byte{1, byte(index >> 8), byte(index)}}
 		fmt.Fprintf(&text, "depot-%d,south,%v,,mpls,50Mbit\n,,,,isp,1Gbit\n,,,,lte,30Mbit,true\n", index, key)
 	}
@@ -123,8 +123,8 @@ func TestLargeFileIsSplitIntoValidEdits(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if next.SiteCount() != 3005 || next.Version < 3 {
-		t.Errorf("%d sites in version %d, expected 3005 after at least two edits", next.SiteCount(), next.Version)
+	if next.SiteCount() != 1005 || next.Version < 3 {
+		t.Errorf("%d sites in version %d, expected 1005 after at least two edits", next.SiteCount(), next.Version)
 	}
 }
 
