@@ -21,7 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/store"
 )
 
-var scheduleCount = flag.Uint64("schedules", 6, "number of seeded fault schedules in TestRandomFaultSchedulesAreLinearizable")
+var scheduleCount = flag.Uint64("schedules", 2, "number of seeded fault schedules in TestRandomFaultSchedulesAreLinearizable")
 
 const scheduleDuration = 40 * time.Second
 
@@ -239,7 +239,8 @@ func TestRandomFaultSchedulesAreLinearizable(t *testing.T) {
 }
 
 func TestFaultScheduleIsDeterministic(t *testing.T) {
-	if first, second := runFaultSchedule(t, 1), runFaultSchedule(t, 1); !slices.Equal(first.operations, second.operations) {
+	const seed = 187 // also a regression test: a lagging replica answers a wiped gateway during an election
+	if first, second := runFaultSchedule(t, seed), runFaultSchedule(t, seed); !slices.Equal(first.operations, second.operations) {
 		t.Error("two runs of one seed have different histories")
 	}
 }

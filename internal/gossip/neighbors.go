@@ -27,7 +27,7 @@ type neighbor struct {
 	hasReplied bool
 }
 
-// neighborState connects a gateway that has no place in the push tree.
+// neighborState connects a gateway that is outside the push tree.
 type neighborState struct {
 	anchors         []mesh.SiteID // the sites that push to this gateway while they probe it
 	anchorProbeTime mesh.Time

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	maxAppendBytes     = 256 << 10
-	maxInflightAppends = 64
-	maxUncommitted     = 16 << 20
+	maxAppendBytes      = 256 << 10
+	maxInflightAppends  = 64
+	maxUncommittedBytes = 16 << 20
 )
 
 // member is the Raft node of a replica whose log is proven current. A Replica discards its
@@ -70,7 +70,7 @@ func newMember(now mesh.Time, replica *Replica, log *storedLog) (*member, error)
 		m.node, err = raft.NewRawNode(&raft.Config{
 			ID: m.raftID, Storage: raftStorage{m.storage, m}, AsyncStorageWrites: true,
 			HeartbeatTick: 1, ElectionTick: checkQuorumHeartbeats, CheckQuorum: true, PreVote: true,
-			MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxUncommittedEntriesSize: maxUncommitted,
+			MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxUncommittedEntriesSize: maxUncommittedBytes,
 			DisableProposalForwarding: true, StepDownOnRemoval: true,
 			Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(replica.options.Logger.Handler(), slog.LevelDebug)},
 		})

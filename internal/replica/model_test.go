@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var isFullModelCheck = flag.Bool("full-model", false, "also check the large instances of the Spin model (about 30 minutes and 8 GB)")
+var isFullModelCheck = flag.Bool("full-model", false, "also check the large instances of the Spin model (about 10 minutes and 5 GB)")
 
 // checkModel runs an exhaustive search of model/recovery.pml with space-separated preprocessor definitions.
 func checkModel(t *testing.T, definitions string) string {

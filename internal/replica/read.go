@@ -15,7 +15,7 @@ import (
 const (
 	readTimeout       = 1500 * time.Millisecond
 	readRetryInterval = 200 * time.Millisecond
-	// maxPendingReadBatches bounds the quorum round trips in flight. Further reads share the next one.
+	// maxPendingReadBatches bounds the quorum round trips in flight. Further reads wait, and share one.
 	maxPendingReadBatches = 8
 )
 

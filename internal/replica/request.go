@@ -142,7 +142,7 @@ func (m *member) proposeEdit(now mesh.Time, submission *editSubmission, next *co
 		}
 	}
 	if err := m.node.Propose(submission.edit.Encode()); err != nil {
-		return fmt.Errorf("more than %d bytes of edits are waiting to commit: %w", maxUncommitted, err)
+		return fmt.Errorf("more than %d bytes of edits are waiting to commit: %w", maxUncommittedBytes, err)
 	}
 	m.proposals = slices.DeleteFunc(m.proposals, func(entry proposal) bool { return now >= entry.expiry })
 	m.proposals = append(m.proposals, proposal{requester: submission.requester, edit: submission.edit, expiry: now.Add(proposalLifetime)})

@@ -1,0 +1,35 @@
+# Commit latency, refusal and failover
+
+**Problem.** An edit should commit within 20 ms of one round trip to the leader (R) plus two quorum round trips (Q),
+yet be *refused*, not unknown, on the minority side of a split. A gateway that has sent an edit and hears nothing
+cannot refuse it.
+
+| Option (by analysis) | Latency | Minority side |
+|---|---|---|
+| Send to the last known leader | R + 2Q | Unknown whenever that leader is on the other side |
+| Get the leader's own answer first | R + max(R, Q) + Q: 45 ms over the floor from Britain | Always refused |
+| **Ask all five; send when any names a live leader** | R + 2Q, if the nearest replica is within Q | Refused, except in a split's first 250 ms |
+
+The query also starts the leader's quorum check, which hides the round trip to the nearest replica.
+
+Two cases need care before saying "refused". A restarted leader stays silent about a term that its previous process
+led, because a retransmitted request may already be in the log. And an invalid edit is refused without a log entry
+only if no other copy exists; otherwise the refusal is committed, since the other copy could be valid later.
+
+## Elections
+
+etcd's Raft draws timeouts from a global random source. Only leaders are ticked, and followers call `Campaign` and
+`ForgetLeader` from seeded timers. The first `split` run elected the European replica, and the median commit took
+289 ms, about three times that of a central leader.
+
+`leader-failover`, simulated, 41 gateways, seeds 1 to 10, six failovers each:
+
+| Campaign delay after 500 ms of silence | Mean commit floor | Longest gap between acknowledgements, per seed |
+|---|---|---|
+| Uniform, up to 400 ms | 102 ms | 0.89 to 1.64 s |
+| 4 Q, plus up to 150 ms | 75 ms | 1.08 to 2.32 s |
+| The same, and defer once to a rival's pre-vote | 73 ms | 0.99 to 1.17 s |
+
+The second row was a wrong guess: I expected distance to spread the campaigns. Two replicas on opposite coasts have
+the same Q, and split the vote twice in a row. Raft's pre-vote grants every request, so it prevents no such tie.
+A replica defers only once per campaign, or one that can send but not receive would block all elections.

@@ -1,0 +1,47 @@
+# Raft on disks that can be rolled back
+
+**Problem.** Any two of five replicas may return with an old or empty disk. Raft assumes that never happens. The
+design's three-part rule was argued, not proven.
+
+## What the rule needed in addition
+
+| First idea | Why it fails | What is built |
+|---|---|---|
+| Rule 3 starts when the founder holds a "recovering" status from all five | The statuses can stem from different times: two replicas may have rejoined and committed since. Spin finds the loss (`STALE_STATUS`, 0.8 million states). | Each status echoes all five fresh IDs, which proves one instant with no voter |
+| The adopted log becomes a snapshot in the new term | By argument: a formation that reached one disk, with a high term, can later outrank entries that another group committed | The snapshot keeps the log's own last term and index. Only the hard state gets the new term. |
+| The adopted state counts as committed | Its tail may be on one disk | It is tentative: nothing is signed or answered until the new group commits an entry |
+| Swap the fresh ID in directly, with no learner | By argument: a delayed bootstrap could make a voter of the old group after all five had stopped | The swap waits for the learner's acknowledgement |
+| Feed a joining replica through an empty Raft node | The node could vote before it has stored anything, and the unproven log is still needed for rule 3 | A recovering replica has no Raft node. One bootstrap message serves rules 2 and 3. |
+
+## The Spin model
+
+Logs are pointers into one tree of entries, and replicas are sorted after each step, which merges up to 120 states.
+
+| Terms | Entries | Concurrent campaigns | States | Time | Result |
+|---|---|---|---|---|---|
+| 2 | 3 | 1 | 8.9 million | 128 s | holds |
+| 3 | 2 | 1 | 12.4 million | 169 s | holds |
+| 3 | 2 | 2 | 26.7 million | 370 s | holds |
+
+The first model let three acknowledgements commit an entry even after its leader had stopped. It passed with two
+terms and reported a loss with three, after 10.9 million states: all five stop, a delayed bootstrap makes one a
+learner, and its acknowledgement completes the quorum of a leader that no longer exists. No process would count that
+acknowledgement, so the model was wrong and the rule was not. It does show that rule 3 relies on there being no
+leader, and not only on there being no voter.
+
+## A bug that neither Spin nor the random schedules found
+
+Reading the code showed that the edit ID check was skipped while the state was tentative, and that replaying a log
+for rule 3 never cleared that flag. An edit that was in the log twice applied twice after a power loss: a fork.
+About 2,000 schedules had missed it, because none raced two copies of one edit. They do now, and
+`TestEditThatIsTwiceInTheLogAppliesOnceAfterPowerLoss` failed before the fix.
+
+Porcupine ran for minutes on histories with many unknown attempts of one edit, since each is an optional no-op. The
+attempts of one edit are now one operation, from the first call to the first acknowledgement: under a second each.
+
+## Storage
+
+bbolt was the suggested store. It has no checksums on data pages, and maps its file, so a truncated or corrupt file
+can crash the process; those are the cases to survive here. It was not tried. The log is about 150 lines, with
+chained checksums, so the marker is simply the last checksum. An append with its marker takes 0.9 ms on the
+development machine. The marker includes the boot ID, so a runtime directory that is no tmpfs is still safe.
