@@ -22,7 +22,8 @@ package:
 	NFPM="$(NFPM)" packaging/build.sh
 
 generate:
-	$(BUF) generate
+	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
+	PATH="$(CURDIR)/bin:$$PATH" $(BUF) generate
 
 clean:
 	rm -rf bin dist out

@@ -20,6 +20,10 @@ const (
 
 // PlaceFlow implements flow.Selector.
 func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, _ units.Rate, requestTime mesh.Time) mesh.Decision {
+	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
+	if decision, ok := s.services.findDecision(now, cacheKey); ok {
+		return decision
+	}
 	sites := s.listSites(destination)
 	isMeasured := false
 	for _, site := range sites {
@@ -48,6 +52,12 @@ func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 	}
+	s.services.storeChoice(now, cacheKey, &ranked)
+	return s.placeByRank(now, flowPolicy, &ranked)
+}
+
+// placeByRank decides for a flow whose destination has fresh measurements and at least one candidate.
+func (s *Selector) placeByRank(now mesh.Time, flowPolicy *policy.Policy, ranked *ranking) mesh.Decision {
 	chosen := s.choosePath(ranked.candidates, flowPolicy, preferLowestCost)
 	if flowPolicy.AllowShed && (chosen.estimate.LowerBound.LossPercent > flowPolicy.SLA.LossPercent || isCongested(chosen.estimate, flowPolicy)) {
 		return mesh.Decision{Reason: mesh.ReasonShed, MeasurementAge: now.Sub(ranked.oldestTime)}

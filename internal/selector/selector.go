@@ -58,6 +58,7 @@ type Selector struct {
 	enableTime   mesh.Time
 	usagesByPath map[mesh.Path]*usage
 	usages       []*usage
+	services     serviceCache
 	explorations map[explorationKey]*exploration
 
 	lastTickTime mesh.Time
@@ -80,6 +81,7 @@ func New(now mesh.Time, options Options) *Selector {
 		prober: options.Prober, database: options.Database, sender: options.Sender,
 		usagesByPath: make(map[mesh.Path]*usage),
 		explorations: make(map[explorationKey]*exploration),
+		services:     make(serviceCache),
 		lastTickTime: now,
 	}
 }
@@ -97,6 +99,7 @@ func (s *Selector) SetEnabled(now mesh.Time, isEnabled bool) {
 // SetConfig activates next. The prober must have activated it before.
 func (s *Selector) SetConfig(next *config.Config) {
 	s.config = next
+	clear(s.services)
 	for _, u := range s.usages {
 		s.attachMonitor(u)
 	}
@@ -105,6 +108,7 @@ func (s *Selector) SetConfig(next *config.Config) {
 // HandleStateChange notes a new verdict on the path of monitor.
 func (s *Selector) HandleStateChange(monitor *probe.Monitor) {
 	s.hasNewInput = true
+	clear(s.services)
 	if u := s.usagesByPath[monitor.Path]; u != nil {
 		s.markFailing(u)
 	}
@@ -120,6 +124,7 @@ func (s *Selector) Tick(now mesh.Time) {
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
 	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
 	s.expireExplorations(now)
+	clear(s.services)
 	if !s.isEnabled {
 		return
 	}
