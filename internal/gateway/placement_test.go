@@ -104,16 +104,16 @@ func newDecisionFunction(tb testing.TB, destination mesh.Destination) func() {
 	}
 	m := gatewaytest.NewMesh(tb, configtest.New(tb, 7, specs...))
 	node, callCount := m.Nodes[5], 0
-	decide := func() mesh.Decision {
+	decide := func() mesh.Reason {
 		callCount++
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 7, 1}), uint16(1000+callCount*7%len(specs)))
 		flowPolicy := node.Config().Policies.Classify(policy.FiveTuple{Source: address, Destination: address, Protocol: policy.ProtocolTCP}, 0)
-		return node.Selector().PlaceFlow(m.Now, destination, flowPolicy, 0, m.Now)
+		return node.Selector().PlaceFlow(m.Now, destination, flowPolicy, 0, m.Now).Reason
 	}
 	decide()
 	m.RunFor(mesh.MaxMeasurementAge)
 	return func() {
-		if reason := decide().Reason; reason != mesh.ReasonWithinSLA {
+		if reason := decide(); reason != mesh.ReasonWithinSLA {
 			tb.Fatalf("reason %v, expected %v", reason, mesh.ReasonWithinSLA)
 		}
 	}

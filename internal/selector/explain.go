@@ -57,7 +57,8 @@ func (s *Selector) Explain(now mesh.Time, destination mesh.Destination, flowPoli
 	var explanation Explanation
 	sites := s.listSites(destination)
 	if ranked := s.rankPaths(now, sites, flowPolicy, 0); len(ranked.candidates) > 0 {
-		explanation.Decision = ranked.candidates[0].decidePlacement(now, flowPolicy, ranked.oldestTime)
+		best := &ranked.candidates[0]
+		explanation.Decision = best.decide(now, best.getPlacementReason(flowPolicy), ranked.oldestTime)
 	}
 	for _, site := range sites {
 		for _, monitor := range s.prober.FindPeer(site).Monitors() {

@@ -53,29 +53,34 @@ func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 		}
 	}
 	s.services.storeChoice(now, cacheKey, &ranked)
-	return s.placeByRank(now, flowPolicy, &ranked)
+	chosen, reason := s.choosePlacement(ranked.candidates, flowPolicy)
+	if reason == mesh.ReasonShed {
+		return mesh.Decision{Reason: reason, MeasurementAge: now.Sub(ranked.oldestTime)}
+	}
+	return chosen.decide(now, reason, ranked.oldestTime)
 }
 
-// placeByRank decides for a flow whose destination has fresh measurements and at least one candidate.
-func (s *Selector) placeByRank(now mesh.Time, flowPolicy *policy.Policy, ranked *ranking) mesh.Decision {
-	chosen := s.choosePath(ranked.candidates, flowPolicy, preferLowestCost)
-	if flowPolicy.AllowShed && (chosen.estimate.LowerBound.LossPercent > flowPolicy.SLA.LossPercent || isCongested(chosen.estimate, flowPolicy)) {
-		return mesh.Decision{Reason: mesh.ReasonShed, MeasurementAge: now.Sub(ranked.oldestTime)}
+// choosePlacement draws the path of a new flow from candidates, which must be ranked and not empty.
+func (s *Selector) choosePlacement(candidates []candidate, flowPolicy *policy.Policy) (*candidate, mesh.Reason) {
+	chosen := s.choosePath(candidates, flowPolicy, preferLowestCost)
+	mustYield := isCongested(chosen.estimate, flowPolicy)
+	if flowPolicy.AllowShed && (mustYield || chosen.estimate.LowerBound.LossPercent > flowPolicy.SLA.LossPercent) {
+		return nil, mesh.ReasonShed
 	}
-	if chosen.tier < tierOutOfSLA && isCongested(chosen.estimate, flowPolicy) {
+	if mustYield && chosen.tier < tierOutOfSLA {
 		// Demand exceeds the good paths, so the flow leaves them to higher priorities.
-		if index := slices.IndexFunc(ranked.candidates, func(c candidate) bool { return c.tier == tierOutOfSLA && !isFallback(c.monitor) }); index >= 0 {
-			chosen = &ranked.candidates[index]
+		if index := slices.IndexFunc(candidates, func(c candidate) bool { return c.tier == tierOutOfSLA && !isFallback(c.monitor) }); index >= 0 {
+			chosen = &candidates[index]
 		}
 	}
-	return chosen.decidePlacement(now, flowPolicy, ranked.oldestTime)
+	return chosen, chosen.getPlacementReason(flowPolicy)
 }
 
-func (c *candidate) decidePlacement(now mesh.Time, flowPolicy *policy.Policy, oldestTime mesh.Time) mesh.Decision {
+func (c *candidate) getPlacementReason(flowPolicy *policy.Policy) mesh.Reason {
 	if c.tier < tierOutOfSLA || flowPolicy.SLA.IsMetBy(&c.estimate.Metrics) {
-		return c.decide(now, mesh.ReasonWithinSLA, oldestTime)
+		return mesh.ReasonWithinSLA
 	}
-	return c.decide(now, mesh.ReasonBestEffort, oldestTime)
+	return mesh.ReasonBestEffort
 }
 
 // isFallback reports whether the path is of a kind that is measured only on demand.
