@@ -33,3 +33,17 @@ etcd's Raft draws timeouts from a global random source. Only leaders are ticked,
 The second row was a wrong guess: I expected distance to spread the campaigns. Two replicas on opposite coasts have
 the same Q, and split the vote twice in a row. Raft's pre-vote grants every request, so it prevents no such tie.
 A replica defers only once per campaign, or one that can send but not receive would block all elections.
+
+## Heavy loss
+
+Raft messages of one packet were first sent once. At `--scale 0.001` the trunks are overloaded, and those of one
+replica drop 18% to 75% of packets. With that replica needed for the quorum, campaigns kept failing. Now everything
+but heartbeats is retransmitted by the transport. Longest gap between acknowledgements, simulated, 20 gateways,
+seeds 11, 12 and 13:
+
+| | `process-faults` | `split` |
+|---|---|---|
+| Sent once | 23.4, 23.7, 2.8 s | 10.0, 17.5, 21.6 s |
+| Retransmitted | 9.2, 5.0, 2.5 s | 4.1, 7.5, 21.3 s |
+
+One run did not improve. Heartbeats, which carry the quorum check, and the gateways' queries are still sent once.

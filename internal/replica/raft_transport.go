@@ -77,7 +77,7 @@ func encodeRaftMessage(groupID uint64, message *raftpb.Message) ([]byte, error) 
 	return wire.EncodeConfigMessage(&wire.RaftMessage{GroupID: groupID, Data: data}), err
 }
 
-// sendRaftMessage leaves the retransmission of single packets to Raft.
+// sendRaftMessage sends all but heartbeats reliably. Raft tolerates loss, but a lost vote costs a whole campaign.
 func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 	data, err := encodeRaftMessage(m.groupID, message)
 	if err != nil {
@@ -86,13 +86,13 @@ func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 	}
 	peerIndex := getReplicaIndex(message.GetTo())
 	network, site := m.replica.options.Network, m.replica.sites[peerIndex]
-	if len(data) <= wire.MaxSinglePacketMessageSize {
+	if message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp {
 		network.SendToSite(now, site, mesh.Urgent, data)
 		return
 	}
 	// Raft repeats an unanswered append on every heartbeat, which would congest a slow link.
 	transfer, key := &m.transfers[peerIndex], appendKey{message.GetTo(), message.GetTerm(), message.GetIndex()}
-	if m.isProbing(message.GetTo()) {
+	if len(data) > wire.MaxSinglePacketMessageSize && m.isProbing(message.GetTo()) {
 		if key == transfer.appendKey && now < transfer.appendDeadline {
 			return
 		}

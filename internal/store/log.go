@@ -13,7 +13,7 @@ import (
 // A log file is a header followed by one or more records. Integers are big-endian.
 //
 //	header: magic (8 bytes), format version (2), last checksum of the replaced file (16), checksum (16)
-//	record: length (4), data, checksum (16)
+//	record: length (4), complement of the length (4), data, checksum (16)
 //
 // A record's checksum covers the previous checksum, so it identifies everything
 // that was ever written to the log. The marker is the last checksum.
@@ -83,16 +83,21 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 	// Records after the marked one were never reported as written, and may not have reached the disk.
 	var records [][]byte
 	for !l.marked {
-		record := reader.ReadBytes(int(reader.ReadUint32()))
+		length := reader.ReadUint32()
+		if reader.ReadUint32() != ^length {
+			break
+		}
+		record := reader.ReadBytes(int(length))
 		current = current.extend(record)
 		if !bytes.Equal(reader.ReadBytes(checksumSize), current[:]) {
-			l.corrupt = reader.Len() > 0 && len(record) > 0 // a torn write is at the end of the file, or is zeros
 			break
 		}
 		records = append(records, record)
 		l.size, l.checksum = len(data)-reader.Len(), current
 		l.marked = isMarkedPredecessor || bytes.Equal(marker, current[:])
 	}
+	// Nothing but zeros follows an interrupted write.
+	l.corrupt = !l.marked && len(bytes.TrimLeft(reader.ReadBytes(reader.Len()), "\x00")) > 0
 	if l.marked && isMarkedPredecessor {
 		return records, l.Mark()
 	}
@@ -153,5 +158,7 @@ func (l *Log) finishWrite(size int, next checksum) error {
 
 func appendRecord(data []byte, previous checksum, record []byte) ([]byte, checksum) {
 	next := previous.extend(record)
-	return slices.Concat(binary.BigEndian.AppendUint32(data, uint32(len(record))), record, next[:]), next
+	data = binary.BigEndian.AppendUint32(data, uint32(len(record)))
+	data = binary.BigEndian.AppendUint32(data, ^uint32(len(record)))
+	return slices.Concat(data, record, next[:]), next
 }

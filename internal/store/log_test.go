@@ -85,15 +85,18 @@ func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {
 	_, data := newMarkedLog(t, original)
 	for index := range data {
 		expectedRecords := ""
-		if index >= len(data)-(4+len("second")+checksumSize) {
+		if index >= len(data)-(8+len("second")+checksumSize) {
 			expectedRecords = "first"
 		}
 		flipped := slices.Clone(data)
 		flipped[index] ^= 1
-		for _, damaged := range [][]byte{data[:index], flipped} {
+		isInFirstRecord := expectedRecords == "" && index >= headerSize+checksumSize
+		for expectedCorrupt, damaged := range map[bool][]byte{false: data[:index], true: flipped} {
 			storage := original.Clone()
 			checkNoError(t, storage.ReplaceFile(testLogName, damaged))
-			openAndCheck(t, storage, expectedRecords, false)
+			if log := openAndCheck(t, storage, expectedRecords, false); isInFirstRecord && log.IsCorrupt() != expectedCorrupt {
+				t.Errorf("damage at offset %d: IsCorrupt is %v, expected %v", index, log.IsCorrupt(), expectedCorrupt)
+			}
 		}
 	}
 }
