@@ -114,7 +114,12 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
-	for _, relay := range t.config.HomeRelays(path.Site) {
+	relays := t.config.HomeRelays(path.Site)
+	// A relay through which p was last heard still works if both home relays have failed.
+	if route := p.route.path; route.IsRelayed() && !slices.Contains(relays, route.Relay) && t.isValidPath(route) {
+		relays = append(slices.Clip(relays), route.Relay)
+	}
+	for _, relay := range relays {
 		if relay != t.local.ID && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
 			hasRelay = true
 		}

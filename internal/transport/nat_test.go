@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -107,6 +109,23 @@ func TestExpiredMappingIsPunchedOverAnotherTunnel(t *testing.T) {
 			t.Errorf("echo took %v, expected at most %v", elapsed, 2*roundTrip)
 		}
 		network.runFor(natTimeout)
+	}
+}
+
+func TestThirdRelayCarriesSignals(t *testing.T) {
+	network := newTestNetwork(t)
+	network.applyOperation(config.ActionUpdate, branchA, "relay=true")
+	homeRelays := network.config.HomeRelays(officeB)
+	for _, relay := range network.config.Relays() {
+		if slices.Contains(homeRelays, relay) {
+			network.getNode(relay).Transport = nil
+			continue
+		}
+		network.measureEcho(officeB, mesh.Path{Site: relay, Remote: 1})
+		network.measureEcho(officeA, mesh.Path{Site: officeB, Relay: relay, RelayIn: 1, RelayOut: 1})
+	}
+	if elapsed := network.measureEcho(officeA, mesh.Path{Site: officeB}); elapsed > 3*roundTrip {
+		t.Errorf("echo took %v, expected at most %v", elapsed, 3*roundTrip)
 	}
 }
 
