@@ -189,7 +189,7 @@ func (g *Gateway) SetDataCounterReader(readCounters func(path mesh.Path) mesh.Da
 // detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it blames no link.
 func (g *Gateway) detectStall(now mesh.Time) {
 	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
-		g.prober.HandleStall(now)
+		g.prober.HandleStall(now, idleTime)
 		g.emitEvent(Event{Kind: EventStall, Time: now, Duration: idleTime})
 	}
 	g.lastRunTime = now

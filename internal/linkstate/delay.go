@@ -48,7 +48,7 @@ func (e *Estimate) addDelayMeans(entries []delayEntry) {
 // getDelayDifference returns by how much the inbound (direction 0) or outbound (1)
 // one-way delay of entries[index] differs from the one before. ok is false if it has no new value.
 func getDelayDifference(entries []delayEntry, index, direction int) (differenceMs float64, ok bool) {
-	if index == 0 {
+	if index == 0 || entries[index-1].Sample.PrecedesRestart {
 		return 0, false
 	}
 	current, previous := &entries[index], &entries[index-1]

@@ -48,22 +48,35 @@ type check struct {
 	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
 }
 
+// postpone delays every timeout of the check by duration.
+func (c *check) postpone(duration time.Duration) {
+	for _, eventTime := range [...]*mesh.Time{&c.startTime, &c.silenceTime, &c.downProbeTime, &c.lastProbeTime} {
+		if *eventTime != 0 {
+			*eventTime = eventTime.Add(duration)
+		}
+	}
+}
+
 // IsChecking reports whether a check of the path is waiting for an answer.
 func (m *Monitor) IsChecking() bool { return m.check.startTime != 0 }
 
 // IsOverdue reports whether the first request of a check has timed out.
 func (m *Monitor) IsOverdue(now mesh.Time) bool {
-	return m.IsChecking() && now.Sub(m.check.startTime) >= m.Timeout(now)
+	return m.check.probeCount > 0 && now.Sub(m.check.startTime) >= m.Timeout(now)
 }
 
 // LastCheckTime returns when the latest check began, or 0.
 func (m *Monitor) LastCheckTime() mesh.Time { return m.lastCheckTime }
 
-// Check tests whether the path delivers, unless a check is active or one failed a moment ago.
-// The requests leave in the next Advance.
+// Check tests whether the path delivers, unless a check is active. The requests leave in the next Advance.
+// A path that needs no further verdict gets a single request, at most once per minCheckInterval.
 func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
-	if monitor.state == StateAlive || monitor.lastCheckTime == 0 || now.Sub(monitor.lastCheckTime) >= minCheckInterval {
+	switch {
+	case monitor.state < StateDown || monitor.state == StateDown && monitor.isInUse():
 		p.startCheck(now, monitor, check{evidenceTime: now})
+	case now.Sub(monitor.lastCheckTime) >= minCheckInterval:
+		monitor.lastCheckTime = now
+		p.sendProbe(now, monitor, p.getCheckUrgency(), true) // outside the budget, which dead sites must not exhaust
 	}
 }
 
@@ -143,7 +156,7 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 	monitor.check.silenceTime = 0
 	if monitor.state != StateAlive {
 		// The path may be back. One request proves it sooner than the schedule would.
-		if now.Sub(monitor.lastSendTime) >= minCheckInterval && monitor.rate(now) != RateNone && p.HasSpareBudget() {
+		if now.Sub(monitor.lastSendTime) >= minCheckInterval && (monitor.rate(now) != RateNone || p.status.Down.Contains(monitor.Path.Local)) && p.HasSpareBudget() {
 			p.sendRequest(now, monitor)
 		}
 		return
@@ -257,6 +270,9 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		}
 		if now < c.nextProbeTime {
 			return
+		}
+		if c.probeCount == 0 {
+			c.startTime = now // the budget may have deferred it
 		}
 		p.sendRequest(now, monitor)
 		c.lastProbeTime = now

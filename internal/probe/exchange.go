@@ -10,8 +10,12 @@ import (
 // maxReplyDelay is the age at which a queued request is no longer answered, so that a gateway sends no burst after a pause.
 const maxReplyDelay = time.Second
 
+// sendRequest sends a request and charges it to the budget.
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 	p.sendProbe(now, monitor, p.getCheckUrgency(), true)
+	if monitor.lastSendTime == now {
+		p.budget.requests += p.budget.pathShare
+	}
 }
 
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
@@ -33,9 +37,6 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 	p.buffer = probe.Append(p.buffer[:0])
 	if !p.options.Sender.Send(now, monitor.Path, urgency, p.buffer) {
 		return
-	}
-	if isRequest {
-		p.budget.requests += p.budget.pathShare
 	}
 	monitor.sequenceNumber++
 	monitor.lastSendTime = now

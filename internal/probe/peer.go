@@ -133,7 +133,9 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 	peer.Uplinks, peer.statusTime = wire.UplinkStatus{}, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
-		monitor.Delay = Window[DelaySample]{} // one-way delays include the peer's clock offset
+		if last := monitor.Delay.Last(); last != nil {
+			last.PrecedesRestart = true
+		}
 	}
 }
 

@@ -20,6 +20,9 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
+// maxBufferedStall is the longest stall after which the socket buffers are assumed to have dropped nothing.
+const maxBufferedStall = time.Second
+
 // Sender transmits a message once on path, and reports whether it could.
 type Sender interface {
 	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
@@ -71,7 +74,7 @@ type Prober struct {
 
 	tickTime         mesh.Time // the scheduled time of the latest tick
 	lastContactTime  mesh.Time
-	resumeTime       mesh.Time                              // the start, or the end of the latest stall
+	resumeTime       mesh.Time                              // the start, or the end of the latest stall beyond maxBufferedStall
 	readDataCounters func(path mesh.Path) mesh.DataCounters // nil without a forwarder
 	buffer           []byte
 }
@@ -103,11 +106,10 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	}
 	for _, monitor := range p.monitors {
 		if attributes, ok := p.DescribePath(monitor.Path); !ok || attributes != monitor.Attributes {
-			p.setState(now, monitor, StateUnknown)
 			monitor.isRemoved = true
 		}
 	}
-	p.deleteRemovedMonitors()
+	p.deleteRemovedMonitors(now)
 	for _, peer := range p.peers {
 		peer.Site = next.Site(peer.Site.ID)
 		if peer.activeUntil > now {
@@ -139,7 +141,7 @@ func (p *Prober) Tick(now, tickTime mesh.Time) {
 		p.updateDueTime(monitor)
 	}
 	if hasRemovals {
-		p.deleteRemovedMonitors()
+		p.deleteRemovedMonitors(now)
 	}
 }
 
@@ -177,14 +179,25 @@ func (p *Prober) Advance(now mesh.Time) {
 // NextDeadline returns when Advance next has work.
 func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
 
-// HandleStall discards all evidence of failure, because the gateway did not run for a
-// while and may have missed packets. Call it before the queued packets are handled.
-func (p *Prober) HandleStall(now mesh.Time) {
-	p.resumeTime = now
+// HandleStall makes sure that no link is blamed for the duration in which the gateway
+// did not run. Call it before the queued packets are handled.
+func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
 	p.budget.falseSuspicions += toleratedSuspicions / 2
 	for index := range p.uplinks {
 		p.uplinks[index].check = uplinkCheck{}
 	}
+	if duration >= maxBufferedStall {
+		p.discardEvidence(now)
+		return
+	}
+	// The socket buffers have kept every answer, but the last requests may have left late.
+	for _, monitor := range p.watchedMonitors {
+		monitor.check.postpone(duration)
+	}
+}
+
+func (p *Prober) discardEvidence(now mesh.Time) {
+	p.resumeTime = now
 	for _, monitor := range p.monitors {
 		monitor.overdueTime, monitor.unacknowledgedTime = mesh.Never, 0
 		monitor.inbound.discardGaps()
@@ -197,7 +210,8 @@ func (p *Prober) HandleStall(now mesh.Time) {
 
 // IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
 func (p *Prober) IsIsolated(now mesh.Time) bool {
-	return p.ProbingDuration(now, p.lastContactTime) > mesh.MaxMeasurementAge
+	isRunning := now.Sub(p.tickTime) < maxBufferedStall // an API call can precede HandleStall
+	return isRunning && p.ProbingDuration(now, p.lastContactTime) > mesh.MaxMeasurementAge
 }
 
 // RecordContact notes an authenticated packet of any protocol.
@@ -208,10 +222,11 @@ func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
 	return min(now, p.tickTime).Sub(max(since, p.resumeTime))
 }
 
-func (p *Prober) deleteRemovedMonitors() {
+func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
 	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
 	for _, monitor := range p.monitors {
 		if monitor.isRemoved {
+			p.setState(now, monitor, StateUnknown)
 			monitor.check = check{}
 			monitor.Peer.monitors = slices.DeleteFunc(monitor.Peer.monitors, isRemoved)
 			if !monitor.Path.IsRelayed() {

@@ -57,7 +57,7 @@ func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration 
 	if !p.HasSpareBudget() || now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
 		return
 	}
-	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration)
+	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration+p.options.TickInterval)
 	p.advanceSchedule(monitor, rate)
 }
 

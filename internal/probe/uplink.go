@@ -139,7 +139,13 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 	}
 	overdueTimes := make([]mesh.Time, 0, nearestTestCount+randomTestCount)
 	for _, monitor := range c.tested {
-		overdueTimes = append(overdueTimes, monitor.lastCheckTime.Add(monitor.Timeout(now)))
+		sendTime := monitor.lastCheckTime
+		if monitor.IsChecking() {
+			if sendTime = monitor.check.startTime; monitor.check.probeCount == 0 {
+				sendTime = now
+			}
+		}
+		overdueTimes = append(overdueTimes, sendTime.Add(monitor.Timeout(now)))
 	}
 	slices.Sort(overdueTimes)
 	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
@@ -227,8 +233,12 @@ func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, p
 	if peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < WindowDuration && probe.SendTime.Sub(peer.statusTimestamp) < 0 {
 		return // a faster path has delivered a newer status
 	}
-	newlyDown := probe.Uplinks.Down &^ peer.Uplinks.Down
-	peer.Uplinks, peer.statusTime, peer.statusTimestamp = probe.Uplinks, arrivalTime, probe.SendTime
+	status := probe.Uplinks
+	if source.unacknowledgedTime == 0 {
+		status.Down = status.Down.With(source.Path.Remote, false) // this round trip refutes it
+	}
+	newlyDown := status.Down &^ peer.Uplinks.Down
+	peer.Uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
 	if newlyDown == 0 {
 		return
 	}

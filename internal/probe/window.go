@@ -11,6 +11,9 @@ import (
 // mesh.MaxMeasurementAge covers the time for which a summary is cached.
 const WindowDuration = mesh.MaxMeasurementAge - 400*time.Millisecond
 
+// maxWindowLength bounds what a flood of probes can cost. The fastest schedule yields a fifth of it.
+const maxWindowLength = 1024
+
 // Entry is a sample with the earliest time at which it can have been taken.
 type Entry[Sample any] struct {
 	Time   mesh.Time
@@ -25,6 +28,7 @@ type Window[Sample any] struct {
 
 // Add appends sample. sampleTime must not be earlier than that of the previous sample.
 func (w *Window[Sample]) Add(now, sampleTime mesh.Time, sample Sample) {
+	w.firstIndex = max(w.firstIndex, len(w.entries)+1-maxWindowLength)
 	if len(w.entries) == cap(w.entries) {
 		// Compact, and resize so that a quarter of the length or more is free.
 		fresh := w.Entries(now)
@@ -58,6 +62,7 @@ type DelaySample struct {
 	HoldMs      float32 // how long the peer held the echoed probe
 	// The one-way delays include the offset between the two clocks, so only their differences have meaning.
 	Inbound, Outbound wire.Timestamp
+	PrecedesRestart   bool // the next sample may have another clock offset
 }
 
 // LossSample counts the packets whose outcome became known at DetectionTime.

@@ -162,7 +162,8 @@ func (s *Selector) checkUnproven(now mesh.Time, sites []mesh.SiteID, flowPolicy 
 				continue
 			}
 			s.prober.Check(now, monitor)
-			isWaiting = isWaiting || !monitor.IsOverdue(now)
+			isUplinkDown, _ := s.prober.FindUplinkStatus(monitor)
+			isWaiting = isWaiting || !monitor.IsOverdue(now) && !isUplinkDown
 		}
 	}
 	return isWaiting

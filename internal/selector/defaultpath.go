@@ -42,10 +42,22 @@ func (s *Selector) findDefaultTunnel(sites []mesh.SiteID, flowPolicy *policy.Pol
 	return best, bestRank != noDefaultRank
 }
 
-// checkDefaultTunnel checks the default tunnel, which nothing else measures if it is metered.
-func (s *Selector) checkDefaultTunnel(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy) {
-	if path, ok := s.findDefaultTunnel(sites, flowPolicy); ok {
-		s.checkPath(now, path)
+// checkPreferredTunnels checks, once after requestTime, the metered tunnels that the default order
+// puts before an unmetered one. Nothing else would measure them.
+func (s *Selector) checkPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time) {
+	for _, site := range sites {
+		tunnels, lastUnmeteredRank := s.prober.Tunnels(s.config.Site(site)), defaultRank(0)
+		for path, attributes := range tunnels {
+			if rank := computeDefaultRank(flowPolicy, path, attributes); attributes.MeteredCount == 0 && rank != noDefaultRank {
+				lastUnmeteredRank = max(lastUnmeteredRank, rank)
+			}
+		}
+		for path, attributes := range tunnels {
+			if attributes.MeteredCount > 0 && computeDefaultRank(flowPolicy, path, attributes) < lastUnmeteredRank &&
+				s.prober.MonitorPath(path).LastCheckTime() < requestTime {
+				s.checkPath(now, path)
+			}
+		}
 	}
 }
 

@@ -84,8 +84,7 @@ func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *polic
 		if e.isBlocked = isBlocked; isBlocked {
 			interval = min(interval, maxBlockedRoundInterval)
 		}
-		isUrgent := isBlocked && now.Sub(e.startTime) < siteSearchTimeout
-		if now.Sub(e.lastRoundTime) >= interval && (isUrgent || s.prober.HasSpareBudget()) {
+		if now.Sub(e.lastRoundTime) >= interval && (isBlocked || s.prober.HasSpareBudget()) {
 			e.lastRoundTime = now
 			s.runRound(now, site, e)
 		}
@@ -133,10 +132,7 @@ func (s *Selector) checkTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *pol
 }
 
 func (s *Selector) checkPath(now mesh.Time, path mesh.Path) {
-	monitor := s.prober.MonitorPath(path)
-	// Without a relay to keep it warm, only these checks find that a local metered uplink is back.
-	isDown, _ := s.prober.FindUplinkStatus(monitor)
-	if !monitor.IsProven(now) && (!isDown || len(s.config.HomeRelays(s.prober.Site().ID)) == 0) {
+	if monitor := s.prober.MonitorPath(path); !monitor.IsProven(now) {
 		s.prober.Check(now, monitor)
 	}
 }

@@ -39,7 +39,7 @@ func computeExitPeriod(flowPolicy *policy.Policy, step time.Duration) time.Durat
 // computeExitProbability returns the probability that a flow of group leaves in this tick, if all are to leave within remainingTime.
 func (s *Selector) computeExitProbability(group *flow.Group, remainingTime time.Duration) float64 {
 	if meanRate := group.Rate() / units.Rate(group.Len()); 0 < meanRate && meanRate < pacedFlowRate {
-		remainingTime = remainingTime * time.Duration(meanRate) / time.Duration(pacedFlowRate)
+		remainingTime = max(remainingTime, 0) * time.Duration(meanRate) / time.Duration(pacedFlowRate)
 	}
 	if s.strategy == StrategyConventional || remainingTime <= s.elapsed {
 		return 1

@@ -36,7 +36,7 @@ func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	waitTime := s.prober.ProbingDuration(now, max(requestTime, s.enableTime))
 	ranked := s.rankPaths(now, sites, flowPolicy, 0)
 	if !isMeasured {
-		s.checkDefaultTunnel(now, sites, flowPolicy)
+		s.checkPreferredTunnels(now, sites, flowPolicy, requestTime)
 	}
 	if !isMeasured || !ranked.isSatisfactory() || ranked.hasUnproven {
 		isWaiting := s.checkUnproven(now, sites, flowPolicy, 0)

@@ -36,7 +36,7 @@ func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 		return
 	}
 	estimate := s.database.EstimatePath(now, u.monitor)
-	if u.strictest.IsMetBy(&estimate.LowerBound) {
+	if _, isDrained := s.prober.FindUplinkStatus(u.monitor); u.isPermitted && !isDrained && u.strictest.IsMetBy(&estimate.LowerBound) {
 		u.breachTime = 0
 	} else if u.breachTime == 0 {
 		u.breachTime = now
@@ -49,8 +49,7 @@ func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 		s.prober.BoostRate(now, u.monitor, rate, boostDuration)
 	}
 	isReviewDue := s.random.Int64N(int64(reviewInterval)) < int64(s.elapsed)
-	_, isDrained := s.prober.FindUplinkStatus(u.monitor)
-	if estimate.SampleCount == 0 || !isReviewDue && u.breachTime == 0 && u.isPermitted && !isDrained && estimate.QueueDelayMs < congestionDelayMs {
+	if estimate.SampleCount == 0 || !isReviewDue && u.breachTime == 0 && estimate.QueueDelayMs < congestionDelayMs {
 		return
 	}
 	s.groups = append(s.groups[:0], u.groups...)
@@ -76,7 +75,9 @@ func (s *Selector) steerGroup(now mesh.Time, u *usage, group *flow.Group, isRevi
 	if needsFallback && len(ranked.candidates) > 0 && isUndersampled(ranked.candidates[0]) && isExitRequired(cause, &current, &ranked.candidates[0]) {
 		s.prober.BoostRate(now, ranked.candidates[0].monitor, probe.RateIntense, boostDuration/4)
 	}
-	ranked.candidates = slices.DeleteFunc(ranked.candidates, isUndersampled)
+	if cause != mesh.ReasonPolicyChange {
+		ranked.candidates = slices.DeleteFunc(ranked.candidates, isUndersampled)
+	}
 	if len(ranked.candidates) == 0 {
 		return
 	}

@@ -31,7 +31,7 @@ type usage struct {
 
 	emptyTime          mesh.Time // when the last group left
 	nextActivationTime mesh.Time
-	breachTime         mesh.Time // since when the path breaks the strictest SLA; 0 if it does not
+	breachTime         mesh.Time // since when the path is drained, forbidden or out of the strictest SLA; 0 if it is not
 	failure            failureState
 }
 
