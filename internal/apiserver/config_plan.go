@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/editplan"
@@ -92,11 +94,14 @@ func findOperator(current *config.Config, publicKey string) (string, error) {
 func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, operator string) (editplan.Plan, error) {
 	switch change := request.Change.(type) {
 	case *pathmeshv1.PlanEditRequest_OperationList:
+		if size := proto.Size(change.OperationList); size > config.MaxEditSize {
+			return editplan.Plan{}, fmt.Errorf("operation_list size %d exceeds the maximum of %d bytes", size, config.MaxEditSize)
+		}
 		return editplan.Plan{Operations: editplan.DecodeOperations(change.OperationList.GetOperations())}, nil
 	case *pathmeshv1.PlanEditRequest_RollbackVersion:
 		return history.PlanRollback(change.RollbackVersion)
 	case *pathmeshv1.PlanEditRequest_PolicyFile:
-		file, err := editplan.ParseFile(cmp.Or(change.PolicyFile.GetName(), editplan.UnnamedFile), change.PolicyFile.GetContent())
+		file, err := editplan.ParseUploadedFile(cmp.Or(change.PolicyFile.GetName(), editplan.UnnamedFile), change.PolicyFile.GetContent())
 		if err != nil {
 			return editplan.Plan{}, err
 		}
