@@ -1,0 +1,114 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	maxDetectionTime  = 3 * time.Second
+	maxMeasurementAge = 10 * time.Second
+	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus scheduling delays.
+	maxOpenDuration = 5 * time.Second
+	// isolationTime is the 10 s of unanswered probes, plus the longest probe interval and a round trip.
+	isolationTime = 13 * time.Second
+
+	reasonDefaultPath = "default_path"
+)
+
+var defaultPathOrder = []string{"private", "broadband", "cellular"}
+
+// isDecision reports whether the event's gateway chose a path.
+func (e *flowEvent) isDecision() bool {
+	return e.Kind == eventMoved || e.Kind == eventDecided && !e.Path.isZero()
+}
+
+func (r *record) formatEvent(e *flowEvent) string {
+	text := fmt.Sprintf("%v of flow %d: %s, %s, version %d, measurement age %v", e.Kind, e.ID, r.formatPath(e.Path), e.Reason, e.Version, e.MeasurementAge)
+	if !e.PreviousPath.isZero() {
+		text += ", from " + r.formatPath(e.PreviousPath)
+	}
+	return text
+}
+
+// checkEvents applies the checks that concern one event of one gateway.
+func (a auditor) checkEvents(siteIndex int) {
+	s := a.Sites[siteIndex]
+	for index := range s.Events {
+		event := &s.Events[index]
+		expect := func(name check, holds bool) {
+			a.expect(name, holds, siteIndex, event.Time, func() string { return a.formatEvent(event) })
+		}
+		if event.isDecision() {
+			isUnmeasured := event.Reason != reasonDefaultPath && a.getNetwork(lookBack(event.Time, maxMeasurementAge)).isDead(event.Path)
+			expect(checkMeasurementAge, event.MeasurementAge <= maxMeasurementAge && !isUnmeasured)
+		}
+		if event.Kind == eventDecided {
+			a.checkOpen(siteIndex, event, expect)
+		}
+	}
+	a.expect(checkAvailability, s.UnansweredOpenCount == 0, siteIndex, a.Load.End, func() string {
+		return fmt.Sprintf("%d opens got no decision", s.UnansweredOpenCount)
+	})
+	a.expect(checkFlowCleanup, s.FinalFlowCount == 0, siteIndex, a.Load.End, func() string {
+		return fmt.Sprintf("%d flows remain %v after all were closed", s.FinalFlowCount, recoveryTimeout)
+	})
+}
+
+func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, bool)) {
+	request := event.Request
+	// The other checks rely on the gateway's timestamp. It reads the clock once per wake-up, which a request can join.
+	expect(checkTimestamps, event.Time <= event.ReceiveTime && event.Time >= request.Time-timingTolerance)
+	decisionTime := max(event.Time, request.Time)
+	if !event.Path.isZero() {
+		n := a.getNetwork(lookBack(decisionTime, maxDetectionTime))
+		isDead := n.isDead(event.Path)
+		expect(checkFailedLink, !isDead || event.Reason == reasonDefaultPath && !n.reachesRelay(siteIndex))
+		if isDead && event.Reason == reasonDefaultPath {
+			expect(checkUncheckedDefault, a.mayHaveHeardNobody(siteIndex, decisionTime))
+		}
+	}
+	if a.getNetwork(interval{request.Time - maxDetectionTime, decisionTime}).hasHealthyTunnel(siteIndex, request.Destination) {
+		expect(checkAvailability, !event.Path.isZero() && decisionTime-request.Time <= maxOpenDuration)
+	}
+	tunnels := a.listDirectPaths(siteIndex, request.Destination)
+	if len(tunnels) > 0 && a.getNetwork(lookBack(decisionTime, isolationTime)).isIsolated(int32(siteIndex)) {
+		hasBetterTunnel := slices.ContainsFunc(tunnels, func(p path) bool { return a.getDefaultRank(p) < a.getDefaultRank(event.Path) })
+		expect(checkDefaultPath, event.Reason == reasonDefaultPath && !hasBetterTunnel)
+	}
+}
+
+// mayHaveHeardNobody reports whether a gateway may have probed for the 10 s before t without an answer.
+func (r *record) mayHaveHeardNobody(siteIndex int, t time.Duration) bool {
+	silence := lookBack(t, maxMeasurementAge)
+	wasStopped := slices.ContainsFunc(r.Faults, func(f *fault) bool {
+		return f.Target == targetSites && f.Sites[int32(siteIndex)] && silence.contains(lookBack(f.Heal.Start, time.Second))
+	})
+	return !wasStopped && !r.getNetwork(interval{silence.Start, t - maxDetectionTime}).reachesRelay(siteIndex)
+}
+
+// isIsolated reports whether a gateway certainly ran while all of its uplinks had failed, and no delayed packet was left to arrive.
+func (n network) isIsolated(siteIndex int32) bool {
+	return slices.ContainsFunc(n.faults, func(f *fault) bool {
+		return f.Action == actionFail && f.Sites[siteIndex] && f.Carrier == "" && f.Direction == "" && n.isCertainThroughout(f) &&
+			f.Inject.End+n.getNetwork(f.Inject).getMaxAddedDelay() <= n.period.Start
+	}) && n.isRunning(siteIndex)
+}
+
+func (r *record) getDefaultRank(p path) int {
+	return max(slices.Index(defaultPathOrder, r.getUplink(p.Local).Transport), slices.Index(defaultPathOrder, r.getUplink(p.Remote).Transport))
+}
+
+// checkWindows checks that the delay of a fault has left a tunnel's measurements 10 s after the fault.
+func (a auditor) checkWindows(siteIndex int) {
+	for _, sample := range a.Sites[siteIndex].Windows {
+		window := interval{sample.Call.Start - maxMeasurementAge, sample.Call.End}
+		_, earlierRoundTrip := a.getNetwork(lookBack(window.Start, maxFaultDuration)).getWorstQuality(sample.Path)
+		if earlierRoundTrip > maxTunnelRoundTrip && a.getNetwork(window).isHealthy(sample.Path) {
+			a.expect(checkHardWindow, sample.MaxLatency <= maxTunnelRoundTrip+timingTolerance, siteIndex, window.End, func() string {
+				return fmt.Sprintf("%s has been healthy for 10 s, and its maximum latency is %v", a.formatPath(sample.Path), sample.MaxLatency)
+			})
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	minDwellTime = 30 * time.Second
+	// A path has failed if its delivery was below minWorkingDelivery within failureLookback before a move.
+	minWorkingDelivery = 0.5
+	failureLookback    = 3 * time.Second
+	// minUsableDelivery is the round-trip delivery with a loss of 10% in each direction.
+	minUsableDelivery = 0.81
+	maxBindingDelay   = time.Second
+	// maxFailoverTime covers the verdict "failed" and the pace at which the lowest priority leaves a path.
+	maxFailoverTime = 6 * time.Second
+	// scanStep is the resolution at which a period is searched for a violation.
+	scanStep = 50 * time.Millisecond
+)
+
+// flowHistory holds the events of one flow at all gateways.
+type flowHistory struct {
+	owner       int
+	ownerEvents []*flowEvent
+	peerEvents  []*flowEvent // grouped by gateway
+}
+
+func (r *record) collectFlows() (flows []*flowHistory) {
+	type flowKey struct {
+		owner int
+		id    uint64
+	}
+	flowsByKey := map[flowKey]*flowHistory{}
+	for siteIndex, s := range r.Sites {
+		for index := range s.Events {
+			event := &s.Events[index]
+			key := flowKey{siteIndex, event.ID}
+			if event.IsInbound {
+				key.owner = int(event.Path.Remote.Site)
+			}
+			if flowsByKey[key] == nil {
+				flowsByKey[key] = &flowHistory{owner: key.owner}
+				flows = append(flows, flowsByKey[key])
+			}
+			if f := flowsByKey[key]; event.IsInbound {
+				f.peerEvents = append(f.peerEvents, event)
+			} else {
+				f.ownerEvents = append(f.ownerEvents, event)
+			}
+		}
+	}
+	return flows
+}
+
+func (a auditor) checkFlow(f *flowHistory) {
+	closeTime := a.Load.End
+	if index := slices.IndexFunc(f.ownerEvents, func(e *flowEvent) bool { return e.Kind == eventCloseSent || e.Kind == eventClosed }); index >= 0 {
+		event := f.ownerEvents[index]
+		closeTime = event.Time
+		a.expect(checkFlowRetention, event.Kind == eventCloseSent, f.owner, event.Time, func() string { return a.formatEvent(event) })
+	}
+	for index, event := range f.ownerEvents {
+		if event.Path.isZero() || event.Kind == eventClosed {
+			continue
+		}
+		tenure := interval{event.Time, min(closeTime, a.Sites[f.owner].getSession(event.ReceiveTime).End)}
+		if index+1 < len(f.ownerEvents) {
+			tenure.End = min(tenure.End, f.ownerEvents[index+1].Time)
+		}
+		a.checkBinding(f, event, tenure)
+		a.checkDeadPath(f, event, tenure)
+	}
+	a.checkDwell(checkOwnerDwell, f.ownerEvents, func(_, move *flowEvent) interval { return lookBack(move.Time, failureLookback) })
+	a.checkDwell(checkPeerDwell, f.peerEvents, func(previous, move *flowEvent) interval {
+		// The owner left the path at some time after it chose it, which may be long before the peer learned of either.
+		decision := findLastEvent(f.ownerEvents, func(e *flowEvent) bool { return e.Time <= previous.Time && e.Path == previous.Path.reverse() })
+		return interval{cmp.Or(decision, previous).Time - failureLookback, move.Time}
+	})
+}
+
+// getSession returns the session in which an event was received.
+func (s *site) getSession(receiveTime time.Duration) interval {
+	return s.Sessions[slices.IndexFunc(s.Sessions, func(session interval) bool { return session.End >= receiveTime })]
+}
+
+func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEvent {
+	for _, event := range slices.Backward(events) {
+		if matches(event) {
+			return event
+		}
+	}
+	return nil
+}
+
+// checkDwell checks each path change in events. getFailurePeriod returns when a failure justifies move.
+func (a auditor) checkDwell(name check, events []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
+	var previous *flowEvent
+	for _, move := range events {
+		if move.Kind != eventMoved && move.Kind != eventRebound {
+			continue
+		}
+		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime
+		if !holds {
+			ownerPath := move.PreviousPath
+			if move.IsInbound {
+				ownerPath = ownerPath.reverse()
+			}
+			delivery, _ := a.getNetwork(getFailurePeriod(previous, move)).getWorstQuality(ownerPath)
+			holds = delivery < minWorkingDelivery
+		}
+		a.expect(name, holds, int(move.Path.Local.Site), move.Time, func() string {
+			return fmt.Sprintf("%s, %v after the previous move", a.formatEvent(move), move.Time-previous.Time)
+		})
+		previous = move
+	}
+}
+
+// checkBinding checks that the peer mirrors decision whenever its path has been usable for 1 s plus a round trip.
+func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interval) {
+	expectedPath := decision.Path.reverse()
+	var binding *flowEvent
+	a.expectNever(checkSymmetry, f.owner, interval{tenure.Start + maxBindingDelay + maxTunnelRoundTrip, tenure.End}, func(t time.Duration) bool {
+		binding = findLastEvent(f.peerEvents, func(e *flowEvent) bool { return e.Path.Local.Site == expectedPath.Local.Site && e.Time <= t })
+		if binding != nil && (binding.Kind == eventUnbound || a.Sites[expectedPath.Local.Site].getSession(binding.ReceiveTime).End < t) {
+			binding = nil
+		}
+		if binding != nil && binding.Path == expectedPath && binding.Version == decision.Version {
+			return false
+		}
+		_, roundTrip := a.getNetwork(interval{tenure.Start, t}).getWorstQuality(decision.Path)
+		n := a.getNetwork(lookBack(t, maxBindingDelay+roundTrip))
+		delivery, _ := n.getWorstQuality(decision.Path)
+		return tenure.contains(n.period) && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
+	}, func() string {
+		return fmt.Sprintf("%s at %.3f s; the peer has %s", a.formatEvent(decision), (decision.Time - a.Load.Start).Seconds(), a.formatPath(cmp.Or(binding, &flowEvent{}).Path))
+	})
+}
+
+// checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site is healthy.
+func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure interval) {
+	if delivery, _ := a.getNetwork(tenure).getWorstQuality(decision.Path); delivery > 0 || !a.Sites[decision.Path.Remote.Site].IsRelay {
+		return
+	}
+	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
+		n := a.getNetwork(lookBack(t, maxFailoverTime))
+		return n.isDead(decision.Path) && n.hasHealthyTunnel(f.owner, int(decision.Path.Remote.Site))
+	}, func() string {
+		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), maxFailoverTime)
+	})
+}
+
+// expectNever counts one check that isViolated is false throughout period, unless period is empty.
+func (a auditor) expectNever(name check, siteIndex int, period interval, isViolated func(time.Duration) bool, describe func() string) {
+	t := period.Start
+	for t < period.End && !isViolated(t) {
+		t += scanStep
+	}
+	if period.length() > 0 {
+		a.expect(name, t >= period.End, siteIndex, t, describe)
+	}
+}

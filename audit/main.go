@@ -1,0 +1,71 @@
+// Command audit checks Pathmesh's promises from the outside (docs/promises.md).
+//
+// It starts real gateways with "pathmesh-lab up", opens flows and submits edits through the public
+// client while it injects seeded faults with "pathmesh-lab fault", and then checks the record of
+// what its clients sent and received. It imports no internal package: in particular, it derives
+// the state of the network from its own fault commands and not from the lab's link model.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+)
+
+func main() {
+	var o options
+	flag.Uint64Var(&o.seed, "seed", 1, "seeds the topology, the load and the faults")
+	flag.Float64Var(&o.scale, "scale", 0.01, "the share of Veltora's 2,990 branches to start, beside its 10 hubs")
+	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 4, "the peak rate of new flows at each site")
+	flag.DurationVar(&o.duration, "duration", roundLength, "the length of the fault phase")
+	flag.DurationVar(&o.quietDuration, "soak", 0, "add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
+	flag.StringVar(&o.labBinary, "lab-binary", "bin/pathmesh-lab", "the `path` of pathmesh-lab")
+	flag.StringVar(&o.gatewayBinary, "gateway-binary", "bin/pathmesh", "the `path` of pathmesh")
+	flag.StringVar(&o.directory, "output", "out/audit", "the `directory` for result.json, the record and the lab's files")
+	isRecheck := flag.Bool("recheck", false, "check the record in the output directory instead of running a cluster")
+	flag.Parse()
+	if err := runAudit(o, *isRecheck); err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func runAudit(o options, isRecheck bool) error {
+	r, err := obtainRecord(o, isRecheck)
+	if err != nil {
+		return err
+	}
+	result := checkRecord(r)
+	fmt.Print(result)
+	text, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	if result.ViolationCount > 0 {
+		err = fmt.Errorf("%d violations with seed %d", result.ViolationCount, r.Seed)
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(o.directory, "result.json"), text, 0o644))
+}
+
+func obtainRecord(o options, isRecheck bool) (*record, error) {
+	recordFile := filepath.Join(o.directory, "record.gob.gz")
+	if isRecheck {
+		return readRecord(recordFile)
+	}
+	if err := os.MkdirAll(o.directory, 0o755); err != nil {
+		return nil, err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	r, err := recordRun(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.writeFile(recordFile)
+}

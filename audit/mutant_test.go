@@ -1,0 +1,109 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+var runsMutants = flag.Bool("mutants", false, "audit the deliberately broken gateway builds; see docs/promises.md")
+
+// mutant is a gateway in which one string of one file under internal/ is replaced.
+type mutant struct {
+	name, file, original, replacement string
+	expectedFailures                  []check
+}
+
+var mutants = []mutant{
+	{"acknowledges_without_quorum", "configplane/edit.go", "result.Outcome = OutcomeRefused", "result.Outcome = OutcomeAcknowledged",
+		[]check{checkEditDurability, checkEditMajority}},
+	{"refuses_committed_edit", "configplane/edit.go", "Outcome: OutcomeAcknowledged,", "Outcome: OutcomeAcknowledged + Outcome(reply.Version%2),",
+		[]check{checkEditRefusal}},
+	{"waits_for_quorum", "configplane/client.go", "requestTimeout = ", "requestTimeout = 4*time.Second + ",
+		[]check{checkEditDeadline}},
+	{"trusts_old_disk", "gossip/confirm.go", "if !isDiskProven {", "if false {",
+		[]check{checkVersionOrder}},
+	{"reports_site_dependent_digest", "apiserver/flow_subscriber.go", "Digest: digest[:]", "Digest: digest[s.localSite%2:]",
+		[]check{checkVersionContent}},
+	{"applies_part_of_edit", "config/apply.go", "range edit.Operations {", "range edit.Operations[:len(edit.Operations)-min(1, len(edit.Signature()))] {",
+		[]check{checkEditOrder}},
+	{"never_confirms_after_restart", "gossip/confirm.go", "case hasSource &&", "case hasSource && requiredVersion == 1 &&",
+		[]check{checkConvergence}},
+	{"skips_check_of_default_path", "selector/place.go", "s.prober.IsIsolated(now)", "true",
+		[]check{checkFailedLink, checkUncheckedDefault}},
+	{"has_no_default_path", "selector/place.go", "s.prober.IsIsolated(now)", "false",
+		[]check{checkDefaultPath}},
+	{"keeps_samples_for_30s", "probe/window.go", "WindowDuration = ", "WindowDuration = 20*time.Second + ",
+		[]check{checkMeasurementAge, checkHardWindow}},
+	{"drops_moved_flows", "flow/move.go", "flow.dwellEnd = mesh.Never", "flow.dwellEnd = mesh.Never; flow.limitLifetime(now)",
+		[]check{checkFlowRetention}},
+	{"dwells_for_20s", "mesh/time.go", "MinDwellTime = 30", "MinDwellTime = 20",
+		[]check{checkOwnerDwell, checkPeerDwell}},
+	{"mirrors_under_own_version", "flow/receive.go", "hasChanged :=", "decision.Version = t.config.Version; hasChanged :=",
+		[]check{checkSymmetry}},
+	{"ignores_moves_of_peer", "flow/receive.go", "if hasChanged || decision.Reason != flow.reason {", "if event.Kind == EventBound {",
+		[]check{checkSymmetry}},
+	{"refuses_out_of_sla", "selector/place.go", "case len(ranked.candidates) == 0:", "case !ranked.isSatisfactory():",
+		[]check{checkAvailability}},
+	{"dwells_on_failed_path", "flow/move.go", "decision, decision.Reason == mesh.ReasonPathFailed)", "decision, false)",
+		[]check{checkFailover}},
+	{"ignores_closes_of_peer", "flow/receive.go", "t.unbindFlow(now, peer, flow, CauseClosed)", "",
+		[]check{checkFlowCleanup}},
+	{"backdates_events", "apiserver/flow_subscriber.go", "subscriber.publishBatches(", "for _, b := range subscriber.openBatches { for i := range b.notifications { b.notifications[i].Time -= 1e9 } }; subscriber.publishBatches(",
+		[]check{checkTimestamps}},
+	{"soak_stops_sending_at_rotation", "transport/send.go", "if p.current == nil || now >=", "if s := p.current; s != nil && s.hasReceived && now < s.rekeyTime && now+2e9 > s.rekeyTime { return false }; if p.current == nil || now >=",
+		[]check{checkKeyRotation}},
+	{"soak_never_rotates", "transport/session.go", "minRekeyAge = ", "minRekeyAge = time.Hour + ",
+		[]check{checkKeyLifetime}},
+	{"soak_leaks_goroutines", "apiserver/flow_subscriber.go", "subscriber.reportedVersion = active.Version", "subscriber.reportedVersion = active.Version; go func() { select {} }()",
+		[]check{checkResources}},
+}
+
+// Without -mutants, this test only verifies that every substitution still matches the source.
+func TestChecksFailOnMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			overlayFile := m.writeOverlay(t)
+			if !*runsMutants {
+				t.Skip("needs -mutants")
+			}
+			t.Parallel()
+			o := shortRun
+			if strings.HasPrefix(m.name, "soak_") {
+				o.quietDuration = maxKeyAge + time.Minute
+			}
+			result := buildAndAudit(t, o, "-overlay", overlayFile)
+			for _, name := range m.expectedFailures {
+				if counts := result.Checks[name]; counts == nil || counts.ViolationCount == 0 {
+					t.Errorf("check %q found no violation", name)
+				}
+			}
+		})
+	}
+}
+
+// writeOverlay returns the argument of "go build -overlay".
+func (m mutant) writeOverlay(t *testing.T) string {
+	t.Helper()
+	sourceFile := filepath.Join("..", "internal", m.file)
+	source, err := os.ReadFile(sourceFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), m.original); count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once; update the mutant", sourceFile, m.original, count)
+	}
+	directory := t.TempDir()
+	mutatedFile, overlayFile := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
+	mutatedSource := strings.Replace(string(source), m.original, m.replacement, 1)
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourceFile: mutatedFile}})
+	if err := errors.Join(err, os.WriteFile(mutatedFile, []byte(mutatedSource), 0o600), os.WriteFile(overlayFile, overlay, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlayFile
+}

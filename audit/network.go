@@ -1,0 +1,178 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// reconnectAllowance is the time that a restarted gateway gets, from its first API response, for its handshakes.
+	reconnectAllowance = time.Second
+	// rebindAllowance is the time until every tunnel of an uplink has sent a packet through its new NAT mapping.
+	rebindAllowance = 2500 * time.Millisecond
+	// maxTunnelRoundTrip bounds the round-trip time of a healthy tunnel in scenario.yaml.
+	maxTunnelRoundTrip = 300 * time.Millisecond
+	// minOutageDelay is the step in the round-trip time from which the gap in arrivals counts as an outage.
+	minOutageDelay = time.Second
+)
+
+// network answers what the links delivered during one period. Fault commands take time, so each
+// answer is either certain or possible, and a check uses the one that cannot accuse a gateway falsely.
+type network struct {
+	*record
+	period interval
+	faults []*fault // that may have been in effect
+}
+
+func (r *record) getNetwork(period interval) network {
+	n := network{record: r, period: period}
+	for _, f := range r.Faults {
+		if f.Inject.Start <= period.End && period.Start <= f.getLatestEnd() {
+			n.faults = append(n.faults, f)
+		}
+	}
+	return n
+}
+
+func (f *fault) getLatestEnd() time.Duration {
+	if f.Action == actionRebind {
+		return f.Inject.End + rebindAllowance
+	}
+	return f.Heal.End + timingTolerance
+}
+
+// isCertainThroughout reports whether f was in effect for the whole period.
+func (n network) isCertainThroughout(f *fault) bool {
+	if !(interval{f.Inject.End, f.Heal.Start}).contains(n.period) {
+		return false
+	}
+	if f.FlapDown == 0 {
+		return true
+	}
+	offset := (n.period.Start - f.Inject.End).Truncate(f.FlapDown + f.FlapUp)
+	down := interval{f.Inject.End + offset + timingTolerance, f.Inject.Start + offset + f.FlapDown}
+	return down.contains(n.period) && !overlapsAny(n.HostStalls, down)
+}
+
+// mayBeActive reports whether the period may overlap the first activeLength of an activation of f.
+func (n network) mayBeActive(f *fault, activeLength time.Duration) bool {
+	var offset time.Duration
+	if f.FlapDown > 0 {
+		offset = (min(n.period.End, f.Heal.End) - f.Inject.Start).Truncate(f.FlapDown + f.FlapUp)
+		activeLength = min(activeLength, f.FlapDown)
+	}
+	return n.period.Start <= f.Inject.End+offset+activeLength+timingTolerance
+}
+
+// countCrossings returns how often a round trip over p meets f. A process fault of p's source does not count.
+func (r *record) countCrossings(f *fault, p path) (count int) {
+	for _, t := range p.listTunnels() {
+		if r.isAffected(f, t[0], t[1]) && f.Target != targetSites {
+			count++
+		}
+		if r.isAffected(f, t[1], t[0]) {
+			count++
+		}
+	}
+	if f.Direction == "" {
+		return 2 * count
+	}
+	return count
+}
+
+// isAffected reports whether f applies to the near end of the tunnel between near and far.
+func (r *record) isAffected(f *fault, near, far endpoint) bool {
+	nearRegion, farRegion, carrier := r.Sites[near.Site].Region, r.Sites[far.Site].Region, r.getUplink(near).Carrier
+	switch f.Target {
+	case targetTrunk:
+		return nearRegion == f.Regions[0] && carrier == f.Carrier && (farRegion != nearRegion || r.getUplink(far).Carrier != carrier)
+	case targetCore:
+		return f.Regions == [2]string{nearRegion, farRegion}
+	case targetSide:
+		return f.Sites[near.Site] && !f.Sites[far.Site]
+	}
+	return f.Sites[near.Site] && (f.Carrier == "" || f.Carrier == carrier)
+}
+
+// isDead reports whether p certainly completed no round trip that began in the period.
+func (n network) isDead(p path) bool {
+	return slices.ContainsFunc(n.faults, func(f *fault) bool {
+		if !n.isCertainThroughout(f) {
+			return false
+		}
+		count := n.countCrossings(f, p)
+		return count > 0 && (f.Action != actionDegrade || time.Duration(count)*f.Delay > n.period.length())
+	})
+}
+
+// getWorstQuality returns the lowest round-trip delivery and the highest round-trip time that p may have had.
+// A reordered packet counts as lost.
+func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Duration) {
+	delivery = 1
+	for _, t := range p.listTunnels() {
+		roundTrip += maxTunnelRoundTrip
+		if !n.isRunning(t[1].Site) {
+			delivery = 0
+		}
+	}
+	for _, f := range n.faults {
+		if f.Target == targetSites || !n.mayBeActive(f, f.getLatestEnd()) {
+			continue
+		}
+		count := n.countCrossings(f, p)
+		for range count {
+			delivery *= 1 - float64(f.LossPercent+f.ReorderPercent)/100
+		}
+		step := time.Duration(count) * (f.Delay + 4*f.Jitter)
+		roundTrip += step
+		if count > 0 && f.Action != actionDegrade || step >= minOutageDelay && n.mayBeActive(f, step) {
+			delivery = 0
+		}
+	}
+	return delivery, roundTrip
+}
+
+// getMaxAddedDelay bounds the one-way delay that faults add to any tunnel.
+func (n network) getMaxAddedDelay() (delay time.Duration) {
+	for _, f := range n.faults {
+		delay += f.Delay + f.ReorderDelay
+		if f.Target == targetUplinks { // It may apply at both ends.
+			delay += f.Delay + f.ReorderDelay
+		}
+	}
+	return delay
+}
+
+// isRunning reports whether a gateway certainly ran for the whole period.
+func (n network) isRunning(siteIndex int32) bool {
+	s := n.Sites[siteIndex]
+	isConnected := slices.ContainsFunc(s.Sessions, func(session interval) bool {
+		return interval{session.Start + reconnectAllowance, session.End}.contains(n.period)
+	})
+	return isConnected && !overlapsAny(s.Stalls, n.period) && !overlapsAny(n.HostStalls, n.period) &&
+		!slices.ContainsFunc(n.faults, func(f *fault) bool { return f.Action == actionPause && f.Sites[siteIndex] })
+}
+
+// isHealthy reports whether all gateways on p certainly ran, and no fault dropped or delayed its packets.
+func (n network) isHealthy(p path) bool {
+	delivery, roundTrip := n.getWorstQuality(p)
+	return delivery == 1 && roundTrip == time.Duration(len(p.listTunnels()))*maxTunnelRoundTrip && n.isRunning(p.Local.Site)
+}
+
+// hasHealthyTunnel considers only relays as destinations, because they are never behind NAT.
+func (n network) hasHealthyTunnel(source, destination int) bool {
+	return n.Sites[destination].IsRelay && slices.ContainsFunc(n.listDirectPaths(source, destination), n.isHealthy)
+}
+
+// reachesRelay reports whether a site's links certainly connected it to a running relay, even if its own gateway was stopped.
+func (n network) reachesRelay(source int) bool {
+	for index, s := range n.Sites {
+		if s.IsRelay && slices.ContainsFunc(n.listDirectPaths(source, index), func(p path) bool {
+			delivery, roundTrip := n.getWorstQuality(p)
+			return delivery >= minUsableDelivery && roundTrip < minOutageDelay
+		}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+const (
+	windowSampleInterval = 50 * time.Millisecond
+	usageSampleInterval  = 30 * time.Second
+	sampleTimeout        = 300 * time.Millisecond
+
+	metricMemory      = "process_resident_memory_bytes"
+	metricHeapGoal    = "go_memstats_next_gc_bytes"
+	metricGoroutines  = "go_goroutines"
+	metricDescriptors = "process_open_fds"
+	metricHandshakes  = "pathmesh_transport_handshakes_total"
+	metricDisk        = "data_directory_bytes" // measured by the audit
+)
+
+var metricsURLPattern = regexp.MustCompile(`url=(http://127\.0\.0\.1:\d+)`)
+
+type usageSample struct {
+	Time   time.Duration
+	Values map[string]float64 // by metric name
+}
+
+// sampleWindows reads the measurements of random gateways during the fault phase.
+func (l *lab) sampleWindows(r *record, random *rand.Rand) {
+	sleep(l.ctx, r.FaultPhase.Start-readClock())
+	for sleep(l.ctx, windowSampleInterval) && readClock() < r.FaultPhase.End {
+		index, start := random.IntN(len(r.Sites)), readClock()
+		ctx, cancel := context.WithTimeout(l.ctx, sampleTimeout)
+		response, _ := l.clients[index].Status.ListPaths(ctx, &pathmeshv1.ListPathsRequest{}) // A stopped gateway gives no sample.
+		cancel()
+		l.clients[index].Close()
+		call := interval{start, readClock()}
+		for _, status := range response.GetPaths() {
+			if status.Measurements != nil && status.Path.RelayId == 0 {
+				maxLatency := time.Duration(status.Measurements.LatencyMaxMs * float64(time.Millisecond))
+				r.Sites[index].Windows = append(r.Sites[index].Windows, windowSample{call, decodePath(index, status.Path), maxLatency})
+			}
+		}
+	}
+}
+
+// sampleUsage reads each gateway's resource usage once per usageSampleInterval, outside the fault phase.
+func (l *lab) sampleUsage(r *record) {
+	for index := 0; sleep(l.ctx, usageSampleInterval/time.Duration(len(r.Sites))) && readClock() < r.Load.End; index++ {
+		if r.FaultPhase.overlaps(lookBack(readClock(), usageSampleInterval)) {
+			continue // The last port in a killed gateway's log is no longer its own.
+		}
+		s := r.Sites[index%len(r.Sites)]
+		if values, err := l.scrapeMetrics(s.Name); err == nil { // checkResources reports missing samples.
+			values[metricDisk] = measureDirectory(filepath.Join(l.getSiteDirectory(s.Name), "data"))
+			s.Usage = append(s.Usage, usageSample{readClock(), values})
+		}
+	}
+}
+
+func (l *lab) scrapeMetrics(siteName string) (map[string]float64, error) {
+	log, err := os.ReadFile(filepath.Join(l.getSiteDirectory(siteName), siteName+".log"))
+	if err != nil {
+		return nil, err
+	}
+	matches := metricsURLPattern.FindAllSubmatch(log, -1)
+	if matches == nil {
+		return nil, fmt.Errorf("the log of %s has no metrics URL", siteName)
+	}
+	httpClient := http.Client{Timeout: sampleTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+	response, err := httpClient.Get(string(matches[len(matches)-1][1]) + "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]float64{}
+	for _, name := range []string{metricMemory, metricHeapGoal, metricGoroutines, metricDescriptors, metricHandshakes} {
+		_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+		value, _, _ := strings.Cut(rest, "\n")
+		if values[name], err = strconv.ParseFloat(value, 64); err != nil {
+			return nil, fmt.Errorf("metric %s of %s: %w", name, siteName, err)
+		}
+	}
+	return values, nil
+}
+
+// measureDirectory skips the files that the gateway renames meanwhile.
+func measureDirectory(directory string) (byteCount float64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			byteCount += float64(info.Size())
+		}
+		return nil
+	})
+	return byteCount
+}
