@@ -39,8 +39,8 @@ type Options struct {
 	Now       func() time.Duration
 	NewRandom func(shardIndex int) *rand.Rand
 	// ForwardPacket passes frame to InjectPacket on the host of a site that is not
-	// in Recorders. It must neither block nor retain frame.
-	ForwardPacket func(site mesh.SiteID, frame []byte)
+	// in Recorders, and reports whether it could. It must neither block nor retain frame.
+	ForwardPacket func(site mesh.SiteID, frame []byte) bool
 }
 
 // Emulator forwards packets between gateways. It is safe for concurrent use.
@@ -51,6 +51,7 @@ type Emulator struct {
 	shards  []*shard
 	// networkMutex guards options.Network and every shard's transmitter. It is never held across a system call.
 	networkMutex     sync.RWMutex
+	backlogDropCount atomic.Uint64 // packets that exceeded maxBacklog or that ForwardPacket refused
 	drainedDropCount atomic.Uint64 // the drops that DrainStatistics has returned
 }
 

@@ -132,11 +132,7 @@ func TestPacketsCrossHostsThatShareTheirPorts(t *testing.T) {
 	emulators := map[mesh.SiteID]*Emulator{east: newEmulator(t, s, Ports{}, 1, east)}
 	emulators[west] = newEmulator(t, s, emulators[east].options.Sockets.Ports, 1, west)
 	for _, e := range emulators {
-		e.options.ForwardPacket = func(site mesh.SiteID, frame []byte) {
-			if err := emulators[site].InjectPacket(frame); err != nil {
-				t.Error(err)
-			}
-		}
+		e.options.ForwardPacket = func(site mesh.SiteID, frame []byte) bool { return emulators[site].InjectPacket(frame) == nil }
 		runEmulator(t, e)
 	}
 	client, server := bindUplink(t, emulators[east], east, underlaytest.MPLS), bindUplink(t, emulators[west], west, underlaytest.MPLS)
@@ -153,30 +149,33 @@ func TestPacketsCrossHostsThatShareTheirPorts(t *testing.T) {
 func TestStalledEmulatorReportsLagAndDrops(t *testing.T) {
 	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 1, east, west)
 	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
-	payload := string(make([]byte, maxPayloadSize))
-	const packetCount = 2 * socketBufferSize / maxPayloadSize
-	for range packetCount {
-		sender.sendText(payload, receiver.endpoint)
-	}
-	time.Sleep(100 * time.Millisecond)
-	runEmulator(t, e)
-	var total Statistics
-	for deadline := time.Now().Add(20 * time.Second); total.PacketCount+total.DropCount < packetCount; time.Sleep(tickInterval) {
-		statistics, err := e.DrainStatistics()
-		if total.Add(statistics); err != nil || time.Now().After(deadline) {
-			t.Fatalf("statistics %+v (error %v), expected %d packets in total", total, err, packetCount)
+	shard, now := e.shards[0], time.Second
+	e.options.Now = func() time.Duration { return now }
+	for _, lag := range []time.Duration{LateThreshold, maxBacklog, maxBacklog + 1} {
+		if err := e.InjectPacket((&packet{dueTime: now - lag, source: sender.endpoint, destination: receiver.endpoint}).appendFrame(nil)); err != nil {
+			t.Fatal(err)
 		}
 	}
-	if total.DropCount == 0 || total.LateCount == 0 || total.MaxLag < 78*time.Millisecond {
-		t.Errorf("statistics %+v, expected drops, late packets and a lag of at least 78ms", total)
+	shard.acceptInjectedPackets()
+	shard.queue.removeDuePackets(now, shard.deliverPackets)
+	expected := Statistics{PacketCount: 2, LateCount: 1, DropCount: 1, TotalLag: LateThreshold + maxBacklog, MaxLag: maxBacklog}
+	if statistics, err := e.DrainStatistics(); err != nil || statistics != expected {
+		t.Errorf("statistics %+v (error %v), expected %+v", statistics, err, expected)
+	}
+
+	for range 2 * socketBufferSize / maxPayloadSize {
+		sender.sendText(string(make([]byte, maxPayloadSize)), receiver.endpoint)
+	}
+	if statistics, err := e.DrainStatistics(); err != nil || statistics.DropCount == 0 || statistics.PacketCount != 0 {
+		t.Errorf("statistics %+v (error %v) after the socket overflowed, expected only drops", statistics, err)
 	}
 }
 
 func TestDelayQueueReleasesPacketsAtTheNearestTick(t *testing.T) {
 	queue := delayQueue{buckets: map[int64]*bucket{}, nextTick: 2}
-	expectedTimes := []time.Duration{15 * time.Second, 5 * time.Millisecond, 6 * time.Millisecond, 2 * time.Millisecond}
+	expectedTimes := []time.Duration{15 * time.Second, 5 * tickInterval, 6 * tickInterval, 2 * tickInterval}
 	payload := []byte{0}
-	for _, dueTime := range []time.Duration{15 * time.Second, 5400 * time.Microsecond, 5600 * time.Microsecond, 1} {
+	for _, dueTime := range []time.Duration{15 * time.Second, 54 * tickInterval / 10, 56 * tickInterval / 10, 1} {
 		queue.addPacket(packet{dueTime: dueTime, payload: payload})
 		payload[0]++
 	}
@@ -196,8 +195,8 @@ func FuzzInjectPacket(f *testing.F) {
 	f.Add(make([]byte, frameHeaderSize))
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		e.shards[0].injected = nil
-		if e.InjectPacket(frame) == nil && !slices.Equal(e.shards[0].injected[0].appendFrame(nil), frame) {
+		e.shards[0].injected.reset()
+		if e.InjectPacket(frame) == nil && !slices.Equal(e.shards[0].injected.packets[0].appendFrame(nil), frame) {
 			t.Errorf("frame %x does not encode to itself", frame)
 		}
 	})

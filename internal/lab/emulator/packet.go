@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/underlay"
@@ -67,7 +66,7 @@ func (e *Emulator) InjectPacket(frame []byte) error {
 		dueTime:     time.Duration(binary.BigEndian.Uint64(frame[8:])),
 		source:      parseEndpoint(frame[16:]),
 		destination: parseEndpoint(frame[22:]),
-		payload:     slices.Clone(frame[frameHeaderSize:]),
+		payload:     frame[frameHeaderSize:],
 	}
 	if !p.resolveTunnel(e.plan) || e.sites[p.getNextSite()] == nil {
 		return fmt.Errorf("packet from %s to %s belongs to no site of this host", p.source, p.destination)
@@ -75,6 +74,6 @@ func (e *Emulator) InjectPacket(frame []byte) error {
 	shard := e.shards[int(p.tunnel.From.Site+p.tunnel.To.Site)%len(e.shards)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.injected = append(shard.injected, p)
+	shard.injected.addPacket(p)
 	return nil
 }

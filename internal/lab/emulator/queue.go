@@ -27,11 +27,7 @@ func (q *delayQueue) addPacket(p packet) {
 		}
 		q.buckets[tick] = target
 	}
-	// If append reallocates, earlier packets keep the previous array alive.
-	offset := len(target.payloads)
-	target.payloads = append(target.payloads, p.payload...)
-	p.payload = target.payloads[offset:]
-	target.packets = append(target.packets, p)
+	target.addPacket(p)
 }
 
 // removeDuePackets calls deliver for each bucket that is due at time now. The packets are valid during the call.
@@ -40,8 +36,19 @@ func (q *delayQueue) removeDuePackets(now time.Duration, deliver func([]packet))
 		if due := q.buckets[q.nextTick]; due != nil {
 			delete(q.buckets, q.nextTick)
 			deliver(due.packets)
-			due.packets, due.payloads = due.packets[:0], due.payloads[:0]
+			due.reset()
 			q.freeBuckets = append(q.freeBuckets, due)
 		}
 	}
 }
+
+// addPacket copies p and its payload.
+func (b *bucket) addPacket(p packet) {
+	// If append reallocates, earlier packets keep the previous array alive.
+	offset := len(b.payloads)
+	b.payloads = append(b.payloads, p.payload...)
+	p.payload = b.payloads[offset:]
+	b.packets = append(b.packets, p)
+}
+
+func (b *bucket) reset() { b.packets, b.payloads = b.packets[:0], b.payloads[:0] }

@@ -15,7 +15,7 @@ const (
 	// tickInterval is how often a shard polls its sockets. Polling saves each sending
 	// gateway the cost of waking the shard. Delays count from the kernel's receive
 	// timestamp, so the wait for the next tick is part of a packet's delay.
-	tickInterval   = time.Millisecond
+	tickInterval   = 2 * time.Millisecond
 	batchSize      = 64
 	maxPayloadSize = 2048
 )
@@ -29,9 +29,10 @@ type shard struct {
 	transmitter *underlay.Transmitter
 	queue       delayQueue
 	frame       []byte // scratch space for ForwardPacket
+	accepted    bucket // the previous contents of injected
 
 	mutex         sync.Mutex // guards the fields below
-	injected      []packet
+	injected      bucket
 	statistics    Statistics
 	sendDropCount uint64 // since the start
 }
@@ -90,24 +91,34 @@ func (s *shard) acceptMessages(messages []udp.Message, port uint16) {
 			payload:     message.Payload,
 		}
 		if p.source.Port() == e.options.Sockets.Ports.Gateway && p.resolveTunnel(e.plan) {
-			s.routePacket(&p)
+			s.acceptPacket(now, &p)
 		}
 	}
 }
 
 func (s *shard) acceptInjectedPackets() {
 	s.mutex.Lock()
-	packets := s.injected
-	s.injected = nil
+	s.accepted.reset()
+	s.accepted, s.injected = s.injected, s.accepted
 	s.mutex.Unlock()
+	packets := s.accepted.packets
 	if len(packets) == 0 {
 		return
 	}
 	s.emulator.networkMutex.RLock()
 	defer s.emulator.networkMutex.RUnlock()
+	now := s.emulator.options.Now()
 	for index := range packets {
-		s.routePacket(&packets[index])
+		s.acceptPacket(now, &packets[index])
 	}
+}
+
+func (s *shard) acceptPacket(now time.Duration, p *packet) {
+	if now-max(p.sendTime, p.dueTime) > maxBacklog {
+		s.emulator.backlogDropCount.Add(1)
+		return
+	}
+	s.routePacket(p)
 }
 
 // routePacket passes p to its next stage. A packet that is not yet transmitted
@@ -117,7 +128,9 @@ func (s *shard) routePacket(p *packet) {
 	switch site := s.emulator.sites[siteID]; {
 	case site == nil:
 		s.frame = p.appendFrame(s.frame[:0])
-		s.emulator.options.ForwardPacket(siteID, s.frame)
+		if !s.emulator.options.ForwardPacket(siteID, s.frame) {
+			s.emulator.backlogDropCount.Add(1)
+		}
 	case p.dueTime != 0:
 		s.queue.addPacket(*p)
 	default:

@@ -2,15 +2,20 @@ package emulator
 
 import "time"
 
-// LateThreshold is the lag above which a packet counts as late.
-const LateThreshold = 20 * time.Millisecond
+const (
+	// LateThreshold is the lag above which a packet counts as late.
+	LateThreshold = 20 * time.Millisecond
+	// maxBacklog is the lag above which the emulator drops, and counts, a packet that it has not begun to process.
+	// Gateways answer a standing backlog with more probes, so an overloaded emulator would otherwise never recover.
+	maxBacklog = 250 * time.Millisecond
+)
 
 // Statistics describe how closely the emulator followed the model. A packet's
 // lag is the time from its due time until its batch had been sent.
 type Statistics struct {
 	PacketCount uint64 // packets that the model did not lose
 	LateCount   uint64
-	DropCount   uint64 // packets that the emulator's sockets dropped
+	DropCount   uint64 // packets that were lost because the emulator fell behind
 	TotalLag    time.Duration
 	MaxLag      time.Duration
 }
@@ -36,7 +41,7 @@ func (s *Statistics) Add(other Statistics) {
 // DrainStatistics returns the statistics since the previous call. Calls must be serialized.
 func (e *Emulator) DrainStatistics() (Statistics, error) {
 	var total Statistics
-	var dropCount uint64
+	dropCount := e.backlogDropCount.Load()
 	for index, shard := range e.shards {
 		shard.mutex.Lock()
 		total.Add(shard.statistics)

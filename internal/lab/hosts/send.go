@@ -13,7 +13,7 @@ const (
 	// costs far more than a packet, and the wait is part of the packet's emulated delay.
 	batchInterval = 4 * time.Millisecond
 	// maxOutboxSize bounds the memory for a host that does not read.
-	maxOutboxSize     = 64 << 20
+	maxOutboxSize     = 4 << 20
 	dialRetryInterval = 200 * time.Millisecond
 	flushPollInterval = time.Millisecond
 )
@@ -30,17 +30,14 @@ type outbox struct {
 }
 
 // Send queues a frame for another host without blocking, and does not retain payload.
-// The frame is delivered unless that host is or becomes lost.
-func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
+// It returns false if that host is lost, or for a packet if that host has fallen behind.
+func (g *Group) Send(hostIndex int, kind Kind, payload []byte) bool {
 	p := g.peers[hostIndex]
 	box := &p.outbox
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	if kind == KindPacket && len(box.frames) > maxOutboxSize {
-		p.markLost(fmt.Errorf("%d bytes are waiting to be sent to it", len(box.frames)))
-	}
-	if p.ctx.Err() != nil {
-		return
+	if p.ctx.Err() != nil || kind == KindPacket && len(box.frames) > maxOutboxSize {
+		return false
 	}
 	if !box.isStarted {
 		box.isStarted = true
@@ -53,6 +50,7 @@ func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
 	case box.ready <- struct{}{}:
 	default:
 	}
+	return true
 }
 
 // flushOutbox waits until all frames for a host are written or the host is lost.

@@ -6,23 +6,27 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
-const (
-	// niceIncrement lowers the gateways' CPU priority, so that their bursts do not delay the emulator.
-	niceIncrement = 19
-	logTailSize   = 600
-)
+// logTailSize is how much of its log the report of a crashed gateway quotes.
+const logTailSize = 600
 
 // Gateway is one site's process and files. It is safe for concurrent use.
 //
 // It uses process IDs directly, because exec.Cmd.Wait would occupy one thread per
 // gateway. An ID is used only until it is reaped, so it never refers to another process.
 type Gateway struct {
+	// HasLowPriority runs the process under SCHED_IDLE, so that any other process preempts it at once.
+	// It must be set before Start.
+	HasLowPriority bool
+
 	launcher  *Launcher
 	name      string
 	directory string
@@ -69,11 +73,23 @@ func (g *Gateway) forkProcess() error {
 	if err != nil {
 		return fmt.Errorf("execute %s: %w", binary, err)
 	}
-	// getpriority(2) returns 20 minus the nice value. If the process has already exited, CheckRunning reports that.
-	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, g.processID, 20-priority+niceIncrement)
+	if g.HasLowPriority {
+		setIdlePolicy(g.processID)
 	}
 	return nil
+}
+
+// setIdlePolicy changes the main thread first, whose later threads inherit the policy, and then
+// all threads that already exist. It fails only if they have ended, which CheckRunning reports.
+func setIdlePolicy(processID int) {
+	attributes := &unix.SchedAttr{Policy: unix.SCHED_IDLE}
+	_ = unix.SchedSetAttr(processID, attributes, 0)
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+	for _, thread := range threads {
+		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(threadID, attributes, 0)
+		}
+	}
 }
 
 // Kill sends SIGKILL. Like Pause and Resume, it has no effect if there is no process.

@@ -152,7 +152,9 @@ func (c *Cluster) createNetwork() (err error) {
 		NewRandom: func(shardIndex int) *rand.Rand {
 			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
 		},
-		ForwardPacket: func(site mesh.SiteID, frame []byte) { c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame) },
+		ForwardPacket: func(site mesh.SiteID, frame []byte) bool {
+			return c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame)
+		},
 	})
 	c.links = newLinkFeedback(c)
 	return nil
@@ -168,7 +170,7 @@ func (c *Cluster) createGateways() (err error) {
 	if err := c.launcher.WriteSharedFiles(c.scenario, c.genesis); err != nil {
 		return err
 	}
-	if len(c.sites) > maxBurstSitesPerCore*runtime.GOMAXPROCS(0) {
+	if c.isOversubscribed() {
 		c.scenario.RampPeriod = c.scenario.Warmup / 2
 	}
 	for _, site := range c.sites {
@@ -177,6 +179,10 @@ func (c *Cluster) createGateways() (err error) {
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) isOversubscribed() bool {
+	return len(c.sites) > maxBurstSitesPerCore*runtime.GOMAXPROCS(0)
 }
 
 func (c *Cluster) joinHosts() error {

@@ -63,7 +63,7 @@ func (h *Health) add(other Health) {
 func (h *Health) ListInvalidReasons() []string {
 	reasons, packets := slices.Clone(h.Failures), h.Packets
 	if packets.DropCount > 0 {
-		reasons = append(reasons, fmt.Sprintf("the emulator's sockets dropped %d packets; lower --scale or raise net.core.rmem_max", packets.DropCount))
+		reasons = append(reasons, fmt.Sprintf("the emulator dropped %d packets; lower --scale or raise net.core.rmem_max", packets.DropCount))
 	}
 	if float64(packets.LateCount) > maxLateFraction*float64(packets.PacketCount) {
 		reasons = append(reasons, fmt.Sprintf("the emulator delivered %d of %d packets over %v late, expected at most %v%%; lower --scale",

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"fmt"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/emulator"
@@ -66,8 +67,13 @@ func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
 	for _, site := range c.sites {
 		flows.add(site.readStatus().flows)
 	}
-	c.options.Logf("%s %3d%%  flows: %d placed, %d moved, %d refused; emulator: %.0f packets/s, lag up to %v",
-		FormatRunTime(now), 100*now/c.scenario.EndTime(), flows.Placed, flows.Moved, flows.Refused,
+	c.options.Logf("%s %3d%%  flows: %d placed, %d moved, %d refused; %s",
+		FormatRunTime(now), 100*now/c.scenario.EndTime(), flows.Placed, flows.Moved, flows.Refused, describePackets(packets))
+}
+
+// describePackets formats the statistics of one progressInterval.
+func describePackets(packets emulator.Statistics) string {
+	return fmt.Sprintf("emulator: %.0f packets/s, lag up to %v",
 		float64(packets.PacketCount)/progressInterval.Seconds(), packets.MaxLag.Round(time.Millisecond))
 }
 

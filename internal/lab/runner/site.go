@@ -39,6 +39,9 @@ func (s *site) createGateway() (err error) {
 	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.sockets.Ports.Gateway); err != nil {
 		return err
 	}
+	// When hundreds of branches react at once, the emulator and the hubs must not wait behind them:
+	// their delay looks like a fault on every path, which makes the branches probe still more.
+	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named
 	s.player, err = player.NewSite(player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: &s.recorder, OnFlowLoad: c.links.addFlowLoad,
 	})

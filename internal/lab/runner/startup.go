@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,12 @@ const (
 func (c *Cluster) startGateways() error {
 	c.options.Logf("starting %d gateway processes in %s", len(c.sites), c.launcher.Directory())
 	launchTime := c.group.Now()
+	progressCtx, stopProgress := context.WithCancel(c.ctx)
+	var progress sync.WaitGroup
+	defer progress.Wait()
+	defer stopProgress()
+	progress.Go(func() { c.logStartupProgress(progressCtx) })
+
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(2 * runtime.NumCPU())
 	for _, id := range slices.Sorted(maps.Keys(c.sites)) {
@@ -48,6 +56,20 @@ func (c *Cluster) startGateways() error {
 	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
 	c.origin, c.startupTime = time.Duration(origin), time.Duration(readyTime)-launchTime
 	return err
+}
+
+func (c *Cluster) logStartupProgress(ctx context.Context) {
+	for sleep(ctx, progressInterval) == nil {
+		readyCount := 0
+		for _, site := range c.sites {
+			if site.readStatus().version > 0 {
+				readyCount++
+			}
+		}
+		packets, err := c.emulator.DrainStatistics()
+		c.stopOnError(err)
+		c.options.Logf("%d of %d gateways are ready; %s", readyCount, len(c.sites), describePackets(packets))
+	}
 }
 
 func (s *site) bootGateway() error {
