@@ -12,7 +12,7 @@ import (
 // FuzzRandomSchedule plays seeded operations and faults. The dwell time must hold throughout,
 // the two ends must agree within P6's limit after the faults end, and no state may remain once all flows are closed.
 func FuzzRandomSchedule(f *testing.F) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

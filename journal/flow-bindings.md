@@ -1,0 +1,40 @@
+# Replicating bindings
+
+## Problem
+
+The remote site must mirror the owner's path within 1 s plus a round trip, over a channel that loses, reorders, duplicates and holds messages for 40 s. A branch can spend under 5 kbit/s on it, and a hub must move a million flows at once.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| The transport's reliable messages | They give up after a few seconds and are unordered, so the table would still need its own retries and ordering |
+| An ordered log per peer | A healed partition replays obsolete moves and closed flows, and one lost close blocks an urgent move |
+| An epoch and an acknowledgement per flow, with tombstones that expire by time | Acknowledgements are as large as moves. Any tombstone lifetime is a guess at the maximum delay, and 60 s at 200,000 closes/s is 12 million tombstones |
+| Drop every message older than the newest seen, with no tombstones | Jitter permutes a burst, and only about 5 of 100 randomly ordered messages are each the newest so far |
+| Replicate groups, so that a failover is one record per group | The API needs an event per flow anyway, and a record that differs only in its ID already takes 2 to 4 bytes |
+| **A sequence number per message, which carries current state** | Chosen |
+
+Two header fields remove the guesses. The *floor* is the oldest message that the owner still tracks: the receiver drops anything older, so a tombstone lasts exactly until the floor passes it, and a close with nothing else in flight needs none. The *base* marks a full resend, which lets an owner discard its closes after a long silence without leaking bindings.
+
+Expiring a binding is safe whenever the owner holds the flow as unacknowledged, because every record is complete. All receiver timeouts rely on that one rule.
+
+## Cost
+
+A flow with an IPv4 tuple takes 4 packets and 303 bytes with all headers (bind, close and two acknowledgements). At a Veltora branch's 1.2 outbound and 0.53 inbound flows per second that is 4.2 kbit/s (`TestBranchBindingTrafficIsUnder5Kbit`, virtual time). Headers are 240 of the 303 bytes, so a smaller encoding would gain little.
+
+## Restart and dwell
+
+Hand-back alone leaves a race. After a restart the forwarder sees a live connection's next packet, the probe reply can beat the hand-back, and the tuple is placed anew: a path change inside the dwell time or, for a service, a different site. So for 30 s after a start, the first flow with a tuple waits until the destination's sites confirm that they have nothing to hand back, for at most 1 s. That costs one round trip per peer.
+
+## What the random schedules found
+
+`FuzzRandomSchedule` passed its first 20 seeds. More seeds found three cases of one kind, in which a stale binding lasted for minutes. Each is kept in `testdata`.
+
+1. The owner gave up on a silent peer while it had no live flow there, so no message carried the new base.
+2. The first fix sent the base for only 3 more minutes, on the wrong guess that the receiver's 5-minute timeout would cover the rest. A receiver paused for longer read an old binding from its socket buffer and started a new timeout. The owner now offers the base every 30 s until it is acknowledged.
+3. A restored flow was closed and its close discarded by a resync, and handed-back bindings were exempt from the base. They now expire 10 s after the hand-back is acknowledged.
+
+After these fixes, 10,000 consecutive seeds passed. No seed broke the dwell time or left a live flow without its binding.
