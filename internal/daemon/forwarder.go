@@ -34,7 +34,7 @@ func (d *daemon) startForwarder() error {
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
 		g.Transport().SetPeerObserver(codec.SetPeerState)
-		g.SetDataCounterReader(codec.ReadCounters)
+		g.SetDataPlane(dataPlane)
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {

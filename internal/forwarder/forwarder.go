@@ -6,6 +6,7 @@
 //	egress.go   one goroutine:  read the device, look up the flow, encrypt, send
 //	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
+//	samples.go  one goroutine:  send padding on paths that seem to drop data
 //
 // They share a cache of the flow table (cache.go), which the core's goroutine keeps current (control.go).
 package forwarder
@@ -54,16 +55,18 @@ type Forwarder struct {
 	decidedEntries entryQueue // for the release goroutine
 	releaseSignal  chan struct{}
 	deviceFailure  chan error
+	paddingPaths   chan mesh.Path
 	workers        sync.WaitGroup
 }
 
 // Start returns a running Forwarder, which owns options.Device.
 func Start(options Options) *Forwarder {
 	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
-	f := &Forwarder{options: options, releaseSignal: make(chan struct{}, 1), deviceFailure: make(chan error, 1)}
+	f := &Forwarder{options: options, releaseSignal: make(chan struct{}, 1), deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding)}
 	f.config.Store(options.Config)
 	f.workers.Go(f.runEgress)
 	f.workers.Go(f.runRelease)
+	f.workers.Go(f.runPadding)
 	return f
 }
 
@@ -83,6 +86,7 @@ func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket)
 func (f *Forwarder) Close() error {
 	err := f.options.Device.Close()
 	close(f.releaseSignal)
+	close(f.paddingPaths)
 	f.workers.Wait()
 	return err
 }

@@ -69,6 +69,7 @@ func (w *ingress) receiveDatagram(datagram []byte) {
 		w.countDrop(DropUnauthenticated)
 	case route.IsTransit():
 		w.relayPayload(route, payload)
+	case isPadding(payload[deviceOffset:]):
 	case w.acceptPacket(route.Path, payload[deviceOffset:]):
 		w.packets = append(w.packets, payload)
 	}

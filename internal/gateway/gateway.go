@@ -181,10 +181,8 @@ func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrain
 	g.prober.SetUplinkDrained(uplink, isDrained)
 }
 
-// SetDataCounterReader makes the forwarder's packets, which readCounters counts, samples of their paths.
-func (g *Gateway) SetDataCounterReader(readCounters func(path mesh.Path) mesh.DataCounters) {
-	g.prober.SetDataCounterReader(readCounters)
-}
+// SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
+func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane(dataPlane) }
 
 // detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it blames no link.
 func (g *Gateway) detectStall(now mesh.Time) {

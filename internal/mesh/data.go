@@ -7,3 +7,10 @@ type DataCounters struct {
 	Received uint32
 	Expected uint32 // sent by the remote site, up to the newest packet that arrived
 }
+
+// DataPlane is what the routing core needs of a forwarder. Its methods must not block.
+type DataPlane interface {
+	ReadCounters(path Path) DataCounters
+	// SendPadding sends packetCount full-size data packets that the remote site counts and discards.
+	SendPadding(path Path, packetCount int)
+}

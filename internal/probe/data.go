@@ -16,9 +16,7 @@ const (
 	maxDataCounterStep = 1 << 24
 
 	// A path has failed, whatever its probes show, if one direction delivers no data packet for
-	// dataFailureTime and loses dataFailureCount of them over dataFailureReadings readings.
-	// The count is low because a stalled TCP connection sends only about six packets within the window.
-	dataFailureCount    = 5
+	// dataFailureTime and loses failureProbeCount of them over dataFailureReadings readings.
 	dataFailureReadings = 3
 	dataFailureTime     = time.Second
 )
@@ -33,6 +31,7 @@ type dataState struct {
 	settledPeerSent uint32            // peer.Sent at the latest reading; those packets have arrived by the next, or are lost
 	missingCount    int32             // packets that the latest reading found missing for the first time
 	hasBaseline     bool              // previous.Expected includes the packets that were lost before sampling began
+	needsPadding    bool              // the peer last reported only losses
 
 	inboundRun, outboundRun lossRun
 }
@@ -52,13 +51,13 @@ func (r *lossRun) recordOutcome(now mesh.Time, outcome LossCount) {
 	if outcome.Lost > 0 {
 		r.readingCount++
 		r.lostCount += outcome.Lost
-		r.isFailure = r.lostCount >= dataFailureCount && r.readingCount >= dataFailureReadings && now.Sub(r.startTime) >= dataFailureTime
+		r.isFailure = r.lostCount >= failureProbeCount && r.readingCount >= dataFailureReadings && now.Sub(r.startTime) >= dataFailureTime
 	}
 }
 
-// SetDataCounterReader makes the data packets that readCounters counts samples of their paths.
-func (p *Prober) SetDataCounterReader(readCounters func(path mesh.Path) mesh.DataCounters) {
-	p.readDataCounters = readCounters
+// SetDataPlane makes the packets of dataPlane samples of their paths.
+func (p *Prober) SetDataPlane(dataPlane mesh.DataPlane) {
+	p.dataPlane = dataPlane
 }
 
 // isStreaming reports whether the path has critical flows and forwards packets. Every millisecond
@@ -69,21 +68,27 @@ func (m *Monitor) isStreaming(now mesh.Time) bool {
 
 // sampleData records the inbound data loss since the previous reading, and returns the counters for a probe to carry.
 func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) mesh.DataCounters {
-	if p.readDataCounters == nil || !monitor.CarriesFlows() {
+	if p.dataPlane == nil || !monitor.CarriesFlows() {
 		monitor.data = nil
 		return mesh.DataCounters{}
 	}
 	if monitor.data == nil {
-		monitor.data = &dataState{readTime: now, previous: p.readDataCounters(monitor.Path)}
+		monitor.data = &dataState{readTime: now, previous: p.dataPlane.ReadCounters(monitor.Path)}
 	}
 	data := monitor.data
 	if now.Sub(data.readTime) >= dataReadInterval {
-		monitor.recordDataLoss(now, LossSample{Inbound: data.recordReading(now, p.readDataCounters(monitor.Path))})
+		monitor.recordDataLoss(now, LossSample{Inbound: data.recordReading(now, p.dataPlane.ReadCounters(monitor.Path))})
 	}
 	if monitor.state == StateAlive && (data.inboundRun.isFailure || data.outboundRun.isFailure) {
 		// Probes may reverse the verdict once the flows have left. The loss samples then keep new flows away.
 		p.markDown(now, monitor, now.Add(mesh.MaxProofAge))
 		p.setState(now, monitor, StateFailed)
+	}
+	// A stalled TCP connection sends too few packets for a verdict, so padding completes the train.
+	if data.needsPadding && monitor.state == StateAlive {
+		data.needsPadding = false
+		p.dataPlane.SendPadding(monitor.Path, failureProbeCount/2)
+		p.BoostRate(now, monitor, RateFast, dataIdleTimeout)
 	}
 	if monitor.isStreaming(now) {
 		p.advanceSchedule(monitor, RateIntense)
@@ -130,6 +135,9 @@ func (m *Monitor) recordPeerData(now mesh.Time, counters mesh.DataCounters) {
 		outcome := LossCount{Sent: change.Expected, Lost: change.Expected - change.Received}
 		m.recordDataLoss(now, LossSample{Outbound: outcome})
 		m.data.outboundRun.recordOutcome(now, outcome)
+		if outcome.Sent > 0 {
+			m.data.needsPadding = outcome.Lost == outcome.Sent
+		}
 	}
 	m.data.peer = counters
 }

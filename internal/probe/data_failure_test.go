@@ -18,7 +18,8 @@ func TestDataCountersBecomeLossAndFailure(t *testing.T) {
 		"partial loss":         {[]mesh.DataCounters{{Sent: 5, Received: 5, Expected: 5}, {Sent: 90, Received: 50, Expected: 90}}, 40, false},
 		"loss before sampling": {[]mesh.DataCounters{{Sent: 90, Received: 5, Expected: 5}, {Sent: 91, Received: 6, Expected: 91}}, 0, false},
 		"one burst":            {[]mesh.DataCounters{{Sent: 5, Received: 5, Expected: 5}, {Sent: 14, Received: 5, Expected: 5}}, 9, false},
-		"stalled connection":   {[]mesh.DataCounters{{Sent: 5, Received: 5, Expected: 5}, {Sent: 8, Received: 5, Expected: 5}, {Sent: 9, Received: 5, Expected: 5}, {Sent: 10, Received: 5, Expected: 5}}, 5, true},
+		"whole train":          {[]mesh.DataCounters{{Sent: 5, Received: 5, Expected: 5}, {Sent: 8, Received: 5, Expected: 5}, {Sent: 18, Received: 5, Expected: 5}, {Sent: 25, Received: 5, Expected: 5}}, 20, true},
+		"one packet short":     {[]mesh.DataCounters{{Sent: 5, Received: 5, Expected: 5}, {Sent: 8, Received: 5, Expected: 5}, {Sent: 18, Received: 5, Expected: 5}, {Sent: 24, Received: 5, Expected: 5}}, 19, false},
 		"reset":                {[]mesh.DataCounters{{Sent: 3 << 30, Received: 5, Expected: 3 << 30}, {Sent: 1, Received: 6, Expected: 1}}, 0, false},
 	} {
 		var lostCount uint32

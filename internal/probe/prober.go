@@ -72,11 +72,11 @@ type Prober struct {
 	budget          budget
 	checkDeadline   mesh.Time
 
-	tickTime         mesh.Time // the scheduled time of the latest tick
-	lastContactTime  mesh.Time
-	resumeTime       mesh.Time                              // the start, or the end of the latest stall beyond maxBufferedStall
-	readDataCounters func(path mesh.Path) mesh.DataCounters // nil without a forwarder
-	buffer           []byte
+	tickTime        mesh.Time // the scheduled time of the latest tick
+	lastContactTime mesh.Time
+	resumeTime      mesh.Time      // the start, or the end of the latest stall beyond maxBufferedStall
+	dataPlane       mesh.DataPlane // nil without a forwarder
+	buffer          []byte
 }
 
 // New returns a Prober whose first tick is at now. options.Config must contain options.Site.

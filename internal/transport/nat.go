@@ -83,17 +83,21 @@ func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 // answerPing sends a pong back the way that from came.
 func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
 	if from.isSignalled && p.current != nil && p.ensureTunnel(from.path).isDynamic {
-		t.sendPongToSource(p, from)
+		reply := pongMessage
+		if p.getReplyEndpoint(from) != p.getEndpoint(from.path) {
+			reply = pingMessage // Its answer proves the new endpoint.
+		}
+		t.sendToSource(p, from, reply)
 		t.signalMessage(now, p, from.path, pongMessage)
 	} else {
 		t.Send(now, from.path, mesh.Urgent, pongMessage)
 	}
 }
 
-// sendPongToSource sends a pong on the tunnel of a signal, to the endpoint that the signal states if it does.
-func (t *Transport) sendPongToSource(p *peer, from *arrival) {
+// sendToSource sends message on the tunnel of a signal, to the endpoint that the signal states if it does.
+func (t *Transport) sendToSource(p *peer, from *arrival, message []byte) {
 	if p.current != nil {
-		t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), t.sealMessage(t.datagramBuffer[:0], p.current, from.path, mesh.Urgent, pongMessage))
+		t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), t.sealMessage(t.datagramBuffer[:0], p.current, from.path, mesh.Urgent, message))
 	}
 }
 

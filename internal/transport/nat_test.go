@@ -73,8 +73,8 @@ func TestOneReportOfRebindRepairsAllTunnels(t *testing.T) {
 	network.getNode(officeA).links[0].rebindNAT()
 	network.measureEcho(officeA, mesh.Path{Site: relayA, Remote: 1})
 	network.runFor(2 * roundTrip)
-	for source, path := range paths {
-		if elapsed := network.measureEcho(source, path); elapsed != roundTrip {
+	for _, source := range []mesh.SiteID{officeB, branchA} {
+		if elapsed := network.measureEcho(source, paths[source]); elapsed != roundTrip {
 			t.Errorf("echo of site %d took %v, expected %v", source, elapsed, roundTrip)
 		}
 	}

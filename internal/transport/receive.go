@@ -114,7 +114,7 @@ func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival
 	case wire.MessagePong:
 		// The signal may have revealed an endpoint that the local NAT does not admit yet.
 		if from.isSignalled {
-			t.sendPongToSource(p, from)
+			t.sendToSource(p, from, pongMessage)
 		}
 	case wire.MessageRelayRequest, wire.MessageRelayDelivery, wire.MessageSignalRequest:
 		return t.handleRelayMessage(now, from, message, false)
