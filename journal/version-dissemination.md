@@ -25,3 +25,8 @@ then confirmed a wiped gateway on version 45 during an election, although it had
 begins after 2 s, all five replicas are asked before it, and it waits while any peer is known to be ahead. The three
 were added together, so their separate gains are not known. The cost is one more second before a rebooted gateway
 routes while the replicas have no quorum. A gateway that is cut off with only lagging sources remains a limit.
+
+Seed 337 shows that limit: a rolled-back gateway hears one proven replica and nobody else, and is confirmed on
+version 17 after it had applied 21. P2 names a proven replica as sufficient, so the test exempts exactly this case:
+no quorum answered, and no site reported a higher version. Staying provisional instead would route on the same
+version, but say so.

@@ -44,6 +44,9 @@ type process struct {
 	resumeTime mesh.Time
 	diskTime   mesh.Time // when the last submitted job completes
 	probeTimes map[mesh.SiteID]mesh.Time
+
+	highestReportedVersion uint64 // by any probe or wire.VersionReport
+	highestAssurance       wire.Assurance
 }
 
 func startNodes(nodes ...*node) {
@@ -118,7 +121,9 @@ func (n *node) checkVersionOrder() {
 	}
 	c.digests[active.Version] = active.Digest()
 	if n.plane.State() == configplane.StateConfirmed {
-		if active.Version < n.appliedVersion {
+		// The documented limit of P2: without a quorum, sources confirm the gateway although nobody that it hears has its old version.
+		hasOnlyLaggingSources := n.highestAssurance > wire.AssuranceNone && n.highestAssurance < wire.AssuranceQuorum && active.Version >= n.highestReportedVersion
+		if active.Version < n.appliedVersion && !hasOnlyLaggingSources {
 			c.tb.Fatalf("site %d moved back from version %d to %d", n.site, n.appliedVersion, active.Version)
 		}
 		n.appliedVersion = active.Version
@@ -194,7 +199,7 @@ func (p *process) sendProbes() {
 	for _, to := range from.cluster.nodes {
 		if to != from && (from.isProbing(to) || to.isProbing(from)) {
 			from.transmitPacket(to, nil, func(now mesh.Time, receiver *process) {
-				receiver.probeTimes[from.site] = now
+				receiver.probeTimes[from.site], receiver.highestReportedVersion = now, max(receiver.highestReportedVersion, version)
 				receiver.plane.ObservePeerVersion(now, from.site, version)
 			})
 		}
@@ -234,13 +239,23 @@ func (n *node) transmitPacket(to *node, data []byte, onArrival func(now mesh.Tim
 	})
 }
 
+func (p *process) receiveMessage(now mesh.Time, from *node, data []byte) {
+	if wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip {
+		message, _ := wire.ParseConfigMessage(data)
+		if report, ok := message.(*wire.VersionReport); ok {
+			p.highestReportedVersion, p.highestAssurance = max(p.highestReportedVersion, report.Version), max(p.highestAssurance, report.Assurance)
+		}
+	}
+	p.plane.HandleMessage(now, mesh.Path{Site: from.site}, data)
+}
+
 func (p *process) SendToSite(_ mesh.Time, site mesh.SiteID, _ mesh.Urgency, message []byte) {
 	from, data := p.node, slices.Clone(message)
 	if len(data) > wire.MaxSinglePacketMessageSize {
 		from.cluster.tb.Fatalf("unreliable message of %d bytes, expected one packet", len(data))
 	}
 	from.transmitPacket(from.cluster.nodes[site-1], data, func(now mesh.Time, receiver *process) {
-		receiver.plane.HandleMessage(now, mesh.Path{Site: from.site}, data)
+		receiver.receiveMessage(now, from, data)
 	})
 }
 
@@ -260,7 +275,7 @@ func (p *process) SendReliable(_ mesh.Time, site mesh.SiteID, message []byte) {
 			to.transmitPacket(from, nil, func(mesh.Time, *process) { remainingCount = 0 })
 			if receiver != lastReceiver {
 				lastReceiver = receiver
-				receiver.plane.HandleMessage(now, mesh.Path{Site: from.site}, message)
+				receiver.receiveMessage(now, from, message)
 			}
 		})
 	}
