@@ -91,7 +91,13 @@ func TestStreamReportsDecisionsErrorsVersionsAndBindings(t *testing.T) {
 	}
 }
 
-func TestStreamClaimsRestoredFlowAndSeesItFailOver(t *testing.T) {
+func TestStreamSeesRestoredFlowFailOver(t *testing.T) {
+	t.Parallel()
+	t.Run("claimed", func(t *testing.T) { checkRestoredFlowFailover(t, true) })
+	t.Run("not yet claimed", func(t *testing.T) { checkRestoredFlowFailover(t, false) })
+}
+
+func checkRestoredFlowFailover(t *testing.T, claimsFlow bool) {
 	t.Parallel()
 	gateways := daemontest.StartMesh(t, 5)
 	owner := gateways[2]
@@ -105,8 +111,10 @@ func TestStreamClaimsRestoredFlowAndSeesItFailOver(t *testing.T) {
 	if restored := stream.receiveEvent(kindRestored, kindExisting); restored.Flow.Id != opened.Id {
 		t.Fatalf("event %v, expected flow %d", restored, opened.Id)
 	}
-	stream.sendCommands(client.NewSetRateCommand(1, opened.Id, 1000), client.NewOpenCommand(2, &pathmeshv1.OpenFlowRequest{Site: "site-4"}))
-	stream.receiveEvent(kindDecided) // Commands execute in order, so the stream now holds the restored flow.
+	if claimsFlow {
+		stream.sendCommands(client.NewSetRateCommand(1, opened.Id, 1000), client.NewOpenCommand(2, &pathmeshv1.OpenFlowRequest{Site: "site-4"}))
+		stream.receiveEvent(kindDecided) // Commands execute in order, so the stream now holds the restored flow.
+	}
 	server.Stop()
 	moved := stream.receiveEvent(kindMoved)
 	for moved.Flow.Id != opened.Id || moved.Flow.Decision.Path.Site == server.Site.Name {

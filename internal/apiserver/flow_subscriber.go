@@ -94,8 +94,10 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 		delete(s.waiters, event.ID)
 	}
 	answersOpen := endsPendingOpen || event.Kind == flow.EventOpened
+	// Any stream may be about to claim a flow that none holds, and must not miss its moves until then.
+	isUnheld := event.Client == 0 || !slices.ContainsFunc(s.subscribers, func(holder *flowSubscriber) bool { return holder.client == event.Client })
 	for _, subscriber := range s.subscribers {
-		isOwn := event.Client == subscriber.client && !answersOpen && event.ID != subscriber.closingFlow
+		isOwn := (isUnheld || event.Client == subscriber.client) && !answersOpen && event.ID != subscriber.closingFlow
 		if isOwn || subscriber.client == 0 || event.Inbound || event.Kind == flow.EventRestored {
 			subscriber.addNotification(flowNotification{Event: event})
 		}

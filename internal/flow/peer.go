@@ -188,6 +188,12 @@ func (t *Table) maintainPeers(now mesh.Time) {
 		t.restoredIDs = nil
 	}
 	t.peers = slices.DeleteFunc(t.peers, func(peer *peer) bool {
+		if len(peer.inbound) > 0 && now.Sub(peer.receiveTime) >= maintenanceInterval {
+			// An owner that restarted while unreachable does not know whom to ask for its flows.
+			if _, _, isLive := t.router.SelectControlPath(now, peer.site, 0); !isLive {
+				t.enqueueKeepalive(now, peer, mesh.Routine)
+			}
+		}
 		isIdle := len(peer.groups) == 0 && !peer.isActive
 		switch silence := now.Sub(peer.contactTime); {
 		case isIdle:

@@ -35,7 +35,7 @@ const (
 	// Retransmissions of closes, rates and keepalives back off linearly.
 	routineRetryStep     = 100 * time.Millisecond
 	maxRoutineRetryDelay = 2 * time.Second
-	// idleRetryDelay applies to a keepalive for a peer with no owned flows.
+	// idleRetryDelay applies to a keepalive for a peer with no flows.
 	idleRetryDelay = 30 * time.Second
 )
 
@@ -117,7 +117,7 @@ func (p *peer) getRetryDelay(now mesh.Time) time.Duration {
 	switch {
 	case len(p.urgentQueue) > 0 || p.attempt == 1 || p.isAwaitingHandBack(now):
 		return 0
-	case len(p.routineQueue) == 0 && len(p.groups) == 0:
+	case len(p.routineQueue)+len(p.groups)+len(p.inbound) == 0:
 		return idleRetryDelay
 	}
 	return min(time.Duration(p.attempt)*routineRetryStep, maxRoutineRetryDelay)

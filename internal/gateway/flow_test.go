@@ -67,6 +67,23 @@ func TestBothDirectionsShareOnePathUnderVersionSkew(t *testing.T) {
 	}
 }
 
+func TestOwnerThatRestartsWhileUnreachableRecoversItsFlow(t *testing.T) {
+	genesis := configtest.New(t, 7)
+	network := gatewaytest.NewMesh(t, genesis)
+	owner := network.Nodes[5]
+	network.RunFor(10 * time.Second)
+	openFlowTo(t, network.Now, owner, network.Nodes[6], policy.DefaultName, policy.FiveTuple{})
+	network.RunFor(3 * time.Second)
+	owner.IsUplinkFailed = [mesh.MaxUplinks]bool{true, true, true}
+	owner.Restart(t)
+	network.RunFor(time.Minute)
+	owner.IsUplinkFailed = [mesh.MaxUplinks]bool{}
+	network.RunFor(10 * time.Second)
+	if count := owner.Flows().OwnedCount(); count != 1 {
+		t.Errorf("the owner has %d flows, expected 1", count)
+	}
+}
+
 // BenchmarkHubLosesUplink fails the uplink that carries the 1,000,000 flows of a hub with 3,000 peers. It reports
 // the hub's processing time from the first move to the last of the 250,000 critical flows, and to the last flow.
 func BenchmarkHubLosesUplink(b *testing.B) {

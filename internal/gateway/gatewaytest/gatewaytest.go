@@ -46,9 +46,10 @@ type Node struct {
 	// OnWakeup receives the real time that each wake-up took.
 	OnWakeup func(elapsedTime time.Duration)
 
-	mesh  *Mesh
-	inbox []mesh.Datagram
-	jobs  []func(now mesh.Time)
+	mesh    *Mesh
+	options gateway.Options
+	inbox   []mesh.Datagram
+	jobs    []func(now mesh.Time)
 }
 
 // Impairment returns the additional delay of one datagram, and whether it is dropped.
@@ -69,16 +70,25 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 		for _, modify := range modifiers {
 			modify(&options)
 		}
-		var err error
-		if node.Gateway, err = gateway.New(m.Now, options); err != nil {
-			tb.Fatalf("start %s: %v", site.Name, err)
-		}
+		node.options = options
+		node.Restart(tb)
 		for index, uplink := range site.Uplinks {
 			m.uplinks[uplink.Endpoint] = nodeUplink{node, mesh.UplinkIndex(index)}
 		}
 		m.Nodes = append(m.Nodes, node)
 	}
 	return m
+}
+
+// Restart replaces the node's gateway with a new one on the same storage.
+func (n *Node) Restart(tb testing.TB) {
+	tb.Helper()
+	var err error
+	if n.Gateway, err = gateway.New(n.mesh.Now, n.options); err != nil {
+		tb.Fatalf("start %s: %v", n.Site.Name, err)
+	}
+	n.inbox, n.jobs = nil, nil
+	n.options.Seed[0]++ // The seed must differ at every start.
 }
 
 // RunFor advances virtual time by duration, rounded up to a whole step.

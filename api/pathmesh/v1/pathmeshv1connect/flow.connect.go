@@ -61,7 +61,8 @@ type FlowServiceClient interface {
 	WatchFlows(context.Context, *v1.WatchFlowsRequest) (*connect.ServerStreamForClient[v1.WatchFlowsResponse], error)
 	// Executes batches of commands in order. The stream holds the flows that it
 	// opens or reports a rate for: they need no lease, and expire 30 s after it ends.
-	// It receives their events, those of inbound bindings and restored flows, and applied versions.
+	// It receives their events, the moves and closes of flows that no stream holds,
+	// inbound bindings, restored flows and applied versions.
 	StreamFlows(context.Context) (*connect.BidiStreamForClientSimple[v1.StreamFlowsRequest, v1.StreamFlowsResponse], error)
 }
 
@@ -185,7 +186,8 @@ type FlowServiceHandler interface {
 	WatchFlows(context.Context, *v1.WatchFlowsRequest, *connect.ServerStream[v1.WatchFlowsResponse]) error
 	// Executes batches of commands in order. The stream holds the flows that it
 	// opens or reports a rate for: they need no lease, and expire 30 s after it ends.
-	// It receives their events, those of inbound bindings and restored flows, and applied versions.
+	// It receives their events, the moves and closes of flows that no stream holds,
+	// inbound bindings, restored flows and applied versions.
 	StreamFlows(context.Context, *connect.BidiStream[v1.StreamFlowsRequest, v1.StreamFlowsResponse]) error
 }
 
