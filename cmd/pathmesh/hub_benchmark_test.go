@@ -32,7 +32,7 @@ const (
 	hubSite      = 1
 	hubPort      = 27470
 	hubPeerCount = 3000
-	shardCount   = 8
+	shardCount   = 4
 )
 
 // BenchmarkHub measures one gateway process with 3,000 peers, each of which has a critical flow to it.
