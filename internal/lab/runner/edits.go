@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -61,7 +63,8 @@ func (c *Cluster) recordFinalConfigs() error {
 		return err
 	}
 	for _, site := range c.listRunningReplicas() {
-		if err := site.recordConfig(); err != nil {
+		// A replica that has just restarted has no configuration to show yet.
+		if err := site.recordConfig(); err != nil && connect.CodeOf(err) != connect.CodeUnavailable {
 			c.monitor.addFailure(fmt.Errorf("read the final configuration of %s: %w", site.spec.Name, err))
 		}
 	}
@@ -71,11 +74,7 @@ func (c *Cluster) recordFinalConfigs() error {
 func (s *site) recordConfig() error {
 	ctx, cancel := context.WithTimeout(s.cluster.ctx, editTimeout)
 	defer cancel()
-	session := s.getSession()
-	if _, err := s.waitUntil(s.cluster.group.Now()+editTimeout, session.isConnected.Load); err != nil {
-		return err
-	}
-	response, err := session.client.Config.GetSnapshot(ctx, &pathmeshv1.GetSnapshotRequest{})
+	response, err := s.getSession().client.Config.GetSnapshot(ctx, &pathmeshv1.GetSnapshotRequest{})
 	if err != nil {
 		return err
 	}

@@ -93,10 +93,13 @@ func (m *monitor) addHealth(health Health) {
 	m.health.add(health)
 }
 
-func (m *monitor) observeLag(kind lagKind, lag time.Duration) {
-	var health Health
-	health.MaxLags[kind] = lag
-	m.addHealth(health)
+// observeLag returns the previous maximum.
+func (m *monitor) observeLag(kind lagKind, lag time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previousMax := m.health.MaxLags[kind]
+	m.health.MaxLags[kind] = max(previousMax, lag)
+	return previousMax
 }
 
 func (m *monitor) addFailure(err error) { m.addHealth(Health{Failures: []string{err.Error()}}) }

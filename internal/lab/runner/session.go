@@ -115,7 +115,10 @@ func (s *session) queueCommandLocked(command *pathmeshv1.FlowCommand) {
 
 func (s *session) markStateChange() { s.stateChangeTime = clock.Read() }
 
-// getRunningTimeSince returns how long the running gateway has been able to send a notification of an event at eventTime.
-func (s *session) getRunningTimeSince(eventTime mesh.Time) time.Duration {
-	return clock.Read().Sub(max(eventTime, s.stateChangeTime))
+// observeNotificationLag measures how long the running gateway took to report an event at eventTime.
+func (s *session) observeNotificationLag(eventTime mesh.Time) {
+	c, lag := s.site.cluster, clock.Read().Sub(max(eventTime, s.stateChangeTime))
+	if previousMax := c.monitor.observeLag(notificationLag, lag); lag/maxLag > previousMax/maxLag {
+		c.options.Logf("%s a flow event of %s arrived %v late", FormatRunTime(c.Now()), s.site.spec.Name, lag.Round(time.Millisecond))
+	}
 }
