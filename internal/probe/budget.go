@@ -14,7 +14,9 @@ const (
 	minBudgetPathCount = 100
 	// The requests per path that may be sent at once, and per second in the long run.
 	requestBurst, requestRate = 6, 0.2
-	// The same for expedited reports.
+	// trainReserve is kept for the paths in use, so that checks of idle paths cannot delay a failover.
+	trainReserve = 4
+	// The burst and the rate of expedited reports.
 	reportBurst, reportRate = 8, 0.1
 
 	// False suspicions are forgotten at suspicionDecayRate per path and second. Beyond
@@ -61,4 +63,15 @@ func (p *Prober) getCheckUrgency() mesh.Urgency {
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
 func (p *Prober) HasSpareBudget() bool {
 	return p.budget.requests < requestBurst/2 && !p.isOverloaded()
+}
+
+// mayContinueCheck reports whether the budget allows the next request of the check of monitor.
+func (p *Prober) mayContinueCheck(now mesh.Time, monitor *Monitor) bool {
+	switch {
+	case monitor.check.probeCount == 0 && !monitor.check.isSuspicion:
+		return true // a flow is waiting for this one
+	case monitor.isInUse():
+		return p.budget.requests < requestBurst+trainReserve
+	}
+	return p.budget.requests < requestBurst
 }

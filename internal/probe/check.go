@@ -263,8 +263,7 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		case c.probeCount > c.downCount && c.probeCount%trainGroupSize == 0:
 			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
 		}
-		// A new flow may be waiting for the first request on a path without a proof, so that one is always sent.
-		if p.budget.requests >= requestBurst && (c.probeCount > 0 || monitor.IsProven(now)) {
+		if !p.mayContinueCheck(now, monitor) {
 			c.nextProbeTime = max(c.nextProbeTime, p.tickTime.Add(p.options.TickInterval))
 			return
 		}
