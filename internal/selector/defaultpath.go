@@ -73,14 +73,21 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 			best, bestRank = &proven[index], rank
 		}
 	}
-	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout {
-		for _, site := range sites {
-			for _, monitor := range s.prober.FindPeer(site).Monitors() {
-				if monitor.IsChecking() && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < bestRank {
-					return mesh.Decision{Reason: mesh.ReasonPending}
-				}
+	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout && s.checkPathsBefore(now, sites, flowPolicy, bestRank) {
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
+	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
+}
+
+// checkPathsBefore checks the monitored paths that precede rank in default order, and reports whether there are any.
+func (s *Selector) checkPathsBefore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, rank defaultRank) (isWaiting bool) {
+	for _, site := range sites {
+		for _, monitor := range s.prober.FindPeer(site).Monitors() {
+			if isUplinkDown, _ := s.prober.FindUplinkStatus(monitor); !isUplinkDown && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < rank {
+				s.prober.Check(now, monitor)
+				isWaiting = true
 			}
 		}
 	}
-	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
+	return isWaiting
 }

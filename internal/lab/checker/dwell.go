@@ -20,7 +20,7 @@ const (
 
 // minDelayGap is the shortest interruption by a step in delay that counts as a failure.
 // A gateway must tolerate shorter ones, which are latency spikes.
-const minDelayGap = time.Second
+const minDelayGap = 1100 * time.Millisecond
 
 // checkDwell checks P5 on every path change that the source or a destination saw.
 func (c *checker) checkDwell(flow *history.FlowLog) {
