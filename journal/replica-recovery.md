@@ -45,3 +45,10 @@ bbolt was the suggested store. It has no checksums on data pages, and maps its f
 can crash the process; those are the cases to survive here. It was not tried. The log is about 150 lines, with
 chained checksums, so the marker is simply the last checksum. An append with its marker takes 0.9 ms on the
 development machine. The marker includes the boot ID, so a runtime directory that is no tmpfs is still safe.
+
+## When to stop voting
+
+A member first gave up its vote for rule 3 if it heard the other four and had been without a leader for 15 s. A random
+lab scenario (seed 437) had two replicas that could send but not receive. When a third returned from a partition, a
+member stopped at once, just as an election had become possible, and no new group could form either. Nothing was
+lost, but edits stayed refused. Now all five must hear each other, and the 15 s count from that moment.

@@ -227,3 +227,18 @@ func TestEditThatIsTwiceInTheLogAppliesOnceAfterPowerLoss(t *testing.T) {
 		t.Errorf("history %v, expected 3 versions", versions)
 	}
 }
+
+func TestOneWayContactMakesNoReplicaStopVoting(t *testing.T) {
+	c := newCluster(t, 6)
+	blockInput := func(nodes []*node) {
+		for _, n := range nodes {
+			c.blockOutput(c.listOtherNodes([]*node{n})...)
+		}
+	}
+	blockInput(c.nodes[2:5])
+	c.runFor(30 * time.Second)
+	c.healNetwork()
+	blockInput(c.nodes[3:5])
+	c.waitForLeader()
+	c.branch().commitEdits(1)
+}

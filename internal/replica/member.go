@@ -36,17 +36,18 @@ type member struct {
 	state   *stateMachine
 	applied *raftpb.SnapshotMetadata // the position and membership of state; replaced, never modified
 
-	timerDeadline     mesh.Time // the next heartbeat of a leader, or the next campaign
-	leaderContactTime mesh.Time // when the member last led or heard a leader, or started
-	campaignBackoff   int
-	deferral          deferralState
-	confChangeTime    mesh.Time // when the pending membership change was proposed, or 0
-	transfers         [wire.ReplicaCount]transferState
-	keyChangeTimes    [wire.ReplicaCount]mesh.Time
-	voterContactTimes [wire.ReplicaCount]mesh.Time
-	proposals         []proposal
-	lastRead          *readBatch // the last read that a quorum confirmed
-	lostVersionDetail string     // set once the log is known to lack a certified version
+	timerDeadline         mesh.Time // the next heartbeat of a leader, or the next campaign
+	leaderContactTime     mesh.Time // when the member last led or heard a leader, or started
+	incompleteContactTime mesh.Time // when a leaderless member last saw two replicas out of contact
+	campaignBackoff       int
+	deferral              deferralState
+	confChangeTime        mesh.Time // when the pending membership change was proposed, or 0
+	transfers             [wire.ReplicaCount]transferState
+	keyChangeTimes        [wire.ReplicaCount]mesh.Time
+	voterContactTimes     [wire.ReplicaCount]mesh.Time
+	proposals             []proposal
+	lastRead              *readBatch // the last read that a quorum confirmed
+	lostVersionDetail     string     // set once the log is known to lack a certified version
 }
 
 // raftStorage offers the applied state as the snapshot. sendSnapshot adds its data.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	// gateways' probes for a higher signed version before it forms a new group.
 	minRecoveryTime = 1500 * time.Millisecond
 	// With all five in contact, a member stops voting after quorumLossTimeout without a leader
-	// if fewer than three can vote, and otherwise after electionFailureTimeout.
+	// if fewer than three can vote, and otherwise once that contact has lasted electionFailureTimeout.
 	quorumLossTimeout      = 1500 * time.Millisecond
 	electionFailureTimeout = 15 * time.Second
 	// restoreTermGap puts a restored group's terms above those of every log that it did not see.
@@ -87,15 +88,15 @@ func (r *Replica) advanceRecovery(now mesh.Time) {
 
 func (r *Replica) isGroupDefunct(now mesh.Time) bool {
 	m := r.member
-	contactCount, voterCount := 1, 0
+	if !r.isContactComplete(now) {
+		m.incompleteContactTime = now
+		return false
+	}
+	voterCount := 0
 	if m.isVoter() {
 		voterCount++
 	}
 	for _, status := range r.listPeerStatuses(now) {
-		if status.Phase < wire.ReplicaRecovering {
-			return false
-		}
-		contactCount++
 		isBootstrapPending := status.Phase == wire.ReplicaRecovering && m.state.isTentative && m.hasMember(status.RaftID)
 		if isBootstrapPending && now < m.transfers[getReplicaIndex(status.RaftID)].stateDeadline {
 			return false
@@ -104,7 +105,19 @@ func (r *Replica) isGroupDefunct(now mesh.Time) bool {
 			voterCount++
 		}
 	}
-	return contactCount == wire.ReplicaCount && (voterCount < wire.ReplicaQuorum || m.isLeaderSilent(now, electionFailureTimeout))
+	return voterCount < wire.ReplicaQuorum || now.Sub(max(m.leaderContactTime, m.incompleteContactTime)) >= electionFailureTimeout
+}
+
+// isContactComplete reports whether all five replicas have a usable disk and hear each other. Otherwise
+// no new group can form, and a member that stopped voting would only weaken the old one.
+func (r *Replica) isContactComplete(now mesh.Time) bool {
+	contactCount := 1
+	for _, status := range r.listPeerStatuses(now) {
+		if !slices.Contains(status.View[:], 0) {
+			contactCount++
+		}
+	}
+	return contactCount == wire.ReplicaCount
 }
 
 // stopVoting gives up the member's Raft ID for good, and keeps its log.

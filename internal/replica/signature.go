@@ -57,7 +57,12 @@ func (r *Replica) signVersion(now mesh.Time, committed *config.Config) {
 	// A signature by a replaced key would be valid only for gateways that have not applied the change.
 	if committed.Site(r.options.Site).PublicKey == r.publicKey {
 		signature.Signature = gossip.SignVersion(r.signingKey, committed)
-		r.broadcastMessage(now, signature)
+		data := wire.EncodeConfigMessage(signature)
+		for _, site := range r.sites {
+			if site != r.options.Site {
+				r.options.Network.SendReliable(now, site, data)
+			}
+		}
 	}
 	r.addSignature(r.index, signature)
 }
