@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -19,12 +20,25 @@ func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	}
 	if messageType := wire.MessageType(message[0]); messageType == wire.MessageFlowUpdate {
 		header, records, err := wire.ParseFlowUpdate(message, t.recordBuffer[:0])
-		if t.recordBuffer = records; err == nil {
+		if t.recordBuffer = records; err == nil && !slices.ContainsFunc(records, lacksDecision) {
 			t.handleUpdate(now, t.observePeer(now, path, header.BootNonce), header, records)
 		}
 	} else if ack, err := wire.ParseFlowAck(message); messageType == wire.MessageFlowAck && err == nil {
 		t.handleAck(now, t.observePeer(now, path, ack.BootNonce), &ack)
 	}
+}
+
+// lacksDecision reports whether record would create a flow that has a path and yet appears pending or refused.
+func lacksDecision(record wire.FlowRecord) bool {
+	reason := record.Decision.Reason
+	return record.Kind != wire.FlowClose && (reason == mesh.ReasonPending || reason == mesh.ReasonUnreachable || reason == mesh.ReasonShed)
+}
+
+// hasCapacity reports whether a peer that holds peerCount of totalCount flows may add one. The last
+// sixteenth of the table is reserved for peers with fewer flows than that, so that one peer cannot fill it.
+func (t *Table) hasCapacity(totalCount, peerCount int) bool {
+	reserve := t.maxFlows / 16
+	return totalCount < t.maxFlows-reserve || totalCount < t.maxFlows && peerCount < reserve
 }
 
 // observePeer returns the sender of a message. It detects a restart that the
@@ -77,7 +91,7 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	switch {
 	case flow != nil && sequence <= flow.sequence, flow == nil && peer.tombstones.covers(ID(record.ID), sequence):
 		return true
-	case flow == nil && t.inboundCount >= t.maxFlows:
+	case flow == nil && !t.hasCapacity(t.inboundCount, len(peer.inbound)):
 		return false
 	case flow == nil:
 		flow, event.Kind = t.addInboundFlow(now, peer, ID(record.ID)), EventBound

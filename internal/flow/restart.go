@@ -76,7 +76,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 	if record.Decision.HasMoved {
 		dwellEnd = now.Add(min(record.RemainingDwell, dwellTime))
 	}
-	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || len(t.owned) >= t.maxFlows {
+	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}

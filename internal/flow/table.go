@@ -178,11 +178,11 @@ func (t *Table) NextDeadline() mesh.Time { return t.deadline }
 func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisional }
 
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
-// default policy, flows to a deleted service stay at their site, and flows of a revoked site end.
+// default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.config = next
 	for _, peer := range t.peers {
-		if next.Site(peer.site) == nil {
+		if next.Site(peer.site) == nil || next.Site(t.site) == nil {
 			t.revokePeer(now, peer)
 		}
 		for _, group := range peer.groups {
