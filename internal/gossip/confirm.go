@@ -114,9 +114,12 @@ func (g *Gossip) getLocalAssurance(now mesh.Time) wire.Assurance {
 
 // recordAssurance keeps a site's first answer of each level, so that a stream of edits cannot postpone confirmation.
 func (g *Gossip) recordAssurance(now mesh.Time, site mesh.SiteID, report *wire.VersionReport) {
-	c := &g.confirmation
-	if c.state != StateConfirmed && report.Nonce == c.nonce && report.Assurance > c.assurances[site].level {
-		c.assurances[site] = assurance{level: report.Assurance, version: report.Version, expiry: now.Add(assuranceLifetime)}
+	c, level := &g.confirmation, min(report.Assurance, wire.AssuranceConfirmedPeer)
+	if g.current.config.IsReplica(site) {
+		level = report.Assurance
+	}
+	if c.state != StateConfirmed && report.Nonce == c.nonce && level > c.assurances[site].level {
+		c.assurances[site] = assurance{level: level, version: report.Version, expiry: now.Add(assuranceLifetime)}
 	}
 }
 

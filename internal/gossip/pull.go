@@ -22,6 +22,7 @@ type pullState struct {
 	candidate        mesh.SiteID // the peer to pull from next, or 0
 	candidateVersion uint64
 	source           mesh.SiteID // the peer of the last pull, until a version is applied
+	startTime        mesh.Time
 	deadline         mesh.Time
 	isExtended       bool // the source may extend the deadline once
 }
@@ -54,11 +55,17 @@ func (g *Gossip) advancePull(now mesh.Time) {
 	if g.snapshot.message != nil && now >= g.snapshot.expiry {
 		g.snapshot.message = nil
 	}
-	if !g.hasPullCandidate() || g.isInstalling || now < g.pull.deadline {
+	if !g.hasPullCandidate() || g.isInstalling || now < g.pull.deadline && !g.canPreemptPull(now) {
 		return
 	}
-	g.pull = pullState{source: g.pull.candidate, deadline: now.Add(pullTimeout)}
+	g.pull = pullState{source: g.pull.candidate, startTime: now, deadline: now.Add(pullTimeout)}
 	g.options.Network.SendReliable(now, g.pull.source, wire.EncodeConfigMessage(&wire.UpdateRequest{Version: g.current.config.Version}))
+}
+
+// canPreemptPull reports whether a hub may replace a branch that has extended
+// the deadline. A branch could otherwise announce a large update and never send it.
+func (g *Gossip) canPreemptPull(now mesh.Time) bool {
+	return now.Sub(g.pull.startTime) >= pullTimeout && g.isHub(g.pull.candidate) && !g.isHub(g.pull.source)
 }
 
 func (g *Gossip) extendPull(now mesh.Time, site mesh.SiteID, updateSize uint32) {
