@@ -1,0 +1,73 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// expectNoVerdict fails the test if node has declared an uplink down, or a path for which isExempt is false.
+func expectNoVerdict(tb testing.TB, node *gatewaytest.Node, isExempt func(path mesh.Path) bool) {
+	tb.Helper()
+	for _, event := range node.Events {
+		isPathVerdict := event.Kind == gateway.EventPathDown || event.Kind == gateway.EventPathFailed
+		if event.Kind == gateway.EventUplinkDown || isPathVerdict && !isExempt(event.Path) {
+			tb.Errorf("%s reported %+v, expected no verdict on a link that delivers", node.Site.Name, event)
+			return
+		}
+	}
+}
+
+func TestFlowsToDeadSitesDoNotDisturbOtherPaths(t *testing.T) {
+	f := newFixtureWithInventory(t, configtest.NewInventory(15))
+	id, deadNodes := f.openFlow(toTarget, "voice"), f.Nodes[toTarget.Site:]
+	for _, node := range deadNodes {
+		f.openFlow(mesh.Destination{Site: node.Site.ID}, "voice")
+	}
+	for _, node := range deadNodes {
+		failUplinks(node, mpls, isp, lte)
+	}
+	for range 20 {
+		for _, node := range deadNodes {
+			f.requestFlow(mesh.Destination{Site: node.Site.ID}, 0)
+		}
+		f.RunFor(3 * time.Second)
+	}
+	expectNoVerdict(t, f.source, func(path mesh.Path) bool { return path.Site > toTarget.Site })
+	for _, node := range deadNodes {
+		f.requestFlow(mesh.Destination{Site: node.Site.ID}, 0)
+	}
+	failUplinks(f.source, mpls)
+	f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)
+	failUplinks(f.source, mpls, isp)
+	f.waitForUplink(id, lte, mesh.ReasonPathFailed, 3*time.Second)
+}
+
+func TestDifferentTickIntervalsCauseNoVerdict(t *testing.T) {
+	for name, intervals := range map[string][2]time.Duration{
+		"fast source": {5 * time.Millisecond, 250 * time.Millisecond},
+		"slow source": {250 * time.Millisecond, 5 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, func(options *gateway.Options) { options.TickInterval = intervals[options.Site%2] })
+			id := f.openSettledFlow(toTarget, "voice")
+			f.RunFor(20 * time.Second)
+			for _, node := range f.Nodes {
+				expectNoVerdict(t, node, func(mesh.Path) bool { return false })
+			}
+			failUplinks(f.source, mpls)
+			f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)
+		})
+	}
+}
+
+func TestLongestTickIntervalStillSamplesMeteredPath(t *testing.T) {
+	f := newFixture(t, func(options *gateway.Options) { options.TickInterval = 250 * time.Millisecond })
+	id := f.openSettledFlow(toTarget, "voice")
+	f.applyEdit("update policy voice transports=[cellular]")
+	f.waitForUplink(id, lte, mesh.ReasonPolicyChange, 20*time.Second)
+}

@@ -1,0 +1,68 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// requestFlow opens a flow of the policy "voice" at source and does not wait for its decision.
+func (f *fixture) requestFlow(destination mesh.Destination, rate units.Rate) flow.ID {
+	f.tb.Helper()
+	info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: destination, Policy: f.source.Config().Policies.ByName("voice"), Rate: rate})
+	if err != nil {
+		f.tb.Fatalf("open a flow to %+v: %v", destination, err)
+	}
+	return info.ID
+}
+
+// runWithStalls runs the mesh for duration, and pauses source for 120 ms in every period.
+func (f *fixture) runWithStalls(duration, period time.Duration) {
+	const stallDuration = 120 * time.Millisecond
+	for range duration / period {
+		f.source.IsPaused = true
+		f.RunFor(stallDuration)
+		f.source.IsPaused = false
+		f.RunFor(period - stallDuration)
+	}
+}
+
+func TestRepeatedStallsDoNotKeepFlowPending(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.target, mpls, isp, lte)
+	id := f.requestFlow(toTarget, 0)
+	f.runWithStalls(15*time.Second, 3*time.Second)
+	f.expectDecision(id, 0, mesh.ReasonUnreachable)
+}
+
+func TestRepeatedStallsDoNotKeepFlowOnFailedPath(t *testing.T) {
+	f := newFixture(t)
+	id := f.openSettledFlow(toTarget, "voice")
+	failUplinks(f.source, mpls)
+	f.runWithStalls(10*time.Second, 250*time.Millisecond)
+	f.expectDecision(id, isp, mesh.ReasonPathFailed)
+}
+
+func TestRepeatedStallsDoNotKeepDwellingFlowOnFailedPath(t *testing.T) {
+	f := newFixture(t)
+	id := f.openSettledFlow(toTarget, "voice")
+	failUplinks(f.source, mpls)
+	f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)
+	failUplinks(f.source, isp)
+	f.runWithStalls(10*time.Second, time.Second)
+	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
+}
+
+func TestGatewayThatWasIsolatedBeforePauseProbesAndWaits(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.source, mpls, isp, lte)
+	f.RunFor(11 * time.Second)
+	f.source.IsPaused = true
+	f.RunFor(20 * time.Second)
+	f.source.IsPaused = false
+	failUplinks(f.source, mpls)
+	f.expectDecision(f.openFlow(toTarget, "voice"), isp, mesh.ReasonDefaultPath)
+}
