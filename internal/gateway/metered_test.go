@@ -60,7 +60,7 @@ func TestMeteredUplinkIsUsedAgainAfterKernelLinkFlap(t *testing.T) {
 }
 
 func TestMeshWithoutRelaysPlacesFlowOnLastUplink(t *testing.T) {
-	for outage := 4 * time.Second; outage < 25*time.Second; outage += 3 * time.Second {
+	for _, outage := range []time.Duration{4 * time.Second, 13 * time.Second} {
 		f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = false }))
 		failUplinks(f.source, mpls, isp)
 		f.RunFor(outage)

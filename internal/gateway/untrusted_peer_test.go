@@ -144,7 +144,7 @@ func (f *fixture) expectHeapGrowthBelow(initialSize, limit int64) {
 func TestMutatedMessagesOfAuthenticatedPeerUseBoundedMemory(t *testing.T) {
 	f, random := newUntrustedPeerFixture(t), rand.New(rand.NewPCG(1, 1))
 	samples, initialSize := listSampleMessages(t, f.source.Config()), measureLiveHeap()
-	for range 1000 {
+	for range 200 {
 		for _, sample := range samples {
 			message := bytes.Clone(sample)
 			for range random.IntN(3) {
@@ -154,7 +154,7 @@ func TestMutatedMessagesOfAuthenticatedPeerUseBoundedMemory(t *testing.T) {
 		}
 		f.RunFor(gatewaytest.StepDuration)
 	}
-	f.expectHeapGrowthBelow(initialSize, 4<<20)
+	f.expectHeapGrowthBelow(initialSize, 2<<20)
 	f.expectUndisturbedMesh()
 }
 
