@@ -4,34 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// newRestartFixture returns a fixture and a function that restarts its target with the same storage.
-func newRestartFixture(t *testing.T) (f *fixture, restartTarget func()) {
-	var targetOptions gateway.Options
-	f = newFixture(t, func(options *gateway.Options) {
-		if options.Site == toTarget.Site {
-			targetOptions = *options
-		}
-	})
-	return f, func() {
-		targetOptions.Seed[0]++
-		var err error
-		if f.target.Gateway, err = gateway.New(f.Now, targetOptions); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 func TestPeerRestartDoesNotMakeSlowPathRankFirst(t *testing.T) {
-	f, restartTarget := newRestartFixture(t)
+	f := newFixture(t)
 	f.source.Impairments[isp] = addDelay(200 * time.Millisecond)
 	f.openSettledFlow(toTarget, "voice")
-	restartTarget()
+	f.target.Restart(t)
 	for range 200 {
 		f.RunFor(gatewaytest.StepDuration)
 		if decision := f.decisions[f.openFlow(toTarget, "voice")]; decision.Path.Local == isp && decision.Reason == mesh.ReasonWithinSLA {
@@ -43,7 +25,7 @@ func TestPeerRestartDoesNotMakeSlowPathRankFirst(t *testing.T) {
 func TestLowRateFlowLeavesFailedPathAfterDaysOfUptime(t *testing.T) {
 	for _, uptime := range []time.Duration{0, 50 * time.Hour} {
 		t.Run(uptime.String(), func(t *testing.T) {
-			f, restartTarget := newRestartFixture(t)
+			f := newFixture(t)
 			f.Now = f.Now.Add(uptime)
 			f.RunFor(5 * time.Second)
 			id := f.requestFlow(toTarget, 64*units.Kbit)
@@ -53,7 +35,7 @@ func TestLowRateFlowLeavesFailedPathAfterDaysOfUptime(t *testing.T) {
 			f.RunFor(2 * time.Second)
 			f.target.IsPaused = false
 			failUplinks(f.target, mpls)
-			restartTarget()
+			f.target.Restart(t)
 			f.waitUntil(5*time.Second, "a move", func() bool { return f.decisions[id].Reason == mesh.ReasonPathFailed })
 		})
 	}

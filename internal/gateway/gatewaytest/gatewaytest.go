@@ -83,11 +83,11 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 // Restart replaces the node's gateway with a new one on the same storage.
 func (n *Node) Restart(tb testing.TB) {
 	tb.Helper()
+	n.inbox, n.jobs = nil, nil
 	var err error
 	if n.Gateway, err = gateway.New(n.mesh.Now, n.options); err != nil {
 		tb.Fatalf("start %s: %v", n.Site.Name, err)
 	}
-	n.inbox, n.jobs = nil, nil
 	n.options.Seed[0]++ // The seed must differ at every start.
 }
 
