@@ -10,6 +10,9 @@ import (
 const (
 	maxEditDuration = 5 * time.Second
 	replicaMajority = 3
+	// A gateway that has reached confirmedPeerQuorum confirmed peers for maxConfirmationTime must not be provisional.
+	confirmedPeerQuorum = 3
+	maxConfirmationTime = 8 * time.Second
 )
 
 func (a auditor) checkEdits() {
@@ -125,7 +128,14 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 	s := a.Sites[siteIndex]
 	var highest uint64
 	for _, event := range s.Events {
-		if !event.isDecision() || event.IsProvisional {
+		if !event.isDecision() {
+			continue
+		}
+		if event.IsProvisional {
+			sourceCount := a.getNetwork(lookBack(event.Time, maxConfirmationTime)).countConfirmedRelays(siteIndex)
+			a.expect(checkProvisional, sourceCount < confirmedPeerQuorum, siteIndex, event.Time, func() string {
+				return fmt.Sprintf("%s is provisional, although %d confirmed relays were reachable", a.formatEvent(&event), sourceCount)
+			})
 			continue
 		}
 		if count := sort.Search(len(s.Versions), func(index int) bool { return s.Versions[index].Time >= event.Time }); count > 0 {
@@ -136,4 +146,18 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 		})
 		highest = max(highest, event.Version)
 	}
+}
+
+// countConfirmedRelays counts the relays that source certainly reached, and whose current process had reported a version.
+func (n network) countConfirmedRelays(source int) (count int) {
+	for index, s := range n.Sites {
+		if !n.hasHealthyTunnel(source, index) {
+			continue
+		}
+		uptime := interval{s.getSession(n.period.Start).Start - reconnectAllowance, n.period.Start}
+		if slices.ContainsFunc(s.Versions, func(applied appliedVersion) bool { return uptime.includes(applied.Time) }) {
+			count++
+		}
+	}
+	return count
 }

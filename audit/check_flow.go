@@ -81,9 +81,9 @@ func (a auditor) checkFlow(f *flowHistory) {
 	})
 }
 
-// getSession returns the session in which an event was received.
-func (s *site) getSession(receiveTime time.Duration) interval {
-	return s.Sessions[slices.IndexFunc(s.Sessions, func(session interval) bool { return session.End >= receiveTime })]
+// getSession returns the session that includes t, which must exist.
+func (s *site) getSession(t time.Duration) interval {
+	return s.Sessions[slices.IndexFunc(s.Sessions, func(session interval) bool { return session.End >= t })]
 }
 
 func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEvent {
@@ -99,7 +99,7 @@ func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEven
 func (a auditor) checkDwell(name check, events []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
 	var previous *flowEvent
 	for _, move := range events {
-		if move.Kind != eventMoved && move.Kind != eventRebound {
+		if move.Kind != eventMoved && move.Kind != eventRebound || move.Path == move.PreviousPath {
 			continue
 		}
 		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime

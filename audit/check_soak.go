@@ -61,7 +61,7 @@ func (a auditor) checkRotations(siteIndex int, period interval) {
 	a.result.Soak.HandshakeCount += int(max(0, last-first))
 	recentPeers := map[int32]bool{} // Their sessions are in use at the end of period, so each was established within it.
 	for _, event := range s.Events {
-		if !event.isDecision() || !period.contains(lookBack(event.Time, 0)) {
+		if !event.isDecision() || !period.includes(event.Time) {
 			continue
 		}
 		if event.Kind == eventMoved {
@@ -81,7 +81,7 @@ func (a auditor) checkRotations(siteIndex int, period interval) {
 func (s *site) getUsageRange(metric string, period interval) (lowest, highest float64) {
 	lowest, highest = math.Inf(1), math.Inf(-1)
 	for _, sample := range s.Usage {
-		if period.contains(lookBack(sample.Time, 0)) {
+		if period.includes(sample.Time) {
 			lowest, highest = min(lowest, sample.Values[metric]), max(highest, sample.Values[metric])
 		}
 	}

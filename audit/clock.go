@@ -14,9 +14,11 @@ const timingTolerance = 100 * time.Millisecond
 // interval is a closed period of time.
 type interval struct{ Start, End time.Duration }
 
-func (i interval) length() time.Duration          { return i.End - i.Start }
-func (i interval) overlaps(j interval) bool       { return i.Start <= j.End && j.Start <= i.End }
-func (i interval) contains(j interval) bool       { return i.Start <= j.Start && j.End <= i.End }
+func (i interval) length() time.Duration         { return i.End - i.Start }
+func (i interval) overlaps(j interval) bool      { return i.Start <= j.End && j.Start <= i.End }
+func (i interval) contains(j interval) bool      { return i.Start <= j.Start && j.End <= i.End }
+func (i interval) includes(t time.Duration) bool { return i.Start <= t && t <= i.End }
+
 func lookBack(end, length time.Duration) interval { return interval{end - length, end} }
 
 // overlapsAny requires intervals whose starts and ends both ascend.

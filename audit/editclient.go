@@ -58,7 +58,7 @@ func (c *editClient) addEdit() (*edit, *pathmeshv1.PlanEditRequest) {
 	list := &pathmeshv1.OperationList{}
 	for _, name := range e.Policies {
 		changes := []*pathmeshv1.FieldChange{{Field: "labels." + editLabel, Value: &e.ID}}
-		if c.record.FaultPhase.contains(lookBack(readClock(), 0)) {
+		if c.record.FaultPhase.includes(readClock()) {
 			changes = append(changes, &pathmeshv1.FieldChange{Field: "sla.latency", Value: new(fmt.Sprint(60+c.random.IntN(200), "ms"))})
 		}
 		list.Operations = append(list.Operations, &pathmeshv1.Operation{Action: "update", Kind: "policy", Name: name, Changes: changes})

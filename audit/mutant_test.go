@@ -6,10 +6,14 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 )
+
+// maxMutantSeeds allows for a short schedule that lacks the situation in which a mutant misbehaves.
+const maxMutantSeeds = 4
 
 var runsMutants = flag.Bool("mutants", false, "audit the deliberately broken gateway builds; see docs/promises.md")
 
@@ -30,10 +34,10 @@ var mutants = []mutant{
 		[]check{checkVersionOrder}},
 	{"reports_site_dependent_digest", "apiserver/flow_subscriber.go", "Digest: digest[:]", "Digest: digest[s.localSite%2:]",
 		[]check{checkVersionContent}},
-	{"applies_part_of_edit", "config/apply.go", "range edit.Operations {", "range edit.Operations[:len(edit.Operations)-min(1, len(edit.Signature()))] {",
+	{"applies_part_of_edit", "config/apply.go", "range edit.Operations {", "range edit.Operations[:len(edit.Operations)-min(1, len(edit.encoded))] {",
 		[]check{checkEditOrder}},
 	{"never_confirms_after_restart", "gossip/confirm.go", "case hasSource &&", "case hasSource && requiredVersion == 1 &&",
-		[]check{checkConvergence}},
+		[]check{checkConvergence, checkProvisional}},
 	{"skips_check_of_default_path", "selector/place.go", "s.prober.IsIsolated(now)", "true",
 		[]check{checkFailedLink, checkUncheckedDefault}},
 	{"has_no_default_path", "selector/place.go", "s.prober.IsIsolated(now)", "false",
@@ -77,11 +81,13 @@ func TestChecksFailOnMutants(t *testing.T) {
 			if strings.HasPrefix(m.name, "soak_") {
 				o.quietDuration = maxKeyAge + time.Minute
 			}
-			result := buildAndAudit(t, o, "-overlay", overlayFile)
-			for _, name := range m.expectedFailures {
-				if counts := result.Checks[name]; counts == nil || counts.ViolationCount == 0 {
-					t.Errorf("check %q found no violation", name)
-				}
+			remaining := slices.Clone(m.expectedFailures)
+			for o.seed = 1; o.seed <= maxMutantSeeds && len(remaining) > 0; o.seed++ {
+				checks := buildAndAudit(t, o, "-overlay", overlayFile).Checks
+				remaining = slices.DeleteFunc(remaining, func(name check) bool { return checks[name] != nil && checks[name].ViolationCount > 0 })
+			}
+			if len(remaining) > 0 {
+				t.Errorf("checks %q found no violation in %d seeds", remaining, maxMutantSeeds)
 			}
 		})
 	}

@@ -18,6 +18,7 @@ const (
 	checkEditDeadline     check = "P1 edit_deadline"
 	checkVersionOrder     check = "P2 version_order"
 	checkVersionContent   check = "P2 version_content"
+	checkProvisional      check = "P2 provisional"
 	checkEditOrder        check = "P2 edit_order"
 	checkConvergence      check = "P2 convergence"
 	checkFailedLink       check = "P3 failed_link"
