@@ -40,13 +40,13 @@ type Codec struct {
 type peer struct {
 	state    *transport.PeerState
 	sessions []*session
-	counters map[mesh.Path]*pathCounters
 }
 
 // session holds the streams of one set of keys for as long as the transport publishes those keys, so no nonce is used twice.
 type session struct {
-	keys    *transport.SessionKeys
-	streams map[streamKey]*stream
+	keys     *transport.SessionKeys
+	streams  map[streamKey]*stream
+	counters map[mesh.Path]*pathCounters // shared by the sessions with one process of the peer
 }
 
 type streamKey struct {
@@ -81,28 +81,36 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 		delete(c.peers, site)
 		return
 	}
-	isPublished := func(s *session) bool { return slices.Contains(state.Sessions, s.keys) }
 	p := c.peers[site]
-	// No session survives a restart of the peer, whose counters then start from 0.
-	if p == nil || !slices.ContainsFunc(p.sessions, isPublished) {
-		p = &peer{counters: make(map[mesh.Path]*pathCounters)}
+	if p == nil {
+		p = new(peer)
 		c.peers[site] = p
 	}
 	p.state = state
-	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !isPublished(s) })
+	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !slices.Contains(state.Sessions, s.keys) })
 	for _, keys := range state.Sessions {
 		if p.findSession(keys.ReceiveKeyID) == nil {
-			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream)})
+			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream), counters: p.selectCounters(keys.PeerBootNonce)})
 		}
 	}
+}
+
+// selectCounters returns the counters for a new session. They start from 0 if the peer has restarted, as its own do.
+func (p *peer) selectCounters(bootNonce uint64) map[mesh.Path]*pathCounters {
+	for _, s := range p.sessions {
+		if s.keys.PeerBootNonce == bootNonce {
+			return s.counters
+		}
+	}
+	return make(map[mesh.Path]*pathCounters)
 }
 
 // ReadCounters returns the packet counts of path. They exclude packets that the local site relays.
 func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if p := c.peers[path.Site]; p != nil {
-		if counters := p.counters[path]; counters != nil {
+	if p := c.peers[path.Site]; p != nil && p.state.Current != nil {
+		if counters := p.findSession(p.state.Current.ReceiveKeyID).counters[path]; counters != nil {
 			return mesh.DataCounters{Sent: counters.sent.Load(), Received: counters.received.Load(), Expected: counters.expected.Load()}
 		}
 	}
@@ -169,7 +177,7 @@ func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream
 		return nil
 	}
 	if s.streams[key] == nil {
-		s.streams[key] = newStream(key, keys, p.ensureCounters(key))
+		s.streams[key] = newStream(key, keys, s.ensureCounters(key))
 	}
 	return s.streams[key]
 }
@@ -185,14 +193,14 @@ func newStream(key streamKey, keys *transport.SessionKeys, counters *pathCounter
 }
 
 // ensureCounters returns the counters of a stream. Those of a relay leg are not reported.
-func (p *peer) ensureCounters(key streamKey) *pathCounters {
+func (s *session) ensureCounters(key streamKey) *pathCounters {
 	if key.packetType != wire.PacketData {
 		return new(pathCounters)
 	}
-	if p.counters[key.path] == nil {
-		p.counters[key.path] = new(pathCounters)
+	if s.counters[key.path] == nil {
+		s.counters[key.path] = new(pathCounters)
 	}
-	return p.counters[key.path]
+	return s.counters[key.path]
 }
 
 // acceptCounter records an authenticated packet and reports whether it is not a replay.

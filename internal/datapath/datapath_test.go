@@ -121,7 +121,10 @@ func TestCountersShowLossAcrossKeyRotation(t *testing.T) {
 func TestRestartOfPeerResetsCounters(t *testing.T) {
 	m := newTestMesh(t)
 	m.transferPayload(directPath)
-	local, _ := datapathtest.NewSession(0)
+	local, _ := datapathtest.NewSession(1)
+	local.PeerBootNonce = 1
+	// A responder first publishes the unconfirmed session beside the old one.
+	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, m.codecs[source].getPeerState(target).Current, local))
 	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local))
 	if counters := m.codecs[source].ReadCounters(directPath); counters.Sent != 0 {
 		t.Errorf("counters %+v, expected zero", counters)

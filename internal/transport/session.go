@@ -31,6 +31,7 @@ const (
 type SessionKeys struct {
 	SendCipher, ReceiveCipher cipher.AEAD
 	SendKeyID, ReceiveKeyID   uint8
+	PeerBootNonce             uint64 // identifies the peer's process
 }
 
 // NewSessionKeys returns the ciphers for the keys of the two directions.
@@ -40,25 +41,25 @@ func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8)
 
 // session is the result of one handshake.
 type session struct {
-	keys          SessionKeys
-	streams       []pathStream
-	handshakeID   wire.HandshakeID
-	peerBootNonce uint64
-	creationTime  mesh.Time
-	rekeyTime     mesh.Time
-	activityTime  mesh.Time // of the creation, the last received packet or the replacement
-	hasReceived   bool
-	response      []byte // while unconfirmed: the handshake body that answers a repeated initiation
+	keys         SessionKeys
+	streams      []pathStream
+	handshakeID  wire.HandshakeID
+	creationTime mesh.Time
+	rekeyTime    mesh.Time
+	activityTime mesh.Time // of the creation, the last received packet or the replacement
+	hasReceived  bool
+	response     []byte // while unconfirmed: the handshake body that answers a repeated initiation
 }
 
 func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
+	keys := NewSessionKeys(sendState.UnsafeKey(), receiveState.UnsafeKey(), remote.KeyID, keyID)
+	keys.PeerBootNonce = remote.BootNonce
 	return &session{
-		keys:          NewSessionKeys(sendState.UnsafeKey(), receiveState.UnsafeKey(), remote.KeyID, keyID),
-		handshakeID:   id,
-		peerBootNonce: remote.BootNonce,
-		creationTime:  now,
-		activityTime:  now,
-		rekeyTime:     now.Add(firstPacketTimeout),
+		keys:         keys,
+		handshakeID:  id,
+		creationTime: now,
+		activityTime: now,
+		rekeyTime:    now.Add(firstPacketTimeout),
 	}
 }
 
@@ -156,7 +157,7 @@ func (t *Transport) allocateKeyID(p *peer) uint8 {
 // Replaced sessions still receive, so a key rotation loses no packet.
 // It reports whether the peer has restarted since its previous session.
 func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
-	hasRestarted = p.bootNonce != 0 && p.bootNonce != s.peerBootNonce
+	hasRestarted = p.bootNonce != 0 && p.bootNonce != s.keys.PeerBootNonce
 	if hasRestarted {
 		p.replaced = nil
 		t.restartTransfers(now, p)
@@ -165,7 +166,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	}
 	if p.unconfirmed == s {
 		p.unconfirmed = nil
-	} else if p.unconfirmed != nil && p.unconfirmed.peerBootNonce != s.peerBootNonce {
+	} else if p.unconfirmed != nil && p.unconfirmed.keys.PeerBootNonce != s.keys.PeerBootNonce {
 		// If its process is the newer one after all, it repeats the initiation, which must then be answered.
 		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
 	}
@@ -173,7 +174,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	for _, tunnel := range p.allTunnels() {
 		tunnel.signalBackoff = backoff{} // The peer is reachable, so a signal may now succeed.
 	}
-	p.current, p.bootNonce = s, s.peerBootNonce
+	p.current, p.bootNonce = s, s.keys.PeerBootNonce
 	t.counters.Handshakes++
 	t.publishPeer(p)
 	return hasRestarted
@@ -187,7 +188,7 @@ func (t *Transport) confirmSession(now mesh.Time, p *peer, s *session) (hasResta
 	case s == p.current:
 		p.cancelHandshake()
 	case s != p.unconfirmed:
-	case p.current != nil && p.current.creationTime > s.creationTime && p.bootNonce == s.peerBootNonce:
+	case p.current != nil && p.current.creationTime > s.creationTime && p.bootNonce == s.keys.PeerBootNonce:
 		// The packet was delayed past a later handshake.
 		p.unconfirmed = nil
 		p.retireSession(now, s)
