@@ -66,7 +66,7 @@ func (p *Prober) HasSpareBudget() bool {
 }
 
 // mayContinueCheck reports whether the budget allows the next request of the check of monitor.
-func (p *Prober) mayContinueCheck(now mesh.Time, monitor *Monitor) bool {
+func (p *Prober) mayContinueCheck(monitor *Monitor) bool {
 	switch {
 	case monitor.check.probeCount == 0 && !monitor.check.isSuspicion:
 		return true // a flow is waiting for this one

@@ -263,7 +263,7 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		case c.probeCount > c.downCount && c.probeCount%trainGroupSize == 0:
 			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
 		}
-		if !p.mayContinueCheck(now, monitor) {
+		if !p.mayContinueCheck(monitor) {
 			c.nextProbeTime = max(c.nextProbeTime, p.tickTime.Add(p.options.TickInterval))
 			return
 		}

@@ -1,3 +1,4 @@
+// Package pathmeshv1 holds the messages of a gateway's local API.
 package pathmeshv1
 
 import (
