@@ -48,6 +48,20 @@ func (a auditor) checkEvents(siteIndex int) {
 			a.checkOpen(siteIndex, event, expect)
 		}
 	}
+}
+
+func (a auditor) checkFinalState(siteIndex int) {
+	s := a.Sites[siteIndex]
+	processCount := 1
+	for _, f := range a.Faults {
+		if f.Action == actionKill && f.Sites[int32(siteIndex)] {
+			processCount++
+		}
+	}
+	runsAtEnd := len(s.Sessions) > 0 && s.Sessions[len(s.Sessions)-1].End >= a.Load.End
+	a.expect(checkUptime, len(s.Sessions) <= processCount && runsAtEnd, siteIndex, a.Load.End, func() string {
+		return fmt.Sprintf("a flow stream ended without a kill: %d streams, %d processes", len(s.Sessions), processCount)
+	})
 	a.expect(checkAvailability, s.UnansweredOpenCount == 0, siteIndex, a.Load.End, func() string {
 		return fmt.Sprintf("%d opens got no decision", s.UnansweredOpenCount)
 	})

@@ -99,6 +99,9 @@ func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEven
 func (a auditor) checkDwell(name check, events []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
 	var previous *flowEvent
 	for _, move := range events {
+		if move.Kind == eventRestored && previous != nil && (move.Path != previous.Path || move.Reason != previous.Reason) {
+			previous = nil // The documented limit: a crash of the owner cancels a move whose binding had not arrived.
+		}
 		if move.Kind != eventMoved && move.Kind != eventRebound || move.Path == move.PreviousPath {
 			continue
 		}

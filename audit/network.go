@@ -13,7 +13,7 @@ const (
 	// maxTunnelRoundTrip bounds the round-trip time of a healthy tunnel in scenario.yaml.
 	maxTunnelRoundTrip = 300 * time.Millisecond
 	// minOutageDelay is the step in the round-trip time from which the gap in arrivals counts as an outage.
-	minOutageDelay = time.Second
+	minOutageDelay = 1100 * time.Millisecond
 )
 
 // network answers what the links delivered during one period. Fault commands take time, so each
@@ -106,7 +106,7 @@ func (n network) isDead(p path) bool {
 }
 
 // getWorstQuality returns the lowest round-trip delivery and the highest round-trip time that p may have had.
-// A reordered packet counts as lost.
+// A reordered packet counts as lost, and so does a round trip that isDead counts as lost for P3.
 func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Duration) {
 	delivery = 1
 	for _, t := range p.listTunnels() {
@@ -125,7 +125,7 @@ func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Durat
 		}
 		step := time.Duration(count) * (f.Delay + 4*f.Jitter)
 		roundTrip += step
-		if count > 0 && f.Action != actionDegrade || step >= minOutageDelay && n.mayBeActive(f, step) {
+		if count > 0 && f.Action != actionDegrade || step > maxDetectionTime || step >= minOutageDelay && n.mayBeActive(f, step) {
 			delivery = 0
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	checkAvailability     check = "availability"
 	checkFailover         check = "failover"
 	checkFlowCleanup      check = "flow_cleanup"
+	checkUptime           check = "uptime"
 	checkTimestamps       check = "timestamps"
 	checkKeyRotation      check = "key_rotation"
 	checkKeyLifetime      check = "key_lifetime"
@@ -75,6 +76,7 @@ func checkRecord(r *record) *result {
 		a.result.GatewayStallPercent += computeCoveredPercent(s.Stalls, r.Load) / float64(len(r.Sites))
 		a.checkEvents(index)
 		a.checkWindows(index)
+		a.checkFinalState(index)
 	}
 	for _, f := range r.collectFlows() {
 		a.checkFlow(f)
