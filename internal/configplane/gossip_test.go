@@ -10,6 +10,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/configplane"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -200,4 +201,25 @@ func TestObservePeerVersionAndIdleAdvanceDoNotAllocate(t *testing.T) {
 	}); allocationCount != 0 {
 		t.Errorf("%v allocations, expected 0", allocationCount)
 	}
+}
+
+func TestVersionThatNobodyDeliversDoesNotStopRouting(t *testing.T) {
+	c := newCluster(t, 7)
+	killNodes(c.nodes[1:5]...)
+	var nonce uint64
+	c.filter = func(from, _ *node, message wire.ConfigMessage) bool {
+		if query, ok := message.(*wire.VersionQuery); ok && from == c.branch() {
+			nonce = max(nonce, query.Nonce)
+		}
+		return true
+	}
+	wipeNodes(c.branch())
+	faultyPeer := c.nodes[6]
+	faultyPeer.runPeriodically(200*time.Millisecond, func() {
+		report := &wire.VersionReport{Version: 1 << 60, Nonce: nonce, Assurance: wire.AssuranceConfirmedPeer}
+		faultyPeer.SendToSite(c.now, c.branch().site, mesh.Routine, wire.EncodeConfigMessage(report))
+	})
+	c.branch().waitForState(21*time.Second, configplane.StateProvisional, 1)
+	startNodes(c.nodes[1:5]...)
+	c.waitUntilConverged(5 * time.Second)
 }

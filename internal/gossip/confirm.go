@@ -35,6 +35,8 @@ const (
 	// randomQueryDelay keeps a cold start free of handshakes with random sites.
 	randomQueryDelay   = 3 * time.Second
 	provisionalTimeout = 5 * time.Second
+	// maxCatchUpTime keeps a source that claims a version, but never delivers it, from stopping a site.
+	maxCatchUpTime = 20 * time.Second
 	// assuranceLifetime bounds the wait for a version whose only holder has vanished.
 	assuranceLifetime = 5 * time.Second
 	// confirmedPeerQuorum is the number of confirmed peers that substitute for a proven replica.
@@ -143,7 +145,7 @@ func (g *Gossip) advanceConfirmation(now mesh.Time) {
 		c.assurances = nil
 		g.submitWrite(g.disk.log.Mark)
 		g.setState(now, StateConfirmed)
-	case !hasSource && c.state == StateCatchingUp && now.Sub(c.startTime) >= provisionalTimeout:
+	case c.state == StateCatchingUp && (!hasSource && now.Sub(c.startTime) >= provisionalTimeout || now.Sub(c.startTime) >= maxCatchUpTime):
 		g.setState(now, StateProvisional)
 	case now >= c.nextQueryTime:
 		g.requestAssurances(now)
