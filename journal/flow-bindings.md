@@ -38,3 +38,5 @@ Hand-back alone leaves a race. After a restart the forwarder sees a live connect
 3. A restored flow was closed and its close discarded by a resync, and handed-back bindings were exempt from the base. They now expire 10 s after the hand-back is acknowledged.
 
 After these fixes, 10,000 consecutive seeds passed. No seed broke the dwell time or left a live flow without its binding.
+
+The schedules missed one fault, because their network always reports a restart. With real processes, an owner that restarted during a partition was never contacted again by a site that only held its bindings. That site now sends keepalives while it has no live path to the owner.

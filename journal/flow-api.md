@@ -1,0 +1,21 @@
+# Speed of the Flow API
+
+Targets: 200,000 streamed opens per second, and a p99 of 1 ms for a single open. Measured with five real gateway processes, the loaded one on one core, while its table grows to 1,000,000 flows. The machine (32 virtual AMD EPYC cores) was shared. Each figure is a single run and the load differed, so **the gain of neither change below is established**.
+
+| Version | Load average | Opens/s by policy | Opens/s by tuple | Single open p50, p99 |
+|---|---|---|---|---|
+| First: HTTP/2 for all calls, messages allocated per event | about 30 | 292,000 | 212,000 | 0.48 ms, 1.08 ms |
+| Both changes | up to 340 | 169,000 | 120,000 | 0.42 ms, 1.15 ms |
+
+- **One loop task per batch**, and one signal to the stream's goroutine per wake-up, were there from the start. Names and protobuf encoding are handled outside the loop, against the immutable configuration.
+- **Reusing a stream's response messages** removes five allocations per event. Garbage collection was the largest item of the profile, at about 30% of the gateways' samples.
+- **HTTP/1.1 for unary calls** avoids HTTP/2's reader and writer goroutines. The profile of a single open is mostly scheduling and system calls. Two process wake-ups at about 0.2 ms each are the floor on these virtual cores.
+
+## Slow readers
+
+Dropping events would leave a client on a wrong path without notice, and a fixed buffer would disconnect a healthy client when a hub moves every flow at once. So the limit grows with the table, and exceeding it ends the stream with an error.
+
+## Found by others' tests
+
+- Go's HTTP/2 client ignores cancellation while it waits for more request body, so `Receive` on an idle stream never returned. The client now closes the body.
+- A stream was told of a restored flow but not of its moves until it had claimed it. Streams now receive the moves and closes of every flow that no stream holds.
