@@ -23,8 +23,10 @@ const (
 	// MaxHosts is the maximum length of a host list.
 	MaxHosts = 4096
 
-	// A named site costs as much as one branch for every sitesPerBranchCost sites in the mesh.
-	sitesPerBranchCost = 60
+	// The unit of a host's cost is one peer of a branch. A hub may have every site as
+	// a peer, and its host needs headroom, because they all react to a fault at once.
+	idleGatewayCost = 40
+	hubCostPerSite  = 2
 
 	maxListSize = 2 << 20
 	// maxPort leaves room for the emulator's ports, which follow the first host's port.
@@ -104,9 +106,9 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 	hostIndexes, hostCosts := make([]int, len(topology.Sites)+1), make([]int, hostCount)
 	assignSite := func(site *scenario.Site, hostIndex int) {
 		hostIndexes[site.ID] = hostIndex
-		hostCosts[hostIndex]++
+		hostCosts[hostIndex] += idleGatewayCost + len(site.Peers)
 		if site.Named {
-			hostCosts[hostIndex] += len(topology.Sites) / sitesPerBranchCost
+			hostCosts[hostIndex] += hubCostPerSite * len(topology.Sites)
 		}
 	}
 	for position, id := range topology.Replicas {

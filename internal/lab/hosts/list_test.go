@@ -69,9 +69,8 @@ func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
 	for _, hostIndex := range hostIndexes[1:] {
 		siteCounts[hostIndex]++
 	}
-	// Each of the 10 hubs costs as much as 11 of the 600 branches.
 	slices.Sort(siteCounts)
-	if len(replicaHosts) != 5 || siteCounts[0] != 49 || siteCounts[9] > 50 || siteCounts[10] < 59 {
-		t.Errorf("replicas on hosts %v and site counts %v, expected 5 hosts, and 49 or 50 sites on each host with a hub", replicaHosts, siteCounts)
+	if len(replicaHosts) != 5 || siteCounts[9]-siteCounts[0] > 4 || siteCounts[10]-siteCounts[9] < 10 {
+		t.Errorf("replicas on hosts %v and site counts %v, expected 5 hosts, and equally fewer sites on the 10 hosts with a hub", replicaHosts, siteCounts)
 	}
 }

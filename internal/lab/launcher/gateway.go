@@ -62,10 +62,14 @@ func (g *Gateway) forkProcess() error {
 		return err
 	}
 	defer log.Close()
-	binary := g.launcher.options.Binary
+	binary, environment := g.launcher.options.Binary, os.Environ()
+	if g.HasLowPriority {
+		// A branch selects this value itself, but only after the runtime has started
+		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.
+		environment = append(environment, "GOMAXPROCS=1")
+	}
 	g.processID, err = syscall.ForkExec(binary, []string{binary, "run", "--config", filepath.Join(g.directory, settingsFileName)}, &syscall.ProcAttr{
-		// The first entry of a name applies. With one thread per core, 3,000 gateways would exceed a pid_max of 32,768.
-		Env:   append([]string{"GOMAXPROCS=1"}, os.Environ()...),
+		Env:   environment,
 		Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
 		// In its own process group, the gateway does not receive the terminal's signals.
 		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},

@@ -10,6 +10,9 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
+// maxLowPriorityPeers exempts the few popular branches, which need several times an equal share of a core.
+const maxLowPriorityPeers = 80
+
 // site connects one player.Site to one gateway process.
 type site struct {
 	cluster  *Cluster
@@ -41,7 +44,7 @@ func (s *site) createGateway() (err error) {
 	}
 	// When hundreds of branches react at once, the emulator and the hubs must not wait behind them:
 	// their delay looks like a fault on every path, which makes the branches probe still more.
-	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named
+	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named && !c.genesis.IsReplica(id) && len(s.spec.Peers) <= maxLowPriorityPeers
 	s.player, err = player.NewSite(player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: &s.recorder, OnFlowLoad: c.links.addFlowLoad,
 	})
