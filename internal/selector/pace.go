@@ -60,6 +60,7 @@ func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, r
 	if probability == 1 && group.Len() >= minBulkMoveCount {
 		target := s.choosePath(ranked.candidates, group.Policy, mode)
 		if isHeld = !admits(target, group.Policy, reason); !isHeld {
+			s.moveBudget -= group.Len()
 			s.table.MoveMovable(now, group, target.decide(now, reason, ranked.oldestTime))
 		}
 		return isHeld
