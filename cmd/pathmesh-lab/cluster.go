@@ -12,9 +12,9 @@ import (
 	"pathmesh.example/pathmesh/internal/selector"
 )
 
-// Without --scale, up and demo start about this many branches, which leaves half of the machine idle.
+// Without --scale, up and demo start about this many branches, which leaves most of the machine idle.
 const (
-	branchesPerCore    = 25
+	branchesPerCore    = 12
 	maxDefaultBranches = 300
 )
 

@@ -48,6 +48,8 @@ type Run struct {
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
 	// StartupTime is the time from the launch of the first gateway to run time 0.
 	StartupTime time.Duration `json:"startup_ns"`
+	// RampPeriod is the longest Scenario.RampPeriod of any host.
+	RampPeriod time.Duration `json:"ramp_ns,omitzero"`
 	// ObservationDelay is the maximum time from an event in a running gateway to
 	// its record, in a valid run. It is 0 in a simulation.
 	ObservationDelay time.Duration `json:"observation_delay_ns"`

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
@@ -168,5 +170,14 @@ func TestDirectoryIsExclusiveAndKeepsOtherFiles(t *testing.T) {
 	assertNoError(t, lock.Close(), os.Remove(lock.Name()))
 	if _, _, err := acquireDirectory(directory); err == nil || !strings.Contains(err.Error(), "neither empty") {
 		t.Errorf("error %v, expected a refusal of the directory that holds %s", err, notesPath)
+	}
+}
+
+func TestLowPriorityGatewayRunsUnderIdlePolicy(t *testing.T) {
+	gateway := startGateway(t, idleScript)
+	gateway.HasLowPriority = true
+	assertNoError(t, gateway.Kill(), gateway.Start(scenario.DiskIntact, false))
+	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_IDLE {
+		t.Errorf("scheduling attributes %+v (error %v), expected SCHED_IDLE", attributes, err)
 	}
 }

@@ -44,6 +44,7 @@ type Report struct {
 	DurationSeconds    float64      `json:"duration_s"`
 	ObservationDelayMs float64      `json:"observation_delay_ms"`
 	ClockUncertaintyMs float64      `json:"clock_uncertainty_ms"`
+	RampMs             float64      `json:"ramp_ms"`
 
 	Promises checker.Promises `json:"promises"`
 	metrics.Metrics
@@ -85,6 +86,7 @@ func Build(h *history.History) (*Report, error) {
 		DurationSeconds:    h.Scenario.Duration.Seconds(),
 		ObservationDelayMs: 1000 * h.Run.ObservationDelay.Seconds(),
 		ClockUncertaintyMs: 1000 * h.Run.ClockUncertainty.Seconds(),
+		RampMs:             1000 * h.Run.RampPeriod.Seconds(),
 		Promises:           checker.Check(model),
 	}
 	report.Metrics, report.Series = metrics.Compute(model)

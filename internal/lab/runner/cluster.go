@@ -34,7 +34,7 @@ const (
 	sitesPerShard = 60
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
-	maxBurstSitesPerCore = 5
+	maxBurstSitesPerCore = 20
 )
 
 // Options configures a Cluster.

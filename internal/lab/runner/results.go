@@ -18,10 +18,11 @@ const minObservationDelay = 50 * time.Millisecond
 
 // resultFrame is one part of a host's results: the records of one site or, last, the summary.
 type resultFrame struct {
-	SiteID  mesh.SiteID // 0 in the summary
-	Site    history.Site
-	Health  Health
-	Leaders []history.LeaderSample
+	SiteID     mesh.SiteID // 0 in the summary
+	Site       history.Site
+	Health     Health
+	RampPeriod time.Duration
+	Leaders    []history.LeaderSample
 }
 
 // resultCollector holds the results that the root has received.
@@ -49,7 +50,7 @@ func (c *Cluster) Wait() (*history.History, error) {
 	if _, err := c.group.ReduceMax(0); err != nil {
 		return nil, err
 	}
-	summary := resultFrame{Health: c.monitor.readHealth(), Leaders: c.leaders}
+	summary := resultFrame{Health: c.monitor.readHealth(), RampPeriod: c.scenario.RampPeriod, Leaders: c.leaders}
 	c.cancel(nil)
 	for _, site := range c.sites {
 		if err := site.gateway.Kill(); err != nil {
@@ -57,8 +58,12 @@ func (c *Cluster) Wait() (*history.History, error) {
 		}
 	}
 	c.stopWorkers()
-	if err := c.sendResults(summary); err != nil || !c.group.IsRoot() {
+	if err := c.sendResults(summary); err != nil {
 		return nil, err
+	}
+	if !c.group.IsRoot() {
+		c.options.Logf("host 0 has this host's records and writes the report")
+		return nil, nil
 	}
 	return c.buildHistory(), nil
 }
@@ -131,6 +136,7 @@ func (c *Cluster) buildHistory() *history.History {
 		HostCount:        c.group.HostCount(),
 		InvalidReasons:   health.ListInvalidReasons(),
 		StartupTime:      c.startupTime,
+		RampPeriod:       h.Run.RampPeriod,
 		ObservationDelay: min(max(health.MaxLags[notificationLag], minObservationDelay), maxLag),
 		ClockUncertainty: 2 * health.ClockError,
 	}
@@ -149,6 +155,7 @@ func (r *resultCollector) mergeInto(h *history.History, hostCount int) (health H
 		}
 		summary := frames[len(frames)-1]
 		health.add(summary.Health)
+		h.Run.RampPeriod = max(h.Run.RampPeriod, summary.RampPeriod)
 		// All hosts sample at the same run times, and only the leader's host names it.
 		for index := range min(len(summary.Leaders), len(h.Leaders)) {
 			h.Leaders[index].Leader = max(h.Leaders[index].Leader, summary.Leaders[index].Leader)

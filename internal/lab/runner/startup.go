@@ -48,13 +48,12 @@ func (c *Cluster) startGateways() error {
 	if err := c.waitForVersions(); err != nil {
 		return err
 	}
-	readyTime, err := c.group.ReduceMax(int64(c.group.Now()))
-	if err != nil {
+	if _, err := c.group.ReduceMax(0); err != nil {
 		return err
 	}
-	// A barrier that waited for a lost host ends long after readyTime, so the origin takes a second one.
+	// The first barrier may have waited long for a lost host, so the origin takes a second one.
 	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
-	c.origin, c.startupTime = time.Duration(origin), time.Duration(readyTime)-launchTime
+	c.origin, c.startupTime = time.Duration(origin), time.Duration(origin)-launchTime
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -184,7 +185,7 @@ func (d *Dynamics) advanceLossBursts(id LinkID, now time.Duration) bool {
 		if !outage {
 			meanLength *= (1 - loss) / loss
 		}
-		return time.Duration(meanLength * d.random.ExpFloat64())
+		return time.Duration(min(meanLength*d.random.ExpFloat64(), float64(scenario.Forever)))
 	}
 	if queue.burstPhaseEnd == 0 {
 		outage = d.random.Float64() < loss
