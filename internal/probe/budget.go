@@ -42,6 +42,8 @@ func (b *budget) refill(elapsed time.Duration, pathCount int) {
 	b.falseSuspicions = max(0, min(b.falseSuspicions, maxSuspicions)-suspicionDecayRate*seconds)
 }
 
+func (b *budget) hasSpareRequests() bool { return b.requests < requestBurst/2 }
+
 // getMargin returns by how much the recent false suspicions lengthen timeouts.
 func (b *budget) getMargin() time.Duration {
 	excess := min(max(0, b.falseSuspicions-toleratedSuspicions)/(maxSuspicions-toleratedSuspicions), 1)
@@ -62,7 +64,7 @@ func (p *Prober) getCheckUrgency() mesh.Urgency {
 
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
 func (p *Prober) HasSpareBudget() bool {
-	return p.budget.requests < requestBurst/2 && !p.isOverloaded()
+	return p.budget.hasSpareRequests() && !p.isOverloaded()
 }
 
 // mayContinueCheck reports whether the budget allows the next request of the check of monitor.
