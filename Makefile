@@ -2,7 +2,17 @@ GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build demo test lint package generate clean
+# These packages test the single-threaded core in virtual time, where the race detector only costs time.
+# The simulator's tests run the same core on many threads, with the race detector.
+SINGLE_THREADED_PACKAGES := ./internal/configplane ./internal/gateway
+# These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
+# elections, so they run one at a time, after everything else.
+REAL_TIME_PACKAGES := ./internal/apiserver ./internal/cli ./internal/daemon ./internal/forwarder/e2e ./cmd/... ./audit
+UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
+GO_TEST := go test -timeout 30m
+
+.NOTPARALLEL:
+.PHONY: build demo test test-unit test-simulation test-real-time lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -10,9 +20,17 @@ build:
 demo: build
 	bin/pathmesh-lab demo
 
-test:
-	go test -race -timeout 30m ./...
-	go test -timeout 30m ./internal/lab/simulator
+test: test-unit test-simulation test-real-time
+
+test-unit:
+	@$(GO_TEST) -race $(UNIT_PACKAGES)
+
+test-simulation:
+	$(GO_TEST) $(SINGLE_THREADED_PACKAGES) ./internal/lab/simulator
+
+# The test cache does not see the sources of the programs that these tests build, hence -count 1.
+test-real-time:
+	$(GO_TEST) -race -p 1 -count 1 $(REAL_TIME_PACKAGES)
 
 lint:
 	go vet ./...
