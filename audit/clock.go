@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sort"
 	"time"
 
@@ -25,6 +27,18 @@ func lookBack(end, length time.Duration) interval { return interval{end - length
 func overlapsAny(intervals []interval, period interval) bool {
 	index := sort.Search(len(intervals), func(index int) bool { return intervals[index].End >= period.Start })
 	return index < len(intervals) && intervals[index].overlaps(period)
+}
+
+// mergeIntervals returns the union of intervals in ascending order.
+func mergeIntervals(intervals []interval) (merged []interval) {
+	for _, next := range slices.SortedFunc(slices.Values(intervals), func(a, b interval) int { return cmp.Compare(a.Start, b.Start) }) {
+		if last := len(merged) - 1; last >= 0 && merged[last].overlaps(next) {
+			merged[last].End = max(merged[last].End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }
 
 func readClock() time.Duration {
@@ -56,7 +70,6 @@ func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 }
 
 // measureHostStalls returns, when ctx ends, the periods in which this process was not scheduled.
-// The lab's emulator has the same priority, so packets may have been late in them.
 func measureHostStalls(ctx context.Context) (stalls []interval) {
 	for previous := readClock(); sleep(ctx, timingTolerance/10); {
 		now := readClock()

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,26 +27,27 @@ const metricsWrapper = `#!/bin/sh
 sed -i 's/"http_listen": "off"/"http_listen": "127.0.0.1:0"/' "$3" && exec "$AUDIT_GATEWAY_BINARY" "$@"
 `
 
-const labStartTimeout = 5 * time.Minute
+const (
+	labStartTimeout   = 5 * time.Minute
+	lagReportInterval = time.Second
+)
 
 // lab is a running "pathmesh-lab up".
 type lab struct {
 	binary, directory string
 	process           *os.Process
-	// ctx ends when the process exits, as it does if a gateway crashes.
-	ctx     context.Context
-	exited  chan struct{}
-	clients []*client.Client // by site index
+	ctx               context.Context // ends when the process exits
+	exited            chan struct{}
+	clients           []*client.Client // by site index
+	emulatorStalls    []interval       // valid once exited is closed
 }
 
 // startLab returns once the lab accepts faults. Its files and its log are in o.directory.
 func startLab(ctx context.Context, o options) (*lab, error) {
 	scenarioFile, wrapperFile := filepath.Join(o.directory, "scenario.yaml"), filepath.Join(o.directory, "gateway.sh")
-	log, err := os.Create(filepath.Join(o.directory, "lab.log"))
-	if err = errors.Join(err, os.WriteFile(scenarioFile, scenarioText, 0o600), os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
+	if err := errors.Join(os.WriteFile(scenarioFile, scenarioText, 0o600), os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
 		return nil, err
 	}
-	defer log.Close()
 	gatewayBinary := o.gatewayBinary
 	if o.isSoak() {
 		gatewayBinary = wrapperFile
@@ -52,7 +56,11 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 	command := exec.Command(l.binary, "up", scenarioFile, "--directory", l.directory, "--listen", "127.0.0.1:0",
 		"--scale", fmt.Sprint(o.scale), "--seed", fmt.Sprint(o.seed), "--gateway-binary", gatewayBinary)
 	command.Env = append(os.Environ(), "AUDIT_GATEWAY_BINARY="+o.gatewayBinary)
-	command.Stdout, command.Stderr = log, log
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	command.Stderr = command.Stdout
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := command.Start(); err != nil {
 		return nil, err
@@ -61,9 +69,9 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 	var cancel context.CancelCauseFunc
 	l.ctx, cancel = context.WithCancelCause(ctx)
 	go func() {
-		_ = command.Wait() // ProcessState has the result.
-		output, _ := os.ReadFile(log.Name())
-		cancel(fmt.Errorf("the lab ended with %v; its log ends with: %s", command.ProcessState, output[max(len(output)-2000, 0):]))
+		log := l.readLog(output)
+		err := errors.Join(command.Wait(), os.WriteFile(filepath.Join(o.directory, "lab.log"), log, 0o600))
+		cancel(errors.Join(fmt.Errorf("the lab exited; its log ends with: %s", log[max(len(log)-2000, 0):]), err))
 		close(l.exited)
 	}()
 	pollUntil(l.ctx, labStartTimeout, func() bool {
@@ -75,6 +83,18 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 		return nil, errors.Join(err, context.Cause(l.ctx))
 	}
 	return l, nil
+}
+
+// readLog returns the lab's output once it ends, and records when the emulator reported that it was late.
+func (l *lab) readLog(output io.Reader) []byte {
+	var log bytes.Buffer
+	for lines := bufio.NewScanner(io.TeeReader(output, &log)); lines.Scan(); {
+		if _, report, found := strings.Cut(lines.Text(), "the emulator fell behind by "); found {
+			lag, _ := time.ParseDuration(strings.Fields(report)[0]) // 0 on an error, which excuses less
+			l.emulatorStalls = append(l.emulatorStalls, lookBack(readClock(), lag+lagReportInterval+timingTolerance))
+		}
+	}
+	return log.Bytes()
 }
 
 func (l *lab) stop() {

@@ -104,13 +104,10 @@ func (a auditor) expect(name check, holds bool, siteIndex int, t time.Duration, 
 	}
 }
 
-// computeCoveredPercent requires intervals in ascending order.
 func computeCoveredPercent(intervals []interval, period interval) float64 {
 	var covered time.Duration
-	cursor := period.Start
-	for _, i := range intervals {
-		covered += max(0, min(i.End, period.End)-max(i.Start, cursor))
-		cursor = max(cursor, i.End)
+	for _, i := range mergeIntervals(intervals) {
+		covered += max(0, min(i.End, period.End)-max(i.Start, period.Start))
 	}
 	return 100 * float64(covered) / float64(period.length())
 }

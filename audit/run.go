@@ -38,7 +38,16 @@ func recordRun(ctx context.Context, o options) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer l.stop()
+	r, err := l.playRun(o)
+	l.stop()
+	if err != nil {
+		return nil, err
+	}
+	r.HostStalls = mergeIntervals(append(r.HostStalls, l.emulatorStalls...))
+	return r, nil
+}
+
+func (l *lab) playRun(o options) (*record, error) {
 	operator, err := client.LoadOperator(filepath.Join(l.directory, "operator.key"))
 	if err != nil {
 		return nil, err

@@ -12,6 +12,8 @@ const (
 	progressInterval = 5 * time.Second
 	// usageInterval is long because reading a process's PSS walks its page tables.
 	usageInterval = time.Minute
+	// minLoggedLag is the packet lag above which an interactive cluster, which writes no report, logs a warning.
+	minLoggedLag = 100 * time.Millisecond
 )
 
 // runSampler reads the counters of the emulator at every whole second until the end of the run.
@@ -33,6 +35,9 @@ func (c *Cluster) runSampler() error {
 		}
 		recentPackets.Add(packets)
 		if c.options.Interactive {
+			if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
+				c.options.Logf("%s the emulator fell behind by %v and dropped %d packets", FormatRunTime(sampleTime), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
+			}
 			continue
 		}
 		if c.scenario.HasEdits() {
