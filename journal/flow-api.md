@@ -15,7 +15,7 @@ Targets: 200,000 streamed opens per second, and a p99 of 1 ms for a single open.
 
 Dropping events would leave a client on a wrong path without notice, and a fixed buffer would disconnect a healthy client when a hub moves every flow at once. So the limit grows with the table, and exceeding it ends the stream with an error.
 
-## Found by others' tests
+## Found by the tests of other packages
 
 - Go's HTTP/2 client ignores cancellation while it waits for more request body, so `Receive` on an idle stream never returned. The client now closes the body.
 - A stream was told of a restored flow but not of its moves until it had claimed it. Streams now receive the moves and closes of every flow that no stream holds.

@@ -1,7 +1,7 @@
 # Raft on disks that can be rolled back
 
 **Problem.** Any two of five replicas may return with an old or empty disk. Raft assumes that never happens. The
-design's three-part rule was argued, not proven.
+[three-part rule](../docs/replica-recovery.md) was argued, not proven.
 
 ## What the rule needed in addition
 
@@ -41,7 +41,7 @@ attempts of one edit are now one operation, from the first call to the first ack
 
 ## Storage
 
-bbolt was the suggested store. It has no checksums on data pages, and maps its file, so a truncated or corrupt file
+bbolt was the first candidate. It has no checksums on data pages, and maps its file, so a truncated or corrupt file
 can crash the process; those are the cases to survive here. It was not tried. The log is about 150 lines, with
 chained checksums, so the marker is simply the last checksum. An append with its marker takes 0.9 ms on the
 development machine. The marker includes the boot ID, so a runtime directory that is no tmpfs is still safe.

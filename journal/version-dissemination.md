@@ -15,9 +15,9 @@ peer. Only one-packet updates are pushed, and a gateway has one pull in flight.
 
 ## Confirmation after an old or empty disk
 
-The design accepts any proven replica, or three confirmed peers. But a proven replica can lag. So the first choice
+The first rule accepted any proven replica, or three confirmed peers. But a proven replica can lag. So the first choice
 is a Raft `ReadIndex`, which is exact; queries share one round trip, and a simulated cold start of 3,000 is confirmed
-within 90 ms of the first gateway. The design's sources are the fallback, and give no assurance for 2 s after a
+within 90 ms of the first gateway. The first rule's sources are the fallback, and give no assurance for 2 s after a
 start or a stall.
 
 The fallback first began after 1 s. With version order checked across rollbacks, 1 random schedule in 600 (seed 187)

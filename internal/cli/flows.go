@@ -66,15 +66,8 @@ func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) 
 			timeOnPath = time.Duration(response.GetBoottimeNs() - decision.GetBoottimeNs()).Round(time.Second).String()
 		}
 		output.writeRow(formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, decision.GetReason(),
-			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), formatTuple(flow.GetTuple()))
+			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), flow.GetTuple().Format())
 	}
-}
-
-func formatTuple(tuple *pathmeshv1.FiveTuple) string {
-	if tuple == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s %s > %s", tuple.GetProtocol(), tuple.GetSource(), tuple.GetDestination())
 }
 
 func newFlowWatchCommand(options *globalOptions) *cobra.Command {

@@ -175,7 +175,7 @@ func (v *inventory) newUplink(carrierID CarrierID, spec UplinkSpec) Uplink {
 	}
 	return Uplink{
 		Name: spec.Name, Carrier: entry.Name, CarrierID: carrierID,
-		Network: entry.Network, NetworkID: entry.networkID, Transport: entry.Transport,
+		NetworkID: entry.networkID, Transport: entry.Transport,
 		Capacity: spec.Capacity, Metered: spec.Metered, NAT: spec.NAT, Endpoint: spec.Endpoint,
 	}
 }

@@ -121,9 +121,6 @@ func (v *inventory) findCarrier(name string) CarrierID {
 	return CarrierID(1 + slices.IndexFunc(v.carriers, func(entry carrier) bool { return policy.IsSameName(entry.Name, name) }))
 }
 
-// CarrierName returns the name of the carrier with id, or "".
-func (v *inventory) CarrierName(id CarrierID) string { return getByID(v.carriers, id).Name }
-
 // RegionName returns the name of the region with id, or "".
 func (v *inventory) RegionName(id RegionID) string { return getByID(v.regions, id) }
 

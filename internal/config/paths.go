@@ -29,7 +29,7 @@ func (v *inventory) PermittedPaths(localSite, remoteSite mesh.SiteID, flowPolicy
 			if !flowPolicy.AllowRelay || len(relays) == 0 {
 				return
 			}
-			paths = joinLegs(v.listTunnels(localSite, relays[0], flowPolicy.Transports), v.listTunnels(relays[0], remoteSite, flowPolicy.Transports))
+			paths = listLegCombinations(v.listTunnels(localSite, relays[0], flowPolicy.Transports), v.listTunnels(relays[0], remoteSite, flowPolicy.Transports))
 		}
 	}
 }
@@ -49,11 +49,11 @@ func (v *inventory) listTunnels(localSite, remoteSite mesh.SiteID, transports po
 	return tunnels
 }
 
-func joinLegs(firstLegs, secondLegs []mesh.Path) []mesh.Path {
+func listLegCombinations(firstLegs, secondLegs []mesh.Path) []mesh.Path {
 	var paths []mesh.Path
 	for _, first := range firstLegs {
 		for _, second := range secondLegs {
-			paths = append(paths, mesh.Path{Site: second.Site, Relay: first.Site, Local: first.Local, RelayIn: first.Remote, RelayOut: second.Local, Remote: second.Remote})
+			paths = append(paths, mesh.JoinLegs(first, second))
 		}
 	}
 	return paths

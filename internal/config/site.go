@@ -40,7 +40,6 @@ type Site struct {
 type Uplink struct {
 	Name      string
 	Carrier   string
-	Network   string
 	Endpoint  netip.AddrPort // invalid if the inventory does not know it
 	Capacity  units.Rate
 	CarrierID CarrierID

@@ -96,7 +96,7 @@ func TestIdleBranchSendsAlmostNothing(t *testing.T) {
 	}
 }
 
-func TestLaggardBeyondTheKeptEditsGetsSnapshot(t *testing.T) {
+func TestGatewayThatLagsBeyondTheKeptEditsGetsSnapshot(t *testing.T) {
 	c := newCluster(t, 7)
 	killNodes(c.nodes[6])
 	var changes []string

@@ -108,9 +108,9 @@ func (n *node) submitKeyChange() configplane.EditResult {
 
 func TestAllReplicaHardwareIsReplacedInTurn(t *testing.T) {
 	c := newCluster(t, 7)
-	laggard := c.nodes[6]
-	laggard.trafficPeers = []*node{c.branch()}
-	killNodes(laggard)
+	laggingNode := c.nodes[6]
+	laggingNode.trafficPeers = []*node{c.branch()}
+	killNodes(laggingNode)
 	for _, n := range c.replicas() {
 		killNodes(n)
 		c.runFor(3 * time.Second)
@@ -121,7 +121,7 @@ func TestAllReplicaHardwareIsReplacedInTurn(t *testing.T) {
 		wipeNodes(n)
 		c.checkRecovery()
 	}
-	startNodes(laggard) // trusts none of the current keys
+	startNodes(laggingNode) // trusts none of the current keys
 	c.waitUntilConverged(2 * time.Second)
 }
 

@@ -32,20 +32,20 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 	if spec.Transports != nil {
 		transports = NewTransportSet(spec.Transports...)
 	}
-	sla := getOrDefault(spec.SLA, SLASpec{})
+	sla := yamlfile.GetOrDefault(spec.SLA, SLASpec{})
 	compiled := &Policy{
 		ID:       id,
 		Name:     spec.Name,
-		Priority: getOrDefault(spec.Priority, DefaultPriority),
+		Priority: yamlfile.GetOrDefault(spec.Priority, DefaultPriority),
 		SLA: SLA{
-			Latency:     getOrDefault(sla.Latency, units.Duration(NoDurationLimit)).Duration(),
-			Jitter:      getOrDefault(sla.Jitter, units.Duration(NoDurationLimit)).Duration(),
-			LossPercent: float64(getOrDefault(sla.Loss, units.Percent(NoLossLimit))),
+			Latency:     yamlfile.GetOrDefault(sla.Latency, units.Duration(NoDurationLimit)).Duration(),
+			Jitter:      yamlfile.GetOrDefault(sla.Jitter, units.Duration(NoDurationLimit)).Duration(),
+			LossPercent: float64(yamlfile.GetOrDefault(sla.Loss, units.Percent(NoLossLimit))),
 		},
 		Transports:  transports,
 		DefaultPath: completeDefaultPath(spec.DefaultPath, transports),
-		AllowRelay:  getOrDefault(spec.AllowRelay, true),
-		AllowShed:   getOrDefault(spec.AllowShed, false),
+		AllowRelay:  yamlfile.GetOrDefault(spec.AllowRelay, true),
+		AllowShed:   yamlfile.GetOrDefault(spec.AllowShed, false),
 		Labels:      spec.Labels,
 		spec:        spec,
 		cost:        cost,
@@ -67,13 +67,6 @@ func (s *Spec) normalize() {
 		s.Labels = nil
 	}
 	s.Cost = strings.Join(strings.Fields(strings.ToValidUTF8(s.Cost, "\ufffd")), " ")
-}
-
-func getOrDefault[T any](value *T, defaultValue T) T {
-	if value == nil {
-		return defaultValue
-	}
-	return *value
 }
 
 // completeDefaultPath returns all permitted transports, with those of preferred first.

@@ -40,6 +40,11 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// ToMilliseconds returns duration in milliseconds, without truncating it.
+func ToMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
 // Rate is a data rate in bit/s. Its text form is "64kbit" or "10Gbit".
 type Rate int64
 

@@ -82,3 +82,11 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 		}
 	}
 }
+
+// GetOrDefault returns the value of an optional field, or defaultValue if the file omits the field.
+func GetOrDefault[T any](field *T, defaultValue T) T {
+	if field == nil {
+		return defaultValue
+	}
+	return *field
+}

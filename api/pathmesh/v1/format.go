@@ -33,3 +33,11 @@ func (x *PathStatus) Format() string {
 	return fmt.Sprintf("%s (latency %.1fms, jitter %.1fms, loss %.2f%%)",
 		x.GetPath().Format(), measurements.LatencyMs, measurements.JitterMs, measurements.LossPercent)
 }
+
+// Format returns x in the form "udp 10.1.0.5:5004 > 10.2.0.9:5004", or "" for a nil tuple.
+func (x *FiveTuple) Format() string {
+	if x == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %s > %s", x.Protocol, x.Source, x.Destination)
+}

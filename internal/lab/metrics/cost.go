@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // The cost of a flow's best path depends on several hundred paths and changes with
@@ -166,9 +167,9 @@ func (a *analysis) findBestPath(snapshot groundtruth.Snapshot, source mesh.SiteI
 // getCostVariables returns the true values of a cost expression's variables. The true loss rate does not fluctuate.
 func (a *analysis) getCostVariables(source mesh.SiteID, path mesh.Path, quality underlay.Quality) policy.Metrics {
 	variables := policy.Metrics{
-		LatencyMs:       toMilliseconds(quality.Latency()),
-		LatencyStddevMs: toMilliseconds(quality.LatencyStddev()),
-		JitterMs:        toMilliseconds(quality.Jitter()),
+		LatencyMs:       units.ToMilliseconds(quality.Latency()),
+		LatencyStddevMs: units.ToMilliseconds(quality.LatencyStddev()),
+		JitterMs:        units.ToMilliseconds(quality.Jitter()),
 		LossPercent:     100 * quality.Loss(),
 		MeteredCount:    float64(a.countMeteredUplinks(source, path)),
 	}

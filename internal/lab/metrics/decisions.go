@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -52,7 +53,7 @@ func (a *analysis) computeDecisions() Decisions {
 			continue
 		}
 		if a.isDecisionCounted(flow, placement) {
-			decisionTimes = append(decisionTimes, toMilliseconds(placement.Time-flow.RequestTime))
+			decisionTimes = append(decisionTimes, units.ToMilliseconds(placement.Time-flow.RequestTime))
 		}
 		pair := newSitePair(flow.Source, placement.Path.Site)
 		if first := firstFlows[pair]; first == nil || flow.RequestTime < first.RequestTime {
@@ -92,9 +93,9 @@ func (a *analysis) isDecisionCounted(flow *history.FlowLog, placement *history.F
 func summarizeFirstDecisions(decisions []firstDecision, allowedRoundTrips time.Duration) NewPeerDecisions {
 	var decisionTimes, roundTrips, excessTimes []float64
 	for _, decision := range decisions {
-		decisionTimes = append(decisionTimes, toMilliseconds(decision.decisionTime))
+		decisionTimes = append(decisionTimes, units.ToMilliseconds(decision.decisionTime))
 		roundTrips = append(roundTrips, float64(decision.decisionTime)/float64(decision.roundTripTime))
-		excessTimes = append(excessTimes, toMilliseconds(decision.decisionTime-allowedRoundTrips*decision.roundTripTime))
+		excessTimes = append(excessTimes, units.ToMilliseconds(decision.decisionTime-allowedRoundTrips*decision.roundTripTime))
 	}
 	return NewPeerDecisions{DecisionMs: NewDistribution(decisionTimes), RoundTrips: NewDistribution(roundTrips), ExcessMs: NewDistribution(excessTimes)}
 }
@@ -127,5 +128,5 @@ func (a *analysis) computeAllRoutingTime() float64 {
 			latest = max(latest, min(firstPlacement, a.window.End))
 		}
 	}
-	return roundToThousandths(toMilliseconds(a.History.Run.StartupTime + latest))
+	return roundToThousandths(units.ToMilliseconds(a.History.Run.StartupTime + latest))
 }

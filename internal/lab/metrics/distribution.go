@@ -3,7 +3,6 @@ package metrics
 import (
 	"math"
 	"slices"
-	"time"
 )
 
 // Distribution summarizes samples. Percentiles use the nearest rank. All fields are 0 without samples.
@@ -40,10 +39,6 @@ func GetPercentile(sortedSamples []float64, percent int) float64 {
 }
 
 func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
-
-func toMilliseconds(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
-}
 
 // computePercent returns part as a percentage of total, or 0 if total is 0.
 func computePercent[Number ~int | ~int64 | ~float64](part, total Number) float64 {

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/parallel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // Edits describes the policy edits of a run.
@@ -51,14 +52,14 @@ func (a *analysis) computeEdits() Edits {
 		case history.EditAcknowledged:
 			if len(acknowledged) > 0 {
 				gap := edit.ReplyTime - acknowledged[len(acknowledged)-1].ReplyTime
-				result.MaxAcknowledgementGapMs = max(result.MaxAcknowledgementGapMs, roundToThousandths(toMilliseconds(gap)))
+				result.MaxAcknowledgementGapMs = max(result.MaxAcknowledgementGapMs, roundToThousandths(units.ToMilliseconds(gap)))
 			}
-			acknowledged, commitTimes = append(acknowledged, edit), append(commitTimes, toMilliseconds(editTime))
+			acknowledged, commitTimes = append(acknowledged, edit), append(commitTimes, units.ToMilliseconds(editTime))
 			if floor, isKnown := a.computeCommitFloor(edit); isKnown {
-				floors, timesOverFloor = append(floors, toMilliseconds(floor)), append(timesOverFloor, toMilliseconds(editTime-floor))
+				floors, timesOverFloor = append(floors, units.ToMilliseconds(floor)), append(timesOverFloor, units.ToMilliseconds(editTime-floor))
 			}
 		case history.EditRefused:
-			refusalTimes = append(refusalTimes, toMilliseconds(editTime))
+			refusalTimes = append(refusalTimes, units.ToMilliseconds(editTime))
 		case history.EditUnknown:
 			result.Unknown++
 		}
@@ -74,9 +75,9 @@ func (a *analysis) addPropagations(result *Edits, propagations []propagation) {
 	var delays, catchUpDelays []float64
 	var maxDelay time.Duration
 	for _, next := range propagations {
-		delays = append(delays, toMilliseconds(next.delay))
+		delays = append(delays, units.ToMilliseconds(next.delay))
 		if next.isCatchUp {
-			catchUpDelays = append(catchUpDelays, toMilliseconds(next.delay))
+			catchUpDelays = append(catchUpDelays, units.ToMilliseconds(next.delay))
 		}
 		if next.delay > maxDelay {
 			maxDelay, result.SlowestSite, result.SlowestVersion = next.delay, a.Topology.Site(next.site).Name, next.version

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/parallel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -96,7 +97,7 @@ func (a *analysis) addEffects(result *Event, event scenario.Event, recoveries []
 	}
 	event = activations[0].Event
 	period := history.Interval{Start: activations[0].Start, End: min(activations[len(activations)-1].End, a.window.End)}
-	result.OverloadMs = roundToThousandths(toMilliseconds(a.measureOverload(history.Interval{Start: period.Start, End: a.findNextLinkEvent(event)})))
+	result.OverloadMs = roundToThousandths(units.ToMilliseconds(a.measureOverload(history.Interval{Start: period.Start, End: a.findNextLinkEvent(event)})))
 	if event.Action == scenario.ActionRebind {
 		return
 	}
@@ -177,7 +178,7 @@ func (a *analysis) describeSlowFlows(recoveries []recovery) []SlowFlow {
 				continue
 			}
 			step := FlowStep{
-				OffsetMs: roundToThousandths(toMilliseconds(event.Time - recovery.Start)),
+				OffsetMs: roundToThousandths(units.ToMilliseconds(event.Time - recovery.Start)),
 				Site:     a.Topology.Site(event.Site).Name, Kind: event.Kind, Reason: event.Reason,
 			}
 			if event.HasPath() {
@@ -190,7 +191,7 @@ func (a *analysis) describeSlowFlows(recoveries []recovery) []SlowFlow {
 		}
 		slowFlows[index] = SlowFlow{
 			Flow: history.FlowID{Source: flow.Source, Number: flow.Number}, Policy: flow.Policy,
-			OnsetTime: recovery.Start, RecoveryMs: roundToThousandths(toMilliseconds(recovery.Length())), Steps: steps,
+			OnsetTime: recovery.Start, RecoveryMs: roundToThousandths(units.ToMilliseconds(recovery.Length())), Steps: steps,
 		}
 	}
 	return slowFlows

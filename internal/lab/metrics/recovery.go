@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -98,7 +99,7 @@ func summarizeRecoveries(recoveries []recovery) (Recovery, []float64) {
 	var summary Recovery
 	times := make([]float64, len(recoveries))
 	for index, recovery := range recoveries {
-		times[index] = toMilliseconds(recovery.Length().Round(100 * time.Microsecond))
+		times[index] = units.ToMilliseconds(recovery.Length().Round(100 * time.Microsecond))
 		if recovery.isUnrecovered {
 			summary.Unrecovered++
 		}

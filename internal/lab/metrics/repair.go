@@ -6,6 +6,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // meteredExitPeriod is how long after a repair the flows on metered uplinks are followed.
@@ -41,7 +42,7 @@ func (a *analysis) measureMeteredExit(repairTime time.Duration) MeteredExit {
 		}
 		switch exitTime, hasLeft := a.findMeteredExit(flow, observed, a.countMeteredUplinks(flow.Source, best.Path)); {
 		case hasLeft && exitTime > repairTime:
-			exitTimes = append(exitTimes, toMilliseconds(exitTime-repairTime))
+			exitTimes = append(exitTimes, units.ToMilliseconds(exitTime-repairTime))
 		case !hasLeft && flow.counted.End >= observed.End:
 			result.Remaining++
 		}
@@ -83,7 +84,7 @@ func (a *analysis) measureReconnection(sites []mesh.SiteID, downtime history.Int
 					contactTime = min(contactTime, max(period.Start, downtime.End))
 				}
 			}
-			times = append(times, toMilliseconds(contactTime-downtime.End))
+			times = append(times, units.ToMilliseconds(contactTime-downtime.End))
 		}
 	}
 	return NewDistribution(times)

@@ -144,6 +144,7 @@ func (r *Report) buildEventTable() table {
 }
 
 // buildPolicyTable lists the total and then the maxPolicyCount policies with the most flow-seconds.
+// It omits policies without flows.
 func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 	result := table{Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "avoidable", "cost ratio", "moves", "flows moved"}}
 	addPolicy := func(name string, flows metrics.FlowMetrics) {
@@ -154,6 +155,7 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 	names := slices.SortedFunc(maps.Keys(r.Policies), func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.Policies[b].FlowSeconds.All.Total, r.Policies[a].FlowSeconds.All.Total), cmp.Compare(a, b))
 	})
+	names = slices.DeleteFunc(names, func(name string) bool { return r.Policies[name].FlowCount == 0 })
 	for _, name := range names[:min(len(names), maxPolicyCount)] {
 		addPolicy(name, r.Policies[name])
 	}

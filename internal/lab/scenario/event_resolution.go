@@ -106,7 +106,7 @@ func checkEventFields(spec *eventSpec) error {
 	}
 	return cmp.Or(
 		checkRange("at", spec.At, 0, maxDuration),
-		checkRange("for", getOrDefault(spec.For, maxDuration), minDuration, maxDuration),
+		checkRange("for", yamlfile.GetOrDefault(spec.For, maxDuration), minDuration, maxDuration),
 	)
 }
 
@@ -163,7 +163,7 @@ func (s *Scenario) resolveDegradation(event *Event, spec *eventSpec) error {
 		checkRange("jitter", spec.Jitter, 0, maxDuration),
 		checkRange("loss_burst", cmp.Or(spec.LossBurst, minDuration), minDuration, maxDuration),
 		checkPresent("loss", spec.Loss != 0 || spec.LossBurst == 0),
-		checkCapacity("capacity", getOrDefault(spec.Capacity, 1)),
+		checkCapacity("capacity", yamlfile.GetOrDefault(spec.Capacity, 1)),
 		checkRange("reorder_delay", spec.ReorderDelay, 0, maxDuration),
 		checkPresent("reorder", spec.Reorder != 0 || spec.ReorderDelay == 0),
 		checkPresent("reorder_delay", spec.ReorderDelay != 0 || spec.Reorder == 0),
@@ -174,7 +174,7 @@ func (s *Scenario) resolveEdit(event *Event, spec *eventSpec) error {
 	if spec.Policy == nil {
 		return checkPresent("policy", false)
 	}
-	event.Edit = &Edit{Policy: *spec.Policy, Repeat: getOrDefault(spec.Repeat, 1), Every: spec.Every.Duration()}
+	event.Edit = &Edit{Policy: *spec.Policy, Repeat: yamlfile.GetOrDefault(spec.Repeat, 1), Every: spec.Every.Duration()}
 	_, compileError := policy.Compile(policy.DefaultID, *spec.Policy)
 	return cmp.Or(
 		s.checkPolicyName("policy.name", spec.Policy.Name),

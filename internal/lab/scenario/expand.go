@@ -28,7 +28,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		Scale:    scale,
 		Warmup:   file.Warmup.Duration(),
 		Duration: file.Duration.Duration(),
-		Topology: &Topology{QueueDelay: getOrDefault(file.QueueDelay, defaultQueueDelay).Duration()},
+		Topology: &Topology{QueueDelay: yamlfile.GetOrDefault(file.QueueDelay, defaultQueueDelay).Duration()},
 		file:     file,
 		names: nameIndexes{
 			regions: newNameIndex("region"), networks: newNameIndex("network"), carriers: newNameIndex("carrier"),
@@ -108,7 +108,7 @@ func (s *Scenario) addCarrier(spec *carrierSpec) error {
 		Name:      spec.Name,
 		Network:   s.names.networks.getIndex(spec.Network),
 		Transport: spec.Transport,
-		Stretch:   getOrDefault(spec.Stretch, 1),
+		Stretch:   yamlfile.GetOrDefault(spec.Stretch, 1),
 	}
 	s.Topology.Carriers = append(s.Topology.Carriers, carrier)
 	return cmp.Or(

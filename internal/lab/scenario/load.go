@@ -31,7 +31,7 @@ type Options struct {
 // Load expands the scenario file at nameOrPath or, if there is no such file, the built-in scenario of that name.
 func Load(nameOrPath string, options Options) (*Scenario, error) {
 	if nameOrPath == RandomName {
-		data, err := encodeFile(generateFile(getOrDefault(options.Seed, defaultSeed)))
+		data, err := encodeFile(generateFile(yamlfile.GetOrDefault(options.Seed, defaultSeed)))
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +110,7 @@ func expandDocument(top document, options Options) (*Scenario, error) {
 		return nil, err
 	}
 	file.Extends = ""
-	file.Seed = getOrDefault(options.Seed, file.Seed)
+	file.Seed = yamlfile.GetOrDefault(options.Seed, file.Seed)
 	if file.Name == "" {
 		file.Name = strings.TrimSuffix(filepath.Base(top.path), filepath.Ext(top.path))
 	}

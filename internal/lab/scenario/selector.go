@@ -97,7 +97,7 @@ func (s *Scenario) checkSelector(selector *siteSelector) error {
 		s.names.regions.checkOptionalName("region", selector.Region),
 		regionsError,
 		s.names.profiles.checkOptionalName("profile", selector.Profile),
-		checkRange("count", getOrDefault(selector.Count, 0), 0, math.MaxInt32),
+		checkRange("count", yamlfile.GetOrDefault(selector.Count, 0), 0, math.MaxInt32),
 	)
 }
 
@@ -121,7 +121,7 @@ func (s *Scenario) matchesRole(expectedRole role, site *Site) bool {
 
 // drawSample applies a selector's fraction or count to candidates and keeps their order.
 func drawSample[T mesh.SiteID | UplinkID](selector *siteSelector, candidates []T, random *rand.Rand) []T {
-	sampleSize := getOrDefault(selector.Count, len(candidates))
+	sampleSize := yamlfile.GetOrDefault(selector.Count, len(candidates))
 	if selector.Fraction != nil {
 		sampleSize = roundShare(len(candidates), selector.Fraction.Fraction())
 	}

@@ -46,7 +46,7 @@ func (s *Scenario) addSites() error {
 }
 
 func (s *Scenario) resolveProfile(spec *profileSpec) (profile, error) {
-	resolved := profile{name: spec.Name, weight: getOrDefault(spec.Weight, 1)}
+	resolved := profile{name: spec.Name, weight: yamlfile.GetOrDefault(spec.Weight, 1)}
 	uplinksError := addEach("uplinks", spec.Uplinks, func(uplink *uplinkSpec) error {
 		carrier, err := s.names.carriers.findIndex("carrier", uplink.Carrier)
 		if err != nil {

@@ -44,16 +44,16 @@ func checkTrafficSpec(spec *trafficSpec) error {
 	if spec.From.Role == roleLeader {
 		return yamlfile.Errorf("from.role", "the leader is resolved when an event fires, so traffic cannot select it")
 	}
-	start := getOrDefault(spec.Start, 0)
+	start := yamlfile.GetOrDefault(spec.Start, 0)
 	return cmp.Or(
 		checkPresent("flows_per_second", spec.FlowsPerSecond != nil),
-		checkRange("flows_per_second", getOrDefault(spec.FlowsPerSecond, 0), 0, maxFlowCount),
+		checkRange("flows_per_second", yamlfile.GetOrDefault(spec.FlowsPerSecond, 0), 0, maxFlowCount),
 		checkRange("source_zipf", spec.SourceZipf, 0, maxZipfExponent),
 		checkRange("flow_duration", spec.FlowDuration, minDuration, maxDuration),
 		checkPresent("flow_rate", spec.FlowRate != nil),
-		checkRange("flow_rate", getOrDefault(spec.FlowRate, 0), 0, units.Tbit),
+		checkRange("flow_rate", yamlfile.GetOrDefault(spec.FlowRate, 0), 0, units.Tbit),
 		checkRange("start", start, 0, maxDuration),
-		checkRange("stop", getOrDefault(spec.Stop, start), start, maxDuration),
+		checkRange("stop", yamlfile.GetOrDefault(spec.Stop, start), start, maxDuration),
 	)
 }
 

@@ -72,14 +72,6 @@ func countTrue(conditions ...bool) int {
 	return count
 }
 
-// getOrDefault returns the value of an optional field.
-func getOrDefault[T cmp.Ordered](field *T, defaultValue T) T {
-	if field == nil {
-		return defaultValue
-	}
-	return *field
-}
-
 // nameIndex numbers the names of one kind of object in order of definition.
 // As in the inventory, letter case is ignored.
 type nameIndex struct {
