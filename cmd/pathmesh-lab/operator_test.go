@@ -183,7 +183,8 @@ func checkVouch(s operatorSession) {
 	s.expectResult("replica vouch", exitFailure, "not one of the five replicas")
 	s.injectFault("kill --sites name=dc-center")
 	s.injectFault("kill --sites names=dc-north,dc-south --reboot --for 1s")
-	s.waitForOutput("replica status", "(  recovering  .*){2}")
+	// A leader that has not yet stepped down refuses the edit with its own reason.
+	s.waitForOutput("replica status", "(  voter  .*){2}(  recovering  .*){2}")
 	s.expectResult("policy set payment priority=1", exitRefused, "vouch")
 	s.selectSite("dc-north").expectResult("replica vouch", exitSuccess, "vouched")
 	s.waitForVoters(4)

@@ -47,6 +47,8 @@ func Open(tb testing.TB, url string) *Page {
 		}
 	}()
 	tb.Cleanup(func() {
+		// A browser that is killed leaves its socket directory behind. If this fails, stopBrowser kills it.
+		_ = chromedp.Cancel(ctx)
 		closeTab()
 		<-done
 	})
@@ -85,7 +87,8 @@ func Evaluate[Result any](page *Page, expression string) Result {
 // WaitUntil returns once a JavaScript expression is truthy.
 func (p *Page) WaitUntil(expression string) {
 	p.tb.Helper()
-	runAction(p, "wait until "+expression, chromedp.Poll[bool]("Boolean("+expression+")", chromedp.WithPollingInterval(50*time.Millisecond)))
+	runAction(p, "wait until "+expression, chromedp.Poll[bool]("Boolean("+expression+")",
+		chromedp.WithPollingInterval(50*time.Millisecond), chromedp.WithPollingTimeout(pageTimeout)))
 }
 
 // ListTexts returns the rendered text of every element that matches a CSS selector.
