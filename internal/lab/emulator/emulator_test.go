@@ -238,11 +238,12 @@ func BenchmarkForwardPacket(b *testing.B) {
 	b.ReportMetric(float64(busyTime)/float64(shard.statistics.PacketCount), "ns/packet")
 }
 
-func TestKernelDistributesSendersOverAllShards(t *testing.T) {
-	const senderCount = 200
-	e := newEmulator(t, underlaytest.NewScenario(t, senderCount), Ports{}, 4, east)
-	for site := range mesh.SiteID(senderCount) {
-		bindUplink(t, e, site+1, underlaytest.MPLS).sendText("probe", e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: east}))
+func TestPacketsOfOneHubReachAllShards(t *testing.T) {
+	const peerCount = 200
+	e := newEmulator(t, underlaytest.NewScenario(t, peerCount), Ports{}, 4, east)
+	hub := bindUplink(t, e, east, underlaytest.MPLS)
+	for site := range mesh.SiteID(peerCount) {
+		hub.sendText("probe", e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: site + 1}))
 	}
 	for index, shard := range e.shards {
 		if messages, err := shard.readers[0].ReadQueued(); err != nil || len(messages) < 10 {

@@ -2,6 +2,9 @@ package emulator
 
 import (
 	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/udp"
 )
@@ -47,6 +50,11 @@ func Listen(ports Ports, shardCount int) (_ *Sockets, err error) {
 			}
 		}
 	}
+	for _, socket := range sockets.shards[0] {
+		if err := distributeByTunnel(socket, shardCount); err != nil {
+			return nil, err
+		}
+	}
 	return sockets, nil
 }
 
@@ -67,4 +75,30 @@ func (s *Sockets) Close() {
 	for _, socket := range s.all {
 		_ = socket.Close() // closing a UDP socket cannot lose data
 	}
+}
+
+// distributeByTunnel makes the kernel select a port's socket by both addresses of a packet.
+// By default it hashes only the source on a wildcard socket, so one shard would get all of a hub's packets.
+func distributeByTunnel(socket *udp.Socket, shardCount int) error {
+	if shardCount == 1 {
+		return nil
+	}
+	const (
+		ipHeaderOffset = 0xfff00000 // SKF_NET_OFF
+		hashMultiplier = 0x9e3779b1
+	)
+	instructions := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ipHeaderOffset + 12},
+		{Code: unix.BPF_MISC | unix.BPF_TAX},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ipHeaderOffset + 16},
+		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_X},
+		{Code: unix.BPF_ALU | unix.BPF_MUL | unix.BPF_K, K: hashMultiplier},
+		{Code: unix.BPF_ALU | unix.BPF_RSH | unix.BPF_K, K: 16},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(shardCount)},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
+	return socket.Control(func(descriptor int) error {
+		return os.NewSyscallError("set SO_ATTACH_REUSEPORT_CBPF", unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program))
+	})
 }

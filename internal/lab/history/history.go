@@ -46,7 +46,7 @@ type Run struct {
 	HostCount int    `json:"host_count"`
 	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
-	// StartupTime is the time from the launch of the first gateway to run time 0.
+	// StartupTime is the time from the launch of the first gateway until all were ready.
 	StartupTime time.Duration `json:"startup_ns"`
 	// RampPeriod is the longest Scenario.RampPeriod of any host.
 	RampPeriod time.Duration `json:"ramp_ns,omitzero"`

@@ -128,7 +128,10 @@ func (g *Group) Join(handler Handler) error {
 		return fmt.Errorf("listen for the other hosts: %w", err)
 	}
 	g.workers.Go(func() { g.acceptConnections(listener) })
-	if !g.IsRoot() {
+	if g.IsRoot() {
+		// Every host connects to the root now. One that later starts the next run must wait for that run's root.
+		defer listener.Close()
+	} else {
 		root := g.peers[rootIndex]
 		context.AfterFunc(root.ctx, func() { g.cancel(g.describeLoss(root)) })
 		g.workers.Go(g.probeClock)

@@ -169,3 +169,22 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestHostMayStartTheNextRunBeforeTheRoot(t *testing.T) {
+	groups := newGroups(t, 2, Options{})
+	joinGroups(t, groups, nil)
+	runOnEach(groups, func(previous *Group) {
+		if previous.IsRoot() {
+			time.Sleep(2 * dialRetryInterval)
+		}
+		previous.Close()
+		next, err := NewGroup(t.Context(), previous.options)
+		if err == nil {
+			t.Cleanup(next.Close)
+			err = next.Join(nil)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -19,6 +19,9 @@ func (g *Group) acceptConnections(listener *net.TCPListener) {
 	context.AfterFunc(g.ctx, func() { _ = listener.Close() })
 	for {
 		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		if err != nil {
 			g.cancel(fmt.Errorf("accept a connection from another host: %w", err))
 			return

@@ -21,8 +21,10 @@ const (
 	// version. It then starts anyway: a topology may contain unreachable sites.
 	versionTimeout = 45 * time.Second
 	// startDelay is the time from the last gateway's readiness to run time 0, in which all hosts learn of it.
-	startDelay   = 200 * time.Millisecond
-	pollInterval = 10 * time.Millisecond
+	startDelay = 200 * time.Millisecond
+
+	maxSettleRounds = 15
+	pollInterval    = 10 * time.Millisecond
 )
 
 // startGateways starts the named sites first, and only as many processes at a time as can boot in parallel.
@@ -48,13 +50,27 @@ func (c *Cluster) startGateways() error {
 	if err := c.waitForVersions(); err != nil {
 		return err
 	}
-	if _, err := c.group.ReduceMax(0); err != nil {
-		return err
-	}
-	// The first barrier may have waited long for a lost host, so the origin takes a second one.
-	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
-	c.origin, c.startupTime = time.Duration(origin), time.Duration(origin)-launchTime
+	_, err := c.group.ReduceMax(0)
+	c.startupTime = c.group.Now() - launchTime
 	return err
+}
+
+// waitForEmulators waits until every host has caught up with the cold start, or for at most maxSettleRounds seconds.
+func (c *Cluster) waitForEmulators() error {
+	for range maxSettleRounds {
+		packets, err := c.emulator.DrainStatistics()
+		if err != nil {
+			return err
+		}
+		reasonCount, err := c.group.ReduceMax(int64(len((&Health{Packets: packets}).ListInvalidReasons())))
+		if err != nil || reasonCount == 0 {
+			return err
+		}
+		if err := sleep(c.ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) logStartupProgress(ctx context.Context) {
@@ -113,6 +129,11 @@ func (s *site) waitUntil(deadline time.Duration, condition func() bool) (bool, e
 
 func (c *Cluster) startPlayback() error {
 	c.options.Logf("all %d gateways were ready after %.1f s", len(c.scenario.Topology.Sites), c.startupTime.Seconds())
+	origin, err := c.group.ReduceMax(int64(c.group.Now() + startDelay))
+	if err != nil {
+		return err
+	}
+	c.origin = time.Duration(origin)
 	if err := sleep(c.ctx, -c.Now()); err != nil {
 		return err
 	}
