@@ -16,8 +16,6 @@ import (
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
-func init() { registerCommands(newEditCommand) }
-
 func newEditCommand(options *globalOptions) *cobra.Command {
 	status := &cobra.Command{
 		Use:   "status ID",

@@ -11,8 +11,6 @@ import (
 
 const eventTimeLayout = "2006-01-02 15:04:05.000"
 
-func init() { registerCommands(newEventsCommand) }
-
 func newEventsCommand(options *globalOptions) *cobra.Command {
 	var follow bool
 	command := &cobra.Command{

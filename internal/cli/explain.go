@@ -12,8 +12,6 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 )
 
-func init() { registerCommands(newExplainCommand) }
-
 func newExplainCommand(options *globalOptions) *cobra.Command {
 	var flags flowFlags
 	command := &cobra.Command{

@@ -14,8 +14,6 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-func init() { registerCommands(newFlowCommand, newFlowsCommand) }
-
 func newFlowCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("flow", "Open, update, close and watch flows", groupOperate,
 		newFlowOpenCommand(options), newFlowRateCommand(options), newFlowCloseCommand(options), newFlowWatchCommand(options))

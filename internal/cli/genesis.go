@@ -14,8 +14,6 @@ import (
 	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
-func init() { registerCommands(newInitCommand, newExportGenesisCommand) }
-
 func newInitCommand(options *globalOptions) *cobra.Command {
 	var inputs genesisInputs
 	command := newGenesisCommand(options, inputs.buildGenesis)

@@ -9,10 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-func init() {
-	registerCommands(newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand)
-}
-
 func newSiteCommands(options *globalOptions) entryCommands[config.SiteSpec] {
 	return entryCommands[config.SiteSpec]{
 		options: options, kind: config.KindSite,

@@ -6,8 +6,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-func init() { registerCommands(newKeygenCommand, newPubkeyCommand) }
-
 func newKeygenCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "keygen FILE",

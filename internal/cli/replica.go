@@ -9,8 +9,6 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 )
 
-func init() { registerCommands(newReplicaCommand) }
-
 func newReplicaCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("replica", "Inspect and repair the five replicas that commit edits", groupConfigure,
 		newReplicationStatusCommand(options), newReplicaReplaceCommand(options), newReplicaVouchCommand(options), newReplicaRestoreCommand(options))

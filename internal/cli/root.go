@@ -1,5 +1,4 @@
-// Package cli implements the pathmesh command. Each command group has its own
-// file and adds itself to the root command with registerCommands.
+// Package cli implements the pathmesh command. Each command group has its own file.
 package cli
 
 import (
@@ -15,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/settings"
 )
@@ -35,14 +35,8 @@ type globalOptions struct {
 	jsonOutput bool
 }
 
-type commandConstructor func(options *globalOptions) *cobra.Command
-
-var commandConstructors []commandConstructor
-
-// registerCommands adds top-level commands. It may be called only from an init function.
-func registerCommands(constructors ...commandConstructor) {
-	commandConstructors = append(commandConstructors, constructors...)
-}
+// newClient returns a client of the gateway that --socket selects.
+func (o *globalOptions) newClient() *client.Client { return client.New(o.socketPath) }
 
 // exitError makes the process exit with code instead of 1.
 type exitError struct {
@@ -110,7 +104,12 @@ func newRootCommand() *cobra.Command {
 	defaultSocket := cmp.Or(os.Getenv(socketVariable), settings.GetAPISocket(settings.DefaultRuntimeDirectory))
 	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket, "`path` of the gateway's API socket; overrides $"+socketVariable)
 	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
-	for _, newCommand := range commandConstructors {
+	for _, newCommand := range []func(*globalOptions) *cobra.Command{
+		newKeygenCommand, newPubkeyCommand, newInitCommand, newExportGenesisCommand, newRunCommand,
+		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
+		newFlowCommand, newUplinkCommand,
+		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
+	} {
 		root.AddCommand(newCommand(options))
 	}
 	return root

@@ -11,8 +11,6 @@ import (
 	"pathmesh.example/pathmesh/internal/settings"
 )
 
-func init() { registerCommands(newRunCommand) }
-
 func newRunCommand(*globalOptions) *cobra.Command {
 	var settingsPath string
 	command := &cobra.Command{

@@ -16,8 +16,6 @@ import (
 
 const statusPollInterval = 250 * time.Millisecond
 
-func init() { registerCommands(newStatusCommand) }
-
 func newStatusCommand(options *globalOptions) *cobra.Command {
 	var waitTimeout time.Duration
 	command := &cobra.Command{

@@ -12,8 +12,6 @@ import (
 	"pathmesh.example/pathmesh/client"
 )
 
-func init() { registerCommands(newUplinkCommand) }
-
 func newUplinkCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("uplink", "Drain an uplink for maintenance, or return it to service", groupOperate,
 		newDrainCommand(options), newUndrainCommand(options))

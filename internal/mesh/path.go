@@ -44,6 +44,14 @@ func (p Path) SecondLeg() Path {
 	return Path{Site: p.Site, Local: p.RelayOut, Remote: p.Remote}
 }
 
+// JoinLegs returns the relayed path whose FirstLeg and SecondLeg are the given tunnels.
+func JoinLegs(firstLeg, secondLeg Path) Path {
+	return Path{
+		Site: secondLeg.Site, Relay: firstLeg.Site,
+		Local: firstLeg.Local, RelayIn: firstLeg.Remote, RelayOut: secondLeg.Local, Remote: secondLeg.Remote,
+	}
+}
+
 // Destination is the target of a flow. Exactly one field is non-zero.
 type Destination struct {
 	Site    SiteID    `json:"site,omitempty"`

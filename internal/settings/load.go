@@ -161,6 +161,14 @@ func (s *Settings) setForwarder(forwarder Forwarder) error {
 	return yamlfile.PrefixPath("forwarder.device", validateInterfaceName(forwarder.Device))
 }
 
+// CheckTickInterval returns an error unless a gateway supports interval as its tick.
+func CheckTickInterval(interval time.Duration) error {
+	if interval < minTickInterval || interval > maxTickInterval {
+		return fmt.Errorf("%v is out of range, expected %v to %v", interval, minTickInterval, maxTickInterval)
+	}
+	return nil
+}
+
 func parseListenAddress(text string) (netip.AddrPort, error) {
 	address, err := netip.ParseAddrPort(text)
 	if err != nil || address.Addr().Zone() != "" {
