@@ -21,6 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/liveview"
 	"pathmesh.example/pathmesh/internal/lab/runner"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
 // interactiveDuration replaces the duration of a scenario that runs until it is interrupted.
@@ -61,6 +62,12 @@ Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and
 		defer viewListener.Close()
 		options := flags.buildOptions()
 		options.Interactive = true
+		site := &s.Topology.Sites[len(s.Topology.Sites)-1]
+		pageAddress, err := findFreeAddress(underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID}))
+		if err != nil {
+			return err
+		}
+		options.Gateways.HTTPAddresses = map[string]string{site.Name: pageAddress.String()}
 		cluster, err := runner.Start(command.Context(), s, options)
 		if err != nil {
 			return err
@@ -70,7 +77,7 @@ Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and
 		if err != nil {
 			return err
 		}
-		options.Logf("%s", formatInstructions(s, cluster.Launcher(), viewListener.Addr()))
+		options.Logf("%s", formatInstructions(s.Topology, site, cluster.Launcher(), viewListener.Addr(), pageAddress))
 		if err := serveCluster(cluster, controlListener, viewListener, viewAddress.Addr()); command.Context().Err() == nil {
 			return err
 		}
@@ -100,15 +107,23 @@ func serveCluster(cluster *runner.Cluster, controlListener, viewListener net.Lis
 	return err
 }
 
-func formatInstructions(s *scenario.Scenario, files *launcher.Launcher, viewAddress net.Addr) string {
-	topology := s.Topology
-	site := topology.Sites[len(topology.Sites)-1]
+// findFreeAddress returns a TCP endpoint on address that is not in use.
+func findFreeAddress(address netip.Addr) (net.Addr, error) {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(address, 0).String())
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr(), listener.Close()
+}
+
+func formatInstructions(topology *scenario.Topology, site *scenario.Site, files *launcher.Launcher, viewAddress, pageAddress net.Addr) string {
 	faultCommand := quoteForShell(os.Args[0]) + " fault"
 	if files.Directory() != getDefaultLabDirectory() {
 		faultCommand += " --directory " + quoteForShell(files.Directory())
 	}
 	return fmt.Sprintf(`
 Live view: http://%[1]s/
+Page and metrics of gateway %[8]s: http://%[9]s/
 
 In another terminal, query a gateway and edit a policy through it:
   export PATHMESH_SOCKET=%[2]s
@@ -123,7 +138,8 @@ Fail a trunk, then heal it:
 
 Press Ctrl-C to stop all gateways.
 `, viewAddress, quoteForShell(files.GetAPISocket(site.Name)), quoteForShell(files.OperatorKeyFile()), quoteForShell(files.Binary()),
-		faultCommand, quoteForShell(topology.Regions[site.Region].Name), quoteForShell(topology.Carriers[site.Uplinks[0].Carrier].Name))
+		faultCommand, quoteForShell(topology.Regions[site.Region].Name), quoteForShell(topology.Carriers[site.Uplinks[0].Carrier].Name),
+		site.Name, pageAddress)
 }
 
 var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)

@@ -73,8 +73,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	file := settingsFile{
 		KeyFile: keyFileName, GenesisFile: filepath.Join(l.Directory(), genesisFileName),
-		DataDirectory: dataDirectoryName, RuntimeDirectory: runtimeDirectoryName, HTTPListen: "off",
-		Strategy: l.options.Strategy, TickInterval: units.Duration(l.options.TickInterval), LogLevel: l.options.LogLevel,
+		DataDirectory: dataDirectoryName, RuntimeDirectory: runtimeDirectoryName,
+		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
+		Strategy:   l.options.Strategy, TickInterval: units.Duration(l.options.TickInterval), LogLevel: l.options.LogLevel,
 	}
 	for index, uplink := range site.Uplinks {
 		address := underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})

@@ -35,6 +35,8 @@ type Options struct {
 	Strategy     string
 	TickInterval time.Duration
 	LogLevel     string
+	// HTTPAddresses enables the web page and metrics of some gateways, by site name.
+	HTTPAddresses map[string]string
 }
 
 // Launcher owns the gateway processes of one host.
