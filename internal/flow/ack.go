@@ -33,6 +33,9 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	t.sendTime = min(t.sendTime, peer.flushTime) // The window may have opened.
 	if !ack.IsHandingBack {
 		t.completeHandBack(now, peer)
+	} else if peer.isAwaitingHandBack(now) {
+		peer.needsKeepalive = true // Only a later acknowledgement can end the wait.
+		t.scheduleFlush(peer, now.Add(minRoutineInterval))
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	stateUnbound // was inbound
 )
 
-type flowFlags uint16
+type flowFlags uint8
 
 const (
 	flagProvisional    flowFlags = 1 << iota
@@ -59,6 +59,7 @@ type Flow struct {
 	slot         int32  // index in Table.slots
 	setIndex     int32  // index in Group.flows or peer.inbound
 	flags        flowFlags
+	siteEpoch    uint8 // the number of moves to another site, modulo 256
 	state        flowState
 	reason       mesh.Reason
 }
@@ -72,8 +73,8 @@ func (f *Flow) Rate() units.Rate { return f.rate }
 // OpenTime returns when the flow entered the local table.
 func (f *Flow) OpenTime() mesh.Time { return f.openTime }
 
-// DwellEnd returns the earliest time of a move without a path failure. It is 0
-// before the first move, and mesh.Never while the last move is unacknowledged.
+// DwellEnd returns the earliest time of a move without a path failure. It is 0 before
+// the first move or restoration, and mesh.Never while the last move is unacknowledged.
 func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }
 
 // Group returns the flow's group, or nil if the flow is pending, closed or inbound.

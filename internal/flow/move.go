@@ -133,6 +133,7 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 			t.enqueueCloseOfID(now, previousPeer, flow.id)
 		}
 		flow.flags = 0
+		flow.siteEpoch++
 	}
 	t.leaveGroup(now, flow)
 	flow.setDecision(decision)

@@ -62,6 +62,7 @@ type testSite struct {
 	registeredGroups map[*Group]bool
 	events           []Event
 	isPaused         bool
+	changeTimes      map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
 }
 
 func newTestConfig(tb testing.TB, siteCount int) *config.Config {
@@ -76,7 +77,7 @@ func newTestNetwork(tb testing.TB, seed uint64) (network *testNetwork, site1, si
 }
 
 func (n *testNetwork) addSite(id mesh.SiteID) *testSite {
-	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA}
+	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA, changeTimes: make(map[ID]mesh.Time)}
 	site.createTable(n.now.Add(-time.Minute))
 	n.sites = append(n.sites, site)
 	return site

@@ -120,15 +120,14 @@ func (s *testSite) openRandomFlow() {
 
 // checkDwellTime checks the intervals between the path changes of owned flows and of inbound bindings.
 func (s *testSite) checkDwellTime() {
-	changeTimes := make(map[ID]mesh.Time)
 	for _, event := range s.events {
 		if event.Kind != EventMoved && event.Kind != EventRebound {
 			continue
 		}
-		if interval := event.Time.Sub(changeTimes[event.ID]); interval < mesh.MinDwellTime && event.Decision.Reason != mesh.ReasonPathFailed {
+		if interval := event.Time.Sub(s.changeTimes[event.ID]); interval < mesh.MinDwellTime && event.Decision.Reason != mesh.ReasonPathFailed {
 			s.network.tb.Fatalf("site %d: event %+v follows the previous path change after %v", s.id, event, interval)
 		}
-		changeTimes[event.ID] = event.Time
+		s.changeTimes[event.ID] = event.Time
 	}
 }
 
@@ -144,7 +143,7 @@ func (n *testNetwork) checkAllStateIsReleased() {
 	for _, site := range n.sites {
 		sizes := [...]int{
 			len(site.listFlows()), len(site.owned), len(site.tuples.chains), len(site.groups), len(site.peers),
-			len(site.peerBySite), len(site.activePeers), len(site.pendingQueueByKey), len(site.restoredIDs),
+			len(site.peerBySite), len(site.activePeers), len(site.pendingQueueByKey), len(site.restoredIDs), len(site.serviceHandBacks),
 		}
 		expectEqual(n.tb, "size of each collection", sizes, [len(sizes)]int{})
 	}

@@ -76,7 +76,9 @@ func (t *Table) handleUpdate(now mesh.Time, peer *peer, header wire.FlowUpdate, 
 		case wire.FlowClose:
 			t.applyClose(now, peer, ID(record.ID), header.Sequence)
 		case wire.FlowHandBack:
-			t.restoreFlow(now, peer, record)
+			if !t.collectServiceHandBack(now, peer, record) {
+				t.restoreFlow(now, peer, record)
+			}
 		}
 	}
 	peer.receiveFloor = peer.tombstones.prune(peer.receiveFloor)
@@ -100,16 +102,13 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	}
 
 	peer.stopHandBack(flow)
-	flow.sequence, flow.expirySecond = sequence, 0
+	flow.sequence, flow.expirySecond, flow.siteEpoch = sequence, 0, record.Decision.SiteEpoch
 	flow.policy, flow.service, flow.rate = policy.ID(record.Policy), record.Service, decodeRate(record)
 	decision := decodeDecision(now, peer, record)
 	hasChanged := decision.Path != flow.path || decision.Version != flow.version
 	if hasChanged || decision.Reason != flow.reason {
 		event.PreviousPath = flow.path
 		flow.setDecision(&decision)
-		if record.Decision.HasMoved {
-			flow.dwellEnd = now.Add(dwellTime)
-		}
 	}
 	t.uplinks[flow.path.Local].add(flow)
 

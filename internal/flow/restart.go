@@ -44,19 +44,23 @@ func (t *Table) awaitHandBack(now mesh.Time, destination mesh.Destination) bool 
 	if destination.Service != 0 {
 		sites = t.config.Service(destination.Service).Sites
 	}
-	mustWait := false
+	mustWait := t.findServiceHandBack(destination.Service) != nil
 	for _, site := range sites {
 		if site == t.site {
 			continue
 		}
 		peer := t.getPeer(now, site)
 		if peer.handBackDeadline == 0 {
-			peer.handBackDeadline = now.Add(handBackTimeout)
-			t.enqueueKeepalive(now, peer, mesh.Urgent)
+			t.requestHandBack(now, peer)
 		}
 		mustWait = mustWait || peer.isAwaitingHandBack(now)
 	}
 	return mustWait
+}
+
+func (t *Table) requestHandBack(now mesh.Time, peer *peer) {
+	peer.handBackDeadline = now.Add(handBackTimeout)
+	t.enqueueKeepalive(now, peer, mesh.Urgent)
 }
 
 func (p *peer) isAwaitingHandBack(now mesh.Time) bool { return now < p.handBackDeadline }
@@ -66,28 +70,25 @@ func (t *Table) completeHandBack(now mesh.Time, peer *peer) {
 	if peer.isAwaitingHandBack(now) {
 		t.hasPendingBacklog, t.deadline = true, now
 	}
-	peer.handBackDeadline = now
+	peer.handBackDeadline, peer.hasHandedBack = now, true
 }
 
-// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding.
+// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding. It
+// starts a full dwell time, because the flow may have made a move that peer never received.
 func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) {
 	id, decision, tuple := ID(record.ID), decodeDecision(now, peer, record), t.decodeTuple(peer, record)
-	var dwellEnd mesh.Time
-	if record.Decision.HasMoved {
-		dwellEnd = now.Add(min(record.RemainingDwell, dwellTime))
-	}
 	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
 	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
-		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
+		t.continueAsReopenedFlow(now, reopened, decision)
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}
 	flow := &Flow{
 		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
-		openTime: now, dwellEnd: dwellEnd, flags: flagPeerMayKnow,
+		openTime: now, dwellEnd: now.Add(dwellTime), siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
 	}
 	flow.limitLifetime(now.Add(OrphanTimeout))
 	t.addPendingFlow(flow, tuple)
@@ -110,14 +111,11 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 }
 
 // continueAsReopenedFlow transfers a handed-back decision to the flow that a client has opened with the same tuple.
-func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision, dwellEnd mesh.Time) {
-	switch {
-	case flow.state == statePending:
-		flow.dwellEnd = dwellEnd
+func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision) {
+	if flow.state == statePending {
+		flow.dwellEnd = now.Add(dwellTime)
 		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
-	case flow.path == decision.Path:
-		flow.setDwellEnd(max(flow.dwellEnd, dwellEnd))
-	default: // Its placement was a path change.
+	} else {
 		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
 	}
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *testSite) restartAfterMove(remote *testSite) Info {
 	return info
 }
 
-func TestRestartedOwnerRecoversFlowAndDwellTime(t *testing.T) {
+func TestRestartedOwnerRecoversFlow(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	expected := owner.restartAfterMove(remote)
 	expected.Decision.Time = network.now.Add(oneWayDelay)
@@ -44,8 +45,7 @@ func TestRestartedOwnerRecoversFlowAndDwellTime(t *testing.T) {
 	expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).Info, expected)
 	expectEqual(t, "events at the remote site", len(remote.events), 1)
 	expectEqual(t, "move 30s after the last", owner.moveID(expected.ID, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
-	network.runFor(time.Second)
-	expectEqual(t, "move 31s after the last", owner.moveID(expected.ID, newPath(remote.id, 2), mesh.ReasonSLABreach), true)
+	expectEqual(t, "failover", owner.moveID(expected.ID, newPath(remote.id, 2), mesh.ReasonPathFailed), true)
 
 	network.runFor(OrphanTimeout)
 	expectEqual(t, "close cause of the unclaimed flow", owner.getOnlyEvent(EventClosed).Cause, CauseExpired)
@@ -87,5 +87,74 @@ func TestRetransmittedHandBackDoesNotRestoreClosedFlow(t *testing.T) {
 	network.heal()
 	network.runFor(symmetryTimeout)
 	expectEqual(t, "owned count", owner.OwnedCount(), 0)
+	network.checkSymmetry()
+}
+
+func TestRestoredFlowKeepsTheDwellTimeOfAnUndeliveredMove(t *testing.T) {
+	for name, isReopened := range map[string]bool{"restored by ID": false, "reopened by tuple": true} {
+		t.Run(name, func(t *testing.T) {
+			network, owner, remote, _ := newTestNetwork(t, 1)
+			id := owner.openFlow(owner.newTupleRequest(remote, 1)).ID
+			network.runFor(time.Second)
+			network.partition()
+			owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+			network.runFor(time.Second)
+			network.heal()
+			owner.restart(true)
+			if isReopened {
+				id = owner.openFlow(owner.newTupleRequest(remote, 1)).ID
+			}
+			network.runFor(mesh.MinDwellTime)
+			expectEqual(t, "move 30s after the restart", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
+			network.runFor(200 * time.Millisecond)
+			expectEqual(t, "move 30.2s after the restart", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), true)
+		})
+	}
+}
+
+// restartAfterServiceFailover opens a flow to testService, moves it from previous to
+// current while previous receives nothing, and restarts the owner. Both sites then have a binding.
+func (s *testSite) restartAfterServiceFailover(previous, current *testSite) Request {
+	request := s.newTupleRequest(previous, 1)
+	request.Destination, request.Tuple.Destination = mesh.Destination{Service: testService}, netip.MustParseAddrPort("192.0.2.1:443")
+	id := s.openFlow(request).ID
+	s.network.runFor(time.Second)
+	s.network.dropMessages(func(message testMessage) bool { return message.path.Site == previous.id })
+	s.moveID(id, newPath(current.id, 1), mesh.ReasonPathFailed)
+	s.network.runFor(time.Second)
+	s.network.heal()
+	s.restart(true)
+	return request
+}
+
+func TestServiceFlowIsRestoredAtItsLastSite(t *testing.T) {
+	for name, expectedKind := range map[string]EventKind{"restored by ID": EventRestored, "reopened by tuple": EventDecided} {
+		t.Run(name, func(t *testing.T) {
+			for lateSiteIndex := range 2 {
+				network, previous, current, owner := newTestNetwork(t, 1)
+				request := owner.restartAfterServiceFailover(previous, current)
+				if expectedKind == EventDecided {
+					owner.openFlow(request)
+				}
+				network.sites[lateSiteIndex].isPaused = true
+				network.runFor(300 * time.Millisecond)
+				network.sites[lateSiteIndex].isPaused = false
+				network.runFor(3 * tickInterval)
+				expectEqual(t, "path", owner.getOnlyEvent(expectedKind).Decision.Path, newPath(current.id, 1))
+				network.runFor(symmetryTimeout)
+				network.checkSymmetry()
+			}
+		})
+	}
+}
+
+func TestServiceFlowIsRestoredWithoutASilentSite(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	owner.restartAfterServiceFailover(previous, current)
+	previous.isPaused = true
+	network.runFor(handBackTimeout + tickInterval)
+	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, newPath(current.id, 1))
+	previous.isPaused = false
+	network.runFor(symmetryTimeout)
 	network.checkSymmetry()
 }

@@ -211,7 +211,7 @@ func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
 		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate),
 		Decision: wire.FlowDecision{
 			Path: flow.path, Reason: flow.reason, Version: flow.version,
-			Provisional: flow.hasFlag(flagProvisional), HasMoved: flow.dwellEnd != 0,
+			Provisional: flow.hasFlag(flagProvisional), SiteEpoch: flow.siteEpoch,
 		},
 	}
 	record.Decision.Path.Site = 0
@@ -222,7 +222,7 @@ func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
 		record.Kind = wire.FlowClose
 	}
 	if flow.state == stateInbound {
-		record.Kind, record.RemainingDwell = wire.FlowHandBack, max(flow.dwellEnd.Sub(now), 0)
+		record.Kind = wire.FlowHandBack
 	} else if flow.sequence == sequenceUnsent {
 		flow.sequence = sequence
 		flow.flags |= flagPeerMayKnow

@@ -104,8 +104,9 @@ type Table struct {
 	sendTime     mesh.Time // no active peer has work before this time
 	lastSequence uint64    // shared by all peers, so that a peer's state can be deleted and recreated
 
-	restoredIDs map[ID]struct{} // released bindingTimeout after restoreTime
-	restoreTime mesh.Time
+	restoredIDs      map[ID]struct{} // released bindingTimeout after restoreTime
+	restoreTime      mesh.Time
+	serviceHandBacks []*serviceHandBack
 
 	clients         map[ClientID]bool
 	lastClient      ClientID
@@ -158,6 +159,7 @@ func (t *Table) Advance(now mesh.Time) {
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
 	}
+	hasRestoreBacklog := len(t.serviceHandBacks) > 0 && t.restoreServiceFlows(now)
 	if t.hasPendingBacklog {
 		t.RetryPending(now)
 	}
@@ -166,7 +168,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.servicePeers(now)
 	}
 	t.deadline = mesh.Never
-	if t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 || t.sendTime <= now {
+	if hasRestoreBacklog || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 || t.sendTime <= now {
 		t.deadline = now
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -47,23 +46,21 @@ const (
 // FlowRecord is the state of one flow, as the sender sees it.
 //
 //	kind and field mask (1) | ID - previous ID (signed)
-//	decision: relay | four uplink indexes (1) | reason and flags (1) | version
+//	decision: relay | four uplink indexes (1) | reason and flags (1) | version | site epoch (1), unless it is 0
 //	class:    policy | service
 //	rate
 //	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
-//	remaining dwell time in milliseconds, in a FlowHandBack only
 //
 // A decision, class or rate that the mask omits equals that of the previous record.
 // The first record's ID is relative to the boot nonce shifted left by 32 bits.
 type FlowRecord struct {
-	Kind           FlowRecordKind
-	ID             uint64
-	Decision       FlowDecision
-	Policy         uint32
-	Service        mesh.ServiceID
-	Rate           uint64    // bit/s
-	Tuple          FlowTuple // zero if the flow has none, or the receiver has acknowledged it
-	RemainingDwell time.Duration
+	Kind     FlowRecordKind
+	ID       uint64
+	Decision FlowDecision
+	Policy   uint32
+	Service  mesh.ServiceID
+	Rate     uint64    // bit/s
+	Tuple    FlowTuple // zero if the flow has none, or the receiver has acknowledged it
 }
 
 // FlowDecision is the part of a FlowRecord that a move changes.
@@ -72,7 +69,7 @@ type FlowDecision struct {
 	Path        mesh.Path // Site is 0: the remote site is the receiver
 	Reason      mesh.Reason
 	Provisional bool
-	HasMoved    bool
+	SiteEpoch   uint8 // the number of moves to another site, modulo 256
 }
 
 // FlowTuple is a 5-tuple without pointers. IPv4 addresses are IPv4-mapped.
@@ -92,7 +89,7 @@ const (
 
 	flowReasonMask    = 0x3f
 	flowIsProvisional = 0x40
-	flowHasMoved      = 0x80
+	flowHasSiteEpoch  = 0x80
 
 	ipv4MappedPrefixLength = 12
 )
@@ -139,10 +136,6 @@ func (w *FlowUpdateWriter) AppendRecord(record *FlowRecord) {
 	if record.Tuple != (FlowTuple{}) {
 		mask |= w.appendTuple(&record.Tuple)
 	}
-	if record.Kind == FlowHandBack {
-		milliseconds := (record.RemainingDwell + time.Millisecond - 1).Milliseconds()
-		w.message = binary.AppendUvarint(w.message, uint64(milliseconds))
-	}
 	w.message[maskOffset] = mask
 }
 
@@ -163,12 +156,16 @@ func appendFlowDecision(message []byte, decision FlowDecision) []byte {
 	if decision.Provisional {
 		reason |= flowIsProvisional
 	}
-	if decision.HasMoved {
-		reason |= flowHasMoved
+	if decision.SiteEpoch != 0 {
+		reason |= flowHasSiteEpoch
 	}
 	message = binary.AppendUvarint(message, uint64(path.Relay))
 	message = append(message, byte(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut), reason)
-	return binary.AppendUvarint(message, decision.Version)
+	message = binary.AppendUvarint(message, decision.Version)
+	if decision.SiteEpoch != 0 {
+		message = append(message, decision.SiteEpoch)
+	}
+	return message
 }
 
 // ParseFlowUpdate decodes an update message and appends its records to records.
@@ -211,22 +208,22 @@ func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
 	if mask&flowHasTuple != 0 {
 		record.Tuple = readFlowTuple(reader, mask&flowTupleIsIPv4 != 0)
 	}
-	if kind == FlowHandBack {
-		record.RemainingDwell = time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * time.Millisecond
-	}
 	return record
 }
 
 func readFlowDecision(reader *Reader) FlowDecision {
 	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
 	uplinks, reason := mesh.UplinkIndex(reader.ReadUint8()), reader.ReadUint8()
-	return FlowDecision{
+	decision := FlowDecision{
 		Path:        mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3},
 		Reason:      mesh.Reason(reason & flowReasonMask),
 		Provisional: reason&flowIsProvisional != 0,
-		HasMoved:    reason&flowHasMoved != 0,
 		Version:     reader.ReadUvarint(),
 	}
+	if reason&flowHasSiteEpoch != 0 {
+		decision.SiteEpoch = reader.ReadUint8()
+	}
+	return decision
 }
 
 func readFlowTuple(reader *Reader, isIPv4 bool) FlowTuple {

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -16,13 +15,13 @@ import (
 var testFlowHeader = FlowUpdate{AckUrgency: mesh.Urgent, BootNonce: 7, Sequence: 300, Floor: 298, Base: 1}
 
 func newTestFlowRecords() []FlowRecord {
-	decision := FlowDecision{Version: 9, Path: mesh.Path{Relay: 4, Local: 1, Remote: 2, RelayIn: 3}, Reason: mesh.ReasonDrain, HasMoved: true}
+	decision := FlowDecision{Version: 9, Path: mesh.Path{Relay: 4, Local: 1, Remote: 2, RelayIn: 3}, Reason: mesh.ReasonDrain, SiteEpoch: 3}
 	ipv4, ipv6 := netip.MustParseAddr("10.0.0.1").As16(), netip.MustParseAddr("fd00::1").As16()
 	return []FlowRecord{
 		{ID: 7<<32 + 5, Decision: decision, Policy: 2, Service: 1, Rate: 64000, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 6}},
 		{ID: 7<<32 + 3, Kind: FlowClose},
 		{ID: 7<<32 + 6, Decision: decision, Policy: 2, Service: 1, Rate: 64000},
-		{ID: 1, Kind: FlowHandBack, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}, RemainingDwell: time.Second},
+		{ID: 1, Kind: FlowHandBack, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
 	}
 }
 
@@ -49,8 +48,8 @@ func TestFlowUpdateRoundTrip(t *testing.T) {
 
 func TestFlowRecordSize(t *testing.T) {
 	largest := FlowRecord{
-		Kind: FlowHandBack, ID: 1 << 63, Policy: math.MaxUint32, Service: math.MaxUint32, Rate: math.MaxUint64, RemainingDwell: time.Minute,
-		Decision: FlowDecision{Version: math.MaxUint64, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
+		Kind: FlowHandBack, ID: 1 << 63, Policy: math.MaxUint32, Service: math.MaxUint32, Rate: math.MaxUint64,
+		Decision: FlowDecision{Version: math.MaxUint64, SiteEpoch: 1, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
 	}
 	if size := len(encodeFlowUpdate(testFlowHeader, largest)) - len(encodeFlowUpdate(testFlowHeader)); size > MaxFlowRecordSize {
 		t.Errorf("the largest record takes %d bytes, expected at most %d", size, MaxFlowRecordSize)

@@ -1,0 +1,96 @@
+package flow
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// serviceHandBack collects the hand-backs of one service's sites. A site that a flow has left keeps
+// its binding until the close arrives, so the first hand-back of a flow is not always the current one.
+type serviceHandBack struct {
+	service      mesh.ServiceID
+	awaitedPeers []*peer
+	deadline     mesh.Time   // the end of the wait for awaitedPeers
+	queue        []*handBack // in order of arrival
+	queuedByID   map[ID]*handBack
+}
+
+type handBack struct {
+	site   mesh.SiteID
+	record wire.FlowRecord
+}
+
+// collectServiceHandBack queues record for restoreServiceFlows. Of two sites' bindings of one flow,
+// it closes the one with the earlier site epoch. If it returns false, the caller must restore the flow.
+func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
+	id, service := ID(record.ID), t.config.Service(record.Service)
+	if _, isRestored := t.restoredIDs[id]; isRestored || service == nil || !slices.Contains(service.Sites, peer.site) {
+		return false
+	}
+	collection := t.findServiceHandBack(record.Service)
+	if collection == nil {
+		collection = t.startServiceHandBack(now, record.Service, service.Sites)
+	}
+	switch queued := collection.queuedByID[id]; {
+	case queued == nil && len(collection.queue) >= t.maxFlows/len(t.serviceHandBacks):
+		return false
+	case queued == nil:
+		queued = &handBack{peer.site, *record}
+		collection.queue, collection.queuedByID[id] = append(collection.queue, queued), queued
+	case queued.site == peer.site: // a retransmission
+	case int8(record.Decision.SiteEpoch-queued.record.Decision.SiteEpoch) > 0:
+		t.enqueueCloseOfID(now, t.getPeer(now, queued.site), id)
+		*queued = handBack{peer.site, *record}
+	default:
+		t.enqueueCloseOfID(now, peer, id)
+	}
+	return true
+}
+
+// findServiceHandBack returns nil if no hand-back of service is queued.
+func (t *Table) findServiceHandBack(service mesh.ServiceID) *serviceHandBack {
+	for _, collection := range t.serviceHandBacks {
+		if collection.service == service {
+			return collection
+		}
+	}
+	return nil
+}
+
+func (t *Table) startServiceHandBack(now mesh.Time, service mesh.ServiceID, sites []mesh.SiteID) *serviceHandBack {
+	collection := &serviceHandBack{service: service, deadline: now.Add(handBackTimeout), queuedByID: make(map[ID]*handBack)}
+	for _, site := range sites {
+		if site == t.site {
+			continue
+		}
+		if peer := t.getPeer(now, site); !peer.hasHandedBack {
+			t.requestHandBack(now, peer)
+			collection.awaitedPeers = append(collection.awaitedPeers, peer)
+		}
+	}
+	t.serviceHandBacks = append(t.serviceHandBacks, collection)
+	return collection
+}
+
+// restoreServiceFlows restores the queued flows of each service whose sites
+// have all finished or timed out. It reports whether it stopped at workLimit.
+func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
+	budget := workLimit
+	t.serviceHandBacks = slices.DeleteFunc(t.serviceHandBacks, func(collection *serviceHandBack) bool {
+		if now < collection.deadline && slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.hasHandedBack }) {
+			return false
+		}
+		for ; budget > 0 && len(collection.queue) > 0; budget-- {
+			queued := popFront(&collection.queue)
+			delete(collection.queuedByID, ID(queued.record.ID))
+			if t.config.Site(queued.site) != nil {
+				t.restoreFlow(now, t.getPeer(now, queued.site), &queued.record)
+			}
+			t.hasPendingBacklog = true // New flows with a tuple wait for the queue.
+		}
+		return len(collection.queue) == 0
+	})
+	return budget == 0
+}
