@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -140,4 +141,12 @@ func TestCostRatioWeighsPoliciesByFlowSecondsAndIncludesQueues(t *testing.T) {
 	metrics, _ := computeMetrics(t, b)
 	assertEqual(t, "payment", metrics.Policies["payment"].CostRatio, 2)
 	assertEqual(t, "total", metrics.CostRatio, 1.1)
+}
+
+func TestFlowMetricsCountDefaultPolicyIfTrafficUsesIt(t *testing.T) {
+	b := fixture.NewBuilder(t)
+	b.Scenario.Traffic = []scenario.TrafficClass{{Policies: []string{"default"}}}
+	openBoundFlow(b, westSite, "default", fixture.MPLSPath)
+	metrics, _ := computeMetrics(t, b)
+	assertEqual(t, "flow counts", []int{metrics.FlowCount, metrics.Policies["default"].FlowCount}, []int{1, 1})
 }

@@ -2,10 +2,12 @@ package metrics
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
@@ -86,9 +88,13 @@ type flowJudge struct {
 func (a *analysis) judgeFlows(logs []history.FlowLog) []judgedFlow {
 	judge := flowJudge{analysis: a, availabilities: map[availabilityKey]availability{}}
 	flows := make([]judgedFlow, 0, len(logs))
+	// The flows that only activate peers use the default policy.
+	hasDefaultTraffic := slices.ContainsFunc(a.History.Scenario.Traffic, func(class scenario.TrafficClass) bool {
+		return slices.Contains(class.Policies, policy.DefaultName)
+	})
 	for index := range logs {
 		flow := judgedFlow{FlowLog: &logs[index], counted: logs[index].Lifetime.Intersect(a.window)}
-		if flow.Policy == policy.DefaultName || flow.counted.IsEmpty() {
+		if flow.Policy == policy.DefaultName && !hasDefaultTraffic || flow.counted.IsEmpty() {
 			continue
 		}
 		initialPolicy, _ := a.GetPolicy(flow.Policy, flow.counted.Start)
