@@ -28,7 +28,7 @@ etcd's Raft draws timeouts from a global random source. Only leaders are ticked,
 |---|---|---|
 | Uniform, up to 400 ms | 102 ms | 0.89 to 1.64 s |
 | 4 Q, plus up to 150 ms | 75 ms | 1.08 to 2.32 s |
-| The same, and defer once to a rival's pre-vote | 73 ms | 0.99 to 1.17 s |
+| The same, and defer once to another candidate's pre-vote | 73 ms | 0.99 to 1.17 s |
 
 The second row was a wrong guess: I expected distance to spread the campaigns. Two replicas on opposite coasts have
 the same Q, and split the vote twice in a row. Raft's pre-vote grants every request, so it prevents no such tie.

@@ -25,7 +25,7 @@ Only the owner decides for a flow, so explain an inbound flow at its remote site
   pathmesh explain --policy voice --site east-1
   pathmesh explain --protocol udp --source 10.1.0.5:5004 --destination 10.2.0.9:5004 --dscp ef`,
 		GroupID:           groupInspect,
-		Args:              cobra.MaximumNArgs(1),
+		Args:              requireArguments(0, 1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request, err := buildExplainRequest(arguments, flags.buildRequest())
@@ -39,7 +39,7 @@ Only the owner decides for a flow, so explain an inbound flow at its remote site
 			return options.printResult(command, response, func(output *textOutput) { writeExplanation(output, response) })
 		},
 	}
-	flags.register(command)
+	flags.registerFlags(options, command)
 	return command
 }
 

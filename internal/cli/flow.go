@@ -27,7 +27,7 @@ type flowFlags struct {
 	rate                          units.Rate
 }
 
-func (f *flowFlags) register(command *cobra.Command) {
+func (f *flowFlags) registerFlags(options *globalOptions, command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.policyName, "policy", "", "`name` of the policy; by default the first that matches the 5-tuple")
 	flags.StringVar(&f.site, "site", "", "`name` of the destination site")
@@ -39,6 +39,7 @@ func (f *flowFlags) register(command *cobra.Command) {
 	flags.TextVar(&f.rate, "rate", f.rate, "`rate` offered in each direction, such as 64kbit")
 	command.MarkFlagsMutuallyExclusive("site", "service")
 	command.MarkFlagsRequiredTogether("source", "destination")
+	registerNameCompletions(options, command)
 }
 
 func (f *flowFlags) buildRequest() *pathmeshv1.OpenFlowRequest {
@@ -65,7 +66,7 @@ func newFlowOpenCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var flags flowFlags
-	flags.register(command)
+	flags.registerFlags(options, command)
 	command.MarkFlagsOneRequired("site", "service", "destination")
 	getLeaseSeconds := registerLeaseFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
@@ -89,7 +90,7 @@ func newFlowOpenCommand(options *globalOptions) *cobra.Command {
 }
 
 func newFlowRateCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "rate ID RATE", Short: "Report a flow's rate and renew its lease", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "rate ID RATE", Short: "Report a flow's rate and renew its lease", Args: requireArguments(2, 2)}
 	getLeaseSeconds := registerLeaseFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		id, idErr := parseFlowID(arguments[0])
@@ -111,7 +112,7 @@ func newFlowCloseCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "close ID",
 		Short: "Close a flow",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := parseFlowID(arguments[0])
 			if err != nil {

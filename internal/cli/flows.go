@@ -20,6 +20,7 @@ func newFlowsCommand(options *globalOptions) *cobra.Command {
 	request := &pathmeshv1.ListFlowsRequest{}
 	command.Flags().StringVar(&request.Policy, "policy", "", "list only flows of the policy with this `name`")
 	command.Flags().StringVar(&request.Site, "site", "", "list only flows whose remote site has this `name`")
+	registerNameCompletions(options, command)
 	limit := command.Flags().Uint32("limit", 1000, "maximum `number` of flows to list; 0 lists all")
 	command.RunE = func(*cobra.Command, []string) error {
 		response, err := listFlows(command.Context(), options.newClient(), request, *limit)

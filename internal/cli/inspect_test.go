@@ -49,6 +49,7 @@ func TestInspectionCommands(t *testing.T) {
 		"paths SITE-1":             `\n\w+ > site-1:\w+ +alive +[\d.]+ms`,
 		"explain --site site-1":    `(?s)SLA: +no limits\n.* alive .* met `,
 		"explain --site site-4":    `No path to site-4`,
+		"__complete flows --site ": `^site-1\nsite-2\n`,
 		"__complete paths ":        `^site-1\nsite-2\n`,
 		"__complete uplink drain ": `^mpls\nisp\nlte\n`,
 	} {

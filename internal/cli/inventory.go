@@ -64,8 +64,8 @@ func newSiteCommand(options *globalOptions) *cobra.Command {
 	)
 }
 
-func newServiceCommand(options *globalOptions) *cobra.Command {
-	services := entryCommands[config.ServiceSpec]{
+func newServiceCommands(options *globalOptions) entryCommands[config.ServiceSpec] {
+	return entryCommands[config.ServiceSpec]{
 		options: options, kind: config.KindService,
 		listSpecs: func(current *config.Config) (specs []config.ServiceSpec) {
 			for service := range current.Services() {
@@ -78,6 +78,10 @@ func newServiceCommand(options *globalOptions) *cobra.Command {
 			return []string{service.Name, strings.Join(service.Sites, ","), joinValues(service.Prefixes, ",")}
 		},
 	}
+}
+
+func newServiceCommand(options *globalOptions) *cobra.Command {
+	services := newServiceCommands(options)
 	return newParentCommand("service", "Add, change and delete destinations that several sites serve", groupConfigure,
 		services.newListCommand("List the services"),
 		services.newAddCommand("Add a service", "  pathmesh service add payments sites=dc-east,dc-west prefixes=10.200.0.0/24"),

@@ -18,7 +18,7 @@ func newPathsCommand(options *globalOptions) *cobra.Command {
 The figures cover the last 10 s. Latency is the round-trip time, jitter and loss
 are those of the worse direction, and AGE is that of the oldest sample.`,
 		GroupID:           groupInspect,
-		Args:              cobra.MaximumNArgs(1),
+		Args:              requireArguments(0, 1),
 		ValidArgsFunction: options.completePeerName,
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := options.newClient().Status.ListPaths(command.Context(), &pathmeshv1.ListPathsRequest{Site: command.Flags().Arg(0)})

@@ -13,8 +13,8 @@ import (
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
-func newPolicyCommand(options *globalOptions) *cobra.Command {
-	policies := entryCommands[policy.Spec]{
+func newPolicyCommands(options *globalOptions) entryCommands[policy.Spec] {
+	return entryCommands[policy.Spec]{
 		options: options, kind: config.KindPolicy,
 		listSpecs: func(current *config.Config) []policy.Spec { return current.Policies.Specs() },
 		columns:   []string{"NAME", "PRIORITY", "MATCH", "SLA"},
@@ -22,6 +22,10 @@ func newPolicyCommand(options *globalOptions) *cobra.Command {
 			return []string{spec.Name, strconv.Itoa(current.Policies.ByName(spec.Name).Priority), formatFields(spec.Match), formatFields(spec.SLA)}
 		},
 	}
+}
+
+func newPolicyCommand(options *globalOptions) *cobra.Command {
+	policies := newPolicyCommands(options)
 	get, move := newPolicyGetCommand(options), newPolicyMoveCommand(options)
 	get.ValidArgsFunction, move.ValidArgsFunction = policies.completeNames, policies.completeNames
 	return newParentCommand("policy", "Read and edit the traffic policies", groupConfigure,

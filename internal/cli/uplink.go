@@ -31,7 +31,7 @@ New flows avoid the uplink at once, here and at the peers. Each existing flow
 leaves when its 30 s dwell time permits. A flow that has no other path stays.
 The drain lasts until "uplink undrain", across restarts too.`,
 		Example:           "  pathmesh uplink drain mpls --wait",
-		Args:              cobra.ExactArgs(1),
+		Args:              requireArguments(1, 1),
 		ValidArgsFunction: options.completeUplinkName,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			gatewayClient := options.newClient()
@@ -80,7 +80,7 @@ func newUndrainCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:               "undrain UPLINK",
 		Short:             "Return a drained uplink to service",
-		Args:              cobra.ExactArgs(1),
+		Args:              requireArguments(1, 1),
 		ValidArgsFunction: options.completeUplinkName,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			response, err := options.newClient().Status.SetUplinkDrained(command.Context(), &pathmeshv1.SetUplinkDrainedRequest{Uplink: arguments[0]})

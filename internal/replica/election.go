@@ -52,11 +52,11 @@ func (m *member) scheduleCampaign(now mesh.Time) {
 	m.timerDeadline = now.Add(timeout + m.replica.getDistanceDelay(now, status.Lead) + randomDelay)
 }
 
-// deferToRival handles the pre-vote of a rival. If both are in their pre-vote, the lower replica index proceeds.
-func (m *member) deferToRival(now mesh.Time, rivalIndex int, rivalLastIndex uint64) {
+// deferToCandidate handles the pre-vote of another candidate. If both are in their pre-vote, the lower replica index proceeds.
+func (m *member) deferToCandidate(now mesh.Time, candidateIndex int, candidateLastIndex uint64) {
 	role := m.node.BasicStatus().RaftState
-	hasPrecedence := role == raft.StateFollower || role == raft.StatePreCandidate && rivalIndex < m.replica.index
-	if hasPrecedence && m.deferral == deferralAllowed && rivalLastIndex >= m.getLastIndex() && m.isLeaderSilent(now, leaderTimeout) {
+	hasPrecedence := role == raft.StateFollower || role == raft.StatePreCandidate && candidateIndex < m.replica.index
+	if hasPrecedence && m.deferral == deferralAllowed && candidateLastIndex >= m.getLastIndex() && m.isLeaderSilent(now, leaderTimeout) {
 		m.deferral = deferralActive
 		m.scheduleCampaign(now)
 	}

@@ -50,7 +50,7 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
 	isFromLeader := slices.Contains(leaderMessageTypes, message.GetType()) && message.GetTerm() >= m.getTerm()
 	switch messageType := message.GetType(); {
 	case messageType == raftpb.MsgPreVote:
-		m.deferToRival(now, peerIndex, message.GetIndex())
+		m.deferToCandidate(now, peerIndex, message.GetIndex())
 	case messageType == raftpb.MsgPreVoteResp && m.deferral == deferralActive:
 		return
 	case messageType == raftpb.MsgHeartbeat && isFromLeader && message.GetCommit() > m.getLastIndex():

@@ -81,12 +81,12 @@ func (r *Replica) advanceRecovery(now mesh.Time) {
 	case r.member == nil:
 	case isRestore && r.member.isUnusable(now):
 		r.stopVoting("an operator started a restore")
-	case r.member.isLeaderSilent(now, quorumLossTimeout) && r.isGroupDefunct(now):
+	case r.member.isLeaderSilent(now, quorumLossTimeout) && r.needsNewGroup(now):
 		r.stopVoting("all five replicas are in contact, but they cannot elect a leader")
 	}
 }
 
-func (r *Replica) isGroupDefunct(now mesh.Time) bool {
+func (r *Replica) needsNewGroup(now mesh.Time) bool {
 	m := r.member
 	if !r.isContactComplete(now) {
 		m.incompleteContactTime = now
