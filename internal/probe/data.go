@@ -101,12 +101,10 @@ func (d *dataState) recordReading(now mesh.Time, current mesh.DataCounters) Loss
 	// If the path drops every data packet, only the peer's count shows that any were expected.
 	if d.settledPeerSent != 0 && int32(d.settledPeerSent-current.Expected) > 0 {
 		current.Expected = d.settledPeerSent
-		if !d.hasBaseline {
-			d.previous = current
-		}
 	}
-	d.hasBaseline = d.settledPeerSent != 0
 	change, isContinuous := subtractCounters(current, d.previous)
+	// The first packet or peer count also reveals every packet that was lost before sampling began.
+	isContinuous, d.hasBaseline = isContinuous && d.hasBaseline, isContinuous && (d.hasBaseline || change.Received != 0 || d.settledPeerSent != 0)
 	if current != d.previous {
 		d.activeTime = now
 	}
