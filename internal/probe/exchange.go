@@ -66,6 +66,7 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	}
 	// Probes that are missing after an outage or a local stall say nothing about the path's loss rate.
 	countsLoss := monitor.state == StateAlive && monitor.inbound.arrivalTime >= p.resumeTime
+	monitor.detectPeerStall(now, &probe)
 	isNewest := monitor.inbound.recordProbe(arrivalTime, &probe, countsLoss)
 	if monitor.inbound.missing != 0 && monitor.inbound.settleTime == mesh.Never {
 		monitor.inbound.settleTime = arrivalTime.Add(max(spikeTolerance, monitor.delayMargin(now)))
@@ -93,7 +94,8 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	p.updateDueTime(monitor)
 	if now.Sub(arrivalTime) < maxReplyDelay {
 		p.reviewAcknowledgement(now, arrivalTime, monitor)
-		if probe.IsRequest {
+		if probe.IsRequest && monitor.needsReply(now, arrivalTime) {
+			monitor.lastReplyTime = now
 			p.sendProbe(now, monitor, p.getCheckUrgency(), false)
 		}
 	}
@@ -143,7 +145,7 @@ func (m *Monitor) isLossy(now mesh.Time) bool {
 func (p *Prober) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
 	monitor.demand.peerRate, monitor.demand.isInUseByPeer = min(Rate(probe.Rate), RateIntense), probe.InUse
 	p.advanceSchedule(monitor, monitor.demand.peerRate)
-	monitor.overdueTime = mesh.Never
+	monitor.overdueTime, monitor.announcedInterval = mesh.Never, probe.NextInterval
 	if probe.NextInterval != 0 && arrivalTime >= p.resumeTime {
 		monitor.overdueTime = arrivalTime.Add(probe.NextInterval + p.missAllowance(now, monitor) + schedulingMargin)
 	}

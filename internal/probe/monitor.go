@@ -57,8 +57,10 @@ type Monitor struct {
 	failureTime        mesh.Time     // when the state last became StateFailed
 	outageEndTime      mesh.Time
 	lastSendTime       mesh.Time
-	unacknowledgedTime mesh.Time    // the send time of a probe that no echo covers yet; 0 if none
-	lossTimes          [2]mesh.Time // of the two latest lost probes, the older first
+	lastReplyTime      mesh.Time
+	announcedInterval  time.Duration // the NextInterval of the newest probe received
+	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
+	lossTimes          [2]mesh.Time  // of the two latest lost probes, the older first
 	lastCheckTime      mesh.Time
 	check              check
 	data               *dataState // nil unless the forwarder is on and the path carries flows
@@ -135,7 +137,7 @@ func (m *Monitor) Timeout(now mesh.Time) time.Duration {
 
 // delayMargin returns by how much a packet may be later than the previous one without being overdue.
 func (m *Monitor) delayMargin(now mesh.Time) time.Duration {
-	margin, entries := schedulingMargin+m.budget.getMargin(), m.Delay.Entries(now)
+	margin, entries := schedulingMargin+m.budget.getMargin()+m.Peer.stallMargin.getDuration(now), m.Delay.Entries(now)
 	if len(entries) < timeoutSampleCount/2 {
 		return margin + m.roundTrip/2
 	}

@@ -21,6 +21,7 @@ type Peer struct {
 	aliveCount      int                                        // the number of monitors in StateAlive
 	reachableTime   mesh.Time                                  // when aliveCount last became positive
 	lastProofTime   mesh.Time
+	stallMargin     stallMargin
 	measuredTime    mesh.Time      // see MeasuredTime
 	versionTime     mesh.Time      // when Version was last passed to OnPeerVersion
 	statusTime      mesh.Time      // the arrival time of the probe that set Uplinks
