@@ -194,3 +194,20 @@ func TestBranchBindingTrafficIsUnder5Kbit(t *testing.T) {
 		t.Errorf("binding traffic is %v, expected at most 5kbit", rate)
 	}
 }
+
+// The router prefers a slow unmetered path to a fast metered one, and its round trip is a single sample.
+func TestLongMeasuredRoundTripDoesNotDelayRetransmission(t *testing.T) {
+	const lostMessageCount = 5
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.measuredRoundTrip = 3 * time.Second
+	runWithLoss := func() {
+		network.packetCount = 0
+		network.dropMessages(func(testMessage) bool { return network.packetCount <= lostMessageCount })
+		network.runFor(symmetryTimeout)
+		network.checkSymmetry()
+	}
+	id := owner.openFlow(owner.newRequest(remote)).ID
+	runWithLoss()
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	runWithLoss()
+}

@@ -57,12 +57,13 @@ type testSite struct {
 	network *testNetwork
 	id      mesh.SiteID
 	// PlaceFlow returns placementReason and, if that reason has a path, one on placementUplink.
-	placementReason  mesh.Reason
-	placementUplink  mesh.UplinkIndex
-	registeredGroups map[*Group]bool
-	events           []Event
-	isPaused         bool
-	changeTimes      map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
+	placementReason   mesh.Reason
+	placementUplink   mesh.UplinkIndex
+	registeredGroups  map[*Group]bool
+	measuredRoundTrip time.Duration // returned by SelectControlPath
+	events            []Event
+	isPaused          bool
+	changeTimes       map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
 }
 
 func newTestConfig(tb testing.TB, siteCount int) *config.Config {
@@ -77,7 +78,7 @@ func newTestNetwork(tb testing.TB, seed uint64) (network *testNetwork, site1, si
 }
 
 func (n *testNetwork) addSite(id mesh.SiteID) *testSite {
-	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA, changeTimes: make(map[ID]mesh.Time)}
+	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA, measuredRoundTrip: 2 * oneWayDelay, changeTimes: make(map[ID]mesh.Time)}
 	site.createTable(n.now.Add(-time.Minute))
 	n.sites = append(n.sites, site)
 	return site
@@ -134,7 +135,7 @@ func (s *testSite) RemoveGroup(_ mesh.Time, group *Group) {
 
 // SelectControlPath prefers uplink 2.
 func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
-	return newPath(site, mesh.UplinkIndex((2+attempt)%uplinkCount)), 2 * oneWayDelay, true
+	return newPath(site, mesh.UplinkIndex((2+attempt)%uplinkCount)), s.measuredRoundTrip, true
 }
 
 func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, payload []byte) bool {

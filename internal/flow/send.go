@@ -28,6 +28,9 @@ const (
 	defaultRoundTrip = 100 * time.Millisecond
 	urgentMargin     = 25 * time.Millisecond
 	routineMargin    = 150 * time.Millisecond
+	// maxTimeout leaves time for six retransmissions within P6's second, even if
+	// the measured round trip is outdated or belongs to a slower path than the flow's.
+	maxTimeout = 700 * time.Millisecond
 	// Later timeouts do not depend on the round trip, because P6 allows a fixed second for all attempts.
 	fastAttemptCount = 10
 	fastTimeout      = 45 * time.Millisecond
@@ -253,9 +256,9 @@ func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh
 func getTimeout(attempt int, urgency mesh.Urgency, roundTrip time.Duration) time.Duration {
 	switch {
 	case urgency == mesh.Routine:
-		return roundTrip + routineMargin
+		return min(roundTrip+routineMargin, maxTimeout)
 	case attempt == 0:
-		return roundTrip + urgentMargin
+		return min(roundTrip+urgentMargin, maxTimeout)
 	case attempt < fastAttemptCount:
 		return fastTimeout
 	}
