@@ -69,6 +69,7 @@ type Gateway struct {
 	startTime    mesh.Time
 	lastRunTime  mesh.Time
 	nextTickTime mesh.Time
+	isInTick bool // a tick needs another Advance
 }
 
 // New returns a Gateway that runs the newest version in options.Storage. It sends nothing until Advance.
@@ -151,10 +152,13 @@ func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 // it consumes, so that a verdict, the moves and their bindings take one wake-up.
 func (g *Gateway) Advance(now mesh.Time) {
 	g.detectStall(now)
-	if now >= g.nextTickTime {
+	if now >= g.nextTickTime && !g.isInTick {
 		tickTime := now.Add(-(now.Sub(g.nextTickTime) % g.tickInterval))
-		g.nextTickTime = tickTime.Add(g.tickInterval)
-		g.prober.Tick(now, tickTime)
+		g.nextTickTime, g.isInTick = tickTime.Add(g.tickInterval), true
+		g.prober.StartTick(tickTime)
+	}
+	if g.isInTick && g.prober.ContinueTick(now) {
+		g.isInTick = false
 		g.database.Tick(now, g.prober)
 		g.selector.Tick(now)
 	}
@@ -168,6 +172,9 @@ func (g *Gateway) Advance(now mesh.Time) {
 
 // NextDeadline returns the latest time at which Advance must be called.
 func (g *Gateway) NextDeadline() mesh.Time {
+	if g.isInTick {
+		return g.lastRunTime
+	}
 	return min(g.nextTickTime, g.prober.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.transport.NextDeadline())
 }
 

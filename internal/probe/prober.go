@@ -20,6 +20,9 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
+// maxTickBatchSize bounds the probes that share one clock reading. The time until the last of them leaves looks like latency.
+const maxTickBatchSize = 256
+
 // maxBufferedStall is the longest stall after which the socket buffers are assumed to have dropped nothing.
 const maxBufferedStall = time.Second
 
@@ -73,6 +76,8 @@ type Prober struct {
 	checkDeadline   mesh.Time
 
 	tickTime        mesh.Time // the scheduled time of the latest tick
+	tickCursor int // the index of the next monitor that the tick visits
+	hasRemovals bool
 	lastContactTime mesh.Time
 	resumeTime      mesh.Time      // the start, or the end of the latest stall beyond maxBufferedStall
 	dataPlane       mesh.DataPlane // nil without a forwarder
@@ -95,7 +100,7 @@ func New(now mesh.Time, options Options) *Prober {
 // Site returns the inventory entry of the local site.
 func (p *Prober) Site() *config.Site { return p.site }
 
-// Monitors returns the monitors of all peers. The slice is valid until the next Tick or SetConfig.
+// Monitors returns the monitors of all peers. The slice is valid until the next ContinueTick or SetConfig.
 func (p *Prober) Monitors() []*Monitor { return p.monitors }
 
 // SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
@@ -118,34 +123,42 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	}
 }
 
-// Tick sends the scheduled probes and looks for overdue ones. tickTime is the scheduled time of this tick.
-func (p *Prober) Tick(now, tickTime mesh.Time) {
+// StartTick begins the routine work of the tick that was scheduled for tickTime. ContinueTick does it.
+func (p *Prober) StartTick(tickTime mesh.Time) {
 	p.budget.refill(tickTime.Sub(p.tickTime), len(p.monitors))
-	p.tickTime = tickTime
-	hasRemovals := false
-	for index, dueTime := range p.dueTimes {
-		if now < dueTime {
+	p.tickTime, p.tickCursor = tickTime, 0
+}
+
+// ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
+// It reports whether the tick is complete.
+func (p *Prober) ContinueTick(now mesh.Time) bool {
+	for batchSize := 0; p.tickCursor < len(p.dueTimes); p.tickCursor++ {
+		if now < p.dueTimes[p.tickCursor] {
 			continue
 		}
-		monitor := p.monitors[index]
+		if batchSize++; batchSize > maxTickBatchSize {
+			return false
+		}
+		monitor := p.monitors[p.tickCursor]
 		if now > monitor.overdueTime {
 			p.handleOverdueProbe(now, monitor)
 		}
 		if now >= monitor.nextSendTime {
 			p.sendScheduledProbe(now, monitor)
-			hasRemovals = hasRemovals || monitor.isRemoved
+			p.hasRemovals = p.hasRemovals || monitor.isRemoved
 		}
 		if now >= monitor.inbound.settleTime {
 			monitor.recordLoss(now, LossSample{Inbound: monitor.inbound.settleGaps()})
 		}
 		p.updateDueTime(monitor)
 	}
-	if hasRemovals {
+	if p.hasRemovals {
 		p.deleteRemovedMonitors(now)
 	}
+	return true
 }
 
-// updateDueTime must follow every change that gives monitor earlier work in Tick.
+// updateDueTime must follow every change that gives monitor earlier work in a tick.
 func (p *Prober) updateDueTime(monitor *Monitor) {
 	p.dueTimes[monitor.index] = min(monitor.nextSendTime, monitor.overdueTime, monitor.inbound.settleTime)
 }
@@ -223,6 +236,7 @@ func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
 }
 
 func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
+	p.hasRemovals, p.tickCursor = false, 0
 	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
 	for _, monitor := range p.monitors {
 		if monitor.isRemoved {

@@ -129,7 +129,9 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		// Paths that slow down together must not stay in phase.
 		monitor.nextSendTime = p.drawSendTime(rate)
 	} else {
-		monitor.nextSendTime = p.tickTime.Add(time.Duration(p.countTicks(rate)) * p.options.TickInterval)
+		// A late probe keeps its phase. Otherwise a stall would gather the probes of its whole duration in one tick for ever.
+		interval := time.Duration(p.countTicks(rate)) * p.options.TickInterval
+		monitor.nextSendTime = now.Add(interval - now.Sub(monitor.nextSendTime)%interval)
 	}
 	if now < monitor.demand.boostEndTime {
 		p.budget.requests += p.budget.pathShare

@@ -96,7 +96,7 @@ func (m *Mesh) RunFor(duration time.Duration) {
 	for end := m.Now.Add(duration); m.Now < end; {
 		m.Now = m.Now.Add(StepDuration)
 		for _, node := range m.Nodes {
-			for isDue := !node.IsPaused; isDue; isDue = node.Flows().NextDeadline() <= m.Now {
+			for isDue := !node.IsPaused; isDue; isDue = node.NextDeadline() <= m.Now {
 				node.handleWakeup(m.Now)
 			}
 		}
