@@ -69,7 +69,7 @@ type Gateway struct {
 	startTime    mesh.Time
 	lastRunTime  mesh.Time
 	nextTickTime mesh.Time
-	isInTick bool // a tick needs another Advance
+	isInTick     bool // a tick needs another Advance
 }
 
 // New returns a Gateway that runs the newest version in options.Storage. It sends nothing until Advance.

@@ -77,3 +77,14 @@ func (p *Prober) mayContinueCheck(monitor *Monitor) bool {
 	}
 	return p.budget.requests < requestBurst
 }
+
+// isPeerOverloaded reports whether the peer of monitor has stalled recently. A hub's peers
+// each have a budget of their own, so they must not spend it on the hub all at once.
+func (m *Monitor) isPeerOverloaded(now mesh.Time) bool {
+	return m.Peer.stallMargin.getDuration(now) > 0
+}
+
+// maySuspect reports whether a missed probe on the path of monitor is worth a check.
+func (p *Prober) maySuspect(now mesh.Time, monitor *Monitor) bool {
+	return monitor.isInUse() || p.HasSpareBudget() && !monitor.isPeerOverloaded(now)
+}

@@ -144,7 +144,7 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 		return missTime
 	}
 	monitor.overdueTime = mesh.Never
-	if monitor.state == StateAlive && (monitor.CarriesFlows() || p.HasSpareBudget()) {
+	if monitor.state == StateAlive && p.maySuspect(now, monitor) {
 		p.startCheck(now, monitor, check{isSuspicion: true, evidenceTime: now, silenceTime: dueTime.Add(-p.missAllowance(now, monitor))})
 		p.suspectUplink(now, monitor)
 	}
@@ -156,14 +156,14 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 	monitor.check.silenceTime = 0
 	if monitor.state != StateAlive {
 		// The path may be back. One request proves it sooner than the schedule would.
-		if now.Sub(monitor.lastSendTime) >= minCheckInterval && (monitor.rate(now) != RateNone || p.status.Down.Contains(monitor.Path.Local)) && p.HasSpareBudget() {
+		if now.Sub(monitor.lastSendTime) >= minCheckInterval && (monitor.rate(now) != RateNone || p.status.Down.Contains(monitor.Path.Local)) && p.maySuspect(now, monitor) {
 			p.sendRequest(now, monitor)
 		}
 		return
 	}
 	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance(now, monitor)
 	if monitor.unacknowledgedTime != 0 && waitTime > monitor.roundTrip+schedulingMargin && waitTime > monitor.Timeout(now) &&
-		(monitor.CarriesFlows() || p.HasSpareBudget()) {
+		p.maySuspect(now, monitor) {
 		p.startCheck(now, monitor, check{isSuspicion: true, evidenceTime: monitor.unacknowledgedTime})
 		p.suspectUplink(now, monitor)
 	}
@@ -254,7 +254,7 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 	c := &monitor.check
 	trainCount, isEager := c.downCount, false
 	if monitor.isInUse() {
-		trainCount, isEager = failureProbeCount, c.downCount == downProbeCount
+		trainCount, isEager = failureProbeCount, c.downCount == downProbeCount && !monitor.isPeerOverloaded(now)
 	}
 	for c.probeCount < trainCount {
 		switch {

@@ -76,8 +76,8 @@ type Prober struct {
 	checkDeadline   mesh.Time
 
 	tickTime        mesh.Time // the scheduled time of the latest tick
-	tickCursor int // the index of the next monitor that the tick visits
-	hasRemovals bool
+	tickCursor      int       // the index of the next monitor that the tick visits
+	hasRemovals     bool
 	lastContactTime mesh.Time
 	resumeTime      mesh.Time      // the start, or the end of the latest stall beyond maxBufferedStall
 	dataPlane       mesh.DataPlane // nil without a forwarder

@@ -54,8 +54,8 @@ func (p *Prober) SetFlowRate(monitor *Monitor, rate Rate) {
 
 // BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace an active boost of a higher rate.
 func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
-	// A boost wakes nobody, so it is allowed under overload, which a burst of jitter resembles.
-	if !p.budget.hasSpareRequests() || now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
+	// A boost wakes nobody, so it is allowed under local overload, which a burst of jitter resembles.
+	if !p.budget.hasSpareRequests() || monitor.isPeerOverloaded(now) || now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
 		return
 	}
 	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration+p.options.TickInterval)
