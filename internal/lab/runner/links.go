@@ -103,6 +103,7 @@ func (l *linkFeedback) stepDynamics(update loadUpdate) {
 	l.publishStates(states)
 	now := c.group.Now()
 	for _, state := range states {
+		l.network.SetLinkState(state)
 		l.states[state.Link] = state
 		if !c.options.Interactive {
 			l.samples = append(l.samples, history.LinkSample{Time: now, LinkState: state})
