@@ -182,7 +182,7 @@ func (c *Cluster) createGateways() (err error) {
 }
 
 func (c *Cluster) isOversubscribed() bool {
-	return len(c.sites) > maxBurstSitesPerCore*runtime.GOMAXPROCS(0)
+	return len(c.sites) > maxBurstSitesPerCore*max(runtime.GOMAXPROCS(0), 2)
 }
 
 func (c *Cluster) joinHosts() error {
