@@ -13,8 +13,9 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
 )
 
+// This test is not parallel: between fork and exec, a child process holds the directory locks
+// and sockets of every gateway in this process, so a gateway that restarts then fails to start.
 func TestDocumentedCurlAndGrpcurlCommandsOpenFlows(t *testing.T) {
-	t.Parallel()
 	page, err := os.ReadFile("../../docs/flow-api.md")
 	if err != nil {
 		t.Fatal(err)
