@@ -1,8 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -37,6 +40,24 @@ type eventBand struct {
 	Number      int
 	Description string
 	Start, End  float64
+	Label       string // empty if the label of an earlier band includes Number
+}
+
+// labelCharacterWidth is the width of one character of a label, as a share of the x axis.
+const labelCharacterWidth = 0.014
+
+// labelEventBands sorts bands by start and sets their labels, joining the numbers that would overlap.
+func labelEventBands(bands []eventBand, axisLength float64) {
+	slices.SortStableFunc(bands, func(a, b eventBand) int { return cmp.Compare(a.Start, b.Start) })
+	var labelled *eventBand
+	for index := range bands {
+		band, number := &bands[index], strconv.Itoa(bands[index].Number)
+		if labelled != nil && band.Start-labelled.Start < float64(len(labelled.Label)+1)*labelCharacterWidth*axisLength {
+			labelled.Label += "," + number
+		} else {
+			labelled, band.Label = band, number
+		}
+	}
 }
 
 // axis maps the values from 0 to maxValue onto Length units.

@@ -78,6 +78,7 @@ func (r *Report) buildTimeChart(title, unit string, lines []line) chart {
 			result.Events = append(result.Events, eventBand{Number: index + 1, Description: event.Description, Start: event.StartSeconds, End: event.EndSeconds})
 		}
 	}
+	labelEventBands(result.Events, result.X.maxValue)
 	return result
 }
 
