@@ -56,6 +56,8 @@ func (r *record) collectFlows() (flows []*flowHistory) {
 }
 
 func (a auditor) checkFlow(f *flowHistory) {
+	// The client may record its close command before it receives an earlier event.
+	slices.SortStableFunc(f.ownerEvents, func(x, y *flowEvent) int { return cmp.Compare(x.Time, y.Time) })
 	closeTime := a.Load.End
 	if index := slices.IndexFunc(f.ownerEvents, func(e *flowEvent) bool { return e.Kind == eventCloseSent || e.Kind == eventClosed }); index >= 0 {
 		event := f.ownerEvents[index]
@@ -99,9 +101,6 @@ func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEven
 func (a auditor) checkDwell(name check, events []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
 	var previous *flowEvent
 	for _, move := range events {
-		if move.Kind == eventRestored && previous != nil && (move.Path != previous.Path || move.Reason != previous.Reason) {
-			previous = nil // The documented limit: a crash of the owner cancels a move whose binding had not arrived.
-		}
 		if move.Kind != eventMoved && move.Kind != eventRebound || move.Path == move.PreviousPath {
 			continue
 		}

@@ -32,6 +32,8 @@ import (
 const (
 	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
 	sitesPerShard = 60
+	// baseShardCount shards carry the probes between hubs, whose rate does not fall with the scale.
+	baseShardCount = 3
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
 	maxBurstSitesPerCore = 20
@@ -143,7 +145,7 @@ func (c *Cluster) createNetwork() (err error) {
 		basePort := c.options.Hosts[0].Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
-	if c.sockets, err = emulator.Listen(ports, min(len(c.sites)/sitesPerShard+1, (runtime.GOMAXPROCS(0)+1)/2)); err != nil {
+	if c.sockets, err = emulator.Listen(ports, min(len(c.sites)/sitesPerShard+baseShardCount, (runtime.GOMAXPROCS(0)+1)/2)); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	network := underlay.NewNetwork(c.scenario.Topology)
