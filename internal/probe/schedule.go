@@ -117,9 +117,13 @@ func (p *Prober) drawSendTime(rate Rate) mesh.Time {
 	return p.tickTime.Add(time.Duration(tickCount) * p.options.TickInterval)
 }
 
-// countTicks returns the interval of rate in whole ticks.
+// countTicks returns the interval of rate in whole ticks. Only the fast rates are rounded up.
 func (p *Prober) countTicks(rate Rate) int64 {
-	return max(1, int64(probeIntervals[rate]/p.options.TickInterval))
+	interval := probeIntervals[rate]
+	if rate > RateNormal {
+		interval += p.options.TickInterval / 2
+	}
+	return max(1, int64(interval/p.options.TickInterval))
 }
 
 // sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
