@@ -35,6 +35,9 @@ const (
 	// randomQueryDelay keeps a cold start free of handshakes with random sites.
 	randomQueryDelay   = 3 * time.Second
 	provisionalTimeout = 5 * time.Second
+	// After provisionalTimeout, the mean interval between queries of random sites doubles up to
+	// maxRandomQueryInterval. Each needs a handshake, and thousands of gateways can overload a relay with them.
+	maxRandomQueryInterval = time.Minute
 	// maxCatchUpTime keeps a source that claims a version, but never delivers it, from stopping a site.
 	maxCatchUpTime = 20 * time.Second
 	// assuranceLifetime bounds the wait for a version whose only holder has vanished.
@@ -70,6 +73,8 @@ type confirmationState struct {
 	startTime     mesh.Time
 	nextQueryTime mesh.Time
 	assurances    map[mesh.SiteID]assurance
+	nextRandomQueryTime mesh.Time
+	randomQueryInterval time.Duration
 
 	// To give it.
 	authority          Authority // nil unless this gateway is a replica
@@ -189,13 +194,28 @@ func (g *Gossip) requestAssurances(now mesh.Time) {
 	if now.Sub(c.startTime) >= quorumAnswerTimeout/2 {
 		sites = append(sites, active.Replicas()...) // the first proven replica to answer may lag behind another
 	}
-	if now.Sub(c.startTime) >= randomQueryDelay {
+	if g.tryRandomQuery(now) {
 		sites = append(sites, g.sampleSites(active.Relays(), confirmedPeerQuorum)...)
 		for range 2 * confirmedPeerQuorum {
 			sites = append(sites, g.drawSite())
 		}
 	}
 	g.querySites(now, sites, c.nonce)
+}
+
+// tryRandomQuery reports whether a query of random sites is due, and if so schedules the next.
+func (g *Gossip) tryRandomQuery(now mesh.Time) bool {
+	c := &g.confirmation
+	if elapsed := now.Sub(c.startTime); c.state == StateCatchingUp && elapsed < provisionalTimeout {
+		c.nextRandomQueryTime = now.Add(provisionalTimeout)
+		return elapsed >= randomQueryDelay
+	}
+	if now < c.nextRandomQueryTime {
+		return false
+	}
+	c.randomQueryInterval = min(2*max(c.randomQueryInterval, provisionalTimeout), maxRandomQueryInterval)
+	c.nextRandomQueryTime = now.Add(c.randomQueryInterval/2 + time.Duration(g.options.Random.Int64N(int64(c.randomQueryInterval))))
+	return true
 }
 
 // querySites sends a VersionQuery to each distinct element of sites, which it sorts.
