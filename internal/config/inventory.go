@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/gaissmai/bart"
-
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 )
@@ -30,8 +28,17 @@ type inventory struct {
 	relays          []mesh.SiteID
 	sitesByName     siteIndex
 	sitesByKey      siteIndex
-	routes          *bart.Table[mesh.Destination]
+	routes          routeTable
 	inventoryDigest Digest
+}
+
+// routeTable is a *bart.Table. With a field of that type, every package that imports this
+// one would compile all of its generic methods again; see journal/build-time.md.
+type routeTable interface {
+	Insert(netip.Prefix, mesh.Destination)
+	Get(netip.Prefix) (mesh.Destination, bool)
+	Lookup(netip.Addr) (mesh.Destination, bool)
+	AllSorted() iter.Seq2[netip.Prefix, mesh.Destination]
 }
 
 type carrier struct {

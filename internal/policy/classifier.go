@@ -144,10 +144,16 @@ func (i *portIndex) findRules(port uint16) ruleSet {
 	return i.table.getRow(row)
 }
 
+// prefixTable is a *bart.Table. With a field of that type, every package that imports this
+// one would compile all of its generic methods again; see journal/build-time.md.
+type prefixTable interface {
+	Lookup(netip.Addr) (ruleSet, bool)
+}
+
 // prefixIndex maps an address to the rules that accept it, by longest-prefix match.
 type prefixIndex struct {
-	table         *bart.Table[ruleSet]
-	wildcardRules ruleSet // the rules without prefixes
+	table         prefixTable // nil if no rule has a prefix
+	wildcardRules ruleSet     // the rules without prefixes
 }
 
 func newPrefixIndex(rules []*MatchSpec, getPrefixes func(*MatchSpec) []netip.Prefix) prefixIndex {
@@ -155,7 +161,7 @@ func newPrefixIndex(rules []*MatchSpec, getPrefixes func(*MatchSpec) []netip.Pre
 		prefix    netip.Prefix
 		ruleIndex int
 	}
-	index := prefixIndex{table: &bart.Table[ruleSet]{}, wildcardRules: newRuleTable(1, len(rules)).words}
+	index := prefixIndex{wildcardRules: newRuleTable(1, len(rules)).words}
 	var entries []entry
 	for ruleIndex, rule := range rules {
 		if getPrefixes(rule) == nil {
@@ -165,22 +171,27 @@ func newPrefixIndex(rules []*MatchSpec, getPrefixes func(*MatchSpec) []netip.Pre
 			entries = append(entries, entry{prefix, ruleIndex})
 		}
 	}
+	if len(entries) == 0 {
+		return index
+	}
+	table := &bart.Table[ruleSet]{}
+	index.table = table
 	// Shorter prefixes are inserted first, so that each prefix inherits the rules of those that contain it.
 	slices.SortFunc(entries, func(a, b entry) int { return a.prefix.Bits() - b.prefix.Bits() })
 	for _, entry := range entries {
-		inherited, ok := index.table.LookupPrefix(entry.prefix)
+		inherited, ok := table.LookupPrefix(entry.prefix)
 		if !ok {
 			inherited = index.wildcardRules
 		}
 		accepting := slices.Clone(inherited)
 		accepting.addRule(entry.ruleIndex)
-		index.table.Insert(entry.prefix, accepting)
+		table.Insert(entry.prefix, accepting)
 	}
 	return index
 }
 
 func (i *prefixIndex) findRules(address netip.Addr) ruleSet {
-	if i.table.Size() > 0 {
+	if i.table != nil {
 		if rules, ok := i.table.Lookup(address.Unmap()); ok {
 			return rules
 		}
