@@ -71,7 +71,7 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 // findRemainingPath returns the cheapest live path to site that next and flowPolicy permit, or
 // else one that is not monitored, such as an idle metered or relayed path, or else the zero path.
 func (s *configService) findRemainingPath(now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Path {
-	monitored := g.ExplainFlow(now, mesh.Destination{Site: site}, flowPolicy).Candidates
+	monitored := g.ExplainFlow(now, mesh.Destination{Site: site}, flowPolicy)
 	slices.SortFunc(monitored, func(a, b selector.Candidate) int { return cmp.Compare(a.Cost, b.Cost) })
 	for _, candidate := range monitored {
 		if candidate.IsPermitted && candidate.State == probe.StateAlive && next.HasPath(s.localSite, candidate.Path) {

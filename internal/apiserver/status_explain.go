@@ -15,6 +15,7 @@ import (
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // explainSubject is a flow to explain.
@@ -68,12 +69,12 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 	return explainSubject{destination: destination, policy: cmp.Or(policies.ByID(info.Policy), policies.Default()), liveFlow: liveFlow}, nil
 }
 
-func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, explanation selector.Explanation) *pathmeshv1.ExplainFlowResponse {
+func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candidates []selector.Candidate) *pathmeshv1.ExplainFlowResponse {
 	sla := subject.policy.SLA
 	response := &pathmeshv1.ExplainFlowResponse{
 		Policy: subject.policy.Name, Priority: uint32(subject.policy.Priority),
-		LatencyLimitMs:   encodeOptional(convertToMilliseconds(sla.Latency), sla.Latency != policy.NoDurationLimit),
-		JitterLimitMs:    encodeOptional(convertToMilliseconds(sla.Jitter), sla.Jitter != policy.NoDurationLimit),
+		LatencyLimitMs:   encodeOptional(units.ToMilliseconds(sla.Latency), sla.Latency != policy.NoDurationLimit),
+		JitterLimitMs:    encodeOptional(units.ToMilliseconds(sla.Jitter), sla.Jitter != policy.NoDurationLimit),
 		LossLimitPercent: encodeOptional(sla.LossPercent, sla.LossPercent != policy.NoLossLimit),
 	}
 	if service := e.config.Service(subject.destination.Service); service != nil {
@@ -88,7 +89,7 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, explan
 		// The dwell has no end time until the peer acknowledges the move.
 		response.DwellRemainingSeconds = min(max(subject.liveFlow.DwellEnd().Sub(now), 0), mesh.MinDwellTime).Seconds()
 	}
-	for _, candidate := range explanation.Candidates {
+	for _, candidate := range candidates {
 		response.Candidates = append(response.Candidates, &pathmeshv1.Candidate{
 			Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
 			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // peerBatchSize is the number of peers described in one task, so that listing a hub's peers does not delay its probes.
@@ -66,7 +66,7 @@ func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListP
 func (s *StatusService) visitPeers(ctx context.Context, visit func(now mesh.Time, g *gateway.Gateway, peer gateway.Peer)) error {
 	var peers []gateway.Peer
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		peers = g.ListPeers(now)
+		peers = g.ListPeers()
 		return nil
 	})
 	for batch := range slices.Chunk(peers, peerBatchSize) {
@@ -91,12 +91,8 @@ func (e encoder) encodePathStatus(status *selector.PathStatus) *pathmeshv1.PathS
 		message.Measurements = &pathmeshv1.PathMeasurements{
 			LatencyMs: metrics.LatencyMs, LatencyStddevMs: metrics.LatencyStddevMs, LatencyMaxMs: metrics.LatencyMaxMs,
 			JitterMs: metrics.JitterMs, LossPercent: metrics.LossPercent, LossStddevPercent: metrics.LossStddevPercent,
-			SampleCount: uint32(status.SampleCount), AgeMs: convertToMilliseconds(status.MeasurementAge),
+			SampleCount: uint32(status.SampleCount), AgeMs: units.ToMilliseconds(status.MeasurementAge),
 		}
 	}
 	return message
-}
-
-func convertToMilliseconds(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
 }

@@ -119,7 +119,7 @@ func TestLatencySpikesMoveNothing(t *testing.T) {
 	f.expectMoveCount(0)
 }
 
-func TestPausedGatewayBlamesNoLink(t *testing.T) {
+func TestPausedGatewayGivesNoVerdict(t *testing.T) {
 	f := newFixture(t)
 	f.openSettledFlow(toTarget, "voice")
 	f.source.IsPaused, f.source.Events = true, nil

@@ -191,7 +191,7 @@ func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrain
 // SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
 func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane(dataPlane) }
 
-// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it blames no link.
+// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it gives no false verdict.
 func (g *Gateway) detectStall(now mesh.Time) {
 	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
 		g.prober.HandleStall(now, idleTime)

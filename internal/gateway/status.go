@@ -25,8 +25,8 @@ type Status struct {
 
 // UplinkStatus summarizes a local uplink.
 type UplinkStatus struct {
-	IsDown, IsSuspect, IsDrained bool
-	Rate                         units.Rate // of the owned and the inbound flows
+	IsDown, IsDrained bool
+	Rate              units.Rate // of the owned and the inbound flows
 	PathCounts
 }
 
@@ -46,10 +46,8 @@ func (c *PathCounts) addMonitor(monitor *probe.Monitor) {
 
 // Peer summarizes a remote site.
 type Peer struct {
-	Site     mesh.SiteID
-	Version  uint64
-	ProofAge time.Duration // since the start of the latest completed round trip; 0 if there was none
-	Latency  time.Duration // of the path that control messages take; 0 if there is none
+	Site    mesh.SiteID
+	Version uint64
 	PathCounts
 }
 
@@ -60,7 +58,7 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
 		status.Uplinks = append(status.Uplinks, UplinkStatus{
 			IsDown: verdicts.Down.Contains(index), IsDrained: verdicts.Drained.Contains(index),
-			IsSuspect: g.prober.IsUplinkSuspect(index), Rate: g.flows.UplinkRate(index),
+			Rate: g.flows.UplinkRate(index),
 		})
 	}
 	for _, monitor := range g.prober.Monitors() {
@@ -76,14 +74,10 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 }
 
 // ListPeers returns the peers in the order of their site IDs.
-func (g *Gateway) ListPeers(now mesh.Time) []Peer {
+func (g *Gateway) ListPeers() []Peer {
 	peers := make([]Peer, 0, len(g.prober.Peers()))
 	for _, probed := range g.prober.Peers() {
 		peer := Peer{Site: probed.Site.ID, Version: probed.Version}
-		if probed.LastProofTime() != 0 {
-			peer.ProofAge = now.Sub(probed.LastProofTime())
-		}
-		_, peer.Latency, _ = g.prober.SelectControlPath(now, peer.Site, 0)
 		for _, monitor := range probed.Monitors() {
 			peer.addMonitor(monitor)
 		}
@@ -107,7 +101,7 @@ func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []selector.PathStat
 }
 
 // ExplainFlow evaluates the paths to destination under flowPolicy, without side effects.
-func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) selector.Explanation {
+func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []selector.Candidate {
 	return g.selector.Explain(now, destination, flowPolicy)
 }
 

@@ -192,7 +192,7 @@ func (p *Prober) Advance(now mesh.Time) {
 // NextDeadline returns when Advance next has work.
 func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
 
-// HandleStall makes sure that no link is blamed for the duration in which the gateway
+// HandleStall keeps verdicts from resting on the duration in which the gateway
 // did not run. Call it before the queued packets are handled.
 func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
 	p.budget.falseSuspicions += toleratedSuspicions / 2

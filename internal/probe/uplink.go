@@ -112,7 +112,8 @@ func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
 	if p.options.Conventional || isContradicted || p.status.Down.Contains(monitor.Path.Local) {
 		return
 	}
-	if verdictTime := c.computeDownTime(monitor.roundTrip, uplinkSpikeTolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
+	tolerance := uplinkSpikeTolerance + monitor.delayMargin(now) - schedulingMargin
+	if verdictTime := c.computeDownTime(monitor.roundTrip, tolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
 		uplink.check = uplinkCheck{evidenceTime: c.evidenceTime, verdictTime: verdictTime, isSilent: isSilent, tested: uplink.check.tested}
 		p.checkDeadline = now
 	}

@@ -73,17 +73,19 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 			best, bestRank = &proven[index], rank
 		}
 	}
-	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout && s.checkPathsBefore(now, sites, flowPolicy, bestRank) {
+	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout && s.checkPathsBefore(now, sites, flowPolicy, bestRank, best.monitor.HadOutage(now)) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
 }
 
 // checkPathsBefore checks the monitored paths that precede rank in default order, and reports whether there are any.
-func (s *Selector) checkPathsBefore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, rank defaultRank) (isWaiting bool) {
+// It skips uplinks that are down, unless isRecovering is true: the repair of one path may be that of all.
+func (s *Selector) checkPathsBefore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, rank defaultRank, isRecovering bool) (isWaiting bool) {
 	for _, site := range sites {
 		for _, monitor := range s.prober.FindPeer(site).Monitors() {
-			if isUplinkDown, _ := s.prober.FindUplinkStatus(monitor); !isUplinkDown && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < rank {
+			isUplinkDown, _ := s.prober.FindUplinkStatus(monitor)
+			if (isRecovering || !isUplinkDown) && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < rank {
 				s.prober.Check(now, monitor)
 				isWaiting = true
 			}

@@ -13,12 +13,9 @@ type PathStatus struct {
 	Path           mesh.Path
 	State          probe.State
 	IsDrained      bool
-	CarriesFlows   bool
 	Metrics        policy.Metrics // void if SampleCount is 0
-	QueueDelayMs   float64
 	SampleCount    int
 	MeasurementAge time.Duration // of the oldest sample
-	ProofAge       time.Duration // since the start of the latest completed round trip; 0 if there was none
 }
 
 // Candidate is a path as one policy sees it.
@@ -26,53 +23,34 @@ type Candidate struct {
 	PathStatus
 	IsPermitted bool
 	IsProven    bool // it may take a flow without a check
-	IsWithinSLA bool
 	Cost        float64
-}
-
-// Explanation shows how a flow would be placed.
-type Explanation struct {
-	// Decision has the best-ranked path. Its reason is mesh.ReasonPending if a flow would wait for a check.
-	Decision   mesh.Decision
-	Candidates []Candidate // every monitored path to the destination
 }
 
 // DescribePath returns the status of the path of monitor.
 func (s *Selector) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
 	estimate := s.database.EstimatePath(now, monitor)
 	_, isDrained := s.prober.FindUplinkStatus(monitor)
-	status := PathStatus{
-		Path: monitor.Path, State: monitor.State(), IsDrained: isDrained, CarriesFlows: monitor.CarriesFlows(),
-		Metrics: estimate.Metrics, QueueDelayMs: estimate.QueueDelayMs,
+	return PathStatus{
+		Path: monitor.Path, State: monitor.State(), IsDrained: isDrained,
+		Metrics:     estimate.Metrics,
 		SampleCount: estimate.SampleCount, MeasurementAge: now.Sub(estimate.OldestTime),
 	}
-	if monitor.ProofTime() != 0 {
-		status.ProofAge = now.Sub(monitor.ProofTime())
-	}
-	return status
 }
 
 // Explain evaluates the paths to destination under flowPolicy. It sends no probe and moves no flow.
-func (s *Selector) Explain(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) Explanation {
-	var explanation Explanation
-	sites := s.listSites(destination)
-	if ranked := s.rankPaths(now, sites, flowPolicy, 0); len(ranked.candidates) > 0 {
-		best := &ranked.candidates[0]
-		explanation.Decision = best.decide(now, best.getPlacementReason(flowPolicy), ranked.oldestTime)
-	}
-	for _, site := range sites {
+func (s *Selector) Explain(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) (candidates []Candidate) {
+	for _, site := range s.listSites(destination) {
 		for _, monitor := range s.prober.FindPeer(site).Monitors() {
 			status := s.DescribePath(now, monitor)
-			explanation.Candidates = append(explanation.Candidates, Candidate{
+			candidates = append(candidates, Candidate{
 				PathStatus:  status,
 				IsPermitted: isPermitted(flowPolicy, monitor.Path, monitor.Attributes),
 				IsProven:    monitor.IsProven(now),
-				IsWithinSLA: status.State == probe.StateAlive && status.SampleCount > 0 && flowPolicy.SLA.IsMetBy(&status.Metrics),
 				Cost:        flowPolicy.Cost(&status.Metrics),
 			})
 		}
 	}
-	return explanation
+	return candidates
 }
 
 // PreviewMove returns what would become of a flow on path if its policy were flowPolicy.
