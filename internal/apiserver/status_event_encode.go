@@ -56,15 +56,11 @@ func summarizeMove(move *pathmeshv1.FlowMove) string {
 	case move.FlowCount > 1:
 		subject = fmt.Sprintf("%d %s flows", move.FlowCount, subject)
 	case move.Tuple != nil:
-		subject += " flow " + formatTuple(move.Tuple)
+		subject += " flow " + move.Tuple.Format()
 	default:
 		subject += fmt.Sprint(" flow ", move.FlowIds[0])
 	}
 	return fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
-}
-
-func formatTuple(tuple *pathmeshv1.FiveTuple) string {
-	return fmt.Sprintf("%s %s > %s", tuple.Protocol, tuple.Source, tuple.Destination)
 }
 
 func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
@@ -85,7 +81,7 @@ func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
 			slog.Uint64("flow_count", uint64(move.FlowCount)), slog.String("first_flow_id", fmt.Sprint(move.FlowIds[0])),
 		}
 		if move.Tuple != nil {
-			attributes = append(attributes, slog.String("first_flow_tuple", formatTuple(move.Tuple)))
+			attributes = append(attributes, slog.String("first_flow_tuple", move.Tuple.Format()))
 		}
 		return attributes
 	}

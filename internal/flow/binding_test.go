@@ -37,8 +37,8 @@ func TestSimultaneousOpenIsOwnedByLowerSiteID(t *testing.T) {
 	request := higher.newTupleRequest(lower, 1)
 	higher.openFlow(request)
 	network.runFor(tickInterval)
-	expectEqual(t, "flow of the tuple at the lower site", lower.FindByTuple(request.Tuple.Reverse()).ID(), winner.ID)
-	expectEqual(t, "flow of the tuple at the higher site", higher.FindByTuple(request.Tuple).ID(), winner.ID)
+	expectEqual(t, "flow of the tuple at the lower site", lower.FindByTuple(request.Tuple.Reverse()).id, winner.ID)
+	expectEqual(t, "flow of the tuple at the higher site", higher.FindByTuple(request.Tuple).id, winner.ID)
 	event := higher.getOnlyEvent(EventClosed)
 	expectEqual(t, "close cause", event.Cause, CauseSuperseded)
 	expectEqual(t, "successor", event.Successor, winner.ID)
@@ -55,7 +55,7 @@ func TestSimultaneousOpenSurvivesEarlyCloseByLowerSite(t *testing.T) {
 	lower.closeID(closed.ID)
 	network.heal()
 	network.runFor(symmetryTimeout)
-	expectEqual(t, "flow of the tuple", lower.FindByTuple(request.Tuple).ID(), survivor.ID)
+	expectEqual(t, "flow of the tuple", lower.FindByTuple(request.Tuple).id, survivor.ID)
 	network.checkSymmetry()
 }
 

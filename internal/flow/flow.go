@@ -64,15 +64,6 @@ type Flow struct {
 	reason       mesh.Reason
 }
 
-// ID returns the flow's ID.
-func (f *Flow) ID() ID { return f.id }
-
-// Rate returns the rate that the flow offers in each direction.
-func (f *Flow) Rate() units.Rate { return f.rate }
-
-// OpenTime returns when the flow entered the local table.
-func (f *Flow) OpenTime() mesh.Time { return f.openTime }
-
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before
 // the first move or restoration, and mesh.Never while the last move is unacknowledged.
 func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }

@@ -47,7 +47,7 @@ func TestDwellTimeCountsFromAcknowledgement(t *testing.T) {
 		// Rate changes must not postpone the acknowledgement.
 		expectNoError(t, owner.SetRate(network.now, id, units.Rate(1+step%2)*units.Mbit))
 		for flow := range owner.Find(id).Group().Movable(network.now) {
-			owner.moveID(flow.ID(), newPath(remote.id, 2), mesh.ReasonSLABreach)
+			owner.moveID(flow.id, newPath(remote.id, 2), mesh.ReasonSLABreach)
 		}
 		network.runFor(100 * time.Millisecond)
 	}
@@ -68,7 +68,7 @@ func TestMovableSkipsDwellingFlows(t *testing.T) {
 	}
 	group := owner.Find(dwelling).Group()
 	for flow := range group.Movable(network.now) {
-		expectEqual(t, "move of a movable flow", owner.moveID(flow.ID(), newPath(remote.id, 2), mesh.ReasonSLABreach), true)
+		expectEqual(t, "move of a movable flow", owner.moveID(flow.id, newPath(remote.id, 2), mesh.ReasonSLABreach), true)
 	}
 	owner.openFlow(owner.newRequest(remote))
 	owner.MoveMovable(network.now, group, mesh.Decision{Path: newPath(remote.id, 2), Reason: mesh.ReasonPathFailed})

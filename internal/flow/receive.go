@@ -96,7 +96,7 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	case flow == nil && !t.hasCapacity(t.inboundCount, len(peer.inbound)):
 		return false
 	case flow == nil:
-		flow, event.Kind = t.addInboundFlow(now, peer, ID(record.ID)), EventBound
+		flow, event.Kind = t.addInboundFlow(peer, ID(record.ID)), EventBound
 	default:
 		t.uplinks[flow.path.Local].remove(flow)
 	}
@@ -178,8 +178,8 @@ func (t *Table) applyClose(now mesh.Time, peer *peer, id ID, sequence uint64) {
 	}
 }
 
-func (t *Table) addInboundFlow(now mesh.Time, peer *peer, id ID) *Flow {
-	flow := &Flow{id: id, state: stateInbound, openTime: now}
+func (t *Table) addInboundFlow(peer *peer, id ID) *Flow {
+	flow := &Flow{id: id, state: stateInbound}
 	if peer.inboundByID == nil {
 		peer.inboundByID = make(map[ID]*Flow)
 	}

@@ -88,7 +88,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 	}
 	flow := &Flow{
 		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
-		openTime: now, dwellEnd: now.Add(dwellTime), siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
+		dwellEnd: now.Add(dwellTime), siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
 	}
 	flow.limitLifetime(now.Add(OrphanTimeout))
 	t.addPendingFlow(flow, tuple)

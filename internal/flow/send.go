@@ -172,7 +172,7 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 				continue
 			}
 			if flow.flags &^= flagInUrgentQueue | flagInRoutineQueue; t.needsTransmission(peer, flow) {
-				t.appendRecord(now, flow, header.Sequence)
+				t.appendRecord(flow, header.Sequence)
 				flows = append(flows, flow)
 			}
 		}
@@ -209,7 +209,7 @@ func (t *Table) newUpdateHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 	return header
 }
 
-func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
+func (t *Table) appendRecord(flow *Flow, sequence uint64) {
 	record := wire.FlowRecord{
 		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate),
 		Decision: wire.FlowDecision{

@@ -155,13 +155,13 @@ func TestRevokedSiteLosesItsFlows(t *testing.T) {
 }
 
 func TestPeerCannotBindAnotherSitesAddress(t *testing.T) {
-	network, impostor, site, victim := newTestNetwork(t, 1)
-	request := site.newTupleRequest(victim, 1)
+	network, spoofingSite, site, prefixOwner := newTestNetwork(t, 1)
+	request := site.newTupleRequest(prefixOwner, 1)
 	site.placementReason = mesh.ReasonPending
 	id := site.openFlow(request).ID
-	impostor.openFlow(victim.newTupleRequest(site, 1))
+	spoofingSite.openFlow(prefixOwner.newTupleRequest(site, 1))
 	network.runFor(time.Second)
-	expectEqual(t, "flow of the tuple", site.FindByTuple(request.Tuple).ID(), id)
+	expectEqual(t, "flow of the tuple", site.FindByTuple(request.Tuple).id, id)
 }
 
 func TestTupleIndexBoundsChainAndKeepsOwnedFlow(t *testing.T) {
