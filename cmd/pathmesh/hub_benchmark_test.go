@@ -32,7 +32,9 @@ const (
 	hubSite      = 1
 	hubPort      = 27470
 	hubPeerCount = 3000
-	shardCount   = 4
+	shardCount   = 16
+	// startInterval separates the starts of the peers, whose handshakes would otherwise overload the shards.
+	startInterval = 2 * time.Millisecond
 )
 
 // BenchmarkHub measures one gateway process with 3,000 peers, each of which has a critical flow to it.
@@ -132,6 +134,9 @@ func startBranches(b *testing.B) *config.Config {
 	}
 	var running sync.WaitGroup
 	for index := range shards {
+		for site, peer := range shards[index].branches {
+			peer.deadline = clock.Read().Add(time.Duration(site) * startInterval)
+		}
 		running.Go(func() {
 			for b.Context().Err() == nil {
 				shards[index].runBranches()
