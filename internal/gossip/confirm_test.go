@@ -3,6 +3,7 @@ package gossip
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -20,6 +21,34 @@ func TestOnlyReplicaConfirmsVersionAlone(t *testing.T) {
 			if _, hasSource := g.getRequiredVersion(startTime.Add(quorumAnswerTimeout)); hasSource != genesis.IsReplica(site) {
 				t.Errorf("assurance %d from site %d: confirmed is %t, expected %t", level, site, hasSource, !hasSource)
 			}
+		}
+	}
+}
+
+func TestRandomQueriesBackOffOnceProvisional(t *testing.T) {
+	const startTime mesh.Time = 1
+	g := &Gossip{options: Options{Random: rand.New(rand.NewPCG(1, 1))}}
+	g.initConfirmation(startTime, false)
+	now := startTime
+	for _, phase := range []struct {
+		state              State
+		duration           time.Duration
+		minCount, maxCount int
+	}{
+		{StateCatchingUp, randomQueryDelay, 0, 0},
+		{StateCatchingUp, provisionalTimeout - randomQueryDelay, 4, 4},
+		{StateProvisional, time.Minute, 3, 4},
+		{StateProvisional, 10 * time.Minute, 6, 20},
+	} {
+		g.confirmation.state = phase.state
+		queryCount := 0
+		for endTime := now.Add(phase.duration); now < endTime; now = now.Add(queryInterval) {
+			if g.tryRandomQuery(now) {
+				queryCount++
+			}
+		}
+		if queryCount < phase.minCount || queryCount > phase.maxCount {
+			t.Errorf("%d queries in %v while %v, expected %d to %d", queryCount, phase.duration, phase.state, phase.minCount, phase.maxCount)
 		}
 	}
 }
