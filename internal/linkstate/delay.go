@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func getDelayDifference(entries []delayEntry, index, direction int) (differenceM
 		return 0, false
 	}
 	current, previous := &entries[index], &entries[index-1]
-	subtract := func(a, b wire.Timestamp) float64 { return math.Abs(probe.ToMilliseconds(a.Sub(b))) }
+	subtract := func(a, b wire.Timestamp) float64 { return math.Abs(units.ToMilliseconds(a.Sub(b))) }
 	if direction == 0 {
 		return subtract(current.Sample.Inbound, previous.Sample.Inbound), true
 	}

@@ -5,6 +5,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // pathState is the database's part of one monitored path. It implements probe.PathObserver.
@@ -54,7 +55,7 @@ func (s *pathState) ObserveDelay(now mesh.Time, roundTrip time.Duration) {
 	}
 	s.nextGrowthSampleTime = now.Add(growthSampleInterval)
 	if baselineMs, ok := computeBaseline(now, s.monitor.Delay.Entries(now)); ok {
-		s.getQueuePool().addSample(now, float32(probe.ToMilliseconds(roundTrip))-baselineMs)
+		s.getQueuePool().addSample(now, float32(units.ToMilliseconds(roundTrip))-baselineMs)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -115,8 +116,8 @@ func (p *Prober) recordRoundTrip(now, arrivalTime, echoTime mesh.Time, monitor *
 	monitor.roundTrip = max(arrivalTime.Sub(echoTime)-holdTime, 0)
 	monitor.Peer.recordMeasurement(now, echoTime)
 	monitor.Delay.Add(now, echoTime, DelaySample{
-		RoundTripMs: float32(ToMilliseconds(monitor.roundTrip)),
-		HoldMs:      float32(ToMilliseconds(holdTime)),
+		RoundTripMs: float32(units.ToMilliseconds(monitor.roundTrip)),
+		HoldMs:      float32(units.ToMilliseconds(holdTime)),
 		Inbound:     wire.NewTimestamp(arrivalTime) - probe.SendTime,
 		Outbound:    probe.SendTime - wire.Timestamp(holdTime/wire.TimestampResolution) - probe.Echo.SendTime,
 	})

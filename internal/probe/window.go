@@ -89,12 +89,7 @@ func (c LossCount) Plus(other LossCount) LossCount {
 	return LossCount{c.Sent + other.Sent, c.Lost + other.Lost}
 }
 
-// ToMilliseconds converts duration to the unit of samples and cost variables.
-func ToMilliseconds(duration time.Duration) float64 {
-	return float64(duration) / float64(time.Millisecond)
-}
-
-// FromMilliseconds is the inverse of ToMilliseconds.
+// FromMilliseconds is the inverse of units.ToMilliseconds.
 func FromMilliseconds(milliseconds float32) time.Duration {
 	return time.Duration(milliseconds * float32(time.Millisecond))
 }

@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // tier orders candidates before their cost does. Lower is better.
@@ -88,7 +89,7 @@ func computeOverflowPenalty(monitor *probe.Monitor, flowPolicy *policy.Policy) f
 // isMarginal reports whether the latency is too close to the limit for the number of samples to tell.
 func isMarginal(estimate *linkstate.Estimate, flowPolicy *policy.Policy) bool {
 	const singleSampleError = 0.15
-	return estimate.Metrics.LatencyMs*(1+singleSampleError/float64(estimate.SampleCount)) > probe.ToMilliseconds(flowPolicy.SLA.Latency)
+	return estimate.Metrics.LatencyMs*(1+singleSampleError/float64(estimate.SampleCount)) > units.ToMilliseconds(flowPolicy.SLA.Latency)
 }
 
 // hashRelay maps the two ends and the relay of path to a value in [0, 1).

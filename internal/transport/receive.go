@@ -22,8 +22,6 @@ func (a *arrival) isDirect() bool { return !a.isSignalled && !a.path.IsRelayed()
 
 // Receive processes one datagram, and modifies its payload.
 func (t *Transport) Receive(now mesh.Time, datagram mesh.Datagram) {
-	t.counters.ReceivedPackets++
-	t.counters.ReceivedBytes += uint64(len(datagram.Payload))
 	header, ok := wire.ParsePacketHeader(datagram.Payload)
 	if !ok || len(datagram.Payload) > wire.MaxPacketSize {
 		t.counters.Malformed++

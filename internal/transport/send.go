@@ -73,7 +73,6 @@ func (t *Transport) sendDatagram(uplink mesh.UplinkIndex, endpoint netip.AddrPor
 		return
 	}
 	t.counters.SentPackets++
-	t.counters.SentBytes += uint64(len(packet))
 	t.sender.SendDatagram(mesh.Datagram{Uplink: uplink, Remote: endpoint, Payload: packet})
 }
 

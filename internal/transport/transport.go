@@ -63,13 +63,12 @@ type Options struct {
 
 // Counters holds cumulative event counts.
 type Counters struct {
-	SentPackets, SentBytes         uint64 // UDP payloads
-	ReceivedPackets, ReceivedBytes uint64 // UDP payloads, including rejected ones
-	Handshakes                     uint64 // sessions established
-	Signals                        uint64 // hole punching requests and answers sent
-	RelayedPackets                 uint64 // forwarded for other sites
-	Retransmissions                uint64 // fragments sent again
-	AbandonedMessages              uint64 // reliable messages that were never acknowledged
+	SentPackets       uint64 // datagrams
+	Handshakes        uint64 // sessions established
+	Signals           uint64 // hole punching requests and answers sent
+	RelayedPackets    uint64 // forwarded for other sites
+	Retransmissions   uint64 // fragments sent again
+	AbandonedMessages uint64 // reliable messages that were never acknowledged
 
 	// Rejected packets, by cause.
 	Malformed       uint64
