@@ -168,6 +168,7 @@ func (t *Transport) recoverSession(now mesh.Time, p *peer, from *arrival) {
 		}
 	}
 	t.ensureSetup(now, p).handshake.recovery = new(*from)
+	p.setup.recoveryRetry = recoveryRetry{from: *from, attemptTime: now, remainingCount: maxRecoveryRetries}
 	t.advanceHandshake(now, p)
 }
 

@@ -18,13 +18,14 @@ const (
 
 // setup is the temporary state of a peer while a session, a tunnel or a route to it is missing.
 type setup struct {
-	useTime      mesh.Time
-	handshake    handshake
-	deferred     *deferredInitiation // the peer's initiation, waiting for the handshake budget
-	replies      []handshakeReply    // the latest
-	discovery    discovery
-	heldMessages []heldMessage
-	relayedSites []mesh.SiteID // sites to which a Send through this peer failed
+	useTime       mesh.Time
+	handshake     handshake
+	recoveryRetry recoveryRetry
+	deferred      *deferredInitiation // the peer's initiation, waiting for the handshake budget
+	replies       []handshakeReply    // the latest
+	discovery     discovery
+	heldMessages  []heldMessage
+	relayedSites  []mesh.SiteID // sites to which a Send through this peer failed
 }
 
 type heldMessage struct {
@@ -50,6 +51,7 @@ func (t *Transport) advanceSetups(now mesh.Time) {
 		if p.setup != nil {
 			t.advanceDiscovery(now, p)
 			t.answerDeferredInitiation(now, p)
+			t.retryRecovery(now, p)
 			t.advanceHandshake(now, p)
 		}
 	}
