@@ -36,7 +36,9 @@ const (
 	baseShardCount = 3
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
-	maxBurstSitesPerCore = 20
+	maxBurstSitesPerCore = 8
+	// smallClusterSize gateways have few enough peers to start at once on any machine.
+	smallClusterSize = 40
 )
 
 // Options configures a Cluster.
@@ -184,7 +186,7 @@ func (c *Cluster) createGateways() (err error) {
 }
 
 func (c *Cluster) isOversubscribed() bool {
-	return len(c.sites) > maxBurstSitesPerCore*max(runtime.GOMAXPROCS(0), 2)
+	return len(c.sites) > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
 }
 
 func (c *Cluster) joinHosts() error {
