@@ -11,6 +11,20 @@ Targets: 200,000 streamed opens per second, and a p99 of 1 ms for a single open.
 - **Reusing a stream's response messages** removes five allocations per event. Garbage collection was the largest item of the profile, at about 30% of the gateways' samples.
 - **HTTP/1.1 for unary calls** avoids HTTP/2's reader and writer goroutines. The profile of a single open is mostly scheduling and system calls. Two process wake-ups at about 0.2 ms each are the floor on these virtual cores.
 
+## Runtime settings and the single open
+
+Three alternating runs of 10,000 opens for each setting, at a load average of 210 to 265. The last two rows are a separate series. The gateway is a replica, so it has four Go processors; a branch has one.
+
+| Setting | p50 | p99 |
+|---|---|---|
+| Default | 0.37 to 0.49 ms | 1.27 to 2.68 ms |
+| `GOGC=800` in client and gateway | 0.39 to 0.45 ms | 1.18 to 1.60 ms |
+| `GOMAXPROCS=1` in both | 0.16 to 0.21 ms | 0.84 to 1.49 ms |
+| `GOMAXPROCS=1` in the gateway | 0.20 to 0.29 ms | 1.11 to 2.62 ms |
+| `GOMAXPROCS=1` in the client | 0.27 to 0.33 ms | 1.10 to 2.97 ms |
+
+Extra processors double the median, presumably by waking threads. The p99 varied more between runs than between settings. Nothing was changed: a hub needs its processors to keep garbage collection off the routing core.
+
 ## Slow readers
 
 Dropping events would leave a client on a wrong path without notice, and a fixed buffer would disconnect a healthy client when a hub moves every flow at once. So the limit grows with the table, and exceeding it ends the stream with an error.

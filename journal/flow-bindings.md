@@ -48,17 +48,18 @@ Twelve seeds with 300 real processes reported 31 symmetry violations, and 20 dwe
 | Count | Cause | Change |
 |---|---|---|
 | 7 dwell | The owner crashed after a move, and the hand-back of the previous path carried no dwell time | A restored flow starts a full dwell time |
-| 13 dwell | A service flow had failed over, its previous site had missed the close, and that site's hand-back came first | Site epochs, and the same full dwell time |
+| 2 dwell | A service flow had failed over, both of its ends restarted, and its previous site handed it back | The same |
+| 11 dwell | A service flow had failed over, its previous site had missed the close, and that site's hand-back came first | Site epochs, and the same full dwell time |
 | 15 symmetry | The audit ordered a flow's events by receipt, so it still expected a path that the flow had left | None in the gateway |
 | 16 symmetry | Bindings were late while the whole lab was: the median delay over all sites was 168 to 691 ms, against 17 to 50 ms before the faults | None. The delays match the emulator's backlog limit of 250 ms, above which it drops packets, but the records have no drop counts |
 
-**Dwell time.** Handing back the remaining time was exact only for delivered moves. Writing moves to disk was rejected on paper, because it delays a failover. The full dwell time keeps a restored flow on a degraded path for up to 30 s, and it removed two fields from the wire format. `FuzzRandomSchedule` had missed the fault because it forgot move times at a restart.
+**Dwell time.** Handing back the remaining time was exact only for delivered moves. Writing moves to disk was rejected on paper, because it delays a failover. The full dwell time keeps a restored flow on a degraded path for up to 30 s, and it removed two fields from the wire format. `FuzzRandomSchedule` could not see the fault, because it forgot move times at a restart. It now keeps them.
 
 **Site epochs.** A binding now counts its flow's moves between sites, in a byte that fits the 112-byte `Flow`. Restoring the first hand-back and correcting it later would be two path changes, so the owner waits for all sites of the service. If one is silent, that delays the restoration by 1 s.
 
 Examining the late bindings exposed two more faults that need no overload:
 
 - **The first timeout had no upper bound.** It used the latest round trip of the control path, which may be a 3 s unmetered path while the flow uses a fast cellular one. The round trip of the flow's own path was rejected too: it can be outdated, and above 2 s a single loss still exceeds P6. The cap is 700 ms. In virtual time, one binding takes 2 packets up to a round trip of 600 ms, 10 at 900 ms and 36 at 3 s.
-- **A restarted gateway sent its handshake once per received packet.** One lost handshake packet delayed the bindings until the owner's next probe, a second later. The transport now retries twice. With 40% of 160 simulated sites restarted and 2% loss at small offices, four seeds had 6 violations before and none after.
+- **A restarted gateway sent its handshake once per received packet.** One lost handshake packet delayed the bindings until the owner's next probe, a second later. The transport now retries twice. With 40% of 162 simulated sites restarted and 2% loss at small offices, four seeds had 6 violations before and none after.
 
 One of the 16 was a flow placed during a partition, whose binding arrived 3.4 s after the heal. Eighteen simulated isolations of one site among 310 did not reproduce it.
