@@ -130,13 +130,13 @@ func (p *Prober) StartTick(tickTime mesh.Time) {
 }
 
 // ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
-// It reports whether the tick is complete.
+// A tick that has overrun its interval is finished at once. It reports whether the tick is complete.
 func (p *Prober) ContinueTick(now mesh.Time) bool {
 	for batchSize := 0; p.tickCursor < len(p.dueTimes); p.tickCursor++ {
 		if now < p.dueTimes[p.tickCursor] {
 			continue
 		}
-		if batchSize++; batchSize > maxTickBatchSize {
+		if batchSize++; batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
 			return false
 		}
 		monitor := p.monitors[p.tickCursor]
