@@ -145,13 +145,25 @@ func readProcessHistory(t *testing.T, outputDirectory string) *history.History {
 	return record
 }
 
+// isInvalidOnlyForLag counts drops as lag only in a run that was also late: the emulator drops a packet that it reads too late.
+func isInvalidOnlyForLag(run history.Run) bool {
+	isLate := false
+	for _, reason := range run.InvalidReasons {
+		if strings.Contains(reason, " late, ") {
+			isLate = true
+		} else if !strings.HasPrefix(reason, "the emulator dropped ") {
+			return false
+		}
+	}
+	return isLate
+}
+
 // checkProcessRun checks a run of processScenario that ended with runErr.
 func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history.Run {
 	t.Helper()
 	record := readProcessHistory(t, outputDirectory)
 	// An overloaded test machine may make the lab late. The run must then say so, and has no verdict.
-	reasons := record.Run.InvalidReasons
-	if isOnlyLate := len(reasons) > 0 && !slices.ContainsFunc(reasons, func(reason string) bool { return !strings.Contains(reason, " late, ") }); !isOnlyLate && runErr != nil {
+	if runErr != nil && !isInvalidOnlyForLag(record.Run) {
 		t.Errorf("run: %v", runErr)
 	}
 	east1, east2, west1 := record.Site(6), record.Site(7), record.Site(8)

@@ -32,4 +32,6 @@ events:
   - {at: 2s, for: 1s, action: kill, sites: {name: west-1}, disk: old}
   - {at: 3s, for: 2s, action: kill, sites: {role: leader}}
   - {at: 5s, for: 1s, action: pause, sites: {name: east-2}}
+  # Scheduling delays can make isp the faster carrier, so only the failure of both is certain to move a flow.
+  - {at: 5500ms, for: 3500ms, action: fail, trunk: {region: east, carrier: isp}}
   - {at: 6s, action: rebind, uplinks: {name: west-1}}
