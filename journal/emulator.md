@@ -31,7 +31,7 @@ described below and hubs at normal priority:
 
 When the data center fails or returns, all branches are runnable at once. Forty of them at nice 19 weigh 600 against a
 shard's 1,024; under `SCHED_IDLE` they weigh 120. The price is that any other load starves them: a demo with 62 gateways
-on two busy cores was invalid. So the policy applies only above 20 gateways per core, and the demo stays below that.
+on two busy cores was invalid. So the policy applies only above 8 gateways per core, and the demo stays below that.
 
 ## The ramp
 

@@ -14,7 +14,8 @@ import (
 
 // Without --scale, up and demo start about this many branches, which leaves most of the machine idle.
 const (
-	branchesPerCore    = 12
+	branchesPerCore    = 5
+	minDefaultBranches = 24
 	maxDefaultBranches = 300
 )
 
@@ -40,7 +41,7 @@ func (f *clusterFlags) loadScenario(nameOrPath string) (*scenario.Scenario, erro
 	if err != nil || f.scenario.command.Flags().Changed("scale") {
 		return s, err
 	}
-	branchCount := min(branchesPerCore*runtime.GOMAXPROCS(0), maxDefaultBranches)
+	branchCount := min(max(branchesPerCore*runtime.GOMAXPROCS(0), minDefaultBranches), maxDefaultBranches)
 	f.scenario.scale = min(1, float64(branchCount)/float64(len(s.Topology.Sites)))
 	return f.scenario.loadScenario(nameOrPath)
 }

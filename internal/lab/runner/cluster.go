@@ -147,7 +147,9 @@ func (c *Cluster) createNetwork() (err error) {
 		basePort := c.options.Hosts[0].Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
-	if c.sockets, err = emulator.Listen(ports, min(len(c.sites)/sitesPerShard+baseShardCount, (runtime.GOMAXPROCS(0)+1)/2)); err != nil {
+	// The sites of all hosts count, because they can all react to one site of this host.
+	shardCount := min(len(c.scenario.Topology.Sites)/sitesPerShard+baseShardCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
+	if c.sockets, err = emulator.Listen(ports, shardCount); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	network := underlay.NewNetwork(c.scenario.Topology)
