@@ -183,3 +183,14 @@ func TestIsolatedSiteRejoinsWithinThreeSeconds(t *testing.T) {
 		})
 	}
 }
+
+// Audit seed 9: a path that answers too late to be proven was awaited for ever, so cellular was never tried.
+func TestPathTooSlowForProofDoesNotHideCellular(t *testing.T) {
+	f := newFixture(t)
+	id := f.openSettledFlow(toTarget, "voice")
+	f.source.Impairments[isp] = addDelay(1500 * time.Millisecond)
+	f.RunFor(mesh.MaxMeasurementAge)
+	failUplinks(f.source, mpls)
+	f.waitForUplink(id, lte, mesh.ReasonPathFailed, 1500*time.Millisecond)
+	f.expectDecision(f.openFlow(toTarget, "direct"), lte, mesh.ReasonWithinSLA)
+}

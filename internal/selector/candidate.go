@@ -164,7 +164,8 @@ func (s *Selector) checkUnproven(now mesh.Time, sites []mesh.SiteID, flowPolicy 
 			}
 			s.prober.Check(now, monitor)
 			isUplinkDown, _ := s.prober.FindUplinkStatus(monitor)
-			isWaiting = isWaiting || !monitor.IsOverdue(now) && !isUplinkDown
+			// An answer that takes longer than mesh.MaxProofAge proves nothing.
+			isWaiting = isWaiting || !monitor.IsOverdue(now) && !isUplinkDown && monitor.Timeout(now) < mesh.MaxProofAge
 		}
 	}
 	return isWaiting
