@@ -15,8 +15,8 @@ const (
 	// minUsableDelivery is the round-trip delivery with a loss of 10% in each direction.
 	minUsableDelivery = 0.81
 	maxBindingDelay   = time.Second
-	// maxFailoverTime covers the verdict "failed" and the pace at which the lowest priority leaves a path.
-	maxFailoverTime = 6 * time.Second
+	// A flow that is not critical may stay for another maxHoldTime, while the alternatives seem congested.
+	maxFailoverTime, maxHoldTime = 6 * time.Second, 20 * time.Second
 	// scanStep is the resolution at which a period is searched for a violation.
 	scanStep = 50 * time.Millisecond
 )
@@ -133,7 +133,7 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 			return false
 		}
 		_, roundTrip := a.getNetwork(interval{tenure.Start, t}).getWorstQuality(decision.Path)
-		n := a.getNetwork(lookBack(t, maxBindingDelay+roundTrip))
+		n := a.getNetwork(lookBack(t, a.getSetupTime(decision)+maxBindingDelay+roundTrip))
 		delivery, _ := n.getWorstQuality(decision.Path)
 		return tenure.contains(n.period) && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
 	}, func() string {
@@ -141,16 +141,30 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 	})
 }
 
+// getSetupTime returns the documented time for hole punching if the path of decision may need it before it
+// delivers: it was chosen unchecked, and it ends at a branch's Internet uplink, which may be behind NAT.
+func (r *record) getSetupTime(decision *flowEvent) time.Duration {
+	remote := decision.Path.Remote
+	if decision.Reason != reasonDefaultPath || decision.MeasurementAge > 0 || r.Sites[remote.Site].IsRelay || r.getUplink(remote).Transport == "private" {
+		return 0
+	}
+	return 3 * maxTunnelRoundTrip
+}
+
 // checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site is healthy.
 func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure interval) {
 	if delivery, _ := a.getNetwork(tenure).getWorstQuality(decision.Path); delivery > 0 || !a.Sites[decision.Path.Remote.Site].IsRelay {
 		return
 	}
-	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
-		n := a.getNetwork(lookBack(t, maxFailoverTime))
-		return n.isDead(decision.Path) && n.hasHealthyTunnel(f.owner, int(decision.Path.Remote.Site))
+	limit := maxFailoverTime
+	if request := f.ownerEvents[0].Request; request == nil || !slices.Contains(criticalPolicies, request.Policy) {
+		limit += maxHoldTime
+	}
+	a.expectNever(checkFailover, f.owner, interval{tenure.Start + limit, tenure.End}, func(t time.Duration) bool {
+		n := a.getNetwork(lookBack(t, limit))
+		return n.isSilent(decision.Path) && n.hasHealthyTunnel(f.owner, int(decision.Path.Remote.Site))
 	}, func() string {
-		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), maxFailoverTime)
+		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), limit)
 	})
 }
 

@@ -54,7 +54,7 @@ func (a auditor) checkSoak() {
 	}
 }
 
-// checkRotations checks that a gateway replaced keys in a fault-free period, and that none of its flows lost its path.
+// checkRotations checks that a gateway replaced keys in a fault-free period, and that no flow lost its path without a stall.
 func (a auditor) checkRotations(siteIndex int, period interval) {
 	s := a.Sites[siteIndex]
 	first, last := s.getUsageRange(metricHandshakes, period)
@@ -67,7 +67,8 @@ func (a auditor) checkRotations(siteIndex int, period interval) {
 		if event.Kind == eventMoved {
 			a.result.Soak.MoveCounts[event.Reason]++
 		}
-		a.expect(checkKeyRotation, event.Reason != "path_failed", siteIndex, event.Time, func() string { return a.formatEvent(&event) })
+		isFalseFailure := event.Reason == "path_failed" && a.getNetwork(lookBack(event.Time, failureLookback)).isHealthy(event.PreviousPath)
+		a.expect(checkKeyRotation, !isFalseFailure, siteIndex, event.Time, func() string { return a.formatEvent(&event) })
 		if event.Time >= period.End-usageWindow {
 			recentPeers[event.Path.Remote.Site] = true
 		}

@@ -22,7 +22,7 @@ func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "seeds the topology, the load and the faults")
 	flag.Float64Var(&o.scale, "scale", 0.01, "the share of Veltora's 2,990 branches to start, beside its 10 hubs")
-	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 4, "the peak rate of new flows at each site")
+	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 1.2, "the rate of new flows at each site; the default is Veltora's")
 	flag.DurationVar(&o.duration, "duration", roundLength, "the length of the fault phase")
 	flag.DurationVar(&o.quietDuration, "soak", 0, "add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
 	flag.StringVar(&o.labBinary, "lab-binary", "bin/pathmesh-lab", "the `path` of pathmesh-lab")

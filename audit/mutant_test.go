@@ -42,7 +42,7 @@ var mutants = []mutant{
 		[]check{checkFailedLink, checkUncheckedDefault}},
 	{"has_no_default_path", "selector/place.go", "s.prober.IsIsolated(now)", "false",
 		[]check{checkDefaultPath}},
-	{"keeps_samples_for_30s", "probe/window.go", ">= WindowDuration {", ">= 3*WindowDuration {",
+	{"keeps_samples_for_30s", "mesh/time.go", "MaxMeasurementAge = 10", "MaxMeasurementAge = 30",
 		[]check{checkMeasurementAge, checkHardWindow}},
 	{"drops_moved_flows", "flow/move.go", "flow.dwellEnd = mesh.Never", "flow.dwellEnd = mesh.Never; flow.limitLifetime(now)",
 		[]check{checkFlowRetention}},

@@ -105,6 +105,14 @@ func (n network) isDead(p path) bool {
 	})
 }
 
+// isSilent is isDead without the paths that are only slow: their delayed packets have begun to arrive.
+func (n network) isSilent(p path) bool {
+	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool {
+		return f.Action == actionDegrade && f.Inject.Start+time.Duration(n.countCrossings(f, p))*f.Delay < n.period.End
+	})
+	return n.isDead(p)
+}
+
 // getWorstQuality returns the lowest round-trip delivery and the highest round-trip time that p may have had.
 // A reordered packet counts as lost, and so does a round trip that isDead counts as lost for P3.
 func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Duration) {

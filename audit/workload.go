@@ -20,6 +20,8 @@ const (
 	commonServiceSite = "dc-europe"
 )
 
+var criticalPolicies = []string{"payment", "terminal", "voice"}
+
 // workload draws one site's flows. All of its policies permit every transport, and prefer
 // private to broadband to cellular in their default path.
 type workload struct {
