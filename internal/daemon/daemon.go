@@ -73,7 +73,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if options.OwnsProcess {
 		d.tuneRuntime()
-		d.reserveHugePages()
 	}
 	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name, "software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
 	defer logger.Info("gateway stopped")
