@@ -69,4 +69,4 @@ Each branch sent 493 packets a second, 352 of them urgent, against 153 and 1.2 w
 | 49,100 | 37% (target 25%) | 77 MB | 11 | 8.7 s (target 3 s) |
 
 Wake-ups are negligible here. A packet costs 7.5 µs: 48% is `sendmmsg`, 9% `recvmmsg` and the rest the core. Delivery to the receiving socket, which loopback charges to the sender, is 21% of the total.
-The cause of the slow restart is not established; the benchmark's peers do all their handshakes on a few goroutines and may be the limit.
+[hub-load.md](hub-load.md) has the causes of the slow restart and later figures.
