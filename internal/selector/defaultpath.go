@@ -1,6 +1,8 @@
 package selector
 
 import (
+	"iter"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
@@ -73,23 +75,34 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 			best, bestRank = &proven[index], rank
 		}
 	}
-	if now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout && s.checkPathsBefore(now, sites, flowPolicy, bestRank, best.monitor.HadOutage(now)) {
+	isEarly := now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout
+	isWaiting := false
+	for monitor := range s.iteratePathsBefore(sites, flowPolicy, bestRank) {
+		// The repair of one path may be that of all, so then even an uplink that is down gets a check.
+		if isUplinkDown, _ := s.prober.FindUplinkStatus(monitor); isUplinkDown && !best.monitor.HadOutage(now) {
+			continue
+		}
+		// A path without a verdict gets a whole check. One that is down gets only betterPathTimeout.
+		if isEarly || monitor.State() < probe.StateDown && now.Sub(firstAnswerTime) < mesh.MaxProofAge {
+			s.prober.Check(now, monitor)
+			isWaiting = true
+		}
+	}
+	if isWaiting {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
 }
 
-// checkPathsBefore checks the monitored paths that precede rank in default order, and reports whether there are any.
-// It skips uplinks that are down, unless isRecovering is true: the repair of one path may be that of all.
-func (s *Selector) checkPathsBefore(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, rank defaultRank, isRecovering bool) (isWaiting bool) {
-	for _, site := range sites {
-		for _, monitor := range s.prober.FindPeer(site).Monitors() {
-			isUplinkDown, _ := s.prober.FindUplinkStatus(monitor)
-			if (isRecovering || !isUplinkDown) && computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < rank {
-				s.prober.Check(now, monitor)
-				isWaiting = true
+// iteratePathsBefore yields the monitored paths to sites that precede rank in default order.
+func (s *Selector) iteratePathsBefore(sites []mesh.SiteID, flowPolicy *policy.Policy, rank defaultRank) iter.Seq[*probe.Monitor] {
+	return func(yield func(*probe.Monitor) bool) {
+		for _, site := range sites {
+			for _, monitor := range s.prober.FindPeer(site).Monitors() {
+				if computeDefaultRank(flowPolicy, monitor.Path, monitor.Attributes) < rank && !yield(monitor) {
+					return
+				}
 			}
 		}
 	}
-	return isWaiting
 }

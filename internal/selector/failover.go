@@ -146,7 +146,7 @@ func (s *Selector) evacuateGroup(now mesh.Time, u *usage, group *flow.Group, ran
 		return
 	}
 	target := s.choosePath(ranked.candidates, group.Policy, spreadEvenly)
-	if probability == 1 && admits(target, group.Policy, mesh.ReasonPathFailed) || now.Sub(u.failure.suspicionTime) >= maxHoldTime {
+	if s.random.Float64() < probability && admits(target, group.Policy, mesh.ReasonPathFailed) || now.Sub(u.failure.suspicionTime) >= maxHoldTime {
 		s.table.MoveGroup(now, group, target.decide(now, mesh.ReasonPathFailed, ranked.oldestTime))
 	}
 }
