@@ -9,7 +9,7 @@ A hub that stalled for a few hundred milliseconds also stayed saturated.
 
 `go test -run '^$' -bench Hub -benchtime 5x ./cmd/pathmesh`: one real hub process on loopback, and 3,000 routing cores in the benchmark's process,
 each with a critical flow. The 32 virtual AMD EPYC cores were shared and often fully used (load average up to 470), so equal runs differ by 25%.
-Variants were temporary switches in one binary.
+Variants were temporary switches in one binary. Four simultaneous runs starved their peers and gave no result.
 
 ## Roofline
 
@@ -35,7 +35,7 @@ Rows 2 to 4 ran alternately.
 
 **Checks after a stall.** Every peer sends a train, and answering the trains causes the next stall. Peers now extend their timeouts when the hub's own
 timestamps show a stall, and the hub answers a path's queued requests once (`probe/stall.go`). The two were measured only together.
-The one run without them never left saturation: 210,000 packets a second, 114% of a core and 240 MB. All 12 runs with them settled at 49,000.
+With the staggered start, the one run without them never left saturation: 210,000 packets a second, 114% of a core and 240 MB. All 12 runs with them settled at 49,000.
 With three `SIGSTOP`s of 300 ms in 6 s, those handled 305,000 to 501,000 packets, against 295,000 without a fault.
 
 **Starved ticks.** A tick sends 256 probes for each `Advance`, and a saturated hub drains its sockets between two calls. In the saturated run it mostly sent 200 to 1,000

@@ -69,10 +69,10 @@ type confirmationState struct {
 	state State
 
 	// To obtain confirmation.
-	nonce         uint64
-	startTime     mesh.Time
-	nextQueryTime mesh.Time
-	assurances    map[mesh.SiteID]assurance
+	nonce               uint64
+	startTime           mesh.Time
+	nextQueryTime       mesh.Time
+	assurances          map[mesh.SiteID]assurance
 	nextRandomQueryTime mesh.Time
 	randomQueryInterval time.Duration
 
