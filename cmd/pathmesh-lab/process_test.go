@@ -87,8 +87,9 @@ func runProcessTests(t *testing.T, tests map[string]func(t *testing.T, binary st
 
 func testRunOnOneHost(t *testing.T, binary string) {
 	outputDirectory := t.TempDir()
-	err := startLabCommand(t, "run", processScenario, "--gateway-binary", binary, "--output", outputDirectory).wait()
-	checkProcessRun(t, outputDirectory, err)
+	command := startLabCommand(t, "run", processScenario, "--gateway-binary", binary, "--output", outputDirectory)
+	checkProcessRun(t, outputDirectory, command.wait())
+	waitForText(t, "Report: "+filepath.Join(outputDirectory, "report.html"), command.readOutput)
 }
 
 func startHosts(t *testing.T, binary, outputDirectory string) (commands []*labCommand) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -94,5 +95,8 @@ func playAndReport(command *cobra.Command, outputDirectory string, play func() (
 	if err != nil {
 		return err
 	}
-	return errors.Join(result.WriteSummary(command.OutOrStdout()), result.Err())
+	if err = result.WriteSummary(command.OutOrStdout()); err == nil && outputDirectory != "" {
+		_, err = fmt.Fprintln(command.OutOrStdout(), "Report:", filepath.Join(outputDirectory, report.HTMLFileName))
+	}
+	return errors.Join(err, result.Err())
 }

@@ -1,0 +1,39 @@
+# One scenario on many machines
+
+**Problem.** Gateways on different machines must see one emulated network, with shared queues, and produce one history.
+
+**Design.** The sender's host draws loss and delay, and the receiver's holds the packet until it is due, so real
+transit time hides inside emulated delay. Frames use TCP, because a real loss would otherwise look like an emulated one.
+Host 0 integrates all queues; loads reach it through a tree, and only changed link states come back. Queues owned by many
+hosts were not built: all 24,000 links take under 4% of a core on one (`BenchmarkSampleInterval`), and the ground
+truth is then recorded in one place.
+
+## Steps
+
+`dark-datacenter`, real processes, virtual machines with 8 cores and a 2 ms round trip through a userspace tunnel. Each
+row is one run. CPU steal varied from 0 to 30%, and the gateway changed between rows too, so only large differences
+mean anything, and no row isolates one change.
+
+| Change | Gateways, hosts | Late packets | Highest lag | Result |
+|---|---|---|---|---|
+| One write per host whenever packets were queued | 1,506, 14 | | 5 s | invalid |
+| One write per host every 4 ms; ramp; fewer branches beside a hub | 1,506, 10 | 0.07% | 86 ms | invalid: a flow event 1.35 s late |
+| 2 ms tick; hubs at normal priority | 3,000, 14 | 54% | 77 s | invalid: one host's backlog grew until it was declared lost |
+| The same again | 3,000, 14 | 20% | 9.7 s | invalid |
+| `SCHED_IDLE`; backlog dropped after 250 ms | 3,000, 14 | 0.8% | 253 ms | invalid: hubs saturated after the fault |
+| Hubs select their own `GOMAXPROCS` | 3,000, 14 | 6.0% | 571 ms | invalid: hubs saturated from the cold start |
+| Gateways back off from a stalled peer; shards hashed by both addresses | 3,000, 14 | 12.6% | 627 ms | invalid: one host saturated |
+| The same, with 2 shards a host, no ramp and no `SCHED_IDLE` | 1,506, 14 | 28% | 904 ms | invalid: one host saturated |
+| 4 shards a host; ramp and `SCHED_IDLE` from 8 gateways a core | 1,506, 14 | 0.02% | under 250 ms | **valid** |
+| The same | 3,000, 14 | 9.8% | 534 ms | invalid |
+| 6 shards a host | 3,000, 14 | 3.3% | 498 ms | invalid: overload in warmup, which now ended by itself |
+
+## What limits it
+
+The steady state of 3,000 gateways leaves a quarter to a half of each host idle. But one late host attracts the checks of
+the other thirteen: it was offered three times its steady packet rate or more, and stayed late. The same loop existed in
+the product. A hub that stalled once went from 25,000 to over 150,000 packets/s and caused 65,000 false failovers. The
+simulator could not show that, because its gateways take no time to run. Gateways now back off from a peer that has stalled.
+
+Not tried: 3,000 gateways on 28 hosts, which has the density of the valid run, and assigning sites by region, which
+would keep most branch packets on one host but concentrate a regional fault on it.
