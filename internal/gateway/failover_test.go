@@ -194,3 +194,18 @@ func TestPathTooSlowForProofDoesNotHideCellular(t *testing.T) {
 	f.waitForUplink(id, lte, mesh.ReasonPathFailed, 1500*time.Millisecond)
 	f.expectDecision(f.openFlow(toTarget, "direct"), lte, mesh.ReasonWithinSLA)
 }
+
+// Audit seed 24: a restarted owner knows no round-trip time, and took a slow path for a failed one.
+func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
+	f := newDwellFixture(t)
+	for _, delay := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
+		f.source.Impairments[isp] = addDelay(delay)
+		f.RunFor(5 * time.Second)
+	}
+	f.source.Restart(t)
+	f.RunFor(10 * time.Second)
+	f.expectMoveCount(1)
+	if count := f.source.Flows().OwnedCount(); count != 1 {
+		t.Errorf("%d flows were restored, expected 1", count)
+	}
+}

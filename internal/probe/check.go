@@ -239,6 +239,9 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	if c.probeCount < failureProbeCount {
 		return deadline
 	}
+	if monitor.proofTime == 0 {
+		timeout = mesh.MaxProofAge // The path of a restored flow has no known round-trip time, and may only be slow.
+	}
 	if failureTime := max(c.lastProbeTime.Add(timeout), c.computeFailureTime(timeout)); now < failureTime {
 		return min(deadline, failureTime)
 	}
