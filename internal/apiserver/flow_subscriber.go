@@ -156,13 +156,26 @@ func (s *flowSubscriber) publishBatches(active *config.Config, flowCount int) {
 	sendSignal(s.readable)
 }
 
-// takeBatch returns the oldest ready batch, or nil.
-func (s *flowSubscriber) takeBatch() (batch *flowBatch) {
+// takeBatch merges as many of the oldest ready batches as fit in one response, or returns nil. A busy loop
+// completes many wake-ups for each turn that the sender gets, so one response per wake-up would fall ever further behind.
+func (s *flowSubscriber) takeBatch() *flowBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.readyBatches) > 0 {
-		batch, s.readyBatches[0], s.readyBatches = s.readyBatches[0], nil, s.readyBatches[1:]
+	if len(s.readyBatches) == 0 {
+		return nil
 	}
+	batch, takenCount := s.readyBatches[0], 1
+	for _, next := range s.readyBatches[1:] {
+		if next.config != batch.config || batch.getWeight()+next.getWeight() > eventsPerResponse {
+			break
+		}
+		batch.notifications = append(batch.notifications, next.notifications...)
+		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
+		takenCount++
+	}
+	s.backlog.Add(int64(1 - takenCount))
+	clear(s.readyBatches[:takenCount])
+	s.readyBatches = s.readyBatches[takenCount:]
 	return batch
 }
 

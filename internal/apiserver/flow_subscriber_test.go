@@ -1,0 +1,26 @@
+package apiserver
+
+import (
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+func TestUnsentWakeupsOfOneVersionShareAResponse(t *testing.T) {
+	var subscriber flowSubscriber
+	first, second := &config.Config{Version: 1}, &config.Config{Version: 2}
+	for index, active := range []*config.Config{first, first, first, second} {
+		subscriber.addNotification(flowNotification{requestID: uint64(index)})
+		subscriber.publishBatches(active, 0)
+	}
+	for _, expected := range []struct{ count, lastID int }{{3, 2}, {1, 3}} {
+		batch := subscriber.takeBatch()
+		if events := batch.notifications; len(events) != expected.count || events[len(events)-1].requestID != uint64(expected.lastID) {
+			t.Fatalf("events %+v, expected %+v", events, expected)
+		}
+		subscriber.backlog.Add(-batch.getWeight())
+	}
+	if backlog := subscriber.backlog.Load(); backlog != 0 || subscriber.takeBatch() != nil {
+		t.Errorf("backlog %d after the last batch, expected none", backlog)
+	}
+}
