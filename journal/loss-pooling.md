@@ -31,3 +31,6 @@ its own trunk. Instead each member's losses are capped near the common rate, rep
   left a good cellular path for a relay on another continent. A run of losses now counts once.
 - **Trusting a few clean samples.** With all carriers degraded, flows moved to unmeasured relayed paths and were bound
   there for 30 s (`cost_ratio` 1.36). Requiring 16 samples and applying both ends' pools to them gave 1.04.
+- **One confidence level for latency.** Under 25 ms of jitter, payment's mean is 100 ms against a limit of 80, with a
+  deviation of 35. Proving that took up to 3.6 s (p99 1.7 to 2.3 s; 457 gateways, three seeds). A more sensitive jitter
+  test changed nothing. Using the plain mean once the path has clearly changed gave p99 1.3 to 1.4 s.

@@ -111,6 +111,9 @@ func (e *Estimate) addLatencyTrend(entries []delayEntry) {
 			score := singlePathScore
 			if getReplyTime(&entries[index]) <= latestStartTime.Add(-sustainedSpan) {
 				score = confirmedScore // one spike cannot dominate a run of this length
+				if latency.mean()-singlePathScore*errorMs > 1.5*float64(entries[0].Sample.RoundTripMs) {
+					score = 0 // the path has changed beyond doubt, so a move is no reaction to noise
+				}
 			}
 			e.LowerBound.LatencyMs = max(e.LowerBound.LatencyMs, latency.mean()-score*errorMs)
 		}
