@@ -15,7 +15,7 @@ const (
 	// The requests per path that may be sent at once, and per second in the long run.
 	requestBurst, requestRate = 6, 0.2
 	// trainReserve is kept for the paths in use, so that checks of idle paths cannot delay a failover.
-	trainReserve = 4
+	trainReserve = 8
 	// The burst and the rate of expedited reports.
 	reportBurst, reportRate = 8, 0.1
 
@@ -69,13 +69,26 @@ func (p *Prober) HasSpareBudget() bool {
 
 // mayContinueCheck reports whether the budget allows the next request of the check of monitor.
 func (p *Prober) mayContinueCheck(monitor *Monitor) bool {
+	isFlowWaiting := monitor.check.probeCount == 0 && !monitor.check.isSuspicion
+	return isFlowWaiting || p.budget.requests < getRequestLimit(monitor)
+}
+
+// getRequestLimit grants all of trainReserve only if a verdict can move flows: the path has not failed yet, and its peer has a live one.
+func getRequestLimit(monitor *Monitor) float64 {
 	switch {
-	case monitor.check.probeCount == 0 && !monitor.check.isSuspicion:
-		return true // a flow is waiting for this one
-	case monitor.isInUse():
-		return p.budget.requests < requestBurst+trainReserve
+	case !monitor.isInUse() || monitor.state == StateFailed:
+		return requestBurst
+	case !monitor.Peer.IsReachable():
+		return requestBurst + trainReserve/2 // flows to a service can still change site
 	}
-	return p.budget.requests < requestBurst
+	return requestBurst + trainReserve
+}
+
+// chargeRequest does not count beyond the limit of monitor, so that the requests that are always sent cannot use up trainReserve.
+func (b *budget) chargeRequest(monitor *Monitor) {
+	if b.requests < getRequestLimit(monitor) {
+		b.requests += b.pathShare
+	}
 }
 
 // isPeerOverloaded reports whether the peer of monitor has stalled recently. A hub's peers

@@ -15,7 +15,7 @@ const maxReplyDelay = time.Second
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 	p.sendProbe(now, monitor, p.getCheckUrgency(), true)
 	if monitor.lastSendTime == now {
-		p.budget.requests += p.budget.pathShare
+		p.budget.chargeRequest(monitor)
 	}
 }
 

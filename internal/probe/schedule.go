@@ -138,7 +138,7 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		monitor.nextSendTime = now.Add(interval - now.Sub(monitor.nextSendTime)%interval)
 	}
 	if now < monitor.demand.boostEndTime {
-		p.budget.requests += p.budget.pathShare
+		p.budget.chargeRequest(monitor)
 	}
 	switch {
 	case rate != RateNone || monitor.outbound.rate != RateNone: // the last probe announces that none follows
