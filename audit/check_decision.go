@@ -106,7 +106,7 @@ func (r *record) mayHaveHeardNobody(siteIndex int, t time.Duration) bool {
 func (n network) isIsolated(siteIndex int32) bool {
 	return slices.ContainsFunc(n.faults, func(f *fault) bool {
 		return f.Action == actionFail && f.Sites[siteIndex] && f.Carrier == "" && f.Direction == "" && n.isCertainThroughout(f) &&
-			f.Inject.End+n.getNetwork(f.Inject).getMaxAddedDelay() <= n.period.Start
+			n.getLatestArrival(f.Inject.End) <= n.period.Start
 	}) && n.isRunning(siteIndex)
 }
 

@@ -140,6 +140,15 @@ func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Durat
 	return delivery, roundTrip
 }
 
+// getLatestArrival returns until when faults may hold a packet that was sent before sendTime.
+func (r *record) getLatestArrival(sendTime time.Duration) (arrivalTime time.Duration) {
+	for _, f := range r.Faults {
+		t := min(f.Heal.End, sendTime)
+		arrivalTime = max(arrivalTime, t+r.getNetwork(interval{t, t}).getMaxAddedDelay())
+	}
+	return arrivalTime
+}
+
 // getMaxAddedDelay bounds the one-way delay that faults add to any tunnel.
 func (n network) getMaxAddedDelay() (delay time.Duration) {
 	for _, f := range n.faults {
