@@ -75,20 +75,18 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 			best, bestRank = &proven[index], rank
 		}
 	}
-	isEarly := now.Sub(max(firstAnswerTime, s.enableTime)) < betterPathTimeout
+	firstAnswerTime = max(firstAnswerTime, s.enableTime)
 	isWaiting := false
 	for monitor := range s.iteratePathsBefore(sites, flowPolicy, bestRank) {
-		// The repair of one path may be that of all, so then even an uplink that is down gets a check.
-		if isUplinkDown, _ := s.prober.FindUplinkStatus(monitor); isUplinkDown && !best.monitor.HadOutage(now) {
-			continue
-		}
-		// A path without a verdict gets a whole check. One that is down gets only betterPathTimeout.
-		if isEarly || monitor.State() < probe.StateDown && now.Sub(firstAnswerTime) < mesh.MaxProofAge {
+		// A path without a verdict gets a whole check. One that is down gets one more
+		// request, because whatever let the other path answer may have repaired it too.
+		needsCheck := monitor.State() < probe.StateDown || monitor.LastCheckTime() < firstAnswerTime
+		if needsCheck {
 			s.prober.Check(now, monitor)
-			isWaiting = true
 		}
+		isWaiting = isWaiting || needsCheck || now.Sub(monitor.LastCheckTime()) < best.monitor.Timeout(now)
 	}
-	if isWaiting {
+	if isWaiting && now.Sub(firstAnswerTime) < mesh.MaxProofAge {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
