@@ -27,6 +27,11 @@ mean anything, and no row isolates one change.
 | 4 shards a host; ramp and `SCHED_IDLE` from 8 gateways a core | 1,506, 14 | 0.02% | under 250 ms | **valid** |
 | The same | 3,000, 14 | 9.8% | 534 ms | invalid |
 | 6 shards a host | 3,000, 14 | 3.3% | 498 ms | invalid: overload in warmup, which now ended by itself |
+| The Flow API merges unsent events into one response | 3,000, 14 | 1.1% | 259 ms | invalid: the latest flow event fell from 18 s to 6.4 s |
+
+With the last build, `split` had 2.1% late packets and `herd` 0.24% with 209 drops; both were invalid. `herd` still had
+33,081 dwell violations, although only one episode of lag reached 250 ms. Their cause, and that of the remaining late flow
+events, is not established. Gateways logged stalls of up to 1.6 s in an earlier run, so `SCHED_IDLE` may contribute.
 
 ## What limits it
 
