@@ -78,6 +78,22 @@ func TestRecoveryTime(t *testing.T) {
 	}
 }
 
+func TestRecoveryWhenAnotherHostAppliesTheProcessFault(t *testing.T) {
+	for _, action := range []string{"kill", "pause"} {
+		for offset, expectedMs := range map[time.Duration]float64{-20 * time.Millisecond: 335, -time.Microsecond: 315, 200 * time.Millisecond: 115} {
+			t.Run(action+" offset "+offset.String(), func(t *testing.T) {
+				b := fixture.NewBuilder(t,
+					"{at: 5s, action: degrade, trunk: {region: west, carrier: mpls}, delay: 1ms}",
+					"{at: 10s, action: "+action+", sites: {name: dc-west}, for: 20s}")
+				b.Site(fixture.DCWest).ProcessChanges[0].Time += offset
+				moveBothEnds(openBoundFlow(b, paymentService, "payment", fixture.MPLSPath), 10.3, mesh.Path{Site: fixture.DCSouth})
+				_, series := computeMetrics(t, b)
+				assertEqual(t, "samples", series.Recoveries, []ByPriority[[]float64]{{}, {Critical: []float64{expectedMs}, All: []float64{expectedMs}}})
+			})
+		}
+	}
+}
+
 func TestRecoveryBelongsToTheLatestEventOnThePath(t *testing.T) {
 	b := fixture.NewBuilder(t,
 		"{at: 5s, action: degrade, trunk: {region: west, carrier: mpls}, delay: 1ms}",

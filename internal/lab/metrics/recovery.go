@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -73,7 +74,31 @@ func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *groundt
 	if classifyQuality(flowPolicy.SLA, healthyQuality) != causeNone {
 		return nil
 	}
+	if fault := a.findEarlyProcessFault(route, onset.Start); fault != nil {
+		return fault
+	}
 	return a.FindLatestActivation(route, onset.Start)
+}
+
+// findEarlyProcessFault returns the kill or pause that had stopped a gateway on route at instant although its
+// recorded start is later, or nil. One host records the start and the gateway's own host records the process change,
+// so clock error and timer latency can put the two in either order.
+func (a *analysis) findEarlyProcessFault(route groundtruth.Route, instant time.Duration) *groundtruth.Activation {
+	tunnels, _ := route.AppendTunnels(nil)
+	for _, tunnel := range tunnels {
+		state, period := a.GetProcessState(tunnel.To.Site, instant)
+		if state == history.ProcessRunning {
+			continue
+		}
+		index := slices.IndexFunc(a.Activations, func(fault groundtruth.Activation) bool {
+			isProcessFault := fault.Event.Action == scenario.ActionKill || fault.Event.Action == scenario.ActionPause
+			return isProcessFault && fault.End > instant && fault.Start < period.End && slices.Contains(fault.Event.Sites, tunnel.To.Site)
+		})
+		if index >= 0 && a.Activations[index].Start > instant {
+			return &a.Activations[index]
+		}
+	}
+	return nil
 }
 
 // measureRecovery returns the recovery that starts with the breach at onsetIndex. A path is
