@@ -50,5 +50,11 @@ Evidence (a 100 ms spike must pass), plus notice (one way, if the peer owns the 
 - **Three requests on a lossy path.** At 5% loss, `herd` had 342 false verdicts. Lossy paths now need eight.
 - **An old `failed`.** After a long partition the first path to return took the flows of the others. A verdict older
   than 1.5 s is now repeated before it moves anything.
+- **A verdict on old requests.** The train ended about 700 ms before its verdict, so a path that recovered in between
+  still failed (`random`, seed 378). One more request now leaves one timeout before the verdict, which is no later for it.
+  In seed 85 a round trip took 15 s: every echo was older than the window, and was ignored. Such an echo now blocks
+  `failed` for 9.6 s. That alone was not enough: another path, with a timeout of 11.6 s, failed on requests sent to a hub that
+  had restarted 6 s before the verdict. A path with a round-trip time of 2.5 s or more now stays `down`, so if it
+  really fails, its flows wait for the end of their dwell time.
 - **A fixed 140 ms search before a service changes site.** p99 was 666 ms, and too short for a distant relay. Asking
   the relays whether they reach the site is both faster (456 ms) and safer.

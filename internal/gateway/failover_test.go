@@ -195,6 +195,30 @@ func TestPathTooSlowForProofDoesNotHideCellular(t *testing.T) {
 	f.expectDecision(f.openFlow(toTarget, "direct"), lte, mesh.ReasonWithinSLA)
 }
 
+func TestPathThatRecoversAfterTheTrainHasNotFailed(t *testing.T) {
+	f := newDwellFixture(t)
+	f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
+		if isOutbound {
+			return 1450 * time.Millisecond, false
+		}
+		return 0, false
+	}
+	f.RunFor(1100 * time.Millisecond)
+	f.source.Impairments[isp] = nil
+	f.RunFor(3 * time.Second)
+	f.expectMoveCount(1)
+}
+
+func TestPathSlowerThanTheWindowHasNotFailed(t *testing.T) {
+	f := newDwellFixture(t)
+	failUplinks(f.source, lte)
+	f.source.Impairments[mpls], f.source.Impairments[isp] = addDelay(6*time.Second), addDelay(6*time.Second)
+	f.RunFor(18 * time.Second)
+	f.source.Impairments[mpls] = nil
+	f.RunFor(6 * time.Second)
+	f.expectMoveCount(1)
+}
+
 // Audit seed 24: a restarted owner knows no round-trip time, and took a slow path for a failed one.
 func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
 	f := newDwellFixture(t)

@@ -46,6 +46,7 @@ type check struct {
 	nextQueryTime    mesh.Time // see querySilence
 	isSuspicion      bool      // a missed probe started the check
 	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
+	hasFinalRequest  bool      // see sendFinalRequest
 }
 
 // postpone delays every timeout of the check by duration.
@@ -191,7 +192,7 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 		}
 		p.setState(now, monitor, StateAlive)
 	}
-	monitor.proofTime = echoTime
+	monitor.proofTime, monitor.lateEcho = echoTime, lateEcho{}
 	p.recordUplinkProof(now, monitor.Path.Local, latestSendTime)
 }
 
@@ -235,6 +236,10 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 			return mesh.Never
 		}
 	}
+	if monitor.roundTrip >= mesh.MaxProofAge {
+		// When its requests time out, their loss is too old to show that the path failed within 3 s (P5).
+		return deadline
+	}
 	deadline = min(deadline, p.querySilence(now, monitor))
 	if c.probeCount < failureProbeCount {
 		return deadline
@@ -242,8 +247,8 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	if monitor.proofTime == 0 {
 		timeout = mesh.MaxProofAge // The path of a restored flow has no known round-trip time, and may only be slow.
 	}
-	if failureTime := max(c.lastProbeTime.Add(timeout), c.computeFailureTime(timeout)); now < failureTime {
-		return min(deadline, failureTime)
+	if failureTime := max(c.lastProbeTime.Add(timeout), c.computeFailureTime(timeout), monitor.lateEcho.expiryTime); now < failureTime {
+		return min(deadline, failureTime, p.sendFinalRequest(now, monitor, failureTime.Add(-timeout)))
 	}
 	p.markDown(now, monitor, c.evidenceTime)
 	monitor.check = check{}
@@ -283,6 +288,21 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		}
 	}
 	c.nextProbeTime = mesh.Never
+}
+
+// sendFinalRequest sends one more request at sendTime if the train ended before then, so that a path
+// that recovers between the train and the verdict is not declared failed. It returns the next deadline.
+func (p *Prober) sendFinalRequest(now mesh.Time, monitor *Monitor, sendTime mesh.Time) mesh.Time {
+	c := &monitor.check
+	if c.hasFinalRequest || sendTime <= c.lastProbeTime {
+		return mesh.Never
+	}
+	if now < sendTime {
+		return sendTime
+	}
+	c.hasFinalRequest = true
+	p.sendRequest(now, monitor)
+	return mesh.Never
 }
 
 // markDown sets StateDown, unless the path has a verdict already. Only a round trip that begins after suspicionTime reverses it.

@@ -88,6 +88,8 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 			monitor.recordPeerData(now, probe.Data)
 			p.recordPeerStatus(now, arrivalTime, monitor, &probe)
 		}
+	} else {
+		p.recordLateEcho(now, arrivalTime, monitor, probe.Echo)
 	}
 	if isNewest {
 		p.recordAnnouncement(now, arrivalTime, monitor, &probe)

@@ -63,6 +63,7 @@ type Monitor struct {
 	lossTimes          [2]mesh.Time  // of the two latest lost probes, the older first
 	lastCheckTime      mesh.Time
 	check              check
+	lateEcho           lateEcho
 	data               *dataState // nil unless the forwarder is on and the path carries flows
 	demand             demand
 	isListed           bool // in Prober.watchedMonitors

@@ -78,9 +78,14 @@ func compressTimes(s *scenario.Scenario, warmup, duration time.Duration) {
 var regressionSeeds = []uint64{
 	5,   // P3: a gateway that heard only handshakes considered itself isolated
 	59,  // P5: an uplink verdict shortened the wait for a failure verdict
+	85,  // P5: a round-trip time longer than the window was taken for a failure
 	92,  // P4: an exhausted probe budget kept the default path from being checked
+	140, // P6: a destination lacked the binding of a relayed flow
 	144, // P5: a one-way delay step of 767 ms was taken for a failure
+	245, // P6: a destination kept a stale binding
 	278, // P6: a relayed path returned late after a restart
+	378, // P5: a path recovered between the last request of the train and the verdict
+	401, // P6: a destination lacked the binding of a relayed flow
 }
 
 func TestRandomScenariosKeepThePromises(t *testing.T) {
