@@ -63,3 +63,7 @@ Examining the late bindings exposed two more faults that need no overload:
 - **A restarted gateway sent its handshake once per received packet.** One lost handshake packet delayed the bindings until the owner's next probe, a second later. The transport now retries twice. With 40% of 162 simulated sites restarted and 2% loss at small offices, four seeds had 6 violations before and none after.
 
 One of the 16 was a flow placed during a partition, whose binding arrived 3.4 s after the heal. Eighteen simulated isolations of one site among 310 did not reproduce it.
+
+## Peers without a live path
+
+Seeds 140, 245 and 401 of the simulated `random` scenario missed P6 by 81, 21 and 25 ms. In each, the owner had no live path to the destination and waited for the next probe, which a failed path gets once a second. In 140 and 401 the destination had restarted. All bindings were acknowledged, so the owner sent nothing else, and the handshake and the binding took another 2.5 round trips. In 245 a partition had healed, and five consecutive retransmissions took a path that still delivered nothing, because they rotate over a message's flows and not over distinct paths. The owner now sends an empty update every 300 ms on each path that carries a flow to such a peer, and retransmits on the path that is acknowledged. Copying whole retransmissions to all paths was rejected on paper, because each has up to 1,200 bytes. The time from the end of the fault to the binding fell from 1.29, 1.18 and 1.25 s to 0.74, 0.29 and 0.82 s. By calculation, a restart can still miss P6 if the round trip exceeds about 400 ms.

@@ -9,6 +9,7 @@ import (
 
 // handleAck also accepts the acknowledgement of a message that timed out, so a timeout shorter than the round trip is harmless.
 func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
+	peer.ackPath, peer.ackPathExpiry = peer.lastPath, now.Add(ackPathLifetime)
 	index := slices.IndexFunc(peer.sentMessages, func(message sentMessage) bool { return message.sequence == ack.Sequence })
 	if index < 0 {
 		return

@@ -63,6 +63,7 @@ type testSite struct {
 	measuredRoundTrip time.Duration // returned by SelectControlPath
 	events            []Event
 	isPaused          bool
+	hasNoLivePath     bool             // SelectControlPath fails
 	changeTimes       map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
 }
 
@@ -135,7 +136,7 @@ func (s *testSite) RemoveGroup(_ mesh.Time, group *Group) {
 
 // SelectControlPath prefers uplink 2.
 func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
-	return newPath(site, mesh.UplinkIndex((2+attempt)%uplinkCount)), s.measuredRoundTrip, true
+	return newPath(site, mesh.UplinkIndex((2+attempt)%uplinkCount)), s.measuredRoundTrip, !s.hasNoLivePath
 }
 
 func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, payload []byte) bool {

@@ -43,6 +43,8 @@ type peer struct {
 	inFlightCount             int       // the sentMessages that have not timed out
 	attempt                   int       // timeouts since the last acknowledgement or decision
 	contactTime               mesh.Time // the send time of the newest acknowledged message, or the time of the last resync
+	ackPath                   mesh.Path // of the last acknowledgement
+	ackPathExpiry             mesh.Time
 	sendBase                  uint64
 
 	// The remote site as owner.

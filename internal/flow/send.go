@@ -234,10 +234,14 @@ func (t *Table) appendRecord(flow *Flow, sequence uint64) {
 }
 
 // selectUpdatePath alternates between the paths of flows and the router's live paths.
-// The first attempt takes the path of the newest decision. The result is zero if no path is known.
+// The first attempt takes the path of the newest decision. If the router has no live path,
+// retransmissions take the path of a recent acknowledgement. The result is zero if no path is known.
 func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh.Path, time.Duration) {
 	livePath, roundTrip, isLive := t.router.SelectControlPath(now, peer.site, peer.attempt/2)
 	if !isLive {
+		if peer.attempt > 0 && now < peer.ackPathExpiry {
+			return peer.ackPath, defaultRoundTrip
+		}
 		livePath, roundTrip = peer.lastPath, defaultRoundTrip
 	}
 	if len(flows) == 0 || (isLive && peer.attempt%2 == 1) {

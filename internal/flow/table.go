@@ -113,6 +113,7 @@ type Table struct {
 	sweepCursor     int
 	sweepTime       mesh.Time
 	maintenanceTime mesh.Time
+	pollTime        mesh.Time
 	deadline        mesh.Time
 
 	writer       wire.FlowUpdateWriter
@@ -155,6 +156,9 @@ func NewTable(now mesh.Time, options Options) *Table {
 func (t *Table) Advance(now mesh.Time) {
 	if now >= t.maintenanceTime {
 		t.maintainPeers(now)
+	}
+	if now >= t.pollTime {
+		t.pollUnreachablePeers(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
