@@ -42,7 +42,7 @@ func (c *checker) checkFailedLink(flow *history.FlowLog) {
 // a site that it had heard within mesh.MaxMeasurementAge. contact is one of those at the end of interval.
 func (c *checker) findContact(site mesh.SiteID, hubs []mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
 	for part := range c.model.SplitByEpoch(interval) {
-		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.End})
+		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.Start})
 		candidates, snapshot := slices.Concat(hubs, senders), c.model.GetUnloadedSnapshot(part.Start)
 		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool {
 			return candidate != site && canConfirmPath(snapshot, site, candidate)
