@@ -66,10 +66,11 @@ type Gateway struct {
 	selector  *selector.Selector
 	flows     *flow.Table
 
-	startTime    mesh.Time
-	lastRunTime  mesh.Time
-	nextTickTime mesh.Time
-	isInTick     bool // a tick needs another Advance
+	startTime          mesh.Time
+	lastRunTime        mesh.Time
+	nextTickTime       mesh.Time
+	backlogAdvanceTime mesh.Time // when Receive last advanced the configuration plane
+	isInTick           bool      // a tick needs another Advance
 }
 
 // New returns a Gateway that runs the newest version in options.Storage. It sends nothing until Advance.
@@ -146,6 +147,11 @@ func (g *Gateway) Config() *config.Config { return g.plane.Config() }
 func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.detectStall(now)
 	g.transport.Receive(now, datagram)
+	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats.
+	if now.Sub(max(g.nextTickTime, g.backlogAdvanceTime)) > g.tickInterval {
+		g.backlogAdvanceTime = now
+		g.plane.Advance(now)
+	}
 }
 
 // Advance does the work that is due. Each component runs after those whose results

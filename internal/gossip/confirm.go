@@ -28,6 +28,8 @@ func (s State) String() string { return [...]string{"catching_up", "provisional"
 const (
 	queryInterval            = 500 * time.Millisecond
 	provisionalQueryInterval = 2 * time.Second
+	// queryDelayPerSite bounds the back-off of unanswered queries, to 12 s in a mesh of 3,000.
+	queryDelayPerSite = 4 * time.Millisecond
 	// quorumAnswerTimeout is the time for which only wire.AssuranceQuorum confirms. The other
 	// sources can lag behind a version that this gateway applied just before it stopped.
 	// It outlasts an election.
@@ -185,6 +187,11 @@ func (g *Gossip) requestAssurances(now mesh.Time) {
 	c.nextQueryTime = now.Add(queryInterval)
 	if c.state == StateProvisional {
 		c.nextQueryTime = now.Add(provisionalQueryInterval)
+	}
+	// Without any answer, the whole mesh may be starting at once, and its queries must not keep the replicas from starting.
+	if len(c.assurances) == 0 {
+		maxDelay := min(2*now.Sub(c.startTime), time.Duration(active.SiteCount())*queryDelayPerSite)
+		c.nextQueryTime = c.nextQueryTime.Add(maxDelay/2 + time.Duration(g.options.Random.Int64N(int64(maxDelay/2)+1)))
 	}
 	sites := g.sampleSites(active.Replicas(), 2)
 	if now.Sub(c.startTime) >= queryInterval {
