@@ -18,9 +18,9 @@ const (
 	failureLookback = 3 * time.Second
 )
 
-// minDelayGap is the shortest interruption by a step in delay that counts as a failure.
-// A gateway must tolerate shorter ones, which are latency spikes.
-const minDelayGap = 1100 * time.Millisecond
+// minDelayStep is the smallest step in round-trip time that counts as a failure.
+// A gateway must tolerate smaller ones, which are latency spikes.
+const minDelayStep = 1100 * time.Millisecond
 
 // checkDwell checks P5 on every path change that the source or a destination saw.
 func (c *checker) checkDwell(flow *history.FlowLog) {
@@ -90,7 +90,7 @@ func HadPathFailed(model *groundtruth.Model, flow *history.FlowLog, move history
 			return true
 		}
 	}
-	return slices.ContainsFunc(model.ListDelayGaps(route), func(gap history.Interval) bool {
-		return gap.Length() >= minDelayGap && gap.Intersect(lookback).Length() >= minFailureTime
+	return slices.ContainsFunc(model.ListDelayGaps(route, minDelayStep), func(gap history.Interval) bool {
+		return gap.Intersect(lookback).Length() >= minFailureTime
 	})
 }

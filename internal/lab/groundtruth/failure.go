@@ -49,7 +49,8 @@ func (m *Model) findPartitionOnset(tunnel underlay.Tunnel, instant time.Duration
 
 // ListDelayGaps returns the periods in which route completes no round trip, or fewer than half, although it
 // loses no packet. When a fault adds delay, nothing arrives until the first delayed packet does.
-func (m *Model) ListDelayGaps(route Route) []history.Interval {
+// Only faults that add minDelay or more to the round trip count, and a gap ends no later than its fault.
+func (m *Model) ListDelayGaps(route Route, minDelay time.Duration) []history.Interval {
 	var links []underlay.LinkID
 	tunnels, _ := route.AppendTunnels(nil)
 	for _, tunnel := range tunnels {
@@ -67,7 +68,9 @@ func (m *Model) ListDelayGaps(route Route) []history.Interval {
 				gap.End += added.Delay
 			}
 		}
-		gaps = append(gaps, gap.Intersect(activation.Interval))
+		if gap.Length() >= minDelay {
+			gaps = append(gaps, gap.Intersect(activation.Interval))
+		}
 	}
 	return slices.DeleteFunc(gaps, history.Interval.IsEmpty)
 }
