@@ -27,10 +27,7 @@ const metricsWrapper = `#!/bin/sh
 sed -i 's/"http_listen": "off"/"http_listen": "127.0.0.1:0"/' "$3" && exec "$AUDIT_GATEWAY_BINARY" "$@"
 `
 
-const (
-	labStartTimeout   = 5 * time.Minute
-	lagReportInterval = time.Second
-)
+const labStartTimeout = 5 * time.Minute
 
 // lab is a running "pathmesh-lab up".
 type lab struct {
@@ -89,9 +86,9 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 func (l *lab) readLog(output io.Reader) []byte {
 	var log bytes.Buffer
 	for lines := bufio.NewScanner(io.TeeReader(output, &log)); lines.Scan(); {
-		if _, report, found := strings.Cut(lines.Text(), "the emulator fell behind by "); found {
-			lag, _ := time.ParseDuration(strings.Fields(report)[0]) // 0 on an error, which excuses less
-			l.emulatorStalls = append(l.emulatorStalls, lookBack(readClock(), lag+lagReportInterval+timingTolerance))
+		if _, report, found := strings.Cut(lines.Text(), "the emulator fell behind in the last "); found {
+			period, _ := time.ParseDuration(strings.Split(report, ":")[0]) // 0 on an error, which excuses less
+			l.emulatorStalls = append(l.emulatorStalls, lookBack(readClock(), period+timingTolerance))
 		}
 	}
 	return log.Bytes()

@@ -35,7 +35,8 @@ printing its level at the moment of a violation (14 of 10) settled the cause.
 - **A late emulator.** The first stall detector was a goroutine that timed its own sleep. It read 0.0% while the
   emulator was 250 ms behind and dropped packets, because the scheduler favors a thread that mostly sleeps. That gave
   thousands of false violations of P4, P5 and P6. `up` now logs the lag, and the audit counts it as a stall. A small
-  lab also got three emulator shards: ten hubs alone send about 18,000 packets a second.
+  lab also got three emulator shards: ten hubs alone send about 18,000 packets a second. With 3,000 processes the loop that
+  logs the lag was itself held up for 50 s, in which 12 million packets were dropped and 575 checks failed. The line now states its period.
 - **Load.** At 4 flows a second per site, 300 processes left 8 cores no idle time, and gateways were stalled for 14% to
   32% of a run. The default became Veltora's 1.2. Runs with fewer gateways keep 4.
 - **The first soak** shared an overloaded host and had no measurement of emulator lag. Each gateway stalled about 50
@@ -58,6 +59,6 @@ printing its level at the moment of a violation (14 of 10) settled the cause.
 | A rolled-back gateway may be confirmed by sources that all lag | As the design, but weaker than "never moves back". A stated limit |
 | A step in delay counts as a failure | Weaker. The threshold was 1 s, below the gateway's own 1.1 s, and was raised to that. A stated limit |
 | The return to an older path after the owner's crash is no change | Weaker. A stated limit |
-| A peer behind over 3 s of delay is unreachable; one instant of isolation excuses a placement | Weaker than P4's 10 s of silence, which `unchecked_default` checks |
+| A peer behind over 3 s of delay is unreachable; a peer first heard in the last 3 s is no contact; one instant of isolation excuses a placement | Weaker than P4's 10 s of silence, which `unchecked_default` checks |
 | P6 counts from a restarted gateway's first packet, and a NAT is blocked until a packet passes | Weaker: a gateway that stays silent is excused. The audit allows a fixed 1 s and 2.5 s |
 | An oversubscribed host ramps up the initial flows | Changes no rule, but such a run says nothing about the cold burst |

@@ -19,6 +19,7 @@ const (
 // runSampler reads the counters of the emulator at every whole second until the end of the run.
 func (c *Cluster) runSampler() error {
 	var recentPackets emulator.Statistics // since the last progress line
+	var previousSampleTime time.Duration  // the actual time, since an overloaded host also delays this loop
 	for sampleTime := time.Duration(0); sampleTime <= c.scenario.EndTime(); sampleTime += time.Second {
 		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
 			return err
@@ -29,15 +30,15 @@ func (c *Cluster) runSampler() error {
 				site.recorder.Discard()
 			}
 		}
+		startTime := c.Now()
 		packets, err := c.sampleHealth()
 		if err != nil {
 			return err
 		}
 		recentPackets.Add(packets)
 		if c.options.Interactive {
-			if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
-				c.options.Logf("%s the emulator fell behind by %v and dropped %d packets", FormatRunTime(sampleTime), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
-			}
+			c.logLag(packets, c.Now()-previousSampleTime)
+			previousSampleTime = startTime
 			continue
 		}
 		if c.scenario.HasEdits() {
@@ -65,6 +66,14 @@ func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
 		}
 	}
 	return packets, err
+}
+
+// logLag warns if packets, the statistics of the last period, show that the emulator fell behind.
+func (c *Cluster) logLag(packets emulator.Statistics, period time.Duration) {
+	if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
+		c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
+			FormatRunTime(c.Now()), (period + packets.MaxLag).Round(time.Millisecond), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
+	}
 }
 
 func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
