@@ -16,8 +16,8 @@ processes take 41% of 32 cores, so 3,000 need about 80%. `wake-up-cost.md`, `hub
 | 100 ms tick, with the start spread over 50 s | The same. The guess that only the first burst was at fault was wrong |
 
 An overloaded mesh sends up to twice its steady packet rate, because late probes look like failures. A host therefore
-recovers only if its steady load is under about half. Next to try: probe idle tunnels every 2 s, which removes a
-quarter of all packets, and carry the emulator's packets through shared memory.
+recovers only if its steady load is under about half. Next to try: probe idle tunnels every 2 s, which removes about a
+third of all packets, and carry the emulator's packets through shared memory.
 
 ## Cold start on many machines
 
