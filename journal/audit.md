@@ -25,7 +25,8 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 | failover, 9 | A path with a 3 s round trip was alive but never proven, so it was awaited for ever and cellular was never tried. The same faults, simulated on 160 gateways: 3,660 avoidable flow-seconds before the fix, 163 after | `TestPathTooSlowForProofDoesNotHideCellular` |
 | failover, 3, 4 and 32 | After a partition the probe budget was spent, and critical flows stayed on a dead path for 6 to 16 s. A reserve for paths in use did not suffice, because requests that are always sent overdrew it too. Seed 32, 45 processes: 33 violations before the second fix and 0 after, one run each | `TestOtherRequestsLeaveBudgetForTrainThatCanMoveFlows` |
 
-No run broke a check of P1, the version order, or P3.
+No run broke a check of P1, the version order, or P3. The final pass left [four violations](../docs/promises.md#open-violations)
+open, and no rule was changed for them. In seed 31 the binding arrived as soon as the path recovered; why hole punching took 4.7 s is not known.
 
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.
@@ -57,7 +58,7 @@ printing its level at the moment of a violation (14 of 10) settled the cause.
 | A rebooted replica is not part of the final quorum | As strict. The audit heals every fault and then reads the whole history |
 | A reachable replica does not forbid the unchecked default path | As strict: P4 says "heard nobody" |
 | A rolled-back gateway may be confirmed by sources that all lag | As the design, but weaker than "never moves back". A stated limit |
-| A step in delay counts as a failure | Weaker. The threshold was 1 s, below the gateway's own 1.1 s, and was raised to that. A stated limit |
+| A step in delay counts as a failure | Weaker. The threshold was 1 s, below the gateway's own 1.1 s, and was raised to that. It now also counts if the fault ends sooner. A stated limit |
 | The return to an older path after the owner's crash is no change | Weaker. A stated limit |
 | A peer behind over 3 s of delay is unreachable; a peer first heard in the last 3 s is no contact; one instant of isolation excuses a placement | Weaker than P4's 10 s of silence, which `unchecked_default` checks |
 | P6 counts from a restarted gateway's first packet, and a NAT is blocked until a packet passes | Weaker: a gateway that stays silent is excused. The audit allows a fixed 1 s and 2.5 s |
