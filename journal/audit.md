@@ -28,6 +28,9 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 No run broke a check of P1, the version order, or P3. The final pass left [four violations](../docs/promises.md#open-violations)
 open, and no rule was changed for them. In seed 31 the binding arrived as soon as the path recovered; why hole punching took 4.7 s is not known.
 
+The second soak, alone on 8 cores, still saturated them and did not pass. The evidence on key rotation is therefore two
+soaks of 21 processes. The mutant that only leaks goroutines had 0 violations of `key_rotation`, and the one that stops sending before a rotation had 1,255.
+
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.
 
