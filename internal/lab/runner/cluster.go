@@ -36,7 +36,7 @@ const (
 	baseShardCount = 3
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
-	maxBurstSitesPerCore = 8
+	maxBurstSitesPerCore = 2
 	// smallClusterSize gateways have few enough peers to start at once on any machine.
 	smallClusterSize = 40
 )
