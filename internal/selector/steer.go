@@ -30,7 +30,7 @@ const (
 	boostDuration = time.Second
 )
 
-// steerUsage moves flows off the live path of u where there is cause. elapsed is the time since the previous tick.
+// steerUsage moves flows off the live path of u where there is cause.
 func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 	if len(u.groups) == 0 {
 		return
