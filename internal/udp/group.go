@@ -96,6 +96,9 @@ func setSocketOptions(descriptor int, options Options, queue Queue) error {
 		{address == netip.IPv4Unspecified(), "IP_PKTINFO", unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{options.Timestamps, "SO_TIMESTAMPNS", unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
 		{queue.Coalesce, "UDP_GRO", unix.SOL_UDP, unix.UDP_GRO, 1},
+		// For a datagram that may be fragmented, the kernel draws an IPv4 ID from an array that all CPUs
+		// share. Writer restores the default mode when the first datagram exceeds a path's MTU.
+		{!queue.Coalesce, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
 		{queue.Priority != 0, "SO_PRIORITY", unix.SOL_SOCKET, unix.SO_PRIORITY, queue.Priority},
 	} {
 		if !option.isRequired {

@@ -19,6 +19,7 @@ type Writer struct {
 	nextIndex   int // headers[nextIndex:queuedCount] are not yet sent
 	queuedCount int
 	dropCount   uint64
+	mayFragment bool  // this Writer has enabled IPv4 fragmentation on the socket
 	err         error // the last error since the previous Flush
 
 	// Callbacks for syscall.RawConn, allocated once.
@@ -103,6 +104,10 @@ func (w *Writer) sendMessages(descriptor uintptr) {
 			w.nextIndex += int(count)
 		case errno == unix.EAGAIN && w.socket.isPolled:
 			return
+		case errno == unix.EMSGSIZE && !w.mayFragment:
+			// If this call fails, the next attempt drops the message.
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT)
+			w.mayFragment = true
 		default:
 			// The kernel returns these two errors for a source address that was removed from the interface.
 			if w.socket.sources != nil && (errno == unix.EINVAL || errno == unix.ENETUNREACH) {
