@@ -1,86 +1,22 @@
 package history
 
-import (
-	"sync"
-	"time"
-
-	"pathmesh.example/pathmesh/internal/lab/scenario"
-	"pathmesh.example/pathmesh/internal/mesh"
-)
-
-const (
-	// MaxDeliveryGap is the longest interval between two packets of one DeliveryPeriod.
-	MaxDeliveryGap = 2500 * time.Millisecond
-	// maxDelayChange is the largest difference between a packet's delay and its period's MinDelay.
-	maxDelayChange = time.Second
-)
+import "sync"
 
 // Recorder collects the records of one site. The zero value is ready for use.
 // It is safe for concurrent use, and recorders of different sites share nothing.
-// The caller passes the records of each type in time order.
+// The caller passes the records of each type, and the deliveries of each tunnel, in time order.
 type Recorder struct {
-	mutex     sync.Mutex
-	tunnels   map[uint64]*tunnelState // by Delivery.getTunnelKey
-	site      Site
-	flowCount uint32 // includes discarded flows
+	mutex      sync.Mutex
+	deliveries deliveryLog
+	site       Site
+	flowCount  uint32 // includes discarded flows
 }
 
-// Delivery is a packet that passed the underlay and the receiver's NAT.
-type Delivery struct {
-	From scenario.UplinkID
-	To   mesh.UplinkIndex
-	// Ports are the public source and destination ports. A change reveals a NAT rebind.
-	Ports                 [2]uint16
-	SendTime, ArrivalTime time.Duration
-}
-
-func (d Delivery) getTunnelKey() uint64 {
-	return uint64(d.From.Site)<<16 | uint64(d.From.Index)<<8 | uint64(d.To)
-}
-
-// tunnelState is the open DeliveryPeriod of one tunnel.
-type tunnelState struct {
-	periodIndex int32 // in Site.Deliveries
-	ports       [2]uint16
-	sendTime    time.Duration // of the newest packet
-	arrivalTime time.Duration // of the newest packet
-	minDelay    time.Duration
-}
-
-// RecordDelivery records a packet that reached the site. It allocates only for a new DeliveryPeriod.
+// RecordDelivery records a packet that reached the site. In the steady state it allocates only for a new DeliveryPeriod.
 func (r *Recorder) RecordDelivery(delivery Delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delay := delivery.ArrivalTime - delivery.SendTime
-	tunnel := r.tunnels[delivery.getTunnelKey()]
-	switch {
-	case tunnel == nil:
-		if r.tunnels == nil {
-			r.tunnels = map[uint64]*tunnelState{}
-		}
-		tunnel = &tunnelState{}
-		r.tunnels[delivery.getTunnelKey()] = tunnel
-	case delivery.SendTime < tunnel.sendTime:
-		return // a reordered packet carries no newer measurement
-	case delivery.Ports == tunnel.ports && delivery.ArrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
-		(delay-tunnel.minDelay).Abs() <= maxDelayChange:
-		tunnel.sendTime, tunnel.arrivalTime, tunnel.minDelay = delivery.SendTime, delivery.ArrivalTime, min(tunnel.minDelay, delay)
-		return
-	default:
-		r.closePeriod(tunnel)
-	}
-	*tunnel = tunnelState{
-		periodIndex: int32(len(r.site.Deliveries)), ports: delivery.Ports,
-		sendTime: delivery.SendTime, arrivalTime: delivery.ArrivalTime, minDelay: delay,
-	}
-	r.site.Deliveries = append(r.site.Deliveries, DeliveryPeriod{
-		FromSite: delivery.From.Site, FromUplink: delivery.From.Index, ToUplink: delivery.To, Start: delivery.ArrivalTime,
-	})
-}
-
-func (r *Recorder) closePeriod(tunnel *tunnelState) {
-	period := &r.site.Deliveries[tunnel.periodIndex]
-	period.End, period.MinDelay = tunnel.arrivalTime, tunnel.minDelay
+	r.deliveries.addDelivery(delivery)
 }
 
 // RecordFlow records a request and returns the Number that it assigned: 0 for the site's first flow, then 1, and so on.
@@ -126,11 +62,8 @@ func appendRecord[Record any](r *Recorder, records *[]Record, record Record) {
 func (r *Recorder) Finish() Site {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, tunnel := range r.tunnels {
-		r.closePeriod(tunnel)
-	}
 	site := r.site
-	r.site, r.tunnels = Site{}, nil
+	site.Deliveries, r.site = r.deliveries.drainPeriods(), Site{}
 	return site
 }
 

@@ -33,6 +33,19 @@ func TestRecorderMergesPacketsIntoPeriods(t *testing.T) {
 	}
 }
 
+func TestRecorderMergesAcrossBatchesAndSortsPeriods(t *testing.T) {
+	const lastTime = 2*deliveryBatchSize + 10
+	var recorder Recorder
+	for now := time.Duration(5); now <= lastTime; now++ {
+		recorder.RecordDelivery(Delivery{SendTime: now, ArrivalTime: now})
+	}
+	recorder.RecordDelivery(Delivery{To: 1, SendTime: 1, ArrivalTime: 1})
+	expected := []DeliveryPeriod{{ToUplink: 1, Start: 1, End: 1}, {Start: 5, End: lastTime}}
+	if periods := recorder.Finish().Deliveries; !slices.Equal(periods, expected) {
+		t.Errorf("periods %+v, expected %+v", periods, expected)
+	}
+}
+
 func TestRecorderNumbersFlowsAcrossGoroutinesAndDiscards(t *testing.T) {
 	var recorder Recorder
 	var group sync.WaitGroup

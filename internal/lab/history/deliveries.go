@@ -1,0 +1,128 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// MaxDeliveryGap is the longest interval between two packets of one DeliveryPeriod.
+	MaxDeliveryGap = 2500 * time.Millisecond
+	// maxDelayChange is the largest difference between a packet's delay and its period's MinDelay.
+	maxDelayChange = time.Second
+	// deliveryBatchSize is about one second of a branch's packets. A site's tunnel states leave
+	// the CPU's caches between two packets, so they are loaded once per batch (journal/emulator.md).
+	deliveryBatchSize = 256
+)
+
+// Delivery is a packet that passed the underlay and the receiver's NAT.
+type Delivery struct {
+	From scenario.UplinkID
+	To   mesh.UplinkIndex
+	// Ports are the public source and destination ports. A change reveals a NAT rebind.
+	Ports                 [2]uint16
+	SendTime, ArrivalTime time.Duration
+}
+
+// tunnelKey identifies a tunnel to one site. It has no padding, so maps hash it as an integer.
+type tunnelKey struct {
+	fromSite             mesh.SiteID
+	fromUplink, toUplink uint16
+}
+
+// deliveredPacket is a Delivery in half a cache line.
+type deliveredPacket struct {
+	tunnel                tunnelKey
+	ports                 [2]uint16
+	sendTime, arrivalTime time.Duration
+}
+
+// tunnelState is the open DeliveryPeriod of one tunnel.
+type tunnelState struct {
+	periodIndex int32 // in deliveryLog.periods
+	ports       [2]uint16
+	sendTime    time.Duration // of the newest packet
+	arrivalTime time.Duration // of the newest packet
+	minDelay    time.Duration
+}
+
+// deliveryLog merges the packets that reach one site into periods.
+// The zero value is ready for use. It is not safe for concurrent use.
+type deliveryLog struct {
+	pending       []deliveredPacket // not merged yet
+	tunnelIndexes map[tunnelKey]int32
+	tunnels       []tunnelState
+	periods       []DeliveryPeriod
+}
+
+func (l *deliveryLog) addDelivery(delivery Delivery) {
+	l.pending = append(l.pending, deliveredPacket{
+		tunnel: tunnelKey{fromSite: delivery.From.Site, fromUplink: uint16(delivery.From.Index), toUplink: uint16(delivery.To)},
+		ports:  delivery.Ports, sendTime: delivery.SendTime, arrivalTime: delivery.ArrivalTime,
+	})
+	if len(l.pending) == deliveryBatchSize {
+		l.mergePendingPackets()
+	}
+}
+
+func (l *deliveryLog) mergePendingPackets() {
+	if l.tunnelIndexes == nil {
+		l.tunnelIndexes = map[tunnelKey]int32{}
+	}
+	for _, packet := range l.pending {
+		if index, isKnown := l.tunnelIndexes[packet.tunnel]; isKnown {
+			l.mergePacket(&l.tunnels[index], packet)
+			continue
+		}
+		l.tunnelIndexes[packet.tunnel] = int32(len(l.tunnels))
+		l.tunnels = append(l.tunnels, l.openPeriod(packet))
+	}
+	l.pending = l.pending[:0]
+}
+
+func (l *deliveryLog) mergePacket(tunnel *tunnelState, packet deliveredPacket) {
+	delay := packet.arrivalTime - packet.sendTime
+	switch {
+	case packet.sendTime < tunnel.sendTime: // a reordered packet carries no newer measurement
+	case packet.ports == tunnel.ports && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
+		(delay-tunnel.minDelay).Abs() <= maxDelayChange:
+		tunnel.sendTime, tunnel.arrivalTime, tunnel.minDelay = packet.sendTime, packet.arrivalTime, min(tunnel.minDelay, delay)
+	default:
+		l.closePeriod(*tunnel)
+		*tunnel = l.openPeriod(packet)
+	}
+}
+
+func (l *deliveryLog) openPeriod(packet deliveredPacket) tunnelState {
+	l.periods = append(l.periods, DeliveryPeriod{
+		FromSite: packet.tunnel.fromSite, FromUplink: mesh.UplinkIndex(packet.tunnel.fromUplink),
+		ToUplink: mesh.UplinkIndex(packet.tunnel.toUplink), Start: packet.arrivalTime,
+	})
+	return tunnelState{
+		periodIndex: int32(len(l.periods) - 1), ports: packet.ports,
+		sendTime: packet.sendTime, arrivalTime: packet.arrivalTime, minDelay: packet.arrivalTime - packet.sendTime,
+	}
+}
+
+func (l *deliveryLog) closePeriod(tunnel tunnelState) {
+	period := &l.periods[tunnel.periodIndex]
+	period.End, period.MinDelay = tunnel.arrivalTime, tunnel.minDelay
+}
+
+// drainPeriods closes and returns all periods in order of Start, and resets l.
+func (l *deliveryLog) drainPeriods() []DeliveryPeriod {
+	if len(l.pending) > 0 {
+		l.mergePendingPackets()
+	}
+	for _, tunnel := range l.tunnels {
+		l.closePeriod(tunnel)
+	}
+	periods := l.periods
+	slices.SortStableFunc(periods, func(a, b DeliveryPeriod) int { return cmp.Compare(a.Start, b.Start) })
+	*l = deliveryLog{}
+	return periods
+}
