@@ -64,3 +64,19 @@ arriving (P3), and a failure verdict on a 767 ms step in delay (P5).
   With the first selector (simulated, 310 gateways, seed 1) this was 92% of the critical avoidable time of `split`.
 - A dead path has 100% loss, so a short failover adds much to `cost_ratio`. Compare that figure on runs without
   failures, or use an event's `settled_cost_ratio`.
+
+## Survivors of a double kill
+
+A process run of `process-faults` (310 gateways) counted 338 flows as unrecovered after two replicas were killed, and
+the simulation counted none. The guess was that the metric ignored whether a path survives. It did check, but at the
+flow's onset. Real processes stop one after another, so when both sites of a service are killed, the second survives the
+first for about a millisecond. The same error gave a flow whose source stopped just after its destination a recovery
+time of that millisecond, which lowered percentiles. A path must now survive until all simultaneous faults have taken effect.
+
+`veltora` at scale 0.1, with `dc-midwest` and `dc-europe` killed for 5 s:
+
+| Run | Samples | Unrecovered | p50 | p99 |
+|---|---|---|---|---|
+| 310 processes | 429 | 314 | 5,001 ms | 5,001 ms |
+| The same history, judged after the fix | 102 | 0 | 453 ms | 652 ms |
+| Simulated, before the fix | 99 | 0 | 418 ms | 604 ms |

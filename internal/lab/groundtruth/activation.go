@@ -14,6 +14,9 @@ import (
 type Activation struct {
 	history.Interval
 	Event scenario.Event // with the leader resolved
+	// FullEffectTime is when this activation, and every other with the same Start, had reached all its targets.
+	// It is later than Start only in a process run, whose gateways stop one after another.
+	FullEffectTime time.Duration
 	// The event's targets. The flaps of one event share these sets.
 	links map[underlay.LinkID]bool
 	sites map[mesh.SiteID]bool
@@ -39,6 +42,30 @@ func (m *Model) buildActivations() {
 		latestIndexes[fault.Event] = len(m.Activations)
 		m.Activations = append(m.Activations, activation)
 	}
+	fullEffectTimes := map[time.Duration]time.Duration{} // by Start
+	for _, activation := range m.Activations {
+		fullEffectTimes[activation.Start] = max(fullEffectTimes[activation.Start], m.findLastStopTime(activation))
+	}
+	for index := range m.Activations {
+		m.Activations[index].FullEffectTime = fullEffectTimes[m.Activations[index].Start]
+	}
+}
+
+// findLastStopTime returns when activation stopped or paused its last gateway, or its Start if that is later.
+func (m *Model) findLastStopTime(activation Activation) time.Duration {
+	stopTime := activation.Start
+	for _, site := range activation.Event.Sites {
+		state, period := m.GetProcessState(site, activation.Start)
+		if activation.StopsGateway(site) && state == history.ProcessRunning && period.End < activation.End {
+			stopTime = max(stopTime, period.End)
+		}
+	}
+	return stopTime
+}
+
+// StopsGateway reports whether the event kills or pauses the gateway of site.
+func (a *Activation) StopsGateway(site mesh.SiteID) bool {
+	return (a.Event.Action == scenario.ActionKill || a.Event.Action == scenario.ActionPause) && a.sites[site]
 }
 
 func (m *Model) newActivation(event scenario.Event) Activation {

@@ -94,6 +94,33 @@ func TestRecoveryWhenAnotherHostAppliesTheProcessFault(t *testing.T) {
 	}
 }
 
+// Real processes stop one after another, so a site that stops later than the flow's own is no survivor.
+func TestNoRecoveryIsTakenIfSimultaneousFaultsLeaveNoPath(t *testing.T) {
+	stopSites := func(action, names string) string {
+		return "{at: 10s, for: 6s, action: " + action + ", sites: {names: [" + names + "]}}"
+	}
+	for name, testCase := range map[string]struct {
+		events     []string
+		lateSite   mesh.SiteID
+		expectedMs []float64
+	}{
+		"one kill":            {[]string{stopSites("kill", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
+		"one pause":           {[]string{stopSites("pause", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
+		"two events":          {[]string{stopSites("kill", "dc-west"), stopSites("pause", "dc-far, dc-south")}, fixture.DCSouth, nil},
+		"link fault and kill": {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west}}", stopSites("kill", "dc-far, dc-south")}, fixture.DCSouth, nil},
+		"source stops too":    {[]string{stopSites("pause", "dc-west, east-1")}, fixture.EastBranch, nil},
+		"a site survives":     {[]string{stopSites("pause", "dc-west, dc-far")}, fixture.DCFar, []float64{6000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := fixture.NewBuilder(t, testCase.events...)
+			b.Site(testCase.lateSite).ProcessChanges[0].Time += 3 * time.Millisecond
+			openBoundFlow(b, paymentService, "payment", fixture.MPLSPath)
+			_, series := computeMetrics(t, b)
+			assertEqual(t, "samples", series.Recoveries[0].All, testCase.expectedMs)
+		})
+	}
+}
+
 func TestRecoveryBelongsToTheLatestEventOnThePath(t *testing.T) {
 	b := fixture.NewBuilder(t,
 		"{at: 5s, action: degrade, trunk: {region: west, carrier: mpls}, delay: 1ms}",

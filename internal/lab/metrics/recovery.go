@@ -6,7 +6,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -42,7 +41,8 @@ func (a *analysis) findRecoveries(flows []judgedFlow) []recovery {
 				continue
 			}
 			fault := a.findResponsibleFault(flow, breach)
-			if fault == nil || slices.ContainsFunc(recoveries[firstIndex:], func(r recovery) bool { return r.fault == fault }) {
+			if fault == nil || !flow.hasSurvivorUntil(index, fault.FullEffectTime) ||
+				slices.ContainsFunc(recoveries[firstIndex:], func(r recovery) bool { return r.fault == fault }) {
 				continue
 			}
 			// A flow that started during the event, on the best that survived, had nothing to recover from.
@@ -60,6 +60,19 @@ func (f *judgedFlow) isOnset(index int) bool {
 		return false
 	}
 	return index == 0 || f.breaches[index-1].End < f.breaches[index].Start || f.breaches[index-1].cause == CauseWaiting
+}
+
+// hasSurvivorUntil reports whether some permitted path delivers in every breach from onsetIndex on that starts by instant.
+func (f *judgedFlow) hasSurvivorUntil(onsetIndex int, instant time.Duration) bool {
+	for _, breach := range f.breaches[onsetIndex:] {
+		if breach.Start > instant {
+			break
+		}
+		if !breach.hasSurvivor {
+			return false
+		}
+	}
+	return true
 }
 
 // findResponsibleFault returns the most recent active fault on the route of onset,
@@ -91,8 +104,7 @@ func (a *analysis) findEarlyProcessFault(route groundtruth.Route, instant time.D
 			continue
 		}
 		index := slices.IndexFunc(a.Activations, func(fault groundtruth.Activation) bool {
-			isProcessFault := fault.Event.Action == scenario.ActionKill || fault.Event.Action == scenario.ActionPause
-			return isProcessFault && fault.End > instant && fault.Start < period.End && slices.Contains(fault.Event.Sites, tunnel.To.Site)
+			return fault.StopsGateway(tunnel.To.Site) && fault.End > instant && fault.Start < period.End
 		})
 		if index >= 0 && a.Activations[index].Start > instant {
 			return &a.Activations[index]
