@@ -214,6 +214,10 @@ func (r *Replica) handleHistoryRequest(now mesh.Time, from requester, request *w
 		return
 	}
 	state := r.member.state
-	page := state.readHistoryPage(cmp.Or(request.LastVersion, state.config.Version), request.Limit)
+	page, err := state.history.readPage(cmp.Or(request.LastVersion, state.config.Version), request.Limit)
+	if err != nil {
+		r.sendUnavailable(now, from, formatError(err))
+		return
+	}
 	r.sendReply(now, from, wire.ReplicaReply{Code: wire.ReplyOK, Version: state.config.Version, History: page})
 }

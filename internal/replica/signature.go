@@ -88,7 +88,7 @@ func (r *Replica) addSignature(replicaIndex int, signature *wire.VersionSignatur
 func (r *Replica) publishVersion(set *signatureSet) {
 	update := &wire.Update{
 		Certificate: gossip.NewCertificate(set.committed),
-		Edits:       r.member.state.listEdits(r.versions.Config().Version, set.committed.Version),
+		Edits:       r.member.state.history.listEdits(r.versions.Config().Version, set.committed.Version),
 	}
 	update.Certificate.Signatures = set.signatures
 	if update.Edits == nil {

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,12 +14,14 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// The limits keep a Raft snapshot within one reliable message. Beyond each, the oldest elements are dropped.
 const (
-	maxHistoryBytes     = 24 << 20
-	maxOutcomeCount     = 100_000
-	maxOutcomeBytes     = 16 << 20
-	maxHistoryPageBytes = 256 << 10
+	// These limits and those of the history keep a Raft snapshot within one reliable message.
+	// Beyond either, the oldest outcomes are dropped.
+	maxOutcomeCount = 100_000
+	maxOutcomeBytes = 16 << 20
+
+	// stateFormat is the byte that precedes an encodedState. Format 1 has no such byte and no HistoryBlocks.
+	stateFormat = 2
 )
 
 // editOutcome is the final result of a committed edit.
@@ -32,34 +34,37 @@ type editOutcome struct {
 
 func (o *editOutcome) size() int { return len(o.ID) + len(o.ContentDigest) + len(o.Reason) }
 
-func getEntrySize(entry *wire.HistoryEntry) int { return len(entry.Edit) + len(entry.Undo) }
-
 // stateSnapshot is the replicated state. Elements are never modified, so a copy of the struct is a consistent snapshot.
 type stateSnapshot struct {
 	config   *config.Config
-	history  []wire.HistoryEntry // ascending versions, contiguous except across a restore
-	outcomes []*editOutcome      // in commit order
+	history  history
+	outcomes []*editOutcome // in commit order
 	// isTentative means that the state includes entries that a re-formed group adopted, and that
 	// may be on fewer than three disks. Nothing is signed or answered until the next entry commits.
 	isTentative bool
 }
 
 type encodedState struct {
-	Config      []byte              `cbor:"1,keyasint"`
-	History     []wire.HistoryEntry `cbor:"2,keyasint"`
-	Outcomes    []*editOutcome      `cbor:"3,keyasint"`
-	IsTentative bool                `cbor:"4,keyasint"`
+	Config        []byte              `cbor:"1,keyasint"`
+	RecentHistory []wire.HistoryEntry `cbor:"2,keyasint"`
+	Outcomes      []*editOutcome      `cbor:"3,keyasint"`
+	IsTentative   bool                `cbor:"4,keyasint"`
+	HistoryBlocks []historyBlock      `cbor:"5,keyasint"`
 }
 
 func (s *stateSnapshot) encode() ([]byte, error) {
-	return cbor.Marshal(encodedState{Config: s.config.EncodeSnapshot(), History: s.history, Outcomes: s.outcomes, IsTentative: s.isTentative})
+	buffer := bytes.NewBuffer([]byte{stateFormat})
+	err := cbor.MarshalToBuffer(encodedState{
+		Config: s.config.EncodeSnapshot(), HistoryBlocks: s.history.blocks, RecentHistory: s.history.recent,
+		Outcomes: s.outcomes, IsTentative: s.isTentative,
+	}, buffer)
+	return buffer.Bytes(), err
 }
 
 // stateMachine applies committed edits deterministically.
 type stateMachine struct {
 	stateSnapshot
 	outcomeByID  map[config.EditID]*editOutcome
-	historyBytes int
 	outcomeBytes int
 }
 
@@ -69,7 +74,7 @@ func newStateMachine(initial *config.Config) *stateMachine {
 
 func decodeState(data []byte) (*stateMachine, error) {
 	var encoded encodedState
-	if err := cbor.Unmarshal(data, &encoded); err != nil {
+	if err := cbor.Unmarshal(bytes.TrimPrefix(data, []byte{stateFormat}), &encoded); err != nil {
 		return nil, fmt.Errorf("decode replica state: %w", err)
 	}
 	if slices.Contains(encoded.Outcomes, nil) {
@@ -81,9 +86,7 @@ func decodeState(data []byte) (*stateMachine, error) {
 	}
 	state := newStateMachine(initial)
 	state.isTentative = encoded.IsTentative
-	for _, entry := range encoded.History {
-		state.appendHistory(entry)
-	}
+	state.history = newHistory(encoded.HistoryBlocks, encoded.RecentHistory)
 	for _, outcome := range encoded.Outcomes {
 		state.appendOutcome(outcome)
 	}
@@ -92,7 +95,8 @@ func decodeState(data []byte) (*stateMachine, error) {
 
 func (s *stateMachine) clone() *stateMachine {
 	clone := *s
-	clone.history, clone.outcomes, clone.outcomeByID = slices.Clip(s.history), slices.Clip(s.outcomes), maps.Clone(s.outcomeByID)
+	clone.history = newHistory(s.history.blocks, s.history.recent)
+	clone.outcomes, clone.outcomeByID = slices.Clip(s.outcomes), maps.Clone(s.outcomeByID)
 	return &clone
 }
 
@@ -109,7 +113,7 @@ func (s *stateMachine) applyEdit(edit *config.Edit) wire.ReplicaReply {
 	if err != nil {
 		outcome.Reason = newInvalidReply(err).Reason
 	} else {
-		s.appendHistory(wire.HistoryEntry{Version: next.Version, Edit: edit.Encode(), Undo: config.EncodeUndo(s.config, next)})
+		s.history.appendEntry(wire.HistoryEntry{Version: next.Version, Edit: edit.Encode(), Undo: config.EncodeUndo(s.config, next)})
 		s.config, outcome.Version = next, next.Version
 	}
 	s.appendOutcome(outcome)
@@ -142,49 +146,10 @@ func newInvalidReply(err error) wire.ReplicaReply {
 // formatError returns the text of err as valid UTF-8, which a CBOR decoder requires.
 func formatError(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }
 
-func (s *stateMachine) appendHistory(entry wire.HistoryEntry) {
-	s.history = append(s.history, entry)
-	for s.historyBytes += getEntrySize(&entry); s.historyBytes > maxHistoryBytes || len(s.history) > maxOutcomeCount; s.history = s.history[1:] {
-		s.historyBytes -= getEntrySize(&s.history[0])
-	}
-}
-
 func (s *stateMachine) appendOutcome(outcome *editOutcome) {
 	s.outcomes, s.outcomeByID[outcome.ID] = append(s.outcomes, outcome), outcome
 	for s.outcomeBytes += outcome.size(); s.outcomeBytes > maxOutcomeBytes || len(s.outcomes) > maxOutcomeCount; s.outcomes = s.outcomes[1:] {
 		s.outcomeBytes -= s.outcomes[0].size()
 		delete(s.outcomeByID, s.outcomes[0].ID)
 	}
-}
-
-// listHistoryUpTo returns the history entries up to and including version.
-func (s *stateSnapshot) listHistoryUpTo(version uint64) []wire.HistoryEntry {
-	return s.history[:sort.Search(len(s.history), func(index int) bool { return s.history[index].Version > version })]
-}
-
-// readHistoryPage returns up to limit entries, from lastVersion backwards.
-func (s *stateSnapshot) readHistoryPage(lastVersion uint64, limit int) []wire.HistoryEntry {
-	var page []wire.HistoryEntry
-	pageBytes := 0
-	for _, entry := range slices.Backward(s.listHistoryUpTo(lastVersion)) {
-		if len(page) >= limit || pageBytes >= maxHistoryPageBytes {
-			break
-		}
-		page, pageBytes = append(page, entry), pageBytes+getEntrySize(&entry)
-	}
-	return page
-}
-
-// listEdits returns the edits that lead from baseVersion to a later version, or nil unless they all fit in one history page.
-func (s *stateSnapshot) listEdits(baseVersion, version uint64) [][]byte {
-	editCount := int(version - baseVersion)
-	page := s.readHistoryPage(version, editCount)
-	if len(page) != editCount || page[editCount-1].Version != baseVersion+1 {
-		return nil
-	}
-	edits := make([][]byte, 0, editCount)
-	for _, entry := range slices.Backward(page) {
-		edits = append(edits, entry.Edit)
-	}
-	return edits
 }
