@@ -2,16 +2,12 @@
 package apiserver
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -30,8 +26,9 @@ func New(services ...Service) *http.Server {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestSize),
 		connect.WithCompression("gzip", nil, nil), // Removes gzip, which only costs time on a local socket.
-		connect.WithCodec(strictJSONCodec("json")),
-		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
+		connect.WithCodec(newBinaryCodec()),
+		connect.WithCodec(newJSONCodec("json")),
+		connect.WithCodec(newJSONCodec("json; charset=utf-8")),
 	)
 	mux := http.NewServeMux()
 	var serviceNames []string
@@ -48,28 +45,4 @@ func New(services ...Service) *http.Server {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	return server
-}
-
-// strictJSONCodec is the codec of the content subtype that it names. Unlike connect's
-// codec it rejects unknown fields, so that a misspelled field is not silently ignored.
-type strictJSONCodec string
-
-var errNotProtobuf = errors.New("not a protobuf message")
-
-func (c strictJSONCodec) Name() string { return string(c) }
-
-func (strictJSONCodec) Marshal(value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return nil, fmt.Errorf("%T is %w", value, errNotProtobuf)
-	}
-	return protojson.Marshal(message)
-}
-
-func (strictJSONCodec) Unmarshal(data []byte, value any) error {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return fmt.Errorf("%T is %w", value, errNotProtobuf)
-	}
-	return protojson.Unmarshal(data, message)
 }

@@ -8,11 +8,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/jsonscan"
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
@@ -20,9 +22,12 @@ const (
 	// MaxEditSize is the maximum size of an encoded edit in bytes.
 	MaxEditSize = 1 << 20
 	// MaxEditIDLength is the maximum length of an EditID in bytes.
-	MaxEditIDLength   = 64
-	maxMessageLength  = 1024
-	maxOperationCount = 2*policy.MaxPolicyCount + 1
+	MaxEditIDLength  = 64
+	maxMessageLength = 1024
+	// MaxOperationCount is the maximum number of operations of an edit.
+	MaxOperationCount = 2*policy.MaxPolicyCount + 1
+	// maxListElementCount applies to all lists of an edit together. The shortest field takes 5 bytes with its comma.
+	maxListElementCount = MaxEditSize / 5
 
 	// An encoded edit is editFormat (1 byte), the signature, then the JSON payload.
 	editFormat     = 1
@@ -194,6 +199,9 @@ func DecodeEdit(encoded []byte) (*Edit, error) {
 	if len(encoded) < editHeaderSize || encoded[0] != editFormat {
 		return nil, fmt.Errorf("edit of %d bytes is truncated or not in format %d", len(encoded), editFormat)
 	}
+	if err := checkListLengths(encoded[editHeaderSize:]); err != nil {
+		return nil, err
+	}
 	edit := &Edit{encoded: slices.Clip(bytes.Clone(encoded))}
 	decoder := json.NewDecoder(bytes.NewReader(edit.Payload()))
 	decoder.DisallowUnknownFields()
@@ -204,11 +212,27 @@ func DecodeEdit(encoded []byte) (*Edit, error) {
 		return nil, fmt.Errorf("invalid edit payload: unexpected data after offset %d", decoder.InputOffset())
 	case len(edit.Message) > maxMessageLength:
 		return nil, fmt.Errorf("message length %d exceeds the maximum of %d bytes", len(edit.Message), maxMessageLength)
-	case len(edit.Operations) == 0 || len(edit.Operations) > maxOperationCount:
-		return nil, fmt.Errorf("operation count is %d, expected 1 to %d", len(edit.Operations), maxOperationCount)
+	case len(edit.Operations) == 0:
+		return nil, newOperationCountError(0)
 	}
 	if err := edit.ID.Validate(); err != nil {
 		return nil, err
 	}
 	return edit, nil
+}
+
+// checkListLengths bounds the memory that decoding payload takes.
+func checkListLengths(payload []byte) error {
+	const operationDepth = 2
+	if count := jsonscan.CountElements(payload, operationDepth); count > MaxOperationCount {
+		return newOperationCountError(count)
+	}
+	if count := jsonscan.CountElements(payload, math.MaxInt); count > maxListElementCount {
+		return fmt.Errorf("list element count %d exceeds the maximum of %d", count, maxListElementCount)
+	}
+	return nil
+}
+
+func newOperationCountError(count int) error {
+	return fmt.Errorf("operation count is %d, expected 1 to %d", count, MaxOperationCount)
 }
