@@ -1,10 +1,13 @@
-// Package loop runs a gateway's single-threaded routing core on one goroutine,
-// and lets other goroutines call into it and subscribe to its events.
+// Package loop runs a gateway's single-threaded routing core one wake-up at a time, and lets other
+// goroutines call into it and subscribe to its events. "The loop's goroutine" is the one that runs
+// the current wake-up: that of Run, or one in Call that found the loop idle.
 package loop
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +51,11 @@ type Loop struct {
 	flowSubscribers  subscriberList[func(flow.Event)]
 	eventSubscribers subscriberList[func(gateway.Event)]
 	flushSubscribers subscriberList[Task]
+
+	// wakeupMutex is held during a wake-up, and is locked before mutex. It also guards the poller's timer.
+	wakeupMutex sync.Mutex
+	// runWakeup runs the queued tasks and then callerTask, which may be nil. It is nil outside Run.
+	runWakeup func(callerTask Task)
 
 	mutex       sync.Mutex
 	queuedTasks []Task
@@ -96,6 +104,9 @@ func (l *Loop) Post(task Task) {
 // Call runs task and waits for it. If it returns an error, task has not run and
 // never will. It must not be called from the loop's goroutine.
 func (l *Loop) Call(ctx context.Context, task Task) error {
+	if ctx.Err() == nil && l.tryRunWakeup(task) {
+		return nil
+	}
 	var isClaimed atomic.Bool
 	completed := make(chan struct{})
 	l.Post(func(now mesh.Time, g *gateway.Gateway) {
@@ -120,7 +131,30 @@ func (l *Loop) Call(ctx context.Context, task Task) error {
 	return nil
 }
 
-// Run drives g on the calling goroutine until ctx is done. It may be called once.
+// tryRunWakeup runs a wake-up with task on the calling goroutine, unless the loop is busy or not running.
+// That saves three system calls and two goroutine switches, each of which may wake a thread.
+func (l *Loop) tryRunWakeup(task Task) bool {
+	if !l.wakeupMutex.TryLock() {
+		return false
+	}
+	defer l.wakeupMutex.Unlock()
+	defer crashOnPanic()
+	if l.runWakeup == nil {
+		return false
+	}
+	l.runWakeup(task)
+	return true
+}
+
+// crashOnPanic, when deferred, makes a panic fatal. An HTTP server would recover from it and leave the core inconsistent.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
+}
+
+// Run drives g until ctx is done. It may be called once.
 func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) error {
 	isRunning := true
 	stopWatching := context.AfterFunc(ctx, func() {
@@ -130,10 +164,14 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 
 	var tasks []Task
 	receive := g.Receive
-	return l.poller.run(func() (mesh.Time, bool) {
+	var timerErr error
+	runWakeup := func(callerTask Task) {
 		// Tasks are taken before the clock is read. Wherever the process is paused,
 		// a request is therefore never decided at a time before it was made.
 		tasks = l.takeTasks(tasks)
+		if callerTask != nil {
+			tasks = append(tasks, callerTask)
+		}
 		now := network.ReceiveDatagrams(receive)
 		for _, task := range tasks {
 			task(now, g)
@@ -148,8 +186,27 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 			flush(now, g)
 		}
 		network.Flush()
-		return g.NextDeadline(), isRunning
+		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {
+			timerErr, isRunning = err, false
+			l.poller.sendSignal()
+		}
+	}
+	l.setWakeupFunction(runWakeup)
+	err := l.poller.run(func() (isDone bool) {
+		l.wakeupMutex.Lock()
+		defer l.wakeupMutex.Unlock()
+		l.poller.consumeEvents()
+		runWakeup(nil)
+		return !isRunning
 	})
+	l.setWakeupFunction(nil)
+	return errors.Join(err, timerErr)
+}
+
+func (l *Loop) setWakeupFunction(runWakeup func(callerTask Task)) {
+	l.wakeupMutex.Lock()
+	defer l.wakeupMutex.Unlock()
+	l.runWakeup = runWakeup
 }
 
 // takeTasks returns the queued tasks, and reuses the memory of completedTasks for the queue.

@@ -3,7 +3,10 @@ package loop
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -72,6 +75,23 @@ func TestCallsAreSerializedAndNeverRunAtAnEarlierTime(t *testing.T) {
 	}
 }
 
+func TestPanicInCallIsFatalEvenIfTheCallerRecovers(t *testing.T) {
+	const childVariable, cause = "PATHMESH_TEST_PANIC", "violated invariant"
+	if os.Getenv(childVariable) != "" {
+		loop, _ := startLoop(t)
+		_ = loop.Call(t.Context(), func(mesh.Time, *gateway.Gateway) {})
+		time.Sleep(10 * time.Millisecond) // The loop is idle afterwards.
+		defer func() { _ = recover() }()
+		_ = loop.Call(t.Context(), func(mesh.Time, *gateway.Gateway) { panic(cause) })
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	child.Env = append(os.Environ(), childVariable+"=1")
+	if output, err := child.CombinedOutput(); err == nil || !strings.Contains(string(output), "panic: "+cause) {
+		t.Errorf("error %v and output %q, expected a crash", err, output)
+	}
+}
+
 func TestFailedCallNeverRunsItsTask(t *testing.T) {
 	loop, stop := startLoop(t)
 	failTest := func(mesh.Time, *gateway.Gateway) { t.Error("the task of a failed call ran") }
@@ -124,12 +144,16 @@ func TestPollerWakesForFuturePastAndRepeatedDeadlines(t *testing.T) {
 	}
 	future := clock.Read().Add(20 * time.Millisecond)
 	deadlines, previousDeadline := []mesh.Time{future, future, 0, mesh.Never}, mesh.Time(0)
-	err = poller.run(func() (mesh.Time, bool) {
+	err = poller.run(func() (isDone bool) {
+		poller.consumeEvents()
 		if now := clock.Read(); now < previousDeadline {
 			t.Errorf("woke at %d, before the deadline %d", now, previousDeadline)
 		}
 		previousDeadline, deadlines = deadlines[0], deadlines[1:]
-		return previousDeadline, len(deadlines) > 0
+		if err := poller.setDeadline(previousDeadline); err != nil {
+			t.Error(err)
+		}
+		return len(deadlines) == 0
 	})
 	if err != nil {
 		t.Error(err)

@@ -57,22 +57,13 @@ func (p *poller) sendSignal() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.signal), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
-// run calls handleWakeup at once and after every wake-up, until it returns false.
-func (p *poller) run(handleWakeup func() (deadline mesh.Time, isRunning bool)) error {
+// run calls handleWakeup at once and after every wake-up, until it is done. handleWakeup must call consumeEvents.
+func (p *poller) run(handleWakeup func() (isDone bool)) error {
 	rawConn, err := p.epollFile.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var timerErr error
-	err = rawConn.Read(func(uintptr) (isDone bool) {
-		p.consumeEvents()
-		deadline, isRunning := handleWakeup()
-		if isRunning {
-			timerErr = p.setDeadline(deadline)
-		}
-		return !isRunning || timerErr != nil
-	})
-	return errors.Join(err, timerErr)
+	return rawConn.Read(func(uintptr) bool { return handleWakeup() })
 }
 
 func (p *poller) consumeEvents() {
