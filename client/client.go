@@ -22,6 +22,7 @@ type Client struct {
 	Config pathmeshv1connect.ConfigServiceClient
 	Status pathmeshv1connect.StatusServiceClient
 
+	socketPath string
 	httpClient *socketClient
 }
 
@@ -38,6 +39,7 @@ func New(socketPath string) *Client {
 		Config: pathmeshv1connect.NewConfigServiceClient(httpClient, baseURL, options),
 		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, options),
 
+		socketPath: socketPath,
 		httpClient: httpClient,
 	}
 }

@@ -7,23 +7,20 @@ import (
 	"strings"
 )
 
-const maxIdleConnections = 16
-
-// socketClient implements connect.HTTPClient on a Unix socket. Streams need HTTP/2. Unary
-// calls use HTTP/1.1, which takes fewer goroutine wake-ups (journal/flow-api.md).
+// socketClient implements connect.HTTPClient on a Unix socket. connect's streams need HTTP/2.
+// Unary calls use HTTP/1.1, which takes fewer goroutine wake-ups (journal/flow-api.md).
 type socketClient struct {
-	unaryTransport, streamTransport *http.Transport
+	unaryTransport  *unaryTransport
+	streamTransport *http.Transport
 }
 
 func newSocketClient(socketPath string) *socketClient {
-	dialSocket := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
-	}
+	dialStream := func(ctx context.Context, _, _ string) (net.Conn, error) { return dialSocket(ctx, socketPath) }
 	var http2 http.Protocols
 	http2.SetUnencryptedHTTP2(true)
 	return &socketClient{
-		unaryTransport:  &http.Transport{DialContext: dialSocket, DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections},
-		streamTransport: &http.Transport{DialContext: dialSocket, DisableCompression: true, Protocols: &http2},
+		unaryTransport:  &unaryTransport{socketPath: socketPath, idleConnections: make(chan *connection, maxIdleConnections)},
+		streamTransport: &http.Transport{DialContext: dialStream, DisableCompression: true, Protocols: &http2},
 	}
 }
 
@@ -37,6 +34,6 @@ func (c *socketClient) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (c *socketClient) closeIdleConnections() {
-	c.unaryTransport.CloseIdleConnections()
+	c.unaryTransport.closeIdleConnections()
 	c.streamTransport.CloseIdleConnections()
 }

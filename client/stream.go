@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"connectrpc.com/connect"
-
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 )
 
@@ -19,16 +17,30 @@ const commandsPerRequest = 1024
 // One goroutine must call Receive continuously: the gateway stops executing
 // commands while their answers are unread. Send and Close are safe for concurrent use.
 type FlowStream struct {
-	stream    *connect.BidiStreamForClientSimple[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]
+	stream    messageStream
 	cancel    context.CancelFunc
 	sendMutex sync.Mutex
+}
+
+// messageStream is a StreamFlows call. One goroutine may send while another receives.
+type messageStream interface {
+	Send(*pathmeshv1.StreamFlowsRequest) error
+	Receive() (*pathmeshv1.StreamFlowsResponse, error)
+}
+
+func (c *Client) openMessageStream(ctx context.Context) (messageStream, error) {
+	stream, err := openUpgradedStream(ctx, c.socketPath)
+	if errors.Is(err, errUpgradeDeclined) {
+		return c.Flows.StreamFlows(ctx)
+	}
+	return stream, err
 }
 
 // OpenFlowStream starts a stream that lasts until Close is called or ctx ends.
 // With includeExisting, the gateway first reports every flow that it already has.
 func (c *Client) OpenFlowStream(ctx context.Context, includeExisting bool) (*FlowStream, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	stream, err := c.Flows.StreamFlows(ctx)
+	stream, err := c.openMessageStream(ctx)
 	if err == nil {
 		err = stream.Send(&pathmeshv1.StreamFlowsRequest{IncludeExisting: includeExisting})
 		if errors.Is(err, io.EOF) {

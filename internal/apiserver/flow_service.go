@@ -41,7 +41,8 @@ func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
 	coreLoop.SubscribeFlush(service.flushSubscribers)
 	return func(options ...connect.HandlerOption) (string, http.Handler) {
-		return pathmeshv1connect.NewFlowServiceHandler(service, options...)
+		route, handler := pathmeshv1connect.NewFlowServiceHandler(service, options...)
+		return route, service.handleUpgrades(handler)
 	}
 }
 

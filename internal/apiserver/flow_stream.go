@@ -20,7 +20,12 @@ const (
 	backpressureBacklog = 4 * eventsPerResponse
 )
 
-type flowStream = connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]
+// flowStream is a StreamFlows call. One goroutine may send while another receives.
+type flowStream interface {
+	Send(*pathmeshv1.StreamFlowsResponse) error
+	// Receive returns io.EOF if the client has closed only its sending side.
+	Receive() (*pathmeshv1.StreamFlowsRequest, error)
+}
 
 func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchFlowsRequest, stream *connect.ServerStream[pathmeshv1.WatchFlowsResponse]) error {
 	ctx, subscriber, err := s.subscribe(ctx, false)
@@ -36,7 +41,12 @@ func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchF
 	})
 }
 
-func (s *flowService) StreamFlows(ctx context.Context, stream *flowStream) error {
+func (s *flowService) StreamFlows(ctx context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]) error {
+	return s.runStream(ctx, stream)
+}
+
+// runStream returns the error that ended stream, which is never nil.
+func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
 	ctx, subscriber, err := s.subscribe(ctx, true)
 	defer subscriber.cancel(nil)
 	if err != nil {
@@ -51,7 +61,7 @@ func (s *flowService) StreamFlows(ctx context.Context, stream *flowStream) error
 	return s.sendBatches(ctx, subscriber, stream.Send)
 }
 
-func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, stream *flowStream) error {
+func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, stream flowStream) error {
 	for ctx.Err() == nil {
 		request, err := stream.Receive()
 		if err != nil {
@@ -117,11 +127,15 @@ func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscrib
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {
-	message := err.Error()
+	return &pathmeshv1.FlowCommandError{RequestId: command.GetRequestId(), Code: connect.CodeOf(err).String(), Message: getErrorMessage(err)}
+}
+
+// getErrorMessage returns the text of err without its status code.
+func getErrorMessage(err error) string {
 	if statusError, ok := errors.AsType[*connect.Error](err); ok {
-		message = statusError.Message()
+		return statusError.Message()
 	}
-	return &pathmeshv1.FlowCommandError{RequestId: command.GetRequestId(), Code: connect.CodeOf(err).String(), Message: message}
+	return err.Error()
 }
 
 // reportExistingFlows adds the state of every flow to the subscriber's events, a part of the table per wake-up.

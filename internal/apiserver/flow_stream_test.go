@@ -2,7 +2,10 @@ package apiserver_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,6 +156,44 @@ func TestStreamRejectsOversizedBatch(t *testing.T) {
 	}
 	if connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("error %v, expected invalid_argument", err)
+	}
+}
+
+func TestUpgradedStreamReportsWhyItEnded(t *testing.T) {
+	t.Parallel()
+	gateway := daemontest.NewMesh(t, 5)[2]
+	gateway.Start()
+	oversized, interrupted := openRecordedStream(t, gateway), openRecordedStream(t, gateway)
+	_ = oversized.Send(client.NewOpenCommand(1, &pathmeshv1.OpenFlowRequest{Site: strings.Repeat("a", 2<<20)})) // Receive returns the cause.
+	oversized.expectEnd(connect.CodeResourceExhausted)
+	gateway.Stop()
+	interrupted.expectEnd(connect.CodeUnavailable)
+}
+
+func (s *recordedStream) expectEnd(expectedCode connect.Code) {
+	s.tb.Helper()
+	var err error
+	for err == nil {
+		_, err = s.Receive()
+	}
+	if connect.CodeOf(err) != expectedCode {
+		s.tb.Errorf("receive error %v, expected %v", err, expectedCode)
+	}
+	if err := s.Send(client.NewCloseCommand(1, 1)); !errors.Is(err, io.EOF) {
+		s.tb.Errorf("send error %v, expected one that wraps io.EOF", err)
+	}
+}
+
+func TestClosedStreamsDoNotCountTowardTheLimit(t *testing.T) {
+	t.Parallel()
+	gateway := daemontest.NewMesh(t, 5)[2]
+	gateway.Start()
+	for index := range 300 {
+		stream := openRecordedStream(t, gateway)
+		if _, err := stream.Receive(); err != nil {
+			t.Fatalf("stream %d: %v", index, err)
+		}
+		stream.Close()
 	}
 }
 
