@@ -10,7 +10,7 @@ import (
 )
 
 // shortRun has 21 gateways and takes 70 s.
-var shortRun = options{seed: 1, scale: 0.003, flowsPerSecond: 4, duration: 45 * time.Second}
+var shortRun = options{seed: 1, scale: 0.003, flowsPerSecond: 4, editsPerSecond: 1.5, duration: 45 * time.Second}
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if testing.Short() {

@@ -138,9 +138,7 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 			})
 			continue
 		}
-		if count := sort.Search(len(s.Versions), func(index int) bool { return s.Versions[index].Time >= event.Time }); count > 0 {
-			highest = max(highest, s.Versions[count-1].Version)
-		}
+		highest = max(highest, s.getVersionBefore(event.Time).Version)
 		a.expect(checkVersionOrder, event.Version >= highest, siteIndex, event.Time, func() string {
 			return fmt.Sprintf("%s, after version %d", a.formatEvent(&event), highest)
 		})
@@ -148,16 +146,26 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 	}
 }
 
-// countConfirmedRelays counts the relays that source certainly reached, and whose current process had reported a version.
+// countConfirmedRelays counts the confirmed relays that source certainly reached.
 func (n network) countConfirmedRelays(source int) (count int) {
-	for index, s := range n.Sites {
-		if !n.hasHealthyTunnel(source, index) {
-			continue
-		}
-		uptime := interval{s.getSession(n.period.Start).Start - reconnectAllowance, n.period.Start}
-		if slices.ContainsFunc(s.Versions, func(applied appliedVersion) bool { return uptime.includes(applied.Time) }) {
+	for index := range n.Sites {
+		if n.hasHealthyTunnel(source, index) && n.isConfirmed(index) {
 			count++
 		}
 	}
 	return count
+}
+
+// isConfirmed reports whether a gateway certainly ran for the whole period, and its process had reported a version before.
+func (n network) isConfirmed(siteIndex int) bool {
+	s := n.Sites[siteIndex]
+	return n.isRunning(int32(siteIndex)) && s.getVersionBefore(n.period.Start).Time >= s.getSession(n.period.Start).Start-reconnectAllowance
+}
+
+// getVersionBefore returns the last version that the gateway reported before t, or the zero value.
+func (s *site) getVersionBefore(t time.Duration) appliedVersion {
+	if count := sort.Search(len(s.Versions), func(index int) bool { return s.Versions[index].Time >= t }); count > 0 {
+		return s.Versions[count-1]
+	}
+	return appliedVersion{}
 }

@@ -9,12 +9,12 @@ import (
 const (
 	maxDetectionTime  = 3 * time.Second
 	maxMeasurementAge = 10 * time.Second
-	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus scheduling delays.
-	maxOpenDuration = 5 * time.Second
+	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus the delays of the request and of the tick.
+	maxOpenDuration = 4*time.Second + stallThreshold + timingTolerance
 	// isolationTime is the 10 s of unanswered probes, plus the longest probe interval and a round trip.
 	isolationTime = 13 * time.Second
-
-	reasonDefaultPath = "default_path"
+	// maxVerdictDelay is the time from the end of a stall until its last effect: a path that answers again keeps its flows.
+	maxVerdictDelay = time.Second
 )
 
 var defaultPathOrder = []string{"private", "broadband", "cellular"}
@@ -26,6 +26,9 @@ func (e *flowEvent) isDecision() bool {
 
 func (r *record) formatEvent(e *flowEvent) string {
 	text := fmt.Sprintf("%v of flow %d: %s, %s, version %d, measurement age %v", e.Kind, e.ID, r.formatPath(e.Path), e.Reason, e.Version, e.MeasurementAge)
+	if e.Kind == eventDecided {
+		text += fmt.Sprintf(", %v after the request", e.Time-e.Request.Time)
+	}
 	if !e.PreviousPath.isZero() {
 		text += ", from " + r.formatPath(e.PreviousPath)
 	}
@@ -41,13 +44,28 @@ func (a auditor) checkEvents(siteIndex int) {
 			a.expect(name, holds, siteIndex, event.Time, func() string { return a.formatEvent(event) })
 		}
 		if event.isDecision() {
-			isUnmeasured := event.Reason != reasonDefaultPath && a.getNetwork(lookBack(event.Time, maxMeasurementAge)).isDead(event.Path)
+			n := a.getNetwork(lookBack(event.Time, maxMeasurementAge))
+			isUnmeasured := event.Reason != reasonDefaultPath && n.isDead(event.Path)
 			expect(checkMeasurementAge, event.MeasurementAge <= maxMeasurementAge && !isUnmeasured)
+			if event.Reason == reasonWithinSLA && event.Request.IsCritical {
+				expect(checkSLAVerdict, !n.exceedsLatency(event.Path, maxSLALatency))
+			}
+		}
+		if event.Kind == eventMoved && event.Reason == reasonPathFailed {
+			expect(checkFailureVerdict, a.mayHaveFailed(event.PreviousPath, event.Time))
 		}
 		if event.Kind == eventDecided {
 			a.checkOpen(siteIndex, event, expect)
 		}
 	}
+}
+
+// mayHaveFailed reports whether p may have stopped delivering shortly before t.
+// An outage of 100 ms is a failure (P5), and only a gateway's log shows a stall that short.
+func (r *record) mayHaveFailed(p path, t time.Duration) bool {
+	return !r.getNetwork(lookBack(t, failureLookback)).isHealthy(p) || slices.ContainsFunc(p.listTunnels(), func(leg tunnel) bool {
+		return r.Sites[leg[1].Site].getLongestLoggedStall(lookBack(t, maxVerdictDelay)) > 0
+	})
 }
 
 func (a auditor) checkFinalState(siteIndex int) {
@@ -86,6 +104,9 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 	if a.getNetwork(interval{request.Time - maxDetectionTime, decisionTime}).hasHealthyTunnel(siteIndex, request.Destination) {
 		expect(checkAvailability, !event.Path.isZero() && decisionTime-request.Time <= maxOpenDuration)
 	}
+	if a.getNetwork(interval{request.Time, decisionTime}).isConfirmed(siteIndex) {
+		expect(checkOpenDeadline, decisionTime-request.Time <= maxOpenDuration)
+	}
 	tunnels := a.listDirectPaths(siteIndex, request.Destination)
 	if len(tunnels) > 0 && a.getNetwork(lookBack(decisionTime, isolationTime)).isIsolated(int32(siteIndex)) {
 		hasBetterTunnel := slices.ContainsFunc(tunnels, func(p path) bool { return a.getDefaultRank(p) < a.getDefaultRank(event.Path) })
@@ -112,17 +133,4 @@ func (n network) isIsolated(siteIndex int32) bool {
 
 func (r *record) getDefaultRank(p path) int {
 	return max(slices.Index(defaultPathOrder, r.getUplink(p.Local).Transport), slices.Index(defaultPathOrder, r.getUplink(p.Remote).Transport))
-}
-
-// checkWindows checks that the delay of a fault has left a tunnel's measurements 10 s after the fault.
-func (a auditor) checkWindows(siteIndex int) {
-	for _, sample := range a.Sites[siteIndex].Windows {
-		window := interval{sample.Call.Start - maxMeasurementAge, sample.Call.End}
-		_, earlierRoundTrip := a.getNetwork(lookBack(window.Start, maxFaultDuration)).getWorstQuality(sample.Path)
-		if earlierRoundTrip > maxTunnelRoundTrip && a.getNetwork(window).isHealthy(sample.Path) {
-			a.expect(checkHardWindow, sample.MaxLatency <= maxTunnelRoundTrip+timingTolerance, siteIndex, window.End, func() string {
-				return fmt.Sprintf("%s has been healthy for 10 s, and its maximum latency is %v", a.formatPath(sample.Path), sample.MaxLatency)
-			})
-		}
-	}
 }

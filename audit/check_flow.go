@@ -52,12 +52,14 @@ func (r *record) collectFlows() (flows []*flowHistory) {
 			}
 		}
 	}
+	for _, f := range flows {
+		// The client may record its close command before it receives an earlier event.
+		slices.SortStableFunc(f.ownerEvents, func(x, y *flowEvent) int { return cmp.Compare(x.Time, y.Time) })
+	}
 	return flows
 }
 
 func (a auditor) checkFlow(f *flowHistory) {
-	// The client may record its close command before it receives an earlier event.
-	slices.SortStableFunc(f.ownerEvents, func(x, y *flowEvent) int { return cmp.Compare(x.Time, y.Time) })
 	closeTime := a.Load.End
 	if index := slices.IndexFunc(f.ownerEvents, func(e *flowEvent) bool { return e.Kind == eventCloseSent || e.Kind == eventClosed }); index >= 0 {
 		event := f.ownerEvents[index]
@@ -74,6 +76,7 @@ func (a auditor) checkFlow(f *flowHistory) {
 		}
 		a.checkBinding(f, event, tenure)
 		a.checkDeadPath(f, event, tenure)
+		a.checkSampleCounts(f, event, tenure)
 	}
 	a.checkDwell(checkOwnerDwell, f.ownerEvents, func(_, move *flowEvent) interval { return lookBack(move.Time, failureLookback) })
 	a.checkDwell(checkPeerDwell, f.peerEvents, func(previous, move *flowEvent) interval {
@@ -157,7 +160,7 @@ func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure inter
 		return
 	}
 	limit := maxFailoverTime
-	if request := f.ownerEvents[0].Request; request == nil || !slices.Contains(criticalPolicies, request.Policy) {
+	if !f.ownerEvents[0].Request.IsCritical {
 		limit += maxHoldTime
 	}
 	a.expectNever(checkFailover, f.owner, interval{tenure.Start + limit, tenure.End}, func(t time.Duration) bool {

@@ -65,9 +65,9 @@ func (a auditor) checkRotations(siteIndex int, period interval) {
 			continue
 		}
 		if event.Kind == eventMoved {
-			a.result.Soak.MoveCounts[event.Reason]++
+			a.result.Soak.MoveCounts[event.Reason.String()]++
 		}
-		isFalseFailure := event.Reason == "path_failed" && a.getNetwork(lookBack(event.Time, failureLookback)).isHealthy(event.PreviousPath)
+		isFalseFailure := event.Reason == reasonPathFailed && !a.mayHaveFailed(event.PreviousPath, event.Time)
 		a.expect(checkKeyRotation, !isFalseFailure, siteIndex, event.Time, func() string { return a.formatEvent(&event) })
 		if event.Time >= period.End-usageWindow {
 			recentPeers[event.Path.Remote.Site] = true

@@ -68,15 +68,3 @@ func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 		}
 	}
 }
-
-// measureHostStalls returns, when ctx ends, the periods in which this process was not scheduled.
-func measureHostStalls(ctx context.Context) (stalls []interval) {
-	for previous := readClock(); sleep(ctx, timingTolerance/10); {
-		now := readClock()
-		if now-previous > timingTolerance {
-			stalls = append(stalls, interval{previous, now})
-		}
-		previous = now
-	}
-	return stalls
-}

@@ -18,11 +18,12 @@ const (
 	editLabel = "audit"
 	// contendedPolicy is changed by every edit.
 	contendedPolicy = "payment"
-	// concurrentEditCount edits begin together once per editInterval.
+	// concurrentEditCount edits begin together in the fault phase.
 	concurrentEditCount = 3
-	editInterval        = 2 * time.Second
 	editCallTimeout     = 8 * time.Second
 	maxEditAttempts     = 3
+	// Edits draw the SLA latency from this range. No critical policy starts with a higher one.
+	minSLALatency, maxSLALatency = 60 * time.Millisecond, 260 * time.Millisecond
 
 	outcomeAcknowledged = pathmeshv1.EditOutcome_EDIT_OUTCOME_ACKNOWLEDGED
 	outcomeRefused      = pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED
@@ -37,11 +38,15 @@ type editClient struct {
 	record   *record
 }
 
-// run submits concurrent edits through random gateways until the load ends.
-func (c *editClient) run() {
+// run submits edits through random gateways until the load ends. Outside the fault phase it spaces them
+// evenly, because all gateways apply a version at once, and several versions in a row stall the host.
+func (c *editClient) run(editsPerSecond float64) {
 	var calls sync.WaitGroup
-	for sleep(c.lab.ctx, editInterval) && readClock() < c.record.Load.End {
-		for range concurrentEditCount {
+	for editCount := 1; sleep(c.lab.ctx, time.Duration(float64(editCount)/editsPerSecond*float64(time.Second))) && readClock() < c.record.Load.End; {
+		if editCount = 1; c.record.FaultPhase.includes(readClock()) {
+			editCount = concurrentEditCount
+		}
+		for range editCount {
 			e, request := c.addEdit()
 			gateways := c.random.Perm(len(c.record.Sites))[:maxEditAttempts]
 			calls.Go(func() { _ = c.submitEdit(e, request, gateways) }) // e.Attempts has the outcomes.
@@ -59,7 +64,8 @@ func (c *editClient) addEdit() (*edit, *pathmeshv1.PlanEditRequest) {
 	for _, name := range e.Policies {
 		changes := []*pathmeshv1.FieldChange{{Field: "labels." + editLabel, Value: &e.ID}}
 		if c.record.FaultPhase.includes(readClock()) {
-			changes = append(changes, &pathmeshv1.FieldChange{Field: "sla.latency", Value: new(fmt.Sprint(60+c.random.IntN(200), "ms"))})
+			latency := minSLALatency + time.Duration(c.random.Int64N((maxSLALatency-minSLALatency).Milliseconds()))*time.Millisecond
+			changes = append(changes, &pathmeshv1.FieldChange{Field: "sla.latency", Value: new(latency.String())})
 		}
 		list.Operations = append(list.Operations, &pathmeshv1.Operation{Action: "update", Kind: "policy", Name: name, Changes: changes})
 	}

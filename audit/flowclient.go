@@ -3,9 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
-	"unique"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
@@ -18,6 +18,8 @@ const (
 	stallThreshold = 250 * time.Millisecond
 	// absentFlowID is closed in every batch. The error that answers it is the heartbeat that measures stalls.
 	absentFlowID = 1
+	// eventChunkLength bounds the copy when the list of events grows, which for a hub in a soak would stall all clients.
+	eventChunkLength = 128
 
 	eventDecided  = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_DECIDED
 	eventMoved    = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_MOVED
@@ -31,7 +33,7 @@ const (
 )
 
 type pendingOpen struct {
-	request   *openRequest
+	request   openRequest
 	closeTime time.Duration
 }
 
@@ -47,6 +49,7 @@ type flowClient struct {
 	heartbeats    map[uint64]time.Duration // send time by request ID
 	closeTimes    map[uint64]time.Duration // by flow ID
 	restoredIDs   []uint64                 // flows that the stream does not hold yet
+	eventChunks   [][]flowEvent            // the events before site.Events, until run returns
 }
 
 // run reconnects after every restart of the gateway, until ctx ends.
@@ -56,6 +59,7 @@ func (c *flowClient) run(ctx context.Context) {
 		c.runSession(ctx)
 	}
 	c.site.UnansweredOpenCount = len(c.opens)
+	c.site.Events, c.eventChunks = slices.Concat(append(c.eventChunks, c.site.Events)...), nil
 }
 
 func (c *flowClient) runSession(ctx context.Context) {
@@ -97,7 +101,7 @@ func (c *flowClient) buildBatch() []*pathmeshv1.FlowCommand {
 	for id, closeTime := range c.closeTimes {
 		if closeTime <= now {
 			commands = append(commands, client.NewCloseCommand(0, id))
-			c.site.Events = append(c.site.Events, flowEvent{Kind: eventCloseSent, ID: id, Time: now, ReceiveTime: now})
+			c.appendEvent(flowEvent{Kind: eventCloseSent, ID: id, Time: now, ReceiveTime: now})
 			delete(c.closeTimes, id)
 		}
 	}
@@ -135,7 +139,7 @@ func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEven
 		Kind: message.Kind, ID: message.Flow.GetId(), IsInbound: message.Flow.GetInbound(), IsProvisional: decision.GetProvisional(),
 		Time: time.Duration(message.BoottimeNs), ReceiveTime: now,
 		Path: decodePath(siteIndex, decision.GetPath()), PreviousPath: decodePath(siteIndex, message.PreviousPath),
-		Version: decision.GetVersion(), Reason: unique.Make(cmp.Or(message.CloseCause, decision.GetReason())).Value(),
+		Version: decision.GetVersion(), Reason: parseReason(cmp.Or(message.CloseCause, decision.GetReason())),
 		MeasurementAge: time.Duration(decision.GetMeasurementAgeNs()),
 	}
 	switch {
@@ -148,6 +152,14 @@ func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEven
 	case event.Kind == eventRestored, event.Kind == eventExisting && !event.IsInbound:
 		c.restoredIDs = append(c.restoredIDs, event.ID)
 		c.closeTimes[event.ID] = max(c.closeTimes[event.ID], now) // The close command may have been lost with the process.
+	}
+	c.appendEvent(event)
+}
+
+func (c *flowClient) appendEvent(event flowEvent) {
+	if len(c.site.Events) == cap(c.site.Events) {
+		c.eventChunks = append(c.eventChunks, c.site.Events)
+		c.site.Events = make([]flowEvent, 0, eventChunkLength)
 	}
 	c.site.Events = append(c.site.Events, event)
 }

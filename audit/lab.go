@@ -33,6 +33,7 @@ const labStartTimeout = 5 * time.Minute
 type lab struct {
 	binary, directory string
 	process           *os.Process
+	bootTime          time.Time       // converts the times in logs to CLOCK_BOOTTIME
 	ctx               context.Context // ends when the process exits
 	exited            chan struct{}
 	clients           []*client.Client // by site index
@@ -49,7 +50,7 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 	if o.isSoak() {
 		gatewayBinary = wrapperFile
 	}
-	l := &lab{binary: o.labBinary, directory: filepath.Join(o.directory, "lab"), exited: make(chan struct{})}
+	l := &lab{binary: o.labBinary, directory: filepath.Join(o.directory, "lab"), bootTime: time.Now().Add(-readClock()), exited: make(chan struct{})}
 	command := exec.Command(l.binary, "up", scenarioFile, "--directory", l.directory, "--listen", "127.0.0.1:0",
 		"--scale", fmt.Sprint(o.scale), "--seed", fmt.Sprint(o.seed), "--gateway-binary", gatewayBinary)
 	command.Env = append(os.Environ(), "AUDIT_GATEWAY_BINARY="+o.gatewayBinary)
@@ -108,6 +109,12 @@ func (l *lab) runFaultCommand(arguments ...string) (string, error) {
 }
 
 func (l *lab) getSiteDirectory(name string) string { return filepath.Join(l.directory, "sites", name) }
+
+// readSiteLog returns nil if the log is unreadable.
+func (l *lab) readSiteLog(name string) []byte {
+	log, _ := os.ReadFile(filepath.Join(l.getSiteDirectory(name), name+".log"))
+	return log
+}
 
 // discoverSites creates l.clients and returns the inventory as the gateways report it.
 func (l *lab) discoverSites() ([]*site, error) {

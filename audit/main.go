@@ -15,14 +15,19 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 )
+
+// threadsAtFullScale is the number of additional threads that the clients of 3,000 gateways need.
+const threadsAtFullScale = 4
 
 func main() {
 	var o options
 	flag.Uint64Var(&o.seed, "seed", 1, "seeds the topology, the load and the faults")
 	flag.Float64Var(&o.scale, "scale", 0.01, "the share of Veltora's 2,990 branches to start, beside its 10 hubs")
 	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 1.2, "the rate of new flows at each site; the default is Veltora's")
+	flag.Float64Var(&o.editsPerSecond, "edits-per-second", 1.5, "the rate of edits in the whole mesh")
 	flag.DurationVar(&o.duration, "duration", roundLength, "the length of the fault phase")
 	flag.DurationVar(&o.quietDuration, "soak", 0, "add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
 	flag.StringVar(&o.labBinary, "lab-binary", "bin/pathmesh-lab", "the `path` of pathmesh-lab")
@@ -47,10 +52,7 @@ func runAudit(o options, isRecheck bool) error {
 	if err != nil {
 		return err
 	}
-	if result.ViolationCount > 0 {
-		err = fmt.Errorf("%d violations with seed %d", result.ViolationCount, r.Seed)
-	}
-	return errors.Join(err, os.WriteFile(filepath.Join(o.directory, "result.json"), text, 0o644))
+	return errors.Join(result.getFailure(), os.WriteFile(filepath.Join(o.directory, "result.json"), text, 0o644))
 }
 
 func obtainRecord(o options, isRecheck bool) (*record, error) {
@@ -58,12 +60,18 @@ func obtainRecord(o options, isRecheck bool) (*record, error) {
 	if isRecheck {
 		return readRecord(recordFile)
 	}
+	if o.editsPerSecond <= 0 {
+		return nil, fmt.Errorf("-edits-per-second is %v, expected a positive rate", o.editsPerSecond)
+	}
 	if err := os.MkdirAll(o.directory, 0o755); err != nil {
 		return nil, err
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// Idle threads spin at every response, and take the CPU from the gateways.
+	runtime.GOMAXPROCS(1 + int(o.scale*threadsAtFullScale))
 	r, err := recordRun(ctx, o)
+	runtime.SetDefaultGOMAXPROCS()
 	if err != nil {
 		return nil, err
 	}

@@ -113,6 +113,13 @@ func (n network) isSilent(p path) bool {
 	return n.isDead(p)
 }
 
+// exceedsLatency reports whether one fault certainly added more than limit to every round trip over p.
+func (n network) exceedsLatency(p path, limit time.Duration) bool {
+	return slices.ContainsFunc(n.faults, func(f *fault) bool {
+		return f.Delay > 0 && n.isCertainThroughout(f) && time.Duration(n.countCrossings(f, p))*f.Delay > limit
+	})
+}
+
 // getWorstQuality returns the lowest round-trip delivery and the highest round-trip time that p may have had.
 // A reordered packet counts as lost, and so does a round trip that isDead counts as lost for P3.
 func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -29,12 +30,13 @@ type site struct {
 	IsRelay, IsReplica bool
 	Uplinks            []uplink
 
-	Sessions []interval // from the first to the last response of each flow stream
-	Stalls   []interval // each encloses a period in which the gateway did not answer
-	Events   []flowEvent
-	Versions []appliedVersion
-	Windows  []windowSample
-	Usage    []usageSample
+	Sessions     []interval // from the first to the last response of each flow stream
+	Stalls       []interval // each encloses a period in which the gateway did not answer
+	LoggedStalls []interval // as the gateway reported them, from 100 ms
+	Events       []flowEvent
+	Versions     []appliedVersion
+	Windows      []windowSample
+	Usage        []usageSample
 
 	UnansweredOpenCount int // of the last session
 	FinalVersion        uint64
@@ -43,7 +45,7 @@ type site struct {
 
 type uplink struct{ Carrier, Transport string }
 
-// flowEvent is an event of a flow stream.
+// flowEvent is an event of a flow stream. It has no pointer, so that the garbage collector does not scan the gigabytes of a soak.
 type flowEvent struct {
 	Kind                     pathmeshv1.FlowEventKind
 	ID                       uint64
@@ -51,14 +53,33 @@ type flowEvent struct {
 	Time, ReceiveTime        time.Duration
 	Path, PreviousPath       path
 	Version                  uint64
-	Reason                   string // of the decision, or the close cause
+	Reason                   reason
 	MeasurementAge           time.Duration
-	Request                  *openRequest // DECIDED only
+	Request                  openRequest // DECIDED only
 }
+
+// reason is the reason of a decision or the cause of a close, as an index into reasonNames.
+type reason uint8
+
+const (
+	reasonWithinSLA reason = 1 + iota
+	reasonDefaultPath
+	reasonPathFailed
+)
+
+var reasonNames = []string{
+	"undocumented", reasonWithinSLA: "within_sla", reasonDefaultPath: "default_path", reasonPathFailed: "path_failed",
+	"best_effort", "pending", "unreachable", "shed", "sla_breach", "congestion", "lower_cost", "policy_change", "drain",
+	"closed", "expired", "site_revoked", "peer_table_full", "superseded",
+}
+
+func parseReason(name string) reason { return reason(max(0, slices.Index(reasonNames, name))) }
+
+func (r reason) String() string { return reasonNames[r] }
 
 type openRequest struct {
 	Time        time.Duration
-	Policy      string
+	IsCritical  bool
 	Destination int // a site index; for a service, one of its sites
 }
 
@@ -68,11 +89,12 @@ type appliedVersion struct {
 	Digest  string
 }
 
-// windowSample is the highest round-trip time in a gateway's measurements of one tunnel.
+// windowSample summarizes a gateway's measurements of one tunnel.
 type windowSample struct {
-	Call       interval
-	Path       path
-	MaxLatency time.Duration
+	Call        interval
+	Path        path
+	MaxLatency  time.Duration
+	SampleCount uint32
 }
 
 // edit sets the label editLabel of each of Policies to its ID.

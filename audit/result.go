@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -31,6 +32,10 @@ const (
 	checkPeerDwell        check = "P5 peer_dwell"
 	checkSymmetry         check = "P6 symmetry"
 	checkAvailability     check = "availability"
+	checkOpenDeadline     check = "open_deadline"
+	checkProbeRate        check = "probe_rate"
+	checkSLAVerdict       check = "sla_verdict"
+	checkFailureVerdict   check = "failure_verdict"
 	checkFailover         check = "failover"
 	checkFlowCleanup      check = "flow_cleanup"
 	checkUptime           check = "uptime"
@@ -47,7 +52,12 @@ type result struct {
 	GatewayCount   int    `json:"gateway_count"`
 	FaultCount     int    `json:"fault_count"`
 	ViolationCount int    `json:"violation_count"`
-	// The shares of the load period in which the host, and the mean gateway, may have been stalled. Pauses count.
+	ExcusedCount   int    `json:"excused_count"`
+	// IsConclusive is false if stalls excused a check and exceeded maxStallPercent.
+	IsConclusive bool `json:"conclusive"`
+	// MeanPeerCount is the number of sites with which the mean branch had a flow.
+	MeanPeerCount float64 `json:"mean_peer_count"`
+	// See computeStallPercents.
 	HostStallPercent    float64          `json:"host_stall_percent"`
 	GatewayStallPercent float64          `json:"gateway_stall_percent"`
 	Checks              map[check]*tally `json:"checks"`
@@ -57,6 +67,8 @@ type result struct {
 type tally struct {
 	CheckCount     int `json:"check_count"`
 	ViolationCount int `json:"violation_count"`
+	// ExcusedCount checks hold only because of a stall that no injected fault caused.
+	ExcusedCount int `json:"excused_count"`
 	// Examples holds at most one violation per site, by site name.
 	Examples map[string]string `json:"examples,omitempty"`
 }
@@ -67,18 +79,35 @@ type auditor struct {
 	result *result
 }
 
+// checkRecord applies every check twice. What fails only when stalls are ignored counts as excused.
 func checkRecord(r *record) *result {
+	flows := r.collectFlows()
+	var strict *result
+	var strictPass sync.WaitGroup
+	strictPass.Go(func() { strict = applyChecks(r.copyWithoutStalls(), flows) })
+	tolerant := applyChecks(r, flows)
+	strictPass.Wait()
+	for name, strictCounts := range strict.Checks {
+		counts := tolerant.getTally(name)
+		counts.CheckCount, counts.ExcusedCount = strictCounts.CheckCount, strictCounts.ViolationCount-counts.ViolationCount
+	}
+	tolerant.ExcusedCount = strict.ViolationCount - tolerant.ViolationCount
+	tolerant.HostStallPercent, tolerant.GatewayStallPercent = r.computeStallPercents()
+	tolerant.IsConclusive = tolerant.ExcusedCount == 0 || tolerant.GatewayStallPercent <= maxStallPercent
+	tolerant.MeanPeerCount = r.computeMeanPeerCount()
+	return tolerant
+}
+
+func applyChecks(r *record, flows []*flowHistory) *result {
 	a := auditor{r, &result{Seed: r.Seed, GatewayCount: len(r.Sites), FaultCount: len(r.Faults), Checks: map[check]*tally{}}}
-	a.result.HostStallPercent = computeCoveredPercent(r.HostStalls, r.Load)
 	a.checkEdits()
 	a.checkVersions()
-	for index, s := range r.Sites {
-		a.result.GatewayStallPercent += computeCoveredPercent(s.Stalls, r.Load) / float64(len(r.Sites))
+	for index := range r.Sites {
 		a.checkEvents(index)
 		a.checkWindows(index)
 		a.checkFinalState(index)
 	}
-	for _, f := range r.collectFlows() {
+	for _, f := range flows {
 		a.checkFlow(f)
 	}
 	if r.Load.End > r.FaultPhase.End+settleDuration {
@@ -89,10 +118,7 @@ func checkRecord(r *record) *result {
 
 // expect counts one check of a site at time t. It calls describe only for a violation.
 func (a auditor) expect(name check, holds bool, siteIndex int, t time.Duration, describe func() string) {
-	if a.result.Checks[name] == nil {
-		a.result.Checks[name] = &tally{Examples: map[string]string{}}
-	}
-	counts, siteName := a.result.Checks[name], a.Sites[siteIndex].Name
+	counts, siteName := a.result.getTally(name), a.Sites[siteIndex].Name
 	counts.CheckCount++
 	if holds {
 		return
@@ -104,21 +130,49 @@ func (a auditor) expect(name check, holds bool, siteIndex int, t time.Duration, 
 	}
 }
 
-func computeCoveredPercent(intervals []interval, period interval) float64 {
-	var covered time.Duration
-	for _, i := range mergeIntervals(intervals) {
-		covered += max(0, min(i.End, period.End)-max(i.Start, period.Start))
+func (r *result) getTally(name check) *tally {
+	if r.Checks[name] == nil {
+		r.Checks[name] = &tally{Examples: map[string]string{}}
 	}
-	return 100 * float64(covered) / float64(period.length())
+	return r.Checks[name]
+}
+
+func (r *record) computeMeanPeerCount() float64 {
+	var branchCount, peerCount int
+	for _, s := range r.Sites {
+		if s.IsRelay {
+			continue
+		}
+		peers := map[int32]bool{}
+		for _, event := range s.Events {
+			if !event.Path.isZero() {
+				peers[event.Path.Remote.Site] = true
+			}
+		}
+		branchCount, peerCount = branchCount+1, peerCount+len(peers)
+	}
+	return float64(peerCount) / float64(max(1, branchCount))
+}
+
+// getFailure returns nil if the run is conclusive and has no violation.
+func (r *result) getFailure() error {
+	switch {
+	case r.ViolationCount > 0:
+		return fmt.Errorf("%d violations with seed %d", r.ViolationCount, r.Seed)
+	case !r.IsConclusive:
+		return fmt.Errorf("seed %d is inconclusive: stalls excused %d checks and covered %.1f%% of the time, expected at most %d%%; use more cores or a lower -scale",
+			r.Seed, r.ExcusedCount, r.GatewayStallPercent, maxStallPercent)
+	}
+	return nil
 }
 
 func (r *result) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed %d: %d gateways, %d faults; the host stalled for %.1f%% of the time, and the mean gateway for %.1f%%\n",
-		r.Seed, r.GatewayCount, r.FaultCount, r.HostStallPercent, r.GatewayStallPercent)
+	fmt.Fprintf(&text, "seed %d: %d gateways, %.0f peers per branch, %d faults; the host stalled for %.1f%% of the time, and the mean gateway for %.1f%%\n",
+		r.Seed, r.GatewayCount, r.MeanPeerCount, r.FaultCount, r.HostStallPercent, r.GatewayStallPercent)
 	for _, name := range slices.Sorted(maps.Keys(r.Checks)) {
 		counts := r.Checks[name]
-		fmt.Fprintf(&text, "%-20s %9d checks %6d violations\n", name, counts.CheckCount, counts.ViolationCount)
+		fmt.Fprintf(&text, "%-20s %9d checks %6d excused by a stall %6d violations\n", name, counts.CheckCount, counts.ExcusedCount, counts.ViolationCount)
 		for _, siteName := range slices.Sorted(maps.Keys(counts.Examples)) {
 			fmt.Fprintf(&text, "    %s %s\n", siteName, counts.Examples[siteName])
 		}

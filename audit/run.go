@@ -24,6 +24,7 @@ const (
 type options struct {
 	seed                     uint64
 	scale, flowsPerSecond    float64
+	editsPerSecond           float64
 	duration                 time.Duration // of the fault phase
 	quietDuration            time.Duration // of the fault-free phases before and after it
 	labBinary, gatewayBinary string
@@ -44,6 +45,9 @@ func recordRun(ctx context.Context, o options) (*record, error) {
 		return nil, err
 	}
 	r.HostStalls = mergeIntervals(append(r.HostStalls, l.emulatorStalls...))
+	for _, s := range r.Sites {
+		s.LoggedStalls = l.parseLoggedStalls(l.readSiteLog(s.Name))
+	}
 	return r, nil
 }
 
@@ -80,7 +84,7 @@ func (l *lab) playRun(o options) (*record, error) {
 		faults.Go(func() error { return l.playFault(r, f) })
 	}
 	edits := &editClient{lab: l, operator: operator, random: rand.New(rand.NewPCG(^o.seed, 1)), record: r}
-	edits.run()
+	edits.run(o.editsPerSecond)
 	edits.recordFinalConfig()
 	l.recordFinalStatus(r)
 	return r, errors.Join(context.Cause(l.ctx), faults.Wait())

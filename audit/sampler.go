@@ -1,15 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +20,7 @@ const (
 	windowSampleInterval = 50 * time.Millisecond
 	usageSampleInterval  = 30 * time.Second
 	sampleTimeout        = 300 * time.Millisecond
+	scrapeTimeout        = 2 * time.Second
 
 	metricMemory      = "process_resident_memory_bytes"
 	metricHeapGoal    = "go_memstats_next_gc_bytes"
@@ -29,8 +29,6 @@ const (
 	metricHandshakes  = "pathmesh_transport_handshakes_total"
 	metricDisk        = "data_directory_bytes" // measured by the audit
 )
-
-var metricsURLPattern = regexp.MustCompile(`url=(http://127\.0\.0\.1:\d+)`)
 
 type usageSample struct {
 	Time   time.Duration
@@ -48,9 +46,10 @@ func (l *lab) sampleWindows(r *record, random *rand.Rand) {
 		l.clients[index].Close()
 		call := interval{start, readClock()}
 		for _, status := range response.GetPaths() {
-			if status.Measurements != nil && status.Path.RelayId == 0 {
-				maxLatency := time.Duration(status.Measurements.LatencyMaxMs * float64(time.Millisecond))
-				r.Sites[index].Windows = append(r.Sites[index].Windows, windowSample{call, decodePath(index, status.Path), maxLatency})
+			if status.Path.RelayId == 0 {
+				maxLatency := time.Duration(status.Measurements.GetLatencyMaxMs() * float64(time.Millisecond))
+				sample := windowSample{call, decodePath(index, status.Path), maxLatency, status.Measurements.GetSampleCount()}
+				r.Sites[index].Windows = append(r.Sites[index].Windows, sample)
 			}
 		}
 	}
@@ -58,29 +57,37 @@ func (l *lab) sampleWindows(r *record, random *rand.Rand) {
 
 // sampleUsage reads each gateway's resource usage once per usageSampleInterval, outside the fault phase.
 func (l *lab) sampleUsage(r *record) {
+	urls := map[*site]string{}
 	for index := 0; sleep(l.ctx, usageSampleInterval/time.Duration(len(r.Sites))) && readClock() < r.Load.End; index++ {
 		if r.FaultPhase.overlaps(lookBack(readClock(), usageSampleInterval)) {
-			continue // The last port in a killed gateway's log is no longer its own.
+			clear(urls) // A killed gateway's port is no longer its own.
+			continue
 		}
 		s := r.Sites[index%len(r.Sites)]
-		if values, err := l.scrapeMetrics(s.Name); err == nil { // checkResources reports missing samples.
+		if urls[s] == "" {
+			urls[s] = l.findMetricsURL(s.Name)
+		}
+		if values, err := scrapeMetrics(urls[s]); err == nil { // checkResources reports missing samples.
 			values[metricDisk] = measureDirectory(filepath.Join(l.getSiteDirectory(s.Name), "data"))
 			s.Usage = append(s.Usage, usageSample{readClock(), values})
 		}
 	}
 }
 
-func (l *lab) scrapeMetrics(siteName string) (map[string]float64, error) {
-	log, err := os.ReadFile(filepath.Join(l.getSiteDirectory(siteName), siteName+".log"))
-	if err != nil {
-		return nil, err
+// findMetricsURL returns the last URL in a gateway's log, or "" if it has none.
+func (l *lab) findMetricsURL(siteName string) string {
+	const urlField = " url=http://127.0.0.1:"
+	log := l.readSiteLog(siteName)
+	var port uint16
+	if _, err := fmt.Fscanf(bytes.NewReader(log[max(0, bytes.LastIndex(log, []byte(urlField))):]), urlField+"%d", &port); err != nil {
+		return ""
 	}
-	matches := metricsURLPattern.FindAllSubmatch(log, -1)
-	if matches == nil {
-		return nil, fmt.Errorf("the log of %s has no metrics URL", siteName)
-	}
-	httpClient := http.Client{Timeout: sampleTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
-	response, err := httpClient.Get(string(matches[len(matches)-1][1]) + "/metrics")
+	return fmt.Sprintf("http://127.0.0.1:%d/metrics", port)
+}
+
+func scrapeMetrics(url string) (map[string]float64, error) {
+	httpClient := http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+	response, err := httpClient.Get(url)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +101,7 @@ func (l *lab) scrapeMetrics(siteName string) (map[string]float64, error) {
 		_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
 		value, _, _ := strings.Cut(rest, "\n")
 		if values[name], err = strconv.ParseFloat(value, 64); err != nil {
-			return nil, fmt.Errorf("metric %s of %s: %w", name, siteName, err)
+			return nil, fmt.Errorf("metric %s of %s: %w", name, url, err)
 		}
 	}
 	return values, nil

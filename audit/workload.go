@@ -77,5 +77,5 @@ func (w *workload) drawFlow(now time.Duration) (*pathmeshv1.OpenFlowRequest, pen
 		destination = slices.IndexFunc(w.sites, func(s *site) bool { return s.Name == commonServiceSite })
 	}
 	closeTime := min(now+time.Duration(w.random.ExpFloat64()*float64(meanLifetime)), w.load.End)
-	return message, pendingOpen{&openRequest{Time: now, Policy: message.Policy, Destination: destination}, closeTime}
+	return message, pendingOpen{openRequest{Time: now, IsCritical: slices.Contains(criticalPolicies, message.Policy), Destination: destination}, closeTime}
 }

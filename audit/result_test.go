@@ -1,0 +1,56 @@
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+// buildEarlyMoveRecord returns a record of 115 s whose only defect is a move at 60 s, 10 s after the previous one.
+func buildEarlyMoveRecord() *record {
+	r := &record{Load: interval{End: 115 * time.Second}}
+	r.FaultPhase = r.Load
+	for _, name := range []string{"owner", "peer"} {
+		r.Sites = append(r.Sites, &site{Name: name, Uplinks: []uplink{{"isp-a", "broadband"}, {"isp-b", "broadband"}}, Sessions: []interval{r.Load}})
+	}
+	paths := r.listDirectPaths(0, 1)
+	r.Sites[0].Events = []flowEvent{
+		{Kind: eventMoved, Time: 50 * time.Second, PreviousPath: paths[0], Path: paths[1]},
+		{Kind: eventMoved, Time: 60 * time.Second, PreviousPath: paths[1], Path: paths[0]},
+	}
+	for _, move := range r.Sites[0].Events {
+		r.Sites[1].Events = append(r.Sites[1].Events, flowEvent{Kind: eventExisting, IsInbound: true, Time: move.Time, Path: move.Path.reverse()})
+	}
+	return r
+}
+
+func TestResultAccountsForStalls(t *testing.T) {
+	shortStall, longStall := lookBack(59*time.Second, time.Second), lookBack(100*time.Second, 30*time.Second)
+	for name, testCase := range map[string]struct {
+		hostStalls, peerStalls                       []interval
+		isPaused                                     bool // during each of peerStalls
+		expectedViolationCount, expectedExcusedCount int
+		expectsFailure                               bool
+	}{
+		"no stall":                    {expectedViolationCount: 1, expectsFailure: true},
+		"short host stall":            {hostStalls: []interval{shortStall}, expectedExcusedCount: 1},
+		"short peer stall":            {peerStalls: []interval{shortStall}, expectedExcusedCount: 1},
+		"saturated host":              {hostStalls: []interval{shortStall, longStall}, expectedExcusedCount: 1, expectsFailure: true},
+		"starved peer":                {peerStalls: []interval{shortStall, longStall}, expectedExcusedCount: 1, expectsFailure: true},
+		"pauses":                      {peerStalls: []interval{shortStall, longStall}, isPaused: true},
+		"pause and short host stall":  {hostStalls: []interval{shortStall}, peerStalls: []interval{longStall}, isPaused: true, expectedExcusedCount: 1},
+		"stall that excuses no check": {hostStalls: []interval{longStall}, peerStalls: []interval{shortStall}, isPaused: true},
+	} {
+		r := buildEarlyMoveRecord()
+		r.HostStalls, r.Sites[1].Stalls = testCase.hostStalls, testCase.peerStalls
+		if testCase.isPaused {
+			for _, stall := range testCase.peerStalls {
+				r.Faults = append(r.Faults, &fault{Action: actionPause, Target: targetSites, Sites: map[int32]bool{1: true}, Inject: lookBack(stall.Start, 0), Heal: lookBack(stall.End, 0)})
+			}
+		}
+		result := checkRecord(r)
+		if err := result.getFailure(); result.ViolationCount != testCase.expectedViolationCount ||
+			result.Checks[checkOwnerDwell].ExcusedCount != testCase.expectedExcusedCount || (err != nil) != testCase.expectsFailure {
+			t.Errorf("%s: failure %v, expected %+v; result:\n%v", name, err, testCase, result)
+		}
+	}
+}

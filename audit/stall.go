@@ -1,0 +1,96 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxStallPercent is the share of time for which the mean gateway may be stalled in a conclusive run.
+const maxStallPercent = 10
+
+// measureHostStalls returns, when ctx ends, the periods in which this process was not scheduled.
+func measureHostStalls(ctx context.Context) (stalls []interval) {
+	for previous := readClock(); sleep(ctx, timingTolerance/10); {
+		now := readClock()
+		if now-previous > timingTolerance {
+			stalls = append(stalls, interval{previous, now})
+		}
+		previous = now
+	}
+	return stalls
+}
+
+// parseLoggedStalls skips a line that it cannot parse, which excuses less.
+func (l *lab) parseLoggedStalls(log []byte) (stalls []interval) {
+	for line := range bytes.Lines(log) {
+		if !bytes.Contains(line, []byte(" msg=stall ")) {
+			continue
+		}
+		var timeText string
+		var seconds float64
+		_, scanErr := fmt.Sscanf(string(line), "time=%s level=WARN msg=stall seconds=%g", &timeText, &seconds)
+		if endTime, err := time.Parse(time.RFC3339, timeText); scanErr == nil && err == nil {
+			stalls = append(stalls, lookBack(endTime.Sub(l.bootTime), time.Duration(seconds*float64(time.Second))))
+		}
+	}
+	return stalls
+}
+
+// getLongestLoggedStall returns 0 if no stall that the gateway logged overlaps period.
+func (s *site) getLongestLoggedStall(period interval) (longest time.Duration) {
+	for _, stall := range s.LoggedStalls {
+		if stall.overlaps(period) {
+			longest = max(longest, stall.length())
+		}
+	}
+	return longest
+}
+
+// splitStalls separates the stalls of a gateway that a pause fault explains from the others.
+func (r *record) splitStalls(siteIndex int) (pauses, unplanned []interval) {
+	for _, stall := range r.Sites[siteIndex].Stalls {
+		if slices.ContainsFunc(r.Faults, func(f *fault) bool {
+			return f.Action == actionPause && stall.overlaps(interval{f.Inject.Start, f.Heal.End}) && f.Sites[int32(siteIndex)]
+		}) {
+			pauses = append(pauses, stall)
+		} else {
+			unplanned = append(unplanned, stall)
+		}
+	}
+	return pauses, unplanned
+}
+
+// copyWithoutStalls returns a shallow copy of r in which only the injected faults excuse a gateway.
+func (r *record) copyWithoutStalls() *record {
+	strict := *r
+	strict.HostStalls, strict.Sites = nil, nil
+	for index := range r.Sites {
+		s := *r.Sites[index]
+		s.Stalls, _ = r.splitStalls(index)
+		s.LoggedStalls = nil
+		strict.Sites = append(strict.Sites, &s)
+	}
+	return &strict
+}
+
+// computeStallPercents returns the shares of the time at full load in which the host was stalled,
+// and in which the mean gateway or the host was. Injected pauses do not count.
+func (r *record) computeStallPercents() (host, gateway float64) {
+	period := interval{r.Load.Start + rampDuration, r.Load.End}
+	for index := range r.Sites {
+		_, unplanned := r.splitStalls(index)
+		gateway += computeCoveredPercent(append(unplanned, r.HostStalls...), period) / float64(len(r.Sites))
+	}
+	return computeCoveredPercent(r.HostStalls, period), gateway
+}
+
+func computeCoveredPercent(intervals []interval, period interval) float64 {
+	var covered time.Duration
+	for _, i := range mergeIntervals(intervals) {
+		covered += max(0, min(i.End, period.End)-max(i.Start, period.Start))
+	}
+	return 100 * float64(covered) / float64(period.length())
+}
