@@ -1,13 +1,9 @@
 package launcher
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -28,11 +24,8 @@ const (
 	runtimeDirectoryName = "run"
 )
 
-const (
-	// maxSocketPathLength is the capacity of sockaddr_un.sun_path.
-	maxSocketPathLength = 107
-	maxSnapshotAttempts = 100
-)
+// maxSocketPathLength is the capacity of sockaddr_un.sun_path.
+const maxSocketPathLength = 107
 
 // settingsFile is the part of a gateway's settings that the lab sets. It is written as JSON, which is valid YAML.
 type settingsFile struct {
@@ -93,56 +86,4 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	l.gateways = append(l.gateways, gateway)
 	return gateway, nil
-}
-
-// diskImage holds the files of a data directory, by relative path.
-type diskImage map[string][]byte
-
-// SaveDisk copies the data directory for a later start with scenario.DiskOld.
-// The gateway keeps running, so the copy is repeated until two in a row are equal.
-func (g *Gateway) SaveDisk() error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for attempt := range maxSnapshotAttempts {
-		image, err := readDiskImage(os.DirFS(filepath.Join(g.directory, dataDirectoryName)))
-		if err != nil {
-			return fmt.Errorf("save the disk of gateway %s: %w", g.name, err)
-		}
-		if attempt > 0 && maps.EqualFunc(image, g.savedDisk, bytes.Equal) {
-			return nil
-		}
-		g.savedDisk = image
-	}
-	return fmt.Errorf("the disk of gateway %s changed during each of %d copies", g.name, maxSnapshotAttempts)
-}
-
-func readDiskImage(directory fs.FS) (diskImage, error) {
-	image := diskImage{}
-	err := fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			image[path], err = fs.ReadFile(directory, path)
-		}
-		if errors.Is(err, fs.ErrNotExist) { // renamed by the gateway
-			delete(image, path)
-			return nil
-		}
-		return err
-	})
-	return image, err
-}
-
-func (g *Gateway) restoreDirectories(disk scenario.Disk, reboot bool) (err error) {
-	if reboot {
-		err = os.RemoveAll(filepath.Join(g.directory, runtimeDirectoryName))
-	}
-	if disk != scenario.DiskIntact {
-		err = cmp.Or(err, os.RemoveAll(filepath.Join(g.directory, dataDirectoryName)))
-	}
-	if disk == scenario.DiskOld {
-		for name, data := range g.savedDisk {
-			path := filepath.Join(g.directory, dataDirectoryName, name)
-			err = cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600))
-		}
-	}
-	return err
 }

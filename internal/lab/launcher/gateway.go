@@ -32,19 +32,23 @@ type Gateway struct {
 	directory string
 	logPath   string
 
+	// diskMutex serializes Start and SaveDisk, and guards savedDisk. It is acquired before mutex.
+	diskMutex sync.Mutex
+	savedDisk diskImage
+
+	// mutex guards the fields below. It is never held while waiting for the disk or for a process.
 	mutex     sync.Mutex
 	processID int // 0 unless the process is running or paused
 	killedID  int // of a killed process that is not reaped yet
-	savedDisk diskImage
 }
 
 // Start starts the gateway, which must not be running. If reboot is true, it clears the runtime directory first.
 func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
+	g.diskMutex.Lock()
+	defer g.diskMutex.Unlock()
 	if err := g.reapKilledProcess(); err != nil {
 		return err
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	if err := g.restoreDirectories(disk, reboot); err != nil {
 		return fmt.Errorf("restore the disk of gateway %s: %w", g.name, err)
 	}
@@ -68,7 +72,7 @@ func (g *Gateway) forkProcess() error {
 		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.
 		environment = append(environment, "GOMAXPROCS=1")
 	}
-	g.processID, err = syscall.ForkExec(binary, []string{binary, "run", "--config", filepath.Join(g.directory, settingsFileName)}, &syscall.ProcAttr{
+	processID, err := syscall.ForkExec(binary, []string{binary, "run", "--config", filepath.Join(g.directory, settingsFileName)}, &syscall.ProcAttr{
 		Env:   environment,
 		Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
 		// In its own process group, the gateway does not receive the terminal's signals.
@@ -78,8 +82,11 @@ func (g *Gateway) forkProcess() error {
 		return fmt.Errorf("execute %s: %w", binary, err)
 	}
 	if g.HasLowPriority {
-		setIdlePolicy(g.processID)
+		setIdlePolicy(processID)
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.processID = processID
 	return nil
 }
 
@@ -142,12 +149,13 @@ func (g *Gateway) CheckRunning() error {
 
 func (g *Gateway) reapKilledProcess() error {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.killedID == 0 {
+	killedID := g.killedID
+	g.killedID = 0
+	g.mutex.Unlock()
+	if killedID == 0 {
 		return nil
 	}
-	_, _, err := waitForProcess(g.killedID, 0)
-	g.killedID = 0
+	_, _, err := waitForProcess(killedID, 0)
 	return err
 }
 

@@ -46,12 +46,16 @@ type Launcher struct {
 	lock        *os.File
 	gateways    []*Gateway
 	// forkRequests run on the parent thread of all gateways. PR_SET_PDEATHSIG fires when that thread ends.
-	forkRequests chan func()
+	forkRequests      chan func()
+	snapshotSemaphore chan struct{}
 }
 
 // New finds the binary and acquires an empty directory.
 func New(options Options) (*Launcher, error) {
-	l := &Launcher{options: options, isTemporary: options.Directory == "", forkRequests: make(chan func())}
+	l := &Launcher{
+		options: options, isTemporary: options.Directory == "",
+		forkRequests: make(chan func()), snapshotSemaphore: make(chan struct{}, maxConcurrentSnapshots),
+	}
 	var err error
 	if l.options.Binary, err = findBinary(options.Binary); err != nil {
 		return nil, err

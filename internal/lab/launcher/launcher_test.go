@@ -126,6 +126,25 @@ func TestRestartRestoresDirectories(t *testing.T) {
 	}
 }
 
+func TestSavingTheDiskDelaysNoSignalOrCheck(t *testing.T) {
+	gateway := startGateway(t, idleScript)
+	for range maxConcurrentSnapshots {
+		gateway.launcher.snapshotSemaphore <- struct{}{}
+	}
+	result := make(chan error)
+	go func() { result <- gateway.SaveDisk() }()
+	waitUntil(t, "SaveDisk has begun", func() bool {
+		isFree := gateway.diskMutex.TryLock()
+		if isFree {
+			gateway.diskMutex.Unlock()
+		}
+		return !isFree
+	})
+	assertNoError(t, gateway.CheckRunning(), gateway.Pause())
+	<-gateway.launcher.snapshotSemaphore
+	assertNoError(t, <-result)
+}
+
 func TestKilledLabLeavesNoProcess(t *testing.T) {
 	const roleVariable = "PATHMESH_TEST_LAB"
 	if os.Getenv(roleVariable) != "" {

@@ -25,9 +25,13 @@ func (g *Gateway) ReadCPUTime() (time.Duration, bool) {
 // ReadMemory returns the proportional set size of the current process in bytes, or 0 if there is none.
 func (g *Gateway) ReadMemory() int64 {
 	g.mutex.Lock()
+	processID := g.processID
+	g.mutex.Unlock()
+	// The read can wait for the process's memory lock, so the ID is checked again afterwards.
+	rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", processID))
+	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	rollup, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", g.processID))
-	if err != nil {
+	if err != nil || g.processID != processID {
 		return 0
 	}
 	_, field, _ := strings.Cut(string(rollup), "\nPss:")
