@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,14 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/runner"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+const (
+	// maxSitesPerCore gateways fill a core in the steady state, with the emulator's share.
+	maxSitesPerCore = 100
+	// suggestedSitesPerCore gateways leave capacity for the bursts of any scenario.
+	suggestedSitesPerCore = 20
+	gigabytesPerSite      = 0.01
 )
 
 // processFlags are the flags of the run command that apply only without --simulate.
@@ -50,7 +60,21 @@ func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_
 			return nil, err
 		}
 	}
+	if warning := describeExcessScale(s, max(len(options.Hosts), 1)*runtime.GOMAXPROCS(0)); warning != "" {
+		options.Logf("warning: %s", warning)
+	}
 	return playOnProcesses(command.Context(), s, options)
+}
+
+// describeExcessScale returns an empty string unless s has too many gateways for coreCount cores.
+func describeExcessScale(s *scenario.Scenario, coreCount int) string {
+	siteCount := len(s.Topology.Sites)
+	if siteCount <= maxSitesPerCore*coreCount {
+		return ""
+	}
+	return fmt.Sprintf("%d gateway processes need at least %d cores and about %.1f GB of memory; with a core count of %d the run will not be valid. "+
+		"Press Ctrl-C and use --scale %.2g, or --simulate.", siteCount, (siteCount+maxSitesPerCore-1)/maxSitesPerCore,
+		gigabytesPerSite*float64(siteCount), coreCount, s.Scale*float64(suggestedSitesPerCore*coreCount)/float64(siteCount))
 }
 
 func playOnProcesses(ctx context.Context, s *scenario.Scenario, options runner.Options) (*history.History, error) {
