@@ -61,7 +61,7 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		socket.sources, options.Address = sources, socket.localAddr
 	}
 	if len(sockets) > 1 {
-		if err := sockets[0].Control(func(descriptor int) error { return attachClassifier(descriptor, classify) }); err != nil {
+		if err := sockets[0].AttachSelector(compileClassifier(classify)); err != nil {
 			return nil, err
 		}
 	}
@@ -151,11 +151,14 @@ func bindGroupMember(descriptor int, address netip.AddrPort, index, memberCount 
 	return readBoundAddress(descriptor)
 }
 
-func attachClassifier(descriptor int, classify func(firstByte byte) int) error {
-	instructions := compileClassifier(classify)
+// AttachSelector sets the classic BPF program that returns, for each datagram, the index
+// of the receiving socket among those that share the port of s, in the order in which they were bound.
+func (s *Socket) AttachSelector(instructions []unix.SockFilter) error {
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
-	return os.NewSyscallError("set SO_ATTACH_REUSEPORT_CBPF",
-		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program))
+	return s.Control(func(descriptor int) error {
+		return os.NewSyscallError("set SO_ATTACH_REUSEPORT_CBPF",
+			unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program))
+	})
 }
 
 // compileClassifier returns a classic BPF program with one comparison per run of byte values of equal class.

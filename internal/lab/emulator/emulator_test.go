@@ -22,17 +22,13 @@ var startTime = time.Now()
 
 func newEmulator(tb testing.TB, s *scenario.Scenario, ports Ports, shardCount int, sites ...mesh.SiteID) *Emulator {
 	tb.Helper()
-	sockets, err := Listen(ports, shardCount)
+	sockets, err := Listen(ports, Sharding{ShardCount: shardCount, HubCount: 1})
 	if err != nil {
 		tb.Fatal(err)
 	}
 	tb.Cleanup(sockets.Close)
-	recorders := map[mesh.SiteID]*history.Recorder{}
-	for _, site := range sites {
-		recorders[site] = &history.Recorder{}
-	}
 	return New(Options{
-		Network: underlay.NewNetwork(s.Topology), Sockets: sockets, Recorders: recorders,
+		Topology: s.Topology, Sockets: sockets, LocalSites: sites,
 		Now:       func() time.Duration { return time.Since(startTime) },
 		NewRandom: func(shardIndex int) *rand.Rand { return s.NewRandom("shard", shardIndex) },
 	})
@@ -89,6 +85,8 @@ func (u uplinkSocket) expectText(expected string) netip.AddrPort {
 
 func TestPacketArrivesAfterItsDelayFromTheAdvertisedEndpoint(t *testing.T) {
 	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 2, east, west)
+	deliveries := make(chan siteDelivery, 1)
+	e.options.RecordDelivery = func(site mesh.SiteID, delivery history.Delivery) { deliveries <- siteDelivery{site, delivery} }
 	runEmulator(t, e)
 	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
 	sendTime := time.Now()
@@ -102,8 +100,8 @@ func TestPacketArrivesAfterItsDelayFromTheAdvertisedEndpoint(t *testing.T) {
 	if byteCount := e.ReadUplinkBytes(west)[underlaytest.MPLS]; byteCount != 33 {
 		t.Errorf("%d bytes received, expected 33", byteCount)
 	}
-	if periods := e.options.Recorders[west].Finish().Deliveries; len(periods) != 1 || periods[0].FromSite != east {
-		t.Errorf("delivery records %+v, expected one from site %d", periods, east)
+	if delivery := <-deliveries; delivery.site != west || delivery.From.Site != east {
+		t.Errorf("delivery %+v, expected one from site %d to site %d", delivery, east, west)
 	}
 }
 
@@ -238,16 +236,35 @@ func BenchmarkForwardPacket(b *testing.B) {
 	b.ReportMetric(float64(busyTime)/float64(shard.statistics.PacketCount), "ns/packet")
 }
 
-func TestPacketsOfOneHubReachAllShards(t *testing.T) {
-	const peerCount = 200
-	e := newEmulator(t, underlaytest.NewScenario(t, peerCount), Ports{}, 4, east)
+func TestPacketsToAndFromOneHubReachTheShardsOfItsPeers(t *testing.T) {
+	const peerCount, shardCount = 60, 4
+	e := newEmulator(t, underlaytest.NewScenario(t, peerCount), Ports{}, shardCount, east)
 	hub := bindUplink(t, e, east, underlaytest.MPLS)
-	for site := range mesh.SiteID(peerCount) {
-		hub.sendText("probe", e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: site + 1}))
+	for index := range mesh.SiteID(peerCount) {
+		peer := bindUplink(t, e, east+1+index, 0)
+		hub.sendText("probe", peer.endpoint)
+		peer.sendText("reply", hub.endpoint)
 	}
 	for index, shard := range e.shards {
-		if messages, err := shard.readers[0].ReadQueued(); err != nil || len(messages) < 10 {
-			t.Errorf("shard %d received %d packets (error %v), expected about 50", index, len(messages), err)
+		messages, err := shard.readers[0].ReadQueued()
+		if expected := 2 * peerCount / shardCount; err != nil || len(messages) != expected {
+			t.Errorf("shard %d received %d packets (error %v), expected %d", index, len(messages), err, expected)
+		}
+		for _, message := range messages {
+			p := packet{source: message.Remote, destination: netip.AddrPortFrom(message.Local, 0)}
+			if !p.resolveTunnel(e.plan) || e.options.Sockets.sharding.selectShard(p.tunnel) != index {
+				t.Errorf("the kernel selected shard %d for tunnel %+v, and selectShard another", index, p.tunnel)
+			}
+		}
+	}
+}
+
+func TestUpdateNetworkReachesEveryShard(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 3, east)
+	e.UpdateNetwork(func(network *underlay.Network) { network.SetLinkState(underlay.LinkState{Outage: true}) })
+	for index, shard := range e.shards {
+		if delivery := shard.network.MeasureLink(0, underlay.CurrentQueues).Delivery; delivery != 0 {
+			t.Errorf("shard %d: delivery probability %v during an outage, expected 0", index, delivery)
 		}
 	}
 }

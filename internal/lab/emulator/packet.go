@@ -68,10 +68,10 @@ func (e *Emulator) InjectPacket(frame []byte) error {
 		destination: parseEndpoint(frame[22:]),
 		payload:     frame[frameHeaderSize:],
 	}
-	if !p.resolveTunnel(e.plan) || e.sites[p.getNextSite()] == nil {
+	if !p.resolveTunnel(e.plan) || !e.isLocal[p.getNextSite()] {
 		return fmt.Errorf("packet from %s to %s belongs to no site of this host", p.source, p.destination)
 	}
-	shard := e.shards[int(p.tunnel.From.Site+p.tunnel.To.Site)%len(e.shards)]
+	shard := e.shards[e.options.Sockets.sharding.selectShard(p.tunnel)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.injected.addPacket(p)

@@ -4,8 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/udp"
@@ -22,30 +25,40 @@ const (
 
 // shard is one goroutine's share of the packets.
 type shard struct {
-	emulator    *Emulator
-	readers     [2]*udp.Reader // by index in Ports.Public
-	writers     [2]*udp.Writer
-	random      *rand.Rand
-	transmitter *underlay.Transmitter
-	queue       delayQueue
-	frame       []byte // scratch space for ForwardPacket
-	accepted    bucket // the previous contents of injected
+	emulator *Emulator
+	readers  [2]*udp.Reader // by index in Ports.Public
+	writers  [2]*udp.Writer
+	random   *rand.Rand
+	queue    delayQueue
+	frame    []byte         // scratch space for ForwardPacket
+	received []packet       // scratch space for acceptMessages
+	admitted []siteDelivery // scratch space for deliverPackets
+	accepted bucket         // the previous contents of injected
+
+	// networkMutex guards network and transmitter. It is never held across a system call. Each shard
+	// has its own network, so a shard that the kernel has preempted delays no other.
+	networkMutex sync.Mutex
+	network      *underlay.Network
+	transmitter  *underlay.Transmitter
 
 	mutex         sync.Mutex // guards the fields below
 	injected      bucket
+	deliveries    []siteDelivery // not recorded yet
 	statistics    Statistics
 	sendDropCount uint64 // since the start
 }
 
 func newShard(emulator *Emulator, sockets shardSockets, random *rand.Rand) *shard {
+	network := underlay.NewNetwork(emulator.options.Topology)
 	s := &shard{
 		emulator:    emulator,
 		random:      random,
-		transmitter: underlay.NewTransmitter(emulator.options.Network),
+		network:     network,
+		transmitter: underlay.NewTransmitter(network),
 		queue:       delayQueue{buckets: map[int64]*bucket{}},
 	}
-	for index, socket := range sockets {
-		s.readers[index], s.writers[index] = socket.NewReader(batchSize, maxPayloadSize), socket.NewWriter(batchSize)
+	for index, socket := range sockets.receiving {
+		s.readers[index], s.writers[index] = socket.NewReader(batchSize, maxPayloadSize), sockets.sending[index].NewWriter(batchSize)
 	}
 	return s
 }
@@ -67,10 +80,19 @@ func (s *shard) run(ctx context.Context) error {
 		s.acceptInjectedPackets()
 		s.queue.removeDuePackets(tickTime, s.deliverPackets)
 		if isDrained {
-			time.Sleep(tickTime + tickInterval - now())
+			sleepThread(tickTime + tickInterval - now())
 		}
 	}
 	return nil
+}
+
+// sleepThread blocks in the kernel for at most duration. Unlike time.Sleep, it wakes no other thread
+// and does not depend on a runtime timer, which the garbage collector's workers can delay.
+func sleepThread(duration time.Duration) {
+	if duration > 0 {
+		timeout := unix.NsecToTimespec(int64(duration))
+		_ = unix.Nanosleep(&timeout, nil) // after EINTR, the shard polls early
+	}
 }
 
 // acceptMessages routes the messages that arrived on port. It ignores those that no gateway of this lab sent.
@@ -80,8 +102,7 @@ func (s *shard) acceptMessages(messages []udp.Message, port uint16) {
 	}
 	e := s.emulator
 	now, wallTime := e.options.Now(), time.Now().UnixNano()
-	e.networkMutex.RLock()
-	defer e.networkMutex.RUnlock()
+	s.received = s.received[:0]
 	for index := range messages {
 		message := &messages[index]
 		p := packet{
@@ -91,9 +112,10 @@ func (s *shard) acceptMessages(messages []udp.Message, port uint16) {
 			payload:     message.Payload,
 		}
 		if p.source.Port() == e.options.Sockets.Ports.Gateway && p.resolveTunnel(e.plan) {
-			s.acceptPacket(now, &p)
+			s.received = append(s.received, p)
 		}
 	}
+	s.acceptPackets(now, s.received)
 }
 
 func (s *shard) acceptInjectedPackets() {
@@ -101,40 +123,43 @@ func (s *shard) acceptInjectedPackets() {
 	s.accepted.reset()
 	s.accepted, s.injected = s.injected, s.accepted
 	s.mutex.Unlock()
-	packets := s.accepted.packets
-	if len(packets) == 0 {
-		return
-	}
-	s.emulator.networkMutex.RLock()
-	defer s.emulator.networkMutex.RUnlock()
-	now := s.emulator.options.Now()
-	for index := range packets {
-		s.acceptPacket(now, &packets[index])
+	if len(s.accepted.packets) > 0 {
+		s.acceptPackets(s.emulator.options.Now(), s.accepted.packets)
 	}
 }
 
-func (s *shard) acceptPacket(now time.Duration, p *packet) {
-	if now-max(p.sendTime, p.dueTime) > maxBacklog {
-		s.emulator.backlogDropCount.Add(1)
-		return
+// acceptPackets modifies packets. It takes the uplinks' locks in a pass of their own,
+// because an atomic operation keeps the CPU from overlapping the cache misses around it.
+func (s *shard) acceptPackets(now time.Duration, packets []packet) {
+	e := s.emulator
+	timely := slices.DeleteFunc(packets, func(p packet) bool { return now-max(p.sendTime, p.dueTime) > maxBacklog })
+	if dropCount := len(packets) - len(timely); dropCount > 0 {
+		e.backlogDropCount.Add(uint64(dropCount))
 	}
-	s.routePacket(p)
+	for index := range timely {
+		if p := &timely[index]; p.dueTime == 0 && e.isLocal[p.tunnel.From.Site] {
+			p.source = e.getUplink(p.tunnel.From).sendPacket(p)
+		}
+	}
+	s.networkMutex.Lock()
+	defer s.networkMutex.Unlock()
+	for index := range timely {
+		s.routePacket(&timely[index])
+	}
 }
 
 // routePacket passes p to its next stage. A packet that is not yet transmitted
 // belongs to another host only if several hosts share one machine and its ports.
 func (s *shard) routePacket(p *packet) {
-	siteID := p.getNextSite()
-	switch site := s.emulator.sites[siteID]; {
-	case site == nil:
+	switch site := p.getNextSite(); {
+	case !s.emulator.isLocal[site]:
 		s.frame = p.appendFrame(s.frame[:0])
-		if !s.emulator.options.ForwardPacket(siteID, s.frame) {
+		if !s.emulator.options.ForwardPacket(site, s.frame) {
 			s.emulator.backlogDropCount.Add(1)
 		}
 	case p.dueTime != 0:
 		s.queue.addPacket(*p)
 	default:
-		p.source = site.sendPacket(p)
 		transmission := s.transmitter.Transmit(s.random, p.tunnel, len(p.payload))
 		for _, delay := range transmission.Delays[:transmission.CopyCount] {
 			p.dueTime = max(p.sendTime+delay, 1)
@@ -146,11 +171,13 @@ func (s *shard) routePacket(p *packet) {
 func (s *shard) deliverPackets(packets []packet) {
 	e := s.emulator
 	ports, now := e.options.Sockets.Ports, e.options.Now()
+	s.admitted = s.admitted[:0]
 	for index := range packets {
 		p := &packets[index]
-		if !e.sites[p.tunnel.To.Site].admitPacket(now, p) {
+		if !e.getUplink(p.tunnel.To).admitPacket(now, p) {
 			continue
 		}
+		s.admitted = append(s.admitted, p.describeDelivery(now))
 		writer := s.writers[0]
 		if p.source.Port() == ports.Public[1] {
 			writer = s.writers[1]
@@ -168,6 +195,7 @@ func (s *shard) deliverPackets(packets []packet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sendDropCount = sendDropCount
+	s.deliveries = append(s.deliveries, s.admitted...)
 	for index := range packets {
 		s.statistics.addPacket(now - packets[index].dueTime)
 	}

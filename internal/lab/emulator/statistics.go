@@ -48,7 +48,7 @@ func (e *Emulator) DrainStatistics() (Statistics, error) {
 		shard.statistics = Statistics{}
 		dropCount += shard.sendDropCount
 		shard.mutex.Unlock()
-		for _, socket := range e.options.Sockets.shards[index] {
+		for _, socket := range e.options.Sockets.shards[index].receiving {
 			receiveDropCount, err := socket.ReadDropCount()
 			if err != nil {
 				return Statistics{}, err

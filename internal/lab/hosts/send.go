@@ -43,13 +43,15 @@ func (g *Group) Send(hostIndex int, kind Kind, payload []byte) bool {
 		box.isStarted = true
 		g.workers.Go(func() { p.markLost(g.writeFrames(p)) })
 	}
+	if len(box.frames) == 0 {
+		select {
+		case box.ready <- struct{}{}:
+		default:
+		}
+	}
 	box.frames = appendFrame(box.frames, kind, payload)
 	box.isUrgent = box.isUrgent || kind >= KindResult
 	box.pendingBytes += frameHeaderSize + len(payload)
-	select {
-	case box.ready <- struct{}{}:
-	default:
-	}
 	return true
 }
 

@@ -12,9 +12,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,9 +33,11 @@ import (
 
 const (
 	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
-	sitesPerShard = 60
+	sitesPerShard = 100
 	// baseShardCount shards carry the probes between hubs, whose rate does not fall with the scale.
 	baseShardCount = 3
+	// maxShardCount shards carry about a million packets a second. More would only make the batches smaller.
+	maxShardCount = 16
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
 	maxBurstSitesPerCore = 2
@@ -98,7 +102,7 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster
 	}
 	c.ctx, c.cancel = context.WithCancelCause(c.group.Context())
 	c.hostIndexes = hosts.AssignSites(s.Topology, c.group.HostCount())
-	for _, step := range []func() error{c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.waitForEmulators, c.startPlayback} {
+	for _, step := range []func() error{c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -134,11 +138,10 @@ func (c *Cluster) computeRunDigest() [sha256.Size]byte {
 }
 
 func (c *Cluster) createNetwork() (err error) {
-	recorders := map[mesh.SiteID]*history.Recorder{}
+	recorders := make([]history.Recorder, len(c.scenario.Topology.Sites)+1) // by site ID
 	for index := range c.scenario.Topology.Sites {
 		if spec := &c.scenario.Topology.Sites[index]; c.hostIndexes[spec.ID] == c.group.Index() {
-			c.sites[spec.ID] = &site{cluster: c, spec: spec}
-			recorders[spec.ID] = &c.sites[spec.ID].recorder
+			c.sites[spec.ID] = &site{cluster: c, spec: spec, recorder: &recorders[spec.ID]}
 		}
 	}
 	// The genesis file contains the public port, so all hosts need the same one.
@@ -147,23 +150,34 @@ func (c *Cluster) createNetwork() (err error) {
 		basePort := c.options.Hosts[0].Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
-	// The sites of all hosts count, because they can all react to one site of this host.
-	shardCount := min(len(c.scenario.Topology.Sites)/sitesPerShard+baseShardCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
-	if c.sockets, err = emulator.Listen(ports, shardCount); err != nil {
+	if c.sockets, err = emulator.Listen(ports, c.planSharding()); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
-	network := underlay.NewNetwork(c.scenario.Topology)
-	c.emulator = emulator.New(emulator.Options{
-		Network: network, Sockets: c.sockets, Recorders: recorders, Now: c.group.Now,
+	options := emulator.Options{
+		Topology: c.scenario.Topology, Sockets: c.sockets, LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
 		NewRandom: func(shardIndex int) *rand.Rand {
 			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
 		},
 		ForwardPacket: func(site mesh.SiteID, frame []byte) bool {
 			return c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame)
 		},
-	})
+	}
+	if !c.options.Interactive {
+		options.RecordDelivery = func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
+	}
+	c.emulator = emulator.New(options)
 	c.links = newLinkFeedback(c)
 	return nil
+}
+
+func (c *Cluster) planSharding() emulator.Sharding {
+	// The sites of all hosts count, because they can all react to one site of this host.
+	sites := c.scenario.Topology.Sites
+	sharding := emulator.Sharding{ShardCount: min(len(sites)/sitesPerShard+baseShardCount, max(runtime.GOMAXPROCS(0)*3/4, 1), maxShardCount)}
+	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
+		sharding.HubCount++
+	}
+	return sharding
 }
 
 func (c *Cluster) createGateways() (err error) {

@@ -36,11 +36,6 @@ func newFaultDriver(c *Cluster) *faultDriver {
 // run applies exactly the steps before the end of the run, so all hosts make the same calls of FindLeader.
 func (f *faultDriver) run() error {
 	c := f.cluster
-	if c.options.Interactive {
-		for id := range c.sites {
-			_ = f.SaveDisk(id) // reports errors through the cluster
-		}
-	}
 	for {
 		deadline, err := f.advanceTimeline()
 		if err != nil || deadline >= c.scenario.EndTime() && !c.options.Interactive {

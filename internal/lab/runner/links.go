@@ -44,6 +44,7 @@ func newLinkFeedback(c *Cluster) *linkFeedback {
 func (l *linkFeedback) run() error {
 	c := l.cluster
 	var sampleTime time.Duration
+	var byteCounts []underlay.LinkBytes
 	for {
 		stepTime := c.group.Now().Truncate(underlay.StepInterval) + underlay.StepInterval
 		if err := sleep(c.ctx, stepTime-c.group.Now()); err != nil {
@@ -52,7 +53,8 @@ func (l *linkFeedback) run() error {
 		// Draining in the middle of a sample interval lets the counts reach the root within that interval.
 		if stepTime >= sampleTime {
 			sampleTime = (stepTime + underlay.SampleInterval/2).Truncate(underlay.SampleInterval) + underlay.SampleInterval/2
-			l.addLoad(loadUpdate{controlBytes: c.emulator.DrainBytes()})
+			byteCounts = c.emulator.DrainBytes(byteCounts[:0])
+			l.addLoad(loadUpdate{controlBytes: byteCounts})
 		}
 		if update := l.drainLoad(); c.group.IsRoot() {
 			l.stepDynamics(update)

@@ -10,15 +10,19 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
-// maxLowPriorityPeers exempts the few popular branches, which need several times an equal share of a core.
-const maxLowPriorityPeers = 80
+const (
+	// maxLowPriorityPeers exempts the few popular branches, which need several times an equal share of a core.
+	maxLowPriorityPeers = 80
+	// requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
+	requestInterval = 10 * time.Millisecond
+)
 
 // site connects one player.Site to one gateway process.
 type site struct {
 	cluster  *Cluster
 	spec     *scenario.Site
 	gateway  *launcher.Gateway
-	recorder history.Recorder
+	recorder *history.Recorder
 	// deadlineChanged wakes runPlayer.
 	deadlineChanged chan struct{}
 
@@ -46,7 +50,7 @@ func (s *site) createGateway() (err error) {
 	// their delay looks like a fault on every path, which makes the branches probe still more.
 	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named && !c.genesis.IsReplica(id) && len(s.spec.Peers) <= maxLowPriorityPeers
 	s.player, err = player.NewSite(player.SiteOptions{
-		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: &s.recorder, OnFlowLoad: c.links.addFlowLoad,
+		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
 	})
 	return err
 }
@@ -62,7 +66,7 @@ func (s *site) runPlayer() error {
 		case <-c.ctx.Done():
 			return nil
 		}
-		timer.Reset(s.advancePlayer() - c.Now())
+		timer.Reset(s.advancePlayer().Truncate(requestInterval) + requestInterval - c.Now())
 	}
 }
 

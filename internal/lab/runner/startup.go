@@ -55,6 +55,18 @@ func (c *Cluster) startGateways() error {
 	return err
 }
 
+// saveAllDisks lets faults that are added later roll any gateway's disk back.
+func (c *Cluster) saveAllDisks() error {
+	if !c.options.Interactive {
+		return nil
+	}
+	var group errgroup.Group
+	for _, site := range c.sites {
+		group.Go(site.gateway.SaveDisk)
+	}
+	return group.Wait()
+}
+
 // waitForEmulators waits until every host has caught up with the cold start, or for at most maxSettleRounds seconds.
 func (c *Cluster) waitForEmulators() error {
 	for range maxSettleRounds {

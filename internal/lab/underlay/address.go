@@ -16,6 +16,7 @@ const (
 	natBlockCount    = 45 // odd, so that an (address, port) pair repeats only after 90 rebinds
 
 	// MaxSites is the number of sites that the address plan holds.
+	// Any address of a site, divided by mesh.MaxUplinks and modulo MaxSites, is its ID minus 1.
 	MaxSites = 1 << uplinkNumberBits / mesh.MaxUplinks
 )
 

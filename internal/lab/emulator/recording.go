@@ -1,0 +1,52 @@
+package emulator
+
+import (
+	"context"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// recordInterval is how often deliveries move from the shards to the recorders.
+const recordInterval = 50 * time.Millisecond
+
+// siteDelivery is a delivery and the site that received it.
+type siteDelivery struct {
+	site mesh.SiteID
+	history.Delivery
+}
+
+func (p *packet) describeDelivery(arrivalTime time.Duration) siteDelivery {
+	return siteDelivery{site: p.tunnel.To.Site, Delivery: history.Delivery{
+		From: p.tunnel.From, To: p.tunnel.To.Index, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
+		SendTime: p.sendTime, ArrivalTime: arrivalTime,
+	}}
+}
+
+// runRecorder records deliveries until ctx is canceled, so that no packet waits for a recorder.
+func (e *Emulator) runRecorder(ctx context.Context) {
+	for ticks := time.Tick(recordInterval); ; {
+		select {
+		case <-ticks:
+			e.recordDeliveries()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// recordDeliveries keeps each tunnel's deliveries in order, because one shard makes them all. Calls must be serialized.
+func (e *Emulator) recordDeliveries() {
+	for _, shard := range e.shards {
+		shard.mutex.Lock()
+		e.deliveries, shard.deliveries = shard.deliveries, e.deliveries[:0]
+		shard.mutex.Unlock()
+		if e.options.RecordDelivery == nil {
+			continue
+		}
+		for index := range e.deliveries {
+			e.options.RecordDelivery(e.deliveries[index].site, e.deliveries[index].Delivery)
+		}
+	}
+}
