@@ -281,3 +281,5 @@ func (p *process) SendReliable(_ mesh.Time, site mesh.SiteID, message []byte) {
 	}
 	transmit()
 }
+
+func (*process) CarriesFlows(mesh.Path) bool { return false }

@@ -186,3 +186,5 @@ func (s *testSite) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []b
 	m.bindings = append(m.bindings, func() { m.sites[path.Site].table.HandleMessage(m.now, path.Reverse(s.options.Site), message) })
 	return true
 }
+
+func (*testSite) CarriesFlows(mesh.Path) bool { return false }

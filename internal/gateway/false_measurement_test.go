@@ -105,3 +105,5 @@ func TestProbeFloodUsesBoundedMemory(t *testing.T) {
 	f.expectHeapGrowthBelow(initialSize, 2<<20)
 	f.expectDecision(f.openFlow(toTarget, "direct"), mpls, mesh.ReasonDefaultPath)
 }
+
+func (*falseReporter) CarriesFlows(mesh.Path) bool { return false }

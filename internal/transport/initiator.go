@@ -73,6 +73,7 @@ func (t *Transport) requestHandshake(now mesh.Time, p *peer, path mesh.Path) {
 		if isRecent(now, h.requests[index].requestTime, busyRetryInterval) {
 			h.backoff.requestCount++
 		}
+		h.backoff.carriesFlows = h.backoff.carriesFlows || t.router.CarriesFlows(path)
 		h.requests[index].requestTime = now
 		return
 	}

@@ -13,8 +13,8 @@ const (
 	minRetryInterval = 200 * time.Millisecond
 	// maxRetryDoublings caps the retry interval at 1.6 s, which lets a site rejoin within 3 s.
 	maxRetryDoublings = 3
-	// The cap is busyRetryInterval after busyRequestCount sends. A path that is only probed once a second
-	// backs off fully, and one with an unacknowledged binding recovers within the second that P6 allows.
+	// The cap is busyRetryInterval after busyRequestCount sends, or after one on a path that flows use. An idle path
+	// that is probed once a second backs off fully, and one with an unacknowledged binding recovers within the second that P6 allows.
 	busyRetryInterval = 400 * time.Millisecond
 	busyRequestCount  = 2
 )
@@ -23,14 +23,15 @@ const (
 type backoff struct {
 	attemptTime  mesh.Time
 	attemptCount int
-	requestCount int // since attemptTime
+	requestCount int  // since attemptTime
+	carriesFlows bool // one of those requests was for a path that flows use
 }
 
 // tryAttempt reports whether an attempt is due, and if so records it.
 func (b *backoff) tryAttempt(now mesh.Time) bool {
 	if b.attemptCount > 0 {
 		interval := minRetryInterval << min(b.attemptCount-1, maxRetryDoublings)
-		if b.requestCount >= busyRequestCount {
+		if b.carriesFlows || b.requestCount >= busyRequestCount {
 			interval = min(interval, busyRetryInterval)
 		}
 		if now.Sub(b.attemptTime) < interval {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -63,7 +64,11 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 		(tunnel.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, tunnel.punchTime), maxSilence))
 	tunnel.unansweredCount++
 	tunnel.signalBackoff.requestCount++
-	if (isSilent || !tunnel.isOpen(now)) && tunnel.signalBackoff.tryAttempt(now) {
+	if !isSilent && tunnel.isOpen(now) {
+		return
+	}
+	tunnel.signalBackoff.carriesFlows = tunnel.signalBackoff.carriesFlows || t.router.CarriesFlows(path)
+	if tunnel.signalBackoff.tryAttempt(now) {
 		t.punchHole(now, p, path)
 	}
 }
@@ -118,12 +123,9 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
-	relays := t.config.HomeRelays(path.Site)
-	// A relay through which p was last heard still works if both home relays have failed.
-	if route := p.route.path; route.IsRelayed() && !slices.Contains(relays, route.Relay) && t.isValidPath(route) {
-		relays = append(slices.Clip(relays), route.Relay)
-	}
-	for _, relay := range relays {
+	tunnel := p.ensureTunnel(path)
+	tunnel.firstSignalTime = cmp.Or(tunnel.firstSignalTime, now)
+	for _, relay := range t.listSignalRelays(now, p, now.Sub(tunnel.firstSignalTime) >= backupDelay) {
 		if relay != t.local.ID && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
 			hasRelay = true
 		}
@@ -159,9 +161,6 @@ func (t *Transport) forwardSignal(now mesh.Time, target *peer, uplink mesh.Uplin
 	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
 	if preferred != nil && preferred.isOpen(now) {
 		t.sendDirect(target, path, mesh.Urgent, message)
-		if preferred.isLive(now) {
-			return
-		}
 	}
 	if path, latest := target.findLatestTunnel(func(mesh.Path) bool { return true }); latest != preferred && latest.isOpen(now) {
 		t.sendDirect(target, path, mesh.Urgent, message)
@@ -177,6 +176,9 @@ func (t *Transport) handleSignalDelivery(now mesh.Time, p *peer, from *arrival, 
 	header, ok := wire.ParsePacketHeader(delivery.Packet)
 	if !ok || !from.isDirect() || (header.Sender != p.site.ID && !p.site.Relay) {
 		return fmt.Errorf("%w: site %d cannot deliver a signal of site %d on path %+v", wire.ErrMalformed, p.site.ID, header.Sender, from.path)
+	}
+	if header.Sender != p.site.ID && t.isRemoteSite(header.Sender) {
+		t.ensurePeer(now, header.Sender).signalRelay = p.site.ID
 	}
 	t.receivePacket(now, &arrival{path: header.Tunnel(), source: delivery.Source, time: from.time, isSignalled: true}, header, delivery.Packet)
 	return nil

@@ -153,6 +153,21 @@ func TestSignalsBackOff(t *testing.T) {
 	}
 }
 
+func TestRelaySignalsForEveryProbeOfFailedSecondLeg(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectHomeRelays()
+	relay, path := network.getNode(relayA), mesh.Path{Site: officeA, Relay: relayA, RelayOut: 1}
+	requestEcho := func() { network.getNode(privateOnly).requestEcho(path) }
+	network.measureEcho(privateOnly, path)
+	network.getNode(officeA).links[0].isDown = true
+	network.runPeriodically(5*time.Second, time.Second, requestEcho)
+	initialCount := relay.Counters().Signals
+	network.runPeriodically(10*time.Second, time.Second, requestEcho)
+	if count := relay.Counters().Signals - initialCount; count != 10 {
+		t.Errorf("the relay sent %d signals for 10 probes, expected 10", count)
+	}
+}
+
 func TestIsolatedSiteRejoins(t *testing.T) {
 	for _, outage := range []time.Duration{5 * time.Minute, idleTimeout + time.Minute} {
 		network := newTestNetwork(t)

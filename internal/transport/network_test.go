@@ -326,6 +326,8 @@ func (node *testNode) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt i
 	return mesh.Path{}, 0, false
 }
 
+func (*testNode) CarriesFlows(mesh.Path) bool { return false }
+
 // newMessage returns a random message that is not answered.
 func (n *testNetwork) newMessage(size int) []byte {
 	message := make([]byte, size)

@@ -22,6 +22,7 @@ type peer struct {
 
 	bootNonce        uint64           // of the last confirmed session; 0 if there was none
 	lastInitiationID wire.HandshakeID // of the last initiation that was answered
+	signalRelay      mesh.SiteID      // forwarded the last signal of the peer; 0 if none
 	secret           *staticSecret    // nil until used
 	envelopeBudget   tokenBucket      // zero until used
 	setup            *setup           // nil unless a session, a tunnel or a route is being set up

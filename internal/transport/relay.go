@@ -109,6 +109,8 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 // forwardPacket relays packet from inboundLeg to outboundLeg. If that leg must first be set up, the packet waits for it.
 func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Path, header wire.PacketHeader, packet []byte) {
 	target := t.ensurePeer(now, outboundLeg.Site)
+	// Only the ends of a relayed path know its flows, and they do not probe an idle one.
+	target.ensureTunnel(outboundLeg).signalBackoff.carriesFlows = true
 	isReady := t.prepareTunnel(now, target, outboundLeg)
 	message := t.encodeRelayMessage(wire.MessageRelayDelivery, inboundLeg, packet)
 	if header.Type.IsHandshake() {

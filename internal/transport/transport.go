@@ -47,6 +47,8 @@ type Handler interface {
 type Router interface {
 	// SelectControlPath returns a live path to site, a different one for each attempt where possible.
 	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
+	// CarriesFlows reports whether flows use path.
+	CarriesFlows(path mesh.Path) bool
 }
 
 // Options configures a Transport. Every field is required.
@@ -82,14 +84,15 @@ type Counters struct {
 
 // Transport is the transport layer of one gateway. It is not safe for concurrent use.
 type Transport struct {
-	local    *config.Site
-	config   *config.Config
-	identity *identity
-	random   *rand.Rand
-	sender   mesh.DatagramSender
-	handler  Handler
-	router   Router
-	observer PeerObserver // nil without a data plane
+	local      *config.Site
+	config     *config.Config
+	homeRelays []mesh.SiteID // of local
+	identity   *identity
+	random     *rand.Rand
+	sender     mesh.DatagramSender
+	handler    Handler
+	router     Router
+	observer   PeerObserver // nil without a data plane
 
 	peers      map[mesh.SiteID]*peer
 	setupPeers []*peer // those with a non-nil setup, in order of arrival
@@ -97,11 +100,12 @@ type Transport struct {
 	reliable   reliableState
 	counters   Counters
 
-	lastHandshakeID wire.HandshakeID
-	handshakeBudget tokenBucket
-	recoveryBudget  tokenBucket
-	nextSetupTime   mesh.Time
-	nextExpiryTime  mesh.Time
+	lastHandshakeID   wire.HandshakeID
+	handshakeBudget   tokenBucket
+	recoveryBudget    tokenBucket
+	nextSetupTime     mesh.Time
+	nextHomeCheckTime mesh.Time
+	nextExpiryTime    mesh.Time
 
 	// Scratch space, one buffer for each level of encapsulation.
 	nonce          wire.Nonce
@@ -125,19 +129,21 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		return nil, err
 	}
 	return &Transport{
-		local:           local,
-		config:          options.Config,
-		identity:        identity,
-		random:          rand.New(options.Random),
-		sender:          options.Sender,
-		handler:         options.Handler,
-		router:          options.Router,
-		peers:           make(map[mesh.SiteID]*peer),
-		reliable:        reliableState{deadline: mesh.Never},
-		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
-		handshakeBudget: newTokenBucket(handshakesPerSecond, handshakeBurst),
-		recoveryBudget:  newTokenBucket(recoveriesPerSecond, recoveryBurst),
-		nextExpiryTime:  now.Add(expiryInterval),
+		local:             local,
+		config:            options.Config,
+		homeRelays:        options.Config.HomeRelays(local.ID),
+		identity:          identity,
+		random:            rand.New(options.Random),
+		sender:            options.Sender,
+		handler:           options.Handler,
+		router:            options.Router,
+		peers:             make(map[mesh.SiteID]*peer),
+		reliable:          reliableState{deadline: mesh.Never},
+		lastHandshakeID:   wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
+		handshakeBudget:   newTokenBucket(handshakesPerSecond, handshakeBurst),
+		recoveryBudget:    newTokenBucket(recoveriesPerSecond, recoveryBurst),
+		nextHomeCheckTime: now.Add(homeCheckInterval / 2),
+		nextExpiryTime:    now.Add(expiryInterval),
 	}, nil
 }
 
@@ -149,6 +155,7 @@ func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
 	if local := next.Site(t.local.ID); local != nil {
 		t.local = local
 	}
+	t.homeRelays = next.HomeRelays(t.local.ID)
 	for id, p := range t.peers {
 		previous, site := p.site, next.Site(id)
 		switch {
@@ -180,6 +187,10 @@ func (t *Transport) Advance(now mesh.Time) {
 	if len(t.setupPeers) > 0 && now >= t.nextSetupTime {
 		t.nextSetupTime = now.Add(setupInterval)
 		t.advanceSetups(now)
+	}
+	if now >= t.nextHomeCheckTime {
+		t.nextHomeCheckTime = now.Add(homeCheckInterval)
+		t.checkHomeRelays(now)
 	}
 	if now >= t.nextExpiryTime {
 		t.nextExpiryTime = now.Add(expiryInterval)

@@ -27,6 +27,7 @@ type tunnel struct {
 	// These fields are reset by every received packet.
 	unansweredCount     int
 	firstUnansweredTime mesh.Time
+	firstSignalTime     mesh.Time
 	signalBackoff       backoff
 }
 
@@ -102,7 +103,7 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 	}
 	wasOpen := tunnel.isOpen(now)
 	hasOpened = !wasOpen || tunnel.signalBackoff.attemptCount > 0
-	tunnel.receiveTime, tunnel.unansweredCount, tunnel.signalBackoff = from.time, 0, backoff{}
+	tunnel.receiveTime, tunnel.unansweredCount, tunnel.firstSignalTime, tunnel.signalBackoff = from.time, 0, 0, backoff{}
 	t.uplinks[from.path.Local].receiveTime = from.time
 	if tunnel.endpoint == from.source {
 		return hasOpened

@@ -24,7 +24,8 @@ type Mesh struct {
 	Now   mesh.Time
 	Nodes []*Node // in site order
 
-	uplinks map[netip.AddrPort]nodeUplink
+	uplinks     map[netip.AddrPort]nodeUplink // by public endpoint
+	rebindCount uint16
 }
 
 type nodeUplink struct {
@@ -37,6 +38,7 @@ type Node struct {
 	*gateway.Gateway
 	Site           *config.Site
 	IsUplinkFailed [mesh.MaxUplinks]bool // drops both directions silently
+	IsCutOffFrom   map[*Node]bool        // drops both directions between two nodes silently
 	// Impairments holds an optional function for each uplink, which is called for every datagram that crosses it.
 	Impairments   [mesh.MaxUplinks]Impairment
 	IsDiskStalled bool
@@ -47,6 +49,7 @@ type Node struct {
 	OnWakeup func(elapsedTime time.Duration)
 
 	mesh    *Mesh
+	ports   [mesh.MaxUplinks]port
 	options gateway.Options
 	inbox   []mesh.Datagram
 	jobs    []func(now mesh.Time)
@@ -73,8 +76,9 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 		node.options = options
 		node.Restart(tb)
 		for index, uplink := range site.Uplinks {
-			m.uplinks[uplink.Endpoint] = nodeUplink{node, mesh.UplinkIndex(index)}
+			node.attachPort(mesh.UplinkIndex(index), port{endpoint: uplink.Endpoint})
 		}
+		node.RebindNATs()
 		m.Nodes = append(m.Nodes, node)
 	}
 	return m
@@ -123,8 +127,9 @@ func (n *Node) handleWakeup(now mesh.Time) {
 
 // SendDatagram implements mesh.DatagramSender.
 func (n *Node) SendDatagram(datagram mesh.Datagram) {
+	source := n.ports[datagram.Uplink].recordSend(n.mesh.Now, datagram.Remote)
 	target, exists := n.mesh.uplinks[datagram.Remote]
-	if !exists {
+	if !exists || n.IsCutOffFrom[target.node] || target.node.IsCutOffFrom[n] || !target.node.ports[target.uplink].admits(n.mesh.Now, source) {
 		return
 	}
 	outboundDelay, isDroppedOutbound := n.crossUplink(datagram.Uplink, true)
@@ -135,7 +140,7 @@ func (n *Node) SendDatagram(datagram mesh.Datagram) {
 	inbox, arrivalTime := target.node.inbox, n.mesh.Now.Add(StepDuration+outboundDelay+inboundDelay)
 	index := sort.Search(len(inbox), func(i int) bool { return inbox[i].ArrivalTime > arrivalTime })
 	target.node.inbox = slices.Insert(inbox, index, mesh.Datagram{
-		Uplink: target.uplink, Remote: n.Site.Uplinks[datagram.Uplink].Endpoint,
+		Uplink: target.uplink, Remote: source,
 		Payload: slices.Clone(datagram.Payload), ArrivalTime: arrivalTime,
 	})
 }
