@@ -5,14 +5,10 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
-
-// spinTime is how long a thread polls a latch before it blocks. Waking a blocked thread takes about as long.
-const spinTime = 50 * time.Microsecond
 
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
@@ -112,24 +108,4 @@ func (p *workerPool) runNode(worker *worker, node *node) {
 func (p *workerPool) stopWorkers() {
 	p.nextBatch.published.set()
 	p.waitGroup.Wait()
-}
-
-// latch is a one-time event whose waiters spin briefly before they block.
-type latch struct {
-	isSet   atomic.Bool
-	channel chan struct{}
-}
-
-func (l *latch) set() {
-	l.isSet.Store(true)
-	close(l.channel)
-}
-
-func (l *latch) waitUntilSet() {
-	for startTime := time.Now(); time.Since(startTime) < spinTime; {
-		if l.isSet.Load() {
-			return
-		}
-	}
-	<-l.channel
 }
