@@ -65,9 +65,11 @@ func (s *simulation) writeEventLog() error {
 		return nil
 	}
 	var entries []logEntry
-	for _, node := range s.dueNodes {
-		entries = append(entries, node.logEntries...)
-		node.logEntries = nil
+	for _, task := range s.dueTasks {
+		if node, isNode := task.(*node); isNode {
+			entries = append(entries, node.logEntries...)
+			node.logEntries = nil
+		}
 	}
 	slices.SortStableFunc(entries, func(a, b logEntry) int { return cmp.Compare(a.time, b.time) })
 	for _, entry := range entries {

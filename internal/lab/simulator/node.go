@@ -84,7 +84,10 @@ func (n *node) convertTime(runTime time.Duration) mesh.Time {
 
 func (n *node) isRunning() bool { return n.process != nil && !n.process.isPaused }
 
-// runWindow processes the node's events before the end of the current window.
+// String implements task.
+func (n *node) String() string { return "site " + n.site.Name }
+
+// runWindow implements task. It processes the node's events before the end of the current window.
 func (n *node) runWindow(worker *worker) error {
 	n.worker = worker
 	defer func() { n.worker = nil }()
@@ -137,7 +140,7 @@ func (n *node) processEvents() error {
 
 func (n *node) addFlowLoad(load player.FlowLoad) {
 	if n.worker == nil {
-		n.simulation.addFlowLoad(load)
+		n.simulation.links.flowLoads = append(n.simulation.links.flowLoads, load)
 	} else {
 		n.worker.flowLoads = append(n.worker.flowLoads, load)
 	}

@@ -3,8 +3,8 @@
 // Virtual time advances in short windows. Within a window, sites run in parallel
 // and share no mutable state except their inboxes: a packet becomes readable
 // no earlier than the end of the window in which it was sent, and keeps its true
-// arrival time as its timestamp. Faults and queue dynamics run on one thread
-// between windows. Each site has its own random source, so the history depends
+// arrival time as its timestamp. Faults and new link states take effect between
+// windows. Each site has its own random source, so the history depends
 // on the scenario and the options, and not on the number of workers.
 package simulator
 
@@ -42,7 +42,7 @@ type simulation struct {
 	genesis  *config.Config
 	plan     underlay.AddressPlan
 	network  *underlay.Network
-	dynamics *underlay.Dynamics
+	links    *linkStepper
 	timeline *player.Timeline
 	history  *history.History
 	pool     *workerPool
@@ -54,8 +54,7 @@ type simulation struct {
 	now        time.Duration // the start of the current window
 	windowEnd  time.Duration
 
-	dueNodes  []*node              // reused by runWindow
-	linkBytes []underlay.LinkBytes // reused by stepUnderlay
+	dueTasks []task // of the current window
 }
 
 // Run simulates s and returns its history. A panic in a gateway is returned as an error.
@@ -99,7 +98,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 		visitTimes: make([]atomic.Int64, len(s.Topology.Sites)),
 		now:        -startupTime,
 	}
-	sim.dynamics = underlay.NewDynamics(sim.network, s.NewRandom("loss bursts", 0))
+	sim.links = newLinkStepper(sim.network, underlay.NewDynamics(sim.network, s.NewRandom("loss bursts", 0)), options.WorkerCount)
 	sim.timeline = player.NewTimeline(s, sim)
 	var err error
 	if sim.genesis, err = s.BuildGenesis(sim.plan.GetInventoryEndpoint); err != nil {
@@ -142,9 +141,7 @@ func (s *simulation) runUntil(ctx context.Context, endTime time.Duration) error 
 			return fmt.Errorf("simulate run time %v: %w", s.now, err)
 		}
 		s.now = s.windowEnd
-		if s.now%underlay.StepInterval == 0 {
-			s.stepUnderlay()
-		}
+		s.history.Links = s.links.publishStates(s.now, s.history.Links)
 		if s.now%time.Second == 0 && s.now >= 0 && s.now <= s.scenario.EndTime() {
 			s.recordSamples()
 		}
@@ -157,45 +154,21 @@ func getNextMultiple(now, interval time.Duration) time.Duration {
 	return now + interval - (now%interval+interval)%interval
 }
 
-// runWindow runs every node that has an event before windowEnd. Named sites have the
-// lowest indexes, so the longest tasks start first.
+// runWindow runs the link model if its step is due, and every node that has an event before
+// windowEnd. Named sites have the lowest indexes, so the longest tasks start first.
 func (s *simulation) runWindow() error {
-	s.dueNodes = s.dueNodes[:0]
+	s.dueTasks = s.dueTasks[:0]
+	if s.now%underlay.StepInterval == 0 {
+		s.links.collectLoad(s.now, s.pool.workers)
+		s.dueTasks = append(s.dueTasks, s.links)
+	}
 	for index := range s.visitTimes {
 		if s.visitTimes[index].Load() < int64(s.windowEnd) {
-			s.dueNodes = append(s.dueNodes, s.nodes[index])
+			s.dueTasks = append(s.dueTasks, s.nodes[index])
 		}
 	}
-	err := s.pool.runNodes(s.dueNodes)
+	err := s.pool.runTasks(s.dueTasks)
 	return cmp.Or(err, s.writeEventLog())
-}
-
-// stepUnderlay turns the load that the workers collected into link states. Queues stay empty before run time 0.
-func (s *simulation) stepUnderlay() {
-	for _, worker := range s.pool.workers {
-		for _, load := range worker.flowLoads {
-			s.addFlowLoad(load)
-		}
-		worker.flowLoads = worker.flowLoads[:0]
-		if s.now%underlay.SampleInterval != 0 {
-			continue
-		}
-		s.linkBytes = worker.transmitter.DrainBytes(s.linkBytes[:0])
-		if s.now > 0 {
-			s.dynamics.AddControlBytes(s.linkBytes)
-		}
-	}
-	if s.now <= 0 {
-		return
-	}
-	for _, state := range s.dynamics.Step(s.now) {
-		s.network.SetLinkState(state)
-		s.history.Links = append(s.history.Links, history.LinkSample{Time: s.now, LinkState: state})
-	}
-}
-
-func (s *simulation) addFlowLoad(load player.FlowLoad) {
-	s.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
 }
 
 func (s *simulation) recordSamples() {

@@ -10,13 +10,20 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
+// task is a part of a window's work that one thread runs, concurrently with the other tasks.
+type task interface {
+	runWindow(worker *worker) error
+	// String names the task in an error message.
+	String() string
+}
+
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
 	transmitter *underlay.Transmitter
-	flowLoads   []player.FlowLoad // since the last underlay step
+	flowLoads   []player.FlowLoad // since the last linkStepper.collectLoad
 }
 
-// workerPool runs the nodes of each window in parallel. The calling goroutine is workers[0].
+// workerPool runs the tasks of each window in parallel. The calling goroutine is workers[0].
 type workerPool struct {
 	workers    []*worker
 	nextBatch  *batch
@@ -24,11 +31,11 @@ type workerPool struct {
 	waitGroup  sync.WaitGroup
 }
 
-// batch is the work of one window. Workers claim its nodes one at a time, so a
-// thread that the operating system deschedules delays at most one node.
+// batch is the work of one window. Workers claim its tasks one at a time, so a
+// thread that the operating system deschedules delays at most one task.
 type batch struct {
 	published latch
-	nodes     []*node
+	tasks     []task
 	next      *batch // nil in the batch that stops the workers
 
 	claimedCount   atomic.Int32
@@ -61,18 +68,18 @@ func (p *workerPool) runWorker(worker *worker, current *batch) {
 	}
 }
 
-// runNodes returns when every node has run to the end of the window.
-func (p *workerPool) runNodes(nodes []*node) error {
-	if len(nodes) > 1 && len(p.workers) > 1 {
+// runTasks returns when every task has run to the end of the window.
+func (p *workerPool) runTasks(tasks []task) error {
+	if len(tasks) > 1 && len(p.workers) > 1 {
 		current := p.nextBatch
 		p.nextBatch = newBatch()
-		current.nodes, current.next = nodes, p.nextBatch
+		current.tasks, current.next = tasks, p.nextBatch
 		current.published.set()
 		p.runBatch(p.workers[0], current)
 		current.completed.waitUntilSet()
 	} else {
-		for _, node := range nodes {
-			p.runNode(p.workers[0], node)
+		for _, task := range tasks {
+			p.runTask(p.workers[0], task)
 		}
 	}
 	if err := p.firstError.Load(); err != nil {
@@ -82,27 +89,27 @@ func (p *workerPool) runNodes(nodes []*node) error {
 }
 
 func (p *workerPool) runBatch(worker *worker, current *batch) {
-	nodeCount, completedCount := int32(len(current.nodes)), int32(0)
-	for count := current.claimedCount.Add(1); count <= nodeCount; count = current.claimedCount.Add(1) {
-		p.runNode(worker, current.nodes[count-1])
+	taskCount, completedCount := int32(len(current.tasks)), int32(0)
+	for count := current.claimedCount.Add(1); count <= taskCount; count = current.claimedCount.Add(1) {
+		p.runTask(worker, current.tasks[count-1])
 		completedCount++
 	}
-	if completedCount > 0 && current.completedCount.Add(completedCount) == nodeCount {
+	if completedCount > 0 && current.completedCount.Add(completedCount) == taskCount {
 		current.completed.set()
 	}
 }
 
-func (p *workerPool) runNode(worker *worker, node *node) {
+func (p *workerPool) runTask(worker *worker, task task) {
 	var err error
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 		if err != nil {
-			p.firstError.CompareAndSwap(nil, new(fmt.Errorf("site %s: %w", node.site.Name, err)))
+			p.firstError.CompareAndSwap(nil, new(fmt.Errorf("%v: %w", task, err)))
 		}
 	}()
-	err = node.runWindow(worker)
+	err = task.runWindow(worker)
 }
 
 func (p *workerPool) stopWorkers() {
