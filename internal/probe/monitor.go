@@ -82,13 +82,13 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 		return nil
 	}
 	if peer == nil {
-		peer = &Peer{Site: p.config.Site(path.Site)}
+		peer = &Peer{Site: p.config.Site(path.Site), phase: p.options.Random.Uint32()}
 		p.peersByID[path.Site] = peer
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{
 		Path: path, Attributes: attributes, Peer: peer, budget: &p.budget, index: len(p.monitors),
-		nextSendTime: p.drawSendTime(RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
+		nextSendTime: p.findSendTime(peer, RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.Observer = p.options.NewObserver(monitor)
 	peer.monitors = append(peer.monitors, monitor)

@@ -17,6 +17,7 @@ type Peer struct {
 
 	monitors        []*Monitor
 	tunnels         [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
+	phase           uint32                                     // see findSendTime
 	activeUntil     mesh.Time                                  // until when its unmetered tunnels are probed at RateNormal
 	aliveCount      int                                        // the number of monitors in StateAlive
 	reachableTime   mesh.Time                                  // when aliveCount last became positive

@@ -105,16 +105,18 @@ func (m *Monitor) rate(now mesh.Time) Rate {
 // advanceSchedule moves the next probe forward if it is more than one interval of rate away.
 func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
 	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > probeIntervals[rate] {
-		monitor.nextSendTime = min(monitor.nextSendTime, p.drawSendTime(rate))
+		monitor.nextSendTime = p.findSendTime(monitor.Peer, rate)
 		p.updateDueTime(monitor)
 	}
 }
 
-// drawSendTime returns a random tick within one interval of rate. Random phases
-// spread an uplink's probes evenly, so that its failure is noticed early.
-func (p *Prober) drawSendTime(rate Rate) mesh.Time {
-	tickCount := 1 + p.options.Random.Int64N(p.countTicks(rate))
-	return p.tickTime.Add(time.Duration(tickCount) * p.options.TickInterval)
+// findSendTime returns the next tick in which the paths to peer are probed at rate. Peers have random
+// phases, which spread an uplink's probes evenly, so that its failure is noticed early. The paths
+// to one peer share their ticks, so that each end loads the peer's state into its cache once.
+func (p *Prober) findSendTime(peer *Peer, rate Rate) mesh.Time {
+	tickCount := p.countTicks(rate)
+	tickNumber := int64(p.tickTime)/int64(p.options.TickInterval) + int64(peer.phase)
+	return p.tickTime.Add(time.Duration(tickCount-tickNumber%tickCount) * p.options.TickInterval)
 }
 
 // countTicks returns the interval of rate in whole ticks. Only the fast rates are rounded up.
@@ -129,14 +131,7 @@ func (p *Prober) countTicks(rate Rate) int64 {
 // sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
 func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	rate := monitor.rate(now)
-	if rate < monitor.outbound.rate {
-		// Paths that slow down together must not stay in phase.
-		monitor.nextSendTime = p.drawSendTime(rate)
-	} else {
-		// A late probe keeps its phase. Otherwise a stall would gather the probes of its whole duration in one tick for ever.
-		interval := time.Duration(p.countTicks(rate)) * p.options.TickInterval
-		monitor.nextSendTime = now.Add(interval - now.Sub(monitor.nextSendTime)%interval)
-	}
+	monitor.nextSendTime = p.findSendTime(monitor.Peer, rate)
 	if now < monitor.demand.boostEndTime {
 		p.budget.chargeRequest(monitor)
 	}
