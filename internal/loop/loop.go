@@ -4,6 +4,7 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,9 @@ type Task = func(now mesh.Time, g *gateway.Gateway)
 // Network is the datagram I/O of a Loop. Only the loop's goroutine calls it.
 type Network interface {
 	// ReceiveDatagrams passes every datagram that arrived before the call to handleDatagram,
-	// and returns a clock reading that is not before any time that it passed.
-	ReceiveDatagrams(handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time
+	// and returns a clock reading that is not before any time that it passed. If quietTime
+	// is not 0, it skips the watched sockets, which had received nothing new by that time.
+	ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time
 	// Flush transmits the datagrams that the core sent.
 	Flush()
 }
@@ -55,7 +57,7 @@ type Loop struct {
 	// wakeupMutex is held during a wake-up, and is locked before mutex. It also guards the poller's timer.
 	wakeupMutex sync.Mutex
 	// runWakeup runs the queued tasks and then callerTask, which may be nil. It is nil outside Run.
-	runWakeup func(callerTask Task)
+	runWakeup func(quietTime mesh.Time, callerTask Task)
 
 	mutex       sync.Mutex
 	queuedTasks []Task
@@ -142,7 +144,7 @@ func (l *Loop) tryRunWakeup(task Task) bool {
 	if l.runWakeup == nil {
 		return false
 	}
-	l.runWakeup(task)
+	l.runWakeup(0, task)
 	return true
 }
 
@@ -165,20 +167,22 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 	var tasks []Task
 	receive := g.Receive
 	var timerErr error
-	runWakeup := func(callerTask Task) {
+	runWakeup := func(quietTime mesh.Time, callerTask Task) {
 		// Tasks are taken before the clock is read. Wherever the process is paused,
 		// a request is therefore never decided at a time before it was made.
 		tasks = l.takeTasks(tasks)
 		if callerTask != nil {
 			tasks = append(tasks, callerTask)
 		}
-		now := network.ReceiveDatagrams(receive)
+		now := network.ReceiveDatagrams(quietTime, receive)
+		readTime := cmp.Or(quietTime, now)
 		for _, task := range tasks {
 			task(now, g)
 		}
-		for count := 0; count < maxCatchUpCount && clock.Read().Sub(now) > maxClockLag; count++ {
+		for count := 0; count < maxCatchUpCount && clock.Read().Sub(readTime) > maxClockLag; count++ {
 			network.Flush()
-			now = network.ReceiveDatagrams(receive)
+			now = network.ReceiveDatagrams(0, receive)
+			readTime = now
 		}
 		g.Advance(now)
 		network.Flush()
@@ -195,15 +199,14 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 	err := l.poller.run(func() (isDone bool) {
 		l.wakeupMutex.Lock()
 		defer l.wakeupMutex.Unlock()
-		l.poller.consumeEvents()
-		runWakeup(nil)
+		runWakeup(l.poller.consumeEvents(), nil)
 		return !isRunning
 	})
 	l.setWakeupFunction(nil)
 	return errors.Join(err, timerErr)
 }
 
-func (l *Loop) setWakeupFunction(runWakeup func(callerTask Task)) {
+func (l *Loop) setWakeupFunction(runWakeup func(quietTime mesh.Time, callerTask Task)) {
 	l.wakeupMutex.Lock()
 	defer l.wakeupMutex.Unlock()
 	l.runWakeup = runWakeup

@@ -21,9 +21,11 @@ import (
 // silentNetwork receives nothing and discards what is sent.
 type silentNetwork struct{}
 
-func (silentNetwork) ReceiveDatagrams(func(mesh.Time, mesh.Datagram)) mesh.Time { return clock.Read() }
-func (silentNetwork) SendDatagram(mesh.Datagram)                                {}
-func (silentNetwork) Flush()                                                    {}
+func (silentNetwork) ReceiveDatagrams(mesh.Time, func(mesh.Time, mesh.Datagram)) mesh.Time {
+	return clock.Read()
+}
+func (silentNetwork) SendDatagram(mesh.Datagram) {}
+func (silentNetwork) Flush()                     {}
 
 func startLoop(tb testing.TB) (loop *Loop, stop func()) {
 	tb.Helper()

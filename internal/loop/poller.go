@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -66,13 +67,20 @@ func (p *poller) run(handleWakeup func() (isDone bool)) error {
 	return rawConn.Read(func(uintptr) bool { return handleWakeup() })
 }
 
-func (p *poller) consumeEvents() {
+// consumeEvents returns a time until which no socket has received a datagram since the previous call, or 0 if one has.
+func (p *poller) consumeEvents() (quietTime mesh.Time) {
+	quietTime = clock.Read()
 	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
 	for _, event := range p.events[:max(int(count), 0)] {
-		if int(event.Fd) == p.timer {
+		switch int(event.Fd) {
+		case p.timer:
 			p.deadline = 0
+		case p.signal:
+		default:
+			quietTime = 0
 		}
 	}
+	return quietTime
 }
 
 func (p *poller) setDeadline(deadline mesh.Time) error {

@@ -94,8 +94,10 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 		return err
 	}
 	p.ports[uplink] = &port{binding: binding, linkIndex: linkIndex, sockets: sockets, writer: sockets[routineSocketIndex].NewWriter(sendBatchSize)}
-	for _, socket := range sockets[:dataSocketIndex] {
-		p.queues = append(p.queues, &receiveQueue{uplink: uplink, reader: socket.NewReader(receiveBatchSize, maxDatagramSize), emptyTime: emptyTime})
+	for index, socket := range sockets[:dataSocketIndex] {
+		p.queues = append(p.queues, &receiveQueue{
+			uplink: uplink, isWatched: index == urgentSocketIndex, reader: socket.NewReader(receiveBatchSize, maxDatagramSize), emptyTime: emptyTime,
+		})
 	}
 	if p.options.SetDataSocket != nil {
 		p.options.SetDataSocket(uplink, sockets[dataSocketIndex])

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -73,7 +75,7 @@ func waitForTimestamps(t *testing.T, ports *Ports, connection net.Conn) {
 	for attempt := 0; attempt < 500 && !isEnabled; attempt++ {
 		sendPacket(t, connection, 0)
 		time.Sleep(queueDelay)
-		ports.ReceiveDatagrams(func(now mesh.Time, datagram mesh.Datagram) { isEnabled = now.Sub(datagram.ArrivalTime) >= queueDelay })
+		ports.ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) { isEnabled = now.Sub(datagram.ArrivalTime) >= queueDelay })
 	}
 	if !isEnabled {
 		t.Fatal("arrival times do not include the time in the socket buffer")
@@ -99,7 +101,7 @@ func TestDatagramsAreMergedInArrivalOrderWithTheirTrueAge(t *testing.T) {
 	}
 	time.Sleep(queueDelay)
 	var receivedCount byte
-	ports.ReceiveDatagrams(func(now mesh.Time, datagram mesh.Datagram) {
+	ports.ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) {
 		if age := now.Sub(datagram.ArrivalTime); datagram.Payload[1] != receivedCount || datagram.Uplink != 1 || age < queueDelay {
 			t.Errorf("datagram %+v with age %v, expected index %d on uplink 1, at least %v old", datagram, age, receivedCount, queueDelay)
 		}
@@ -110,13 +112,27 @@ func TestDatagramsAreMergedInArrivalOrderWithTheirTrueAge(t *testing.T) {
 	}
 }
 
+func TestDatagramAfterQuietTimeWaitsForNextRead(t *testing.T) {
+	ports, connection, _ := bindLoopbackPort(t)
+	quietTime := clock.Read()
+	sendPacket(t, connection, wire.UrgentFlag)
+	sendPacket(t, connection, 0)
+	var received []byte
+	for _, quietTime := range []mesh.Time{quietTime, 0} {
+		ports.ReceiveDatagrams(quietTime, func(_ mesh.Time, datagram mesh.Datagram) { received = append(received, datagram.Payload...) })
+	}
+	if expected := []byte{0, wire.UrgentFlag}; !slices.Equal(received, expected) {
+		t.Errorf("received %v, expected %v", received, expected)
+	}
+}
+
 func TestReceiveReturnsWhileSocketKeepsFilling(t *testing.T) {
 	ports, connection, _ := bindLoopbackPort(t)
 	for range receiveBatchSize {
 		sendPacket(t, connection, 0)
 	}
 	receivedCount := 0
-	ports.ReceiveDatagrams(func(mesh.Time, mesh.Datagram) {
+	ports.ReceiveDatagrams(0, func(mesh.Time, mesh.Datagram) {
 		if receivedCount++; receivedCount > 10*receiveBatchSize {
 			t.Fatalf("still receiving after %d datagrams", receivedCount)
 		}
