@@ -144,6 +144,21 @@ func TestPausedPeerMovesNothing(t *testing.T) {
 	f.expectMoveCount(0)
 }
 
+// A peer that wakes answers on all paths at once, and the answer on a faster path arrives first.
+func TestPausedPeerMovesNoFlowToFasterPath(t *testing.T) {
+	f := newFixture(t)
+	id := f.openFlow(toTarget, "voice")
+	f.source.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{mpls: addDelay(15 * time.Millisecond)}
+	for _, duration := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
+		f.RunFor(mesh.MinDwellTime)
+		f.target.IsPaused = true
+		f.RunFor(duration)
+		f.target.IsPaused = false
+	}
+	f.RunFor(time.Second)
+	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
+}
+
 func TestServiceFlowChangesSiteOnlyWhenNoPathDelivers(t *testing.T) {
 	f := newFixture(t)
 	primary := f.Nodes[0]

@@ -125,6 +125,7 @@ func (p *Prober) recordRoundTrip(now, arrivalTime, echoTime mesh.Time, monitor *
 	})
 	monitor.Observer.ObserveDelay(now, monitor.roundTrip)
 	if echoTime > monitor.proofTime {
+		monitor.answerTime = echoTime.Add(holdTime)
 		p.recordProof(now, monitor, echoTime)
 	}
 }

@@ -53,6 +53,7 @@ type Monitor struct {
 	sequenceNumber     uint16        // of the latest probe sent
 	roundTrip          time.Duration // the latest, of any age: for timeouts, never for decisions
 	proofTime          mesh.Time     // the start of the latest completed round trip
+	answerTime         mesh.Time     // see AnswerTime
 	suspicionTime      mesh.Time     // see markDown
 	failureTime        mesh.Time     // when the state last became StateFailed
 	outageEndTime      mesh.Time
@@ -104,6 +105,9 @@ func (m *Monitor) State() State { return m.state }
 
 // ProofTime returns the start of the latest completed round trip, or 0.
 func (m *Monitor) ProofTime() mesh.Time { return m.proofTime }
+
+// AnswerTime returns ProofTime plus the time for which the peer held that probe: the peer had read every request sent before then.
+func (m *Monitor) AnswerTime() mesh.Time { return m.answerTime }
 
 // LastArrivalTime returns when the latest probe arrived, or 0.
 func (m *Monitor) LastArrivalTime() mesh.Time { return m.inbound.arrivalTime }

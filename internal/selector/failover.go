@@ -27,6 +27,7 @@ type failureState struct {
 	isHeld        bool      // flows have stayed past their exit period, because the alternatives were congested
 	suspicionTime mesh.Time // when the episode began
 	searchTime    mesh.Time // when the search for metered and relayed paths began
+	answerTime    mesh.Time // the AnswerTime of the first other path to the site that answered
 }
 
 func (s *Selector) markFailing(u *usage) {
@@ -79,11 +80,16 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 		minProofTime = 0
 	}
 	ranked, isWaiting := s.rankReplacements(now, u, group, minProofTime, isOverdue)
+	if u.failure.answerTime == 0 && len(ranked.candidates) > 0 && ranked.candidates[0].monitor.Path.Site == u.path.Site {
+		u.failure.answerTime = ranked.candidates[0].monitor.AnswerTime()
+	}
 	switch {
 	case !hasVerdict:
 	case len(ranked.candidates) == 0:
 		s.moveToDefaultPath(now, u, group)
 	case u.monitor != nil && !s.prober.ConfirmVerdict(now, u.monitor) && !isUplinkDown:
+	case !isUplinkDown && u.monitor.State() == probe.StateDown && now.Sub(u.failure.answerTime) < u.monitor.Timeout(now):
+		// A peer that was stalled answers on all paths at once, and the answer on this one may be in flight.
 	case !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
 		s.evacuateGroup(now, u, group, ranked)
 	}
