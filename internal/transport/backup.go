@@ -67,21 +67,21 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, usesBackups bool) [
 }
 
 func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
-	p := t.peers[relay]
+	p := t.peers.Get(relay)
 	return p != nil && p.current != nil && isRecent(now, p.current.activityTime, maxRelaySilence)
 }
 
 // checkHomeRelays pings the backup relays of a site behind a NAT whose home relays do not answer.
 func (t *Transport) checkHomeRelays(now mesh.Time) {
 	for _, relay := range t.homeRelays {
-		if p := t.peers[relay]; p == nil || !isRecent(now, p.useTime, maxRelaySilence) || t.isRelayAnswering(now, relay) {
+		if p := t.peers.Get(relay); p == nil || !isRecent(now, p.useTime, maxRelaySilence) || t.isRelayAnswering(now, relay) {
 			return
 		}
 	}
 	if !slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !isPublic(&uplink) }) {
 		return
 	}
-	for _, relay := range t.listBackupRelays(t.local.ID, t.homeRelays) {
+	for _, relay := range t.listBackupRelays(t.site, t.homeRelays) {
 		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scopeAll) {
 			t.Send(now, path, mesh.Routine, pingMessage)
 		}

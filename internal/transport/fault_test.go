@@ -83,8 +83,8 @@ func (n *testNetwork) injectRandomFault(restartCounts map[mesh.SiteID]int) {
 	case fault == 2 && link.natMappings != nil:
 		link.rebindNAT()
 	default:
-		for site := range node.peers {
-			node.RequestRekey(site)
+		for site := range n.config.Sites() {
+			node.RequestRekey(site.ID)
 		}
 	}
 }

@@ -142,10 +142,10 @@ func (t *Transport) sendInitiation(now mesh.Time, p *peer, path mesh.Path) {
 		t.relayHandshakePacket(now, path, packet)
 		return
 	}
-	tunnel := p.ensureTunnel(path)
+	tunnel := p.getTunnel(path)
 	t.sendDatagram(path.Local, tunnel.endpoint, packet)
 	// With a session, maintainMapping signals when necessary.
-	if tunnel.isDynamic && p.current == nil {
+	if tunnel.isDynamic() && p.current == nil {
 		t.sendSignal(now, p, path, packet)
 	}
 }
@@ -209,7 +209,7 @@ func (t *Transport) handleResponse(now mesh.Time, p *peer, from *arrival, body [
 // its copy on another path. This saves that tunnel a round of signals.
 func (t *Transport) handleRepeatedResponse(now mesh.Time, p *peer, from *arrival, id wire.HandshakeID) {
 	isCopy := p.current != nil && p.current.handshakeID == id && isRecent(now, p.current.creationTime, livenessWindow)
-	if isCopy && !from.path.IsRelayed() && !p.ensureTunnel(from.path).isOpen(now) && t.recordArrival(now, p, from) {
+	if isCopy && !from.path.IsRelayed() && !p.getTunnel(from.path).isOpen(now) && t.recordArrival(now, p, from) {
 		t.announcePeer(now, p, false)
 	}
 }

@@ -3,10 +3,8 @@ package transport
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"net/netip"
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -53,22 +51,23 @@ func getSignalPath(tunnel mesh.Path) mesh.Path {
 
 // maintainMapping accounts for a Send on a dynamic tunnel, and punches a hole if the tunnel is closed or silent.
 func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunnel *tunnel) {
-	if tunnel.unansweredCount == 0 {
+	m := tunnel.mapping
+	if m.unansweredCount == 0 {
 		// A packet that closely follows a received one is probably the reply to it, and expects no answer.
 		if isRecent(now, tunnel.receiveTime, minSilence/2) {
 			return
 		}
-		tunnel.firstUnansweredTime = now
+		m.firstUnansweredTime = now
 	}
-	isSilent := now.Sub(tunnel.firstUnansweredTime) >= minSilence &&
-		(tunnel.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, tunnel.punchTime), maxSilence))
-	tunnel.unansweredCount++
-	tunnel.signalBackoff.requestCount++
+	isSilent := now.Sub(m.firstUnansweredTime) >= minSilence &&
+		(m.unansweredCount >= maxUnansweredCount || !isRecent(now, max(tunnel.receiveTime, m.punchTime), maxSilence))
+	m.unansweredCount++
+	m.signalBackoff.requestCount++
 	if !isSilent && tunnel.isOpen(now) {
 		return
 	}
-	tunnel.signalBackoff.carriesFlows = tunnel.signalBackoff.carriesFlows || t.router.CarriesFlows(path)
-	if tunnel.signalBackoff.tryAttempt(now) {
+	m.signalBackoff.carriesFlows = m.signalBackoff.carriesFlows || t.router.CarriesFlows(path)
+	if m.signalBackoff.tryAttempt(now) {
 		t.punchHole(now, p, path)
 	}
 }
@@ -76,10 +75,9 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 // punchHole sends a ping on the dynamic tunnel path, which opens a local NAT, and as a signal. p must have a session.
 func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 	// Most NATs use one public endpoint for all destinations, so another tunnel to the same uplink may know it better.
-	tunnel := p.ensureTunnel(path)
 	_, sibling := p.findLatestTunnel(func(other mesh.Path) bool { return other.Remote == path.Remote })
-	if sibling != nil && !tunnel.isOpen(now) {
-		t.setEndpoint(p, tunnel, sibling.endpoint)
+	if sibling != nil && !p.getTunnel(path).isOpen(now) {
+		t.setEndpoint(p, path, sibling.endpoint)
 	}
 	t.sendDirect(p, path, mesh.Urgent, pingMessage)
 	t.signalMessage(now, p, path, pingMessage)
@@ -87,7 +85,7 @@ func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 
 // answerPing sends a pong back the way that from came.
 func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
-	if from.isSignalled && p.current != nil && p.ensureTunnel(from.path).isDynamic {
+	if from.isSignalled && p.current != nil && p.getTunnel(from.path).isDynamic() {
 		reply := pongMessage
 		if p.getReplyEndpoint(from) != p.getEndpoint(from.path) {
 			reply = pingMessage // Its answer proves the new endpoint.
@@ -118,15 +116,15 @@ func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, messag
 	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), mesh.Urgent, message))
 }
 
-// sendSignal sends packet, which belongs to the direct path, to p by other paths.
+// sendSignal sends packet, which belongs to the dynamic tunnel path, to p by other paths.
 func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []byte) {
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
-	tunnel := p.ensureTunnel(path)
-	tunnel.firstSignalTime = cmp.Or(tunnel.firstSignalTime, now)
-	for _, relay := range t.listSignalRelays(now, p, now.Sub(tunnel.firstSignalTime) >= backupDelay) {
-		if relay != t.local.ID && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
+	m := p.getTunnel(path).mapping
+	m.firstSignalTime = cmp.Or(m.firstSignalTime, now)
+	for _, relay := range t.listSignalRelays(now, p, now.Sub(m.firstSignalTime) >= backupDelay) {
+		if relay != t.site && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
 			hasRelay = true
 		}
 	}
@@ -196,12 +194,11 @@ func (t *Transport) handleEndpointChange(now mesh.Time, from *arrival, message [
 		return nil
 	}
 	uplink.publicEndpoint, uplink.rebindTime = endpoint, now
-	for _, site := range slices.Sorted(maps.Keys(t.peers)) {
-		p := t.peers[site]
+	for _, p := range t.peers.ListValues() {
 		for path, tunnel := range p.allTunnels() {
 			switch {
 			case path.Local != from.path.Local || path == from.path || p.current == nil || !isRecent(now, tunnel.receiveTime, rebindActivityWindow):
-			case tunnel.isDynamic:
+			case tunnel.isDynamic():
 				t.punchHole(now, p, path)
 			default:
 				t.sendDirect(p, path, mesh.Urgent, pongMessage)

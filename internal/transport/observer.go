@@ -20,14 +20,14 @@ type PeerObserver func(site mesh.SiteID, state *PeerState)
 // SetPeerObserver registers observer and passes it the state of every peer.
 func (t *Transport) SetPeerObserver(observer PeerObserver) {
 	t.observer = observer
-	for _, p := range t.peers {
+	for _, p := range t.peers.ListValues() {
 		t.publishPeer(p)
 	}
 }
 
 // RequestRekey makes the next Send to site start a key rotation.
 func (t *Transport) RequestRekey(site mesh.SiteID) {
-	if p := t.peers[site]; p != nil && p.current != nil {
+	if p := t.peers.Get(site); p != nil && p.current != nil {
 		p.current.rekeyTime = 0
 	}
 }

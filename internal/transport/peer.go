@@ -10,15 +10,23 @@ import (
 )
 
 // peer is the state for one remote site.
+//
+// A packet on an established tunnel reads the first group of fields, its tunnel, the current session and
+// one cipher, and nothing of the configuration. Each further object would be a cache and TLB miss.
 type peer struct {
-	site    *config.Site
-	current *session  // sends and receives; nil before the first handshake
-	useTime mesh.Time // of the last attempt to send or the last authenticated packet
-	route   learnedRoute
-	tunnels [mesh.MaxUplinks][mesh.MaxUplinks]*tunnel // by local and remote uplink; nil until used
+	current          *session  // sends and receives; nil before the first handshake
+	useTime          mesh.Time // of the last attempt to send or the last authenticated packet
+	validTunnels     tunnelSet // those that the configuration permits
+	meteredTunnels   tunnelSet // those with a metered end
+	hasMovedEndpoint bool      // a tunnel to a public uplink has at some time left its inventory endpoint
+	route            learnedRoute
 
+	tunnels [maxTunnelCount]tunnel // by getTunnelIndex; zero unless valid
+
+	site        *config.Site
 	replaced    []*session // receive only; oldest first
 	unconfirmed *session   // answers an initiation that may be a replay; the peer's first packet confirms it
+	response    []byte     // the handshake body of unconfirmed, which answers a repeated initiation
 
 	bootNonce        uint64           // of the last confirmed session; 0 if there was none
 	lastInitiationID wire.HandshakeID // of the last initiation that was answered
@@ -31,12 +39,24 @@ type peer struct {
 
 // ensurePeer returns the state for site, which must be in the configuration.
 func (t *Transport) ensurePeer(now mesh.Time, site mesh.SiteID) *peer {
-	p := t.peers[site]
+	p := t.peers.Get(site)
 	if p == nil {
 		p = &peer{site: t.config.Site(site), useTime: now}
-		t.peers[site] = p
+		p.configureTunnels(t.local)
+		t.peers.Set(site, p)
 	}
 	return p
+}
+
+// ensurePathPeer is ensurePeer for the remote site of path. It returns nil if path is not valid.
+func (t *Transport) ensurePathPeer(now mesh.Time, path mesh.Path) *peer {
+	if p := t.peers.Get(path.Site); p != nil && p.hasTunnel(path) {
+		return p
+	}
+	if !t.isValidPath(path) {
+		return nil
+	}
+	return t.ensurePeer(now, path.Site)
 }
 
 // ensureSecret reports whether p.secret is available. It is not if the peer's public key is invalid.
@@ -55,13 +75,12 @@ func (t *Transport) ensureSecret(p *peer) bool {
 func (t *Transport) removePeer(p *peer) {
 	t.discardTransfers(p)
 	*p = peer{site: p.site}
-	delete(t.peers, p.site.ID)
+	t.peers.Delete(p.site.ID)
 	t.publishPeer(p)
 }
 
-// expirePeers sends nothing and draws no random number, so the order of the map does not matter.
 func (t *Transport) expirePeers(now mesh.Time) {
-	for _, p := range t.peers {
+	for _, p := range t.peers.ListValues() {
 		if now.Sub(p.useTime) >= idleTimeout {
 			t.removePeer(p)
 			continue
@@ -74,12 +93,12 @@ func (t *Transport) expirePeers(now mesh.Time) {
 
 // isRemoteSite reports whether site is another site of the configuration.
 func (t *Transport) isRemoteSite(site mesh.SiteID) bool {
-	return site != t.local.ID && t.config.Site(site) != nil
+	return site != t.site && t.config.Site(site) != nil
 }
 
 // isValidPath reports whether the configuration has the sites and uplinks of path, and each leg stays within a network.
 func (t *Transport) isValidPath(path mesh.Path) bool {
-	if path.Site == t.local.ID {
+	if path.Site == t.site {
 		return false
 	}
 	local, remote := t.local.Uplink(path.Local), t.config.Site(path.Site).Uplink(path.Remote)
@@ -87,7 +106,7 @@ func (t *Transport) isValidPath(path mesh.Path) bool {
 		return path.RelayIn == 0 && path.RelayOut == 0 && canJoin(local, remote)
 	}
 	relay := t.config.Site(path.Relay)
-	return relay != nil && relay.Relay && path.Relay != t.local.ID && path.Relay != path.Site &&
+	return relay != nil && relay.Relay && path.Relay != t.site && path.Relay != path.Site &&
 		canJoin(local, relay.Uplink(path.RelayIn)) && canJoin(relay.Uplink(path.RelayOut), remote)
 }
 
@@ -118,7 +137,7 @@ func allTunnelsBetween(local, remote *config.Site) iter.Seq[mesh.Path] {
 // GetEndpoint returns the remote endpoint of the first leg of path. It is invalid if unknown.
 func (t *Transport) GetEndpoint(path mesh.Path) netip.AddrPort {
 	leg := path.FirstLeg()
-	if p := t.peers[leg.Site]; p != nil && t.isValidPath(leg) {
+	if p := t.peers.Get(leg.Site); p != nil && p.hasTunnel(leg) {
 		return p.getEndpoint(leg)
 	}
 	return netip.AddrPort{}

@@ -35,25 +35,25 @@ func (t *Transport) Receive(now mesh.Time, datagram mesh.Datagram) {
 // receivePacket processes a datagram, or the packet inside a relay or signal message.
 func (t *Transport) receivePacket(now mesh.Time, from *arrival, header wire.PacketHeader, packet []byte) {
 	path := from.path
+	p := t.ensurePathPeer(now, path)
 	switch {
-	case header.Tunnel() != mesh.Path{Site: path.Site, Local: path.Local, Remote: path.Remote} || !t.isValidPath(path):
+	case p == nil || header.Tunnel() != mesh.Path{Site: path.Site, Local: path.Local, Remote: path.Remote}:
 		t.counters.UnknownPath++
 	case header.Type == wire.PacketControl:
-		t.receiveControlPacket(now, from, packet)
+		t.receiveControlPacket(now, p, from, packet)
 	case header.Type.IsHandshake() || (header.Type == wire.PacketEnvelope && from.isDirect()):
-		t.receiveSetupPacket(now, from, packet)
+		t.receiveSetupPacket(now, p, from, packet)
 	default:
 		t.counters.Malformed++
 	}
 }
 
-func (t *Transport) receiveControlPacket(now mesh.Time, from *arrival, packet []byte) {
+func (t *Transport) receiveControlPacket(now mesh.Time, p *peer, from *arrival, packet []byte) {
 	header, ok := wire.ParseSessionHeader(packet)
 	if !ok || len(packet) == wire.SessionHeaderSize+wire.TagSize {
 		t.counters.Malformed++
 		return
 	}
-	p := t.ensurePeer(now, header.Sender)
 	s := p.findSession(header.KeyID)
 	if s == nil {
 		t.counters.UnknownSession++
@@ -130,7 +130,7 @@ func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival
 
 // receiveSetupPacket checks the tag before any other work. A packet from outside the mesh
 // therefore costs one HMAC, and at most one scalar multiplication for each site that it names.
-func (t *Transport) receiveSetupPacket(now mesh.Time, from *arrival, packet []byte) {
+func (t *Transport) receiveSetupPacket(now mesh.Time, p *peer, from *arrival, packet []byte) {
 	setupPacket, ok := wire.ParseSetupPacket(packet)
 	if !ok {
 		t.counters.Malformed++
@@ -140,7 +140,6 @@ func (t *Transport) receiveSetupPacket(now mesh.Time, from *arrival, packet []by
 		t.counters.UnknownVersion++
 		return
 	}
-	p := t.ensurePeer(now, setupPacket.Sender)
 	if !t.ensureSecret(p) || !hmac.Equal(setupPacket.Tag, p.secret.computeTag(setupPacket.Authenticated)) {
 		t.counters.Unauthenticated++
 		return

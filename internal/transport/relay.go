@@ -71,8 +71,8 @@ func (t *Transport) handleEnvelope(now mesh.Time, p *peer, from *arrival, messag
 		return nil
 	}
 	// The source is unproven. It serves for an answer in another envelope, and does not open the tunnel.
-	if tunnel := p.ensureTunnel(from.path); !tunnel.isOpen(now) {
-		t.setEndpoint(p, tunnel, from.source)
+	if !p.getTunnel(from.path).isOpen(now) {
+		t.setEndpoint(p, from.path, from.source)
 	}
 	return t.handleRelayMessage(now, from, message, true)
 }
@@ -110,12 +110,14 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Path, header wire.PacketHeader, packet []byte) {
 	target := t.ensurePeer(now, outboundLeg.Site)
 	// Only the ends of a relayed path know its flows, and they do not probe an idle one.
-	target.ensureTunnel(outboundLeg).signalBackoff.carriesFlows = true
+	if m := target.getTunnel(outboundLeg).mapping; m != nil {
+		m.signalBackoff.carriesFlows = true
+	}
 	isReady := t.prepareTunnel(now, target, outboundLeg)
 	message := t.encodeRelayMessage(wire.MessageRelayDelivery, inboundLeg, packet)
 	if header.Type.IsHandshake() {
 		t.sendSetupMessage(now, target, outboundLeg, message)
-		isReady = target.ensureTunnel(outboundLeg).isOpen(now)
+		isReady = target.getTunnel(outboundLeg).isOpen(now)
 	} else if isReady {
 		t.sendDirect(target, outboundLeg, header.Urgency, message)
 	}

@@ -203,7 +203,7 @@ func TestReassemblyMemoryIsBounded(t *testing.T) {
 		network.getNode(branchA).Send(network.now, pathToBranchB, mesh.Urgent, wire.AppendFragment(nil, fragment))
 	}
 	network.runFor(roundTrip)
-	if inbound := network.getNode(branchB).peers[branchA].transfers.inbound; len(inbound) != 1 || cap(inbound[0].data) != 0 {
+	if inbound := network.getNode(branchB).peers.Get(branchA).transfers.inbound; len(inbound) != 1 || cap(inbound[0].data) != 0 {
 		t.Errorf("receiver has %d reassemblies, expected one with no buffer", len(inbound))
 	}
 }

@@ -46,7 +46,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence:
 		t.counters.Replayed++
 		return nil
-	case p.getInitiation() != nil && t.local.ID < p.site.ID:
+	case p.getInitiation() != nil && t.site < p.site.ID:
 		// Of two simultaneous initiations, that of the lower site ID completes.
 		// It is repeated on this path, in case its own paths do not deliver.
 		p.setup.handshake.recovery = new(*from)
@@ -56,15 +56,15 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		t.ensureSetup(now, p).deferred = &deferredInitiation{from: *from, body: bytes.Clone(body)}
 		return nil
 	default:
-		created, err := t.createResponderSession(now, p, received)
+		created, response, err := t.createResponderSession(now, p, received)
 		if err != nil {
 			return err
 		}
-		p.unconfirmed, p.lastInitiationID = created, id
+		p.unconfirmed, p.response, p.lastInitiationID = created, response, id
 		t.ensureSetup(now, p).replies = nil
 		t.publishPeer(p)
 	}
-	t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.unconfirmed.response)
+	t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.response)
 	return nil
 }
 
@@ -79,30 +79,28 @@ func (t *Transport) answerDeferredInitiation(now mesh.Time, p *peer) {
 	}
 }
 
-func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire.Handshake) (*session, error) {
+func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire.Handshake) (created *session, response []byte, err error) {
 	noiseState, err := t.identity.newNoiseState(p.secret, received.ID, false)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	payload, _, _, err := noiseState.ReadMessage(nil, received.NoiseMessage)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !bytes.Equal(noiseState.PeerStatic(), p.site.PublicKey.Exchange[:]) {
-		return nil, fmt.Errorf("initiation from site %d has static key %x, expected the inventory's", p.site.ID, noiseState.PeerStatic())
+		return nil, nil, fmt.Errorf("initiation from site %d has static key %x, expected the inventory's", p.site.ID, noiseState.PeerStatic())
 	}
 	parameters, err := wire.ParseSessionParameters(payload)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	keyID := t.allocateKeyID(p)
 	response, receiveState, sendState, err := noiseState.WriteMessage(wire.AppendHandshakeID(nil, received.ID), t.encodeSessionParameters(keyID))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	created := newSession(now, received.ID, keyID, parameters, sendState, receiveState)
-	created.response = response
-	return created, nil
+	return newSession(now, received.ID, keyID, parameters, sendState, receiveState), response, nil
 }
 
 // sendHandshakeReply sends a handshake packet back the way that from came.
@@ -121,7 +119,7 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 		return
 	}
 	t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), packet)
-	if from.isSignalled && p.ensureTunnel(from.path).isDynamic {
+	if from.isSignalled && p.getTunnel(from.path).isDynamic() {
 		t.sendSignal(now, p, from.path, packet)
 	}
 }

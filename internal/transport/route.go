@@ -79,6 +79,9 @@ func (t *Transport) learnRoute(now mesh.Time, p *peer, from *arrival, isAnswer b
 
 // isMetered reports whether either end of the valid path to p is metered.
 func (t *Transport) isMetered(p *peer, path mesh.Path) bool {
+	if !path.IsRelayed() {
+		return p.meteredTunnels.contains(path)
+	}
 	return t.local.Uplink(path.Local).Metered || p.site.Uplink(path.Remote).Metered
 }
 
@@ -114,7 +117,7 @@ func (t *Transport) listCandidates(now mesh.Time, p *peer, scope int) []mesh.Pat
 	}
 	candidates := t.listFirstLegs(now, p.site, scope)
 	for _, relay := range relays {
-		if relay != t.local.ID && relay != p.site.ID {
+		if relay != t.site && relay != p.site.ID {
 			candidates = append(candidates, t.listRelayedCandidates(now, p, t.ensurePeer(now, relay), scope)...)
 		}
 	}
@@ -150,7 +153,7 @@ func (t *Transport) listFirstLegs(now mesh.Time, remote *config.Site, scope int)
 // but not every pair. If some first legs are known to work, it omits the others.
 func (t *Transport) listRelayedCandidates(now mesh.Time, p, relay *peer, scope int) []mesh.Path {
 	firstLegs := t.listFirstLegs(now, relay.site, scope)
-	isSilent := func(path mesh.Path) bool { return !relay.ensureTunnel(path).isLive(now) }
+	isSilent := func(path mesh.Path) bool { return !relay.getTunnel(path).isLive(now) }
 	if liveLegs := slices.DeleteFunc(slices.Clone(firstLegs), isSilent); len(liveLegs) > 0 {
 		firstLegs = liveLegs
 	}

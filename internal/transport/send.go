@@ -21,10 +21,10 @@ func (t *Transport) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, me
 
 // sendMessage is Send without the size limit. A relay's delivery on a direct path may exceed it.
 func (t *Transport) sendMessage(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
-	if !t.isValidPath(path) {
+	p := t.ensurePathPeer(now, path)
+	if p == nil {
 		return false
 	}
-	p := t.ensurePeer(now, path.Site)
 	if path.IsRelayed() {
 		return t.sendRelayed(now, p, path, urgency, message)
 	}
@@ -55,8 +55,8 @@ func (t *Transport) prepareTunnel(now mesh.Time, p *peer, path mesh.Path) bool {
 	if !t.prepareSession(now, p, path) {
 		return false
 	}
-	tunnel := p.ensureTunnel(path)
-	if tunnel.isDynamic {
+	tunnel := p.getTunnel(path)
+	if tunnel.isDynamic() {
 		t.maintainMapping(now, p, path, tunnel)
 	}
 	return tunnel.isOpen(now)
@@ -78,6 +78,6 @@ func (t *Transport) sendDatagram(uplink mesh.UplinkIndex, endpoint netip.AddrPor
 
 // sealSetupPacket appends a setup packet for path to buffer. p must have its static secret.
 func (t *Transport) sealSetupPacket(buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, body []byte) []byte {
-	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.local.ID, path, mesh.Urgent), body)
+	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, mesh.Urgent), body)
 	return append(packet, p.secret.computeTag(packet)...)
 }

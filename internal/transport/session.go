@@ -39,16 +39,16 @@ func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8)
 	return SessionKeys{SendCipher: newAEAD(sendKey), ReceiveCipher: newAEAD(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
-// session is the result of one handshake.
+// session is the result of one handshake. The fields that every packet reads come first.
 type session struct {
-	keys         SessionKeys
-	streams      []pathStream
-	handshakeID  wire.HandshakeID
-	creationTime mesh.Time
-	rekeyTime    mesh.Time
-	activityTime mesh.Time // of the creation, the last received packet or the replacement
-	hasReceived  bool
-	response     []byte // while unconfirmed: the handshake body that answers a repeated initiation
+	rekeyTime     mesh.Time
+	activityTime  mesh.Time // of the creation, the last received packet or the replacement
+	hasReceived   bool
+	keys          SessionKeys
+	tunnelStreams [maxTunnelCount]stream // by getTunnelIndex
+	otherStreams  []pathStream           // of relayed paths and signals
+	handshakeID   wire.HandshakeID
+	creationTime  mesh.Time
 }
 
 func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
@@ -72,18 +72,19 @@ type stream struct {
 
 type pathStream struct {
 	path   mesh.Path
-	stream *stream
+	stream stream
 }
 
+// ensureStream returns the stream of path. The pointer is valid until the next call.
 func (s *session) ensureStream(path mesh.Path) *stream {
-	for _, entry := range s.streams {
-		if entry.path == path {
-			return entry.stream
-		}
+	if !path.IsRelayed() {
+		return &s.tunnelStreams[getTunnelIndex(path)]
 	}
-	created := new(stream)
-	s.streams = append(s.streams, pathStream{path: path, stream: created})
-	return created
+	index := slices.IndexFunc(s.otherStreams, func(entry pathStream) bool { return entry.path == path })
+	if index < 0 {
+		index, s.otherStreams = len(s.otherStreams), append(s.otherStreams, pathStream{path: path})
+	}
+	return &s.otherStreams[index].stream
 }
 
 // sealMessage appends a control packet with message for path to buffer. It returns nil if the path's counter is exhausted.
@@ -96,7 +97,7 @@ func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgen
 		}
 	}
 	header := wire.AppendSessionHeader(buffer, wire.SessionHeader{
-		PacketHeader: wire.NewPacketHeader(wire.PacketControl, t.local.ID, path, urgency),
+		PacketHeader: wire.NewPacketHeader(wire.PacketControl, t.site, path, urgency),
 		KeyID:        s.keys.SendKeyID,
 		Counter:      stream.sendCounter,
 	})
@@ -107,7 +108,7 @@ func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgen
 
 // openMessage decrypts a control packet in place. isNewest is false if a later packet of path overtook it.
 func (t *Transport) openMessage(s *session, path mesh.Path, counter uint32, packet []byte) (message []byte, isNewest, ok bool) {
-	t.nonce = wire.NewNonce(wire.PacketControl, path.Reverse(t.local.ID), counter)
+	t.nonce = wire.NewNonce(wire.PacketControl, path.Reverse(t.site), counter)
 	header, ciphertext := packet[:wire.SessionHeaderSize], packet[wire.SessionHeaderSize:]
 	message, err := s.keys.ReceiveCipher.Open(ciphertext[:0], t.nonce[:], ciphertext, header)
 	if err != nil {
@@ -172,7 +173,9 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	}
 	p.cancelHandshake()
 	for _, tunnel := range p.allTunnels() {
-		tunnel.signalBackoff = backoff{} // The peer is reachable, so a signal may now succeed.
+		if tunnel.isDynamic() {
+			tunnel.mapping.signalBackoff = backoff{} // The peer is reachable, so a signal may now succeed.
+		}
 	}
 	p.current, p.bootNonce = s, s.keys.PeerBootNonce
 	t.counters.Handshakes++
@@ -182,7 +185,10 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 
 // confirmSession processes the first packet of s, which proves that the peer uses s. It reports whether the peer has restarted.
 func (t *Transport) confirmSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
-	s.hasReceived, s.response = true, nil
+	s.hasReceived = true
+	if s == p.unconfirmed {
+		p.response = nil
+	}
 	s.rekeyTime = now.Add(minRekeyAge + time.Duration(t.random.Int64N(int64(minRekeyAge))))
 	switch {
 	case s == p.current:

@@ -83,7 +83,7 @@ func TestCounterIsNeverReused(t *testing.T) {
 	network := newTestNetwork(t)
 	sender, receiver := network.getNode(branchA), network.getNode(branchB)
 	network.measureEcho(branchA, pathToBranchB)
-	sender.peers[branchB].current.ensureStream(pathToBranchB).sendCounter = math.MaxUint32 - 2
+	sender.peers.Get(branchB).current.ensureStream(pathToBranchB).sendCounter = math.MaxUint32 - 2
 	for range 5 {
 		sender.Send(network.now, pathToBranchB, mesh.Routine, []byte{oneWay})
 	}
@@ -212,7 +212,7 @@ func TestRecordedAndCorruptedPacketsHaveNoEffect(t *testing.T) {
 		network.runFor(time.Second)
 	}
 	network.filter, receiver.received, receiver.restarts = nil, nil, nil
-	initialSession := receiver.peers[branchA].current
+	initialSession := receiver.peers.Get(branchA).current
 	for _, packet := range *packets {
 		deliverVariant := func(payload []byte) {
 			network.deliverPacket(&testPacket{source: netip.MustParseAddrPort("127.9.9.9:9"), destination: receiver.links[0].endpoint, payload: payload})
@@ -226,7 +226,7 @@ func TestRecordedAndCorruptedPacketsHaveNoEffect(t *testing.T) {
 		}
 	}
 	network.runFor(time.Second)
-	if len(receiver.received) != 0 || len(receiver.restarts) != 0 || receiver.peers[branchA].current != initialSession {
+	if len(receiver.received) != 0 || len(receiver.restarts) != 0 || receiver.peers.Get(branchA).current != initialSession {
 		t.Errorf("%d messages and %d restarts were reported, expected none and an unchanged session", len(receiver.received), len(receiver.restarts))
 	}
 	if elapsed := network.measureEcho(branchB, pathToBranchA); elapsed != roundTrip {
@@ -243,7 +243,7 @@ func TestPacketIsValidOnlyOnItsOwnPath(t *testing.T) {
 		"relayed":       {Site: branchB, Relay: relayA},
 		"signalled":     getSignalPath(pathToBranchB),
 	} {
-		payload := sender.sealMessage(nil, sender.peers[branchB].current, path, mesh.Routine, []byte{oneWay})
+		payload := sender.sealMessage(nil, sender.peers.Get(branchB).current, path, mesh.Routine, []byte{oneWay})
 		network.deliverPacket(&testPacket{source: sender.links[0].endpoint, destination: receiver.links[0].endpoint, payload: payload})
 		if len(receiver.received) != 0 {
 			t.Fatalf("%s: packet was accepted on %+v", name, receiver.received[0].path)

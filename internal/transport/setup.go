@@ -93,7 +93,7 @@ func (t *Transport) announcePeer(now mesh.Time, p *peer, hasRestarted bool) {
 		t.handler.HandlePeerRestart(now, p.site.ID)
 	}
 	for _, site := range append(relayedSites, p.site.ID) {
-		if ready := t.peers[site]; ready != nil {
+		if ready := t.peers.Get(site); ready != nil {
 			t.releaseMessages(now, ready)
 			t.resumeTransfers(now, ready)
 			t.handler.HandlePeerReady(now, site)

@@ -84,35 +84,37 @@ type Counters struct {
 
 // Transport is the transport layer of one gateway. It is not safe for concurrent use.
 type Transport struct {
+	// The fields that every packet or tick reads come first, so that they share cache lines.
+	site              mesh.SiteID // local.ID
+	nonce             wire.Nonce  // scratch space
+	peers             mesh.SiteMap[peer]
+	sender            mesh.DatagramSender
+	handler           Handler
+	nextHomeCheckTime mesh.Time
+	nextExpiryTime    mesh.Time
+	nextSetupTime     mesh.Time
+	setupPeers        []*peer // those with a non-nil setup, in order of arrival
+	reliable          reliableState
+	counters          Counters
+	uplinks           [mesh.MaxUplinks]localUplink
+
 	local      *config.Site
 	config     *config.Config
 	homeRelays []mesh.SiteID // of local
 	identity   *identity
 	random     *rand.Rand
-	sender     mesh.DatagramSender
-	handler    Handler
 	router     Router
 	observer   PeerObserver // nil without a data plane
 
-	peers      map[mesh.SiteID]*peer
-	setupPeers []*peer // those with a non-nil setup, in order of arrival
-	uplinks    [mesh.MaxUplinks]localUplink
-	reliable   reliableState
-	counters   Counters
-
-	lastHandshakeID   wire.HandshakeID
-	handshakeBudget   tokenBucket
-	recoveryBudget    tokenBucket
-	nextSetupTime     mesh.Time
-	nextHomeCheckTime mesh.Time
-	nextExpiryTime    mesh.Time
+	lastHandshakeID wire.HandshakeID
+	handshakeBudget tokenBucket
+	recoveryBudget  tokenBucket
 
 	// Scratch space, one buffer for each level of encapsulation.
-	nonce          wire.Nonce
+	datagramBuffer [wire.MaxPacketSize]byte // a packet to a neighbor
+	carrierBuffer  [wire.MaxPacketSize]byte // a relay or signal message in such a packet
+	packetBuffer   [wire.MaxPacketSize]byte // the end-to-end packet in such a message
 	messageBuffer  [MaxMessageSize]byte     // a fragment or an acknowledgement
-	packetBuffer   [wire.MaxPacketSize]byte // an end-to-end packet
-	carrierBuffer  [wire.MaxPacketSize]byte // a relay or signal message that holds such a packet
-	datagramBuffer [wire.MaxPacketSize]byte // the packet that holds such a message
 }
 
 // New returns a Transport with no peers.
@@ -129,6 +131,7 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		return nil, err
 	}
 	return &Transport{
+		site:              local.ID,
 		local:             local,
 		config:            options.Config,
 		homeRelays:        options.Config.HomeRelays(local.ID),
@@ -137,7 +140,6 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		sender:            options.Sender,
 		handler:           options.Handler,
 		router:            options.Router,
-		peers:             make(map[mesh.SiteID]*peer),
 		reliable:          reliableState{deadline: mesh.Never},
 		lastHandshakeID:   wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
 		handshakeBudget:   newTokenBucket(handshakesPerSecond, handshakeBurst),
@@ -152,28 +154,21 @@ func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
 	previousLocal := t.local
 	t.config = next
 	// A revoked gateway keeps its last entry. Its peers reject it.
-	if local := next.Site(t.local.ID); local != nil {
+	if local := next.Site(t.site); local != nil {
 		t.local = local
 	}
-	t.homeRelays = next.HomeRelays(t.local.ID)
-	for id, p := range t.peers {
-		previous, site := p.site, next.Site(id)
-		switch {
+	t.homeRelays = next.HomeRelays(t.site)
+	for _, p := range t.peers.ListValues() {
+		switch site := next.Site(p.site.ID); {
 		case site == nil:
 			t.removePeer(p)
-		case site.PublicKey != previous.PublicKey:
+		case site.PublicKey != p.site.PublicKey:
 			// The holder of the new key is another process, so its first session reports a restart.
-			replacement := &peer{site: site, bootNonce: p.bootNonce, useTime: p.useTime}
+			bootNonce, useTime := p.bootNonce, p.useTime
 			t.removePeer(p)
-			t.peers[id] = replacement
-		case site != previous || t.local != previousLocal:
-			p.site = site
-			for path := range p.allTunnels() {
-				if !isSameAttachment(previousLocal.Uplink(path.Local), t.local.Uplink(path.Local)) ||
-					!isSameAttachment(previous.Uplink(path.Remote), site.Uplink(path.Remote)) {
-					p.tunnels[path.Local][path.Remote] = nil
-				}
-			}
+			t.ensurePeer(useTime, site.ID).bootNonce = bootNonce
+		case site != p.site || t.local != previousLocal:
+			p.reconfigure(previousLocal, t.local, site)
 			t.publishPeer(p)
 		}
 	}
@@ -205,4 +200,4 @@ func (t *Transport) NextDeadline() mesh.Time { return t.reliable.deadline }
 func (t *Transport) Counters() Counters { return t.counters }
 
 // PeerCount returns the number of sites for which t holds state.
-func (t *Transport) PeerCount() int { return len(t.peers) }
+func (t *Transport) PeerCount() int { return t.peers.Len() }

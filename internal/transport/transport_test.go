@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -48,9 +49,9 @@ func FuzzReceive(f *testing.F) {
 		network.tb, sender.received, relay.received = t, nil, nil
 		payloads := [][]byte{input}
 		for packetType := range wire.PacketControl {
-			payloads = append(payloads, sender.sealSetupPacket(nil, sender.peers[relayA], path, packetType, input))
+			payloads = append(payloads, sender.sealSetupPacket(nil, sender.peers.Get(relayA), path, packetType, input))
 		}
-		for _, payload := range append(payloads, sender.sealMessage(nil, sender.peers[relayA].current, path, mesh.Urgent, input)) {
+		for _, payload := range append(payloads, sender.sealMessage(nil, sender.peers.Get(relayA).current, path, mesh.Urgent, input)) {
 			network.deliverPacket(&testPacket{source: sender.links[0].endpoint, destination: relay.links[0].endpoint, payload: payload})
 		}
 		network.measureEcho(branchA, path)
@@ -158,4 +159,11 @@ func measureHeapSize() float64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
+}
+
+// The allocator aligns an object of 512 or 1,024 bytes to its size, so it lies within one page. The larger has a header of 8 bytes.
+func TestPerPacketStateFitsItsSizeClass(t *testing.T) {
+	if sessionSize, peerSize := reflect.TypeFor[session]().Size(), reflect.TypeFor[peer]().Size(); sessionSize > 512 || peerSize > 1024-8 {
+		t.Errorf("session has %d bytes and peer %d, expected at most 512 and 1,016", sessionSize, peerSize)
+	}
 }

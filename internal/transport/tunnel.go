@@ -20,54 +20,98 @@ const (
 // tunnel is the state of one direct path.
 type tunnel struct {
 	endpoint    netip.AddrPort // learned, or else from the inventory; invalid if unknown
-	isDynamic   bool           // the remote uplink is not publicly reachable
 	receiveTime mesh.Time      // arrival of the last authenticated packet
-	punchTime   mesh.Time      // when the peer last reported, by a signal, that it sent on this tunnel
+	mapping     *mapping       // nil if the remote uplink is publicly reachable
+}
 
-	// These fields are reset by every received packet.
+// mapping is the state of hole punching on one tunnel. Every received packet resets all fields but punchTime.
+type mapping struct {
+	punchTime           mesh.Time // when the peer last reported, by a signal, that it sent on this tunnel
 	unansweredCount     int
 	firstUnansweredTime mesh.Time
 	firstSignalTime     mesh.Time
 	signalBackoff       backoff
 }
 
+const maxTunnelCount = mesh.MaxUplinks * mesh.MaxUplinks
+
+// tunnelSet has the bit getTunnelIndex(path) for each of its tunnels.
+type tunnelSet uint16
+
+func (s tunnelSet) contains(path mesh.Path) bool { return s&(1<<getTunnelIndex(path)) != 0 }
+
+func (s tunnelSet) with(path mesh.Path) tunnelSet { return s | 1<<getTunnelIndex(path) }
+
+func (s tunnelSet) without(path mesh.Path) tunnelSet { return s &^ (1 << getTunnelIndex(path)) }
+
+func getTunnelIndex(path mesh.Path) int { return int(path.Local)*mesh.MaxUplinks + int(path.Remote) }
+
+// isTunnel reports whether path is direct and well-formed.
+func isTunnel(path mesh.Path) bool {
+	return path == mesh.Path{Site: path.Site, Local: path.Local % mesh.MaxUplinks, Remote: path.Remote % mesh.MaxUplinks}
+}
+
 // isPublic reports whether any site can send to uplink at its inventory endpoint.
 func isPublic(uplink *config.Uplink) bool { return !uplink.NAT && uplink.Endpoint.IsValid() }
 
+// isDynamic reports whether the remote uplink is not publicly reachable.
+func (n *tunnel) isDynamic() bool { return n.mapping != nil }
+
 // isOpen reports whether a packet sent to the tunnel's endpoint can be expected to pass the remote NAT, if there is one.
 func (n *tunnel) isOpen(now mesh.Time) bool {
-	return !n.isDynamic || isRecent(now, max(n.receiveTime, n.punchTime), mappingLifetime)
+	return !n.isDynamic() || isRecent(now, max(n.receiveTime, n.mapping.punchTime), mappingLifetime)
 }
 
 // isLive reports whether the tunnel delivered a packet recently.
 func (n *tunnel) isLive(now mesh.Time) bool { return isRecent(now, n.receiveTime, livenessWindow) }
 
-// ensureTunnel returns the state of path, which must be valid and direct.
-func (p *peer) ensureTunnel(path mesh.Path) *tunnel {
-	entry := &p.tunnels[path.Local][path.Remote]
-	if *entry == nil {
+// configureTunnels creates the tunnels from local that the configuration permits and p lacks.
+func (p *peer) configureTunnels(local *config.Site) {
+	p.meteredTunnels = 0
+	for path := range allTunnelsBetween(local, p.site) {
 		remote := p.site.Uplink(path.Remote)
-		*entry = &tunnel{endpoint: remote.Endpoint, isDynamic: !isPublic(remote)}
+		if local.Uplink(path.Local).Metered || remote.Metered {
+			p.meteredTunnels = p.meteredTunnels.with(path)
+		}
+		if p.validTunnels.contains(path) {
+			continue
+		}
+		p.validTunnels = p.validTunnels.with(path)
+		tunnel := p.getTunnel(path)
+		if tunnel.endpoint = remote.Endpoint; !isPublic(remote) {
+			tunnel.mapping = new(mapping)
+		}
 	}
-	return *entry
 }
+
+// reconfigure applies a new version of the local site's and the peer's inventory entries.
+func (p *peer) reconfigure(previousLocal, local, site *config.Site) {
+	for path, state := range p.allTunnels() {
+		if !isSameAttachment(previousLocal.Uplink(path.Local), local.Uplink(path.Local)) ||
+			!isSameAttachment(p.site.Uplink(path.Remote), site.Uplink(path.Remote)) {
+			p.validTunnels, *state = p.validTunnels.without(path), tunnel{}
+		}
+	}
+	p.site = site
+	p.configureTunnels(local)
+}
+
+// hasTunnel reports whether path, which leads to p, is direct and valid.
+func (p *peer) hasTunnel(path mesh.Path) bool { return isTunnel(path) && p.validTunnels.contains(path) }
+
+// getTunnel returns the state of path, which must be valid and direct.
+func (p *peer) getTunnel(path mesh.Path) *tunnel { return &p.tunnels[getTunnelIndex(path)] }
 
 // getEndpoint returns the remote endpoint of path, which must be valid and direct.
-func (p *peer) getEndpoint(path mesh.Path) netip.AddrPort {
-	if tunnel := p.tunnels[path.Local][path.Remote]; tunnel != nil {
-		return tunnel.endpoint
-	}
-	return p.site.Uplink(path.Remote).Endpoint
-}
+func (p *peer) getEndpoint(path mesh.Path) netip.AddrPort { return p.getTunnel(path).endpoint }
 
-// allTunnels iterates over the tunnels that have state.
+// allTunnels iterates over the valid tunnels.
 func (p *peer) allTunnels() iter.Seq2[mesh.Path, *tunnel] {
 	return func(yield func(mesh.Path, *tunnel) bool) {
-		for local := range p.tunnels {
-			for remote, tunnel := range p.tunnels[local] {
-				if tunnel != nil && !yield(mesh.Path{Site: p.site.ID, Local: mesh.UplinkIndex(local), Remote: mesh.UplinkIndex(remote)}, tunnel) {
-					return
-				}
+		for index := range mesh.UplinkIndex(maxTunnelCount) {
+			path := mesh.Path{Site: p.site.ID, Local: index / mesh.MaxUplinks, Remote: index % mesh.MaxUplinks}
+			if p.validTunnels.contains(path) && !yield(path, p.getTunnel(path)) {
+				return
 			}
 		}
 	}
@@ -90,43 +134,49 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 	if from.path.IsRelayed() {
 		return false
 	}
-	tunnel := p.ensureTunnel(from.path)
+	tunnel := p.getTunnel(from.path)
 	if from.isSignalled {
-		if !tunnel.isDynamic || !from.source.IsValid() {
+		if !tunnel.isDynamic() || !from.source.IsValid() {
 			return false
 		}
 		// A signal may have been delayed, so it does not redirect a tunnel that is delivering.
-		if tunnel.punchTime = from.time; !tunnel.isLive(now) {
-			t.setEndpoint(p, tunnel, from.source)
+		if tunnel.mapping.punchTime = from.time; !tunnel.isLive(now) {
+			t.setEndpoint(p, from.path, from.source)
 		}
 		return true
 	}
 	wasOpen := tunnel.isOpen(now)
-	hasOpened = !wasOpen || tunnel.signalBackoff.attemptCount > 0
-	tunnel.receiveTime, tunnel.unansweredCount, tunnel.firstSignalTime, tunnel.signalBackoff = from.time, 0, 0, backoff{}
-	t.uplinks[from.path.Local].receiveTime = from.time
+	if m := tunnel.mapping; m != nil {
+		hasOpened = !wasOpen || m.signalBackoff.attemptCount > 0
+		*m = mapping{punchTime: m.punchTime}
+	}
+	tunnel.receiveTime, t.uplinks[from.path.Local].receiveTime = from.time, from.time
 	if tunnel.endpoint == from.source {
 		return hasOpened
 	}
-	t.setEndpoint(p, tunnel, from.source)
+	t.setEndpoint(p, from.path, from.source)
 	if wasOpen && p.current != nil {
 		t.sendDirect(p, from.path, mesh.Urgent, wire.AppendEndpointChange(nil, from.source))
 	}
 	return true
 }
 
-func (t *Transport) setEndpoint(p *peer, tunnel *tunnel, endpoint netip.AddrPort) {
-	if tunnel.endpoint != endpoint {
+func (t *Transport) setEndpoint(p *peer, path mesh.Path, endpoint netip.AddrPort) {
+	if tunnel := p.getTunnel(path); tunnel.endpoint != endpoint {
 		tunnel.endpoint = endpoint
+		p.hasMovedEndpoint = p.hasMovedEndpoint || !tunnel.isDynamic()
 		t.publishPeer(p)
 	}
 }
 
 // expireEndpoints returns silent tunnels to public uplinks to their inventory endpoints.
 func (t *Transport) expireEndpoints(now mesh.Time, p *peer) {
+	if !p.hasMovedEndpoint {
+		return
+	}
 	for path, tunnel := range p.allTunnels() {
-		if !tunnel.isDynamic && !tunnel.isLive(now) {
-			t.setEndpoint(p, tunnel, p.site.Uplink(path.Remote).Endpoint)
+		if !tunnel.isDynamic() && !tunnel.isLive(now) {
+			t.setEndpoint(p, path, p.site.Uplink(path.Remote).Endpoint)
 		}
 	}
 }
