@@ -47,8 +47,8 @@ func newEditor(options *globalOptions, command *cobra.Command) *editor {
 	return e
 }
 
-// withEditor adds the flags of every editing command to command, and makes it call run.
-func withEditor(options *globalOptions, command *cobra.Command, run func(e *editor, arguments []string) error) *cobra.Command {
+// attachEditor adds the flags of every editing command to command, and makes it call run.
+func attachEditor(options *globalOptions, command *cobra.Command, run func(e *editor, arguments []string) error) *cobra.Command {
 	e, flags := newEditor(options, command), command.Flags()
 	flags.StringVarP(&e.message, "message", "m", "", "reason for the edit, kept in the history")
 	flags.Uint64Var(&e.ifVersion, "if-version", 0, "refuse the edit unless this `version` is the newest")

@@ -57,7 +57,7 @@ func (c entryCommands[Spec]) newListCommand(summary string) *cobra.Command {
 
 func (c entryCommands[Spec]) newAddCommand(summary, example string) *cobra.Command {
 	command := &cobra.Command{Use: "add NAME [FIELD=VALUE...]", Short: summary, Example: example, Args: requireArguments(1, unlimitedArguments)}
-	return withEditor(c.options, command, func(e *editor, arguments []string) error {
+	return attachEditor(c.options, command, func(e *editor, arguments []string) error {
 		changes, err := parseChanges(nil, arguments[1:])
 		if err != nil {
 			return err
@@ -72,7 +72,7 @@ func (c entryCommands[Spec]) newSetCommand(example string) *cobra.Command {
 		Args: requireArguments(1, unlimitedArguments), ValidArgsFunction: c.completeNames,
 	}
 	unsetPaths := command.Flags().StringSlice("unset", nil, "`fields` to remove")
-	return withEditor(c.options, command, func(e *editor, arguments []string) error {
+	return attachEditor(c.options, command, func(e *editor, arguments []string) error {
 		changes, err := parseChanges(*unsetPaths, arguments[1:])
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func (c entryCommands[Spec]) newDeleteCommand(name, alias, summary string) *cobr
 		Use: name + " NAME...", Aliases: []string{alias}, Short: summary,
 		Args: requireArguments(1, unlimitedArguments), ValidArgsFunction: c.completeNames,
 	}
-	return withEditor(c.options, command, func(e *editor, names []string) error {
+	return attachEditor(c.options, command, func(e *editor, names []string) error {
 		operations := make([]config.Operation, len(names))
 		for index, entryName := range names {
 			operations[index] = config.Operation{Action: config.ActionDelete, Kind: c.kind, Name: entryName}

@@ -9,7 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-func newSiteCommands(options *globalOptions) entryCommands[config.SiteSpec] {
+func newSiteEntryCommands(options *globalOptions) entryCommands[config.SiteSpec] {
 	return entryCommands[config.SiteSpec]{
 		options: options, kind: config.KindSite,
 		listSpecs: func(current *config.Config) (specs []config.SiteSpec) {
@@ -38,7 +38,7 @@ func formatSiteRow(current *config.Config, site config.SiteSpec) []string {
 }
 
 func newSiteCommand(options *globalOptions) *cobra.Command {
-	sites := newSiteCommands(options)
+	sites := newSiteEntryCommands(options)
 	get := &cobra.Command{
 		Use: "get NAME", Short: "Print a site's inventory entry", Args: requireArguments(1, 1), ValidArgsFunction: sites.completeNames,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -64,7 +64,7 @@ func newSiteCommand(options *globalOptions) *cobra.Command {
 	)
 }
 
-func newServiceCommands(options *globalOptions) entryCommands[config.ServiceSpec] {
+func newServiceEntryCommands(options *globalOptions) entryCommands[config.ServiceSpec] {
 	return entryCommands[config.ServiceSpec]{
 		options: options, kind: config.KindService,
 		listSpecs: func(current *config.Config) (specs []config.ServiceSpec) {
@@ -81,7 +81,7 @@ func newServiceCommands(options *globalOptions) entryCommands[config.ServiceSpec
 }
 
 func newServiceCommand(options *globalOptions) *cobra.Command {
-	services := newServiceCommands(options)
+	services := newServiceEntryCommands(options)
 	return newParentCommand("service", "Add, change and delete destinations that several sites serve", groupConfigure,
 		services.newListCommand("List the services"),
 		services.newAddCommand("Add a service", "  pathmesh service add payments sites=dc-east,dc-west prefixes=10.200.0.0/24"),

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // printResult prints message as indented JSON under --json, and otherwise the text that writeText produces.
@@ -36,10 +38,34 @@ func (o *globalOptions) printMessage(writer io.Writer, message proto.Message, js
 		return fmt.Errorf("encode JSON output: %w", err)
 	}
 	// protojson randomizes its whitespace, so encoding/json formats the result.
+	return writeJSON(writer, json.RawMessage(encoded), jsonIndent)
+}
+
+// printValue is printResult for a value in the form of a configuration file.
+func printValue[T any](command *cobra.Command, options *globalOptions, value T, writeText func(*textOutput)) error {
+	if !options.jsonOutput {
+		return options.printResult(command, nil, writeText)
+	}
+	return writeJSON(command.OutOrStdout(), value, "  ")
+}
+
+// printDocument prints value as JSON under --json, and otherwise as YAML.
+func printDocument[T any](command *cobra.Command, options *globalOptions, value T) error {
+	if options.jsonOutput {
+		return printValue(command, options, value, nil)
+	}
+	encoded, err := yamlfile.Encode(value)
+	if err == nil {
+		_, err = command.OutOrStdout().Write(encoded)
+	}
+	return err
+}
+
+func writeJSON[T any](writer io.Writer, value T, indent string) error {
 	encoder := json.NewEncoder(writer)
-	encoder.SetIndent("", jsonIndent)
+	encoder.SetIndent("", indent)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(json.RawMessage(encoded))
+	return encoder.Encode(value)
 }
 
 // textOutput writes lines and tables. Consecutive rows form one table with

@@ -48,5 +48,3 @@ func formatPathStatus(status *pathmeshv1.PathStatus) []string {
 		formatMilliseconds(measurements.JitterMs), fmt.Sprintf("%.2f%%", measurements.LossPercent),
 		fmt.Sprint(measurements.SampleCount), fmt.Sprintf("%.1fs", measurements.AgeMs/1000))
 }
-
-func formatMilliseconds(milliseconds float64) string { return fmt.Sprintf("%.1fms", milliseconds) }

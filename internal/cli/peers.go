@@ -39,12 +39,3 @@ func writePeers(output *textOutput, peers []*pathmeshv1.PeerStatus) {
 			fmt.Sprint(peer.OwnedFlowCount), fmt.Sprint(peer.InboundFlowCount), latency, peer.FastestPath.GetPath().Format())
 	}
 }
-
-func (o *globalOptions) completePeerName(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	if response, err := o.newClient().Status.ListPeers(command.Context(), &pathmeshv1.ListPeersRequest{}); err == nil && len(arguments) == 0 {
-		for _, peer := range response.Peers {
-			names = append(names, peer.Site)
-		}
-	}
-	return names, cobra.ShellCompDirectiveNoFileComp
-}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/policy"
 )
 
-func newPolicyCommands(options *globalOptions) entryCommands[policy.Spec] {
+func newPolicyEntryCommands(options *globalOptions) entryCommands[policy.Spec] {
 	return entryCommands[policy.Spec]{
 		options: options, kind: config.KindPolicy,
 		listSpecs: func(current *config.Config) []policy.Spec { return current.Policies.Specs() },
@@ -25,7 +24,7 @@ func newPolicyCommands(options *globalOptions) entryCommands[policy.Spec] {
 }
 
 func newPolicyCommand(options *globalOptions) *cobra.Command {
-	policies := newPolicyCommands(options)
+	policies := newPolicyEntryCommands(options)
 	get, move := newPolicyGetCommand(options), newPolicyMoveCommand(options)
 	get.ValidArgsFunction, move.ValidArgsFunction = policies.completeNames, policies.completeNames
 	return newParentCommand("policy", "Read and edit the traffic policies", groupConfigure,
@@ -48,19 +47,11 @@ func formatFields[T any](value *T) string {
 	return "any"
 }
 
-func joinValues[T fmt.Stringer](values []T, separator string) string {
-	texts := make([]string, len(values))
-	for index, value := range values {
-		texts[index] = value.String()
-	}
-	return strings.Join(texts, separator)
-}
-
 func newPolicyMoveCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "move NAME --before OTHER", Short: "Change a policy's position in the match order", Args: requireArguments(1, 1)}
 	successorName := command.Flags().String("before", "", "the `policy` that is to follow it; 'default' moves it to the end")
 	cobra.CheckErr(command.MarkFlagRequired("before"))
-	return withEditor(options, command, func(e *editor, arguments []string) error {
+	return attachEditor(options, command, func(e *editor, arguments []string) error {
 		current, err := options.fetchConfig(command)
 		if err != nil {
 			return err

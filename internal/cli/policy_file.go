@@ -128,7 +128,7 @@ changes too, nothing is committed.`,
 	}
 	flags := addMergeFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("file"))
-	return withEditor(options, command, func(e *editor, _ []string) error {
+	return attachEditor(options, command, func(e *editor, _ []string) error {
 		request, err := flags.buildRequest(command)
 		if err != nil {
 			return err

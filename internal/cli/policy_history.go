@@ -70,7 +70,7 @@ func newPolicyRollbackCommand(options *globalOptions) *cobra.Command {
 		Long:  "Commit a new version that has the policies of an earlier version. The inventory does not change.",
 		Args:  requireArguments(1, 1),
 	}
-	return withEditor(options, command, func(e *editor, arguments []string) error {
+	return attachEditor(options, command, func(e *editor, arguments []string) error {
 		version, err := parseVersion(arguments[0])
 		if err != nil {
 			return err

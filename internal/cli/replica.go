@@ -49,7 +49,7 @@ func writeReplicationStatus(output *textOutput, status *pathmeshv1.GetReplicatio
 
 // newReplicaReplaceCommand is 'site set', restricted to replicas.
 func newReplicaReplaceCommand(options *globalOptions) *cobra.Command {
-	command := newSiteCommands(options).newSetCommand("  pathmesh replica replace dc-east public_key=pmpub1_... uplinks.mpls.endpoint=172.16.0.9:7470")
+	command := newSiteEntryCommands(options).newSetCommand("  pathmesh replica replace dc-east public_key=pmpub1_... uplinks.mpls.endpoint=172.16.0.9:7470")
 	command.Use = "replace SITE public_key=KEY [FIELD=VALUE...]"
 	command.Short = "Give a replica's site the key, and optionally the uplinks, of new hardware"
 	command.Long = command.Short + `.

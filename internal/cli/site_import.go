@@ -23,7 +23,7 @@ them fails, run the command again: it skips the sites that are already in the in
 		Args: requireArguments(1, 1),
 	}
 	update := command.Flags().Bool("update", false, "also set the file's non-empty cells on existing sites")
-	return withEditor(options, command, func(e *editor, arguments []string) error {
+	return attachEditor(options, command, func(e *editor, arguments []string) error {
 		sites, err := sitecsv.Load(arguments[0])
 		if err != nil {
 			return err

@@ -1,39 +1,11 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
-	"strings"
-
-	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
-
-// printValue is printResult for a value in the form of a configuration file.
-func printValue[T any](command *cobra.Command, options *globalOptions, value T, writeText func(*textOutput)) error {
-	if !options.jsonOutput {
-		return options.printResult(command, nil, writeText)
-	}
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
-}
-
-// printDocument prints value as JSON under --json, and otherwise as YAML.
-func printDocument[T any](command *cobra.Command, options *globalOptions, value T) error {
-	if options.jsonOutput {
-		return printValue(command, options, value, nil)
-	}
-	encoded, err := yamlfile.Encode(value)
-	if err == nil {
-		_, err = command.OutOrStdout().Write(encoded)
-	}
-	return err
-}
 
 var actionSymbols = map[config.Action]string{config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-"}
 
@@ -74,22 +46,6 @@ func formatOrder(previous, order []string) string {
 		end--
 	}
 	return formatNameList(order[start:end])
-}
-
-// formatNameList abbreviates a long list to its first and last names.
-func formatNameList(names []string) string {
-	const namesPerEnd = 4
-	if len(names) <= 2*namesPerEnd+1 {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s, (%d more), %s", formatNameList(names[:namesPerEnd]), len(names)-2*namesPerEnd, formatNameList(names[len(names)-namesPerEnd:]))
-}
-
-func formatQuantity(count int, singular, plural string) string {
-	if count == 1 {
-		return "1 " + singular
-	}
-	return fmt.Sprintf("%d %s", count, plural)
 }
 
 func writePlan(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
