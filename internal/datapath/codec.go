@@ -11,9 +11,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"golang.zx2c4.com/wireguard/replay"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -48,25 +45,6 @@ type session struct {
 	streams  map[streamKey]*stream
 	counters map[mesh.Path]*pathCounters // shared by the sessions with one process of the peer
 }
-
-type streamKey struct {
-	path       mesh.Path
-	packetType wire.PacketType
-}
-
-// stream numbers a session's packets of one type on one path.
-type stream struct {
-	streamKey
-	keys        *transport.SessionKeys
-	counters    *pathCounters
-	sendCounter atomic.Uint64
-
-	receiveMutex sync.Mutex
-	nextCounter  uint64 // one more than the highest received counter
-	replayFilter replay.Filter
-}
-
-type pathCounters struct{ sent, received, expected atomic.Uint32 }
 
 // NewCodec returns a Codec for the local site, with no sessions.
 func NewCodec(site mesh.SiteID) *Codec {
@@ -182,16 +160,6 @@ func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream
 	return s.streams[key]
 }
 
-// newStream continues the numbering of the path's previous session, so that the
-// receiver can count the packets that were lost at the end of that session.
-func newStream(key streamKey, keys *transport.SessionKeys, counters *pathCounters) *stream {
-	created := &stream{streamKey: key, keys: keys, counters: counters}
-	if sentCount := counters.sent.Load(); sentCount < rekeyCounter {
-		created.sendCounter.Store(uint64(sentCount))
-	}
-	return created
-}
-
 // ensureCounters returns the counters of a stream. Those of a relay leg are not reported.
 func (s *session) ensureCounters(key streamKey) *pathCounters {
 	if key.packetType != wire.PacketData {
@@ -201,22 +169,4 @@ func (s *session) ensureCounters(key streamKey) *pathCounters {
 		s.counters[key.path] = new(pathCounters)
 	}
 	return s.counters[key.path]
-}
-
-// acceptCounter records an authenticated packet and reports whether it is not a replay.
-func (s *stream) acceptCounter(counter uint32) bool {
-	s.receiveMutex.Lock()
-	defer s.receiveMutex.Unlock()
-	if !s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64) {
-		return false
-	}
-	if next := uint64(counter) + 1; next > s.nextCounter {
-		// A slightly lower number is from a replaced session. A much lower one means that the numbering restarted.
-		if expected := s.counters.expected.Load(); uint32(next) > expected || expected-uint32(next) > rekeyCounter/2 {
-			s.counters.expected.Store(uint32(next))
-		}
-		s.nextCounter = next
-	}
-	s.counters.received.Add(1)
-	return true
 }

@@ -1,6 +1,7 @@
 package sitecsv
 
 import (
+	"encoding/csv"
 	"fmt"
 	"regexp"
 	"slices"
@@ -111,4 +112,20 @@ func (c column) parseCell(cell string) fields.Field {
 		cell += c.unit
 	}
 	return fields.Field{Path: c.field, Value: cell}
+}
+
+const maxTitleRowCount = 20
+
+// findHeader returns the first row that names two known columns under some delimiter, and a reader at the next row.
+func findHeader(text string) (*csv.Reader, []string) {
+	for _, delimiter := range ",;\t|" {
+		reader := csv.NewReader(strings.NewReader(text))
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		for range maxTitleRowCount {
+			if row, err := reader.Read(); err == nil && countKnownColumns(row) >= 2 {
+				return reader, row
+			}
+		}
+	}
+	return nil, nil
 }

@@ -26,7 +26,7 @@ func TestRecoveryTime(t *testing.T) {
 		return func(b *fixture.Builder) { b.OpenFlow(0, end).Place(0, fixture.MPLSPath) }
 	}
 	const degradeWest = "{at: 10s, action: degrade, uplinks: {name: dc-west}, delay: 90ms}"
-	failure := faultMPLS("action: fail")
+	failure := formatMPLSFault("action: fail")
 	for name, testCase := range map[string]struct {
 		event               string
 		record              func(*fixture.Builder)
@@ -34,12 +34,12 @@ func TestRecoveryTime(t *testing.T) {
 		expectedUnrecovered int
 	}{
 		"until both ends have moved": {failure, moveAt(10.2), []float64{215}, 0},
-		"outbound failure":           {faultMPLS("action: fail, direction: out"), moveAt(10.2), []float64{200}, 0},
+		"outbound failure":           {formatMPLSFault("action: fail, direction: out"), moveAt(10.2), []float64{200}, 0},
 		"slow but recovered":         {failure, moveAt(17), []float64{7015}, 0},
 		"flow ends first":            {failure, endAt(12), []float64{2000}, 0},
 		"flow ends after 5 s":        {failure, endAt(16), []float64{6000}, 1},
-		"event ends after 5 s":       {faultMPLS("for: 6s, action: fail"), keepPath, []float64{6000}, 1},
-		"each flap":                  {faultMPLS("for: 7s, action: fail, flap: {down: 1s, up: 3s}"), keepPath, []float64{1000, 1000}, 0},
+		"event ends after 5 s":       {formatMPLSFault("for: 6s, action: fail"), keepPath, []float64{6000}, 1},
+		"each flap":                  {formatMPLSFault("for: 7s, action: fail, flap: {down: 1s, up: 3s}"), keepPath, []float64{1000, 1000}, 0},
 		"unaffected path":            {failure, moveAt(5), nil, 0},
 		"no surviving path":          {"{at: 10s, action: partition, side: {region: east}}", keepPath, nil, 0},
 		"no path can meet the SLA":   {degradeWest, keepPath, []float64{0}, 0},
@@ -54,7 +54,7 @@ func TestRecoveryTime(t *testing.T) {
 				b.SetLinkState(start+1, underlay.LinkState{Link: fixture.EastISPTrunkOut})
 			}
 		}, []float64{3000}, 0},
-		"queue fills after the onset": {faultMPLS("action: degrade, capacity: 1Mbit"), func(b *fixture.Builder) {
+		"queue fills after the onset": {formatMPLSFault("action: degrade, capacity: 1Mbit"), func(b *fixture.Builder) {
 			b.SetLinkState(10.4, underlay.LinkState{Link: fixture.EastMPLSTrunkOut, QueueDelay: 100 * time.Millisecond})
 			moveAt(11)(b)
 		}, []float64{600}, 0},
@@ -124,7 +124,7 @@ func TestNoRecoveryIsTakenIfSimultaneousFaultsLeaveNoPath(t *testing.T) {
 func TestRecoveryBelongsToTheLatestEventOnThePath(t *testing.T) {
 	b := fixture.NewBuilder(t,
 		"{at: 5s, action: degrade, trunk: {region: west, carrier: mpls}, delay: 1ms}",
-		faultMPLS("action: fail"),
+		formatMPLSFault("action: fail"),
 		"{at: 10s, action: fail, trunk: {region: south, carrier: mpls}}")
 	moveBothEnds(openBoundFlow(b, westSite, "payment", fixture.MPLSPath), 10.2, fixture.ISPPath)
 	metrics, series := computeMetrics(t, b)
@@ -138,7 +138,7 @@ func TestRecoveryBelongsToTheLatestEventOnThePath(t *testing.T) {
 }
 
 func TestOverloadIsTheUnionUntilTheNextLinkEvent(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 5s, action: fail"), "{at: 50s, action: fail, trunk: {region: far, carrier: isp}}")
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 5s, action: fail"), "{at: 50s, action: fail, trunk: {region: far, carrier: isp}}")
 	network := underlay.NewNetwork(b.Scenario.Topology)
 	hubUplink, _ := network.UplinkLinks(scenario.UplinkID{Site: fixture.DCWest})
 	branchUplink, _ := network.UplinkLinks(scenario.UplinkID{Site: fixture.EastBranch})
@@ -155,7 +155,7 @@ func TestOverloadIsTheUnionUntilTheNextLinkEvent(t *testing.T) {
 }
 
 func TestLoadSwingStarts30SecondsAfterOnset(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 50s, action: degrade, loss: 5%"))
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 50s, action: degrade, loss: 5%"))
 	b.SetLinkState(0, underlay.LinkState{Link: fixture.EastMPLSTrunkOut, Load: 200e6})
 	b.SetLinkState(11, underlay.LinkState{Link: fixture.EastISPTrunkOut, Load: 900e6})
 	b.SetLinkState(39, underlay.LinkState{Link: fixture.EastISPTrunkOut, Load: 250e6})
@@ -166,7 +166,7 @@ func TestLoadSwingStarts30SecondsAfterOnset(t *testing.T) {
 }
 
 func TestSettledCostRatioIncludesLaterFlowsOfAnAffectedClass(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 60s, action: fail"))
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 60s, action: fail"))
 	moveBothEnds(b.OpenFlow(0, 55).Place(0, fixture.MPLSPath), 11, fixture.ISPPath)
 	b.OpenFlow(60, 90).Place(60, fixture.LTEPath)
 	b.OpenFlowTo(paymentService, "payment", 60, 90).Place(60, fixture.LTEPath)
@@ -175,7 +175,7 @@ func TestSettledCostRatioIncludesLaterFlowsOfAnAffectedClass(t *testing.T) {
 }
 
 func TestMeteredExit(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 10s, action: fail"))
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 10s, action: fail"))
 	moveBothEnds(b.OpenFlow(11, 90).Place(11, fixture.LTEPath), 45, fixture.MPLSPath)
 	moveBothEnds(b.OpenFlow(11, 90).Place(11, fixture.LTEPath), 81, fixture.MPLSPath)
 	b.OpenFlow(11, 30).Place(11, fixture.LTEPath)

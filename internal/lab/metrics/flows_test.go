@@ -40,13 +40,13 @@ func TestFlowSeconds(t *testing.T) {
 		expectedAvoidable causes
 	}{
 		"healthy":                   {"", openPayment, 0, nil},
-		"one-way failure":           {faultMPLS("for: 5s, action: fail, direction: in"), openPayment, 5, causes{CauseDeadPath: 5}},
-		"loss at the limit":         {faultMPLS("for: 5s, action: degrade, loss: 0.5%"), openPayment, 0, nil},
-		"loss":                      {faultMPLS("for: 5s, action: degrade, loss: 0.6%"), openPayment, 5, causes{CauseLoss: 5}},
-		"latency at the limit":      {faultMPLS("for: 5s, action: degrade, delay: 29ms"), openPayment, 0, nil},
-		"latency":                   {faultMPLS("for: 5s, action: degrade, delay: 30ms"), openPayment, 5, causes{CauseLatency: 5}},
-		"jitter":                    {faultMPLS("for: 5s, action: degrade, jitter: 9ms"), openPayment, 5, causes{CauseJitter: 5}},
-		"no permitted transport":    {faultMPLS("for: 5s, action: fail"), openBackup, 5, nil},
+		"one-way failure":           {formatMPLSFault("for: 5s, action: fail, direction: in"), openPayment, 5, causes{CauseDeadPath: 5}},
+		"loss at the limit":         {formatMPLSFault("for: 5s, action: degrade, loss: 0.5%"), openPayment, 0, nil},
+		"loss":                      {formatMPLSFault("for: 5s, action: degrade, loss: 0.6%"), openPayment, 5, causes{CauseLoss: 5}},
+		"latency at the limit":      {formatMPLSFault("for: 5s, action: degrade, delay: 29ms"), openPayment, 0, nil},
+		"latency":                   {formatMPLSFault("for: 5s, action: degrade, delay: 30ms"), openPayment, 5, causes{CauseLatency: 5}},
+		"jitter":                    {formatMPLSFault("for: 5s, action: degrade, jitter: 9ms"), openPayment, 5, causes{CauseJitter: 5}},
+		"no permitted transport":    {formatMPLSFault("for: 5s, action: fail"), openBackup, 5, nil},
 		"only a relay survives":     {failCore, openPayment, 5, causes{CauseDeadPath: 5}},
 		"relay not permitted":       {failCore, openBackup, 5, nil},
 		"stopped destination":       {killWest, openPayment, 5, nil},
@@ -59,10 +59,10 @@ func TestFlowSeconds(t *testing.T) {
 		"refused": {killWest, func(b *fixture.Builder) {
 			b.OpenFlow(0, 50).AddEvent(fixture.EastBranch, 1, history.FlowEvent{Kind: history.FlowRefused, Reason: mesh.ReasonUnreachable})
 		}, 50, causes{CauseWaiting: 1, CauseRefused: 44}},
-		"return path still dead": {faultMPLS("action: fail"), func(b *fixture.Builder) {
+		"return path still dead": {formatMPLSFault("action: fail"), func(b *fixture.Builder) {
 			openBoundFlow(b, westSite, "payment", fixture.MPLSPath).Move(10.2, fixture.ISPPath, mesh.ReasonPathFailed).Bind(10.3, fixture.ISPPath)
 		}, 0.3, causes{CauseDeadPath: 0.3}},
-		"moved before the first binding": {faultMPLS("action: fail"), func(b *fixture.Builder) {
+		"moved before the first binding": {formatMPLSFault("action: fail"), func(b *fixture.Builder) {
 			b.OpenFlow(0, 50).Place(0, fixture.MPLSPath).Move(10.2, fixture.ISPPath, mesh.ReasonPathFailed).Bind(10.3, fixture.ISPPath)
 		}, 0.2, causes{CauseDeadPath: 0.2}},
 		"queue on the only path": {"", func(b *fixture.Builder) {
@@ -94,7 +94,7 @@ func TestFlowSeconds(t *testing.T) {
 }
 
 func TestFlowMetricsCountOnlyNamedPoliciesAfterWarmup(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 1s, action: fail"))
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 1s, action: fail"))
 	b.OpenFlow(-9, -1).Place(-9, fixture.MPLSPath)
 	b.OpenFlow(-5, 5).Place(-5, fixture.MPLSPath).Move(-2, fixture.ISPPath, mesh.ReasonLowerCost)
 	openBoundFlow(b, westSite, "default", fixture.MPLSPath).Move(5, fixture.ISPPath, mesh.ReasonLowerCost)
@@ -121,7 +121,7 @@ func TestCostRatio(t *testing.T) {
 	}{
 		"best path":                   {"", westSite, fixture.MPLSPath, 1},
 		"metered path":                {"", westSite, fixture.LTEPath, 150.0 / 22},
-		"best path fails for a half":  {faultMPLS("for: 25s, action: fail"), westSite, fixture.ISPPath, (30.0/22 + 1) / 2},
+		"best path fails for a half":  {formatMPLSFault("for: 25s, action: fail"), westSite, fixture.ISPPath, (30.0/22 + 1) / 2},
 		"service, worse site":         {"", paymentService, southPath, 42.0 / 22},
 		"service, best site was down": {"{at: 0s, for: 5s, action: kill, sites: {name: dc-west}}", paymentService, southPath, 1},
 		"no path delivers":            {"{at: 0s, action: kill, sites: {name: dc-west}}", westSite, fixture.MPLSPath, 0},

@@ -32,8 +32,8 @@ func assertEqual[Value any](t *testing.T, name string, actual, expected Value) {
 
 func summarizeSamples(samples ...float64) Distribution { return NewDistribution(samples) }
 
-// faultMPLS returns an event on the mpls trunk of the region east, from 10 s on.
-func faultMPLS(fields string) string {
+// formatMPLSFault returns an event on the mpls trunk of the region east, from 10 s on.
+func formatMPLSFault(fields string) string {
 	return "{at: 10s, trunk: {region: east, carrier: mpls}, " + fields + "}"
 }
 
@@ -119,7 +119,7 @@ func TestResources(t *testing.T) {
 }
 
 func TestTimeSeries(t *testing.T) {
-	b := fixture.NewBuilder(t, faultMPLS("for: 300ms, action: fail"))
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 300ms, action: fail"))
 	b.OpenFlow(0, 90).Place(0, fixture.MPLSPath)
 	b.OpenFlowTo(mesh.Destination{Site: fixture.DCWest}, "backup", 0, 90).Place(0, fixture.MPLSPath)
 	b.SetLinkState(10.1, underlay.LinkState{Link: fixture.EastISPTrunkOut, Load: 400e6})

@@ -1,0 +1,139 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/lab/metrics"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+)
+
+func (r *Report) buildFigureTables(maxPolicyCount int) []table {
+	return []table{
+		r.buildSLATable(), r.buildRecoveryTable(), r.buildEventTable(),
+		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(),
+	}
+}
+
+func (r *Report) buildSLATable() table {
+	result := table{Title: "Flow-seconds, and the causes of avoidable time", Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"}}
+	for _, cause := range metrics.AvoidableCauses {
+		result.Columns = append(result.Columns, strings.ReplaceAll(string(cause), "_", " "))
+	}
+	for class, seconds := range r.FlowSeconds.Classes() {
+		row := []string{class, formatNumber(seconds.Total), formatNumber(seconds.OutOfSLA), formatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
+		for _, cause := range metrics.AvoidableCauses {
+			row = append(row, formatNumber(seconds.AvoidableByCause[cause]))
+		}
+		result.addRow(row...)
+	}
+	return result
+}
+
+var recoveryColumns = []string{"event", "flows", "count", "unrecovered", "p50", "p99", "max"}
+
+func formatRecovery(eventLabel, class string, recovery *metrics.Recovery) []string {
+	return []string{
+		eventLabel, class, strconv.Itoa(recovery.Count), strconv.Itoa(recovery.Unrecovered),
+		formatNumber(recovery.P50), formatNumber(recovery.P99), formatNumber(recovery.Max),
+	}
+}
+
+func (r *Report) labelEvent(index int) string {
+	return fmt.Sprintf("%d. %s", index+1, r.Events[index].Description)
+}
+
+func (r *Report) buildRecoveryTable() table {
+	result := table{Title: "Recovery time (ms)", Columns: recoveryColumns}
+	for index := range r.Events {
+		for class, recovery := range r.Events[index].RecoveryMs.Classes() {
+			if recovery.Count > 0 {
+				result.addRow(formatRecovery(r.labelEvent(index), class, recovery)...)
+			}
+		}
+	}
+	return result
+}
+
+func (r *Report) buildEventTable() table {
+	result := table{Title: "Events", Columns: []string{"event", "period (s)", "overload (ms)", "load swing", "settled cost", "left metered", "worst site"}}
+	for index, event := range r.Events {
+		if event.Action == scenario.ActionEdit {
+			continue
+		}
+		meteredExit := "-"
+		if exit := event.MeteredExit; exit != (metrics.MeteredExit{}) {
+			meteredExit = fmt.Sprintf("%d of %d in %.0f s", exit.ExitMs.Count, exit.ExitMs.Count+exit.Remaining, exit.ObservedSeconds)
+		}
+		result.addRow(r.labelEvent(index), fmt.Sprintf("%v to %v", event.StartSeconds, event.EndSeconds), formatNumber(event.OverloadMs),
+			formatPercent(event.LoadSwingPercent), formatRatio(event.SettledCostRatio), meteredExit, cmp.Or(event.WorstSite, "-"))
+	}
+	return result
+}
+
+// buildPolicyTable lists the total and then the maxPolicyCount policies with the most flow-seconds.
+// It omits policies without flows.
+func (r *Report) buildPolicyTable(maxPolicyCount int) table {
+	result := table{Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "avoidable", "cost ratio", "moves", "flows moved"}}
+	addPolicy := func(name string, flows metrics.FlowMetrics) {
+		result.addRow(name, strconv.Itoa(flows.FlowCount), strconv.Itoa(flows.RefusedCount), formatPercent(flows.FlowSeconds.All.AvoidablePercent),
+			formatRatio(flows.CostRatio), strconv.Itoa(flows.Moves.Total), formatPercent(flows.Moves.MovedFlowsPercent))
+	}
+	addPolicy("(all)", r.FlowMetrics)
+	names := slices.SortedFunc(maps.Keys(r.Policies), func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.Policies[b].FlowSeconds.All.Total, r.Policies[a].FlowSeconds.All.Total), cmp.Compare(a, b))
+	})
+	names = slices.DeleteFunc(names, func(name string) bool { return r.Policies[name].FlowCount == 0 })
+	for _, name := range names[:min(len(names), maxPolicyCount)] {
+		addPolicy(name, r.Policies[name])
+	}
+	return result
+}
+
+func (r *Report) buildCountTable() table {
+	result := table{Title: "Moves, edits and startup", Columns: []string{"figure", "value"}}
+	for _, reason := range slices.Sorted(maps.Keys(r.Moves.ByReason)) {
+		result.addRow("moves for "+reason.String(), strconv.Itoa(r.Moves.ByReason[reason]))
+	}
+	if r.Moves.OnFailure > 0 {
+		result.addRow("failovers from a path that had not failed", strconv.Itoa(r.Moves.FalseFailures))
+	}
+	if edits := r.Edits; edits.Acknowledged+edits.Refused+edits.Unknown > 0 {
+		result.addRow("edits", fmt.Sprintf("%d acknowledged, %d refused, %d unknown", edits.Acknowledged, edits.Refused, edits.Unknown))
+		result.addRow("longest gap between acknowledgements (ms)", formatNumber(edits.MaxAcknowledgementGapMs))
+	}
+	result.addRow("time until all gateways route (ms)", formatNumber(r.AllRoutingMs))
+	if r.HostCount > 1 {
+		result.addRow("clock uncertainty between hosts (ms)", formatNumber(r.ClockUncertaintyMs))
+	}
+	return result
+}
+
+func (r *Report) buildDistributionTable() table {
+	result := table{Title: "Latencies and resources", Columns: distributionColumns}
+	result.addDistributionRow("flow decision (ms)", r.Decisions.DecisionMs)
+	result.addDistributionRow("new peer: decision minus 2 round trips (ms)", r.Decisions.NewPeer.ExcessMs)
+	result.addDistributionRow("new peer, NAT at both ends: minus 4 (ms)", r.Decisions.NewNATPeer.ExcessMs)
+	for index, event := range r.Events {
+		result.addDistributionRow(fmt.Sprintf("peers reconnected after event %d (ms)", index+1), event.ReconnectMs)
+	}
+	result.addDistributionRow("edit commit (ms)", r.Edits.CommitMs)
+	result.addDistributionRow("edit commit over its floor (ms)", r.Edits.CommitOverFloorMs)
+	result.addDistributionRow("edit refusal (ms)", r.Edits.RefusalMs)
+	result.addDistributionRow("version propagation (ms)", r.Edits.PropagationMs)
+	result.addDistributionRow("version catch-up (ms)", r.Edits.CatchUpMs)
+	addResources := func(siteKind string, resources metrics.Resources) {
+		result.addDistributionRow(siteKind+" control traffic (kbit/s)", resources.ControlKbit)
+		result.addDistributionRow(siteKind+" busiest second (kbit/s)", resources.ControlKbitPeak)
+		result.addDistributionRow(siteKind+" idle metered uplink (GB/month)", resources.IdleMeteredGBPerMonth)
+		result.addDistributionRow(siteKind+" CPU (% of a core)", resources.CPUPercent)
+		result.addDistributionRow(siteKind+" memory (MB)", resources.MemoryMB)
+	}
+	addResources("branch", r.Branch)
+	addResources("hub", r.Hub)
+	return result
+}
