@@ -14,8 +14,9 @@ import (
 // record is everything that the audit's clients sent and received. The checks read nothing else.
 // All times are readings of CLOCK_BOOTTIME, the clock of the API's timestamps.
 type record struct {
-	Seed  uint64
-	Sites []*site // by site index, which is the site ID minus 1
+	Seed                           uint64
+	FlowsPerSecond, EditsPerSecond float64
+	Sites                          []*site // by site index, which is the site ID minus 1
 	// Load is the period in which the clients opened flows. It contains FaultPhase.
 	Load, FaultPhase interval
 	Faults           []*fault

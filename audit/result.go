@@ -48,11 +48,13 @@ const (
 const maxExampleCount = 10
 
 type result struct {
-	Seed           uint64 `json:"seed"`
-	GatewayCount   int    `json:"gateway_count"`
-	FaultCount     int    `json:"fault_count"`
-	ViolationCount int    `json:"violation_count"`
-	ExcusedCount   int    `json:"excused_count"`
+	Seed           uint64  `json:"seed"`
+	GatewayCount   int     `json:"gateway_count"`
+	FlowsPerSecond float64 `json:"flows_per_second"`
+	EditsPerSecond float64 `json:"edits_per_second"`
+	FaultCount     int     `json:"fault_count"`
+	ViolationCount int     `json:"violation_count"`
+	ExcusedCount   int     `json:"excused_count"`
 	// IsConclusive is false if stalls excused a check and exceeded maxStallPercent.
 	IsConclusive bool `json:"conclusive"`
 	// MeanPeerCount is the number of sites with which the mean branch had a flow.
@@ -99,7 +101,10 @@ func checkRecord(r *record) *result {
 }
 
 func applyChecks(r *record, flows []*flowHistory) *result {
-	a := auditor{r, &result{Seed: r.Seed, GatewayCount: len(r.Sites), FaultCount: len(r.Faults), Checks: map[check]*tally{}}}
+	a := auditor{r, &result{
+		Seed: r.Seed, GatewayCount: len(r.Sites), FlowsPerSecond: r.FlowsPerSecond, EditsPerSecond: r.EditsPerSecond,
+		FaultCount: len(r.Faults), Checks: map[check]*tally{},
+	}}
 	a.checkEdits()
 	a.checkVersions()
 	for index := range r.Sites {

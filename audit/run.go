@@ -60,7 +60,7 @@ func (l *lab) playRun(o options) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &record{Seed: o.seed, Sites: sites, Faults: planFaults(o, sites)}
+	r := &record{Seed: o.seed, FlowsPerSecond: o.flowsPerSecond, EditsPerSecond: o.editsPerSecond, Sites: sites, Faults: planFaults(o, sites)}
 	r.Load.Start = readClock()
 	r.FaultPhase.Start = r.Load.Start + rampDuration + o.quietDuration
 	r.FaultPhase.End = r.FaultPhase.Start + o.duration
