@@ -61,6 +61,9 @@ type daemon struct {
 
 // Run runs a gateway until ctx is done or a part of it fails.
 func Run(ctx context.Context, options Options) error {
+	if options.OwnsProcess {
+		maintainMinHeapGoal()
+	}
 	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
 	defer stopLogger()
 	d := &daemon{settings: options.Settings, logger: logger}
@@ -114,6 +117,7 @@ func (d *daemon) openStorage() (err error) {
 	if d.storage, err = store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory); err != nil {
 		return err
 	}
+	d.addCleanup(d.storage.Close)
 	for _, path := range []string{d.settings.DataDirectory, d.settings.RuntimeDirectory} {
 		lock, err := lockDirectory(path)
 		if err != nil {

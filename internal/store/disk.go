@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -17,14 +19,17 @@ const (
 )
 
 // Disk is the Storage of a real gateway. The caller ensures that one process uses it at a time.
+// It is not safe for concurrent use.
 type Disk struct {
 	dataDirectory    string
 	runtimeDirectory string
 	// bootID starts every marker, so that a reboot voids the markers even in a runtime directory that is no tmpfs.
 	bootID []byte
+	// openFiles holds, by path, the files that are written in place.
+	openFiles map[string]*openFile
 }
 
-// OpenDisk creates both directories if necessary.
+// OpenDisk creates both directories if necessary. The caller must close the Disk.
 func OpenDisk(dataDirectory, runtimeDirectory string) (*Disk, error) {
 	for _, directory := range []string{dataDirectory, runtimeDirectory} {
 		if err := os.MkdirAll(directory, directoryMode); err != nil {
@@ -39,7 +44,7 @@ func OpenDisk(dataDirectory, runtimeDirectory string) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
-	return &Disk{dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory, bootID: bootID}, nil
+	return &Disk{dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory, bootID: bootID, openFiles: map[string]*openFile{}}, nil
 }
 
 // ReadFile implements Storage.
@@ -47,7 +52,8 @@ func (d *Disk) ReadFile(name string) ([]byte, error) { return readOptionalFile(d
 
 // ReplaceFile implements Storage.
 func (d *Disk) ReplaceFile(name string, data []byte) error {
-	if err := replaceFile(d.dataPath(name), func(path string) error { return writeFileAt(path, os.O_CREATE, 0, data) }); err != nil {
+	d.closeFile(d.dataPath(name))
+	if err := replaceFile(d.dataPath(name), data); err != nil {
 		return err
 	}
 	return syncDirectory(d.dataDirectory)
@@ -55,7 +61,7 @@ func (d *Disk) ReplaceFile(name string, data []byte) error {
 
 // AppendFile implements Storage.
 func (d *Disk) AppendFile(name string, offset int, data []byte) error {
-	return writeFileAt(d.dataPath(name), 0, offset, data)
+	return d.modifyFile(d.dataPath(name), unix.O_DSYNC, func(file *openFile) error { return file.appendPadded(offset, data) })
 }
 
 // ReadMarker implements Storage.
@@ -69,7 +75,37 @@ func (d *Disk) ReadMarker(name string) ([]byte, error) {
 
 // WriteMarker implements Storage. A marker needs no fsync, because it is void after a reboot.
 func (d *Disk) WriteMarker(name string, marker []byte) error {
-	return replaceFile(d.markerPath(name), func(path string) error { return os.WriteFile(path, slices.Concat(d.bootID, marker), fileMode) })
+	return d.modifyFile(d.markerPath(name), os.O_CREATE, func(file *openFile) error { return file.overwrite(slices.Concat(d.bootID, marker)) })
+}
+
+// Close closes the open files. Every completed write is already durable.
+func (d *Disk) Close() {
+	for path := range d.openFiles {
+		d.closeFile(path)
+	}
+}
+
+// modifyFile keeps the file open for the next call, unless modify fails and so leaves its size unknown.
+func (d *Disk) modifyFile(path string, openFlags int, modify func(*openFile) error) (err error) {
+	file := d.openFiles[path]
+	if file == nil || !file.isLinked() {
+		d.closeFile(path)
+		if file, err = openForWriting(path, openFlags); err != nil {
+			return err
+		}
+		d.openFiles[path] = file
+	}
+	if err = modify(file); err != nil {
+		d.closeFile(path)
+	}
+	return err
+}
+
+func (d *Disk) closeFile(path string) {
+	if file := d.openFiles[path]; file != nil {
+		_ = file.Close()
+		delete(d.openFiles, path)
+	}
 }
 
 func (d *Disk) dataPath(name string) string { return filepath.Join(d.dataDirectory, name) }
@@ -87,25 +123,22 @@ func readOptionalFile(path string) ([]byte, error) {
 }
 
 // replaceFile uses a fixed temporary name, so that killed processes leave at most one temporary file.
-func replaceFile(path string, writeFile func(temporaryPath string) error) error {
+func replaceFile(path string, data []byte) error {
 	temporaryPath := path + ".tmp"
-	if err := writeFile(temporaryPath); err != nil {
+	if err := writeSyncedFile(temporaryPath, data); err != nil {
 		_ = os.Remove(temporaryPath) // frees space on a full disk; the next attempt overwrites a leftover
 		return err
 	}
 	return os.Rename(temporaryPath, path)
 }
 
-func writeFileAt(path string, flags, offset int, data []byte) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, fileMode)
+func writeSyncedFile(path string, data []byte) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := file.Truncate(int64(offset)); err != nil {
-		return err
-	}
-	if _, err := file.WriteAt(data, int64(offset)); err != nil {
+	if _, err := file.Write(data); err != nil {
 		return err
 	}
 	return file.Sync()

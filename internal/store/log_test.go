@@ -23,6 +23,7 @@ func checkNoError(tb testing.TB, err error) {
 func newDisk(tb testing.TB) *Disk {
 	disk, err := OpenDisk(filepath.Join(tb.TempDir(), "data"), filepath.Join(tb.TempDir(), "runtime"))
 	checkNoError(tb, err)
+	tb.Cleanup(disk.Close)
 	return disk
 }
 
@@ -116,6 +117,36 @@ func TestFailedReplaceKeepsTheFile(t *testing.T) {
 		t.Errorf("error %v, CanAppend %v; expected EISDIR, false", err, log.CanAppend())
 	}
 	openAndCheck(t, disk, "first second", true)
+}
+
+func TestAppendsAcrossPaddingSurviveReopening(t *testing.T) {
+	disk := newDisk(t)
+	log, _ := newMarkedLog(t, disk)
+	expectedRecords := "first second"
+	for _, size := range []int{1, paddingUnit / 2, paddingUnit / 2, 3 * paddingUnit, 1} {
+		record := strings.Repeat("a", size)
+		checkNoError(t, log.Append([]byte(record)))
+		expectedRecords += " " + record
+		openAndCheck(t, disk, expectedRecords, true)
+	}
+	checkNoError(t, log.Unmark())
+	disk.Close()
+	if log = openAndCheck(t, disk, expectedRecords, false); log.IsCorrupt() {
+		t.Error("the padding counts as corruption")
+	}
+	checkNoError(t, log.Append([]byte("last")))
+	openAndCheck(t, disk, expectedRecords+" last", false)
+}
+
+func TestDeletedFileIsNotWrittenThroughItsDescriptor(t *testing.T) {
+	disk := newDisk(t)
+	log, _ := newMarkedLog(t, disk)
+	checkNoError(t, errors.Join(os.Remove(disk.markerPath(testLogName)), log.Append([]byte("third"))))
+	openAndCheck(t, disk, "first second third", true)
+	checkNoError(t, os.Remove(disk.dataPath(testLogName)))
+	if err := log.Append([]byte("lost")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("error %v, expected ENOENT", err)
+	}
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {

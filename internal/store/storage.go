@@ -12,11 +12,11 @@ type Storage interface {
 	ReadFile(name string) ([]byte, error)
 	// ReplaceFile atomically and durably sets the contents of a data file. It may retain data.
 	ReplaceFile(name string, data []byte) error
-	// AppendFile truncates an existing data file to offset bytes and durably appends data.
+	// AppendFile truncates an existing data file to offset bytes and durably appends data. Zero bytes may follow it.
 	AppendFile(name string, offset int, data []byte) error
 	// ReadMarker returns the runtime marker of a data file, or nil if there is none.
 	ReadMarker(name string) ([]byte, error)
-	// WriteMarker atomically sets the runtime marker of a data file. It may retain marker.
+	// WriteMarker sets the runtime marker of a data file, atomically if its length stays the same. It may retain marker.
 	WriteMarker(name string, marker []byte) error
 }
 
