@@ -8,15 +8,19 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// maxRecentEditBytes bounds the edits kept for deltas. A peer that is further behind gets a snapshot.
-const maxRecentEditBytes = 256 << 10
+// The edits kept for deltas are trimmed to the first size when they exceed the second. A peer that is further behind gets a snapshot.
+const (
+	trimmedRecentEditBytes = 224 << 10
+	maxRecentEditBytes     = 256 << 10
+)
 
 // certifiedVersion is a configuration with all that is needed to pass it on. It is immutable.
 type certifiedVersion struct {
-	config      *config.Config
-	certificate wire.Certificate   // unsigned for the genesis configuration
-	keyChanges  []wire.Certificate // oldest first
-	recentEdits [][]byte           // oldest first; the last one produced config
+	config          *config.Config
+	certificate     wire.Certificate   // unsigned for the genesis configuration
+	keyChanges      []wire.Certificate // oldest first
+	recentEdits     [][]byte           // oldest first; the last one produced config. Later versions append to the same array.
+	recentEditBytes int
 }
 
 // isApplicable reports whether update leads from version to a later one.
@@ -26,6 +30,7 @@ func isApplicable(update *wire.Update, version uint64) bool {
 }
 
 // applyUpdate returns the version that update carries. It checks the digest, but not the certificate's signatures.
+// It invalidates the result of an earlier call on v.
 func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, error) {
 	target := update.Certificate.Version
 	if !isApplicable(update, v.config.Version) {
@@ -37,7 +42,7 @@ func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, 
 		next.config, err = config.DecodeSnapshot(update.Snapshot)
 	} else {
 		edits := getLastEdits(update.Edits, target-v.config.Version)
-		next.recentEdits = trimEdits(slices.Concat(v.recentEdits, edits))
+		next.recentEdits, next.recentEditBytes = v.appendRecentEdits(edits)
 		next.config, err = applyEdits(v.config, edits)
 	}
 	if err != nil {
@@ -59,13 +64,19 @@ func (v *certifiedVersion) mergeKeyChanges(update *wire.Update) []wire.Certifica
 	return keyChanges
 }
 
+// applyEdits leaves a single edit to the certified digest of its result. Several edits need their operators'
+// signatures, because no certificate covers the versions between them, and a suffix of them may be passed on.
 func applyEdits(current *config.Config, edits [][]byte) (*config.Config, error) {
+	applyEdit := (*config.Config).Apply
+	if len(edits) == 1 {
+		applyEdit = (*config.Config).ApplyUnverified
+	}
 	for _, data := range edits {
 		edit, err := config.DecodeEdit(data)
 		if err != nil {
 			return nil, err
 		}
-		if current, err = current.Apply(edit); err != nil {
+		if current, err = applyEdit(current, edit); err != nil {
 			return nil, err
 		}
 	}
@@ -74,15 +85,19 @@ func applyEdits(current *config.Config, edits [][]byte) (*config.Config, error) 
 
 func getLastEdits(edits [][]byte, count uint64) [][]byte { return edits[uint64(len(edits))-count:] }
 
-// trimEdits deletes the oldest edits beyond maxRecentEditBytes, in place.
-func trimEdits(edits [][]byte) [][]byte {
-	size := 0
-	for index, edit := range slices.Backward(edits) {
-		if size += len(edit); size > maxRecentEditBytes {
-			return slices.Delete(edits, 0, index)
-		}
+// appendRecentEdits returns the recent edits after newEdits, and their size. It copies the list only to grow or trim it.
+func (v *certifiedVersion) appendRecentEdits(newEdits [][]byte) (edits [][]byte, size int) {
+	edits, size = v.recentEdits, v.recentEditBytes
+	for _, edit := range newEdits {
+		edits, size = append(edits, edit), size+len(edit)
 	}
-	return edits
+	if size <= maxRecentEditBytes {
+		return edits, size
+	}
+	for size > trimmedRecentEditBytes {
+		edits, size = edits[1:], size-len(edits[0])
+	}
+	return append([][]byte(nil), edits...), size // A subslice would keep the older edits reachable.
 }
 
 // encodeDelta returns the update from an earlier baseVersion, or nil if the edits are no longer kept.
