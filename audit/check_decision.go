@@ -11,6 +11,8 @@ const (
 	maxMeasurementAge = 10 * time.Second
 	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus the delays of the request and of the tick.
 	maxOpenDuration = 4*time.Second + stallThreshold + timingTolerance
+	// maxDefaultOrderWait is how much longer it waits, once a path has answered, for one that is earlier in the default order.
+	maxDefaultOrderWait = 2500 * time.Millisecond
 	// isolationTime is the 10 s of unanswered probes, plus the longest probe interval and a round trip.
 	isolationTime = 13 * time.Second
 	// maxVerdictDelay is the time from the end of a stall until its last effect: a path that answers again keeps its flows.
@@ -101,11 +103,16 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 			expect(checkUncheckedDefault, a.mayHaveHeardNobody(siteIndex, decisionTime))
 		}
 	}
+	wait := interval{request.Time, decisionTime}
 	if a.getNetwork(interval{request.Time - maxDetectionTime, decisionTime}).hasHealthyTunnel(siteIndex, request.Destination) {
-		expect(checkAvailability, !event.Path.isZero() && decisionTime-request.Time <= maxOpenDuration)
+		expect(checkAvailability, !event.Path.isZero() && a.Sites[siteIndex].isWithinLimit(wait, maxOpenDuration))
 	}
-	if a.getNetwork(interval{request.Time, decisionTime}).isConfirmed(siteIndex) {
-		expect(checkOpenDeadline, decisionTime-request.Time <= maxOpenDuration)
+	if a.getNetwork(wait).isConfirmed(siteIndex) {
+		limit := maxOpenDuration
+		if event.Reason == reasonDefaultPath {
+			limit += maxDefaultOrderWait
+		}
+		expect(checkOpenDeadline, a.Sites[siteIndex].isWithinLimit(wait, limit))
 	}
 	tunnels := a.listDirectPaths(siteIndex, request.Destination)
 	if len(tunnels) > 0 && a.getNetwork(lookBack(decisionTime, isolationTime)).isIsolated(int32(siteIndex)) {

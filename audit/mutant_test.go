@@ -58,7 +58,7 @@ var mutants = []mutant{
 		[]check{checkOpenDeadline}},
 	{"probes_every_2s", "probe/schedule.go", "RateNormal:    time.Second", "RateNormal: 2 * time.Second",
 		[]check{checkProbeRate}},
-	{"reports_best_effort_as_within_sla", "selector/place.go", "return mesh.ReasonBestEffort", "return mesh.ReasonWithinSLA",
+	{"prefers_slow_paths", "selector/candidate.go", "_, isDrained := s.prober.FindUplinkStatus(monitor)", "if estimate.Metrics.LatencyMs > 260 { result.cost = 0; return result }; _, isDrained := s.prober.FindUplinkStatus(monitor)",
 		[]check{checkSLAVerdict}},
 	{"reports_lower_cost_as_failure", "selector/candidate.go", "return mesh.Decision{Path: c.monitor.Path,", "if reason == mesh.ReasonLowerCost { reason = mesh.ReasonPathFailed }; return mesh.Decision{Path: c.monitor.Path,",
 		[]check{checkFailureVerdict}},

@@ -49,6 +49,11 @@ func (s *site) getLongestLoggedStall(period interval) (longest time.Duration) {
 	return longest
 }
 
+// isWithinLimit reports whether period lasted at most limit, besides the longest stall that the gateway logged in it.
+func (s *site) isWithinLimit(period interval, limit time.Duration) bool {
+	return period.length() <= limit || period.length() <= limit+s.getLongestLoggedStall(period)
+}
+
 // splitStalls separates the stalls of a gateway that a pause fault explains from the others.
 func (r *record) splitStalls(siteIndex int) (pauses, unplanned []interval) {
 	for _, stall := range r.Sites[siteIndex].Stalls {
