@@ -181,7 +181,6 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 
 // sendBatches encodes and sends the subscriber's batches until ctx ends or a send fails.
 func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscriber, send func(*pathmeshv1.StreamFlowsResponse) error) error {
-	var storage []flowEventStorage
 	for ctx.Err() == nil {
 		batch := subscriber.takeBatch()
 		if batch == nil {
@@ -193,15 +192,34 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 			}
 			continue
 		}
-		storage = slices.Grow(storage[:0], len(batch.notifications))[:len(batch.notifications)]
-		events := encoder{batch.config, s.localSite}.encodeFlowEvents(storage, batch.notifications)
-		if err := send(&pathmeshv1.StreamFlowsResponse{Events: events, Errors: batch.errors, Versions: batch.versions}); err != nil {
+		if err := s.sendBatch(batch, send); err != nil {
 			return err
 		}
 		subscriber.backlog.Add(-batch.getWeight())
 		sendSignal(subscriber.drained)
 	}
 	return context.Cause(ctx)
+}
+
+// The pools hold the messages of a response. Garbage collection empties the second one after a burst.
+var (
+	smallStoragePool = newStoragePool(smallBatchLength)
+	fullStoragePool  = newStoragePool(eventsPerResponse)
+)
+
+func newStoragePool(eventCount int) *sync.Pool {
+	return &sync.Pool{New: func() any { return new(make([]flowEventStorage, eventCount)) }}
+}
+
+func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	pool := smallStoragePool
+	if len(batch.notifications) > smallBatchLength {
+		pool = fullStoragePool
+	}
+	storage := pool.Get().(*[]flowEventStorage)
+	defer pool.Put(storage)
+	events := encoder{batch.config, s.localSite}.encodeFlowEvents(*storage, batch.notifications)
+	return send(&pathmeshv1.StreamFlowsResponse{Events: events, Errors: batch.errors, Versions: batch.versions})
 }
 
 // sendSignal makes a channel of capacity 1 readable.

@@ -90,15 +90,14 @@ func (h *history) dropOldBlocks() {
 }
 
 func compressEntries(entries []wire.HistoryEntry) []byte {
-	var buffer bytes.Buffer
-	writer, err := flate.NewWriter(&buffer, flate.DefaultCompression)
-	if err == nil {
-		err = errors.Join(cbor.NewEncoder(writer).Encode(entries), writer.Close())
+	var encoded, compressed bytes.Buffer
+	encodeErr := cbor.MarshalToBuffer(entries, &encoded)
+	writer, _ := flate.NewWriter(&compressed, flate.DefaultCompression) // fails only for an invalid level
+	_, writeErr := encoded.WriteTo(writer)
+	if err := errors.Join(encodeErr, writeErr, writer.Close()); err != nil {
+		panic(fmt.Sprintf("compress the history from version %d: %v", entries[0].Version, err)) // every field type is encodable, and the output is memory
 	}
-	if err != nil {
-		panic(fmt.Sprintf("compress the history from version %d: %v", entries[0].Version, err)) // the level is valid, and the output is memory
-	}
-	return bytes.Clone(buffer.Bytes())
+	return bytes.Clone(compressed.Bytes())
 }
 
 func (b *historyBlock) decompressEntries() ([]wire.HistoryEntry, error) {

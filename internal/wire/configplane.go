@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -42,13 +43,16 @@ var configMessageFactories = map[MessageType]func() ConfigMessage{
 	typeReplicaReply:     func() ConfigMessage { return new(ReplicaReply) },
 }
 
+const typicalConfigMessageSize = 64
+
 // EncodeConfigMessage returns the encoding of message in a new slice.
 func EncodeConfigMessage(message ConfigMessage) []byte {
-	body, err := cbor.Marshal(message)
-	if err != nil {
+	// cbor.Marshal would leave a buffer of a snapshot's size in its pool, where heartbeats keep it in use for ever.
+	buffer := bytes.NewBuffer(append(make([]byte, 0, typicalConfigMessageSize), byte(message.messageType())))
+	if err := cbor.MarshalToBuffer(message, buffer); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", message, err)) // every field type is encodable
 	}
-	return append([]byte{byte(message.messageType())}, body...)
+	return buffer.Bytes()
 }
 
 // ParseConfigMessage decodes data. The result does not alias data.
