@@ -43,14 +43,25 @@ func convertTableError(err error) error {
 	return err
 }
 
-// resolveOpenRequest resolves the names and the tuple of message. It does not set the lease.
-func resolveOpenRequest(active *config.Config, message *pathmeshv1.OpenFlowRequest) (request flow.Request, err error) {
-	request.Rate = units.Rate(message.GetRateBps())
+// parsedTuple is the result of parsing a request's tuple. It is zero if the request has none.
+type parsedTuple struct {
+	value policy.FiveTuple
+	err   error
+}
+
+func parseRequestTuple(message *pathmeshv1.OpenFlowRequest) (tuple parsedTuple) {
 	if message.GetTuple() != nil {
-		if request.Tuple, err = parseTuple(message.GetTuple()); err != nil {
-			return request, err
-		}
+		tuple.value, tuple.err = parseTuple(message.GetTuple())
 	}
+	return tuple
+}
+
+// resolveOpenRequest resolves the names of message, given the result of parseRequestTuple. It does not set the lease.
+func resolveOpenRequest(active *config.Config, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (request flow.Request, err error) {
+	if tuple.err != nil {
+		return request, tuple.err
+	}
+	request.Rate, request.Tuple = units.Rate(message.GetRateBps()), tuple.value
 	if request.Policy, err = resolvePolicy(active, message, request.Tuple); err != nil {
 		return request, err
 	}

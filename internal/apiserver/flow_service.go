@@ -50,9 +50,10 @@ func (s *flowService) OpenFlow(ctx context.Context, request *pathmeshv1.OpenFlow
 	var info flow.Info
 	var active *config.Config
 	var outcome chan flow.Event
+	tuple := parseRequestTuple(request)
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) (err error) {
 		active = g.Config()
-		if info, err = s.openFlow(now, g, 0, request); err == nil && info.Decision.Reason == mesh.ReasonPending {
+		if info, err = s.openFlow(now, g, 0, request, &tuple); err == nil && info.Decision.Reason == mesh.ReasonPending {
 			outcome = make(chan flow.Event, 1)
 			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) { outcome <- event })
 		}
@@ -94,8 +95,8 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 }
 
 // openFlow executes an open. If the flow is pending, the caller may add one waiter.
-func (s *flowService) openFlow(now mesh.Time, g *gateway.Gateway, client flow.ClientID, message *pathmeshv1.OpenFlowRequest) (flow.Info, error) {
-	request, err := resolveOpenRequest(g.Config(), message)
+func (s *flowService) openFlow(now mesh.Time, g *gateway.Gateway, client flow.ClientID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (flow.Info, error) {
+	request, err := resolveOpenRequest(g.Config(), message, tuple)
 	if err != nil {
 		return flow.Info{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,8 @@ import (
 
 const (
 	maxCommandsPerRequest = 4096
+	// minPipelinedCommandCount is the size from which a request executes while the next is decoded.
+	minPipelinedCommandCount = 64
 	// backpressureBacklog is the backlog above which a subscriber's commands and scans wait.
 	backpressureBacklog = 4 * eventsPerResponse
 )
@@ -62,6 +65,8 @@ func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
 }
 
 func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, stream flowStream) error {
+	var execution sync.WaitGroup // of the previous request
+	defer execution.Wait()
 	for ctx.Err() == nil {
 		request, err := stream.Receive()
 		if err != nil {
@@ -71,19 +76,34 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 		if len(commands) > maxCommandsPerRequest {
 			return newInvalidArgumentf("the request has %d commands, expected at most %d", len(commands), maxCommandsPerRequest)
 		}
+		task := s.prepareCommands(subscriber, commands)
+		execution.Wait()
 		if request.GetIncludeExisting() {
 			s.reportExistingFlows(ctx, subscriber)
 		}
-		s.callWithBackpressure(ctx, subscriber, func(now mesh.Time, g *gateway.Gateway) {
-			for _, command := range commands {
-				if err := s.executeCommand(now, g, subscriber, command); err != nil {
-					batch := subscriber.getOpenBatch()
-					batch.errors = append(batch.errors, encodeCommandError(command, err))
-				}
-			}
-		})
+		if len(commands) >= minPipelinedCommandCount {
+			execution.Go(func() { s.callWithBackpressure(ctx, subscriber, task) })
+		} else {
+			s.callWithBackpressure(ctx, subscriber, task)
+		}
 	}
 	return ctx.Err()
+}
+
+// prepareCommands does the work that needs no access to the core, and returns the task that executes commands.
+func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pathmeshv1.FlowCommand) loop.Task {
+	tuples := make([]parsedTuple, len(commands))
+	for index, command := range commands {
+		tuples[index] = parseRequestTuple(command.GetOpen())
+	}
+	return func(now mesh.Time, g *gateway.Gateway) {
+		for index, command := range commands {
+			if err := s.executeCommand(now, g, subscriber, command, &tuples[index]); err != nil {
+				batch := subscriber.getOpenBatch()
+				batch.errors = append(batch.errors, encodeCommandError(command, err))
+			}
+		}
+	}
 }
 
 // callWithBackpressure runs task on the loop once the subscriber's backlog is small.
@@ -99,10 +119,10 @@ func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flow
 	return s.loop.Call(ctx, task) == nil
 }
 
-func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand) error {
+func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple) error {
 	switch operation := command.GetCommand().(type) {
 	case *pathmeshv1.FlowCommand_Open:
-		info, err := s.openFlow(now, g, subscriber.client, operation.Open)
+		info, err := s.openFlow(now, g, subscriber.client, operation.Open, tuple)
 		if err != nil {
 			return err
 		}

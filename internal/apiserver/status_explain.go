@@ -43,7 +43,7 @@ func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.Exp
 func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
 	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
 	if request.GetRequest() != nil {
-		described, err := resolveOpenRequest(g.Config(), request.GetRequest())
+		described, err := resolveOpenRequest(g.Config(), request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
 		if err != nil {
 			return explainSubject{}, err
 		}
