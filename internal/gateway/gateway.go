@@ -161,6 +161,7 @@ func (g *Gateway) Advance(now mesh.Time) {
 	if now >= g.nextTickTime && !g.isInTick {
 		tickTime := now.Add(-(now.Sub(g.nextTickTime) % g.tickInterval))
 		g.nextTickTime, g.isInTick = tickTime.Add(g.tickInterval), true
+		g.transport.MaintainReachability(now)
 		g.prober.StartTick(tickTime)
 	}
 	if g.isInTick && g.prober.ContinueTick(now) {

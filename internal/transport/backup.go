@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	backupDelay      = minRetryInterval
 	backupsPerSignal = 2
 
-	// homeCheckInterval is the interval between two checks of the home relays. The first is due after half of it.
+	// homeCheckInterval is the interval between two checks of the home relays.
 	homeCheckInterval = time.Second
+	// firstContactTimeout is how long after the start the home relays must have answered.
+	firstContactTimeout = 500 * time.Millisecond
 	// maxRelaySilence exceeds the longest interval between two probes of a home relay.
 	maxRelaySilence = 2500 * time.Millisecond
 )
@@ -40,8 +43,8 @@ func (t *Transport) listBackupRelays(site mesh.SiteID, homeRelays []mesh.SiteID)
 	return backups
 }
 
-// listSignalRelays returns the relays for one signal to p. They may include the local site.
-func (t *Transport) listSignalRelays(now mesh.Time, p *peer, usesBackups bool) []mesh.SiteID {
+// listSignalRelays returns the relays for the next signal of m, a mapping of p. They may include the local site.
+func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.SiteID {
 	homeRelays := t.config.HomeRelays(p.site.ID)
 	relays := slices.Clip(homeRelays)
 	for _, relay := range [...]mesh.SiteID{p.route.path.Relay, p.signalRelay} {
@@ -49,13 +52,17 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, usesBackups bool) [
 			relays = append(relays, relay)
 		}
 	}
-	if !usesBackups {
+	if m.firstSignalTime = cmp.Or(m.firstSignalTime, now); now.Sub(m.firstSignalTime) < backupDelay {
 		return relays
 	}
+	m.backupRound++
 	backups := t.listBackupRelays(p.site.ID, homeRelays)
-	t.random.Shuffle(len(backups), func(i, j int) { backups[i], backups[j] = backups[j], backups[i] })
+	if len(backups) > 0 {
+		firstIndex := m.backupRound * backupsPerSignal % len(backups)
+		backups = slices.Concat(backups[firstIndex:], backups[:firstIndex])
+	}
 	maxCount := len(relays) + backupsPerSignal
-	// The relays that answer the local site come first.
+	// The relays that answer the local site come first. Each round starts further on in the list.
 	for _, acceptsSilent := range [...]bool{false, true} {
 		for _, relay := range backups {
 			if len(relays) < maxCount && !slices.Contains(relays, relay) && (acceptsSilent || t.isRelayAnswering(now, relay)) {
@@ -71,17 +78,27 @@ func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
 	return p != nil && p.current != nil && isRecent(now, p.current.activityTime, maxRelaySilence)
 }
 
-// checkHomeRelays pings the backup relays of a site behind a NAT whose home relays do not answer.
-func (t *Transport) checkHomeRelays(now mesh.Time) {
-	for _, relay := range t.homeRelays {
-		if p := t.peers.Get(relay); p == nil || !isRecent(now, p.useTime, maxRelaySilence) || t.isRelayAnswering(now, relay) {
-			return
+// MaintainReachability keeps a site behind a NAT reachable for signals. A caller that probes the home relays calls it on every
+// tick. The first call contacts them without waiting for a probe. Later calls ping the backup relays while they do not answer.
+func (t *Transport) MaintainReachability(now mesh.Time) {
+	switch {
+	case t.nextHomeCheckTime == 0:
+		t.nextHomeCheckTime = now.Add(firstContactTimeout)
+		t.pingRelays(now, t.homeRelays)
+	case now >= t.nextHomeCheckTime:
+		t.nextHomeCheckTime = now.Add(homeCheckInterval)
+		if !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
+			t.pingRelays(now, t.listBackupRelays(t.site, t.homeRelays))
 		}
 	}
-	if !slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !isPublic(&uplink) }) {
+}
+
+// pingRelays opens tunnels to relays, unless all local uplinks are publicly reachable.
+func (t *Transport) pingRelays(now mesh.Time, relays []mesh.SiteID) {
+	if !slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !uplink.IsVacant() && !isPublic(&uplink) }) {
 		return
 	}
-	for _, relay := range t.listBackupRelays(t.site, t.homeRelays) {
+	for _, relay := range relays {
 		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scopeAll) {
 			t.Send(now, path, mesh.Routine, pingMessage)
 		}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -66,9 +65,31 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 	if !isSilent && tunnel.isOpen(now) {
 		return
 	}
-	m.signalBackoff.carriesFlows = m.signalBackoff.carriesFlows || t.router.CarriesFlows(path)
+	if t.router.CarriesFlows(path) {
+		m.signalBackoff.flowRequestTime = now
+	}
+	if m.signalBackoff.servesFlows(now) {
+		setup := t.ensureSetup(now, p)
+		setup.blockedTunnels = setup.blockedTunnels.with(path)
+	}
 	if m.signalBackoff.tryAttempt(now) {
 		t.punchHole(now, p, path)
+	}
+}
+
+// repeatSignals punches holes for the blocked tunnels that flows use. Their next Send may be a second away.
+func (t *Transport) repeatSignals(now mesh.Time, p *peer) {
+	if p.setup.blockedTunnels == 0 {
+		return
+	}
+	for path, tunnel := range p.allTunnels() {
+		switch m := tunnel.mapping; {
+		case !p.setup.blockedTunnels.contains(path):
+		case m == nil || p.current == nil || !m.signalBackoff.servesFlows(now):
+			p.setup.blockedTunnels = p.setup.blockedTunnels.without(path)
+		case m.signalBackoff.tryAttempt(now):
+			t.punchHole(now, p, path)
+		}
 	}
 }
 
@@ -121,9 +142,7 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
-	m := p.getTunnel(path).mapping
-	m.firstSignalTime = cmp.Or(m.firstSignalTime, now)
-	for _, relay := range t.listSignalRelays(now, p, now.Sub(m.firstSignalTime) >= backupDelay) {
+	for _, relay := range t.listSignalRelays(now, p, p.getTunnel(path).mapping) {
 		if relay != t.site && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
 			hasRelay = true
 		}

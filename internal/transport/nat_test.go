@@ -153,7 +153,7 @@ func TestSignalsBackOff(t *testing.T) {
 	}
 }
 
-func TestRelaySignalsForEveryProbeOfFailedSecondLeg(t *testing.T) {
+func TestRelayKeepsSignallingFailedSecondLeg(t *testing.T) {
 	network := newTestNetwork(t)
 	network.connectHomeRelays()
 	relay, path := network.getNode(relayA), mesh.Path{Site: officeA, Relay: relayA, RelayOut: 1}
@@ -163,8 +163,8 @@ func TestRelaySignalsForEveryProbeOfFailedSecondLeg(t *testing.T) {
 	network.runPeriodically(5*time.Second, time.Second, requestEcho)
 	initialCount := relay.Counters().Signals
 	network.runPeriodically(10*time.Second, time.Second, requestEcho)
-	if count := relay.Counters().Signals - initialCount; count != 10 {
-		t.Errorf("the relay sent %d signals for 10 probes, expected 10", count)
+	if count := relay.Counters().Signals - initialCount; count != 25 {
+		t.Errorf("the relay sent %d signals in 10 s, expected 25", count)
 	}
 }
 

@@ -111,7 +111,7 @@ func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Pa
 	target := t.ensurePeer(now, outboundLeg.Site)
 	// Only the ends of a relayed path know its flows, and they do not probe an idle one.
 	if m := target.getTunnel(outboundLeg).mapping; m != nil {
-		m.signalBackoff.carriesFlows = true
+		m.signalBackoff.flowRequestTime = now
 	}
 	isReady := t.prepareTunnel(now, target, outboundLeg)
 	message := t.encodeRelayMessage(wire.MessageRelayDelivery, inboundLeg, packet)

@@ -174,7 +174,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	p.cancelHandshake()
 	for _, tunnel := range p.allTunnels() {
 		if tunnel.isDynamic() {
-			tunnel.mapping.signalBackoff = backoff{} // The peer is reachable, so a signal may now succeed.
+			tunnel.mapping.signalBackoff.attemptCount = 0 // The peer is reachable, so a signal may now succeed.
 		}
 	}
 	p.current, p.bootNonce = s, s.keys.PeerBootNonce

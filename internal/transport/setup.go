@@ -18,14 +18,15 @@ const (
 
 // setup is the temporary state of a peer while a session, a tunnel or a route to it is missing.
 type setup struct {
-	useTime       mesh.Time
-	handshake     handshake
-	recoveryRetry recoveryRetry
-	deferred      *deferredInitiation // the peer's initiation, waiting for the handshake budget
-	replies       []handshakeReply    // the latest
-	discovery     discovery
-	heldMessages  []heldMessage
-	relayedSites  []mesh.SiteID // sites to which a Send through this peer failed
+	useTime        mesh.Time
+	handshake      handshake
+	recoveryRetry  recoveryRetry
+	deferred       *deferredInitiation // the peer's initiation, waiting for the handshake budget
+	replies        []handshakeReply    // the latest
+	discovery      discovery
+	blockedTunnels tunnelSet // see repeatSignals
+	heldMessages   []heldMessage
+	relayedSites   []mesh.SiteID // sites to which a Send through this peer failed
 }
 
 type heldMessage struct {
@@ -53,6 +54,7 @@ func (t *Transport) advanceSetups(now mesh.Time) {
 			t.answerDeferredInitiation(now, p)
 			t.retryRecovery(now, p)
 			t.advanceHandshake(now, p)
+			t.repeatSignals(now, p)
 		}
 	}
 	t.setupPeers = slices.DeleteFunc(t.setupPeers, func(p *peer) bool {

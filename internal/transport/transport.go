@@ -144,7 +144,6 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		lastHandshakeID:   wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
 		handshakeBudget:   newTokenBucket(handshakesPerSecond, handshakeBurst),
 		recoveryBudget:    newTokenBucket(recoveriesPerSecond, recoveryBurst),
-		nextHomeCheckTime: now.Add(homeCheckInterval / 2),
 		nextExpiryTime:    now.Add(expiryInterval),
 	}, nil
 }
@@ -182,10 +181,6 @@ func (t *Transport) Advance(now mesh.Time) {
 	if len(t.setupPeers) > 0 && now >= t.nextSetupTime {
 		t.nextSetupTime = now.Add(setupInterval)
 		t.advanceSetups(now)
-	}
-	if now >= t.nextHomeCheckTime {
-		t.nextHomeCheckTime = now.Add(homeCheckInterval)
-		t.checkHomeRelays(now)
 	}
 	if now >= t.nextExpiryTime {
 		t.nextExpiryTime = now.Add(expiryInterval)

@@ -30,6 +30,7 @@ type mapping struct {
 	unansweredCount     int
 	firstUnansweredTime mesh.Time
 	firstSignalTime     mesh.Time
+	backupRound         int // counts the signals that used backup relays
 	signalBackoff       backoff
 }
 
