@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,7 @@ func (s *site) startSession(disk scenario.Disk, reboot bool) *session {
 		if err != nil {
 			return err
 		}
-		if err := next.runStream(); next.ctx.Err() == nil {
+		if err := next.runStream(); err != nil && next.ctx.Err() == nil {
 			s.cluster.monitor.addFailure(fmt.Errorf("the flow stream of gateway %s ended: %w", s.spec.Name, err))
 		}
 		return nil
@@ -56,7 +57,8 @@ func (s *site) startSession(disk scenario.Disk, reboot bool) *session {
 	return next
 }
 
-// runStream handles the gateway's responses until the stream fails or the session ends.
+// runStream handles the gateway's responses until the stream fails or the session ends. It returns nil
+// once the gateway has a version, if the cluster needs nothing else from the stream.
 func (s *session) runStream() error {
 	stream, response, err := s.connectStream()
 	if err != nil {
@@ -69,8 +71,17 @@ func (s *session) runStream() error {
 		if err := s.handleResponse(response); err != nil {
 			return err
 		}
+		if len(response.Versions) > 0 && !s.site.cluster.needsFlowStreams() {
+			return nil
+		}
 	}
 	return err
+}
+
+// needsFlowStreams reports whether the cluster opens flows or records versions.
+func (c *Cluster) needsFlowStreams() bool {
+	return !c.options.Interactive || len(c.scenario.Traffic) > 0 ||
+		slices.ContainsFunc(c.scenario.Topology.Sites, func(site scenario.Site) bool { return len(site.Peers) > 0 })
 }
 
 // connectStream retries until the gateway has sent its first response.
