@@ -113,7 +113,7 @@ func newPath(site mesh.SiteID, uplink mesh.UplinkIndex) mesh.Path {
 	return mesh.Path{Site: site, Local: uplink, Remote: (uplink + 1) % uplinkCount}
 }
 
-func (s *testSite) PlaceFlow(_ mesh.Time, destination mesh.Destination, _ *policy.Policy, _ units.Rate, _ mesh.Time) mesh.Decision {
+func (s *testSite) PlaceFlow(_ mesh.Time, destination mesh.Destination, _ *policy.Policy, _ mesh.Time) mesh.Decision {
 	if s.placementReason != mesh.ReasonWithinSLA {
 		return mesh.Decision{Reason: s.placementReason}
 	}

@@ -140,7 +140,7 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 }
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
-	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.rate, flow.openTime)
+	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.openTime)
 	if key.hasTuple && decision.Path.Site != 0 && t.awaitHandBack(now, key.destination) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}

@@ -37,7 +37,7 @@ const (
 // Selector chooses paths. The table calls it from any of its own methods, Move and MoveGroup included.
 type Selector interface {
 	// PlaceFlow chooses a new flow's path. After ReasonPending the table asks again in RetryPending.
-	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, rate units.Rate, requestTime mesh.Time) mesh.Decision
+	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision
 	// AddGroup reports that group received its first flow.
 	AddGroup(now mesh.Time, group *Group)
 	// RemoveGroup reports that group lost its last flow, or that its Destination or policy ID is about to change.

@@ -16,7 +16,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/udp"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -170,7 +169,7 @@ func (s *testSite) expectDrops(cause DropCause, count uint64) {
 	s.mesh.waitUntil("drops with cause "+cause.String(), func() bool { return s.ReadStatistics().Drops[cause] == count })
 }
 
-func (s *testSite) PlaceFlow(mesh.Time, mesh.Destination, *policy.Policy, units.Rate, mesh.Time) mesh.Decision {
+func (s *testSite) PlaceFlow(mesh.Time, mesh.Destination, *policy.Policy, mesh.Time) mesh.Decision {
 	return s.decision
 }
 

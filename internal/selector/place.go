@@ -7,7 +7,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/probe"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -19,7 +18,7 @@ const (
 )
 
 // PlaceFlow implements flow.Selector.
-func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, _ units.Rate, requestTime mesh.Time) mesh.Decision {
+func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
 	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
 	if decision, ok := s.services.findDecision(now, cacheKey); ok {
 		return decision
