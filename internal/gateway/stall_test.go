@@ -1,11 +1,15 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/selector"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -65,4 +69,26 @@ func TestGatewayThatWasIsolatedBeforePauseProbesAndWaits(t *testing.T) {
 	f.source.IsPaused = false
 	failUplinks(f.source, mpls)
 	f.expectDecision(f.openFlow(toTarget, "voice"), isp, mesh.ReasonDefaultPath)
+}
+
+func TestDefaultOrderWaitsForPeerThatStallsAfterItsFirstAnswer(t *testing.T) {
+	f := newFixture(t)
+	f.openFlow(toTarget, "direct")
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	f.RunFor(2 * mesh.MaxMeasurementAge)
+	info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.ByName("direct")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	hasAnswered := func() bool {
+		return slices.ContainsFunc(f.source.ListPaths(f.Now, toTarget.Site), func(path selector.PathStatus) bool { return path.State == probe.StateAlive })
+	}
+	f.source.IsCutOffFrom = nil
+	f.target.Impairments[mpls] = func(bool) (time.Duration, bool) { return 0, !hasAnswered() }
+	f.waitUntil(3*time.Second, "the first answer", hasAnswered)
+	f.target.Impairments[mpls], f.target.IsPaused = nil, true
+	f.RunFor(400 * time.Millisecond)
+	f.target.IsPaused = false
+	f.RunFor(time.Second)
+	f.expectDecision(info.ID, mpls, mesh.ReasonDefaultPath)
 }

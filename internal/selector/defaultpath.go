@@ -84,12 +84,22 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 		if needsCheck {
 			s.prober.Check(now, monitor)
 		}
-		isWaiting = isWaiting || needsCheck || now.Sub(monitor.LastCheckTime()) < best.monitor.Timeout(now)
+		isWaiting = !s.confirmSilence(now, monitor, best.monitor) || needsCheck || isWaiting
 	}
 	if isWaiting && now.Sub(firstAnswerTime) < mesh.MaxProofAge {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return best.decide(now, mesh.ReasonDefaultPath, best.monitor.ProofTime())
+}
+
+// confirmSilence reports whether the answer to the latest check of silent is overdue. That counts from
+// the answer to a request on live that is no older, so that a stalled peer is not taken for a dead path.
+func (s *Selector) confirmSilence(now mesh.Time, silent, live *probe.Monitor) bool {
+	if !live.HasProofSince(silent.LastCheckTime()) {
+		s.prober.Check(now, live)
+		return false
+	}
+	return now.Sub(live.AnswerTime()) >= live.Timeout(now)
 }
 
 // iteratePathsBefore yields the monitored paths to sites that precede rank in default order.
