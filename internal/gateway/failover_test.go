@@ -66,20 +66,21 @@ func newDwellFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestOnlyFailureOverridesDwellTime(t *testing.T) {
-	delayOneWay := func(outbound bool) gatewaytest.Impairment {
-		return func(isOutbound bool) (time.Duration, bool) {
-			if isOutbound == outbound {
-				return time.Second, false
-			}
-			return 0, false
+func delayOneWay(outbound bool, delay time.Duration) gatewaytest.Impairment {
+	return func(isOutbound bool) (time.Duration, bool) {
+		if isOutbound == outbound {
+			return delay, false
 		}
+		return 0, false
 	}
+}
+
+func TestOnlyFailureOverridesDwellTime(t *testing.T) {
 	for name, impairment := range map[string]gatewaytest.Impairment{
 		"20% loss":                addLoss(0.2),
 		"1 s round-trip step":     addDelay(500 * time.Millisecond),
-		"1 s inbound delay step":  delayOneWay(false),
-		"1 s outbound delay step": delayOneWay(true),
+		"1 s inbound delay step":  delayOneWay(false, time.Second),
+		"1 s outbound delay step": delayOneWay(true, time.Second),
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newDwellFixture(t)
@@ -246,5 +247,21 @@ func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
 	f.expectMoveCount(1)
 	if count := f.source.Flows().OwnedCount(); count != 1 {
 		t.Errorf("%d flows were restored, expected 1", count)
+	}
+}
+
+// Audit seed 45: a path became slow while the owner was paused, so the owner's timeout was out of date.
+func TestFlowDwellsOnPathThatBecameSlowDuringPause(t *testing.T) {
+	for delay := 1200 * time.Millisecond; delay <= 2800*time.Millisecond; delay += 400 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := newDwellFixture(t)
+			f.source.IsPaused = true
+			f.RunFor(time.Second)
+			f.source.Impairments[isp] = delayOneWay(true, delay)
+			f.RunFor(5 * time.Second)
+			f.source.IsPaused = false
+			f.RunFor(10 * time.Second)
+			f.expectMoveCount(1)
+		})
 	}
 }

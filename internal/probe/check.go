@@ -244,8 +244,8 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	if c.probeCount < failureProbeCount {
 		return deadline
 	}
-	if monitor.proofTime == 0 {
-		timeout = mesh.MaxProofAge // The path of a restored flow has no known round-trip time, and may only be slow.
+	if monitor.proofTime <= p.resumeTime {
+		timeout = mesh.MaxProofAge // No round trip has completed since the start or a pause, so the path may only be slow.
 	}
 	if failureTime := max(c.lastProbeTime.Add(timeout), c.computeFailureTime(timeout), monitor.lateEcho.expiryTime); now < failureTime {
 		return min(deadline, failureTime, p.sendFinalRequest(now, monitor, failureTime.Add(-timeout)))
