@@ -28,12 +28,9 @@ type Estimate struct {
 func (d *Database) EstimatePath(now mesh.Time, monitor *probe.Monitor) *Estimate {
 	state := getPathState(monitor)
 	if now < state.estimateExpiryTime && state.estimateGeneration == d.generation {
-		return state.estimate
+		return &state.estimate
 	}
-	if state.estimate == nil {
-		state.estimate = new(Estimate)
-	}
-	estimate := state.estimate
+	estimate := &state.estimate
 	*estimate = Estimate{OldestTime: now, Metrics: policy.Metrics{MeteredCount: float64(monitor.MeteredCount)}}
 	if monitor.Path.IsRelayed() {
 		estimate.Metrics.RelayCount = 1

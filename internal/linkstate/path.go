@@ -20,7 +20,7 @@ type pathState struct {
 	nextGrowthSampleTime mesh.Time
 	received, sent       findings // in the latest probe of each direction
 
-	estimate           *Estimate // allocated on first use
+	estimate           Estimate
 	estimateExpiryTime mesh.Time
 	estimateGeneration uint32
 }

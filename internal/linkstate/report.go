@@ -69,7 +69,7 @@ func (s *pathState) ObserveReport(minSendTime mesh.Time, report wire.Report) {
 	oldestTime := minSendTime.Add(-report.Age)
 	s.received = findings{loss: lossAssessment{report.Loss, oldestTime}, queue: queueAssessment{report.QueueDelayMs, oldestTime}}
 	// Only a relay is believed about the trunk, because that finding lowers the rank of paths that do not touch it.
-	if s.isPooled && s.monitor.Peer.Site.Relay && !s.crossesTrunk() {
+	if s.isPooled && s.monitor.Peer.IsRelay && !s.crossesTrunk() {
 		s.uplink.reportedTrunkLoss = lossAssessment{report.TrunkLoss, oldestTime}
 	}
 }

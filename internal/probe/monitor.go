@@ -74,7 +74,7 @@ type Monitor struct {
 // MonitorPath returns the monitor of path, which it creates if necessary.
 // It returns nil if the inventory has no such path.
 func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
-	peer := p.peersByID[path.Site]
+	peer := p.peersByID.Get(path.Site)
 	if monitor := peer.findMonitor(path); monitor != nil {
 		return monitor
 	}
@@ -83,8 +83,9 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 		return nil
 	}
 	if peer == nil {
-		peer = &Peer{Site: p.config.Site(path.Site), phase: p.options.Random.Uint32()}
-		p.peersByID[path.Site] = peer
+		peer = &Peer{phase: p.options.Random.Uint32()}
+		peer.setSite(p.config.Site(path.Site))
+		p.peersByID.Set(path.Site, peer)
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{

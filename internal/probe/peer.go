@@ -12,6 +12,7 @@ import (
 // Peer is a remote site with at least one monitored path.
 type Peer struct {
 	Site    *config.Site
+	IsRelay bool              // Site.Relay, which every probe reads
 	Version uint64            // the configuration version in its latest probe
 	Uplinks wire.UplinkStatus // as it reports them
 
@@ -28,6 +29,8 @@ type Peer struct {
 	statusTime      mesh.Time      // the arrival time of the probe that set Uplinks
 	statusTimestamp wire.Timestamp // the send time of that probe
 }
+
+func (p *Peer) setSite(site *config.Site) { p.Site, p.IsRelay = site, site.Relay }
 
 // Monitors returns the monitors of the paths to the peer.
 func (p *Peer) Monitors() []*Monitor {
@@ -87,18 +90,18 @@ func (p *Peer) recordMeasurement(now, proofTime mesh.Time) {
 func (p *Prober) Peers() []*Peer { return p.peers }
 
 // FindPeer returns the peer with the ID site, or nil.
-func (p *Prober) FindPeer(site mesh.SiteID) *Peer { return p.peersByID[site] }
+func (p *Prober) FindPeer(site mesh.SiteID) *Peer { return p.peersByID.Get(site) }
 
 // ActivatePeer probes every unmetered tunnel to site once a second, at least until the time until.
 // It returns nil if no path to site is monitored.
 func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) *Peer {
-	peer := p.peersByID[site]
+	peer := p.peersByID.Get(site)
 	if peer != nil && peer.activeUntil > now {
 		peer.activeUntil = max(peer.activeUntil, until)
 		return peer
 	}
 	p.addUnmeteredTunnels(p.config.Site(site))
-	if peer = p.peersByID[site]; peer != nil {
+	if peer = p.peersByID.Get(site); peer != nil {
 		peer.activeUntil = until
 		for _, monitor := range peer.monitors {
 			p.advanceSchedule(monitor, monitor.localRate(now))
@@ -118,7 +121,7 @@ func (p *Prober) addUnmeteredTunnels(site *config.Site) {
 // HandlePeerReady repeats the checks of the paths to site that are not alive,
 // because the transport may have dropped their probes until now.
 func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
-	for _, monitor := range p.peersByID[site].Monitors() {
+	for _, monitor := range p.peersByID.Get(site).Monitors() {
 		isNeeded := monitor.localRate(now) != RateNone || now.Sub(monitor.lastCheckTime) < mesh.MaxProofAge
 		if monitor.state != StateAlive && isNeeded {
 			p.repeatCheck(now, monitor)
@@ -128,7 +131,7 @@ func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 
 // HandlePeerRestart forgets the sequence numbers and timestamps of the previous run of site.
 func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
-	peer := p.peersByID[site]
+	peer := p.peersByID.Get(site)
 	if peer == nil {
 		return
 	}
@@ -145,7 +148,7 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 // Attempt 0 gets the best path, and later attempts rotate over the others.
 func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
 	live := make([]*Monitor, 0, 16)
-	for _, monitor := range p.peersByID[site].Monitors() {
+	for _, monitor := range p.peersByID.Get(site).Monitors() {
 		if monitor.state != StateAlive || now.Sub(monitor.proofTime) > 2*mesh.MaxProofAge {
 			continue
 		}

@@ -64,7 +64,7 @@ type Prober struct {
 	config  *config.Config
 	site    *config.Site
 
-	peersByID map[mesh.SiteID]*Peer
+	peersByID mesh.SiteMap[Peer]
 	peers     []*Peer
 	monitors  []*Monitor
 	dueTimes  []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
@@ -90,7 +90,6 @@ func New(now mesh.Time, options Options) *Prober {
 		options:       options,
 		config:        options.Config,
 		site:          options.Config.Site(options.Site),
-		peersByID:     make(map[mesh.SiteID]*Peer),
 		checkDeadline: mesh.Never,
 		tickTime:      now,
 		resumeTime:    now,
@@ -116,7 +115,7 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	}
 	p.deleteRemovedMonitors(now)
 	for _, peer := range p.peers {
-		peer.Site = next.Site(peer.Site.ID)
+		peer.setSite(next.Site(peer.Site.ID))
 		if peer.activeUntil > now {
 			p.addUnmeteredTunnels(peer.Site)
 		}
@@ -255,7 +254,7 @@ func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
 	p.dueTimes = p.dueTimes[:len(p.monitors)]
 	p.peers = slices.DeleteFunc(p.peers, func(peer *Peer) bool {
 		if len(peer.monitors) == 0 {
-			delete(p.peersByID, peer.Site.ID)
+			p.peersByID.Delete(peer.Site.ID)
 		}
 		return len(peer.monitors) == 0
 	})

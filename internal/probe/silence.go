@@ -33,7 +33,7 @@ func (p *Prober) handleSilenceMessage(now mesh.Time, path mesh.Path, data []byte
 	if err != nil {
 		return
 	}
-	peer := p.peersByID[path.Site]
+	peer := p.peersByID.Get(path.Site)
 	if message.Type == wire.MessageSilenceConfirmation {
 		message.Path.Site = path.Site
 		if monitor := peer.findMonitor(message.Path); monitor != nil && monitor.IsChecking() && message.StartTime == wire.NewTimestamp(monitor.check.startTime) {

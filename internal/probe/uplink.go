@@ -76,7 +76,7 @@ func (p *Prober) FindUplinkStatus(monitor *Monitor) (isDown, isDrained bool) {
 	addUplink(p.status, path.Local)
 	addUplink(monitor.Peer.getUplinkStatus(p.tickTime), path.Remote)
 	if path.IsRelayed() {
-		if relay := p.peersByID[path.Relay]; relay != nil {
+		if relay := p.peersByID.Get(path.Relay); relay != nil {
 			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayIn)
 			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayOut)
 		}
@@ -189,7 +189,7 @@ func (p *Prober) setUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
 		for _, monitor := range peer.monitors {
 			if monitor.Path.Local == index {
 				isAffected = true
-				if monitor.demand.isInUseByPeer || peer.Site.Relay {
+				if monitor.demand.isInUseByPeer || peer.IsRelay {
 					urgency = mesh.Urgent
 				}
 				p.applyUplinkVerdict(now, monitor)
@@ -248,7 +248,7 @@ func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, p
 			p.applyUplinkVerdict(now, monitor)
 		}
 	}
-	if !peer.Site.Relay {
+	if !peer.IsRelay {
 		return
 	}
 	for _, monitor := range p.monitors {

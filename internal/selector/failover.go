@@ -167,7 +167,7 @@ func (s *Selector) computeEvacuationTime(now mesh.Time, u *usage, flowPolicy *po
 	}
 	// The failure of a branch's uplink displaces too few flows to overload anything.
 	peer := u.monitor.Peer
-	if isUplinkDown, _ := s.prober.FindUplinkStatus(u.monitor); isUplinkDown && (!peer.Site.Relay || peer.Uplinks.Down == 0) {
+	if isUplinkDown, _ := s.prober.FindUplinkStatus(u.monitor); isUplinkDown && (!peer.IsRelay || peer.Uplinks.Down == 0) {
 		return 0
 	}
 	return computeExitPeriod(flowPolicy, failureExitStep) - now.Sub(min(u.monitor.LastArrivalTime(), u.failure.suspicionTime))
