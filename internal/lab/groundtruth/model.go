@@ -6,7 +6,6 @@ package groundtruth
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -35,11 +34,9 @@ type Model struct {
 	policies   map[string]timeline[*policy.Policy]
 	deliveries [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
 	rebinds    map[scenario.UplinkID][]time.Duration // ascending
-	epochs     timeline[Epoch]
+	epochs     timeline[Epoch]                       // see SplitByEpoch
+	pathEpochs timeline[Epoch]                       // see GetPathEpoch
 }
-
-// Epoch numbers the periods in which no fault, process state or policy changes.
-type Epoch int
 
 // NewModel indexes h, which must not change afterwards.
 func NewModel(h *history.History) (*Model, error) {
@@ -108,40 +105,6 @@ func buildProcessTimelines(h *history.History) []timeline[history.ProcessState] 
 		}
 	}
 	return timelines
-}
-
-func (m *Model) buildEpochs() {
-	starts := slices.Clone(m.networks.starts)
-	for _, process := range m.processes {
-		starts = append(starts, process.starts...)
-	}
-	for _, versions := range m.policies {
-		starts = append(starts, versions.starts...)
-	}
-	slices.Sort(starts)
-	m.epochs = newTimeline(Epoch(0))
-	for index, start := range slices.Compact(starts) {
-		m.epochs.set(start, Epoch(index))
-	}
-}
-
-// GetEpoch returns the epoch that contains instant.
-func (m *Model) GetEpoch(instant time.Duration) Epoch {
-	epoch, _ := m.epochs.get(instant)
-	return epoch
-}
-
-// SplitByEpoch yields the consecutive parts of interval that each lie in one epoch.
-func (m *Model) SplitByEpoch(interval history.Interval) iter.Seq[history.Interval] {
-	return func(yield func(history.Interval) bool) {
-		for remainder := interval; !remainder.IsEmpty(); {
-			_, period := m.epochs.get(remainder.Start)
-			if !yield(remainder.Intersect(period)) {
-				return
-			}
-			remainder.Start = period.End
-		}
-	}
 }
 
 // GetProcessState returns the state of a gateway at instant, and the period for which that state lasted.

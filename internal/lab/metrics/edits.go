@@ -7,7 +7,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/checker"
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/parallel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -32,14 +31,6 @@ type Edits struct {
 	// SlowestSite is the gateway with the maximum of PropagationMs, and SlowestVersion the version that it waited for.
 	SlowestSite    string `json:"slowest_site,omitempty"`
 	SlowestVersion uint64 `json:"slowest_version,omitempty"`
-}
-
-// propagation is the time that one version took to reach one gateway.
-type propagation struct {
-	site      mesh.SiteID
-	version   uint64
-	delay     time.Duration
-	isCatchUp bool
 }
 
 func (a *analysis) computeEdits() Edits {
@@ -67,23 +58,8 @@ func (a *analysis) computeEdits() Edits {
 	result.Acknowledged, result.Refused = len(commitTimes), len(refusalTimes)
 	result.CommitMs, result.RefusalMs = NewDistribution(commitTimes), NewDistribution(refusalTimes)
 	result.CommitFloorMs, result.CommitOverFloorMs = NewDistribution(floors), NewDistribution(timesOverFloor)
-	a.addPropagations(&result, slices.Concat(parallel.Map(acknowledged, a.measurePropagation)...))
+	a.addPropagations(&result, a.measurePropagations(acknowledged))
 	return result
-}
-
-func (a *analysis) addPropagations(result *Edits, propagations []propagation) {
-	var delays, catchUpDelays []float64
-	var maxDelay time.Duration
-	for _, next := range propagations {
-		delays = append(delays, units.ToMilliseconds(next.delay))
-		if next.isCatchUp {
-			catchUpDelays = append(catchUpDelays, units.ToMilliseconds(next.delay))
-		}
-		if next.delay > maxDelay {
-			maxDelay, result.SlowestSite, result.SlowestVersion = next.delay, a.Topology.Site(next.site).Name, next.version
-		}
-	}
-	result.PropagationMs, result.CatchUpMs = NewDistribution(delays), NewDistribution(catchUpDelays)
 }
 
 // computeCommitFloor returns the network time that edit needed at least, over the fastest paths with empty queues.
@@ -120,35 +96,4 @@ func (a *analysis) computeCommitFloor(edit history.SiteEdit) (floor time.Duratio
 		return 0, false
 	}
 	return siteTime + 2*quorumTime, true
-}
-
-// measurePropagation returns one sample for each gateway that could reach edit's version before the end of
-// the run. A gateway that never applied the version counts with the time until the end of the run.
-func (a *analysis) measurePropagation(edit history.SiteEdit) []propagation {
-	applyTimes := make([]time.Duration, len(a.History.Sites))
-	for siteIndex := range applyTimes {
-		applyTimes[siteIndex] = scenario.Forever
-		versions := a.History.Sites[siteIndex].Versions
-		if index := slices.IndexFunc(versions, func(applied history.AppliedVersion) bool { return applied.Version >= edit.Version }); index >= 0 {
-			applyTimes[siteIndex] = versions[index].Time
-		}
-	}
-	sources := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Topology.Replicas, a.Relays, []mesh.SiteID{edit.Site}))))
-	canReachVersion := func(site mesh.SiteID, instant time.Duration) bool {
-		return a.IsRunning(site, instant) && slices.ContainsFunc(sources, func(source mesh.SiteID) bool {
-			hasVersion := source == edit.Site || applyTimes[source-1] <= instant
-			return hasVersion && (source == site || a.GetUnloadedSnapshot(instant).CanReach(site, source))
-		})
-	}
-	var samples []propagation
-	for _, site := range a.History.ListSiteIDs() {
-		endTime := max(min(applyTimes[site-1], a.window.End), edit.ReplyTime)
-		for part := range a.SplitByEpoch(history.NewClosedInterval(edit.ReplyTime, endTime)) {
-			if canReachVersion(site, part.Start) {
-				samples = append(samples, propagation{site: site, version: edit.Version, delay: endTime - part.Start, isCatchUp: part.Start > edit.ReplyTime})
-				break
-			}
-		}
-	}
-	return samples
 }

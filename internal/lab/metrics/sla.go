@@ -76,7 +76,7 @@ type availability struct {
 type availabilityKey struct {
 	source, destination mesh.SiteID
 	policy              *policy.Policy
-	epoch               groundtruth.Epoch
+	pathEpoch           groundtruth.Epoch
 }
 
 // flowJudge finds the breaches of flows. It is not safe for concurrent use.
@@ -181,8 +181,11 @@ func (a *analysis) listDestinationSites(destination mesh.Destination) []mesh.Sit
 }
 
 func (j flowJudge) getAvailability(flow *judgedFlow, site mesh.SiteID, instant time.Duration) availability {
+	if !j.IsRunning(site, instant) {
+		return availability{}
+	}
 	flowPolicy, _ := j.GetPolicy(flow.Policy, instant)
-	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, epoch: j.GetEpoch(instant)}
+	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, pathEpoch: j.GetPathEpoch(instant)}
 	result, isCached := j.availabilities[key]
 	if isCached {
 		return result
