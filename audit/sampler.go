@@ -74,15 +74,14 @@ func (l *lab) sampleUsage(r *record) {
 	}
 }
 
-// findMetricsURL returns the last URL in a gateway's log, or "" if it has none.
+// findMetricsURL returns the last loopback URL in a gateway's log, or "" if it has none.
 func (l *lab) findMetricsURL(siteName string) string {
-	const urlField = " url=http://127.0.0.1:"
 	log := l.readSiteLog(siteName)
-	var port uint16
-	if _, err := fmt.Fscanf(bytes.NewReader(log[max(0, bytes.LastIndex(log, []byte(urlField))):]), urlField+"%d", &port); err != nil {
+	var url string
+	if _, err := fmt.Fscanf(bytes.NewReader(log[max(0, bytes.LastIndex(log, []byte(" url=http://127."))):]), " url=%s", &url); err != nil {
 		return ""
 	}
-	return fmt.Sprintf("http://127.0.0.1:%d/metrics", port)
+	return url + "/metrics"
 }
 
 func scrapeMetrics(url string) (map[string]float64, error) {
