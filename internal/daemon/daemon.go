@@ -62,7 +62,7 @@ type daemon struct {
 // Run runs a gateway until ctx is done or a part of it fails.
 func Run(ctx context.Context, options Options) error {
 	if options.OwnsProcess {
-		maintainMinHeapGoal()
+		tuneHeap()
 	}
 	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
 	defer stopLogger()

@@ -3,20 +3,33 @@ package daemon
 import (
 	"os"
 	"runtime"
+
+	"pathmesh.example/pathmesh/internal/hugepage"
 )
 
-// hubProcessorCount lets a hub's API, disk writes and garbage collection run beside its routing core.
-const hubProcessorCount = 4
+const (
+	// hubProcessorCount lets a hub's API, disk writes and garbage collection run beside its routing core.
+	hubProcessorCount = 4
+	// The heap sizes up to which huge pages are used.
+	branchHugePageHeapSize = 24 << 20
+	hubHugePageHeapSize    = 512 << 20
+)
 
-// tuneRuntime limits the Go scheduler, whose idle processors wake threads to look for
-// work (journal/wake-up-cost.md). The GOMAXPROCS environment variable overrides it.
+// tuneHeap must precede the gateway's allocations.
+func tuneHeap() {
+	hugepage.ReserveHeap(branchHugePageHeapSize)
+	maintainMinHeapGoal()
+}
+
+// tuneRuntime sizes the Go runtime for the site's role. It limits the scheduler, whose idle processors wake
+// threads to look for work (journal/wake-up-cost.md). The GOMAXPROCS environment variable overrides that limit.
 func (d *daemon) tuneRuntime() {
-	if os.Getenv("GOMAXPROCS") != "" || d.settings.Forwarder.Enabled {
-		return
-	}
 	processorCount := 1
 	if active := d.gateway.Config(); active.Site(d.site).Relay || active.IsReplica(d.site) {
+		hugepage.ReserveHeap(hubHugePageHeapSize)
 		processorCount = min(hubProcessorCount, runtime.GOMAXPROCS(0))
 	}
-	runtime.GOMAXPROCS(processorCount)
+	if os.Getenv("GOMAXPROCS") == "" && !d.settings.Forwarder.Enabled {
+		runtime.GOMAXPROCS(processorCount)
+	}
 }

@@ -1,10 +1,6 @@
 package simulator
 
-import (
-	"runtime/debug"
-
-	"golang.org/x/sys/unix"
-)
+import "pathmesh.example/pathmesh/internal/hugepage"
 
 const (
 	// heapBytesPerSite is an upper estimate of a simulation's heap, garbage included.
@@ -13,16 +9,9 @@ const (
 	minHugePageSiteCount = 100
 )
 
-// reserveHugePages asks Linux to back the address range into which the heap will grow with
-// huge pages. Every packet touches cold session state, so address translation is a large part
-// of a simulation's time, and the Go runtime leaves huge pages to a system setting that is
-// usually off. The range uses no memory until the heap reaches it. See journal/simulator.md.
+// reserveHugePages backs the heap of a large simulation with huge pages. See journal/simulator.md.
 func reserveHugePages(siteCount int) {
-	var system unix.Sysinfo_t
-	if siteCount < minHugePageSiteCount || unix.Sysinfo(&system) != nil {
-		return
+	if siteCount >= minHugePageSiteCount {
+		hugepage.ReserveHeap(uint64(siteCount) * heapBytesPerSite)
 	}
-	reservation := make([]byte, min(uint64(siteCount)*heapBytesPerSite, system.Totalram/2))
-	_ = unix.Madvise(reservation, unix.MADV_HUGEPAGE) // a kernel without huge pages is only slower
-	debug.FreeOSMemory()
 }
