@@ -42,3 +42,6 @@ func (c *Config) appendHeader(data []byte) []byte {
 	data = binary.BigEndian.AppendUint64(data, c.Version)
 	return binary.BigEndian.AppendUint32(append(data, c.MeshID[:]...), uint32(c.lastPolicyID))
 }
+
+// SharesInventory reports whether c derives from other, or other from c, by edits of policies alone.
+func (c *Config) SharesInventory(other *Config) bool { return c.inventory == other.inventory }

@@ -104,7 +104,10 @@ func (p *Prober) Monitors() []*Monitor { return p.monitors }
 
 // SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
 func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
-	p.config = next
+	previous := p.config
+	if p.config = next; next.SharesInventory(previous) {
+		return
+	}
 	if site := next.Site(p.options.Site); site != nil {
 		p.site = site
 	}
