@@ -3,48 +3,44 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"io"
 
+	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/flynn/noise"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-const exchangeKeySize = 32
+var errLowOrderPoint = errors.New("X25519 public key is a point of low order")
 
 // identity is the local site's static key in one mesh.
 type identity struct {
-	key    *ecdh.PrivateKey
+	key    noise.DHKey
 	meshID config.Digest
 	random io.Reader
 }
 
 // staticSecret is what two sites can derive from their static keys without exchanging a packet.
 type staticSecret struct {
-	peerKey      [exchangeKeySize]byte
+	peerKey      x25519.Key
 	sharedSecret []byte // X25519 of the two static keys
 	setupKey     []byte // authenticates setup packets
 }
 
-func newIdentity(key config.PrivateKey, meshID config.Digest, random io.Reader) (*identity, error) {
-	scalar := key.ExchangeKey()
-	exchangeKey, err := ecdh.X25519().NewPrivateKey(scalar[:])
-	if err != nil {
-		return nil, fmt.Errorf("load X25519 key: %w", err)
-	}
-	return &identity{key: exchangeKey, meshID: meshID, random: random}, nil
+func newIdentity(key config.PrivateKey, meshID config.Digest, random io.Reader) *identity {
+	return &identity{key: deriveKeyPair(key.ExchangeKey()), meshID: meshID, random: random}
 }
 
 // deriveStaticSecret fails if peerKey is a point of low order.
-func (i *identity) deriveStaticSecret(peerKey [exchangeKeySize]byte) (*staticSecret, error) {
-	sharedSecret, err := computeSharedSecret(i.key, peerKey[:])
+func (i *identity) deriveStaticSecret(peerKey x25519.Key) (*staticSecret, error) {
+	sharedSecret, err := computeSharedSecret(i.key.Private, peerKey[:])
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +63,12 @@ func (s *staticSecret) computeTag(authenticated []byte) []byte {
 func (i *identity) newNoiseState(secret *staticSecret, id wire.HandshakeID, isInitiator bool) (*noise.HandshakeState, error) {
 	prologue := append(append([]byte("pathmesh"), wire.Version), i.meshID[:]...)
 	noiseConfig := noise.Config{
-		CipherSuite:   noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, static: i.key, secret: secret}, noise.CipherAESGCM, noise.HashSHA256),
+		CipherSuite:   noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, staticKey: i.key.Private, secret: secret}, noise.CipherAESGCM, noise.HashSHA256),
 		Random:        i.random,
 		Pattern:       noise.HandshakeIK,
 		Initiator:     isInitiator,
 		Prologue:      wire.AppendHandshakeID(prologue, id),
-		StaticKeypair: exportKeyPair(i.key),
+		StaticKeypair: i.key,
 	}
 	if isInitiator {
 		noiseConfig.PeerStatic = secret.peerKey[:]
@@ -80,49 +76,44 @@ func (i *identity) newNoiseState(secret *staticSecret, id wire.HandshakeID, isIn
 	return noise.NewHandshakeState(noiseConfig)
 }
 
-// keyExchange is noise.DH25519 for one handshake, with 4 scalar multiplications
-// instead of 10: it reuses the parsed private keys and the static shared secret.
+// keyExchange is noise.DH25519 for one handshake, with 4 scalar multiplications instead of 10: it derives
+// each public key once and reuses the static shared secret. CIRCL's X25519 takes half the time of crypto/ecdh.
 type keyExchange struct {
 	noise.DHFunc
-	static, ephemeral *ecdh.PrivateKey
-	secret            *staticSecret
+	staticKey []byte // private
+	secret    *staticSecret
 }
 
 // GenerateKeypair implements noise.DHFunc.
-func (e *keyExchange) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
-	var scalar [exchangeKeySize]byte
-	if _, err := io.ReadFull(random, scalar[:]); err != nil {
+func (*keyExchange) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
+	var privateKey x25519.Key
+	if _, err := io.ReadFull(random, privateKey[:]); err != nil {
 		return noise.DHKey{}, err
 	}
-	key, err := ecdh.X25519().NewPrivateKey(scalar[:])
-	if err != nil {
-		return noise.DHKey{}, err
-	}
-	e.ephemeral = key
-	return exportKeyPair(key), nil
+	return deriveKeyPair(privateKey), nil
 }
 
-// DH implements noise.DHFunc. privateKey is the static or the ephemeral key.
+// DH implements noise.DHFunc.
 func (e *keyExchange) DH(privateKey, publicKey []byte) ([]byte, error) {
-	switch {
-	case subtle.ConstantTimeCompare(privateKey, e.static.Bytes()) == 0:
-		return computeSharedSecret(e.ephemeral, publicKey)
-	case subtle.ConstantTimeCompare(publicKey, e.secret.peerKey[:]) == 0:
-		return computeSharedSecret(e.static, publicKey)
+	if subtle.ConstantTimeCompare(privateKey, e.staticKey)&subtle.ConstantTimeCompare(publicKey, e.secret.peerKey[:]) == 1 {
+		return e.secret.sharedSecret, nil
 	}
-	return e.secret.sharedSecret, nil
+	return computeSharedSecret(privateKey, publicKey)
 }
 
-func exportKeyPair(key *ecdh.PrivateKey) noise.DHKey {
-	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
+func deriveKeyPair(privateKey x25519.Key) noise.DHKey {
+	var publicKey x25519.Key
+	x25519.KeyGen(&publicKey, &privateKey)
+	return noise.DHKey{Private: privateKey[:], Public: publicKey[:]}
 }
 
-func computeSharedSecret(privateKey *ecdh.PrivateKey, publicKey []byte) ([]byte, error) {
-	parsedKey, err := ecdh.X25519().NewPublicKey(publicKey)
-	if err != nil {
-		return nil, err
+// computeSharedSecret is X25519. Both keys must have x25519.Size bytes.
+func computeSharedSecret(privateKey, publicKey []byte) ([]byte, error) {
+	var secret x25519.Key
+	if !x25519.Shared(&secret, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey)) {
+		return nil, errLowOrderPoint
 	}
-	return privateKey.ECDH(parsedKey)
+	return secret[:], nil
 }
 
 // newAEAD returns AES-256-GCM. Unlike a noise.Cipher, it takes whole nonces and does not allocate.

@@ -126,25 +126,21 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 	if options.Site > wire.MaxPacketSiteID {
 		return nil, fmt.Errorf("site ID %d exceeds the wire protocol's maximum of %d", options.Site, wire.MaxPacketSiteID)
 	}
-	identity, err := newIdentity(options.Key, options.Config.MeshID, options.Random)
-	if err != nil {
-		return nil, err
-	}
 	return &Transport{
-		site:              local.ID,
-		local:             local,
-		config:            options.Config,
-		homeRelays:        options.Config.HomeRelays(local.ID),
-		identity:          identity,
-		random:            rand.New(options.Random),
-		sender:            options.Sender,
-		handler:           options.Handler,
-		router:            options.Router,
-		reliable:          reliableState{deadline: mesh.Never},
-		lastHandshakeID:   wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
-		handshakeBudget:   newTokenBucket(handshakesPerSecond, handshakeBurst),
-		recoveryBudget:    newTokenBucket(recoveriesPerSecond, recoveryBurst),
-		nextExpiryTime:    now.Add(expiryInterval),
+		site:            local.ID,
+		local:           local,
+		config:          options.Config,
+		homeRelays:      options.Config.HomeRelays(local.ID),
+		identity:        newIdentity(options.Key, options.Config.MeshID, options.Random),
+		random:          rand.New(options.Random),
+		sender:          options.Sender,
+		handler:         options.Handler,
+		router:          options.Router,
+		reliable:        reliableState{deadline: mesh.Never},
+		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
+		handshakeBudget: newTokenBucket(handshakesPerSecond, handshakeBurst),
+		recoveryBudget:  newTokenBucket(recoveriesPerSecond, recoveryBurst),
+		nextExpiryTime:  now.Add(expiryInterval),
 	}, nil
 }
 
