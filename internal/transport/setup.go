@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// setupLifetime is how long the setup state of a peer outlives its last use.
+	// setupLifetime is how long the unfinished setup state of a peer outlives its last use.
 	setupLifetime = 5 * time.Second
 	// A message waits for a session, a tunnel or a route for at most maxHoldTime, among at most maxHeldMessages.
 	maxHoldTime     = time.Second
@@ -46,6 +46,17 @@ func (t *Transport) ensureSetup(now mesh.Time, p *peer) *setup {
 	return p.setup
 }
 
+// isFinished reports whether s can be discarded. Every tick visits it until then.
+func (s *setup) isFinished(now mesh.Time) bool {
+	hasHandshake := len(s.handshake.requests) > 0 || s.handshake.recovery != nil || s.handshake.initiation != nil ||
+		s.deferred != nil || s.recoveryRetry.remainingCount > 0
+	isWaiting := s.discovery != discovery{} || s.blockedTunnels != 0 || len(s.heldMessages) > 0 || len(s.relayedSites) > 0
+	if hasHandshake || isWaiting {
+		return now.Sub(s.useTime) >= setupLifetime
+	}
+	return now.Sub(s.useTime) >= minReplyInterval
+}
+
 // advanceSetups serves the peers in order of arrival, so that the handshake budget starves none.
 func (t *Transport) advanceSetups(now mesh.Time) {
 	for _, p := range t.setupPeers {
@@ -58,7 +69,7 @@ func (t *Transport) advanceSetups(now mesh.Time) {
 		}
 	}
 	t.setupPeers = slices.DeleteFunc(t.setupPeers, func(p *peer) bool {
-		if p.setup != nil && now.Sub(p.setup.useTime) >= setupLifetime {
+		if p.setup != nil && p.setup.isFinished(now) {
 			p.setup = nil
 		}
 		return p.setup == nil
