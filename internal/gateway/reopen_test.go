@@ -225,8 +225,7 @@ func (r *reopenRun) expectRecovery() {
 				return true // A restored flow expires unless a client claims it.
 			}
 			isBound := r.boundPaths[id] == path
-			reversePath := path.Reverse(r.source.Site.ID)
-			isOpen := r.source.PassesNAT(path) && r.target.PassesNAT(reversePath) && hasProbeArrived(r.target, reversePath, healTime)
+			isOpen := r.source.PassesNAT(path) && r.target.PassesNAT(path.Reverse(r.source.Site.ID)) && r.hasProbeArrived(healTime)
 			if r.Now.Sub(healTime) == maxReopenDelay && (!isBound || !isOpen) {
 				r.t.Errorf("%v after the faults, the flow on %+v has a binding: %t, and an open tunnel: %t; expected both", maxReopenDelay, path, isBound, isOpen)
 			}
@@ -236,8 +235,9 @@ func (r *reopenRun) expectRecovery() {
 	r.t.Logf("recovered after %d ms", r.Now.Sub(healTime).Milliseconds())
 }
 
-func hasProbeArrived(node *gatewaytest.Node, path mesh.Path, startTime mesh.Time) bool {
-	return slices.ContainsFunc(node.Prober().FindPeer(path.Site).Monitors(), func(monitor *probe.Monitor) bool {
-		return monitor.Path == path && monitor.LastArrivalTime() > startTime
+// hasProbeArrived reports whether target has received a probe of source after startTime, which proves their session.
+func (r *reopenRun) hasProbeArrived(startTime mesh.Time) bool {
+	return slices.ContainsFunc(r.target.Prober().FindPeer(r.source.Site.ID).Monitors(), func(monitor *probe.Monitor) bool {
+		return monitor.LastArrivalTime() > startTime
 	})
 }

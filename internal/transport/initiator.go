@@ -115,7 +115,7 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 	}
 	if from := h.recovery; from != nil {
 		h.recovery = nil
-		t.sendHandshakeReply(now, p, from, wire.PacketInitiation, h.initiation.body)
+		t.sendHandshakeReply(now, p, from, wire.PacketInitiation, mesh.Urgent, h.initiation.body)
 	}
 }
 
@@ -139,7 +139,7 @@ func (t *Transport) encodeSessionParameters(keyID uint8) []byte {
 
 // sendInitiation sends the outstanding initiation on path, and also as a signal if a NAT may block it.
 func (t *Transport) sendInitiation(now mesh.Time, p *peer, path mesh.Path) {
-	packet := t.sealSetupPacket(nil, p, path, wire.PacketInitiation, p.getInitiation().body)
+	packet := t.sealSetupPacket(nil, p, path, wire.PacketInitiation, mesh.Urgent, p.getInitiation().body)
 	if path.IsRelayed() {
 		t.relayHandshakePacket(now, path, packet)
 		return

@@ -57,7 +57,7 @@ func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, mes
 	if p.isSessionLive(now) {
 		t.sendDirect(p, path, mesh.Urgent, message)
 	} else if t.ensureSecret(p) {
-		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, message))
+		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, mesh.Urgent, message))
 	}
 }
 

@@ -77,7 +77,7 @@ func (t *Transport) sendDatagram(uplink mesh.UplinkIndex, endpoint netip.AddrPor
 }
 
 // sealSetupPacket appends a setup packet for path to buffer. p must have its static secret.
-func (t *Transport) sealSetupPacket(buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, body []byte) []byte {
-	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, mesh.Urgent), body)
+func (t *Transport) sealSetupPacket(buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, urgency mesh.Urgency, body []byte) []byte {
+	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, urgency), body)
 	return append(packet, p.secret.computeTag(packet)...)
 }

@@ -49,7 +49,7 @@ func FuzzReceive(f *testing.F) {
 		network.tb, sender.received, relay.received = t, nil, nil
 		payloads := [][]byte{input}
 		for packetType := range wire.PacketControl {
-			payloads = append(payloads, sender.sealSetupPacket(nil, sender.peers.Get(relayA), path, packetType, input))
+			payloads = append(payloads, sender.sealSetupPacket(nil, sender.peers.Get(relayA), path, packetType, mesh.Urgent, input))
 		}
 		for _, payload := range append(payloads, sender.sealMessage(nil, sender.peers.Get(relayA).current, path, mesh.Urgent, input)) {
 			network.deliverPacket(&testPacket{source: sender.links[0].endpoint, destination: relay.links[0].endpoint, payload: payload})
