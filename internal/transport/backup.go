@@ -17,7 +17,8 @@ const (
 	// maxBackupRelays bounds the backup relays of one site.
 	maxBackupRelays = 8
 	// Once the signals of a tunnel have been unanswered for backupDelay, each also uses backupsPerSignal backup relays.
-	backupDelay      = minRetryInterval
+	// The delay is minRetryInterval if flows use the tunnel.
+	backupDelay      = 2 * time.Second
 	backupsPerSignal = 2
 
 	// homeCheckInterval is the interval between two checks of the home relays.
@@ -52,7 +53,11 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.
 			relays = append(relays, relay)
 		}
 	}
-	if m.firstSignalTime = cmp.Or(m.firstSignalTime, now); now.Sub(m.firstSignalTime) < backupDelay {
+	delay := backupDelay
+	if m.signalBackoff.servesFlows(now) || (p.setup != nil && p.setup.handshake.backoff.servesFlows(now)) {
+		delay = minRetryInterval
+	}
+	if m.firstSignalTime = cmp.Or(m.firstSignalTime, now); now.Sub(m.firstSignalTime) < delay {
 		return relays
 	}
 	m.backupRound++

@@ -73,7 +73,7 @@ func (t *Transport) requestHandshake(now mesh.Time, p *peer, path mesh.Path) {
 		h.backoff.flowRequestTime = now
 	}
 	if index := slices.IndexFunc(h.requests, func(request pathRequest) bool { return request.path == path }); index >= 0 {
-		if isRecent(now, h.requests[index].requestTime, busyRetryInterval) {
+		if isRecent(now, h.requests[index].requestTime, flowRetryInterval) {
 			h.backoff.requestCount++
 		}
 		h.requests[index].requestTime = now
@@ -94,7 +94,7 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 		return !t.isValidPath(request.path) || (h.initiation != nil && now.Sub(request.requestTime) >= pathRequestLifetime)
 	})
 	// The peer's own handshake probably completes within a retry interval.
-	isAwaitingConfirmation := p.unconfirmed != nil && now.Sub(p.unconfirmed.creationTime) < minRetryInterval
+	isAwaitingConfirmation := p.unconfirmed != nil && now.Sub(p.unconfirmed.creationTime) < t.durations.getRetryInterval(now)
 	if h.recovery == nil && (len(h.requests) == 0 || isAwaitingConfirmation) {
 		return
 	}
@@ -108,7 +108,7 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 		}
 		h.initiation = created
 	}
-	if h.backoff.tryAttempt(now) {
+	if h.backoff.tryAttempt(now, t.durations.getRetryInterval(now)) {
 		for _, request := range h.requests {
 			t.sendInitiation(now, p, request.path)
 		}
@@ -196,6 +196,7 @@ func (t *Transport) handleResponse(now mesh.Time, p *peer, from *arrival, body [
 	if err != nil {
 		return err
 	}
+	t.durations.recordDuration(now, now.Sub(outstanding.creationTime))
 	hasRestarted := t.activateSession(now, p, newSession(now, response.ID, outstanding.keyID, parameters, sendState, receiveState))
 	t.recordArrival(now, p, from)
 	// The responder uses the session only after it has received a packet in it.

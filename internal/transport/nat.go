@@ -23,6 +23,9 @@ const (
 	maxSilence         = 1250 * time.Millisecond
 	maxUnansweredCount = 4
 
+	// A relay forwards a signal on a single tunnel only if that delivered within freshMappingAge.
+	freshMappingAge = time.Second
+
 	// minRebindInterval limits how often reports of a new public endpoint cause packets to all peers.
 	minRebindInterval = time.Second
 	// rebindActivityWindow selects the tunnels to repair after a rebind: those that delivered within it.
@@ -72,7 +75,7 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 		setup := t.ensureSetup(now, p)
 		setup.blockedTunnels = setup.blockedTunnels.with(path)
 	}
-	if m.signalBackoff.tryAttempt(now) {
+	if m.signalBackoff.tryAttempt(now, t.durations.getRetryInterval(now)) {
 		t.punchHole(now, p, path)
 	}
 }
@@ -87,7 +90,7 @@ func (t *Transport) repeatSignals(now mesh.Time, p *peer) {
 		case !p.setup.blockedTunnels.contains(path):
 		case m == nil || p.current == nil || !m.signalBackoff.servesFlows(now):
 			p.setup.blockedTunnels = p.setup.blockedTunnels.without(path)
-		case m.signalBackoff.tryAttempt(now):
+		case m.signalBackoff.tryAttempt(now, t.durations.getRetryInterval(now)):
 			t.punchHole(now, p, path)
 		}
 	}
@@ -178,6 +181,9 @@ func (t *Transport) forwardSignal(now mesh.Time, target *peer, uplink mesh.Uplin
 	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
 	if preferred != nil && preferred.isOpen(now) {
 		t.sendDirect(target, path, mesh.Urgent, message)
+		if isRecent(now, preferred.receiveTime, freshMappingAge) {
+			return
+		}
 	}
 	if path, latest := target.findLatestTunnel(func(mesh.Path) bool { return true }); latest != preferred && latest.isOpen(now) {
 		t.sendDirect(target, path, mesh.Urgent, message)

@@ -93,7 +93,7 @@ func (t *Transport) requestDiscovery(now mesh.Time, p *peer) {
 // advanceDiscovery pings the candidate paths if an attempt is due. Without a session, Send turns each ping into an initiation.
 func (t *Transport) advanceDiscovery(now mesh.Time, p *peer) {
 	search := &p.setup.discovery
-	if !isRecent(now, search.requestTime, discoveryLifetime) || !search.backoff.tryAttempt(now) {
+	if !isRecent(now, search.requestTime, discoveryLifetime) || !search.backoff.tryAttempt(now, t.durations.getRetryInterval(now)) {
 		return
 	}
 	var candidates []mesh.Path

@@ -107,6 +107,7 @@ type Transport struct {
 	observer   PeerObserver // nil without a data plane
 
 	lastHandshakeID wire.HandshakeID
+	durations       handshakeDurations
 	handshakeBudget tokenBucket
 	recoveryBudget  tokenBucket
 

@@ -141,10 +141,12 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 			return false
 		}
 		// A signal may have been delayed, so it does not redirect a tunnel that is delivering.
-		if tunnel.mapping.punchTime = from.time; !tunnel.isLive(now) {
+		if !tunnel.isLive(now) {
+			hasOpened = tunnel.endpoint != from.source || !isRecent(now, tunnel.mapping.punchTime, maxSilence)
 			t.setEndpoint(p, from.path, from.source)
 		}
-		return true
+		tunnel.mapping.punchTime = from.time
+		return hasOpened
 	}
 	wasOpen := tunnel.isOpen(now)
 	if m := tunnel.mapping; m != nil {
