@@ -84,27 +84,27 @@ func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
 }
 
 // MaintainReachability keeps a site behind a NAT reachable for signals. A caller that probes the home relays calls it on every
-// tick. The first call contacts them without waiting for a probe. Later calls ping the backup relays while they do not answer.
+// tick. The first call contacts them without waiting for a probe. Later calls also ping the backup relays while they do not answer.
 func (t *Transport) MaintainReachability(now mesh.Time) {
 	switch {
 	case t.nextHomeCheckTime == 0:
 		t.nextHomeCheckTime = now.Add(firstContactTimeout)
-		t.pingRelays(now, t.homeRelays)
+		t.pingRelays(now, t.homeRelays, scopeDirect)
 	case now >= t.nextHomeCheckTime:
 		t.nextHomeCheckTime = now.Add(homeCheckInterval)
 		if !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
-			t.pingRelays(now, t.listBackupRelays(t.site, t.homeRelays))
+			t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
 		}
 	}
 }
 
-// pingRelays opens tunnels to relays, unless all local uplinks are publicly reachable.
-func (t *Transport) pingRelays(now mesh.Time, relays []mesh.SiteID) {
+// pingRelays opens the tunnels of a discovery's scope to relays, unless all local uplinks are publicly reachable.
+func (t *Transport) pingRelays(now mesh.Time, relays []mesh.SiteID, scope int) {
 	if !slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !uplink.IsVacant() && !isPublic(&uplink) }) {
 		return
 	}
 	for _, relay := range relays {
-		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scopeAll) {
+		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scope) {
 			t.Send(now, path, mesh.Routine, pingMessage)
 		}
 	}

@@ -77,7 +77,7 @@ func (i *identity) newNoiseState(secret *staticSecret, id wire.HandshakeID, isIn
 }
 
 // keyExchange is noise.DH25519 for one handshake, with 4 scalar multiplications instead of 10: it derives
-// each public key once and reuses the static shared secret. CIRCL's X25519 takes half the time of crypto/ecdh.
+// each public key once and reuses the static shared secret. CIRCL's X25519 takes two thirds of the time of crypto/ecdh.
 type keyExchange struct {
 	noise.DHFunc
 	staticKey []byte // private
