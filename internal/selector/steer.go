@@ -63,11 +63,11 @@ func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 func (s *Selector) steerGroup(now mesh.Time, u *usage, group *flow.Group, isReviewDue bool) {
 	current := s.evaluatePath(now, u.monitor, group.Policy)
 	cause := findCause(&current, group.Policy)
-	if cause == mesh.ReasonLowerCost && !isReviewDue {
+	if cause == noCause && !isReviewDue {
 		return
 	}
 	ranked := s.rankAlternatives(now, u, group.Policy)
-	needsFallback := cause != mesh.ReasonLowerCost && cause != mesh.ReasonCongestion
+	needsFallback := cause != noCause && cause != mesh.ReasonCongestion
 	if needsFallback && !ranked.isSatisfactory() {
 		s.explore(now, []mesh.SiteID{u.path.Site}, group.Policy, false)
 	}
@@ -115,7 +115,10 @@ func isExitRequired(cause mesh.Reason, current, best *candidate) bool {
 	return cause == mesh.ReasonPolicyChange || (cause == mesh.ReasonDrain || cause == mesh.ReasonSLABreach) && best.tier < current.tier
 }
 
-// findCause returns why flows of flowPolicy must leave current, or mesh.ReasonLowerCost if they need not.
+// noCause is the result of findCause for flows that may stay. No move has this reason.
+const noCause = mesh.ReasonWithinSLA
+
+// findCause returns why flows of flowPolicy must leave current, or noCause.
 func findCause(current *candidate, flowPolicy *policy.Policy) mesh.Reason {
 	switch {
 	case !isPermitted(flowPolicy, current.monitor.Path, current.monitor.Attributes):
@@ -127,7 +130,7 @@ func findCause(current *candidate, flowPolicy *policy.Policy) mesh.Reason {
 	case isCongested(current.estimate, flowPolicy):
 		return mesh.ReasonCongestion
 	}
-	return mesh.ReasonLowerCost
+	return noCause
 }
 
 // computeDriftProbability returns the probability, per review, that a flow moves from current to best only to save cost.
