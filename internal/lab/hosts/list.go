@@ -23,10 +23,11 @@ const (
 	// MaxHosts is the maximum length of a host list.
 	MaxHosts = 4096
 
-	// The unit of a host's cost is one peer of a branch. A hub may have every site as
-	// a peer, and its host needs headroom, because they all react to a fault at once.
-	idleGatewayCost = 40
-	hubCostPerSite  = 2
+	// The unit of a host's cost is one peer of a branch. A site that provides a service has every
+	// site as a peer, with critical flows. Any other hub has only those that use it as a relay.
+	idleGatewayCost    = 40
+	hubCostPerSite     = 1
+	serviceCostPerSite = 5
 
 	maxListSize = 2 << 20
 	// maxPort leaves room for the emulator's ports, which follow the first host's port.
@@ -107,7 +108,10 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 	assignSite := func(site *scenario.Site, hostIndex int) {
 		hostIndexes[site.ID] = hostIndex
 		hostCosts[hostIndex] += idleGatewayCost + len(site.Peers)
-		if site.Named {
+		switch {
+		case slices.ContainsFunc(topology.Services, func(service scenario.Service) bool { return slices.Contains(service.Sites, site.ID) }):
+			hostCosts[hostIndex] += serviceCostPerSite * len(topology.Sites)
+		case site.Named:
 			hostCosts[hostIndex] += hubCostPerSite * len(topology.Sites)
 		}
 	}

@@ -69,8 +69,15 @@ func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
 	for _, hostIndex := range hostIndexes[1:] {
 		siteCounts[hostIndex]++
 	}
-	slices.Sort(siteCounts)
-	if len(replicaHosts) != 5 || siteCounts[9]-siteCounts[0] > 4 || siteCounts[10]-siteCounts[9] < 10 {
-		t.Errorf("replicas on hosts %v and site counts %v, expected 5 hosts, and equally fewer sites on the 10 hosts with a hub", replicaHosts, siteCounts)
+	if len(replicaHosts) != 5 {
+		t.Errorf("replicas on hosts %v, expected 5 hosts", replicaHosts)
+	}
+	// The replicas provide the services, and the other five hubs go to the first hosts.
+	previousMaxCount := 0
+	for _, counts := range [][]int{siteCounts[7:], siteCounts[:5], siteCounts[5:7]} {
+		if slices.Min(counts) <= previousMaxCount || slices.Max(counts)-slices.Min(counts) > 4 {
+			t.Errorf("site counts %v, expected equally few beside a service, more beside another hub and most without a hub", siteCounts)
+		}
+		previousMaxCount = slices.Max(counts)
 	}
 }
