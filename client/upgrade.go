@@ -9,7 +9,6 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
@@ -76,7 +75,7 @@ func (s *upgradedStream) Receive() (*pathmeshv1.StreamFlowsResponse, error) {
 	response := &pathmeshv1.StreamFlowsResponse{}
 	data, err := s.reader.ReadMessage()
 	if err == nil {
-		err = proto.Unmarshal(data, response)
+		err = response.UnmarshalVT(data)
 	}
 	if err != nil {
 		s.receiveErr = convertConnectionError(s.ctx, err)
