@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -32,18 +33,24 @@ func (s *flowService) serveUpgradedStream(ctx context.Context, response http.Res
 		http.Error(response, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	// The HTTP server no longer closes the connection, not even to end a write that blocks at shutdown.
+	socket, err := newStreamSocket(connection)
+	_ = connection.Close()
+	if err != nil {
+		return // The process is out of descriptors or memory. The client reports the gateway as unavailable.
+	}
+	// The HTTP server does not close the socket, not even to end a write that blocks at shutdown.
 	go func() {
 		select {
 		case <-ctx.Done(): // The handler has returned.
 		case <-s.loop.Done():
 		}
-		_ = connection.Close()
+		socket.Close()
 	}()
-	if _, err := io.WriteString(connection, upgradeResponse); err != nil {
+	if _, err := io.WriteString(socket, upgradeResponse); err != nil {
 		return
 	}
-	stream := upgradedStream{flowstream.NewReader(buffered.Reader, maxRequestSize), flowstream.NewWriter(connection)}
+	source := io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), socket)
+	stream := upgradedStream{flowstream.NewReader(bufio.NewReader(source), maxRequestSize), flowstream.NewWriter(socket)}
 	err = s.runStream(ctx, stream)
 	_ = stream.writer.WriteError(connect.CodeOf(err), getErrorMessage(err)) // The client may be gone.
 }

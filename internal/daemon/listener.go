@@ -65,6 +65,8 @@ type rawConnection struct {
 	rawConn syscall.RawConn
 }
 
+func (c *rawConnection) SyscallConn() (syscall.RawConn, error) { return c.rawConn, nil }
+
 func (c *rawConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
