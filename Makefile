@@ -41,7 +41,6 @@ package:
 
 generate:
 	GOBIN=$(CURDIR)/bin go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
-	GOBIN=$(CURDIR)/bin go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
 	PATH="$(CURDIR)/bin:$$PATH" $(BUF) generate
 
 clean:

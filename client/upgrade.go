@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
@@ -75,7 +76,7 @@ func (s *upgradedStream) Receive() (*pathmeshv1.StreamFlowsResponse, error) {
 	response := &pathmeshv1.StreamFlowsResponse{}
 	data, err := s.reader.ReadMessage()
 	if err == nil {
-		err = response.UnmarshalVT(data)
+		err = proto.Unmarshal(data, response)
 	}
 	if err != nil {
 		s.receiveErr = convertConnectionError(s.ctx, err)

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/jsonscan"
 )
 
@@ -67,13 +66,9 @@ func decodeJSONRequest(data []byte, request proto.Message) error {
 	return protojson.Unmarshal(data, request)
 }
 
-// decodeBinaryRequest requires an empty request.
 func decodeBinaryRequest(data []byte, request proto.Message) error {
 	if len(data) > maxElementCount && countBinaryElements(data, request.ProtoReflect().Descriptor()) > maxElementCount {
 		return errTooManyElements
-	}
-	if streamRequest, ok := request.(*pathmeshv1.StreamFlowsRequest); ok {
-		return streamRequest.UnmarshalVT(data)
 	}
 	return proto.Unmarshal(data, request)
 }

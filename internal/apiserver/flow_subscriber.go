@@ -26,11 +26,6 @@ const (
 	minBacklogLimit = 1 << 16
 )
 
-type notificationArray = [eventsPerResponse]flowNotification
-
-// notificationPool spares the loop from writing each large batch to cold memory.
-var notificationPool = sync.Pool{New: func() any { return new(notificationArray) }}
-
 // flowBatch is the content of one response.
 type flowBatch struct {
 	config        *config.Config
@@ -132,7 +127,7 @@ func (s *flowSubscriber) getOpenBatch() *flowBatch {
 func (s *flowSubscriber) addNotification(notification flowNotification) {
 	batch := s.getOpenBatch()
 	if len(batch.notifications) == smallBatchLength {
-		batch.notifications = append(notificationPool.Get().(*notificationArray)[:0], batch.notifications...)
+		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
 	}
 	batch.notifications = append(batch.notifications, notification)
 }
@@ -202,9 +197,6 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 		}
 		subscriber.backlog.Add(-batch.getWeight())
 		sendSignal(subscriber.drained)
-		if cap(batch.notifications) >= eventsPerResponse {
-			notificationPool.Put((*notificationArray)(batch.notifications[:eventsPerResponse]))
-		}
 	}
 	return context.Cause(ctx)
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 )
 
 // Protocol is the value of the Upgrade header.
@@ -86,17 +87,10 @@ func NewWriter(destination io.Writer) *Writer {
 	return &Writer{destination: destination, buffer: make([]byte, headerSize)}
 }
 
-// Message is a protobuf message with the methods that vtprotobuf generates.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-}
-
 // WriteMessage writes a message frame.
-func (w *Writer) WriteMessage(message Message) error {
-	size := message.SizeVT()
-	w.buffer = slices.Grow(w.buffer[:headerSize], size)[:headerSize+size]
-	if _, err := message.MarshalToSizedBufferVT(w.buffer[headerSize:]); err != nil {
+func (w *Writer) WriteMessage(message proto.Message) (err error) {
+	if w.buffer, err = (proto.MarshalOptions{}).MarshalAppend(w.buffer[:headerSize], message); err != nil {
+		w.buffer = make([]byte, headerSize)
 		return connect.NewError(connect.CodeInternal, fmt.Errorf("marshal message: %w", err))
 	}
 	return w.writeFrame(kindMessage)
