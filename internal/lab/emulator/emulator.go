@@ -15,12 +15,14 @@ package emulator
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
@@ -31,6 +33,8 @@ import (
 type Options struct {
 	Topology *scenario.Topology
 	Sockets  *Sockets
+	// ShardCPUs, if not empty, has the CPU to which each shard is pinned.
+	ShardCPUs affinity.CPUs
 	// LocalSites are the sites that run on this host.
 	LocalSites []mesh.SiteID
 	// RecordDelivery, if not nil, is called for every packet that reaches a local site, before Run returns.
@@ -85,8 +89,16 @@ func (e *Emulator) AddressPlan() underlay.AddressPlan { return e.plan }
 // Run forwards packets until ctx is canceled, and then returns nil, or until a socket fails.
 func (e *Emulator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shard := range e.shards {
-		group.Go(func() error { return shard.run(ctx) })
+	for index, shard := range e.shards {
+		group.Go(func() error {
+			if cpus := e.options.ShardCPUs; len(cpus) > 0 {
+				runtime.LockOSThread() // never unlocked, so the pinned thread ends with the goroutine
+				if err := cpus[index : index+1].RestrictThread(0); err != nil {
+					return err
+				}
+			}
+			return shard.run(ctx)
+		})
 	}
 	e.runRecorder(ctx)
 	defer e.recordDeliveries()

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
@@ -23,9 +23,10 @@ const logTailSize = 600
 // It uses process IDs directly, because exec.Cmd.Wait would occupy one thread per
 // gateway. An ID is used only until it is reaped, so it never refers to another process.
 type Gateway struct {
-	// HasLowPriority runs the process under SCHED_IDLE, so that any other process preempts it at once.
-	// It must be set before Start.
+	// HasLowPriority runs the process under SCHED_BATCH at nice 19, so that it preempts no other. It must be set before Start.
 	HasLowPriority bool
+	// CPUs restricts the process. It must be set before Start, for all gateways of a Launcher or for none.
+	CPUs affinity.CPUs
 
 	launcher  *Launcher
 	name      string
@@ -61,6 +62,9 @@ func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
 }
 
 func (g *Gateway) forkProcess() error {
+	if err := g.CPUs.RestrictThread(0); err != nil {
+		return err
+	}
 	log, err := os.OpenFile(g.logPath, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
@@ -82,7 +86,7 @@ func (g *Gateway) forkProcess() error {
 		return fmt.Errorf("execute %s: %w", binary, err)
 	}
 	if g.HasLowPriority {
-		setIdlePolicy(processID)
+		lowerPriority(processID)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -90,17 +94,10 @@ func (g *Gateway) forkProcess() error {
 	return nil
 }
 
-// setIdlePolicy changes the main thread first, whose later threads inherit the policy, and then
-// all threads that already exist. It fails only if they have ended, which CheckRunning reports.
-func setIdlePolicy(processID int) {
-	attributes := &unix.SchedAttr{Policy: unix.SCHED_IDLE}
-	_ = unix.SchedSetAttr(processID, attributes, 0)
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
-	for _, thread := range threads {
-		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.SchedSetAttr(threadID, attributes, 0)
-		}
-	}
+// lowerPriority fails only if the process has ended, which CheckRunning reports.
+func lowerPriority(processID int) {
+	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 19}
+	_ = affinity.UpdateThreads(processID, func(threadID int) error { return unix.SchedSetAttr(threadID, attributes, 0) })
 }
 
 // Kill sends SIGKILL. Like Pause and Resume, it has no effect if there is no process.

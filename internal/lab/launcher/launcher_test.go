@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
@@ -192,11 +193,18 @@ func TestDirectoryIsExclusiveAndKeepsOtherFiles(t *testing.T) {
 	}
 }
 
-func TestLowPriorityGatewayRunsUnderIdlePolicy(t *testing.T) {
+func TestLowPriorityGatewayRunsUnderBatchPolicyOnItsCPUs(t *testing.T) {
 	gateway := startGateway(t, idleScript)
-	gateway.HasLowPriority = true
+	cpus, err := affinity.ListAllowedCPUs()
+	assertNoError(t, err)
+	gateway.HasLowPriority, gateway.CPUs = true, cpus[len(cpus)-1:]
 	assertNoError(t, gateway.Kill(), gateway.Start(scenario.DiskIntact, false))
-	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_IDLE {
-		t.Errorf("scheduling attributes %+v (error %v), expected SCHED_IDLE", attributes, err)
+	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_BATCH || attributes.Nice != 19 {
+		t.Errorf("scheduling attributes %+v (error %v), expected SCHED_BATCH and nice 19", attributes, err)
+	}
+	var set unix.CPUSet
+	assertNoError(t, unix.SchedGetaffinity(gateway.processID, &set))
+	if set.Count() != 1 || !set.IsSet(gateway.CPUs[0]) {
+		t.Errorf("CPU mask %x, expected only CPU %d", set, gateway.CPUs[0])
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,20 +28,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
-)
-
-const (
-	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
-	sitesPerShard = 100
-	// baseShardCount shards carry the probes between hubs, whose rate does not fall with the scale.
-	baseShardCount = 3
-	// maxShardCount shards carry about a million packets a second. More would only make the batches smaller.
-	maxShardCount = 16
-	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
-	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
-	maxBurstSitesPerCore = 2
-	// smallClusterSize gateways have few enough peers to start at once on any machine.
-	smallClusterSize = 40
 )
 
 // Options configures a Cluster.
@@ -65,6 +50,7 @@ type Cluster struct {
 	scenario    *scenario.Scenario
 	genesis     *config.Config
 	hostIndexes []int // by site ID
+	cpus        cpuLayout
 
 	group    *hosts.Group
 	launcher *launcher.Launcher
@@ -120,7 +106,7 @@ func (c *Cluster) Close() (err error) {
 	if c.sockets != nil {
 		c.sockets.Close()
 	}
-	return err
+	return errors.Join(err, c.cpus.all.RestrictProcess())
 }
 
 // Context returns a context that is canceled, with the cause, when the cluster stops or fails.
@@ -150,11 +136,16 @@ func (c *Cluster) createNetwork() (err error) {
 		basePort := c.options.Hosts[0].Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
-	if c.sockets, err = emulator.Listen(ports, c.planSharding()); err != nil {
+	sharding, err := c.allocateCPUs()
+	if err != nil {
+		return err
+	}
+	if c.sockets, err = emulator.Listen(ports, sharding); err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	options := emulator.Options{
-		Topology: c.scenario.Topology, Sockets: c.sockets, LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
+		Topology: c.scenario.Topology, Sockets: c.sockets, ShardCPUs: c.cpus.shards,
+		LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
 		NewRandom: func(shardIndex int) *rand.Rand {
 			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
 		},
@@ -168,16 +159,6 @@ func (c *Cluster) createNetwork() (err error) {
 	c.emulator = emulator.New(options)
 	c.links = newLinkFeedback(c)
 	return nil
-}
-
-func (c *Cluster) planSharding() emulator.Sharding {
-	// The sites of all hosts count, because they can all react to one site of this host.
-	sites := c.scenario.Topology.Sites
-	sharding := emulator.Sharding{ShardCount: min(len(sites)/sitesPerShard+baseShardCount, max(runtime.GOMAXPROCS(0)*3/4, 1), maxShardCount)}
-	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
-		sharding.HubCount++
-	}
-	return sharding
 }
 
 func (c *Cluster) createGateways() (err error) {
@@ -199,10 +180,6 @@ func (c *Cluster) createGateways() (err error) {
 		}
 	}
 	return nil
-}
-
-func (c *Cluster) isOversubscribed() bool {
-	return len(c.sites) > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
 }
 
 func (c *Cluster) joinHosts() error {

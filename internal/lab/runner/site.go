@@ -46,9 +46,10 @@ func (s *site) createGateway() (err error) {
 	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.sockets.Ports.Gateway); err != nil {
 		return err
 	}
-	// When hundreds of branches react at once, the emulator and the hubs must not wait behind them:
-	// their delay looks like a fault on every path, which makes the branches probe still more.
 	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named && !c.genesis.IsReplica(id) && len(s.spec.Peers) <= maxLowPriorityPeers
+	if s.gateway.CPUs = c.cpus.hubs; s.gateway.HasLowPriority {
+		s.gateway.CPUs = c.cpus.branches
+	}
 	s.player, err = player.NewSite(player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
 	})

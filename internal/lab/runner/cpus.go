@@ -1,0 +1,67 @@
+package runner
+
+import (
+	"runtime"
+
+	"pathmesh.example/pathmesh/internal/lab/affinity"
+	"pathmesh.example/pathmesh/internal/lab/emulator"
+)
+
+const (
+	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
+	sitesPerShard = 100
+	// baseShardCount shards carry the probes between hubs, whose rate does not fall with the scale.
+	baseShardCount = 3
+	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
+	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
+	maxBurstSitesPerCore = 2
+	// smallClusterSize gateways have few enough peers to start at once on any machine.
+	smallClusterSize = 40
+
+	// The fractions of a saturated host's CPU time that the shards take, and that the hubs and the API clients take.
+	shardCPUFraction   = 0.35
+	serviceCPUFraction = 0.1
+)
+
+// cpuLayout divides the CPUs of an oversubscribed host. A late packet or a late hub looks like a fault on
+// every path and makes the branches probe still more, so neither may wait behind them (journal/emulator.md).
+// The zero value restricts nothing.
+//
+//	| one for each shard | service CPUs | the rest |
+//	|--------------- lab ---------------| branches |
+//	                     |---------- hubs ---------|
+type cpuLayout struct {
+	all, shards, lab, hubs, branches affinity.CPUs
+}
+
+// newCPULayout requires two or more cpus.
+func newCPULayout(cpus affinity.CPUs, maxShardCount int) cpuLayout {
+	shardCount := min(max(int(shardCPUFraction*float64(len(cpus))+0.5), 1), maxShardCount)
+	labCount := shardCount + int(serviceCPUFraction*float64(len(cpus))+0.5)
+	return cpuLayout{all: cpus, shards: cpus[:shardCount], lab: cpus[:labCount], hubs: cpus[shardCount:], branches: cpus[labCount:]}
+}
+
+func (c *Cluster) isOversubscribed() bool {
+	return len(c.sites) > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
+}
+
+// allocateCPUs sets c.cpus, moves this process to its CPUs and returns the emulator's sharding.
+func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
+	// The sites of all hosts count, because they can all react to one site of this host.
+	sites, coreCount := c.scenario.Topology.Sites, runtime.GOMAXPROCS(0)
+	sharding := emulator.Sharding{ShardCount: min(len(sites)/sitesPerShard+baseShardCount, max(coreCount*3/4, 1))}
+	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
+		sharding.HubCount++
+	}
+	if !c.isOversubscribed() {
+		return sharding, nil
+	}
+	cpus, err := affinity.ListAllowedCPUs()
+	if hasQuota := coreCount < len(cpus); err != nil || hasQuota || len(cpus) == 1 {
+		return sharding, err
+	}
+	runtime.GOMAXPROCS(coreCount) // The runtime would otherwise follow the affinity, and leave few processors beside the shards'.
+	c.cpus = newCPULayout(cpus, sharding.ShardCount)
+	sharding.ShardCount = len(c.cpus.shards)
+	return sharding, c.cpus.lab.RestrictProcess()
+}

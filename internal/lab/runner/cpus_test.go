@@ -1,0 +1,23 @@
+package runner
+
+import (
+	"slices"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/affinity"
+)
+
+func TestCPULayoutKeepsGatewaysOffTheShardsCPUs(t *testing.T) {
+	const maxShardCount = 20
+	cpus := affinity.CPUs{1}
+	for len(cpus) < 128 {
+		cpus = append(cpus, 2*len(cpus))
+		layout := newCPULayout(cpus, maxShardCount)
+		if len(layout.shards) == 0 || len(layout.shards) > maxShardCount || len(layout.branches) < len(layout.shards) {
+			t.Errorf("%d CPUs: %d for shards and %d for branches, expected 1 to %d, and at least as many", len(cpus), len(layout.shards), len(layout.branches), maxShardCount)
+		}
+		if !slices.Equal(slices.Concat(layout.shards, layout.hubs), cpus) || !slices.Equal(slices.Concat(layout.lab, layout.branches), cpus) {
+			t.Errorf("layout %+v, expected shards and hubs, and the lab and branches, to partition all CPUs", layout)
+		}
+	}
+}
