@@ -37,6 +37,23 @@ shared machine, three runs of `go test ./internal/lab/report -bench StoredRun -r
 The P4 check needs to know when each tunnel last delivered a packet. One record for each packet would be about 10⁸
 records. The recorder merges packets into periods instead, which take 16 MB of that history.
 
+## Process runs have many more epochs
+
+An epoch is a period without any change of a fault, a process or a policy. A simulated kill of 53 sites begins one epoch,
+and a real one begins 53. Each epoch repeated the search of every relayed path for each site that was cut off, so
+simulated histories hid the worst case. Only link faults and relays change the paths between two running sites, and
+reachability is now cached across all other changes.
+
+One simulated history of 3,000 gateways: 40 s, 70 edits, 848 sites cut off while 111 are killed or paused. For the second row,
+each site's process changes were shifted by a different number of nanoseconds. Single runs on a loaded machine; the reports are identical.
+
+| CPU time to check and compute all figures | Before | After |
+|---|---|---|
+| Simultaneous process changes | 18.6 s | 12.8 s |
+| Staggered process changes | 381 s | 16.3 s |
+
+Memory was left alone: that history takes 191 MiB, and the process peaks below 0.8 GiB.
+
 ## Wrong guesses
 
 The first checker passed all its constructed histories. Seeded random fault schedules then showed where it demanded

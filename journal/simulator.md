@@ -1,6 +1,6 @@
 # A parallel, deterministic simulator
 
-All figures are simulated, on 32 virtual AMD EPYC cores that were shared with other jobs (load 10 to 50).
+All figures are simulated. Unless stated, they are from 32 virtual AMD EPYC cores that were shared with other jobs (load 10 to 50).
 Wall times varied by 30% between equal runs, so CPU time is the better guide.
 
 ## Problem
@@ -45,9 +45,36 @@ The simulator's own code and the link model take about 13%.
 
 ## Roofline
 
-The busiest hub takes 0.26 s per virtual second. The sum over windows of the slowest node is 0.45 s, because
-urgent packets wake the hubs in different windows; starting hubs in phase aligns only their ticks.
-So no core count gives more than about twice real time at 3,000 gateways. Only a cheaper core does.
+Each site's time in each window was traced for 5 s of `veltora`: 3,000 gateways, 543,000 packets and 68,000 visits of
+a site per virtual second, 22 threads. The bounds for 32 cores are computed from that trace.
+
+| | Seconds per virtual second |
+|---|---|
+| All work (8.9 CPU-s), spread evenly | 0.28 |
+| The busiest hub | 0.26 |
+| With a barrier: the sum over windows of the slowest site or the even share, whichever is longer | 0.55 |
+| Serial: the link model, and the scan for due sites | 0.043, 0.002 |
+| Measured on 32 idle cores | 0.91 |
+
+Hubs double the first bound, because an urgent packet makes a hub read its whole backlog, and each hub does so in a
+different window. Garbage collection is 2 to 3% of the CPU time, and 97% of the resident memory is in huge pages. The
+simulator's per-packet code is about 16% of a site's time. The remaining 0.3 s was the barrier itself: threads blocked
+after 50 µs, and waking 31 of them took about as long as the 1.4 ms of work that each then had.
+
+On 32 idle cores, with a somewhat cheaper gateway core than in the trace. Times real time, median and range of
+three or four alternating runs of 10 s (`herd-elastic`: 25 s):
+
+| Change, alone | Without | With | |
+|---|---|---|---|
+| Poll for 20 ms, yielding every 50 µs | 1.57 (1.31–1.66) | 2.91 (2.84–3.11) | Kept. It takes 70% more CPU time. On a loaded machine it gained nothing (0.87 against 0.84 and 0.89 s per virtual second). |
+| Step the link model as a task of the next window: `veltora` | 2.87 (2.69–2.97) | 2.91 (2.84–3.11) | Within the noise |
+| The same: `herd-elastic` | 2.13 (2.04–2.20) | 2.39 (2.35–2.62) | Kept. Link states take effect one window later. |
+| Window of 10 ms | 2.91 | 3.91 (3.89–4.07) | Left to `--window`, because it doubles the lateness of urgent packets |
+| Wake the five data centers in every window | 2.91 | 4.34 (4.24–4.36) | Never committed. It removes most of the imbalance, but hubs would read routine packets sooner than the daemon does, which favors the product. |
+
+Not built: a lookahead for each pair of regions. Neighboring regions are 5 to 9 ms apart, which is one window.
+
+Together with the cheaper core, the benchmark went from 1.09 (1.08–1.10) at commit 5b950df to 3.04 (2.88–3.16) at 324a4cd.
 
 ## Random scenarios
 
