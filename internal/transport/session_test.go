@@ -276,3 +276,27 @@ func TestAnswersToUnknownSessionsAreBounded(t *testing.T) {
 		t.Errorf("sent %d copies of %d initiations, expected %d of 1", count, receiver.lastHandshakeID.Sequence, recoveryBurst)
 	}
 }
+
+func TestInitiationIsNotRepeatedEarlyWhileHandshakesAreSlow(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		idleTime      time.Duration
+		expectedCount int
+	}{
+		"after a slow handshake":     {idleTime: time.Second, expectedCount: 1},
+		"once its duration is stale": {idleTime: slownessLifetime, expectedCount: 2},
+	} {
+		network := newTestNetwork(t)
+		network.getNode(branchA).links[0].delay = 200 * time.Millisecond
+		network.measureEcho(branchA, mesh.Path{Site: relayA})
+		network.runFor(testCase.idleTime)
+		packets := network.recordPackets()
+		network.measureEcho(branchA, mesh.Path{Site: branchB})
+		initiations := slices.DeleteFunc(*packets, func(packet *testPacket) bool {
+			header, _ := wire.ParsePacketHeader(packet.payload)
+			return header.Type != wire.PacketInitiation
+		})
+		if len(initiations) != testCase.expectedCount {
+			t.Errorf("%s: %d initiations, expected %d", name, len(initiations), testCase.expectedCount)
+		}
+	}
+}
