@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // scenarioFlags are the flags of every command that expands a scenario.
@@ -15,12 +17,14 @@ type scenarioFlags struct {
 	command *cobra.Command
 	scale   float64
 	seed    uint64
+	warmup  time.Duration
 }
 
 func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags := &scenarioFlags{command: command}
 	command.Flags().Float64Var(&flags.scale, "scale", 1, "multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
+	command.Flags().DurationVar(&flags.warmup, "warmup", 0, "replace the `duration` of the scenario's warmup")
 	command.ValidArgsFunction = cobra.FixedCompletions(scenario.ListBuiltinNames(), cobra.ShellCompDirectiveDefault)
 	return flags
 }
@@ -33,6 +37,9 @@ func (f *scenarioFlags) loadScenario(nameOrPath string) (*scenario.Scenario, err
 	options := scenario.Options{Scale: f.scale}
 	if f.command.Flags().Changed("seed") {
 		options.Seed = &f.seed
+	}
+	if f.command.Flags().Changed("warmup") {
+		options.Warmup = new(units.Duration(f.warmup))
 	}
 	return scenario.Load(nameOrPath, options)
 }

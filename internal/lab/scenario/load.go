@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/yamlfile"
 	"pathmesh.example/pathmesh/scenarios"
 )
@@ -26,6 +27,8 @@ type Options struct {
 	Scale float64
 	// Seed, if not nil, replaces the file's seed.
 	Seed *uint64
+	// Warmup, if not nil, replaces the file's warmup.
+	Warmup *units.Duration
 }
 
 // Load expands the scenario file at nameOrPath or, if there is no such file, the built-in scenario of that name.
@@ -104,6 +107,9 @@ func expandDocument(top document, options Options) (*Scenario, error) {
 	if isInRange := options.Scale > 0 && options.Scale <= maxScale; !isInRange {
 		return nil, fmt.Errorf("scale %v is out of range, expected more than 0 and at most %d", options.Scale, maxScale)
 	}
+	if err := checkRange("warmup", yamlfile.GetOrDefault(options.Warmup, 0), 0, maxDuration); err != nil {
+		return nil, err
+	}
 	file := &fileSpec{Seed: defaultSeed}
 	sources, err := decodeChain(top, file, maxExtendsDepth)
 	if err != nil {
@@ -111,6 +117,7 @@ func expandDocument(top document, options Options) (*Scenario, error) {
 	}
 	file.Extends = ""
 	file.Seed = yamlfile.GetOrDefault(options.Seed, file.Seed)
+	file.Warmup = yamlfile.GetOrDefault(options.Warmup, file.Warmup)
 	if file.Name == "" {
 		file.Name = strings.TrimSuffix(filepath.Base(top.path), filepath.Ext(top.path))
 	}
