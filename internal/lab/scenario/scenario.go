@@ -22,7 +22,7 @@ type Scenario struct {
 	Scale    float64
 	Warmup   time.Duration
 	Duration time.Duration // after warmup
-	// RampPeriod is the least period over which the initial flows open. It is not part of
+	// RampPeriod is the period within which the sites start their traffic. It is not part of
 	// the file: the process runner sets it, before use, if many gateways share each core.
 	RampPeriod time.Duration
 	Topology   *Topology

@@ -19,7 +19,7 @@ import (
 const (
 	// The flows of the initial steady state, and the flows that activate peers, open at uniformly
 	// random times within these periods, or within the first quarter of warmup if that is shorter.
-	// Scenario.RampPeriod can extend them.
+	// They begin at the site's start time, which is uniformly random within Scenario.RampPeriod.
 	maxInitialFlowPeriod = time.Second
 	maxActivationPeriod  = 5 * time.Second
 
@@ -47,9 +47,10 @@ type Generator struct {
 // NewGenerator returns the generator of the given site.
 func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 	generator := &Generator{}
+	siteStartTime := time.Duration(s.NewRandom("ramp", int(site)).Float64() * float64(s.RampPeriod))
 	random := s.NewRandom("peer activation", int(site))
 	for _, peer := range s.Topology.Site(site).Peers {
-		start := drawEarlyTime(random, s, maxActivationPeriod)
+		start := siteStartTime + drawEarlyTime(random, s, maxActivationPeriod)
 		generator.initialFlows = append(generator.initialFlows, Flow{
 			Policy:      policy.DefaultName,
 			Destination: mesh.Destination{Site: peer},
@@ -59,12 +60,12 @@ func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 		})
 	}
 	for classIndex := range s.Traffic {
-		source := newClassSource(s, classIndex, site)
+		source := newClassSource(s, classIndex, site, siteStartTime)
 		if source == nil {
 			continue
 		}
 		for range source.drawInitialFlowCount() {
-			start := drawEarlyTime(source.random, s, maxInitialFlowPeriod)
+			start := siteStartTime + drawEarlyTime(source.random, s, maxInitialFlowPeriod)
 			generator.initialFlows = append(generator.initialFlows, source.drawFlow(start))
 		}
 		generator.sources = append(generator.sources, source)
@@ -75,7 +76,7 @@ func NewGenerator(s *scenario.Scenario, site mesh.SiteID) *Generator {
 }
 
 func drawEarlyTime(random *rand.Rand, s *scenario.Scenario, maxPeriod time.Duration) time.Duration {
-	return time.Duration(random.Float64() * float64(max(min(s.Warmup/4, maxPeriod), s.RampPeriod)))
+	return time.Duration(random.Float64() * float64(min(s.Warmup/4, maxPeriod)))
 }
 
 // NextStart returns the start time of the next flow, or scenario.Forever if there is none.

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // generateFlows returns the flows of every site of veltora at scale 0.02, with one traffic class.
@@ -68,6 +69,21 @@ func TestEveryPeerIsActivatedEarlyInWarmup(t *testing.T) {
 		if slices.Sort(activatedPeers); !slices.Equal(activatedPeers, peers) {
 			t.Errorf("site %d activates %v, expected %v", site, activatedPeers, peers)
 		}
+	}
+}
+
+func TestRampSpreadsTheSitesFirstFlows(t *testing.T) {
+	s, err := scenario.Load("veltora", scenario.Options{Scale: 0.3, Warmup: new(units.Duration(time.Minute))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.RampPeriod = s.Warmup / 2
+	var siteCounts [3]float64 // by third of the ramp
+	for _, site := range s.Topology.Sites {
+		siteCounts[min(NewGenerator(s, site.ID).NextStart()/(10*time.Second), 2)]++
+	}
+	if expected := float64(len(s.Topology.Sites)) / 3; slices.Max(siteCounts[:]) > 1.2*expected {
+		t.Errorf("%v sites start in each 10 s, expected about %.0f", siteCounts, expected)
 	}
 }
 

@@ -26,7 +26,7 @@ type classSource struct {
 }
 
 // newClassSource returns nil if site opens no flows of the class.
-func newClassSource(s *scenario.Scenario, classIndex int, site mesh.SiteID) *classSource {
+func newClassSource(s *scenario.Scenario, classIndex int, site mesh.SiteID, siteStartTime time.Duration) *classSource {
 	class := &s.Traffic[classIndex]
 	sourceIndex, isSource := slices.BinarySearchFunc(class.Sources, site,
 		func(source scenario.TrafficSource, site mesh.SiteID) int { return cmp.Compare(source.Site, site) })
@@ -46,7 +46,7 @@ func newClassSource(s *scenario.Scenario, classIndex int, site mesh.SiteID) *cla
 	case class.Target.RegionSites != nil:
 		source.targetSites = source.drawRegionTargets()
 	}
-	source.scheduleNextStart(class.Start)
+	source.scheduleNextStart(max(class.Start, siteStartTime))
 	return source
 }
 
