@@ -46,9 +46,11 @@ func (s *site) createGateway() (err error) {
 	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.sockets.Ports.Gateway); err != nil {
 		return err
 	}
-	s.gateway.HasLowPriority = c.isOversubscribed() && !s.spec.Named && !c.genesis.IsReplica(id) && len(s.spec.Peers) <= maxLowPriorityPeers
-	if s.gateway.CPUs = c.cpus.hubs; s.gateway.HasLowPriority {
+	if s.spec.Named || c.genesis.IsReplica(id) {
+		s.gateway.CPUs = c.cpus.hubs
+	} else {
 		s.gateway.CPUs = c.cpus.branches
+		s.gateway.HasLowPriority = c.isOversubscribed() && len(s.spec.Peers) <= maxLowPriorityPeers
 	}
 	s.player, err = player.NewSite(player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
