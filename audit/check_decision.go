@@ -13,8 +13,8 @@ const (
 	maxOpenDuration = 4*time.Second + stallThreshold + timingTolerance
 	// maxDefaultOrderWait is how much longer it waits, once a path has answered, for one that is earlier in the default order.
 	maxDefaultOrderWait = 2500 * time.Millisecond
-	// isolationTime is the 10 s of unanswered probes, plus the longest probe interval and a round trip.
-	isolationTime = 13 * time.Second
+	// isolationTime is the 10 s of unanswered probes, plus the packets in flight and a tick.
+	isolationTime = 11 * time.Second
 	// maxVerdictDelay is the time from the end of a stall until its last effect: a path that answers again keeps its flows.
 	maxVerdictDelay = time.Second
 )

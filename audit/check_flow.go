@@ -16,7 +16,7 @@ const (
 	minUsableDelivery = 0.81
 	maxBindingDelay   = time.Second
 	// A flow that is not critical may stay for another maxHoldTime, while the alternatives seem congested.
-	maxFailoverTime, maxHoldTime = 6 * time.Second, 20 * time.Second
+	maxFailoverTime, maxHoldTime = 5 * time.Second, 20 * time.Second
 	// scanStep is the resolution at which a period is searched for a violation.
 	scanStep = 50 * time.Millisecond
 )
