@@ -16,10 +16,10 @@ import (
 const (
 	// maxBackupRelays bounds the backup relays of one site.
 	maxBackupRelays = 8
-	// Once the signals of a tunnel have been unanswered for backupDelay, each also uses backupsPerSignal backup relays.
-	// The delay is minRetryInterval if flows use the tunnel.
-	backupDelay      = 2 * time.Second
-	backupsPerSignal = 2
+	// Once the signals of a tunnel have been unanswered for a delay, each also uses a number of backup relays.
+	// Both depend on whether flows use the tunnel.
+	flowBackupDelay, flowBackupCount = minRetryInterval, 2
+	idleBackupDelay, idleBackupCount = 2 * time.Second, 1
 
 	// homeCheckInterval is the interval between two checks of the home relays.
 	homeCheckInterval = time.Second
@@ -53,9 +53,9 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.
 			relays = append(relays, relay)
 		}
 	}
-	delay := backupDelay
+	delay, backupCount := idleBackupDelay, idleBackupCount
 	if m.signalBackoff.servesFlows(now) || (p.setup != nil && p.setup.handshake.backoff.servesFlows(now)) {
-		delay = minRetryInterval
+		delay, backupCount = flowBackupDelay, flowBackupCount
 	}
 	if m.firstSignalTime = cmp.Or(m.firstSignalTime, now); now.Sub(m.firstSignalTime) < delay {
 		return relays
@@ -63,10 +63,10 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.
 	m.backupRound++
 	backups := t.listBackupRelays(p.site.ID, homeRelays)
 	if len(backups) > 0 {
-		firstIndex := m.backupRound * backupsPerSignal % len(backups)
+		firstIndex := m.backupRound * backupCount % len(backups)
 		backups = slices.Concat(backups[firstIndex:], backups[:firstIndex])
 	}
-	maxCount := len(relays) + backupsPerSignal
+	maxCount := len(relays) + backupCount
 	// The relays that answer the local site come first. Each round starts further on in the list.
 	for _, acceptsSilent := range [...]bool{false, true} {
 		for _, relay := range backups {

@@ -139,7 +139,7 @@ func (t *Transport) encodeSessionParameters(keyID uint8) []byte {
 
 // sendInitiation sends the outstanding initiation on path, and also as a signal if a NAT may block it.
 func (t *Transport) sendInitiation(now mesh.Time, p *peer, path mesh.Path) {
-	packet := t.sealSetupPacket(nil, p, path, wire.PacketInitiation, mesh.Urgent, p.getInitiation().body)
+	packet := t.sealSetupPacket(nil, p, path, wire.PacketInitiation, p.setup.handshake.backoff.getUrgency(now), p.getInitiation().body)
 	if path.IsRelayed() {
 		t.relayHandshakePacket(now, path, packet)
 		return

@@ -103,8 +103,9 @@ func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 	if sibling != nil && !p.getTunnel(path).isOpen(now) {
 		t.setEndpoint(p, path, sibling.endpoint)
 	}
-	t.sendDirect(p, path, mesh.Urgent, pingMessage)
-	t.signalMessage(now, p, path, pingMessage)
+	urgency := p.getTunnel(path).mapping.signalBackoff.getUrgency(now)
+	t.sendDirect(p, path, urgency, pingMessage)
+	t.signalMessage(now, p, path, urgency, pingMessage)
 }
 
 // answerPing sends a pong back the way that from came.
@@ -115,7 +116,7 @@ func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
 			reply = pingMessage // Its answer proves the new endpoint.
 		}
 		t.sendToSource(p, from, reply)
-		t.signalMessage(now, p, from.path, pongMessage)
+		t.signalMessage(now, p, from.path, mesh.Urgent, pongMessage)
 	} else {
 		t.Send(now, from.path, mesh.Urgent, pongMessage)
 	}
@@ -136,39 +137,47 @@ func (p *peer) getReplyEndpoint(from *arrival) netip.AddrPort {
 }
 
 // signalMessage is sendSignal for a message. p must have a session.
-func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) {
-	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), mesh.Urgent, message))
+func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
+	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), urgency, message))
 }
 
-// sendSignal sends packet, which belongs to the dynamic tunnel path, to p by other paths.
+// sendSignal sends packet, which belongs to the dynamic tunnel path, to p by other paths, with its own urgency.
 func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []byte) {
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
 	for _, relay := range t.listSignalRelays(now, p, p.getTunnel(path).mapping) {
-		if relay != t.site && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, request) {
+		if relay != t.site && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, wire.GetUrgency(packet), request) {
 			hasRelay = true
 		}
 	}
 	// Only a relay's copy states a local NAT's public endpoint. A copy without it must not arrive first, because the peer drops duplicates.
 	if p.current != nil && (!hasRelay || isPublic(t.local.Uplink(path.Local))) {
 		if otherPath, other := p.findLatestTunnel(func(other mesh.Path) bool { return other != path }); other != nil && other.isOpen(now) {
-			t.sendDirect(p, otherPath, mesh.Urgent, wire.AppendSignalDelivery(t.carrierBuffer[:0], wire.SignalDelivery{Packet: packet}))
+			t.sendDirect(p, otherPath, wire.GetUrgency(packet), wire.AppendSignalDelivery(t.carrierBuffer[:0], wire.SignalDelivery{Packet: packet}))
 		}
 	}
 }
 
 // sendSignalRequest sends request to relay from uplink, so that the relay sees that uplink's public endpoint.
-// It uses a tunnel that is known to work, or else all of them, and reports whether there is any.
-func (t *Transport) sendSignalRequest(now mesh.Time, relay *peer, uplink mesh.UplinkIndex, request []byte) (isSent bool) {
-	latestPath, latest := relay.findLatestTunnel(func(path mesh.Path) bool { return path.Local == uplink })
-	for path := range allTunnelsBetween(t.local, relay.site) {
-		if path.Local == uplink && (latest == nil || !latest.isLive(now) || path == latestPath) {
-			t.sendSetupMessage(now, relay, path, request)
-			isSent = true
+// It uses a tunnel that is known to work, or else all of them, or a random one for a routine request. It reports whether there is any.
+func (t *Transport) sendSignalRequest(now mesh.Time, relay *peer, uplink mesh.UplinkIndex, urgency mesh.Urgency, request []byte) (isSent bool) {
+	isFromUplink := func(path mesh.Path) bool { return path.Local == uplink }
+	paths := make([]mesh.Path, 0, mesh.MaxUplinks)
+	for path := range relay.allTunnels() {
+		if isFromUplink(path) {
+			paths = append(paths, path)
 		}
 	}
-	return isSent
+	if latestPath, latest := relay.findLatestTunnel(isFromUplink); latest != nil && latest.isLive(now) {
+		paths = append(paths[:0], latestPath)
+	} else if urgency == mesh.Routine && len(paths) > 1 {
+		paths = append(paths[:0], paths[t.random.IntN(len(paths))])
+	}
+	for _, path := range paths {
+		t.sendSetupMessage(now, relay, path, urgency, request)
+	}
+	return len(paths) > 0
 }
 
 // forwardSignal passes a signal to a site that keeps tunnels to this relay open. It uses the uplink that the signal
@@ -180,13 +189,13 @@ func (t *Transport) forwardSignal(now mesh.Time, target *peer, uplink mesh.Uplin
 	message := wire.AppendSignalDelivery(t.carrierBuffer[:0], delivery)
 	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
 	if preferred != nil && preferred.isOpen(now) {
-		t.sendDirect(target, path, mesh.Urgent, message)
+		t.sendDirect(target, path, wire.GetUrgency(delivery.Packet), message)
 		if isRecent(now, preferred.receiveTime, freshMappingAge) {
 			return
 		}
 	}
 	if path, latest := target.findLatestTunnel(func(mesh.Path) bool { return true }); latest != preferred && latest.isOpen(now) {
-		t.sendDirect(target, path, mesh.Urgent, message)
+		t.sendDirect(target, path, wire.GetUrgency(delivery.Packet), message)
 	}
 }
 

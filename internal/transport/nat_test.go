@@ -145,10 +145,12 @@ func TestSignalsBackOff(t *testing.T) {
 	network.getNode(officeA).links[0].isDown = true
 	for _, step := range []struct {
 		interval      time.Duration
+		hasFlows      bool
 		expectedCount uint64
-	}{{20 * time.Millisecond, 40}, {time.Second, 8}} {
+	}{{20 * time.Millisecond, false, 13}, {time.Second, false, 7}, {20 * time.Millisecond, true, 41}, {time.Second, true, 40}} {
+		branch.hasFlows = step.hasFlows
 		if count := countSignals(step.interval); count != step.expectedCount {
-			t.Errorf("sent %d signals in 16 s for a failed tunnel with a Send every %v, expected %d", count, step.interval, step.expectedCount)
+			t.Errorf("sent %d signals in 16 s for a failed tunnel with a Send every %v (flows: %t), expected %d", count, step.interval, step.hasFlows, step.expectedCount)
 		}
 	}
 }

@@ -82,6 +82,7 @@ type testNode struct {
 	key        config.PrivateKey
 	links      []*testUplink
 	routes     map[mesh.SiteID][]mesh.Path // the Router's paths
+	hasFlows   bool                        // on every path
 	received   []receivedMessage           // without echo requests
 	restarts   []mesh.SiteID
 	unanswered []mesh.Path // echo requests to repeat in HandlePeerReady
@@ -114,6 +115,16 @@ func newTestConfig(tb testing.TB, siteCount int) *config.Config {
 }
 
 func newTestNetwork(tb testing.TB) *testNetwork { return newSizedTestNetwork(tb, int(officeB), 1) }
+
+// newConnectedTestNetwork returns an idle network in which source has used path.
+func newConnectedTestNetwork(tb testing.TB, source mesh.SiteID, path mesh.Path) *testNetwork {
+	tb.Helper()
+	n := newTestNetwork(tb)
+	n.connectHomeRelays()
+	n.measureEcho(source, path)
+	n.runFor(time.Second)
+	return n
+}
 
 func newSizedTestNetwork(tb testing.TB, siteCount int, seed uint64) *testNetwork {
 	tb.Helper()
@@ -326,7 +337,7 @@ func (node *testNode) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt i
 	return mesh.Path{}, 0, false
 }
 
-func (*testNode) CarriesFlows(mesh.Path) bool { return false }
+func (node *testNode) CarriesFlows(mesh.Path) bool { return node.hasFlows }
 
 // newMessage returns a random message that is not answered.
 func (n *testNetwork) newMessage(size int) []byte {

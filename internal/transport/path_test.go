@@ -44,10 +44,7 @@ func TestFirstContactNeedsOnlyThePathsUplinksAndOneRelay(t *testing.T) {
 func TestLargestMessageArrivesOnTheReversePath(t *testing.T) {
 	for name, testCase := range firstContactCases {
 		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t)
-			network.connectHomeRelays()
-			network.measureEcho(testCase.source, testCase.path)
-			network.runFor(time.Second)
+			network := newConnectedTestNetwork(t, testCase.source, testCase.path)
 			for _, urgency := range []mesh.Urgency{mesh.Routine, mesh.Urgent} {
 				receiver, message, packets := network.getNode(testCase.path.Site), network.newMessage(MaxMessageSize), network.recordPackets()
 				receiver.received = nil

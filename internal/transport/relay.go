@@ -47,17 +47,17 @@ func (t *Transport) encodeRelayMessage(messageType wire.MessageType, otherLeg me
 func (t *Transport) relayHandshakePacket(now mesh.Time, path mesh.Path, packet []byte) {
 	relay := t.ensurePeer(now, path.Relay)
 	t.prepareTunnel(now, relay, path.FirstLeg())
-	t.sendSetupMessage(now, relay, path.FirstLeg(), t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+	t.sendSetupMessage(now, relay, path.FirstLeg(), wire.GetUrgency(packet), t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
 }
 
 // sendSetupMessage sends a relay message that holds a handshake packet or a signal on the direct path.
 // It uses an envelope unless p has recently shown that it holds a session.
-func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) {
+func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
 	p.useTime = now
 	if p.isSessionLive(now) {
-		t.sendDirect(p, path, mesh.Urgent, message)
+		t.sendDirect(p, path, urgency, message)
 	} else if t.ensureSecret(p) {
-		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, mesh.Urgent, message))
+		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, urgency, message))
 	}
 }
 
@@ -116,7 +116,7 @@ func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Pa
 	isReady := t.prepareTunnel(now, target, outboundLeg)
 	message := t.encodeRelayMessage(wire.MessageRelayDelivery, inboundLeg, packet)
 	if header.Type.IsHandshake() {
-		t.sendSetupMessage(now, target, outboundLeg, message)
+		t.sendSetupMessage(now, target, outboundLeg, header.Urgency, message)
 		isReady = target.getTunnel(outboundLeg).isOpen(now)
 	} else if isReady {
 		t.sendDirect(target, outboundLeg, header.Urgency, message)

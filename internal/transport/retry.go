@@ -13,8 +13,9 @@ const (
 	// maxRetryInterval lets a site rejoin within 3 s.
 	maxRetryInterval  = minRetryInterval << maxRetryDoublings
 	maxRetryDoublings = 3
-	// After busyRequestCount sends, the interval doubles only once. A path that is only probed once a second backs off fully.
+	// After busyRequestCount sends, the interval doubles only once, for at most maxBusyAttempts attempts.
 	busyRequestCount = 2
+	maxBusyAttempts  = 4
 	// flowRetryInterval is the maximum while flows use the path, so that it recovers within the second that P6 allows.
 	flowRetryInterval = 2 * minRetryInterval
 
@@ -35,13 +36,21 @@ func (b *backoff) servesFlows(now mesh.Time) bool {
 	return isRecent(now, b.flowRequestTime, pathRequestLifetime)
 }
 
+// getUrgency returns mesh.Routine once the attempts are spaced so widely that waking a relay or the peer gains nothing.
+func (b *backoff) getUrgency(now mesh.Time) mesh.Urgency {
+	if b.attemptCount >= maxBusyAttempts && !b.servesFlows(now) {
+		return mesh.Routine
+	}
+	return mesh.Urgent
+}
+
 // tryAttempt reports whether an attempt is due, and if so records it. firstInterval precedes the first retry.
 func (b *backoff) tryAttempt(now mesh.Time, firstInterval time.Duration) bool {
 	if b.attemptCount > 0 {
 		interval := min(firstInterval<<min(b.attemptCount-1, maxRetryDoublings), maxRetryInterval)
 		if b.servesFlows(now) {
 			interval = min(interval, flowRetryInterval)
-		} else if b.requestCount >= busyRequestCount {
+		} else if b.requestCount >= busyRequestCount && b.attemptCount < maxBusyAttempts {
 			interval = min(interval, 2*firstInterval)
 		}
 		if now.Sub(b.attemptTime) < interval {

@@ -96,10 +96,7 @@ func TestCounterIsNeverReused(t *testing.T) {
 func TestRestartIsRepairedAndReportedOnce(t *testing.T) {
 	for name, testCase := range firstContactCases {
 		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t)
-			network.connectHomeRelays()
-			network.measureEcho(testCase.source, testCase.path)
-			network.runFor(time.Second)
+			network := newConnectedTestNetwork(t, testCase.source, testCase.path)
 			network.getNode(testCase.path.Site).startProcess()
 			elapsed := network.measureRecovery(testCase.source, testCase.path, 200*time.Millisecond, nil)
 			if restarts := network.getNode(testCase.source).restarts; elapsed > time.Second || !slices.Equal(restarts, []mesh.SiteID{testCase.path.Site}) {

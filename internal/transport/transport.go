@@ -3,8 +3,8 @@
 //
 // All paths to one peer share one Noise IK session (initiator.go, responder.go, session.go).
 // Everything is set up on demand: a Send that lacks a session starts a handshake
-// on its path, and one that a NAT would block signals the peer (nat.go). An idle
-// Transport sends nothing.
+// on its path, and one that a NAT would block signals the peer (nat.go, backup.go).
+// Apart from MaintainReachability, an idle Transport sends nothing.
 //
 // A Transport does no I/O, reads no clock and is deterministic for a given Options.Random.
 package transport

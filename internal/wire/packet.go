@@ -53,6 +53,14 @@ func decodePacketType(firstByte byte) PacketType { return PacketType(firstByte >
 // IsUrgent reports whether packet asks the receiver to wake on arrival. It reads only the first byte.
 func IsUrgent(packet []byte) bool { return len(packet) > 0 && packet[0]&UrgentFlag != 0 }
 
+// GetUrgency is IsUrgent as a mesh.Urgency.
+func GetUrgency(packet []byte) mesh.Urgency {
+	if IsUrgent(packet) {
+		return mesh.Urgent
+	}
+	return mesh.Routine
+}
+
 // IsData reports whether packet belongs to the data plane. It reads only the first byte.
 func IsData(packet []byte) bool { return len(packet) > 0 && decodePacketType(packet[0]) >= PacketData }
 
@@ -80,9 +88,7 @@ func ParsePacketHeader(packet []byte) (header PacketHeader, ok bool) {
 	}
 	header = PacketHeader{Sender: decodePacketSiteID(packet[1:]), Type: decodePacketType(packet[0])}
 	header.SenderUplink, header.ReceiverUplink = decodeUplinkPair(packet[0])
-	if IsUrgent(packet) {
-		header.Urgency = mesh.Urgent
-	}
+	header.Urgency = GetUrgency(packet)
 	return header, true
 }
 
