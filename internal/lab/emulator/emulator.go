@@ -53,6 +53,7 @@ type Emulator struct {
 	options    Options
 	plan       underlay.AddressPlan
 	isLocal    []bool                    // by site ID
+	isStopped  []atomic.Bool             // by site ID
 	uplinks    [][mesh.MaxUplinks]uplink // by site ID; one array, so that it spans few pages
 	shards     []*shard
 	deliveries []siteDelivery // owned by recordDeliveries
@@ -66,10 +67,11 @@ type Emulator struct {
 func New(options Options) *Emulator {
 	topology := options.Topology
 	e := &Emulator{
-		options: options,
-		plan:    underlay.AddressPlan{Topology: topology, Ports: options.Sockets.Ports.Public},
-		isLocal: make([]bool, len(topology.Sites)+1),
-		uplinks: make([][mesh.MaxUplinks]uplink, len(topology.Sites)+1),
+		options:   options,
+		plan:      underlay.AddressPlan{Topology: topology, Ports: options.Sockets.Ports.Public},
+		isLocal:   make([]bool, len(topology.Sites)+1),
+		isStopped: make([]atomic.Bool, len(topology.Sites)+1),
+		uplinks:   make([][mesh.MaxUplinks]uplink, len(topology.Sites)+1),
 	}
 	for _, id := range options.LocalSites {
 		e.isLocal[id] = true
@@ -103,6 +105,12 @@ func (e *Emulator) Run(ctx context.Context) error {
 	e.runRecorder(ctx)
 	defer e.recordDeliveries()
 	return group.Wait()
+}
+
+// SetSiteStopped states whether a local site has no process. The packets to a stopped site are recorded
+// but not sent: the kernel would answer each with an ICMP error, while all its peers check their paths.
+func (e *Emulator) SetSiteStopped(site mesh.SiteID, isStopped bool) {
+	e.isStopped[site].Store(isStopped)
 }
 
 // UpdateNetwork calls update on each shard's copy of the network. It stalls one shard at a time.

@@ -105,6 +105,20 @@ func TestPacketArrivesAfterItsDelayFromTheAdvertisedEndpoint(t *testing.T) {
 	}
 }
 
+func TestPacketToStoppedSiteIsRecordedButNotSent(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 1, east, west)
+	deliveries := make(chan history.Delivery, 2)
+	e.options.RecordDelivery = func(_ mesh.SiteID, delivery history.Delivery) { deliveries <- delivery }
+	runEmulator(t, e)
+	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
+	e.SetSiteStopped(west, true)
+	sender.sendText("while stopped", receiver.endpoint)
+	<-deliveries
+	e.SetSiteStopped(west, false)
+	sender.sendText("after the restart", receiver.endpoint)
+	receiver.expectText("after the restart")
+}
+
 func TestNATFiltersAndRebinds(t *testing.T) {
 	s := underlaytest.NewScenario(t, 1)
 	s.Topology.Site(east).Uplinks[underlaytest.ISP].Loss = 0

@@ -178,6 +178,9 @@ func (s *shard) deliverPackets(packets []packet) {
 			continue
 		}
 		s.admitted = append(s.admitted, p.describeDelivery(now))
+		if e.isStopped[p.tunnel.To.Site].Load() {
+			continue
+		}
 		writer := s.writers[0]
 		if p.source.Port() == ports.Public[1] {
 			writer = s.writers[1]

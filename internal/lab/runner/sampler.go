@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/emulator"
@@ -93,6 +94,11 @@ func describePackets(packets emulator.Statistics) string {
 
 // runUsageSampler records each process's CPU time and memory from the end of warmup to the end of the run.
 func (c *Cluster) runUsageSampler() error {
+	// One round takes a CPU for seconds, which must not be a shard's.
+	runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
+	if err := c.cpus.hubs.RestrictThread(0); err != nil {
+		return err
+	}
 	for sampleTime := c.scenario.Warmup; ; sampleTime = min(sampleTime+usageInterval, c.scenario.EndTime()) {
 		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
 			return err
