@@ -36,3 +36,40 @@ Now the first peer that sees the new endpoint reports it, and the rebound gatewa
   probed once a second, so only a tunnel with repeated sends gets 400 ms.
 - Two home relays seemed enough. With both paused, two NATed sites had a relayed path and could not punch, so a working tunnel was declared failed. Signals now also use the relay by which the peer was last heard.
 - Route discovery avoided a metered uplink while an unmetered one had received within 2 s. Just after the wired uplinks failed, a message then took over 2 s. The last stage now uses 400 ms.
+
+## Tunnels that reopened late
+
+The audit found bindings that waited 4.7 s and 2.5 s for a tunnel to a peer behind NAT. The records were gone, but a seed determines the fault schedule.
+In seed 31, `southwest-4` has only NATed uplinks, is rebound at 15.2 s and restarts at 47.3 s. Both of its home relays are dead until 51.2 s, so no signal could reach it for 3.9 s,
+and the relay's start and the backoff explain the rest. Seed 7 was not identified. Two relays are dead and a split is active when the uplinks return, which fits the same cause.
+
+Both schedules passed in the simulator without any fix. The lab's checker counts a NAT as blocked until a packet passes, so it cannot see this fault.
+
+`TestTunnelsReopenAfterFaults` runs seven whole gateways in virtual time, and allows 1.48 s: a probe interval and eight round trips. About 1,380 of 2,000 seeds have a flow when the faults end.
+
+| | Late seeds | Not open after 10 s | Median | p99 | Maximum |
+|---|--:|--:|--:|--:|--:|
+| Before | 100 | about 85 | 280 ms | over 10 s | over 10 s |
+| After | 0 | 0 | 190 ms | 1,050 ms | 1,450 ms |
+
+- Backup relays, with a signal for every probe of a tunnel with flows, removed every case that never opened. The 1.6 s backoff had let only every second probe signal.
+- A relay trusted a tunnel for 2 s after its last packet, and so forwarded signals only to an endpoint that had been rebound. It now trusts it for 1 s.
+- That passed 2,000 seeds by luck. After an unrelated change of probe phases, some took 1.9 s. The guess that the requester waited for its next probe was incomplete: with a 400 ms timer they still failed.
+  A restarted site first contacted its home relays at a random phase, after the check that would have turned to the backups. It now contacts them at once.
+- The test first took a probe's round trip, then its arrival, on the tunnel as the proof that it was open. Traces showed open tunnels waiting up to 2 s for a scheduled probe. It now reads the endpoints and NAT mappings.
+
+The price shows under the audit's faults (seed 31, simulated, 70 gateways, before the last two rows below): a branch's control traffic rose from 256 to 273 kbit/s, and that of an idle metered uplink from 6.9 to 8.9 GB a month.
+
+## Signals in a split
+
+The backup relays made a split more expensive. Simulated: 300 gateways with 36 peers in all regions, three regions cut off one way, 6 to 12 s into the split. The rows are cumulative.
+
+| Handshake and hole punching packets per second | Urgent | Routine | Avoidable flow-seconds |
+|---|--:|--:|--:|
+| Without backup relays | 32,600 | 0 | 670 |
+| With them | 49,700 | 1,200 | 590 |
+| Repeated sends without flows shorten only the first intervals | 45,300 | 700 | 581 |
+| Later attempts without flows are routine and use one backup relay | 15,900 | 22,900 | 578 |
+| Those take one tunnel to each relay | 16,100 | 17,100 | 576 |
+
+Rejected without a measurement: no signals while the peer's public uplinks are silent too, which is exactly a failover to cellular; and one backoff per peer, under which the only working tunnel of four would wait 6 s.
