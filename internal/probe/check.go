@@ -186,6 +186,9 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 		monitor.check = check{}
 		p.options.OnCheckPassed()
 	}
+	if monitor.proofTime == 0 && monitor.lastCheckTime != 0 && now.Sub(echoTime) > initialTimeout {
+		p.budget.falseSuspicions += p.budget.pathShare // a first answer that is late starts a search for other paths
+	}
 	if latestSendTime > monitor.suspicionTime {
 		if monitor.state == StateDown && monitor.proofTime != 0 && now.Sub(monitor.suspicionTime) < 2*stepTolerance && !monitor.isInUse() {
 			p.budget.falseSuspicions += p.budget.pathShare // the check of an idle path ends at its verdict
@@ -267,7 +270,7 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 	for c.probeCount < trainCount {
 		switch {
 		case c.probeCount == c.downCount, c.probeCount == 1 && !isEager:
-			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout))
+			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout+p.budget.getMargin()))
 		case c.probeCount > c.downCount && c.probeCount%trainGroupSize == 0:
 			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
 		}

@@ -136,7 +136,7 @@ func (m *Monitor) HadOwnOutage(now mesh.Time) bool {
 // Timeout returns the time after which the reply to a request is overdue.
 func (m *Monitor) Timeout(now mesh.Time) time.Duration {
 	if m.proofTime == 0 {
-		return initialTimeout
+		return initialTimeout + 2*m.budget.getMargin() // it may include a handshake
 	}
 	return m.roundTrip + m.delayMargin(now)
 }
