@@ -148,6 +148,8 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 		}
 		overdueTimes = append(overdueTimes, sendTime.Add(monitor.Timeout(now)))
 	}
+	// The nearest peers are the most likely to be on the same side of a partition, so all of them must be overdue.
+	c.verdictTime = max(c.verdictTime, slices.Max(overdueTimes[:min(nearestTestCount, len(overdueTimes))]))
 	slices.Sort(overdueTimes)
 	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
 		return verdictTime
