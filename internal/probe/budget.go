@@ -54,13 +54,18 @@ func (b *budget) getMargin() time.Duration {
 // Nothing is then gained by waking either end early.
 func (p *Prober) isOverloaded() bool { return p.budget.getMargin() > 2*p.options.TickInterval }
 
-// getCheckUrgency returns the urgency of requests and their replies.
-func (p *Prober) getCheckUrgency() mesh.Urgency {
-	if p.isOverloaded() {
+// getCheckUrgency returns the urgency of requests and their replies on the path of monitor.
+// During a long outage of the peer, they would wake a relay or the peer to no effect.
+func (p *Prober) getCheckUrgency(now mesh.Time, monitor *Monitor) mesh.Urgency {
+	isLongOutage := monitor.state >= StateDown && !monitor.Peer.IsReachable() && now.Sub(monitor.suspicionTime) > mesh.MaxProofAge
+	if isLongOutage || p.isOverloaded() {
 		return mesh.Routine
 	}
 	return mesh.Urgent
 }
+
+// TimeoutMargin returns by how much recent stalls and late answers lengthen every timeout.
+func (p *Prober) TimeoutMargin() time.Duration { return p.budget.getMargin() }
 
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
 func (p *Prober) HasSpareBudget() bool {

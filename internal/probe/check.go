@@ -77,7 +77,7 @@ func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
 		p.startCheck(now, monitor, check{evidenceTime: now})
 	case now.Sub(monitor.lastCheckTime) >= minCheckInterval:
 		monitor.lastCheckTime = now
-		p.sendProbe(now, monitor, p.getCheckUrgency(), true) // outside the budget, which dead sites must not exhaust
+		p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), true) // outside the budget, which dead sites must not exhaust
 	}
 }
 
@@ -156,10 +156,6 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Monitor) {
 	monitor.check.silenceTime = 0
 	if monitor.state != StateAlive {
-		// The path may be back. One request proves it sooner than the schedule would.
-		if now.Sub(monitor.lastSendTime) >= minCheckInterval && (monitor.rate(now) != RateNone || p.status.Down.Contains(monitor.Path.Local)) && p.maySuspect(now, monitor) {
-			p.sendRequest(now, monitor)
-		}
 		return
 	}
 	waitTime := arrivalTime.Sub(monitor.unacknowledgedTime) - p.missAllowance(now, monitor)
@@ -168,6 +164,15 @@ func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Moni
 		p.startCheck(now, monitor, check{isSuspicion: true, evidenceTime: monitor.unacknowledgedTime})
 		p.suspectUplink(now, monitor)
 	}
+}
+
+// isRecoveryExpected reports whether a probe that arrived calls for a request, which reverses a verdict sooner than the schedule would.
+func (p *Prober) isRecoveryExpected(now mesh.Time, monitor *Monitor) bool {
+	if monitor.state == StateAlive || now.Sub(monitor.lastSendTime) < minCheckInterval {
+		return false
+	}
+	hasVerdict := monitor.state >= StateDown && monitor.rate(now) != RateNone || p.status.Down.Contains(monitor.Path.Local)
+	return hasVerdict && p.maySuspect(now, monitor)
 }
 
 // recordProof handles the completion of a round trip that began at echoTime, later than all before it.

@@ -13,7 +13,7 @@ const maxReplyDelay = time.Second
 
 // sendRequest sends a request and charges it to the budget.
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
-	p.sendProbe(now, monitor, p.getCheckUrgency(), true)
+	p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), true)
 	if monitor.lastSendTime == now {
 		p.budget.chargeRequest(monitor)
 	}
@@ -95,12 +95,15 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 		p.recordAnnouncement(now, arrivalTime, monitor, &probe)
 	}
 	p.updateDueTime(monitor)
-	if now.Sub(arrivalTime) < maxReplyDelay {
-		p.reviewAcknowledgement(now, arrivalTime, monitor)
-		if probe.IsRequest && monitor.needsReply(now, arrivalTime) {
-			monitor.lastReplyTime = now
-			p.sendProbe(now, monitor, p.getCheckUrgency(), false)
-		}
+	if now.Sub(arrivalTime) >= maxReplyDelay {
+		return
+	}
+	p.reviewAcknowledgement(now, arrivalTime, monitor)
+	if p.isRecoveryExpected(now, monitor) {
+		p.sendRequest(now, monitor) // also the reply
+	} else if probe.IsRequest && monitor.needsReply(now, arrivalTime) {
+		monitor.lastReplyTime = now
+		p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), false)
 	}
 }
 

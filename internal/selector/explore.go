@@ -17,6 +17,8 @@ const (
 	maxRoundInterval = 6400 * time.Millisecond
 	// maxBlockedRoundInterval applies while a flow has no path at all.
 	maxBlockedRoundInterval = 1600 * time.Millisecond
+	// urgentSearchDuration is the age of an exploration after which its queries wake no relay.
+	urgentSearchDuration = time.Second
 	// explorationIdleTimeout is how long an exploration is kept after a flow last needed it.
 	explorationIdleTimeout = 3 * time.Second
 	// relayIdleTimeout is how long a queried relay stays an active peer.
@@ -80,7 +82,7 @@ func (s *Selector) explore(now mesh.Time, sites []mesh.SiteID, flowPolicy *polic
 		if e.lastNeedTime = now; flowPolicy.Priority <= e.flowPolicy.Priority {
 			e.flowPolicy = flowPolicy
 		}
-		interval := min(minRoundInterval+e.lastRoundTime.Sub(e.startTime), maxRoundInterval)
+		interval := min(minRoundInterval+2*s.prober.TimeoutMargin()+e.lastRoundTime.Sub(e.startTime), maxRoundInterval)
 		if e.isBlocked = isBlocked; isBlocked {
 			interval = min(interval, maxBlockedRoundInterval)
 		}
@@ -112,10 +114,14 @@ func (s *Selector) runRound(now mesh.Time, site mesh.SiteID, e *exploration) {
 	if !e.flowPolicy.AllowRelay {
 		return
 	}
+	urgency := mesh.Urgent
+	if now.Sub(e.startTime) > urgentSearchDuration {
+		urgency = mesh.Routine
+	}
 	for _, relay := range s.listRelays(now, site, e) {
 		s.prober.ActivatePeer(now, relay, now.Add(relayIdleTimeout))
 		if path, _, ok := s.prober.SelectControlPath(now, relay, 0); ok {
-			s.sender.Send(now, path, mesh.Urgent, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
+			s.sender.Send(now, path, urgency, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
 		} else {
 			s.checkTunnels(now, relay, e.flowPolicy, false)
 		}
