@@ -1,0 +1,31 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Audit seed 4: three peers beyond a partition were overdue before the fourth could answer.
+func TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
+		f := newFixture(t)
+		f.target.Impairments[mpls], f.target.Impairments[isp] = addDelay(60*time.Millisecond), addDelay(60*time.Millisecond)
+		partitioned := f.Nodes[:3]
+		for _, node := range partitioned {
+			f.openFlow(mesh.Destination{Site: node.Site.ID}, "voice")
+		}
+		f.openSettledFlow(toTarget, "wired")
+		f.RunFor(offset)
+		for _, node := range partitioned {
+			failUplinks(node, mpls, isp, lte)
+		}
+		f.RunFor(2 * time.Second)
+		if slices.ContainsFunc(f.source.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == mpls }) {
+			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
+		}
+	}
+}
