@@ -25,6 +25,10 @@ const (
 	// maxVerdictAge is how long StateFailed justifies a move. A path has failed if it lost packets within 3 s (P5).
 	maxVerdictAge = 1500 * time.Millisecond
 
+	// idleCheckDelay is how long a suspect path without owned flows waits for its first request, unless a flow needs it.
+	// It takes no flow meanwhile. Without the delay, a spike in the delay of one uplink would check all its paths at once.
+	idleCheckDelay = 400 * time.Millisecond
+
 	// conventionalMissCount missed probes start a check if Options.Conventional is set.
 	conventionalMissCount = 3
 	// checkGranularity is the minimum interval between two passes over the active checks.
@@ -45,6 +49,7 @@ type check struct {
 	downCount        int       // the number of requests for StateDown
 	nextQueryTime    mesh.Time // see querySilence
 	isSuspicion      bool      // a missed probe started the check
+	isDeferred       bool      // see idleCheckDelay
 	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
 	hasFinalRequest  bool      // see sendFinalRequest
 }
@@ -61,6 +66,9 @@ func (c *check) postpone(duration time.Duration) {
 // IsChecking reports whether a check of the path is waiting for an answer.
 func (m *Monitor) IsChecking() bool { return m.check.startTime != 0 }
 
+// IsSuspect reports whether a probe was missed, and no request has tested the path yet.
+func (m *Monitor) IsSuspect() bool { return m.check.isSuspicion && m.check.probeCount == 0 }
+
 // IsOverdue reports whether the first request of a check has timed out.
 func (m *Monitor) IsOverdue(now mesh.Time) bool {
 	return m.check.probeCount > 0 && now.Sub(m.check.startTime) >= m.Timeout(now)
@@ -73,6 +81,9 @@ func (m *Monitor) LastCheckTime() mesh.Time { return m.lastCheckTime }
 // A path that needs no further verdict gets a single request, at most once per minCheckInterval.
 func (p *Prober) Check(now mesh.Time, monitor *Monitor) {
 	switch {
+	case monitor.IsSuspect() && monitor.check.isDeferred:
+		monitor.check.isDeferred, monitor.check.nextProbeTime = false, now
+		p.watchMonitor(now, monitor)
 	case monitor.state < StateDown || monitor.state == StateDown && monitor.isInUse():
 		p.startCheck(now, monitor, check{evidenceTime: now})
 	case now.Sub(monitor.lastCheckTime) >= minCheckInterval:
@@ -99,6 +110,9 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 	suspicion.startTime, suspicion.nextProbeTime, suspicion.downCount = now, now, downProbeCount
 	if monitor.isLossy(now) {
 		suspicion.downCount = lossyDownProbeCount
+	}
+	if suspicion.isDeferred = suspicion.isSuspicion && !monitor.isInUse() && !p.options.Conventional; suspicion.isDeferred {
+		suspicion.nextProbeTime = p.tickTime.Add(idleCheckDelay.Round(p.options.TickInterval))
 	}
 	monitor.check, monitor.lastCheckTime = suspicion, now
 	p.watchMonitor(now, monitor)
@@ -154,6 +168,9 @@ func (p *Prober) handleOverdueProbe(now mesh.Time, monitor *Monitor) mesh.Time {
 
 // reviewAcknowledgement runs after a probe arrived. It starts a check if that probe should have acknowledged more than it did.
 func (p *Prober) reviewAcknowledgement(now, arrivalTime mesh.Time, monitor *Monitor) {
+	if monitor.IsSuspect() && monitor.check.silenceTime != 0 {
+		p.passCheck(monitor) // the missed probe was only late
+	}
 	monitor.check.silenceTime = 0
 	if monitor.state != StateAlive {
 		return
@@ -185,11 +202,7 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 	}
 	// A round trip that began before the suspicion does not refute it.
 	if monitor.IsChecking() && (latestSendTime > monitor.check.evidenceTime || monitor.proofTime == 0) {
-		if monitor.check.isSuspicion {
-			p.budget.falseSuspicions += p.budget.pathShare
-		}
-		monitor.check = check{}
-		p.options.OnCheckPassed()
+		p.passCheck(monitor)
 	}
 	if monitor.proofTime == 0 && monitor.lastCheckTime != 0 && now.Sub(echoTime) > initialTimeout {
 		p.budget.falseSuspicions += p.budget.pathShare // a first answer that is late starts a search for other paths
@@ -202,6 +215,14 @@ func (p *Prober) recordProof(now mesh.Time, monitor *Monitor, echoTime mesh.Time
 	}
 	monitor.proofTime, monitor.lateEcho = echoTime, lateEcho{}
 	p.recordUplinkProof(now, monitor.Path.Local, latestSendTime)
+}
+
+func (p *Prober) passCheck(monitor *Monitor) {
+	if monitor.check.isSuspicion {
+		p.budget.falseSuspicions += p.budget.pathShare
+	}
+	monitor.check = check{}
+	p.options.OnCheckPassed()
 }
 
 // computeDownTime returns when a spike of tolerance in the delay of each direction no longer explains the missing packets.
@@ -221,6 +242,13 @@ func (c *check) computeFailureTime(timeout time.Duration) mesh.Time {
 		return c.startTime.Add(stepTolerance)
 	}
 	return c.startTime.Add(2 * stepTolerance)
+}
+
+// computeEarliestFailureTime is computeFailureTime if the peer confirms the silence.
+func (c *check) computeEarliestFailureTime(timeout time.Duration) mesh.Time {
+	confirmed := *c
+	confirmed.isOutboundSilent = true
+	return confirmed.computeFailureTime(timeout)
 }
 
 // advanceCheck sends the requests and gives the verdicts that are due, and returns the check's next deadline.
@@ -277,7 +305,9 @@ func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duratio
 		case c.probeCount == c.downCount, c.probeCount == 1 && !isEager:
 			c.nextProbeTime = c.lastProbeTime.Add(min(timeout, initialTimeout+p.budget.getMargin()))
 		case c.probeCount > c.downCount && c.probeCount%trainGroupSize == 0:
-			c.nextProbeTime = c.lastProbeTime.Add(trainInterval)
+			// The train ends no sooner than its verdict needs it, because a late answer makes the rest unnecessary.
+			remainingTime := timeout + time.Duration((trainCount-c.probeCount)/trainGroupSize)*trainInterval
+			c.nextProbeTime = max(c.lastProbeTime.Add(trainInterval), c.computeEarliestFailureTime(timeout).Add(-remainingTime))
 		}
 		if !p.mayContinueCheck(monitor) {
 			c.nextProbeTime = max(c.nextProbeTime, p.tickTime.Add(p.options.TickInterval))

@@ -151,7 +151,7 @@ func isEligible(now mesh.Time, monitor *probe.Monitor, flowPolicy *policy.Policy
 
 func (s *Selector) isUsable(now mesh.Time, monitor *probe.Monitor, minProofTime mesh.Time) bool {
 	return monitor.IsProven(now) && monitor.HasProofSince(minProofTime) && !monitor.IsOverdue(now) &&
-		!s.prober.IsUplinkSuspect(monitor.Path.Local)
+		!monitor.IsSuspect() && !s.prober.IsUplinkSuspect(monitor.Path.Local)
 }
 
 // checkUnproven checks the permitted paths to sites that rankPaths skipped, and
