@@ -72,10 +72,16 @@ func TestGatewayThatWasIsolatedBeforePauseProbesAndWaits(t *testing.T) {
 }
 
 func TestDefaultOrderWaitsForPeerThatStallsAfterItsFirstAnswer(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 130 * time.Millisecond {
+		t.Run(phase.String(), func(t *testing.T) { testStallAfterFirstAnswer(t, phase) })
+	}
+}
+
+func testStallAfterFirstAnswer(t *testing.T, phase time.Duration) {
 	f := newFixture(t)
 	f.openFlow(toTarget, "direct")
 	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
-	f.RunFor(2 * mesh.MaxMeasurementAge)
+	f.RunFor(2*mesh.MaxMeasurementAge + phase)
 	info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.ByName("direct")})
 	if err != nil {
 		t.Fatal(err)

@@ -80,9 +80,8 @@ func (s *Selector) placeByDefaultOrder(now mesh.Time, sites []mesh.SiteID, flowP
 	for monitor := range s.iteratePathsBefore(sites, flowPolicy, bestRank) {
 		// A path without a verdict gets a whole check. One that is down gets one more
 		// request, because whatever let the other path answer may have repaired it too.
-		// If it answered its last check, only an uplink verdict that is about to end holds it down.
-		checkTime := monitor.LastCheckTime()
-		needsCheck := monitor.State() < probe.StateDown || checkTime < firstAnswerTime || monitor.HasProofSince(checkTime)
+		// If it has a proof, only an uplink verdict that may be about to end holds it down.
+		needsCheck := monitor.State() < probe.StateDown || monitor.LastCheckTime() < firstAnswerTime || monitor.HasProofSince(now.Add(-mesh.MaxProofAge))
 		if needsCheck {
 			s.prober.Check(now, monitor)
 		}
