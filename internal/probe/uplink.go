@@ -203,15 +203,17 @@ func (p *Prober) setUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
 	}
 }
 
-// notifyPeer sends the uplink status on every live path to peer. If there is none and the
-// peer's flows depend on the notice, it tries the tunnels that are not normally probed.
+// notifyPeer sends the uplink status on every live path to peer. If there is none, and the peer is
+// a relay or has critical flows that depend on the notice, it tries the tunnels that are not normally probed.
 func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
+	isNoticeNeeded := peer.IsRelay
 	for _, monitor := range peer.monitors {
 		if monitor.state == StateAlive {
 			p.sendProbe(now, monitor, urgency, false)
 		}
+		isNoticeNeeded = isNoticeNeeded || monitor.demand.isInUseByPeer && monitor.demand.peerRate >= RateFast
 	}
-	if peer.IsReachable() || urgency != mesh.Urgent {
+	if peer.IsReachable() || !isNoticeNeeded {
 		return
 	}
 	for path := range p.Tunnels(peer.Site) {

@@ -16,6 +16,9 @@ const (
 	maxMovesPerTick = 100_000
 	// maxHoldTime is how long a flow stays on a failed path because every alternative is congested.
 	maxHoldTime = 20 * time.Second
+	// searchDelay is how long flows that are not critical wait before metered and relayed paths are sought.
+	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
+	searchDelay = 500 * time.Millisecond
 	// siteSearchTimeout is how long metered and relayed paths to a flow's site are sought before
 	// the flow moves to another site of its service, unless the relays cannot reach the site either.
 	siteSearchTimeout = 700 * time.Millisecond
@@ -101,7 +104,8 @@ func (s *Selector) rankReplacements(now mesh.Time, u *usage, group *flow.Group, 
 	sites := []mesh.SiteID{u.path.Site}
 	ranked = s.rankPaths(now, sites, group.Policy, minProofTime)
 	isWaiting = ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
-	if !isOverdue || ranked.isSatisfactory() || isWaiting && u.failure.searchTime == 0 {
+	isSearchDue := isOverdue && (group.Policy.IsCritical() || now.Sub(u.failure.suspicionTime) >= searchDelay)
+	if !isSearchDue || ranked.isSatisfactory() || isWaiting && u.failure.searchTime == 0 {
 		return ranked, isWaiting
 	}
 	u.failure.searchTime = cmp.Or(u.failure.searchTime, now)
