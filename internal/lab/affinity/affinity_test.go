@@ -6,21 +6,19 @@ import (
 	"testing"
 )
 
-func TestRestrictProcessReachesOtherThreadsAndIsReversible(t *testing.T) {
+func TestRestrictThreadSetsTheAllowedCPUs(t *testing.T) {
+	runtime.LockOSThread() // never unlocked, so the thread ends with the test
 	allCPUs, err := ListAllowedCPUs()
 	if err != nil {
 		t.Fatal(err)
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	for _, expected := range []CPUs{allCPUs[len(allCPUs)-1:], allCPUs} {
-		result := make(chan error)
-		go func() { result <- expected.RestrictProcess() }()
-		if err := <-result; err != nil {
+	expected := allCPUs[len(allCPUs)-1:]
+	for _, requested := range []CPUs{expected, nil} {
+		if err := requested.RestrictThread(); err != nil {
 			t.Fatal(err)
 		}
 		if cpus, err := ListAllowedCPUs(); err != nil || !slices.Equal(cpus, expected) {
-			t.Errorf("CPUs %v (error %v), expected %v", cpus, err, expected)
+			t.Errorf("CPUs %v (error %v) after requesting %v, expected %v", cpus, err, requested, expected)
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (e *Emulator) Run(ctx context.Context) error {
 		group.Go(func() error {
 			if cpus := e.options.ShardCPUs; len(cpus) > 0 {
 				runtime.LockOSThread() // never unlocked, so the pinned thread ends with the goroutine
-				if err := cpus[index : index+1].RestrictThread(0); err != nil {
+				if err := cpus[index : index+1].RestrictThread(); err != nil {
 					return err
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -62,7 +63,7 @@ func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
 }
 
 func (g *Gateway) forkProcess() error {
-	if err := g.CPUs.RestrictThread(0); err != nil {
+	if err := g.CPUs.RestrictThread(); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(g.logPath, os.O_WRONLY|os.O_APPEND, 0)
@@ -94,10 +95,17 @@ func (g *Gateway) forkProcess() error {
 	return nil
 }
 
-// lowerPriority fails only if the process has ended, which CheckRunning reports.
+// lowerPriority changes the main thread first, whose later threads inherit the policy, and then
+// all threads that already exist. It fails only if they have ended, which CheckRunning reports.
 func lowerPriority(processID int) {
 	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 19}
-	_ = affinity.UpdateThreads(processID, func(threadID int) error { return unix.SchedSetAttr(threadID, attributes, 0) })
+	_ = unix.SchedSetAttr(processID, attributes, 0)
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+	for _, thread := range threads {
+		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(threadID, attributes, 0)
+		}
+	}
 }
 
 // Kill sends SIGKILL. Like Pause and Resume, it has no effect if there is no process.

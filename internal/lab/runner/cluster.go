@@ -106,7 +106,7 @@ func (c *Cluster) Close() (err error) {
 	if c.sockets != nil {
 		c.sockets.Close()
 	}
-	return errors.Join(err, c.cpus.all.RestrictProcess())
+	return err
 }
 
 // Context returns a context that is canceled, with the cause, when the cluster stops or fails.

@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"os"
 	"runtime"
+	"runtime/debug"
 
 	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
@@ -21,31 +23,33 @@ const (
 	// The fractions of a saturated host's CPU time that the shards take, and that the hubs and the API clients take.
 	shardCPUFraction   = 0.35
 	serviceCPUFraction = 0.1
+
+	// oversubscribedGCPercent makes collections rare, because their workers compete with the shards.
+	oversubscribedGCPercent = 400
 )
 
 // cpuLayout divides the CPUs of an oversubscribed host. A late packet or a late hub looks like a fault on
 // every path and makes the branches probe still more, so neither may wait behind them (journal/emulator.md).
-// The zero value restricts nothing.
+// The lab's other threads may use all CPUs. The zero value restricts nothing.
 //
-//	| one for each shard | service CPUs | the rest |
-//	|--------------- lab ---------------| branches |
+//	| one for each shard | service CPUs | branches |
 //	                     |---------- hubs ---------|
 type cpuLayout struct {
-	all, shards, lab, hubs, branches affinity.CPUs
+	shards, hubs, branches affinity.CPUs
 }
 
 // newCPULayout requires two or more cpus.
 func newCPULayout(cpus affinity.CPUs, maxShardCount int) cpuLayout {
 	shardCount := min(max(int(shardCPUFraction*float64(len(cpus))+0.5), 1), maxShardCount)
-	labCount := shardCount + int(serviceCPUFraction*float64(len(cpus))+0.5)
-	return cpuLayout{all: cpus, shards: cpus[:shardCount], lab: cpus[:labCount], hubs: cpus[shardCount:], branches: cpus[labCount:]}
+	serviceCount := int(serviceCPUFraction*float64(len(cpus)) + 0.5)
+	return cpuLayout{shards: cpus[:shardCount], hubs: cpus[shardCount:], branches: cpus[shardCount+serviceCount:]}
 }
 
 func (c *Cluster) isOversubscribed() bool {
 	return len(c.sites) > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
 }
 
-// allocateCPUs sets c.cpus, moves this process to its CPUs and returns the emulator's sharding.
+// allocateCPUs sets c.cpus, tunes the garbage collector of an oversubscribed host and returns the emulator's sharding.
 func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	// The sites of all hosts count, because they can all react to one site of this host.
 	sites, coreCount := c.scenario.Topology.Sites, runtime.GOMAXPROCS(0)
@@ -56,12 +60,14 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	if !c.isOversubscribed() {
 		return sharding, nil
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(oversubscribedGCPercent)
+	}
 	cpus, err := affinity.ListAllowedCPUs()
 	if hasQuota := coreCount < len(cpus); err != nil || hasQuota || len(cpus) == 1 {
 		return sharding, err
 	}
-	runtime.GOMAXPROCS(coreCount) // The runtime would otherwise follow the affinity, and leave few processors beside the shards'.
 	c.cpus = newCPULayout(cpus, sharding.ShardCount)
 	sharding.ShardCount = len(c.cpus.shards)
-	return sharding, c.cpus.lab.RestrictProcess()
+	return sharding, nil
 }

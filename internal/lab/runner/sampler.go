@@ -96,7 +96,7 @@ func describePackets(packets emulator.Statistics) string {
 func (c *Cluster) runUsageSampler() error {
 	// One round takes a CPU for seconds, which must not be a shard's.
 	runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
-	if err := c.cpus.hubs.RestrictThread(0); err != nil {
+	if err := c.cpus.hubs.RestrictThread(); err != nil {
 		return err
 	}
 	for sampleTime := c.scenario.Warmup; ; sampleTime = min(sampleTime+usageInterval, c.scenario.EndTime()) {
