@@ -42,3 +42,19 @@ simulator could not show that, because its gateways take no time to run. Gateway
 
 Not tried: 3,000 gateways on 28 hosts, which has the density of the valid run, and assigning sites by region, which
 would keep most branch packets on one host but concentrate a regional fault on it.
+
+## Weights of hubs
+
+All hubs had one weight, but a data center carries five times the packets of a regional relay. The table applies both
+assignments to the byte counts of one real run of 908 gateways, and gives each host's traffic relative to the mean.
+It was not run on separate machines.
+
+| Weight per site of the topology | Data centers' hosts, of 14 | The busiest other host |
+|---|---|---|
+| 2 for every hub | 1.06 to 1.34 | 1.01 |
+| 5 for a site of a service, 1 for other hubs | 0.76 to 1.03 | 1.15 |
+
+Among 33 hosts, the busiest data center has a host to itself and still has 1.53 times the mean (before: 1.82).
+
+**Reverted:** writing each batch 1 ms after the emulator's tick, so that it would carry that tick's packets. With three
+hosts on loopback, the mean lag rose from 0.33 to 0.42 ms to 1.1 to 1.5 ms (three alternating runs each). The cause is not established.
