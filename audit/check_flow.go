@@ -156,15 +156,19 @@ func (r *record) getSetupTime(decision *flowEvent) time.Duration {
 
 // checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site is healthy.
 func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure interval) {
-	if delivery, _ := a.getNetwork(tenure).getWorstQuality(decision.Path); delivery > 0 || !a.Sites[decision.Path.Remote.Site].IsRelay {
-		return
-	}
 	limit := maxFailoverTime
 	if !f.ownerEvents[0].Request.IsCritical {
 		limit += maxHoldTime
 	}
+	if tenure.length() <= limit || !a.Sites[decision.Path.Remote.Site].IsRelay {
+		return
+	}
+	tenureNetwork := a.getNetwork(tenure)
+	if delivery, _ := tenureNetwork.getWorstQuality(decision.Path); delivery > 0 {
+		return
+	}
 	a.expectNever(checkFailover, f.owner, interval{tenure.Start + limit, tenure.End}, func(t time.Duration) bool {
-		n := a.getNetwork(lookBack(t, limit))
+		n := tenureNetwork.narrowPeriod(lookBack(t, limit))
 		return n.isSilent(decision.Path) && n.hasHealthyTunnel(f.owner, int(decision.Path.Remote.Site))
 	}, func() string {
 		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), limit)

@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"sort"
+)
 
 // minSampleCount is the 9 samples that one probe a second leaves in a window, less 3 for the links' own loss.
 const minSampleCount = 6
@@ -27,8 +30,14 @@ func (a auditor) checkSampleCounts(f *flowHistory, decision *flowEvent, tenure i
 	if tenure.length() < maxMeasurementAge {
 		return
 	}
-	for _, sample := range a.Sites[f.owner].Windows {
-		if window := sample.getWindow(); tenure.contains(window) && sample.Path == decision.Path && a.getNetwork(window).isHealthy(sample.Path) {
+	samples := a.Sites[f.owner].Windows
+	firstIndex := sort.Search(len(samples), func(index int) bool { return samples[index].getWindow().Start >= tenure.Start })
+	for _, sample := range samples[firstIndex:] {
+		window := sample.getWindow()
+		if window.End > tenure.End {
+			return
+		}
+		if sample.Path == decision.Path && a.getNetwork(window).isHealthy(sample.Path) {
 			a.expect(checkProbeRate, sample.SampleCount >= minSampleCount, f.owner, window.End, func() string {
 				return fmt.Sprintf("%s has been healthy and in use for 10 s, and has %d samples", a.formatPath(sample.Path), sample.SampleCount)
 			})

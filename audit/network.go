@@ -25,13 +25,18 @@ type network struct {
 }
 
 func (r *record) getNetwork(period interval) network {
-	n := network{record: r, period: period}
-	for _, f := range r.Faults {
+	return network{record: r, faults: r.Faults}.narrowPeriod(period)
+}
+
+// narrowPeriod is a faster getNetwork for a part of n.period.
+func (n network) narrowPeriod(period interval) network {
+	narrowed := network{record: n.record, period: period}
+	for _, f := range n.faults {
 		if f.Inject.Start <= period.End && period.Start <= f.getLatestEnd() {
-			n.faults = append(n.faults, f)
+			narrowed.faults = append(narrowed.faults, f)
 		}
 	}
-	return n
+	return narrowed
 }
 
 func (f *fault) getLatestEnd() time.Duration {
