@@ -115,7 +115,7 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 	}
 	if from := h.recovery; from != nil {
 		h.recovery = nil
-		t.sendHandshakeReply(now, p, from, wire.PacketInitiation, mesh.Urgent, h.initiation.body)
+		t.sendHandshakeReply(now, p, from, wire.PacketInitiation, h.initiation.body)
 	}
 }
 

@@ -40,13 +40,9 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 	if err != nil {
 		return err
 	}
-	urgency := mesh.Urgent
 	switch id := received.ID; {
 	case p.unconfirmed != nil && p.unconfirmed.handshakeID == id:
-		// A retry, or a copy on another path. The first response wakes the initiator, so this one need not unless it opens a path.
-		if from.isDirect() {
-			urgency = mesh.Routine
-		}
+		// A retry, or a copy on another path.
 	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence:
 		t.counters.Replayed++
 		return nil
@@ -68,7 +64,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		t.ensureSetup(now, p).replies = nil
 		t.publishPeer(p)
 	}
-	t.sendHandshakeReply(now, p, from, wire.PacketResponse, urgency, p.response)
+	t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.response)
 	return nil
 }
 
@@ -108,7 +104,7 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 }
 
 // sendHandshakeReply sends a handshake packet back the way that from came.
-func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, urgency mesh.Urgency, body []byte) {
+func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) {
 	setup := t.ensureSetup(now, p)
 	isAnswered := slices.ContainsFunc(setup.replies, func(reply handshakeReply) bool {
 		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType && now.Sub(reply.time) < minReplyInterval
@@ -117,7 +113,7 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 		return
 	}
 	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{path: from.path, source: from.source, packetType: packetType, time: now})
-	packet := t.sealSetupPacket(nil, p, from.path, packetType, urgency, body)
+	packet := t.sealSetupPacket(nil, p, from.path, packetType, mesh.Urgent, body)
 	if from.path.IsRelayed() {
 		t.relayHandshakePacket(now, from.path, packet)
 		return
