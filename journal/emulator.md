@@ -78,7 +78,8 @@ An oversubscribed host now sets `GOGC` to 400. Its effect on lag alone was not m
 
 `up` copied all disks at once at time 0, each under the lock that the sampler takes to check the process. That is the likely cause of a
 50 s gap in its log at 3,000 gateways, which was not reproduced. It now copies four at a time, before time 0, under another
-lock. It also built and discarded every tunnel's record each second, and now records no deliveries.
+lock. It also built and discarded every tunnel's record each second, and now records no deliveries. With 1,506 gateways
+it then logged no lag in its first 10 s, and peaked at 372 MB.
 
 ## CPUs at 1,500 gateways
 
@@ -114,7 +115,8 @@ or nowhere in particular gave 472, 734 and 847 late packets of 2.7 million at 90
 Killing a data center at 1,506 gateways first ended in 2.3 million drops. A packet to a closed port makes the shard's system call
 build an ICMP error, and the PSS sampler, which could use a shard's CPU, started at the same instant. The emulator now sends nothing to a killed
 gateway, and the sampler avoids those CPUs. The next run was valid, with a highest lag of 45 ms, but it also had a later
-gateway and its fault came 3 s after the sampler.
+gateway and its fault came 3 s after the sampler. The same fault was valid with 310 gateways on 8 cores, run by an
+unprivileged user, with 0.03% of packets late.
 
 ## Wrong guesses
 

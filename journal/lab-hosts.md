@@ -56,5 +56,8 @@ It was not run on separate machines.
 
 Among 33 hosts, the busiest data center has a host to itself and still has 1.53 times the mean (before: 1.82).
 
+With these weights and the [CPU layout](emulator.md#cpus-at-1500-gateways), two hosts on loopback, with 7 cores each and 519
+gateways in all, lost a data center in a valid run: 0.04% of packets were late.
+
 **Reverted:** writing each batch 1 ms after the emulator's tick, so that it would carry that tick's packets. With three
 hosts on loopback, the mean lag rose from 0.33 to 0.42 ms to 1.1 to 1.5 ms (three alternating runs each). The cause is not established.
