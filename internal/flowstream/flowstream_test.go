@@ -1,0 +1,60 @@
+package flowstream
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+const testMaxSize = 10_000
+
+func newTestReader(data []byte) *Reader {
+	return NewReader(bufio.NewReader(iotest.OneByteReader(bytes.NewReader(data))), testMaxSize)
+}
+
+func TestMessagesAndTheFinalErrorArriveInOrder(t *testing.T) {
+	var stream bytes.Buffer
+	writer := NewWriter(&stream)
+	sites := []string{"", "site-1", strings.Repeat("a", 5000), "site-2"}
+	for _, site := range sites {
+		if err := writer.WriteMessage(&pathmeshv1.OpenFlowRequest{Site: site}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := writer.WriteError(connect.CodeUnavailable, "stopping"); err != nil {
+		t.Fatal(err)
+	}
+	reader := newTestReader(stream.Bytes())
+	for _, expectedSite := range sites {
+		var message pathmeshv1.OpenFlowRequest
+		data, err := reader.ReadMessage()
+		if err = errors.Join(err, proto.Unmarshal(data, &message)); err != nil || message.Site != expectedSite {
+			t.Fatalf("site %.20q and error %v, expected %.20q", message.Site, err, expectedSite)
+		}
+	}
+	if _, err := reader.ReadMessage(); err == nil || err.Error() != "unavailable: stopping" {
+		t.Errorf("error %v, expected the one that was written", err)
+	}
+}
+
+func TestInvalidFrameIsRefused(t *testing.T) {
+	for name, testCase := range map[string]struct{ frame, expectedError string }{
+		"truncated header":   {"\x00\x00", "EOF"},
+		"truncated payload":  {"\x00\x00\x00\x00\x02a", "EOF"},
+		"oversized payload":  {"\x00\xff\xff\xff\xff", "resource_exhausted"},
+		"unknown kind":       {"\x02\x00\x00\x00\x00", "kind 2"},
+		"error without code": {"\x01\x00\x00\x00\x00", "0 bytes"},
+	} {
+		if _, err := newTestReader([]byte(testCase.frame)).ReadMessage(); err == nil || !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("%s: error %v, expected %q", name, err, testCase.expectedError)
+		}
+	}
+}
