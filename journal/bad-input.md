@@ -12,7 +12,9 @@ The faults were all in input that is *within* the size limits, or that comes fro
 | Input | Before | Change | After |
 |---|---|---|---|
 | A 3 MB policy file `[a,a,a,...]` | 600 to 710 MB allocated in 1.4 to 1.9 s: the YAML library builds its tree before any limit applies | Count entry indicators before parsing; one parse at a time | 11 to 15 MB in under 70 ms. Just under the new limit 69 MB; the largest alias expansion 93 MB |
-| 2.3 million empty operations in one request | 1,051 MB in 4.2 s | Check the size before converting | 488 MB in 0.9 s. The rest is protobuf decoding, and remains: it needs access to the API socket |
+| 2.3 million empty operations in one request | 1,051 MB in 4.2 s | Check the size before converting | 488 MB in 0.9 s. The rest was protobuf decoding |
+| 1 million empty operations; likewise any list of any request | 210 MB as protobuf, 239 MB as JSON | Count elements before decoding, by the message descriptor or the JSON syntax | 4 and 9 MB in about 20 ms. Just under the limit 28 and 32 MB |
+| 300,000 empty operations inside a signed edit's payload | 233 MB | The same count in `DecodeEdit` | 4 MB |
 | A flood of authentic probes | Sample windows had no length limit: 6 MB after 4 s | At most 1,024 samples | Under 2 MB |
 | Bindings or hand-backs, 2 bytes each | One site could fill the table, for all other sites and for local flows (found by reading) | The last sixteenth is reserved | Other sites still bind |
 | A binding with the reason `pending` | A placed flow appeared pending (found by `FuzzHandleMessage` in 0.4 s) | Dropped | |

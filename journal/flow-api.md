@@ -25,6 +25,34 @@ Three alternating runs of 10,000 opens for each setting, at a load average of 21
 
 Extra processors double the median, presumably by waking threads. The p99 varied more between runs than between settings. Nothing was changed: a hub needs its processors to keep garbage collection off the routing core.
 
+## Removing hand-offs
+
+A streamed command passed through HTTP/2's frame reader, its serve loop, a pipe, the loop's eventfd, and the same again on the way back.
+A single open passed through `http.Transport`'s two goroutines and the eventfd. Each hand-off can wake a thread on an idle virtual core.
+All figures are from real processes on 22 of 32 shared virtual AMD EPYC cores.
+
+| Change | Effect |
+|---|---|
+| The stream upgrades to plain frames, a unary call does its own I/O, and `Loop.Call` runs the wake-up on the caller's goroutine | Measured together, in a 31 s profile of 608 gateways: API code 33 to 20 ms per branch, and 21 to 15 ms in the lab's client |
+| The stream's socket is polled for input only. The kernel signals writability whenever the peer reads, and Go's poller always watches for that | Side by side among 900 gateways: 29.5 to 28.0 context switches a second, 0.558 to 0.546% of a core, and 192 to 182 ms in the first 15 s |
+| A large request executes while the next is decoded and its tuples parsed | 176,000 and 182,000 (under `perf`) to 223,000 and 230,000 opens/s |
+| Huge pages for a hub's heap. The flow table's two maps were then most of an open's time | 244,000 and 303,000 opens/s |
+| Not adopted: vtprotobuf's generated codec, and pooled event batches (commit 4a83722) | Decoding a third faster, but off the critical path. A branch used 0.558% against 0.555% |
+| Not adopted: no header timeout, whose timer wakes a thread | p50 4 µs lower, p99 unchanged |
+
+On an idle machine with 32 such cores, five alternating runs of all changes together (median and range):
+
+| | Before | After |
+|---|---|---|
+| Streamed opens by tuple, per second | 213,000 (189,000 to 242,000) | 351,000 (255,000 to 386,000) |
+| Single open, p50 | 0.38 ms | 0.29 ms |
+| Single open, p99 | 0.86 ms (0.76 to 0.94) | 0.71 ms (0.60 to 0.75) |
+
+An earlier p99 of 1.53 ms for the old code did not reproduce, so the tail also depends on the host. Two guesses at the remaining tail were wrong:
+`GOGC=2000` left it at 0.70 ms, and only 47 of 223 opens over 0.7 ms overlapped a wake-up of over 0.15 ms. One processor in both
+processes gives 0.50 ms, and a bare ping-pong between two pinned processes 0.21 ms. That points at the Go scheduler's thread wake-ups,
+such as for the goroutine that `net/http` starts with every request.
+
 ## Slow readers
 
 Dropping events would leave a client on a wrong path without notice, and a fixed buffer would disconnect a healthy client when a hub moves every flow at once. So the limit grows with the table, and exceeding it ends the stream with an error.
