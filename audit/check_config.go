@@ -91,10 +91,7 @@ func (r *record) getAcknowledgedVersion(t time.Duration) (version uint64) {
 // countReachableReplicas returns an upper bound: it excludes only replicas that were stopped or on the other side of a partition.
 func (n network) countReachableReplicas(source int) (count int) {
 	for index, s := range n.Sites {
-		if s.IsReplica && !slices.ContainsFunc(n.faults, func(f *fault) bool {
-			isMember := f.Sites[int32(index)]
-			return (f.Target == targetSites && isMember || f.Target == targetSide && isMember != f.Sites[int32(source)]) && n.isCertainThroughout(f)
-		}) {
+		if s.IsReplica && !n.isCutOff(source, index) {
 			count++
 		}
 	}

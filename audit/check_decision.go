@@ -107,9 +107,9 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 	if a.getNetwork(interval{request.Time - maxDetectionTime, decisionTime}).hasHealthyTunnel(siteIndex, request.Destination) {
 		expect(checkAvailability, !event.Path.isZero() && a.Sites[siteIndex].isWithinLimit(wait, maxOpenDuration))
 	}
-	if a.getNetwork(wait).isConfirmed(siteIndex) {
+	if n := a.getNetwork(wait); n.isConfirmed(siteIndex) {
 		limit := maxOpenDuration
-		if event.Reason == reasonDefaultPath {
+		if mayBeService := a.Sites[request.Destination].Name == commonServiceSite; mayBeService || !n.isCutOff(siteIndex, request.Destination) {
 			limit += maxDefaultOrderWait
 		}
 		expect(checkOpenDeadline, a.Sites[siteIndex].isWithinLimit(wait, limit))

@@ -110,6 +110,14 @@ func (n network) isDead(p path) bool {
 	})
 }
 
+// isCutOff reports whether destination was certainly stopped, or on the other side of a partition, for the whole period.
+func (n network) isCutOff(source, destination int) bool {
+	return slices.ContainsFunc(n.faults, func(f *fault) bool {
+		isMember := f.Sites[int32(destination)]
+		return (f.Target == targetSites && isMember || f.Target == targetSide && isMember != f.Sites[int32(source)]) && n.isCertainThroughout(f)
+	})
+}
+
 // isSilent is isDead without the paths that are only slow: their delayed packets have begun to arrive.
 func (n network) isSilent(p path) bool {
 	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool {
