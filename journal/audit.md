@@ -24,15 +24,62 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 | owner_dwell, 24 | A restarted owner knew no round-trip time, and after 1.4 s failed a path with a steady 1.6 s | `TestRestoredFlowDwellsOnSlowPath` |
 | failover, 9 | A path with a 3 s round trip was alive but never proven, so it was awaited for ever and cellular was never tried. The same faults, simulated on 160 gateways: 3,660 avoidable flow-seconds before the fix, 163 after | `TestPathTooSlowForProofDoesNotHideCellular` |
 | failover, 3, 4 and 32 | After a partition the probe budget was spent, and critical flows stayed on a dead path for 6 to 16 s. A reserve for paths in use did not suffice, because requests that are always sent overdrew it too. Seed 32, 45 processes: 33 violations before the second fix and 0 after, one run each | `TestOtherRequestsLeaveBudgetForTrainThatCanMoveFlows` |
+| symmetry, 31 and probably 7 | A site behind NAT restarted while both its home relays were dead, so no signal reached it | `TestTunnelsReopenAfterFaults` |
+| key_rotation, 101 | A stalled peer answers on all paths at once. The first answer proved an alternative, and flows left a path whose own answer was in flight | `TestPausedPeerMovesNoFlowToFasterPath` |
+| owner_dwell, 45 | A path gained 1.4 s while its owner was paused. The owner woke with the old timeout and failed it | `TestFlowDwellsOnPathThatBecameSlowDuringPause` |
+| failure_verdict, 4, 46, 49, 53 and 201 | Three peers beyond a partition, or in a brownout, were overdue before a near one could answer, so a gateway declared its own healthy uplink down. Seeds 4, 49 and 53 had 4, 19 and 19 violations before the fix and 0 after, one run each | `TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer` |
 
-No run broke a check of P1, the version order, or P3. The final pass left [four violations](../docs/promises.md#open-violations)
-open, and no rule was changed for them. In seed 31 the binding arrived as soon as the path recovered; why hole punching took 4.7 s is not known.
-
-The second soak, alone on 8 cores, still saturated them and did not pass. The evidence on key rotation is therefore two
-soaks of 21 processes. The mutant that only leaks goroutines had 0 violations of `key_rotation`, and the one that stops sending before a rotation had 1,255.
+No run broke a check of P1, the version order, or P3.
 
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.
+
+### The soak's 420 failovers were not key rotation
+
+Its record had been deleted, so the evidence is from new runs of the same kind of build.
+
+| Run, with no link fault | Rotations | Stalls | Failovers from a healthy path |
+|---|---|---|---|
+| 70 simulated gateways, 680 s | Yes | No | 0 |
+| 300 processes on 6 cores, 110 s | No | Yes | 5, each within 300 ms of a stall that the peer logged and the heartbeat missed. That was so for 41% of the other decisions for a branch |
+| 100 simulated gateways, a hub paused for 100, 250, 450 and 900 ms | No | Yes | 0, 10, 18 and 58 to another tunnel of that hub; 0 after the fix |
+
+The five, like the soak's ten recorded examples, went to another tunnel of the same branch. A pause of 250 ms also moves
+flows to another site of their service. P5 allows that.
+
+`hard_window` had the same cause. With 300 processes on 8 saturated cores, 336 of 15,517 windows of tunnels that no fault
+had touched exceeded 400 ms. Each was within 300 ms of a stall that one end had logged, and the heartbeat missed one: 589 ms, with a stall of 534 ms.
+With 70 processes and no stalls, 0 of 78,883 did.
+
+### False uplink verdicts
+
+The costs are the critical p99 in ms after branch uplinks fail, on 190 simulated gateways with one seed.
+
+| The verdict also waits | Without, with | Result |
+|---|---|---|
+| For a timeout on each path before its flows move | 307, 452 | Rejected |
+| For all six tested peers | 313, 352 | Rejected |
+| For the four nearest | 313, 313 | Chosen. Two runs still failed: in seed 222 the site's hub was killed as the partition began, and seed 61 ran on busy cores |
+| For 90 ms after a test that began late | 312, 324 | 9 false verdicts became 3 |
+| For 208 ms if the suspected peer is overdue on another uplink too | 312, 312 | No effect |
+| For 208 ms if the other uplinks have half as many overdue paths | 312, 314 | 9 and 6 became 0, and seed 222 passed once. A 60 ms spike each way still gave one in a mesh of seven sites |
+
+The counts are from simulated flapping partitions with delay spikes of 50 ms. Neither alone gave a false verdict.
+
+## The audit's own load
+
+300 processes at 4 flows a second took 4.0 of 8 cores before the faults and 7.5 during them. The guess was that polling,
+path listing and fault subprocesses mattered. Together they were under 0.5%.
+
+| Cost | Before | After |
+|---|---|---|
+| The audit's process, 40% of it in the Go scheduler | 0.68 cores | 0.44 with one thread per 750 gateways; 0.35, with other seeds, once the client's stream needed no HTTP/2 |
+| Three edits at once, which all gateways apply together | Nine times as many stalls just after them as before | Spaced evenly outside the fault phase; not measured alone |
+| Reading a gateway's whole log at every scrape; scanning the record at every garbage collection | Grew with the length of a soak | Removed; not measured |
+| Checking 20 minutes of faults at 300 processes, 1.1 GB | 91 s | 48 s |
+
+Most of the load is the product's. In a simulated one-way split of 300 gateways, 58,000 packets a second became 149,000,
+and the urgent ones rose from 270 to 84,000. Over half of those were hole punching towards dead peers.
 
 ## Faults of the audit and the lab
 
@@ -48,10 +95,31 @@ printing its level at the moment of a violation (14 of 10) settled the cause.
 - **Rules that demanded more than is promised,** each changed after a violation and read by a second person: failover
   within 6 s for every priority (the documented hold is 20 s) and from a path that is only slow; a binding over a tunnel
   between two NATs before its hole is punched; and dwell on a path whose round trip exceeds 3 s.
+- **Excuses that nobody counted.** The record is now checked with and without stalls. Seed 7, at 300 processes and 18% stalled,
+  had no violation but 1,273 excused checks.
+- **A heartbeat every 500 ms misses stalls of up to 750 ms,** and 100 ms is an outage. The gateways' own stall logs now excuse a
+  peer's failover for 1 s, and their length in a latency sample or an open. They are the audited program's word, so they excuse nothing under P5 or P6.
+- **`open_deadline` first allowed 4.35 s for every open.** That limit is for the first answer, after which a flow can wait 2.5 s
+  for an earlier default path, and still end as unreachable. It now applies only to a site that is cut off.
+- **Two new tests could not fail at first.** No gateway placed a flow on a slow path for the first `sla_verdict` mutant to
+  mislabel. And a short `herd` beat the conventional strategy fourfold even with pacing and spreading turned off.
 - **Plain errors:** a close command sorted before an earlier move; isolation counted while a healed fault still held
   packets for 22 s; and no check for a crash, which a mutant that crashed by accident revealed.
 - **A wrong exemption.** The audit briefly copied the checker's rule that a crash cancels a move. That hid both faults
   in the third row above.
+
+## Review of the audit's allowances
+
+Each was lowered in a recheck of over 20 stored runs.
+
+| Allowance | Evidence | Result |
+|---|---|---|
+| 6 s for a critical failover | No violation at 4 s, 19 at 3 s | 5 s |
+| 13 s of isolation before the default path | None at 11 s | 11 s |
+| 5 s for an open to a healthy hub | The documented wait is 4 s | 4.35 s |
+| 20 s more for a flow that is not critical | None at 3 s | Kept: it is documented, and a delay fault looks like a growing queue |
+| 0.9 s for hole punching, 1 s after a restart, 2.5 s after a rebind | None at 0, 0 and 1.5 s | Kept: P6 counts from when the path delivers, and in simulation a tunnel takes up to 1.46 s to reopen |
+| A round trip over 3 s counts as a failure | None without it | Kept: an owner that wakes or starts on such a path cannot tell it from a dead one |
 
 ## Review of the checker's changed rules
 
