@@ -27,7 +27,7 @@ func (d *Database) ReportLegs(now mesh.Time, prober *probe.Prober, site *config.
 				continue
 			}
 			monitor := prober.MonitorPath(path)
-			if now.Sub(monitor.ProofTime()) > maxLegProofAge || monitor.ProofTime() == 0 {
+			if now.Sub(monitor.ProofTime()) > maxLegProofAge || monitor.ProofTime() == 0 || monitor.IsSuspect() {
 				prober.Check(now, monitor)
 			}
 			if monitor.State() > probe.StateAlive || monitor.IsOverdue(now) {

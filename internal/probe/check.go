@@ -111,7 +111,9 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 	if monitor.isLossy(now) {
 		suspicion.downCount = lossyDownProbeCount
 	}
-	if suspicion.isDeferred = suspicion.isSuspicion && !monitor.isInUse() && !p.options.Conventional; suspicion.isDeferred {
+	// The verdicts between relays show other sites that a whole site is dead, so they cannot wait.
+	isIdle := !monitor.isInUse() && monitor.demand.baseRate < RateFast
+	if suspicion.isDeferred = suspicion.isSuspicion && isIdle && !p.options.Conventional; suspicion.isDeferred {
 		suspicion.nextProbeTime = p.tickTime.Add(idleCheckDelay.Round(p.options.TickInterval))
 	}
 	monitor.check, monitor.lastCheckTime = suspicion, now
