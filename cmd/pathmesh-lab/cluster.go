@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/runner"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
-	"pathmesh.example/pathmesh/internal/selector"
 )
 
 // Without --scale, up and demo start about this many branches, which leaves most of the machine idle.
@@ -23,15 +22,14 @@ const (
 type clusterFlags struct {
 	scenario *scenarioFlags
 	gateways launcher.Options
-	strategy selector.Strategy
+	settings *settingsFlags
 }
 
 func addClusterFlags(command *cobra.Command) *clusterFlags {
-	flags := &clusterFlags{scenario: addScenarioFlags(command)}
+	flags := &clusterFlags{scenario: addScenarioFlags(command), settings: addSettingsFlags(command)}
 	scaleFlag := command.Flags().Lookup("scale")
 	scaleFlag.DefValue, scaleFlag.Usage = "0", scaleFlag.Usage+" (default: sized to this machine)"
 	addLauncherFlags(command, &flags.gateways)
-	addStrategyFlags(command, &flags.strategy, &flags.gateways.TickInterval)
 	return flags
 }
 
@@ -47,7 +45,5 @@ func (f *clusterFlags) loadScenario(nameOrPath string) (*scenario.Scenario, erro
 }
 
 func (f *clusterFlags) buildOptions() runner.Options {
-	options := runner.Options{Gateways: f.gateways, Logf: log.New(f.scenario.command.OutOrStdout(), "", 0).Printf}
-	options.Gateways.Strategy = f.strategy.String()
-	return options
+	return runner.Options{Gateways: f.settings.completeOptions(f.gateways), Logf: log.New(f.scenario.command.OutOrStdout(), "", 0).Printf}
 }

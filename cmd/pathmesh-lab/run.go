@@ -5,23 +5,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
-	"pathmesh.example/pathmesh/internal/selector"
-	"pathmesh.example/pathmesh/internal/settings"
 )
 
 // runFlags are the flags of the run command.
 type runFlags struct {
 	scenario        *scenarioFlags
 	outputDirectory string
-	strategy        selector.Strategy
-	tickInterval    time.Duration
+	settings        *settingsFlags
 	simulate        bool
 	simulation      *simulationFlags
 	process         *processFlags
@@ -42,27 +37,18 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 	}
 	flags := &runFlags{
 		scenario: addScenarioFlags(command), simulation: addSimulationFlags(command),
-		process: addProcessFlags(command), profiles: addProfileFlags(command),
+		process: addProcessFlags(command), profiles: addProfileFlags(command), settings: addSettingsFlags(command),
 	}
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
 	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
 	command.MarkFlagsMutuallyExclusive("simulate", "hosts")
-	addStrategyFlags(command, &flags.strategy, &flags.tickInterval)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })
 	}
 	return command
 }
 
-func addStrategyFlags(command *cobra.Command, strategy *selector.Strategy, tickInterval *time.Duration) {
-	command.Flags().TextVar(strategy, "strategy", *strategy, "the gateways' path selection `strategy`; conventional is the baseline")
-	command.Flags().DurationVar(tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
-}
-
 func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error {
-	if err := settings.CheckTickInterval(f.tickInterval); err != nil {
-		return fmt.Errorf("--tick: %w", err)
-	}
 	if !f.simulate && *f.simulation != defaultSimulationFlags {
 		return errors.New("--window, --workers and --event-log require --simulate")
 	}

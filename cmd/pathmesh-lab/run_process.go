@@ -50,8 +50,9 @@ func addLauncherFlags(command *cobra.Command, options *launcher.Options) {
 
 // runProcesses returns a nil history on every host but host 0.
 func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_ *history.History, err error) {
-	options := runner.Options{Gateways: f.process.gateways, HostIndex: f.process.hostIndex, Logf: log.New(command.ErrOrStderr(), "", 0).Printf}
-	options.Gateways.Strategy, options.Gateways.TickInterval = f.strategy.String(), f.tickInterval
+	options := runner.Options{
+		Gateways: f.settings.completeOptions(f.process.gateways), HostIndex: f.process.hostIndex, Logf: log.New(command.ErrOrStderr(), "", 0).Printf,
+	}
 	if f.outputDirectory != "" {
 		options.Gateways.LogDirectory = filepath.Join(f.outputDirectory, "logs")
 	}

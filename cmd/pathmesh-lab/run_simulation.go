@@ -37,10 +37,11 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 	startTime := time.Now()
 	progressTime := startTime
 	options := simulator.Options{
-		Strategy:     f.strategy,
-		TickInterval: f.tickInterval,
-		Window:       f.simulation.window,
-		WorkerCount:  f.simulation.workerCount,
+		Strategy:          f.settings.strategy,
+		TickInterval:      f.settings.tickInterval,
+		IdleProbeInterval: f.settings.idleProbeInterval,
+		Window:            f.simulation.window,
+		WorkerCount:       f.simulation.workerCount,
 		OnProgress: func(now time.Duration) {
 			if time.Since(progressTime) >= simulationProgressInterval || s.EndTime()-now < time.Second {
 				progressTime = time.Now()

@@ -153,7 +153,7 @@ func (d *daemon) createGateway() (err error) {
 	d.addCleanup(executor.Wait) // Disk writes must end before the directories are unlocked.
 	options := gateway.Options{
 		Site: d.site, Key: d.key, Genesis: d.genesis,
-		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval,
+		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		Storage: d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 	}

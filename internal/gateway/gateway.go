@@ -34,11 +34,12 @@ const (
 
 // Options configures a Gateway.
 type Options struct {
-	Site         mesh.SiteID
-	Key          config.PrivateKey
-	Genesis      *config.Config
-	Strategy     selector.Strategy
-	TickInterval time.Duration // 0 selects DefaultTickInterval
+	Site              mesh.SiteID
+	Key               config.PrivateKey
+	Genesis           *config.Config
+	Strategy          selector.Strategy
+	TickInterval      time.Duration // 0 selects DefaultTickInterval
+	IdleProbeInterval time.Duration // see probe.Options
 	// Seed determines all randomness, session keys included. It must be secret and differ at every start.
 	Seed [32]byte
 
@@ -102,12 +103,13 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	})
 	g.prober = probe.New(now, probe.Options{
 		Site: options.Site, Config: active, TickInterval: g.tickInterval, Random: random, Sender: links,
-		Conventional:   options.Strategy == selector.StrategyConventional,
-		NewObserver:    g.database.NewObserver,
-		OnStateChange:  g.handlePathState,
-		OnCheckPassed:  func() { g.selector.HandleCheckPassed() },
-		OnUplinkChange: g.handleUplinkState,
-		OnPeerVersion:  g.plane.ObservePeerVersion,
+		IdleProbeInterval: options.IdleProbeInterval,
+		Conventional:      options.Strategy == selector.StrategyConventional,
+		NewObserver:       g.database.NewObserver,
+		OnStateChange:     g.handlePathState,
+		OnCheckPassed:     func() { g.selector.HandleCheckPassed() },
+		OnUplinkChange:    g.handleUplinkState,
+		OnPeerVersion:     g.plane.ObservePeerVersion,
 	})
 	g.transport, err = transport.New(now, transport.Options{
 		Site: options.Site, Key: options.Key, Config: active, Random: source,

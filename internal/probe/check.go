@@ -145,7 +145,7 @@ func (p *Prober) missAllowance(now mesh.Time, monitor *Monitor) time.Duration {
 	case p.options.Conventional:
 		return (conventionalMissCount - 1) * probeIntervals[RateNormal]
 	case monitor.isLossy(now):
-		return probeIntervals[monitor.rate(now)]
+		return p.getInterval(monitor, monitor.rate(now))
 	}
 	return 0
 }

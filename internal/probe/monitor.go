@@ -84,15 +84,15 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	}
 	if peer == nil {
 		peer = &Peer{phase: p.options.Random.Uint32()}
-		peer.setSite(p.config.Site(path.Site))
+		p.setPeerSite(peer, p.config.Site(path.Site))
 		p.peersByID.Set(path.Site, peer)
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{
 		Path: path, Attributes: attributes, Peer: peer, budget: &p.budget, index: len(p.monitors),
-		nextSendTime: p.findSendTime(peer, RateNormal), overdueTime: mesh.Never, inbound: newInboundState(),
+		overdueTime: mesh.Never, inbound: newInboundState(),
 	}
-	monitor.Observer = p.options.NewObserver(monitor)
+	monitor.nextSendTime, monitor.Observer = p.findSendTime(monitor, RateNormal), p.options.NewObserver(monitor)
 	peer.monitors = append(peer.monitors, monitor)
 	if !path.IsRelayed() {
 		*peer.getTunnelSlot(path) = monitor

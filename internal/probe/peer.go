@@ -19,9 +19,10 @@ type Peer struct {
 	monitors        []*Monitor
 	tunnels         [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
 	phase           uint32                                     // see findSendTime
-	activeUntil     mesh.Time                                  // until when its unmetered tunnels are probed at RateNormal
-	aliveCount      int                                        // the number of monitors in StateAlive
-	reachableTime   mesh.Time                                  // when aliveCount last became positive
+	activeUntil     mesh.Time                                  // until when its unmetered tunnels are probed at idleRate or faster
+	idleRate        Rate
+	aliveCount      int       // the number of monitors in StateAlive
+	reachableTime   mesh.Time // when aliveCount last became positive
 	lastProofTime   mesh.Time
 	stallMargin     stallMargin
 	measuredTime    mesh.Time      // see MeasuredTime
@@ -30,7 +31,9 @@ type Peer struct {
 	statusTimestamp wire.Timestamp // the send time of that probe
 }
 
-func (p *Peer) setSite(site *config.Site) { p.Site, p.IsRelay = site, site.Relay }
+func (p *Prober) setPeerSite(peer *Peer, site *config.Site) {
+	peer.Site, peer.IsRelay, peer.idleRate = site, site.Relay, p.getIdleRate(site)
+}
 
 // Monitors returns the monitors of the paths to the peer.
 func (p *Peer) Monitors() []*Monitor {
@@ -92,7 +95,7 @@ func (p *Prober) Peers() []*Peer { return p.peers }
 // FindPeer returns the peer with the ID site, or nil.
 func (p *Prober) FindPeer(site mesh.SiteID) *Peer { return p.peersByID.Get(site) }
 
-// ActivatePeer probes every unmetered tunnel to site once a second, at least until the time until.
+// ActivatePeer probes every unmetered tunnel to site regularly, at least until the time until.
 // It returns nil if no path to site is monitored.
 func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) *Peer {
 	peer := p.peersByID.Get(site)

@@ -11,6 +11,7 @@
 package probe
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ type PathObserver interface {
 	BuildReport(now mesh.Time) wire.Report
 }
 
-// Options configures a Prober. Every field but Conventional is required.
+// Options configures a Prober. Every field but Conventional and IdleProbeInterval is required.
 type Options struct {
 	Site         mesh.SiteID
 	Config       *config.Config
@@ -49,6 +50,10 @@ type Options struct {
 	Sender       Sender
 	// Conventional starts a check after three missed probes instead of one, and gives no uplink verdicts.
 	Conventional bool
+	// IdleProbeInterval applies to the unmetered tunnels without flows to sites that are not relays. 0 selects
+	// MinIdleProbeInterval. The maximum saves over a quarter of a branch's packets, but a new flow then often waits
+	// a round trip or takes a costlier path. It is for hosts that are short of CPU (journal/scale.md).
+	IdleProbeInterval time.Duration
 
 	NewObserver func(monitor *Monitor) PathObserver
 	// The callbacks must not call the Prober.
@@ -86,6 +91,7 @@ type Prober struct {
 
 // New returns a Prober whose first tick is at now. options.Config must contain options.Site.
 func New(now mesh.Time, options Options) *Prober {
+	options.IdleProbeInterval = cmp.Or(options.IdleProbeInterval, MinIdleProbeInterval)
 	return &Prober{
 		options:       options,
 		config:        options.Config,
@@ -118,7 +124,7 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	}
 	p.deleteRemovedMonitors(now)
 	for _, peer := range p.peers {
-		peer.setSite(next.Site(peer.Site.ID))
+		p.setPeerSite(peer, next.Site(peer.Site.ID))
 		if peer.activeUntil > now {
 			p.addUnmeteredTunnels(peer.Site)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -13,7 +14,8 @@ type Rate uint8
 const (
 	// RateNone is for paths that are only checked on demand.
 	RateNone Rate = iota
-	// RateKeepalive keeps the tunnels from an idle metered uplink to the home relays usable.
+	// RateKeepalive keeps the tunnels from an idle metered uplink to the home relays usable. On an
+	// unmetered tunnel it means Options.IdleProbeInterval, and is used only if that exceeds the interval of RateNormal.
 	RateKeepalive
 	// RateNormal is for every path in use and every unmetered tunnel to an active peer.
 	RateNormal
@@ -21,6 +23,12 @@ const (
 	RateFast
 	// RateIntense is for paths whose SLA is in doubt, and for the tunnels between relays.
 	RateIntense
+)
+
+// The range of Options.IdleProbeInterval. A probe cannot announce a longer interval.
+const (
+	MinIdleProbeInterval = time.Second
+	MaxIdleProbeInterval = 2500 * time.Millisecond
 )
 
 var probeIntervals = [...]time.Duration{
@@ -88,7 +96,7 @@ func (m *Monitor) localRate(now mesh.Time) Rate {
 		return RateIntense
 	}
 	if rate < RateNormal && m.MeteredCount == 0 && !m.Path.IsRelayed() && now < m.Peer.activeUntil {
-		return RateNormal
+		return m.Peer.idleRate
 	}
 	return rate
 }
@@ -107,24 +115,39 @@ func (m *Monitor) rate(now mesh.Time) Rate {
 
 // advanceSchedule moves the next probe forward if it is more than one interval of rate away.
 func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
-	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > probeIntervals[rate] {
-		monitor.nextSendTime = p.findSendTime(monitor.Peer, rate)
+	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > p.getInterval(monitor, rate) {
+		monitor.nextSendTime = p.findSendTime(monitor, rate)
 		p.updateDueTime(monitor)
 	}
 }
 
-// findSendTime returns the next tick in which the paths to peer are probed at rate. Peers have random
+// findSendTime returns the next tick in which monitor is probed at rate. Peers have random
 // phases, which spread an uplink's probes evenly, so that its failure is noticed early. The paths
 // to one peer share their ticks, so that each end loads the peer's state into its cache once.
-func (p *Prober) findSendTime(peer *Peer, rate Rate) mesh.Time {
-	tickCount := p.countTicks(rate)
-	tickNumber := int64(p.tickTime)/int64(p.options.TickInterval) + int64(peer.phase)
+func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
+	tickCount := p.countTicks(monitor, rate)
+	tickNumber := int64(p.tickTime)/int64(p.options.TickInterval) + int64(monitor.Peer.phase)
 	return p.tickTime.Add(time.Duration(tickCount-tickNumber%tickCount) * p.options.TickInterval)
 }
 
+func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
+	if rate == RateKeepalive && monitor.MeteredCount == 0 {
+		return p.options.IdleProbeInterval
+	}
+	return probeIntervals[rate]
+}
+
+// getIdleRate returns the rate of the unmetered tunnels without flows to an active peer.
+func (p *Prober) getIdleRate(site *config.Site) Rate {
+	if site.Relay || p.options.IdleProbeInterval == MinIdleProbeInterval {
+		return RateNormal
+	}
+	return RateKeepalive
+}
+
 // countTicks returns the interval of rate in whole ticks. Only the fast rates are rounded up.
-func (p *Prober) countTicks(rate Rate) int64 {
-	interval := probeIntervals[rate]
+func (p *Prober) countTicks(monitor *Monitor, rate Rate) int64 {
+	interval := p.getInterval(monitor, rate)
 	if rate > RateNormal {
 		interval += p.options.TickInterval / 2
 	}
@@ -134,7 +157,7 @@ func (p *Prober) countTicks(rate Rate) int64 {
 // sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
 func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	rate := monitor.rate(now)
-	monitor.nextSendTime = p.findSendTime(monitor.Peer, rate)
+	monitor.nextSendTime = p.findSendTime(monitor, rate)
 	if now < monitor.demand.boostEndTime {
 		p.budget.chargeRequest(monitor)
 	}
@@ -143,7 +166,7 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		p.sendProbe(now, monitor, mesh.Routine, false)
 		if requested := monitor.localRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.IsChecking() {
 			// The peer adopts the requested rate at its next tick, whatever it has announced.
-			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + probeIntervals[requested]
+			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + p.getInterval(monitor, requested)
 			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance(now, monitor)+schedulingMargin))
 		}
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/selector"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/yamlfile"
@@ -28,18 +29,19 @@ const (
 
 // fileSpec is the file form of Settings.
 type fileSpec struct {
-	KeyFile          string            `yaml:"key_file"`
-	GenesisFile      string            `yaml:"genesis_file"`
-	DataDirectory    string            `yaml:"data_directory"`
-	RuntimeDirectory string            `yaml:"runtime_directory"`
-	APISocket        string            `yaml:"api_socket"`
-	HTTPListen       string            `yaml:"http_listen"`
-	Strategy         selector.Strategy `yaml:"strategy"`
-	TickInterval     *units.Duration   `yaml:"tick_interval"`
-	LogLevel         slog.Level        `yaml:"log_level"`
-	LogFormat        string            `yaml:"log_format"`
-	Uplinks          []uplinkSpec      `yaml:"uplinks"`
-	Forwarder        Forwarder         `yaml:"forwarder"`
+	KeyFile           string            `yaml:"key_file"`
+	GenesisFile       string            `yaml:"genesis_file"`
+	DataDirectory     string            `yaml:"data_directory"`
+	RuntimeDirectory  string            `yaml:"runtime_directory"`
+	APISocket         string            `yaml:"api_socket"`
+	HTTPListen        string            `yaml:"http_listen"`
+	Strategy          selector.Strategy `yaml:"strategy"`
+	TickInterval      *units.Duration   `yaml:"tick_interval"`
+	IdleProbeInterval *units.Duration   `yaml:"idle_probe_interval"`
+	LogLevel          slog.Level        `yaml:"log_level"`
+	LogFormat         string            `yaml:"log_format"`
+	Uplinks           []uplinkSpec      `yaml:"uplinks"`
+	Forwarder         Forwarder         `yaml:"forwarder"`
 }
 
 type uplinkSpec struct {
@@ -63,7 +65,8 @@ func Load(path string) (*Settings, error) {
 	err = cmp.Or(
 		s.setPaths(&spec, baseDirectory),
 		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),
-		s.setTickInterval(spec.TickInterval),
+		setInterval(&s.TickInterval, "tick_interval", spec.TickInterval, CheckTickInterval),
+		setInterval(&s.IdleProbeInterval, "idle_probe_interval", spec.IdleProbeInterval, CheckIdleProbeInterval),
 		s.setLogFormat(cmp.Or(spec.LogFormat, "text")),
 		s.setUplinks(spec.Uplinks),
 		s.setForwarder(spec.Forwarder),
@@ -102,12 +105,12 @@ func (s *Settings) setHTTPListen(text string) (err error) {
 	return yamlfile.PrefixPath("http_listen", err)
 }
 
-func (s *Settings) setTickInterval(interval *units.Duration) error {
-	if interval == nil {
+func setInterval(target *time.Duration, key string, value *units.Duration, checkValue func(time.Duration) error) error {
+	if value == nil {
 		return nil
 	}
-	s.TickInterval = interval.Duration()
-	return yamlfile.PrefixPath("tick_interval", CheckTickInterval(s.TickInterval))
+	*target = value.Duration()
+	return yamlfile.PrefixPath(key, checkValue(*target))
 }
 
 func (s *Settings) setLogFormat(format string) error {
@@ -163,8 +166,17 @@ func (s *Settings) setForwarder(forwarder Forwarder) error {
 
 // CheckTickInterval returns an error unless a gateway supports interval as its tick.
 func CheckTickInterval(interval time.Duration) error {
-	if interval < minTickInterval || interval > maxTickInterval {
-		return fmt.Errorf("%v is out of range, expected %v to %v", interval, minTickInterval, maxTickInterval)
+	return checkRange(interval, minTickInterval, maxTickInterval)
+}
+
+// CheckIdleProbeInterval returns an error unless a gateway can probe its idle tunnels at interval.
+func CheckIdleProbeInterval(interval time.Duration) error {
+	return checkRange(interval, probe.MinIdleProbeInterval, probe.MaxIdleProbeInterval)
+}
+
+func checkRange(interval, minInterval, maxInterval time.Duration) error {
+	if interval < minInterval || interval > maxInterval {
+		return fmt.Errorf("%v is out of range, expected %v to %v", interval, minInterval, maxInterval)
 	}
 	return nil
 }

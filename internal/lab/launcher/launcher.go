@@ -31,10 +31,11 @@ type Options struct {
 	Directory string
 	// LogDirectory receives SITE.log for each gateway. The default is each gateway's own directory.
 	LogDirectory string
-	// Strategy, TickInterval and LogLevel are gateway settings. Zero values select the gateway's defaults.
-	Strategy     string
-	TickInterval time.Duration
-	LogLevel     string
+	// Strategy, the intervals and LogLevel are gateway settings. Zero values select the gateway's defaults.
+	Strategy          string
+	TickInterval      time.Duration
+	IdleProbeInterval time.Duration
+	LogLevel          string
 	// HTTPAddresses enables the web page and metrics of some gateways, by site name.
 	HTTPAddresses map[string]string
 }

@@ -23,8 +23,8 @@ const (
 
 // Options configures a simulation. The zero value selects every default.
 type Options struct {
-	Strategy     selector.Strategy
-	TickInterval time.Duration // of every gateway
+	Strategy                        selector.Strategy
+	TickInterval, IdleProbeInterval time.Duration // of every gateway
 	// Window is the period for which sites run independently. A packet whose delay is shorter
 	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
 	Window time.Duration

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/lab/launcher"
+	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/settings"
+)
+
+// settingsFlags are the settings of all gateways of a run, real or simulated.
+type settingsFlags struct {
+	strategy          selector.Strategy
+	tickInterval      time.Duration
+	idleProbeInterval time.Duration
+}
+
+// addSettingsFlags also makes command validate them before it runs.
+func addSettingsFlags(command *cobra.Command) *settingsFlags {
+	flags := &settingsFlags{}
+	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy, "the gateways' path selection `strategy`; conventional is the baseline")
+	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
+	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", probe.MinIdleProbeInterval,
+		"the `interval` at which gateways probe tunnels without flows, except those to relays")
+	command.PreRunE = func(*cobra.Command, []string) error { return flags.checkRanges() }
+	return flags
+}
+
+func (f *settingsFlags) checkRanges() error {
+	if err := settings.CheckTickInterval(f.tickInterval); err != nil {
+		return fmt.Errorf("--tick: %w", err)
+	}
+	if err := settings.CheckIdleProbeInterval(f.idleProbeInterval); err != nil {
+		return fmt.Errorf("--idle-probe-interval: %w", err)
+	}
+	return nil
+}
+
+func (f *settingsFlags) completeOptions(options launcher.Options) launcher.Options {
+	options.Strategy, options.TickInterval, options.IdleProbeInterval = f.strategy.String(), f.tickInterval, f.idleProbeInterval
+	return options
+}
