@@ -154,8 +154,27 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
 		return verdictTime
 	}
+	// A partition leaves the uplink few packets besides the answers to the test, which a spike can delay in both directions.
+	if verdictTime := overdueTimes[len(overdueTimes)-1].Add(2 * uplinkSpikeTolerance); now < verdictTime && p.hasMissesOnOtherUplinks(now, index) {
+		return verdictTime
+	}
 	p.setUplinkDown(now, index)
 	return mesh.Never
+}
+
+// hasMissesOnOtherUplinks reports whether the other uplinks have at least half as many overdue paths as the one at index.
+func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) bool {
+	var ownCount, otherCount int
+	for _, monitor := range p.watchedMonitors {
+		switch {
+		case !monitor.IsOverdue(now) || p.status.Down.Contains(monitor.Path.Local):
+		case monitor.Path.Local == index:
+			ownCount++
+		default:
+			otherCount++
+		}
+	}
+	return otherCount > 0 && 2*otherCount >= ownCount
 }
 
 // selectTestPaths returns live direct paths on the uplink, each to a different peer.
