@@ -202,6 +202,7 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane
 
 // detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it gives no false verdict.
 func (g *Gateway) detectStall(now mesh.Time) {
+	g.prober.HandleLateWakeup(now.Sub(g.nextTickTime))
 	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
 		g.prober.HandleStall(now, idleTime)
 		g.emitEvent(Event{Kind: EventStall, Time: now, Duration: idleTime})

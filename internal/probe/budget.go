@@ -25,12 +25,17 @@ const (
 	toleratedSuspicions = 0.08
 	maxSuspicions       = 0.3
 	maxSuspicionMargin  = 300 * time.Millisecond
+	// latenessFactor allows for a round trip that is late at both ends, and for a load that is still rising.
+	latenessFactor = 4
+	// The margin for lateness falls by one second in latenessDecayDivisor seconds.
+	latenessDecayDivisor = 8
 )
 
 // budget holds levels per path. The zero value is a full budget.
 type budget struct {
 	pathShare                          float64 // the level that one event adds
 	requests, reports, falseSuspicions float64
+	latenessMargin                     time.Duration // see HandleLateWakeup
 }
 
 // refill lowers the levels for the elapsed time.
@@ -40,14 +45,23 @@ func (b *budget) refill(elapsed time.Duration, pathCount int) {
 	b.requests = max(0, b.requests-requestRate*seconds)
 	b.reports = max(0, b.reports-reportRate*seconds)
 	b.falseSuspicions = max(0, min(b.falseSuspicions, maxSuspicions)-suspicionDecayRate*seconds)
+	b.latenessMargin = max(0, b.latenessMargin-elapsed/latenessDecayDivisor)
 }
 
 func (b *budget) hasSpareRequests() bool { return b.requests < requestBurst/2 }
 
-// getMargin returns by how much the recent false suspicions lengthen timeouts.
+// getMargin returns by how much the recent false suspicions and late wake-ups lengthen timeouts.
 func (b *budget) getMargin() time.Duration {
 	excess := min(max(0, b.falseSuspicions-toleratedSuspicions)/(maxSuspicions-toleratedSuspicions), 1)
-	return time.Duration(excess * float64(maxSuspicionMargin))
+	return max(time.Duration(excess*float64(maxSuspicionMargin)), b.latenessMargin)
+}
+
+// HandleLateWakeup lengthens the timeouts if a wake-up is later than they allow for. A host
+// that is short of CPU shows here first, before the checks that would add to its load.
+func (p *Prober) HandleLateWakeup(lateness time.Duration) {
+	if lateness > schedulingMargin && lateness < maxBufferedStall {
+		p.budget.latenessMargin = max(p.budget.latenessMargin, min(latenessFactor*(lateness-schedulingMargin), maxStallMargin))
+	}
 }
 
 // isOverloaded reports whether the timeouts have grown by more than the two ticks that a routine round trip can wait.

@@ -75,7 +75,7 @@ func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration 
 // A peer that owns no flow to this site can wait, unless this site is a relay, whose reports concern other paths too.
 func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
 	isNeeded := p.site.Relay || slices.ContainsFunc(monitor.Peer.monitors, func(other *Monitor) bool { return other.demand.isInUseByPeer })
-	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst {
+	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst && !p.isOverloaded() {
 		p.budget.reports += p.budget.pathShare
 		p.sendProbe(now, monitor, mesh.Routine, false)
 	}
