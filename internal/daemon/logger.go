@@ -60,6 +60,9 @@ func (q *logQueue) copyLines(output io.Writer, directLogger *slog.Logger, stoppi
 	for {
 		select {
 		case line := <-q.lines:
+			for range len(q.lines) { // one system call for a burst of lines
+				line = append(line, <-q.lines...)
+			}
 			_, _ = output.Write(line)
 			if dropCount := q.dropCount.Swap(0); dropCount > 0 {
 				directLogger.Warn("log output is too slow", "dropped_line_count", dropCount)
