@@ -24,8 +24,8 @@ const logTailSize = 600
 // It uses process IDs directly, because exec.Cmd.Wait would occupy one thread per
 // gateway. An ID is used only until it is reaped, so it never refers to another process.
 type Gateway struct {
-	// HasLowPriority runs the process under SCHED_BATCH at nice 19, so that it preempts no other. It must be set before Start.
-	HasLowPriority bool
+	// Nice, if positive, also runs the process under SCHED_BATCH, so that it preempts no other. It must be set before Start.
+	Nice int32
 	// CPUs restricts the process. It must be set before Start, for all gateways of a Launcher or for none.
 	CPUs affinity.CPUs
 
@@ -72,7 +72,7 @@ func (g *Gateway) forkProcess() error {
 	}
 	defer log.Close()
 	binary, environment := g.launcher.options.Binary, os.Environ()
-	if g.HasLowPriority {
+	if g.Nice > 0 {
 		// A branch selects this value itself, but only after the runtime has started
 		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.
 		environment = append(environment, "GOMAXPROCS=1")
@@ -86,8 +86,8 @@ func (g *Gateway) forkProcess() error {
 	if err != nil {
 		return fmt.Errorf("execute %s: %w", binary, err)
 	}
-	if g.HasLowPriority {
-		lowerPriority(processID)
+	if g.Nice > 0 {
+		lowerPriority(processID, g.Nice)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -97,8 +97,8 @@ func (g *Gateway) forkProcess() error {
 
 // lowerPriority changes the main thread first, whose later threads inherit the policy, and then
 // all threads that already exist. It fails only if they have ended, which CheckRunning reports.
-func lowerPriority(processID int) {
-	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 19}
+func lowerPriority(processID int, nice int32) {
+	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice}
 	_ = unix.SchedSetAttr(processID, attributes, 0)
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
 	for _, thread := range threads {

@@ -197,7 +197,7 @@ func TestLowPriorityGatewayRunsUnderBatchPolicyOnItsCPUs(t *testing.T) {
 	gateway := startGateway(t, idleScript)
 	cpus, err := affinity.ListAllowedCPUs()
 	assertNoError(t, err)
-	gateway.HasLowPriority, gateway.CPUs = true, cpus[len(cpus)-1:]
+	gateway.Nice, gateway.CPUs = 19, cpus[len(cpus)-1:]
 	assertNoError(t, gateway.Kill(), gateway.Start(scenario.DiskIntact, false))
 	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_BATCH || attributes.Nice != 19 {
 		t.Errorf("scheduling attributes %+v (error %v), expected SCHED_BATCH and nice 19", attributes, err)

@@ -71,3 +71,10 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	sharding.ShardCount = len(c.cpus.shards)
 	return sharding, nil
 }
+
+// computeBranchNice returns 19 for a typical branch, falling to 0 at about 80 peers. A burst costs a branch CPU time
+// in proportion to its peers, so with equal shares the popular ones would stall for longest.
+func computeBranchNice(peerCount int) int32 {
+	const maxNice, typicalPeerCount, peersPerStep = 19, 35, 2.5
+	return min(max(maxNice-int32(float64(peerCount-typicalPeerCount)/peersPerStep), 0), maxNice)
+}

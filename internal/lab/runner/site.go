@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxLowPriorityPeers exempts the few popular branches, which need several times an equal share of a core.
-	maxLowPriorityPeers = 80
 	// requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
 	requestInterval = 10 * time.Millisecond
 )
@@ -50,7 +48,9 @@ func (s *site) createGateway() (err error) {
 		s.gateway.CPUs = c.cpus.hubs
 	} else {
 		s.gateway.CPUs = c.cpus.branches
-		s.gateway.HasLowPriority = c.isOversubscribed() && len(s.spec.Peers) <= maxLowPriorityPeers
+		if c.isOversubscribed() {
+			s.gateway.Nice = computeBranchNice(len(s.spec.Peers))
+		}
 	}
 	s.player, err = player.NewSite(player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
