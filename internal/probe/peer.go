@@ -27,6 +27,7 @@ type Peer struct {
 	stallMargin     stallMargin
 	measuredTime    mesh.Time      // see MeasuredTime
 	versionTime     mesh.Time      // when Version was last passed to OnPeerVersion
+	appliedVerdicts mesh.UplinkSet // the uplinks reported down whose paths have been marked
 	statusTime      mesh.Time      // the arrival time of the probe that set Uplinks
 	statusTimestamp wire.Timestamp // the send time of that probe
 }
@@ -138,7 +139,7 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 	if peer == nil {
 		return
 	}
-	peer.Uplinks, peer.statusTime = wire.UplinkStatus{}, 0
+	peer.Uplinks, peer.appliedVerdicts, peer.statusTime = wire.UplinkStatus{}, 0, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
 		if last := monitor.Delay.Last(); last != nil {

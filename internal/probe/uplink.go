@@ -261,7 +261,9 @@ func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, p
 	if source.unacknowledgedTime == 0 {
 		status.Down = status.Down.With(source.Path.Remote, false) // this round trip refutes it
 	}
-	newlyDown := status.Down &^ peer.Uplinks.Down
+	// Each verdict is applied once. The peer repeats it until it has a proof, which can be later than this end.
+	newlyDown := status.Down &^ peer.appliedVerdicts
+	peer.appliedVerdicts = peer.appliedVerdicts&probe.Uplinks.Down | newlyDown
 	peer.Uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
 	if newlyDown == 0 {
 		return
