@@ -19,6 +19,11 @@ const (
 	// The burst and the rate of expedited reports.
 	reportBurst, reportRate = 8, 0.1
 
+	// While more than maxCheckShare of the paths are being checked, a suspect path without owned flows waits idleCheckDelay
+	// for its first request, unless a flow needs it. A spike in the delay of one uplink would otherwise check all its paths.
+	maxCheckShare  = 0.03
+	idleCheckDelay = 400 * time.Millisecond
+
 	// False suspicions are forgotten at suspicionDecayRate per path and second. Beyond
 	// toleratedSuspicions per path, they add up to maxSuspicionMargin to every timeout.
 	suspicionDecayRate  = 0.04
@@ -84,6 +89,12 @@ func (p *Prober) TimeoutMargin() time.Duration { return p.budget.getMargin() }
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent. They leave half of the budget to the others.
 func (p *Prober) HasSpareBudget() bool {
 	return p.budget.hasSpareRequests() && !p.isOverloaded()
+}
+
+// mayDeferCheck reports whether idleCheckDelay applies. It never does between relays, whose verdicts show other sites that a site is dead.
+func (p *Prober) mayDeferCheck(monitor *Monitor) bool {
+	isIdle := !monitor.isInUse() && monitor.demand.baseRate < RateFast
+	return isIdle && !p.options.Conventional && float64(len(p.watchedMonitors))*p.budget.pathShare > maxCheckShare
 }
 
 // mayContinueCheck reports whether the budget allows the next request of the check of monitor.

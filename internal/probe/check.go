@@ -25,10 +25,6 @@ const (
 	// maxVerdictAge is how long StateFailed justifies a move. A path has failed if it lost packets within 3 s (P5).
 	maxVerdictAge = 1500 * time.Millisecond
 
-	// idleCheckDelay is how long a suspect path without owned flows waits for its first request, unless a flow needs it.
-	// It takes no flow meanwhile. Without the delay, a spike in the delay of one uplink would check all its paths at once.
-	idleCheckDelay = 400 * time.Millisecond
-
 	// conventionalMissCount missed probes start a check if Options.Conventional is set.
 	conventionalMissCount = 3
 	// checkGranularity is the minimum interval between two passes over the active checks.
@@ -111,9 +107,7 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 	if monitor.isLossy(now) {
 		suspicion.downCount = lossyDownProbeCount
 	}
-	// The verdicts between relays show other sites that a whole site is dead, so they cannot wait.
-	isIdle := !monitor.isInUse() && monitor.demand.baseRate < RateFast
-	if suspicion.isDeferred = suspicion.isSuspicion && isIdle && !p.options.Conventional; suspicion.isDeferred {
+	if suspicion.isDeferred = suspicion.isSuspicion && p.mayDeferCheck(monitor); suspicion.isDeferred {
 		suspicion.nextProbeTime = p.tickTime.Add(idleCheckDelay.Round(p.options.TickInterval))
 	}
 	monitor.check, monitor.lastCheckTime = suspicion, now

@@ -72,9 +72,10 @@ func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration 
 }
 
 // Expedite sends an additional probe now, so that the peer gets a changed report without delay.
-// A peer that owns no flow to this site can wait, unless this site is a relay, whose reports concern other paths too.
+// A peer that owns no flow to this site can wait, unless either is a relay, whose pools inform other sites.
 func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
-	isNeeded := p.site.Relay || slices.ContainsFunc(monitor.Peer.monitors, func(other *Monitor) bool { return other.demand.isInUseByPeer })
+	isNeeded := p.site.Relay || monitor.Peer.IsRelay ||
+		slices.ContainsFunc(monitor.Peer.monitors, func(other *Monitor) bool { return other.demand.isInUseByPeer })
 	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst && !p.isOverloaded() {
 		p.budget.reports += p.budget.pathShare
 		p.sendProbe(now, monitor, mesh.Routine, false)

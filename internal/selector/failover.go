@@ -16,7 +16,7 @@ const (
 	maxMovesPerTick = 100_000
 	// maxHoldTime is how long a flow stays on a failed path because every alternative is congested.
 	maxHoldTime = 20 * time.Second
-	// searchDelay is how long flows that are not critical wait before metered and relayed paths are sought.
+	// searchDelay is how long flows that are not critical wait for a silent site before metered and relayed paths are sought.
 	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
 	searchDelay = 500 * time.Millisecond
 	// siteSearchTimeout is how long metered and relayed paths to a flow's site are sought before
@@ -104,7 +104,7 @@ func (s *Selector) rankReplacements(now mesh.Time, u *usage, group *flow.Group, 
 	sites := []mesh.SiteID{u.path.Site}
 	ranked = s.rankPaths(now, sites, group.Policy, minProofTime)
 	isWaiting = ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
-	isSearchDue := isOverdue && (group.Policy.IsCritical() || now.Sub(u.failure.suspicionTime) >= searchDelay)
+	isSearchDue := isOverdue && (group.Policy.IsCritical() || len(ranked.candidates) > 0 || now.Sub(u.failure.suspicionTime) >= searchDelay)
 	if !isSearchDue || ranked.isSatisfactory() || isWaiting && u.failure.searchTime == 0 {
 		return ranked, isWaiting
 	}
