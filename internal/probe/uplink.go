@@ -162,19 +162,22 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 	return mesh.Never
 }
 
-// hasMissesOnOtherUplinks reports whether the other uplinks have at least half as many overdue paths as the one at index.
+// hasMissesOnOtherUplinks reports whether a remote fault may explain the misses on the uplink at index: the other
+// uplinks have at least half as many overdue paths, or several of their scheduled tunnels are down.
 func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) bool {
-	var ownCount, otherCount int
-	for _, monitor := range p.watchedMonitors {
-		switch {
-		case !monitor.IsOverdue(now) || p.status.Down.Contains(monitor.Path.Local):
-		case monitor.Path.Local == index:
+	var ownCount, otherCount, downCount int
+	for _, monitor := range p.monitors {
+		switch isOwn := monitor.Path.Local == index; {
+		case p.status.Down.Contains(monitor.Path.Local):
+		case monitor.IsOverdue(now) && isOwn:
 			ownCount++
-		default:
+		case monitor.IsOverdue(now):
 			otherCount++
+		case monitor.state >= StateDown && monitor.outbound.rate != RateNone && !isOwn:
+			downCount++
 		}
 	}
-	return otherCount > 0 && 2*otherCount >= ownCount
+	return otherCount > 0 && 2*otherCount >= ownCount || downCount > 1
 }
 
 // selectTestPaths returns live direct paths on the uplink, each to a different peer.
