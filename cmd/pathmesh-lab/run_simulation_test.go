@@ -50,15 +50,16 @@ func TestPrintedScenarioRunsInTheSimulator(t *testing.T) {
 
 func TestRunRefusesInvalidArguments(t *testing.T) {
 	for arguments, expectedError := range map[string]string{
-		"absent --simulate":                    "neither a file nor a built-in scenario",
-		"herd --simulate --scale 0":            "--scale is 0",
-		"herd --simulate --scale NaN":          "scale NaN is out of range",
-		"random --simulate --tick 0s":          "--tick: 0s is out of range",
-		"random --simulate --window 1s":        "window 1s is out of range",
-		"random --simulate --workers -1":       "worker count -1 is out of range",
-		"random --simulate --strategy fastest": "fastest",
-		"random --simulate --output main.go/x": "create the output directory",
-		"random --event-log events.log":        "require --simulate",
+		"absent --simulate":                          "neither a file nor a built-in scenario",
+		"herd --simulate --scale 0":                  "--scale is 0",
+		"herd --simulate --scale NaN":                "scale NaN is out of range",
+		"random --simulate --idle-probe-interval 9s": "--idle-probe-interval: 9s is out of range",
+		"random --simulate --tick 0s":                "--tick: 0s is out of range",
+		"random --simulate --window 1s":              "window 1s is out of range",
+		"random --simulate --workers -1":             "worker count -1 is out of range",
+		"random --simulate --strategy fastest":       "fastest",
+		"random --simulate --output main.go/x":       "create the output directory",
+		"random --event-log events.log":              "require --simulate",
 	} {
 		err := executeCommand(t.Context(), strings.Fields("run "+arguments), io.Discard, io.Discard)
 		if err == nil || !strings.Contains(err.Error(), expectedError) {

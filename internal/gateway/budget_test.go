@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/probe"
 )
 
 // expectNoVerdict fails the test if node has declared an uplink down, or a path for which isExempt is false.
@@ -70,4 +71,18 @@ func TestLongestTickIntervalStillSamplesMeteredPath(t *testing.T) {
 	id := f.openSettledFlow(toTarget, "voice")
 	f.applyEdit("update policy voice transports=[cellular]")
 	f.waitForUplink(id, lte, mesh.ReasonPolicyChange, 20*time.Second)
+}
+
+func TestIdleProbeIntervalSlowsOnlyTunnelsWithoutFlows(t *testing.T) {
+	f := newFixture(t, func(options *gateway.Options) { options.IdleProbeInterval = probe.MaxIdleProbeInterval })
+	id := f.openSettledFlow(toTarget, "wired")
+	f.RunFor(mesh.MaxMeasurementAge)
+	for _, path := range f.source.ListPaths(f.Now, 0) {
+		isSlow := path.Path.Local == lte || path.Path.Site == toTarget.Site && path.Path != f.decisions[id].Path
+		if path.State != probe.StateAlive || (path.SampleCount <= 5) != isSlow {
+			t.Errorf("path %+v, expected it alive and with at most 5 samples: %t", path, isSlow)
+		}
+	}
+	failUplinks(f.source, mpls)
+	f.waitForUplink(id, isp, mesh.ReasonPathFailed, 2*time.Second)
 }

@@ -41,6 +41,7 @@ var expectedErrorsByText = map[string]string{
 	"uplink: []":                           ":1: uplink",
 	"strategy: fastest":                    ":1: strategy",
 	"\ntick_interval: 1s":                  ":2: tick_interval: 1s is out of range",
+	"idle_probe_interval: 3 s":             ":1: idle_probe_interval: 3s is out of range",
 	"tick_interval: 0ms":                   ":1: tick_interval",
 	"http_listen: 7471":                    ":1: http_listen: invalid address",
 	"log_format: xml":                      ":1: log_format",
