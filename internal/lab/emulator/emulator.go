@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -28,6 +29,9 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
+
+// pinnedShardNice keeps the garbage collector's workers and other programs from delaying packets.
+const pinnedShardNice = -15
 
 // Options configures an Emulator. Its functions must be safe for concurrent use.
 type Options struct {
@@ -98,6 +102,8 @@ func (e *Emulator) Run(ctx context.Context) error {
 				if err := cpus[index : index+1].RestrictThread(); err != nil {
 					return err
 				}
+				// Without CAP_SYS_NICE this fails, and the shard shares its CPU equally with any other thread there.
+				_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), pinnedShardNice)
 			}
 			return shard.run(ctx)
 		})

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -72,9 +73,9 @@ func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	return sharding, nil
 }
 
-// computeBranchNice returns 19 for a typical branch, falling to 0 at about 80 peers. A burst costs a branch CPU time
-// in proportion to its peers, so with equal shares the popular ones would stall for longest.
+// computeBranchNice gives a branch a share of CPU time in proportion to its peers, as its cost in a burst is.
 func computeBranchNice(peerCount int) int32 {
-	const maxNice, typicalPeerCount, peersPerStep = 19, 35, 2.5
-	return min(max(maxNice-int32(float64(peerCount-typicalPeerCount)/peersPerStep), 0), maxNice)
+	const maxNice, minPeerCount, weightPerStep = 19, 30, 1.25
+	stepCount := math.Log(float64(max(peerCount, minPeerCount))/minPeerCount) / math.Log(weightPerStep)
+	return max(maxNice-int32(stepCount), 1)
 }
