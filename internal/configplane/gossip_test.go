@@ -223,3 +223,38 @@ func TestVersionThatNobodyDeliversDoesNotStopRouting(t *testing.T) {
 	startNodes(c.nodes[1:5]...)
 	c.waitUntilConverged(5 * time.Second)
 }
+
+// partitionOneWay drops what side sends to the other nodes, and all but the probes that they send to side.
+func (c *cluster) partitionOneWay(side []*node) {
+	c.blockOutput(side...)
+	c.filter = func(from, to *node, message wire.ConfigMessage) bool {
+		return message == nil || slices.Contains(side, from) == slices.Contains(side, to)
+	}
+}
+
+func TestPeersConfirmEmptyDiskWhileNewerVersionIsUnreachable(t *testing.T) {
+	c := newCluster(t, 10)
+	side := c.nodes[6:]
+	connectPeers(c.nodes)
+	c.branch().commitEdits(1)
+	c.runFor(3 * time.Second)
+	c.partitionOneWay(side)
+	c.branch().commitEdits(1)
+	c.runFor(probeInterval)
+	wipeNodes(side[0])
+	side[0].waitForState(8*time.Second, configplane.StateConfirmed, 2)
+	c.healNetwork()
+	c.waitUntilConverged(3 * time.Second)
+}
+
+func TestPullPrefersReachablePeer(t *testing.T) {
+	c := newCluster(t, 30)
+	side := c.nodes[28:]
+	connectPeers(c.nodes)
+	killNodes(side[0])
+	c.branch().commitEdits(1)
+	c.runFor(5 * time.Second)
+	c.partitionOneWay(side)
+	startNodes(side[0])
+	side[0].waitForState(2500*time.Millisecond, configplane.StateConfirmed, 2)
+}

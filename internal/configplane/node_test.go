@@ -216,7 +216,9 @@ func (p *process) AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.Sit
 }
 
 func (p *process) SelectControlPath(now mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
-	return mesh.Path{Site: site}, 2 * p.node.cluster.delay, now.Sub(p.probeTimes[site]) < peerTimeout
+	c := p.node.cluster
+	hasRoundTrip := now.Sub(p.probeTimes[site]) < peerTimeout && !c.blocked[[2]*node{p.node, c.nodes[site-1]}]
+	return mesh.Path{Site: site}, 2 * c.delay, hasRoundTrip
 }
 
 // hasKeyOf reports whether n's version has the key that peer uses, without which the transport has no session.

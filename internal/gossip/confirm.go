@@ -113,7 +113,9 @@ func (g *Gossip) answerQuery(now mesh.Time, site mesh.SiteID, nonce uint64) {
 func (g *Gossip) getLocalAssurance(now mesh.Time) wire.Assurance {
 	c := &g.confirmation
 	switch {
-	case c.state != StateConfirmed || now < c.observationEndTime || now.Sub(c.lastAdvanceTime) > stallThreshold || g.isCatchingUp(now):
+	case c.state != StateConfirmed || now < c.observationEndTime || now.Sub(c.lastAdvanceTime) > stallThreshold:
+		return wire.AssuranceNone
+	case g.isCatchingUp(now) && !g.isPullStalled(now): // an unreachable version must not keep peers provisional
 		return wire.AssuranceNone
 	case c.authority != nil && c.authority.IsProven():
 		return wire.AssuranceProvenReplica

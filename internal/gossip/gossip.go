@@ -69,6 +69,7 @@ type Gossip struct {
 	isInstalling  bool
 
 	pull         pullState
+	lag          lagState
 	snapshot     snapshotCache
 	neighbors    neighborState
 	confirmation confirmationState
@@ -97,7 +98,7 @@ func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uin
 	if slices.Contains(g.neighbors.anchors, site) {
 		g.neighbors.anchorProbeTime = now
 	}
-	g.recordPeerVersion(site, version)
+	g.recordPeerVersion(now, site, version)
 }
 
 // HandleMessage processes a message of wire.ProtocolGossip from site.
@@ -107,19 +108,19 @@ func (g *Gossip) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.Con
 		if message.Subscribe {
 			g.addSubscriber(now, site)
 		}
-		g.recordPeerVersion(site, message.Version)
+		g.recordPeerVersion(now, site, message.Version)
 		g.answerQuery(now, site, message.Nonce)
 	case *wire.VersionReport:
 		g.recordNeighborReply(now, site)
 		g.recordAssurance(now, site, message)
-		g.recordPeerVersion(site, message.Version)
+		g.recordPeerVersion(now, site, message.Version)
 	case *wire.UpdateRequest:
 		g.serveUpdate(now, site, message.Version)
 	case *wire.UpdateNotice:
 		g.extendPull(now, site, message.Size)
 	case *wire.Update:
 		g.SubmitUpdate(message)
-		g.recordPeerVersion(site, message.Certificate.Version)
+		g.recordPeerVersion(now, site, message.Certificate.Version)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// pullTimeout is the time after which a pull that applied nothing is repeated, with another peer if possible.
 	pullTimeout = time.Second
+	// lagTimeout is the time after which a version that no pull has delivered counts as unreachable.
+	lagTimeout = 2 * pullTimeout
 	// largeUpdateSize is the size above which an update's transfer time is added to the timeout.
 	largeUpdateSize = 4 << 10
 	// snapshotCacheLifetime is the time for which an encoded snapshot stays in memory.
@@ -27,6 +29,14 @@ type pullState struct {
 	isExtended       bool // the source may extend the deadline once
 }
 
+// lagState describes a period in which peers keep reporting versions that this gateway does not hold.
+// The period ends when the gateway holds highestVersion, or after lagTimeout without such a report.
+type lagState struct {
+	highestVersion uint64
+	startTime      mesh.Time
+	lastReportTime mesh.Time
+}
+
 // snapshotCache shares one encoding among the peers that are too far behind for a delta.
 type snapshotCache struct {
 	version    uint64
@@ -36,10 +46,41 @@ type snapshotCache struct {
 }
 
 // recordPeerVersion records that site holds version. The next Advance pulls it if it is newer.
-func (g *Gossip) recordPeerVersion(site mesh.SiteID, version uint64) {
-	if version > g.current.config.Version && (site != g.pull.source || !g.hasPullCandidate()) {
+func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
+	if version <= g.current.config.Version {
+		return
+	}
+	if !g.isLagging(now) {
+		g.lag = lagState{startTime: now}
+	}
+	g.lag.highestVersion, g.lag.lastReportTime = max(g.lag.highestVersion, version), now
+	if g.canReplaceCandidate(now, site) {
 		g.pull.candidate, g.pull.candidateVersion = site, version
 	}
+}
+
+// canReplaceCandidate prefers a site other than the last source, and then one that answers probes.
+// In a one-way partition, most reports can come from sites that no request reaches.
+func (g *Gossip) canReplaceCandidate(now mesh.Time, site mesh.SiteID) bool {
+	if !g.hasPullCandidate() || g.pull.candidate == g.pull.source || g.pull.candidate == site {
+		return true
+	}
+	return site != g.pull.source && (g.hasMeasuredPath(now, site) || !g.hasMeasuredPath(now, g.pull.candidate))
+}
+
+func (g *Gossip) hasMeasuredPath(now mesh.Time, site mesh.SiteID) bool {
+	_, _, ok := g.options.Peers.SelectControlPath(now, site, 0)
+	return ok
+}
+
+func (g *Gossip) isLagging(now mesh.Time) bool {
+	return g.lag.highestVersion > g.current.config.Version && now.Sub(g.lag.lastReportTime) < lagTimeout
+}
+
+// isPullStalled reports whether this gateway has lagged for lagTimeout, and is neither receiving nor installing an update.
+func (g *Gossip) isPullStalled(now mesh.Time) bool {
+	isReceiving := g.pull.isExtended && now < g.pull.deadline
+	return g.isLagging(now) && now.Sub(g.lag.startTime) >= lagTimeout && !isReceiving && !g.isInstalling
 }
 
 func (g *Gossip) hasPullCandidate() bool {
