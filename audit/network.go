@@ -121,7 +121,11 @@ func (n network) isCutOff(source, destination int) bool {
 // isSilent is isDead without the paths that are only slow: their delayed packets have begun to arrive.
 func (n network) isSilent(p path) bool {
 	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool {
-		return f.Action == actionDegrade && f.Inject.Start+time.Duration(n.countCrossings(f, p))*f.Delay < n.period.End
+		count := n.countCrossings(f, p)
+		if f.Direction == "" {
+			count /= 2 // The first late packets echo probes from before the fault, so one direction suffices.
+		}
+		return f.Action == actionDegrade && f.Inject.Start+time.Duration(count)*f.Delay < n.period.End
 	})
 	return n.isDead(p)
 }
