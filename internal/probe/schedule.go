@@ -76,7 +76,7 @@ func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration 
 func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
 	isNeeded := p.site.Relay || monitor.Peer.IsRelay ||
 		slices.ContainsFunc(monitor.Peer.monitors, func(other *Monitor) bool { return other.demand.isInUseByPeer })
-	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst && !p.isOverloaded() {
+	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst && p.budget.latenessMargin == 0 {
 		p.budget.reports += p.budget.pathShare
 		p.sendProbe(now, monitor, mesh.Routine, false)
 	}
