@@ -53,15 +53,22 @@ func (f *openFile) appendPadded(offset int, data []byte) error {
 	return err
 }
 
-// overwrite sets the contents to data, which must fit in one page. A killed
-// process leaves the new contents, or the old ones, possibly cut or zero-filled to the new size.
+// overwrite sets the contents to data, which must fit in one page. A killed process leaves the new
+// contents or a prefix of the old ones. Only the write extends the file, because zeros can be a valid marker.
 func (f *openFile) overwrite(data []byte) error {
-	if f.contentSize != len(data) {
+	if f.contentSize == unknownSize {
+		info, err := f.Stat()
+		if err != nil {
+			return err
+		}
+		f.contentSize = int(info.Size())
+	}
+	if f.contentSize > len(data) {
 		if err := f.Truncate(int64(len(data))); err != nil {
 			return err
 		}
-		f.contentSize = len(data)
 	}
+	f.contentSize = len(data)
 	_, err := f.WriteAt(data, 0)
 	return err
 }
