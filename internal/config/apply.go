@@ -22,8 +22,7 @@ func (c *Config) Apply(edit *Edit) (*Config, error) {
 	return c.ApplyUnverified(edit)
 }
 
-// ApplyUnverified is Apply without the check of the operator's signature. It serves previews,
-// and callers that authenticate the result by comparing its Digest with a signed one.
+// ApplyUnverified is Apply without the check of the operator's signature. It serves previews.
 func (c *Config) ApplyUnverified(edit *Edit) (*Config, error) {
 	if edit.IfVersion != 0 && edit.IfVersion != c.Version {
 		return nil, fmt.Errorf("%w: the edit requires version %d, and the current version is %d", ErrConflict, edit.IfVersion, c.Version)

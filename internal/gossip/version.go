@@ -64,19 +64,14 @@ func (v *certifiedVersion) mergeKeyChanges(update *wire.Update) []wire.Certifica
 	return keyChanges
 }
 
-// applyEdits leaves a single edit to the certified digest of its result. Several edits need their operators'
-// signatures, because no certificate covers the versions between them, and a suffix of them may be passed on.
+// applyEdits verifies each edit, although the certified digest covers the result, because the edits are passed on to other sites.
 func applyEdits(current *config.Config, edits [][]byte) (*config.Config, error) {
-	applyEdit := (*config.Config).Apply
-	if len(edits) == 1 {
-		applyEdit = (*config.Config).ApplyUnverified
-	}
 	for _, data := range edits {
 		edit, err := config.DecodeEdit(data)
 		if err != nil {
 			return nil, err
 		}
-		if current, err = applyEdit(current, edit); err != nil {
+		if current, err = current.Apply(edit); err != nil {
 			return nil, err
 		}
 	}
