@@ -67,7 +67,10 @@ func (a auditor) checkRotations(siteIndex int, period interval) {
 		if event.Kind == eventMoved {
 			a.result.Soak.MoveCounts[event.Reason.String()]++
 		}
-		isFalseFailure := event.Reason == reasonPathFailed && !a.mayHaveFailed(event.PreviousPath, event.Time)
+		// A stall that the peer logged explains a move to another site, but not one to another path of that peer.
+		isSameSite := event.Path.Remote.Site == event.PreviousPath.Remote.Site
+		isFalseFailure := event.Reason == reasonPathFailed && a.getNetwork(lookBack(event.Time, failureLookback)).isHealthy(event.PreviousPath) &&
+			(isSameSite || !a.mayHaveFailed(event.PreviousPath, event.Time))
 		a.expect(checkKeyRotation, !isFalseFailure, siteIndex, event.Time, func() string { return a.formatEvent(&event) })
 		if event.Time >= period.End-usageWindow {
 			recentPeers[event.Path.Remote.Site] = true

@@ -18,7 +18,7 @@ const (
 	editLabel = "audit"
 	// contendedPolicy is changed by every edit.
 	contendedPolicy = "payment"
-	// concurrentEditCount edits begin together in the fault phase.
+	// concurrentEditCount edits begin together.
 	concurrentEditCount = 3
 	editCallTimeout     = 8 * time.Second
 	maxEditAttempts     = 3
@@ -38,15 +38,12 @@ type editClient struct {
 	record   *record
 }
 
-// run submits edits through random gateways until the load ends. Outside the fault phase it spaces them
-// evenly, because all gateways apply a version at once, and several versions in a row stall the host.
+// run submits concurrent edits through random gateways until the load ends.
 func (c *editClient) run(editsPerSecond float64) {
 	var calls sync.WaitGroup
-	for editCount := 1; sleep(c.lab.ctx, time.Duration(float64(editCount)/editsPerSecond*float64(time.Second))) && readClock() < c.record.Load.End; {
-		if editCount = 1; c.record.FaultPhase.includes(readClock()) {
-			editCount = concurrentEditCount
-		}
-		for range editCount {
+	editInterval := time.Duration(concurrentEditCount / editsPerSecond * float64(time.Second))
+	for sleep(c.lab.ctx, editInterval) && readClock() < c.record.Load.End {
+		for range concurrentEditCount {
 			e, request := c.addEdit()
 			gateways := c.random.Perm(len(c.record.Sites))[:maxEditAttempts]
 			calls.Go(func() { _ = c.submitEdit(e, request, gateways) }) // e.Attempts has the outcomes.

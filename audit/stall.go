@@ -55,8 +55,8 @@ func (s *site) isWithinLimit(period interval, limit time.Duration) bool {
 }
 
 // splitStalls separates the stalls of a gateway that a pause fault explains from the others.
-func (r *record) splitStalls(siteIndex int) (pauses, unplanned []interval) {
-	for _, stall := range r.Sites[siteIndex].Stalls {
+func (r *record) splitStalls(siteIndex int, stalls []interval) (pauses, unplanned []interval) {
+	for _, stall := range stalls {
 		if slices.ContainsFunc(r.Faults, func(f *fault) bool {
 			return f.Action == actionPause && stall.overlaps(interval{f.Inject.Start, f.Heal.End}) && f.Sites[int32(siteIndex)]
 		}) {
@@ -74,7 +74,7 @@ func (r *record) copyWithoutStalls() *record {
 	strict.HostStalls, strict.Sites = nil, nil
 	for index := range r.Sites {
 		s := *r.Sites[index]
-		s.Stalls, _ = r.splitStalls(index)
+		s.Stalls, _ = r.splitStalls(index, s.Stalls)
 		s.LoggedStalls = nil
 		strict.Sites = append(strict.Sites, &s)
 	}
@@ -85,8 +85,8 @@ func (r *record) copyWithoutStalls() *record {
 // and in which the mean gateway or the host was. Injected pauses do not count.
 func (r *record) computeStallPercents() (host, gateway float64) {
 	period := interval{r.Load.Start + rampDuration, r.Load.End}
-	for index := range r.Sites {
-		_, unplanned := r.splitStalls(index)
+	for index, s := range r.Sites {
+		_, unplanned := r.splitStalls(index, slices.Concat(s.Stalls, s.LoggedStalls))
 		gateway += computeCoveredPercent(append(unplanned, r.HostStalls...), period) / float64(len(r.Sites))
 	}
 	return computeCoveredPercent(r.HostStalls, period), gateway
