@@ -17,7 +17,7 @@ const (
 	// RateKeepalive keeps the tunnels from an idle metered uplink to the home relays usable. On an
 	// unmetered tunnel it means Options.IdleProbeInterval, and is used only if that exceeds the interval of RateNormal.
 	RateKeepalive
-	// RateNormal is for every path in use and every unmetered tunnel to an active peer.
+	// RateNormal is for every path in use and, by default, every unmetered tunnel to an active peer.
 	RateNormal
 	// RateFast is for paths with critical flows.
 	RateFast

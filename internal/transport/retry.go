@@ -19,8 +19,8 @@ const (
 	// flowRetryInterval is the maximum while flows use the path, so that it recovers within the second that P6 allows.
 	flowRetryInterval = 2 * minRetryInterval
 
-	// slownessLifetime is how long after the last handshake the durations of the latest ones delay retries.
-	slownessLifetime = 5 * time.Second
+	// handshakeDurationLifetime is how long after the last handshake the durations of the latest ones delay retries.
+	handshakeDurationLifetime = 5 * time.Second
 )
 
 // backoff spaces attempts exponentially. The zero value permits an attempt at once.
@@ -80,7 +80,7 @@ func (d *handshakeDurations) recordDuration(now mesh.Time, duration time.Duratio
 
 // getRetryInterval returns the delay before a first retry.
 func (d *handshakeDurations) getRetryInterval(now mesh.Time) time.Duration {
-	if !isRecent(now, d.recordTime, slownessLifetime) {
+	if !isRecent(now, d.recordTime, handshakeDurationLifetime) {
 		return minRetryInterval
 	}
 	return max(minRetryInterval, 2*slices.Min(d.latest[:min(d.count, len(d.latest))]))

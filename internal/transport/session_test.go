@@ -280,7 +280,7 @@ func TestInitiationIsNotRepeatedEarlyWhileHandshakesAreSlow(t *testing.T) {
 		expectedCount int
 	}{
 		"after a slow handshake":     {idleTime: time.Second, expectedCount: 1},
-		"once its duration is stale": {idleTime: slownessLifetime, expectedCount: 2},
+		"once its duration is stale": {idleTime: handshakeDurationLifetime, expectedCount: 2},
 	} {
 		network := newTestNetwork(t)
 		network.getNode(branchA).links[0].delay = 200 * time.Millisecond

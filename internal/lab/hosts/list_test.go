@@ -73,11 +73,11 @@ func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
 		t.Errorf("replicas on hosts %v, expected 5 hosts", replicaHosts)
 	}
 	// The replicas provide the services, and the other five hubs go to the first hosts.
-	previousMaxCount := 0
+	lowerBound := 0
 	for _, counts := range [][]int{siteCounts[7:], siteCounts[:5], siteCounts[5:7]} {
-		if slices.Min(counts) <= previousMaxCount || slices.Max(counts)-slices.Min(counts) > 4 {
+		if slices.Min(counts) <= lowerBound || slices.Max(counts)-slices.Min(counts) > 4 {
 			t.Errorf("site counts %v, expected equally few beside a service, more beside another hub and most without a hub", siteCounts)
 		}
-		previousMaxCount = slices.Max(counts)
+		lowerBound = slices.Max(counts) + 4
 	}
 }

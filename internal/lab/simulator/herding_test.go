@@ -11,7 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/simulator"
 )
 
-// The limits are the targets in docs/performance.md, for 160 gateways in the first 15 s of the brownout.
+// The limits are the targets in docs/performance.md for overload and for a brownout, applied to 160 gateways in its first 15 s.
 func TestFlowsLeaveDegradedTrunkWithoutHerding(t *testing.T) {
 	const maxOverloadMs, maxCriticalRecoveryMs = 5000, 1500
 	for seed := uint64(1); seed <= 3; seed++ {
