@@ -60,7 +60,9 @@ func New(options Options) *Database { return &Database{options: options} }
 
 // Tick evaluates the pools, and expedites the probes whose reports have changed materially.
 func (d *Database) Tick(now mesh.Time, prober *probe.Prober) {
-	if d.options.Conventional || now < d.nextAssessmentTime {
+	// A relay's findings steer the flows of many sites, which overshoot by as much as the findings lag.
+	isSteering := d.hasFindings && prober.Site().Relay
+	if d.options.Conventional || now < d.nextAssessmentTime && !isSteering {
 		return
 	}
 	d.nextAssessmentTime = now.Add(assessmentInterval)
