@@ -8,7 +8,7 @@ milliseconds per branch. The first run was not valid (a flow event was 1.7 s lat
 | Item | Before | After | Change |
 |---|---|---|---|
 | Runtime marker | 15.6 | 1.2 | Overwritten through an open descriptor. Creating and renaming a file was slow because the lab's runtime directory is on ext4; a tmpfs gains less |
-| Signatures | 9.1 | 6.7 | The certified digest authenticates the result of a single edit, so its operator's signature is not checked again |
+| Signatures | 9.1 | 6.7 | The certified digest authenticates the result of a single edit, so its operator's signature was not checked again. Reverted: a copy with a bad signature would be stored, and spoil every later delta that contains it |
 | Version log | 7.8 | 6.0 | One `O_DSYNC` write into zero padding, which changes no metadata. About 1.5 of each figure is creating the file |
 | Decoding and applying | 6.0 | 5.2 | The list of recent edits is appended to, not copied. Mostly noise at 24 edits; the list reaches about 700 |
 | Log lines | 2.5 | 1.2 | None |
@@ -16,14 +16,17 @@ milliseconds per branch. The first run was not valid (a flow event was 1.7 s lat
 | Garbage collection | 8.5 | 0.05 | A minimum heap goal of 10 MiB. Mean PSS 7.7 and 7.6 MB; maximum 10.3 and 13.4 MB |
 | Background scavenger | 0.07 | 0.01 | None. It was wrongly suspected |
 
-The first five rows come to 1.7 ms per edit before and 0.85 ms after.
+The first five rows come to 1.7 ms per edit before and 0.85 ms after, or 0.95 ms with that check restored.
+
+The first in-place marker was extended before it was written. A review found that a kill in between leaves zeros, which are
+the predecessor checksum of a new log, and would prove its first record alone.
 
 The padding needs no new format, because readers already accepted trailing zeros. If a power cut persists the sectors of an
 unacknowledged write out of order, the log counts as corrupt: the replica rejoins as usual, but an operator cannot vouch for it.
 
 A fixed `GOGC=250` gives the same minimum, but lets a hub's heap reach 3.5 times its live size. So the percentage is set again after each collection.
 
-Not built: batch verification of the three remaining signatures. It would save an estimated 0.1 ms, with cryptography from outside the standard library.
+Not built: batch verification of the three replica signatures. It would save an estimated 0.1 ms, with cryptography from outside the standard library.
 
 ## Start
 

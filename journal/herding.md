@@ -64,3 +64,16 @@ no growth, and it is within the bulk SLA. The load does not oscillate (swing 11%
 A stronger preference did not help (9.9%), and the present one already takes `all-carriers-degraded` from a
 `cost_ratio` of 1.04 to 1.18, because loss from excess demand and loss from a fault look alike after 5 s. Next to try:
 a configured base round-trip time or capacity per trunk, which is not a measurement and so does not expire.
+
+## Feedback lag in a small mesh
+
+With 160 simulated gateways, bulk flows sometimes overloaded the trunk that the critical flows had just taken, and the dwell
+time held them there. Critical p99 over eight seeds, in ms:
+
+| Variant | Worst | Seeds over 1,500 |
+|---|---|---|
+| Before | 2,135 | 2 |
+| Less weight for the critical flows' uplinks (0.35 for 0.5) | 2,025 | 2, and two more in `herd-reversed` |
+| A median of the newest 16 samples instead of 32 | 4,142 | 5 |
+| Pacing flows from 96 kbit/s instead of 128 | 1,995 | 2 |
+| A relay with findings assesses its pools in every tick (chosen) | 1,295 | 0 |

@@ -50,10 +50,29 @@ Two runs of 130 gateways with idle cores to spare, 27 to 33 branches per variant
 | Collapse the heap into huge pages (`MADV_COLLAPSE`) | 0.65, 0.55 | 10.3 | Lowest in both runs, but it costs 2.7 MB and depends on the runtime's heap layout. Worth another look if memory allows. |
 
 Not built: delaying urgent wake-ups to merge them. All I/O wake-ups together are 14% of the total, and the delay would add to recovery time.
-The garbage collector keeps its defaults, because it does not appear among the profile's entries above 1.3%.
 
 The remaining profile is flat: 41% kernel (18% sending, which on loopback includes delivery; 11% sleeping and waking; 8% receiving), 20% handling packets and 17% `Advance`.
 Trivial look-ups lead the user-space samples, which suggests cache misses after each sleep rather than computation.
+
+## Cache misses
+
+With 1,506 processes every gateway is cold when it wakes. A pointer chase through 2 GB takes 590 ns a load on this virtual
+machine, and 373 ns with huge pages. A branch's 0.6% of a core is therefore about 10,000 misses a second, or 33 a packet.
+
+The two rejections above came from too small a cluster. These variants ran side by side among 910 processes on 22 cores,
+180 or more branches each, which resolves about 2%. Each pair is from one run, in % of a core.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| 100 ms tick | 0.714 | 0.533 | A setting. A wake-up costs 180 µs |
+| Huge pages for the heap's growth (`MADV_HUGEPAGE`) | 0.689 | 0.623 | Adopted; about 4 MB |
+| Also collapsing the existing heap | 0.623 | 0.609 | Rejected: 30 ms more at the start |
+| Huge pages for the program's code | 0.584 | 0.582 | Rejected |
+| Reading urgent sockets only when epoll reports them | 0.683 | 0.661 | Adopted |
+| Probing all paths to a peer in one tick | 0.695 | 0.683 | Adopted. The control group also received aligned probes, so this understates it |
+| Sample windows inside the monitor | 0.699 | 0.689 | Rejected: within the noise |
+
+[transport-cost.md](transport-cost.md) and [edit-cost.md](edit-cost.md) have the other layers.
 
 ## Wrong guess: overload ends by itself
 
