@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -48,6 +50,49 @@ func TestSpikeGivesNoUplinkVerdictWhilePeersAreDead(t *testing.T) {
 		f.RunFor(time.Second)
 		if hasUplinkVerdict(f.source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although it only became slower", offset)
+		}
+	}
+}
+
+// Audit seed 5: a gateway that came back heard of a verdict that its own path was about to refute.
+func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
+		f := newFixture(t)
+		f.openFlow(toTarget, "wired")
+		f.source.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{mpls: addDelay(15 * time.Millisecond)}
+		f.RunFor(mesh.MinDwellTime)
+		f.source.IsPaused = true
+		failUplinks(f.source, mpls, isp, lte)
+		for _, node := range f.Nodes[:5] {
+			failUplinks(node, mpls)
+		}
+		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasUplinkVerdict(f.target, mpls) })
+		f.RunFor(3*time.Second + offset)
+		f.source.IsPaused = false
+		failUplinks(f.source)
+		f.RunFor(3 * time.Second)
+		f.expectMoveCount(0)
+	}
+}
+
+// Audit seed 16: all tested peers were beyond a partition.
+func TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 350 * time.Millisecond {
+		m := gatewaytest.NewMesh(t, configtest.New(t, 20))
+		source, distant := m.Nodes[19], m.Nodes[18]
+		distant.Impairments[mpls] = addDelay(10 * time.Millisecond)
+		for _, node := range m.Nodes[:19] {
+			request := flow.Request{Destination: mesh.Destination{Site: node.Site.ID}, Policy: source.Config().Policies.Default()}
+			if _, err := source.Flows().Open(m.Now, request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		m.RunFor(mesh.MaxMeasurementAge + offset)
+		for _, node := range m.Nodes[:18] {
+			failUplinks(node, mpls, isp, lte)
+		}
+		if m.RunFor(3 * time.Second); hasUplinkVerdict(source, mpls) {
+			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
 }

@@ -14,6 +14,8 @@ const (
 	// and to random others, so that a failure of the nearest ones alone gives no verdict.
 	nearestTestCount = 4
 	randomTestCount  = 2
+	// wideTestCount replaces randomTestCount in the second test, which a sign of a remote fault calls for.
+	wideTestCount = 60
 	// verdictPeerCount peers must be overdue for a verdict on an uplink, or all if it has fewer, but never one alone.
 	verdictPeerCount = 3
 	// uplinkSpikeTolerance is spikeTolerance with less margin, because any of an uplink's many packets ends its silence.
@@ -35,6 +37,7 @@ type uplinkCheck struct {
 	evidenceTime mesh.Time // a round trip that begins after it, on any path, ends the check
 	verdictTime  mesh.Time // the earliest
 	isSilent     bool      // the evidence is a missed arrival, so any arrival ends the check
+	isWide       bool      // see wideTestCount
 	tested       []*Monitor
 }
 
@@ -129,10 +132,7 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 		if testTime := c.verdictTime.Add(-uplinkTestLead); now < testTime {
 			return testTime
 		}
-		c.tested = p.selectTestPaths(index)
-		for _, monitor := range c.tested {
-			p.Check(now, monitor)
-		}
+		c.tested = p.testPaths(now, index, randomTestCount)
 	}
 	if len(c.tested) < 2 {
 		*c = uplinkCheck{}
@@ -154,24 +154,28 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
 		return verdictTime
 	}
-	// A partition leaves the uplink few packets besides the answers to the test, which a spike can delay in both directions.
-	if verdictTime := overdueTimes[len(overdueTimes)-1].Add(2 * uplinkSpikeTolerance); now < verdictTime && p.hasMissesOnOtherUplinks(now, index) {
-		return verdictTime
+	// A partition can hide all tested peers, and leaves few packets to outlast a spike in the delay of the others.
+	if !c.isWide && p.hasMissesOnOtherUplinks(now, index) {
+		c.isWide, c.verdictTime = true, now.Add(2*uplinkSpikeTolerance)
+		for _, monitor := range p.testPaths(now, index, wideTestCount) {
+			c.verdictTime = max(c.verdictTime, now.Add(monitor.Timeout(now)))
+		}
+		return c.verdictTime
 	}
 	p.setUplinkDown(now, index)
 	return mesh.Never
 }
 
 // hasMissesOnOtherUplinks reports whether a remote fault may explain the misses on the uplink at index: the other
-// uplinks have at least half as many overdue paths, or several of their scheduled tunnels are down.
+// uplinks have at least half as many paths with a miss, or several of their scheduled tunnels are down.
 func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) bool {
 	var ownCount, otherCount, downCount int
 	for _, monitor := range p.monitors {
-		switch isOwn := monitor.Path.Local == index; {
+		switch isOwn, hasMiss := monitor.Path.Local == index, monitor.IsOverdue(now) || monitor.IsSuspect(); {
 		case p.status.Down.Contains(monitor.Path.Local):
-		case monitor.IsOverdue(now) && isOwn:
+		case hasMiss && isOwn:
 			ownCount++
-		case monitor.IsOverdue(now):
+		case hasMiss:
 			otherCount++
 		case monitor.state >= StateDown && monitor.outbound.rate != RateNone && !isOwn:
 			downCount++
@@ -180,8 +184,8 @@ func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) 
 	return otherCount > 0 && 2*otherCount >= ownCount || downCount > 1
 }
 
-// selectTestPaths returns live direct paths on the uplink, each to a different peer.
-func (p *Prober) selectTestPaths(index mesh.UplinkIndex) []*Monitor {
+// testPaths checks and returns live direct paths on the uplink: to the nearest peers, and to randomCount others.
+func (p *Prober) testPaths(now mesh.Time, index mesh.UplinkIndex, randomCount int) []*Monitor {
 	var candidates []*Monitor
 	isCandidate := func(monitor *Monitor) bool {
 		return monitor.Path.Local == index && monitor.state == StateAlive && !monitor.Path.IsRelayed() && monitor.outbound.rate != RateNone
@@ -192,10 +196,13 @@ func (p *Prober) selectTestPaths(index mesh.UplinkIndex) []*Monitor {
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *Monitor) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	testCount := min(len(candidates), nearestTestCount+randomTestCount)
+	testCount := min(len(candidates), nearestTestCount+randomCount)
 	for i := nearestTestCount; i < testCount; i++ {
 		j := i + p.options.Random.IntN(len(candidates)-i)
 		candidates[i], candidates[j] = candidates[j], candidates[i]
+	}
+	for _, monitor := range candidates[:testCount] {
+		p.Check(now, monitor)
 	}
 	return candidates[:testCount]
 }
@@ -267,8 +274,10 @@ func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, p
 	// Each verdict is applied once. The peer repeats it until it has a proof, which can be later than this end.
 	newlyDown := status.Down &^ peer.appliedVerdicts
 	peer.appliedVerdicts = peer.appliedVerdicts&probe.Uplinks.Down | newlyDown
+	// A verdict from a time without contact rests on no path to this site, so those paths get their own.
+	hadContact := peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < mesh.MaxProofAge && peer.statusTime >= p.resumeTime
 	peer.Uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
-	if newlyDown == 0 {
+	if newlyDown == 0 || !hadContact {
 		return
 	}
 	for _, monitor := range peer.monitors {
