@@ -53,6 +53,7 @@ func startLab(ctx context.Context, o options) (*lab, error) {
 	l := &lab{binary: o.labBinary, directory: filepath.Join(o.directory, "lab"), bootTime: time.Now().Add(-readClock()), exited: make(chan struct{})}
 	command := exec.Command(l.binary, "up", scenarioFile, "--directory", l.directory, "--listen", "127.0.0.1:0",
 		"--scale", fmt.Sprint(o.scale), "--seed", fmt.Sprint(o.seed), "--gateway-binary", gatewayBinary)
+	command.Args = append(command.Args, strings.Fields(o.labFlags)...)
 	command.Env = append(os.Environ(), "AUDIT_GATEWAY_BINARY="+o.gatewayBinary)
 	output, err := command.StdoutPipe()
 	if err != nil {

@@ -31,6 +31,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", roundLength, "the length of the fault phase")
 	flag.DurationVar(&o.quietDuration, "soak", 0, "add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
 	flag.StringVar(&o.labBinary, "lab-binary", "bin/pathmesh-lab", "the `path` of pathmesh-lab")
+	flag.StringVar(&o.labFlags, "lab-flags", "", "further `flags` of pathmesh-lab up, separated by spaces")
 	flag.StringVar(&o.gatewayBinary, "gateway-binary", "bin/pathmesh", "the `path` of pathmesh")
 	flag.StringVar(&o.directory, "output", "out/audit", "the `directory` for result.json, the record and the lab's files")
 	isRecheck := flag.Bool("recheck", false, "check the record in the output directory instead of running a cluster")

@@ -28,6 +28,7 @@ type options struct {
 	duration                 time.Duration // of the fault phase
 	quietDuration            time.Duration // of the fault-free phases before and after it
 	labBinary, gatewayBinary string
+	labFlags                 string
 	directory                string
 }
 
