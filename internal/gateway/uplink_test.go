@@ -27,7 +27,7 @@ func TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer(t *testing.T) {
 			failUplinks(node, mpls, isp, lte)
 		}
 		f.RunFor(2 * time.Second)
-		if hasUplinkVerdict(f.source, mpls) {
+		if hasMPLSVerdict(f.source) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
@@ -48,7 +48,7 @@ func TestSpikeGivesNoUplinkVerdictWhilePeersAreDead(t *testing.T) {
 		failUplinks(f.target, mpls)
 		f.source.Impairments[mpls] = addDelay(80 * time.Millisecond)
 		f.RunFor(time.Second)
-		if hasUplinkVerdict(f.source, mpls) {
+		if hasMPLSVerdict(f.source) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although it only became slower", offset)
 		}
 	}
@@ -66,7 +66,7 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 		for _, node := range f.Nodes[:5] {
 			failUplinks(node, mpls)
 		}
-		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasUplinkVerdict(f.target, mpls) })
+		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasMPLSVerdict(f.target) })
 		f.RunFor(3*time.Second + offset)
 		f.source.IsPaused = false
 		failUplinks(f.source)
@@ -91,12 +91,12 @@ func TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer(t *testing.T) {
 		for _, node := range m.Nodes[:18] {
 			failUplinks(node, mpls, isp, lte)
 		}
-		if m.RunFor(3 * time.Second); hasUplinkVerdict(source, mpls) {
+		if m.RunFor(3 * time.Second); hasMPLSVerdict(source) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
 }
 
-func hasUplinkVerdict(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
-	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink })
+func hasMPLSVerdict(node *gatewaytest.Node) bool {
+	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == mpls })
 }
