@@ -3,9 +3,12 @@
 ## The roofline
 
 A branch sends and receives about 290 packets a second and wakes 24 times. At the design's measured 200 µs a wake-up and
-4 µs a packet, that is 0.6% of a core; it takes 0.51%. The lab adds 12 to 14 µs per packet, and its clients. In all, 1,506
-processes take 41% of 32 cores, so 3,000 need about 80%. `wake-up-cost.md`, `hub-load.md`, `emulator.md` and
-`probe-budget.md` have the steps that led there.
+4 µs a packet, that is 0.6% of a core, or 18 cores for 3,000. The kernel's UDP path in the emulator adds 5.5 cores, and the
+hubs 2. So the default schedule has a floor of about 80% of 32 cores. `wake-up-cost.md`, `transport-cost.md`, `edit-cost.md`,
+`hub-load.md`, `emulator.md` and `probe-budget.md` have the single steps.
+
+The first estimate of the host's load, 41% at 1,506 processes, came from the kernel's tick counters. They miss short
+wake-ups: `perf` and the schedulers' clocks gave 50%.
 
 ## What was tried for 3,000 on one machine
 
@@ -16,8 +19,24 @@ processes take 41% of 32 cores, so 3,000 need about 80%. `wake-up-cost.md`, `hub
 | 100 ms tick, with the start spread over 50 s | The same. The guess that only the first burst was at fault was wrong |
 
 An overloaded mesh sends up to twice its steady packet rate, because late probes look like failures. A host therefore
-recovers only if its steady load is under about half. Next to try: probe idle tunnels every 2 s, which removes about a
-third of all packets, and carry the emulator's packets through shared memory.
+recovers only if its steady load is under about half. These runs followed the cheaper emulator and transport and the
+lower amplification. They are single runs, and each row keeps the changes above it unless it was rejected.
+
+| Attempt | Result |
+|---|---|
+| 100 ms tick, 50 s warmup | 1,984 on 22 cores were valid. 3,000 on 32 collapsed in the ramp and never recovered |
+| `idle_probe_interval: 2.5s` | 383,000 packets a second instead of about 500,000; host at 48%. The first edit stalled gateways for 3 s |
+| Disks in memory, and timeouts that follow a late wake-up (not measured apart) | Edits pass. A partition and its end delay some gateways by 2.2 s |
+| 9 emulator threads instead of 11, to give the branches their cores | Rejected: collapse in the warmup. A gateway cannot notice a late emulator, so that is the worse overload |
+| A time slice of 0.4 ms for branches | Rejected: 5 s |
+| Emulator at nice -15, shares by peer count, 200 ms tick | Host at 33%; 1.6 s. Six scenarios are valid |
+| Branches also on the emulator's cores, hubs on their own | Rejected: 1.9 s |
+
+The idle interval is a setting and not the default, because a proof must be under 2.5 s old: at 2 s or more, new flows often wait for a check.
+
+What remains is a tail of about 200 stalls of 0.8 to 1.8 s at a burst, while most are under 0.4 s. The guess is a garbage
+collection or a first touch of a huge page, which takes 5 to 10 ms and so a second at a share of 1%. Next to try: confirm
+that with a scheduler trace; give restarting gateways a full share; carry the emulator's packets through shared memory.
 
 ## Cold start on many machines
 
