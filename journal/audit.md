@@ -28,6 +28,18 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 | key_rotation, 101 | A stalled peer answers on all paths at once. The first answer proved an alternative, and flows left a path whose own answer was in flight | `TestPausedPeerMovesNoFlowToFasterPath` |
 | owner_dwell, 45 | A path gained 1.4 s while its owner was paused. The owner woke with the old timeout and failed it | `TestFlowDwellsOnPathThatBecameSlowDuringPause` |
 | failure_verdict, 4, 46, 49, 53 and 201 | Three peers beyond a partition, or in a brownout, were overdue before a near one could answer, so a gateway declared its own healthy uplink down. Seeds 4, 49 and 53 had 4, 19 and 19 violations before the fix and 0 after, one run each | `TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer` |
+| failure_verdict, 8, 17, 18 and 20 | With several peers dead, few packets were left to contradict a short spike, and a healthy uplink was declared down | `TestSpikeGivesNoUplinkVerdictWhilePeersAreDead` |
+| failure_verdict, 16 | An uplink was declared down as a partition began, probably because all six tested peers were beyond it | `TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer` |
+| failure_verdict, 5 | A peer's verdict of 3 s earlier arrived just after the peer had reversed it | `TestVerdictFromBeforeContactMovesNoFlow` |
+| provisional, 14 | In a one-way partition, probes announced versions that no pull could fetch, so no gateway confirmed another | `TestPeersConfirmEmptyDiskWhileNewerVersionIsUnreachable` |
+
+`failure_verdict` found 33 moves in the first pass over 20 seeds, 2 in the second and 2 in the third, whose record was lost
+before it was read in full. Each fix of an uplink verdict covered the case at hand, and the next pass found another. Testing
+all peers whenever a remote fault is plausible should have come first.
+
+Simulated seed 243 breaks P6 on the final build. It passed before, with other probe phases, so the fault is probably old. The checker means to count from the restarted gateway's first packet, but the history merges gaps under 2.5 s, so it
+counted from the restart. That is the stricter reading of the promise, and it was kept. Next to try: store the list of peers
+with inbound flows in the runtime directory, and contact them at the start.
 
 No run broke a check of P1, the version order, or P3.
 
@@ -74,7 +86,7 @@ path listing and fault subprocesses mattered. Together they were under 0.5%.
 | Cost | Before | After |
 |---|---|---|
 | The audit's process, 40% of it in the Go scheduler | 0.68 cores | 0.44 with one thread per 750 gateways; 0.35, with other seeds, once the client's stream needed no HTTP/2 |
-| Three edits at once, which all gateways apply together | Nine times as many stalls just after them as before | Spaced evenly outside the fault phase; not measured alone |
+| Three edits at once, which all gateways apply together | Nine times as many stalls just after them as before | Unchanged. Spacing them evenly made the soak easier, and a review reverted it |
 | Reading a gateway's whole log at every scrape; scanning the record at every garbage collection | Grew with the length of a soak | Removed; not measured |
 | Checking 20 minutes of faults at 300 processes, 1.1 GB | 91 s | 48 s |
 
@@ -101,6 +113,8 @@ and the urgent ones rose from 270 to 84,000. Over half of those were hole punchi
   peer's failover for 1 s, and their length in a latency sample or an open. They are the audited program's word, so they excuse nothing under P5 or P6.
 - **`open_deadline` first allowed 4.35 s for every open.** That limit is for the first answer, after which a flow can wait 2.5 s
   for an earlier default path, and still end as unreachable. It now applies only to a site that is cut off.
+- **`failover` demanded a move that P5 forbids** (seed 10): a path with 5.9 s of added delay each way counted as silent
+  until a whole round trip had passed, although its packets arrive after half of that.
 - **Two new tests could not fail at first.** No gateway placed a flow on a slow path for the first `sla_verdict` mutant to
   mislabel. And a short `herd` beat the conventional strategy fourfold even with pacing and spreading turned off.
 - **Plain errors:** a close command sorted before an earlier move; isolation counted while a healed fault still held
