@@ -21,8 +21,11 @@ The first five rows come to 1.7 ms per edit before and 0.85 ms after, or 0.95 ms
 The first in-place marker was extended before it was written. A review found that a kill in between leaves zeros, which are
 the predecessor checksum of a new log, and would prove its first record alone.
 
-The padding needs no new format, because readers already accepted trailing zeros. If a power cut persists the sectors of an
-unacknowledged write out of order, the log counts as corrupt: the replica rejoins as usual, but an operator cannot vouch for it.
+The padding needs no new format, because readers already accepted trailing zeros. The first rule for `vouch` was that only
+zeros may follow the record at which parsing stops. It erred both ways: an append that lacked only its first sector counted as
+corrupt, and a flipped bit in the data of the last synced record did not, so vouching dropped that record. A damaged record now
+counts as torn only if it is truncated or has a sector of zeros, and no record follows it. A synced sector that later reads as
+zeros can give the same bytes. Telling those apart needs a commit record, and so a second sync for each append; that was not built.
 
 A fixed `GOGC=250` gives the same minimum, but lets a hub's heap reach 3.5 times its live size. So the percentage is set again after each collection.
 

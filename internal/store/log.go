@@ -22,6 +22,8 @@ const (
 	formatVersion = 1
 	checksumSize  = 16
 	headerSize    = len(logMagic) + 2 + checksumSize // without the header's own checksum
+
+	recordHeaderSize = 8
 )
 
 type checksum [checksumSize]byte
@@ -96,8 +98,7 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 		l.size, l.checksum = len(data)-reader.Len(), current
 		l.marked = isMarkedPredecessor || bytes.Equal(marker, current[:])
 	}
-	// Nothing but zeros follows an interrupted write.
-	l.corrupt = !l.marked && len(bytes.TrimLeft(reader.ReadBytes(reader.Len()), "\x00")) > 0
+	l.corrupt = !l.marked && !isTornAppend(data, max(l.size, headerSize+checksumSize))
 	if l.marked && isMarkedPredecessor {
 		return records, l.Mark()
 	}

@@ -81,12 +81,28 @@ func TestKillBeforeMarkerKeepsLogMarked(t *testing.T) {
 	})
 }
 
+// Zeros are the predecessor checksum of a new log, so a zero-filled marker would prove the first record alone.
+func TestInterruptedMarkLeavesLogUnmarked(t *testing.T) {
+	disk := newDisk(t)
+	log, _ := newMarkedLog(t, disk)
+	checkNoError(t, log.Unmark())
+	disk.Close()
+	// With O_APPEND, Truncate succeeds and WriteAt fails, like a process that is killed before the write.
+	markerFile, err := openForWriting(disk.markerPath(testLogName), os.O_APPEND)
+	checkNoError(t, err)
+	disk.openFiles[disk.markerPath(testLogName)] = markerFile
+	if log.Mark() == nil {
+		t.Fatal("Mark succeeded, expected its write to fail")
+	}
+	openAndCheck(t, disk, "first second", false)
+}
+
 func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {
 	original := NewMemory()
 	_, data := newMarkedLog(t, original)
 	for index := range data {
 		expectedRecords := ""
-		if index >= len(data)-(8+len("second")+checksumSize) {
+		if index >= len(data)-(recordHeaderSize+len("second")+checksumSize) {
 			expectedRecords = "first"
 		}
 		flipped := slices.Clone(data)
