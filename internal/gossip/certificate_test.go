@@ -51,6 +51,9 @@ func TestOnlyVersionSignedByThreeReplicasIsAccepted(t *testing.T) {
 		"other edit":                 {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Edits = other.Edits }, "do not match"},
 		"other snapshot":             {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Snapshot = genesis.EncodeSnapshot() }, "do not match"},
 		"no edit":                    {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Edits = nil }, "do not lead"},
+		"edit without its operator's signature": {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) {
+			update.Edits[0][1] ^= 1 // the first byte of the signature, which the certified digest does not cover
+		}, "signature does not match"},
 		"altered key change": {[]mesh.SiteID{6, 7, 8}, func(update *wire.Update) {
 			update.KeyChanges, update.Certificate.Version = []wire.Certificate{other.Certificate}, 3
 			useBranchKeys(&update.KeyChanges[0])
