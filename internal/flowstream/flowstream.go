@@ -26,6 +26,9 @@ const (
 	kindMessage = 0
 	kindError   = 1
 	headerSize  = 5
+
+	// maxRetainedBufferSize bounds the buffer that a Reader or Writer keeps between frames.
+	maxRetainedBufferSize = 256 << 10
 )
 
 // Reader reads frames. It is not safe for concurrent use.
@@ -65,9 +68,12 @@ func (r *Reader) ReadMessage() ([]byte, error) {
 
 func (r *Reader) readBytes(size int) ([]byte, error) {
 	if size > r.source.Size() {
-		r.buffer = slices.Grow(r.buffer[:0], size)[:size]
-		_, err := io.ReadFull(r.source, r.buffer)
-		return r.buffer, err
+		data := slices.Grow(r.buffer[:0], size)[:size]
+		if cap(data) <= maxRetainedBufferSize {
+			r.buffer = data
+		}
+		_, err := io.ReadFull(r.source, data)
+		return data, err
 	}
 	data, err := r.source.Peek(size)
 	if err == nil {
@@ -88,23 +94,26 @@ func NewWriter(destination io.Writer) *Writer {
 }
 
 // WriteMessage writes a message frame.
-func (w *Writer) WriteMessage(message proto.Message) (err error) {
-	if w.buffer, err = (proto.MarshalOptions{}).MarshalAppend(w.buffer[:headerSize], message); err != nil {
-		w.buffer = make([]byte, headerSize)
+func (w *Writer) WriteMessage(message proto.Message) error {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(w.buffer[:headerSize], message)
+	if err != nil {
 		return connect.NewError(connect.CodeInternal, fmt.Errorf("marshal message: %w", err))
 	}
-	return w.writeFrame(kindMessage)
+	return w.writeFrame(kindMessage, frame)
 }
 
 // WriteError writes the last frame of a stream.
 func (w *Writer) WriteError(code connect.Code, text string) error {
-	w.buffer = append(append(w.buffer[:headerSize], byte(code)), text...)
-	return w.writeFrame(kindError)
+	return w.writeFrame(kindError, append(append(w.buffer[:headerSize], byte(code)), text...))
 }
 
-func (w *Writer) writeFrame(kind byte) error {
-	w.buffer[0] = kind
-	binary.BigEndian.PutUint32(w.buffer[1:], uint32(len(w.buffer)-headerSize))
-	_, err := w.destination.Write(w.buffer)
+// writeFrame fills in the first headerSize bytes of frame, and may retain it as the next frame's buffer.
+func (w *Writer) writeFrame(kind byte, frame []byte) error {
+	if cap(frame) <= maxRetainedBufferSize {
+		w.buffer = frame
+	}
+	frame[0] = kind
+	binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-headerSize))
+	_, err := w.destination.Write(frame)
 	return err
 }

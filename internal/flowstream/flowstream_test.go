@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -42,6 +43,23 @@ func TestMessagesAndTheFinalErrorArriveInOrder(t *testing.T) {
 	}
 	if _, err := reader.ReadMessage(); err == nil || err.Error() != "unavailable: stopping" {
 		t.Errorf("error %v, expected the one that was written", err)
+	}
+}
+
+func TestLargeMessageBufferIsNotRetained(t *testing.T) {
+	message := &pathmeshv1.OpenFlowRequest{Site: strings.Repeat("a", 2*maxRetainedBufferSize)}
+	var stream bytes.Buffer
+	writer, reader := NewWriter(&stream), NewReader(bufio.NewReader(&stream), math.MaxInt32)
+	for range 2 {
+		writeErr := writer.WriteMessage(message)
+		data, readErr := reader.ReadMessage()
+		var received pathmeshv1.OpenFlowRequest
+		if err := errors.Join(writeErr, readErr, proto.Unmarshal(data, &received)); err != nil || received.Site != message.Site {
+			t.Fatalf("site of %d bytes and error %v, expected %d bytes", len(received.Site), err, len(message.Site))
+		}
+		if max(cap(writer.buffer), cap(reader.buffer)) > maxRetainedBufferSize {
+			t.Fatalf("the writer retains %d bytes and the reader %d, expected at most %d", cap(writer.buffer), cap(reader.buffer), maxRetainedBufferSize)
+		}
 	}
 }
 
