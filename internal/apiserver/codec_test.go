@@ -76,7 +76,7 @@ func TestLongListsAreRefusedInBoundedMemory(t *testing.T) {
 		expectedError string
 	}{
 		"operations":             {planEdit, newPlanRequest(1_000_000, &pathmeshv1.Operation{}), tooManyElements},
-		"operations under limit": {planEdit, newPlanRequest(131_000, &pathmeshv1.Operation{}), "operation count 131000"},
+		"operations under limit": {planEdit, newPlanRequest(131_000, &pathmeshv1.Operation{}), "operation count is 131000"},
 		"changes":                {planEdit, newPlanRequest(500, &pathmeshv1.Operation{Changes: slices.Repeat([]*pathmeshv1.FieldChange{{}}, 500)}), tooManyElements},
 		"order":                  {planEdit, newPlanRequest(1, &pathmeshv1.Operation{Order: make([]string, 250_000)}), tooManyElements},
 		"names":                  {getPolicies, &pathmeshv1.GetPoliciesRequest{Names: make([]string, 250_000)}, tooManyElements},

@@ -94,8 +94,8 @@ func findOperator(current *config.Config, publicKey string) (string, error) {
 func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, operator string) (editplan.Plan, error) {
 	switch change := request.Change.(type) {
 	case *pathmeshv1.PlanEditRequest_OperationList:
-		if count := len(change.OperationList.GetOperations()); count > config.MaxOperationCount {
-			return editplan.Plan{}, fmt.Errorf("operation count %d exceeds the maximum of %d", count, config.MaxOperationCount)
+		if err := config.CheckOperationLimit(len(change.OperationList.GetOperations())); err != nil {
+			return editplan.Plan{}, err
 		}
 		if size := proto.Size(change.OperationList); size > config.MaxEditSize {
 			return editplan.Plan{}, fmt.Errorf("operation_list size %d exceeds the maximum of %d bytes", size, config.MaxEditSize)

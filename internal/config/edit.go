@@ -24,8 +24,8 @@ const (
 	// MaxEditIDLength is the maximum length of an EditID in bytes.
 	MaxEditIDLength  = 64
 	maxMessageLength = 1024
-	// MaxOperationCount is the maximum number of operations of an edit.
-	MaxOperationCount = 2*policy.MaxPolicyCount + 1
+	// maxOperationCount is the maximum number of operations of an edit.
+	maxOperationCount = 2*policy.MaxPolicyCount + 1
 	// maxListElementCount applies to all lists of an edit together. The shortest field takes 5 bytes with its comma.
 	maxListElementCount = MaxEditSize / 5
 
@@ -224,8 +224,8 @@ func DecodeEdit(encoded []byte) (*Edit, error) {
 // checkListLengths bounds the memory that decoding payload takes.
 func checkListLengths(payload []byte) error {
 	const operationDepth = 2
-	if count := jsonscan.CountElements(payload, operationDepth); count > MaxOperationCount {
-		return newOperationCountError(count)
+	if err := CheckOperationLimit(jsonscan.CountElements(payload, operationDepth)); err != nil {
+		return err
 	}
 	if count := jsonscan.CountElements(payload, math.MaxInt); count > maxListElementCount {
 		return fmt.Errorf("list element count %d exceeds the maximum of %d", count, maxListElementCount)
@@ -233,6 +233,14 @@ func checkListLengths(payload []byte) error {
 	return nil
 }
 
+// CheckOperationLimit returns an error if an edit cannot hold count operations.
+func CheckOperationLimit(count int) error {
+	if count > maxOperationCount {
+		return newOperationCountError(count)
+	}
+	return nil
+}
+
 func newOperationCountError(count int) error {
-	return fmt.Errorf("operation count is %d, expected 1 to %d", count, MaxOperationCount)
+	return fmt.Errorf("operation count is %d, expected 1 to %d", count, maxOperationCount)
 }
