@@ -30,11 +30,12 @@ func buildPolicyTimelines(h *history.History) (map[string]timeline[*policy.Polic
 	}
 	finalConfig := h.FindFinalConfig()
 	for _, edit := range h.ListEdits() {
-		patch := h.Scenario.Events[edit.Event].Edit.Policy
-		versions, carriesTraffic := timelines[patch.Name]
-		if !carriesTraffic || edit.Outcome != history.EditAcknowledged && !slices.Contains(finalConfig.Labels, edit.ID) {
+		if edit.Outcome != history.EditAcknowledged && !slices.Contains(finalConfig.Labels, edit.ID) {
 			continue
 		}
+		patch := h.Scenario.Events[edit.Event].Edit.Policy
+		name := set.ByName(patch.Name).Name // the letter case of patch.Name may differ
+		versions := timelines[name]
 		current, _ := versions.get(edit.ReplyTime)
 		spec := mergeRoutingFields(current.Spec(), patch)
 		if reflect.DeepEqual(spec, current.Spec()) {
@@ -45,7 +46,7 @@ func buildPolicyTimelines(h *history.History) (map[string]timeline[*policy.Polic
 			return nil, fmt.Errorf("apply committed edit %q: %w", edit.ID, err)
 		}
 		versions.set(edit.ReplyTime, next)
-		timelines[patch.Name] = versions
+		timelines[name] = versions
 	}
 	return timelines, nil
 }
