@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,16 @@ func TestPacketToStoppedSiteIsRecordedButNotSent(t *testing.T) {
 	e.SetSiteStopped(west, false)
 	sender.sendText("after the restart", receiver.endpoint)
 	receiver.expectText("after the restart")
+}
+
+func TestOversizedDatagramIsDropped(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 1, east, west)
+	runEmulator(t, e)
+	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
+	longestText := strings.Repeat("x", maxPayloadSize)
+	sender.sendText(longestText+"x", receiver.endpoint)
+	sender.sendText(longestText, receiver.endpoint)
+	receiver.expectText(longestText)
 }
 
 func TestNATFiltersAndRebinds(t *testing.T) {

@@ -95,7 +95,8 @@ func sleepThread(duration time.Duration) {
 	}
 }
 
-// acceptMessages routes the messages that arrived on port. It ignores those that no gateway of this lab sent.
+// acceptMessages routes the messages that arrived on port. It ignores those that no gateway
+// of this lab sent, and those over maxPayloadSize, which the reader returns with an empty payload.
 func (s *shard) acceptMessages(messages []udp.Message, port uint16) {
 	if len(messages) == 0 {
 		return
@@ -111,7 +112,7 @@ func (s *shard) acceptMessages(messages []udp.Message, port uint16) {
 			destination: netip.AddrPortFrom(message.Local, port),
 			payload:     message.Payload,
 		}
-		if p.source.Port() == e.options.Sockets.Ports.Gateway && p.resolveTunnel(e.plan) {
+		if len(p.payload) > 0 && p.source.Port() == e.options.Sockets.Ports.Gateway && p.resolveTunnel(e.plan) {
 			s.received = append(s.received, p)
 		}
 	}
