@@ -2,23 +2,19 @@ package udp
 
 import "fmt"
 
-// ListenShared binds one of several sockets among which the kernel distributes a
-// port's datagrams by a hash of their endpoints. Unless mayJoin is true, it fails
-// if the port is already bound. The socket supports Reader.ReadQueued, not Reader.Read.
+// ListenShared binds one of several sockets among which the kernel distributes a port's
+// datagrams, by a hash of their endpoints or by AttachSelector. Unless mayJoin is true, it
+// fails if the port is already bound. The socket supports Reader.ReadQueued, not Reader.Read.
 func ListenShared(options Options, mayJoin bool) (*Socket, error) {
 	socket, err := openSocket(options, Queue{})
 	if err != nil {
 		return nil, fmt.Errorf("open a socket for UDP address %s: %w", options.Address, err)
 	}
-	memberIndex := 0
+	sharing := createGroup
 	if mayJoin {
-		memberIndex = 1
+		sharing = joinGroup
 	}
-	err = socket.Control(func(descriptor int) (err error) {
-		socket.localAddr, err = bindGroupMember(descriptor, options.Address, memberIndex, 2)
-		return err
-	})
-	if err != nil {
+	if err := socket.bindAddress(options.Address, sharing); err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("listen on UDP address %s: %w", options.Address, err)
 	}

@@ -18,22 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Options configures a socket.
-type Options struct {
-	// Address is the local address. Port 0 selects a free port. The address "::" accepts IPv4 and IPv6.
-	Address netip.AddrPort
-	// Interface, if not empty, restricts the socket to one network interface.
-	Interface string
-	// BufferSize, if not 0, is the size in bytes of each kernel buffer. Without
-	// CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and net.core.wmem_max.
-	BufferSize int
-	// Timestamps enables Message.Timestamp.
-	Timestamps bool
-	// StickySource makes a wildcard socket send to each remote endpoint from the
-	// local address at which that endpoint last reached it.
-	StickySource bool
-}
-
 // Socket is a bound, unconnected UDP socket. It is safe for concurrent use if
 // each goroutine has its own Reader or Writer.
 type Socket struct {
@@ -52,6 +36,22 @@ func Listen(options Options) (*Socket, error) {
 		return nil, err
 	}
 	return sockets[0], nil
+}
+
+func openSocket(options Options, queue Queue) (*Socket, error) {
+	family := unix.AF_INET
+	if options.Address.Addr().Is6() {
+		family = unix.AF_INET6
+	}
+	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.IPPROTO_UDP)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	if err := setSocketOptions(descriptor, options, queue); err != nil {
+		_ = unix.Close(descriptor)
+		return nil, err
+	}
+	return newSocket(descriptor, queue.Blocking)
 }
 
 // newSocket takes ownership of descriptor, which must be in blocking mode.

@@ -1,0 +1,84 @@
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Options configures a socket.
+type Options struct {
+	// Address is the local address. Port 0 selects a free port. The address "::" accepts IPv4 and IPv6.
+	Address netip.AddrPort
+	// Interface, if not empty, restricts the socket to one network interface.
+	Interface string
+	// BufferSize, if not 0, is the size in bytes of each kernel buffer. Without
+	// CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and net.core.wmem_max.
+	BufferSize int
+	// Timestamps enables Message.Timestamp.
+	Timestamps bool
+	// StickySource makes a wildcard socket send to each remote endpoint from the
+	// local address at which that endpoint last reached it.
+	StickySource bool
+}
+
+// Queue configures one socket of a group.
+type Queue struct {
+	// Blocking registers the socket with the Go runtime's poller. Reader.Read
+	// requires it, and Writer.Flush then waits for buffer space instead of dropping.
+	// Without it, the arrival of a datagram does not wake the process.
+	Blocking bool
+	// Coalesce enables UDP_GRO: one received Message may hold several datagrams.
+	// The Reader's message size must then be MaxCoalescedSize.
+	Coalesce bool
+	// Priority is the SO_PRIORITY of sent packets, from 0 to 6. It selects the band of the interface's queue.
+	Priority int
+}
+
+func setSocketOptions(descriptor int, options Options, queue Queue) error {
+	address := options.Address.Addr()
+	for _, option := range []struct {
+		isRequired           bool
+		name                 string
+		level, number, value int
+	}{
+		{address.Is6(), "IPV6_V6ONLY", unix.SOL_IPV6, unix.IPV6_V6ONLY, 0},
+		{address == netip.IPv6Unspecified(), "IPV6_RECVPKTINFO", unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
+		{address == netip.IPv4Unspecified(), "IP_PKTINFO", unix.SOL_IP, unix.IP_PKTINFO, 1},
+		{options.Timestamps, "SO_TIMESTAMPNS", unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
+		{queue.Coalesce, "UDP_GRO", unix.SOL_UDP, unix.UDP_GRO, 1},
+		// For a datagram that may be fragmented, the kernel draws an IPv4 ID from an array that all CPUs
+		// share. Writer restores the default mode when the first datagram exceeds a path's MTU.
+		{!queue.Coalesce, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
+		{queue.Priority != 0, "SO_PRIORITY", unix.SOL_SOCKET, unix.SO_PRIORITY, queue.Priority},
+	} {
+		if !option.isRequired {
+			continue
+		}
+		if err := unix.SetsockoptInt(descriptor, option.level, option.number, option.value); err != nil {
+			return fmt.Errorf("set %s: %w", option.name, err)
+		}
+	}
+	if options.Interface != "" {
+		if err := unix.BindToDevice(descriptor, options.Interface); err != nil {
+			return fmt.Errorf("bind to interface %q: %w", options.Interface, err)
+		}
+	}
+	if options.BufferSize == 0 {
+		return nil
+	}
+	return errors.Join(
+		setBufferSize(descriptor, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, options.BufferSize),
+		setBufferSize(descriptor, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, options.BufferSize),
+	)
+}
+
+func setBufferSize(descriptor, privilegedOption, cappedOption, size int) error {
+	if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, privilegedOption, size) == nil {
+		return nil
+	}
+	return os.NewSyscallError("set buffer size", unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, cappedOption, size))
+}
