@@ -115,8 +115,8 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 			hostCosts[hostIndex] += hubCostPerSite * len(topology.Sites)
 		}
 	}
-	for position, id := range topology.Replicas {
-		assignSite(topology.Site(id), hostCount-1-position%hostCount) // host 0 has other work
+	for replicaIndex, id := range topology.Replicas {
+		assignSite(topology.Site(id), hostCount-1-replicaIndex%hostCount) // host 0 has other work
 	}
 	for index := range topology.Sites {
 		if site := &topology.Sites[index]; !slices.Contains(topology.Replicas, site.ID) {

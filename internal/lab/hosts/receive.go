@@ -66,7 +66,7 @@ func (g *Group) verifyHello(hello []byte, source netip.Addr) (*peer, error) {
 	case version != protocolVersion:
 		return nil, fmt.Errorf("lab protocol version %d, expected %d", version, protocolVersion)
 	case !bytes.HasSuffix(hello, g.options.RunDigest[:]):
-		return nil, errors.New("the scenario, seed, scale, strategy, tick interval or host count differs")
+		return nil, errors.New("the scenario, seed, scale, warmup, strategy, tick interval, idle probe interval or host count differs")
 	case index < 0 || index >= int64(len(g.peers)) || g.peers[index] == nil || g.options.Addresses[index].Addr() != source:
 		return nil, fmt.Errorf("host index %d does not belong to address %s", index, source)
 	case g.peers[index].isConnected.Swap(true):
@@ -99,16 +99,7 @@ func (g *Group) handleFrame(p *peer, kind Kind, payload []byte) error {
 	case kindClockReply:
 		return g.handleClockReply(p, payload)
 	case kindBarrierArrival, kindBarrierRelease:
-		var value int64
-		if err := decodeIntegers(payload, &value); err != nil {
-			return err
-		}
-		select {
-		case p.barrierValues <- value:
-			return nil
-		default:
-			return errors.New("second value for one barrier")
-		}
+		return p.handleBarrierFrame(payload)
 	default:
 		return g.handler(p.index, kind, payload)
 	}
