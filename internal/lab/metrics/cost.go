@@ -29,12 +29,12 @@ const (
 
 // population is the flow time over which one cost ratio is averaged.
 type population struct {
-	flows    []*judgedFlow
+	flows    []*evaluatedFlow
 	window   history.Interval
 	flowTime time.Duration // the sum of the flows' lifetimes within window
 }
 
-func newPopulation(flows []*judgedFlow, window history.Interval) population {
+func newPopulation(flows []*evaluatedFlow, window history.Interval) population {
 	result := population{flows: flows, window: window}
 	for _, flow := range flows {
 		result.flowTime += flow.counted.Intersect(window).Length()
@@ -61,7 +61,7 @@ func (e *costEstimate) getMean() float64 {
 }
 
 type costSample struct {
-	flow            *judgedFlow
+	flow            *evaluatedFlow
 	instant         time.Duration
 	populationIndex int
 	weight          float64 // the flow-seconds that the sample represents
@@ -178,6 +178,10 @@ func (a *analysis) getCostVariables(source mesh.SiteID, path mesh.Path, quality 
 		variables.RelayCount = 1
 	}
 	return variables
+}
+
+func (a *analysis) countMeteredUplinks(source mesh.SiteID, path mesh.Path) int {
+	return len(a.appendMeteredUplinks(make([]scenario.UplinkID, 0, 4), source, path))
 }
 
 func (a *analysis) appendMeteredUplinks(uplinks []scenario.UplinkID, source mesh.SiteID, path mesh.Path) []scenario.UplinkID {

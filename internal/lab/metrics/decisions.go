@@ -1,21 +1,16 @@
 package metrics
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
+// The round trips within which the first flow to a new peer should be decided, apart from a constant.
 const (
-	// peerActiveTime is how long a peer stays active after its last flow.
-	peerActiveTime = 5 * time.Minute
-
-	// The round trips within which the first flow to a new peer should be decided, apart from a constant.
 	newPeerRoundTrips    = 2
 	newNATPeerRoundTrips = 4
 )
@@ -60,7 +55,16 @@ func (a *analysis) computeDecisions() Decisions {
 			firstFlows[pair] = flow
 		}
 	}
-	var publicDecisions, natDecisions []firstDecision
+	publicDecisions, natDecisions := a.listNewPeerDecisions(firstFlows)
+	return Decisions{
+		DecisionMs: NewDistribution(decisionTimes),
+		NewPeer:    summarizeFirstDecisions(publicDecisions, newPeerRoundTrips),
+		NewNATPeer: summarizeFirstDecisions(natDecisions, newNATPeerRoundTrips),
+	}
+}
+
+// listNewPeerDecisions returns the counted decisions of the firstFlows whose source had received no packet from the destination.
+func (a *analysis) listNewPeerDecisions(firstFlows map[sitePair]*history.FlowLog) (publicDecisions, natDecisions []firstDecision) {
 	for _, flow := range firstFlows {
 		placement := flow.FindPlacement()
 		path := placement.Path
@@ -77,11 +81,7 @@ func (a *analysis) computeDecisions() Decisions {
 			publicDecisions = append(publicDecisions, decision)
 		}
 	}
-	return Decisions{
-		DecisionMs: NewDistribution(decisionTimes),
-		NewPeer:    summarizeFirstDecisions(publicDecisions, newPeerRoundTrips),
-		NewNATPeer: summarizeFirstDecisions(natDecisions, newNATPeerRoundTrips),
-	}
+	return publicDecisions, natDecisions
 }
 
 // isDecisionCounted reports whether the flow was requested after warmup and its source ran until the placement.
@@ -98,35 +98,4 @@ func summarizeFirstDecisions(decisions []firstDecision, allowedRoundTrips time.D
 		excessTimes = append(excessTimes, units.ToMilliseconds(decision.decisionTime-allowedRoundTrips*decision.roundTripTime))
 	}
 	return NewPeerDecisions{DecisionMs: NewDistribution(decisionTimes), RoundTrips: NewDistribution(roundTrips), ExcessMs: NewDistribution(excessTimes)}
-}
-
-// computeMeanPeerCount returns the mean number of sites with which a site had a flow, in either direction, in the run's last peerActiveTime.
-func (a *analysis) computeMeanPeerCount() float64 {
-	var pairs []sitePair
-	for index := range a.Flows {
-		flow := &a.Flows[index]
-		for _, event := range flow.Events {
-			if event.Site == flow.Source && event.HasPath() && flow.Lifetime.End+peerActiveTime >= a.window.End {
-				pairs = append(pairs, newSitePair(flow.Source, event.Path.Site))
-			}
-		}
-	}
-	slices.Sort(pairs)
-	return roundToThousandths(2 * float64(len(slices.Compact(pairs))) / float64(len(a.Topology.Sites)))
-}
-
-// computeAllRoutingTime returns the milliseconds from the launch of the first gateway until every
-// gateway with traffic had placed a flow, or until the end of the run if one never did.
-func (a *analysis) computeAllRoutingTime() float64 {
-	var latest time.Duration
-	for _, site := range a.History.Sites {
-		firstPlacement := scenario.Forever
-		if index := slices.IndexFunc(site.FlowEvents, func(event history.FlowEvent) bool { return event.Kind == history.FlowPlaced }); index >= 0 {
-			firstPlacement = site.FlowEvents[index].Time
-		}
-		if len(site.Flows) > 0 {
-			latest = max(latest, min(firstPlacement, a.window.End))
-		}
-	}
-	return roundToThousandths(units.ToMilliseconds(a.History.Run.StartupTime + latest))
 }

@@ -13,12 +13,8 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-const (
-	// costSettlingTime is the time from an event's onset after which its affected flows' cost ratio counts.
-	costSettlingTime = 35 * time.Second
-	// slowFlowCount is the number of slowest flows that an event lists for each priority class.
-	slowFlowCount = 3
-)
+// costSettlingTime is the time from an event's onset after which its affected flows' cost ratio counts.
+const costSettlingTime = 35 * time.Second
 
 // Event holds the figures of one scenario event. Those of an edit are zero.
 type Event struct {
@@ -35,24 +31,6 @@ type Event struct {
 	MeteredExit      MeteredExit            `json:"metered_exit,omitzero"`
 	ReconnectMs      Distribution           `json:"reconnect_ms,omitzero"`
 	SlowestFlows     ByPriority[[]SlowFlow] `json:"slowest_flows,omitzero"`
-}
-
-// SlowFlow describes one of the flows that took longest to recover.
-type SlowFlow struct {
-	Flow       history.FlowID `json:"flow"`
-	Policy     string         `json:"policy"`
-	OnsetTime  time.Duration  `json:"onset_ns"` // the run time, as in the history
-	RecoveryMs float64        `json:"recovery_ms"`
-	Steps      []FlowStep     `json:"steps"`
-}
-
-// FlowStep is an event of a slow flow: its last decision before the onset, or any event until its recovery.
-type FlowStep struct {
-	OffsetMs float64               `json:"offset_ms"` // from the onset
-	Site     string                `json:"site"`
-	Kind     history.FlowEventKind `json:"kind"`
-	Reason   mesh.Reason           `json:"reason,omitzero"`
-	Path     string                `json:"path"`
 }
 
 // computeEvents returns the figures and the sorted recovery times of each event, in scenario order.
@@ -148,7 +126,7 @@ func (a *analysis) listAffectedRegions(event scenario.Event) []int {
 
 // listAffectedFlows returns the flows that share source, destination and policy with a flow
 // of recoveries. Most flows are short, so few of the original ones remain after costSettlingTime.
-func (a *analysis) listAffectedFlows(recoveries []recovery) []*judgedFlow {
+func (a *analysis) listAffectedFlows(recoveries []recovery) []*evaluatedFlow {
 	type flowClass struct {
 		source      mesh.SiteID
 		destination mesh.Destination
@@ -158,41 +136,11 @@ func (a *analysis) listAffectedFlows(recoveries []recovery) []*judgedFlow {
 	for _, recovery := range recoveries {
 		isAffected[flowClass{recovery.flow.Source, recovery.flow.Destination, recovery.flow.Policy}] = true
 	}
-	var flows []*judgedFlow
+	var flows []*evaluatedFlow
 	for index := range a.flows {
 		if flow := &a.flows[index]; isAffected[flowClass{flow.Source, flow.Destination, flow.Policy}] {
 			flows = append(flows, flow)
 		}
 	}
 	return flows
-}
-
-// describeSlowFlows describes the first slowFlowCount recoveries.
-func (a *analysis) describeSlowFlows(recoveries []recovery) []SlowFlow {
-	slowFlows := make([]SlowFlow, min(len(recoveries), slowFlowCount))
-	for index, recovery := range recoveries[:len(slowFlows)] {
-		flow := recovery.flow
-		var steps []FlowStep
-		for _, event := range flow.Events {
-			if event.Time > recovery.End || event.Time < recovery.Start && event.Site != flow.Source {
-				continue
-			}
-			step := FlowStep{
-				OffsetMs: roundToThousandths(units.ToMilliseconds(event.Time - recovery.Start)),
-				Site:     a.Topology.Site(event.Site).Name, Kind: event.Kind, Reason: event.Reason,
-			}
-			if event.HasPath() {
-				step.Path = a.FormatPath(flow.Source, event.GetBinding().Path)
-			}
-			if event.Time < recovery.Start {
-				steps = nil
-			}
-			steps = append(steps, step)
-		}
-		slowFlows[index] = SlowFlow{
-			Flow: history.FlowID{Source: flow.Source, Number: flow.Number}, Policy: flow.Policy,
-			OnsetTime: recovery.Start, RecoveryMs: roundToThousandths(units.ToMilliseconds(recovery.Length())), Steps: steps,
-		}
-	}
-	return slowFlows
 }

@@ -94,7 +94,7 @@ func TestRecoveryWhenAnotherHostAppliesTheProcessFault(t *testing.T) {
 	}
 }
 
-// Real processes stop one after another, so a site that stops later than the flow's own is no survivor.
+// Real processes stop one after another, so a site that stops later than the flow's own is no alternative.
 func TestNoRecoveryIsTakenIfSimultaneousFaultsLeaveNoPath(t *testing.T) {
 	stopSites := func(action, names string) string {
 		return "{at: 10s, for: 6s, action: " + action + ", sites: {names: [" + names + "]}}"

@@ -57,7 +57,7 @@ type Moves struct {
 
 // computeFlowMetrics returns the metrics of all counted flows, and those of each policy by name.
 func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
-	flowsByPolicy := map[string][]*judgedFlow{}
+	flowsByPolicy := map[string][]*evaluatedFlow{}
 	for _, spec := range a.History.Scenario.Policies {
 		flowsByPolicy[spec.Name] = nil
 	}
@@ -67,7 +67,7 @@ func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
 		flowsByPolicy[flow.Policy] = append(flowsByPolicy[flow.Policy], flow)
 	}
 	names := slices.Sorted(maps.Keys(flowsByPolicy))
-	groups, populations := make([][]*judgedFlow, len(names)), make([]population, len(names))
+	groups, populations := make([][]*evaluatedFlow, len(names)), make([]population, len(names))
 	for index, name := range names {
 		groups[index], populations[index] = flowsByPolicy[name], newPopulation(flowsByPolicy[name], a.window)
 	}
@@ -84,9 +84,9 @@ func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
 }
 
 // summarizeFlows returns the metrics of flows, except the cost ratio.
-func (a *analysis) summarizeFlows(flows []*judgedFlow) FlowMetrics {
+func (a *analysis) summarizeFlows(flows []*evaluatedFlow) FlowMetrics {
 	metrics := FlowMetrics{FlowCount: len(flows), Moves: a.countMoves(flows)}
-	var criticalFlows []*judgedFlow
+	var criticalFlows []*evaluatedFlow
 	for _, flow := range flows {
 		if flow.isCritical {
 			criticalFlows = append(criticalFlows, flow)
@@ -99,7 +99,7 @@ func (a *analysis) summarizeFlows(flows []*judgedFlow) FlowMetrics {
 	return metrics
 }
 
-func sumFlowSeconds(flows []*judgedFlow) FlowSeconds {
+func sumFlowSeconds(flows []*evaluatedFlow) FlowSeconds {
 	var total, outOfSLA, avoidable time.Duration
 	byCause := map[Cause]time.Duration{}
 	for _, flow := range flows {
@@ -125,7 +125,7 @@ func sumFlowSeconds(flows []*judgedFlow) FlowSeconds {
 	return seconds
 }
 
-func (a *analysis) countMoves(flows []*judgedFlow) Moves {
+func (a *analysis) countMoves(flows []*evaluatedFlow) Moves {
 	moves, movedFlowCount := Moves{ByReason: map[mesh.Reason]int{}}, 0
 	for _, flow := range flows {
 		previousTotal := moves.Total

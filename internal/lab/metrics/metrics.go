@@ -30,13 +30,13 @@ type Metrics struct {
 type analysis struct {
 	*groundtruth.Model
 	window history.Interval // the counted part of the run
-	flows  []judgedFlow     // the counted flows
+	flows  []evaluatedFlow  // the counted flows
 }
 
 // Compute returns the figures of a run, and the series from which charts and pooled percentiles are made.
 func Compute(model *groundtruth.Model) (Metrics, Series) {
 	a := &analysis{Model: model, window: history.Interval{Start: model.History.Scenario.Warmup, End: model.History.Scenario.EndTime()}}
-	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.judgeFlows)...)
+	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.evaluateFlows)...)
 
 	var metrics Metrics
 	var series Series

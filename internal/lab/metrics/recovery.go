@@ -26,26 +26,26 @@ type Recovery struct {
 // recovery is the period for which one activation of an event kept one flow out of SLA.
 type recovery struct {
 	history.Interval
-	flow          *judgedFlow
+	flow          *evaluatedFlow
 	fault         *groundtruth.Activation
 	isUnrecovered bool
 }
 
 // findRecoveries returns at most one recovery for each flow and activation.
-func (a *analysis) findRecoveries(flows []judgedFlow) []recovery {
+func (a *analysis) findRecoveries(flows []evaluatedFlow) []recovery {
 	var recoveries []recovery
 	for flowIndex := range flows {
 		flow, firstIndex := &flows[flowIndex], len(recoveries)
 		for index, breach := range flow.breaches {
-			if !breach.hasSurvivor || !flow.isOnset(index) {
+			if !breach.isReachable || !flow.isOnset(index) {
 				continue
 			}
 			fault := a.findResponsibleFault(flow, breach)
-			if fault == nil || !flow.hasSurvivorUntil(index, fault.FullEffectTime) ||
+			if fault == nil || !flow.isReachableUntil(index, fault.FullEffectTime) ||
 				slices.ContainsFunc(recoveries[firstIndex:], func(r recovery) bool { return r.fault == fault }) {
 				continue
 			}
-			// A flow that started during the event, on the best that survived, had nothing to recover from.
+			// A flow that started during the event, on the best remaining path, had nothing to recover from.
 			if next := flow.measureRecovery(index, fault); !next.IsEmpty() || flow.RequestTime < fault.Start {
 				recoveries = append(recoveries, next)
 			}
@@ -55,20 +55,20 @@ func (a *analysis) findRecoveries(flows []judgedFlow) []recovery {
 }
 
 // isOnset reports whether the breach with the given index is a path's, and follows a time within SLA or the wait for a decision.
-func (f *judgedFlow) isOnset(index int) bool {
+func (f *evaluatedFlow) isOnset(index int) bool {
 	if f.breaches[index].route.Source == 0 {
 		return false
 	}
 	return index == 0 || f.breaches[index-1].End < f.breaches[index].Start || f.breaches[index-1].cause == CauseWaiting
 }
 
-// hasSurvivorUntil reports whether some permitted path delivers in every breach from onsetIndex on that starts by instant.
-func (f *judgedFlow) hasSurvivorUntil(onsetIndex int, instant time.Duration) bool {
+// isReachableUntil reports whether some permitted path delivers in every breach from onsetIndex on that starts by instant.
+func (f *evaluatedFlow) isReachableUntil(onsetIndex int, instant time.Duration) bool {
 	for _, breach := range f.breaches[onsetIndex:] {
 		if breach.Start > instant {
 			break
 		}
-		if !breach.hasSurvivor {
+		if !breach.isReachable {
 			return false
 		}
 	}
@@ -77,7 +77,7 @@ func (f *judgedFlow) hasSurvivorUntil(onsetIndex int, instant time.Duration) boo
 
 // findResponsibleFault returns the most recent active fault on the route of onset,
 // or nil if there is none or the route breaks the SLA on a healthy network too.
-func (a *analysis) findResponsibleFault(flow *judgedFlow, onset breach) *groundtruth.Activation {
+func (a *analysis) findResponsibleFault(flow *evaluatedFlow, onset breach) *groundtruth.Activation {
 	route := onset.route
 	flowPolicy, _ := a.GetPolicy(flow.Policy, onset.Start)
 	healthyQuality := underlay.Quality{
@@ -115,7 +115,7 @@ func (a *analysis) findEarlyProcessFault(route groundtruth.Route, instant time.D
 
 // measureRecovery returns the recovery that starts with the breach at onsetIndex. A path is
 // adequate if it meets the SLA, or if it delivers while no path could meet the SLA.
-func (f *judgedFlow) measureRecovery(onsetIndex int, fault *groundtruth.Activation) recovery {
+func (f *evaluatedFlow) measureRecovery(onsetIndex int, fault *groundtruth.Activation) recovery {
 	onset := f.breaches[onsetIndex].Start
 	result := recovery{Interval: history.Interval{Start: onset, End: onset}, flow: f, fault: fault}
 	for _, breach := range f.breaches[onsetIndex:] {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -56,17 +55,13 @@ func (a *analysis) measureMeteredExit(repairTime time.Duration) MeteredExit {
 }
 
 // findMeteredExit returns the start of the flow's first state that overlaps observed and has at most maxCount metered uplinks.
-func (a *analysis) findMeteredExit(flow *judgedFlow, observed history.Interval, maxCount int) (time.Duration, bool) {
+func (a *analysis) findMeteredExit(flow *evaluatedFlow, observed history.Interval, maxCount int) (time.Duration, bool) {
 	for interval, state := range flow.States() {
 		if interval.Overlaps(observed) && state.Phase == history.PhaseRouted && a.countMeteredUplinks(flow.Source, state.Owner.Path) <= maxCount {
 			return interval.Start, true
 		}
 	}
 	return 0, false
-}
-
-func (a *analysis) countMeteredUplinks(source mesh.SiteID, path mesh.Path) int {
-	return len(a.appendMeteredUplinks(make([]scenario.UplinkID, 0, 4), source, path))
 }
 
 // measureReconnection returns, for each peer that a killed site heard just before the kill and that ran throughout

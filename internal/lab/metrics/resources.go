@@ -32,8 +32,10 @@ type uplinkUse struct {
 	uplink scenario.UplinkID
 }
 
+type uplinkIntervals map[scenario.UplinkID][]history.Interval
+
 func (a *analysis) computeResources() (branch, hub Resources) {
-	busyIntervals := map[scenario.UplinkID][]history.Interval{}
+	busyIntervals := uplinkIntervals{}
 	for _, use := range slices.Concat(parallel.MapChunks(a.Flows, flowsPerChunk, a.listMeteredUses)...) {
 		busyIntervals[use.uplink] = append(busyIntervals[use.uplink], use.Interval)
 	}
@@ -57,26 +59,10 @@ func (a *analysis) listMeteredUses(flows []history.FlowLog) []uplinkUse {
 	return uses
 }
 
-func (a *analysis) summarizeResources(sites []scenario.Site, busyIntervals map[scenario.UplinkID][]history.Interval) Resources {
+func (a *analysis) summarizeResources(sites []scenario.Site, busyIntervals uplinkIntervals) Resources {
 	var meanRates, peakRates, idleVolumes, cpuPercents, memorySizes []float64
 	for _, site := range sites {
-		var traffic rateMeter
-		var idleTraffic [mesh.MaxUplinks]rateMeter
-		samples := a.History.Site(site.ID).Traffic
-		for index := 1; index < len(samples); index++ {
-			interval, byteCount := history.Interval{Start: samples[index-1].Time, End: samples[index].Time}, 0.0
-			if !a.isIntervalCounted(interval) {
-				continue
-			}
-			for uplink := range mesh.UplinkIndex(len(site.Uplinks)) {
-				uplinkByteCount := float64(samples[index].UplinkBytes[uplink] - samples[index-1].UplinkBytes[uplink])
-				byteCount += uplinkByteCount
-				if site.Uplinks[uplink].Metered && !slices.ContainsFunc(busyIntervals[scenario.UplinkID{Site: site.ID, Index: uplink}], interval.Overlaps) {
-					idleTraffic[uplink].add(interval, uplinkByteCount*month.Seconds()/bytesPerGigabyte)
-				}
-			}
-			traffic.add(interval, byteCount*kilobitsPerByte)
-		}
+		traffic, idleTraffic := a.measureTraffic(&site, busyIntervals)
 		meanRates, peakRates = traffic.appendMean(meanRates), traffic.appendPeak(peakRates)
 		for uplink := range idleTraffic {
 			idleVolumes = idleTraffic[uplink].appendMean(idleVolumes)
@@ -91,6 +77,26 @@ func (a *analysis) summarizeResources(sites []scenario.Site, busyIntervals map[s
 		ControlKbit: NewDistribution(meanRates), ControlKbitPeak: NewDistribution(peakRates), IdleMeteredGBPerMonth: NewDistribution(idleVolumes),
 		CPUPercent: NewDistribution(cpuPercents), MemoryMB: NewDistribution(memorySizes),
 	}
+}
+
+// measureTraffic returns a site's control traffic in kbit/s and, by uplink index, that of its idle metered uplinks in GB per month.
+func (a *analysis) measureTraffic(site *scenario.Site, busyIntervals uplinkIntervals) (traffic rateMeter, idleTraffic [mesh.MaxUplinks]rateMeter) {
+	samples := a.History.Site(site.ID).Traffic
+	for index := 1; index < len(samples); index++ {
+		interval, byteCount := history.Interval{Start: samples[index-1].Time, End: samples[index].Time}, 0.0
+		if !a.isIntervalCounted(interval) {
+			continue
+		}
+		for uplink := range mesh.UplinkIndex(len(site.Uplinks)) {
+			uplinkByteCount := float64(samples[index].UplinkBytes[uplink] - samples[index-1].UplinkBytes[uplink])
+			byteCount += uplinkByteCount
+			if site.Uplinks[uplink].Metered && !slices.ContainsFunc(busyIntervals[scenario.UplinkID{Site: site.ID, Index: uplink}], interval.Overlaps) {
+				idleTraffic[uplink].add(interval, uplinkByteCount*month.Seconds()/bytesPerGigabyte)
+			}
+		}
+		traffic.add(interval, byteCount*kilobitsPerByte)
+	}
+	return traffic, idleTraffic
 }
 
 // measureUsage returns a process's CPU use in percent of a core, and its highest memory use in bytes.

@@ -61,7 +61,7 @@ func (g bucketGrid) addValue(series []float64, interval history.Interval, value 
 
 func (a *analysis) computeTimeSeries() TimeSeries {
 	grid := bucketGrid{window: a.window, bucketLength: max(divideRoundingUp(a.window.Length(), maxBucketCount*minBucketLength), 1) * minBucketLength}
-	countFlows := func(isIncluded func(*judgedFlow, *breach) bool) []float64 {
+	countFlows := func(isIncluded func(*evaluatedFlow, *breach) bool) []float64 {
 		counts := grid.newSeries()
 		for flowIndex := range a.flows {
 			flow := &a.flows[flowIndex]
@@ -79,12 +79,12 @@ func (a *analysis) computeTimeSeries() TimeSeries {
 	return TimeSeries{
 		BucketSeconds: grid.bucketLength.Seconds(),
 		OutOfSLAFlows: ByPriority[[]float64]{
-			Critical: countFlows(func(flow *judgedFlow, _ *breach) bool { return flow.isCritical }),
-			All:      countFlows(func(*judgedFlow, *breach) bool { return true }),
+			Critical: countFlows(func(flow *evaluatedFlow, _ *breach) bool { return flow.isCritical }),
+			All:      countFlows(func(*evaluatedFlow, *breach) bool { return true }),
 		},
 		AvoidableFlows: ByPriority[[]float64]{
-			Critical: countFlows(func(flow *judgedFlow, breach *breach) bool { return flow.isCritical && breach.isAvoidable }),
-			All:      countFlows(func(_ *judgedFlow, breach *breach) bool { return breach.isAvoidable }),
+			Critical: countFlows(func(flow *evaluatedFlow, breach *breach) bool { return flow.isCritical && breach.isAvoidable }),
+			All:      countFlows(func(_ *evaluatedFlow, breach *breach) bool { return breach.isAvoidable }),
 		},
 		Trunks: a.computeTrunkSeries(grid),
 	}

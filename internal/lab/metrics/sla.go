@@ -51,8 +51,8 @@ func classifyQuality(sla policy.SLA, quality underlay.Quality) Cause {
 // getLossPercent rounds off floating-point error, so that a loss equal to a limit is within it.
 func getLossPercent(quality underlay.Quality) float64 { return math.Round(quality.Loss()*1e11) / 1e9 }
 
-// judgedFlow is a counted flow and its out-of-SLA periods.
-type judgedFlow struct {
+// evaluatedFlow is a counted flow and its out-of-SLA periods.
+type evaluatedFlow struct {
 	*history.FlowLog
 	counted    history.Interval // the part of the lifetime after warmup
 	isCritical bool             // at counted.Start
@@ -64,7 +64,7 @@ type breach struct {
 	history.Interval
 	cause       Cause
 	isAvoidable bool
-	hasSurvivor bool              // some permitted path delivers
+	isReachable bool              // some permitted path delivers
 	route       groundtruth.Route // zero unless the cause is a path's quality
 }
 
@@ -79,53 +79,53 @@ type availabilityKey struct {
 	pathEpoch           groundtruth.Epoch
 }
 
-// flowJudge finds the breaches of flows. It is not safe for concurrent use.
-type flowJudge struct {
+// flowEvaluator finds the breaches of flows. It is not safe for concurrent use.
+type flowEvaluator struct {
 	*analysis
 	availabilities map[availabilityKey]availability
 }
 
-func (a *analysis) judgeFlows(logs []history.FlowLog) []judgedFlow {
-	judge := flowJudge{analysis: a, availabilities: map[availabilityKey]availability{}}
-	flows := make([]judgedFlow, 0, len(logs))
+func (a *analysis) evaluateFlows(logs []history.FlowLog) []evaluatedFlow {
+	evaluator := flowEvaluator{analysis: a, availabilities: map[availabilityKey]availability{}}
+	flows := make([]evaluatedFlow, 0, len(logs))
 	// The flows that only activate peers use the default policy.
 	hasDefaultTraffic := slices.ContainsFunc(a.History.Scenario.Traffic, func(class scenario.TrafficClass) bool {
 		return slices.Contains(class.Policies, policy.DefaultName)
 	})
 	for index := range logs {
-		flow := judgedFlow{FlowLog: &logs[index], counted: logs[index].Lifetime.Intersect(a.window)}
+		flow := evaluatedFlow{FlowLog: &logs[index], counted: logs[index].Lifetime.Intersect(a.window)}
 		if flow.Policy == policy.DefaultName && !hasDefaultTraffic || flow.counted.IsEmpty() {
 			continue
 		}
 		initialPolicy, _ := a.GetPolicy(flow.Policy, flow.counted.Start)
 		flow.isCritical = initialPolicy.IsCritical()
 		for interval, state := range flow.States() {
-			judge.judgeState(&flow, state, interval.Intersect(a.window))
+			evaluator.evaluateState(&flow, state, interval.Intersect(a.window))
 		}
 		flows = append(flows, flow)
 	}
 	return flows
 }
 
-// judgeState appends the breaches of an interval in which the flow's ends have one state.
-func (j flowJudge) judgeState(flow *judgedFlow, state history.FlowState, interval history.Interval) {
+// evaluateState appends the breaches of an interval in which the flow's ends have one state.
+func (e flowEvaluator) evaluateState(flow *evaluatedFlow, state history.FlowState, interval history.Interval) {
 	for !interval.IsEmpty() {
-		sourceState, sourcePeriod := j.GetProcessState(flow.Source, interval.Start)
-		flowPolicy, policyEnd := j.GetPolicy(flow.Policy, interval.Start)
+		sourceState, sourcePeriod := e.GetProcessState(flow.Source, interval.Start)
+		flowPolicy, policyEnd := e.GetPolicy(flow.Policy, interval.Start)
 		part := history.Interval{Start: interval.Start, End: min(interval.End, sourcePeriod.End, policyEnd)}
 		switch {
 		case sourceState != history.ProcessRunning:
 			flow.breaches = append(flow.breaches, breach{Interval: part, cause: causeSourceDown})
 		case state.Phase == history.PhaseWaiting:
-			j.addBreach(flow, state, breach{Interval: part, cause: CauseWaiting})
+			e.addBreach(flow, state, breach{Interval: part, cause: CauseWaiting})
 		case state.Phase == history.PhaseRefused:
-			j.addBreach(flow, state, breach{Interval: part, cause: CauseRefused})
+			e.addBreach(flow, state, breach{Interval: part, cause: CauseRefused})
 		default:
 			route := getRoute(flow.Source, state)
 			classify := func(quality underlay.Quality) Cause { return classifyQuality(flowPolicy.SLA, quality) }
-			for _, span := range groundtruth.Trace(j.Model, route, part, classify) {
+			for _, span := range groundtruth.Trace(e.Model, route, part, classify) {
 				if span.Class != causeNone {
-					j.addBreach(flow, state, breach{Interval: span.Interval, cause: span.Class, route: route})
+					e.addBreach(flow, state, breach{Interval: span.Interval, cause: span.Class, route: route})
 				}
 			}
 		}
@@ -138,13 +138,13 @@ func getRoute(source mesh.SiteID, state history.FlowState) groundtruth.Route {
 }
 
 // addBreach appends next, split where its avoidability changes.
-func (j flowJudge) addBreach(flow *judgedFlow, state history.FlowState, next breach) {
+func (e flowEvaluator) addBreach(flow *evaluatedFlow, state history.FlowState, next breach) {
 	firstIndex := len(flow.breaches)
-	for part := range j.SplitByEpoch(next.Interval) {
-		available := j.findAlternatives(flow, state, part.Start)
-		next.Interval, next.isAvoidable, next.hasSurvivor = part, available.meetsSLA, available.delivers
+	for part := range e.SplitByEpoch(next.Interval) {
+		available := e.findAlternatives(flow, state, part.Start)
+		next.Interval, next.isAvoidable, next.isReachable = part, available.meetsSLA, available.delivers
 		if last := len(flow.breaches) - 1; last >= firstIndex &&
-			flow.breaches[last].isAvoidable == next.isAvoidable && flow.breaches[last].hasSurvivor == next.hasSurvivor {
+			flow.breaches[last].isAvoidable == next.isAvoidable && flow.breaches[last].isReachable == next.isReachable {
 			flow.breaches[last].End = part.End
 		} else {
 			flow.breaches = append(flow.breaches, next)
@@ -155,16 +155,16 @@ func (j flowJudge) addBreach(flow *judgedFlow, state history.FlowState, next bre
 // findAlternatives describes the paths that the flow could have used at instant. A service's other sites
 // count while the flow has no site, while no path to its site delivers, and if they could meet the SLA
 // when the source chose a site that could not.
-func (j flowJudge) findAlternatives(flow *judgedFlow, state history.FlowState, instant time.Duration) availability {
+func (e flowEvaluator) findAlternatives(flow *evaluatedFlow, state history.FlowState, instant time.Duration) availability {
 	var result availability
 	chosenSite := state.Owner.Path.Site
-	isTiedToSite := state.Phase == history.PhaseRouted && j.getAvailability(flow, chosenSite, instant).delivers
-	for _, site := range j.listDestinationSites(flow.Destination) {
-		if isTiedToSite && site != chosenSite &&
-			(j.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA || !j.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA) {
+	isPinnedToSite := state.Phase == history.PhaseRouted && e.getAvailability(flow, chosenSite, instant).delivers
+	for _, site := range e.listDestinationSites(flow.Destination) {
+		if isPinnedToSite && site != chosenSite &&
+			(e.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA || !e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA) {
 			continue
 		}
-		available := j.getAvailability(flow, site, instant)
+		available := e.getAvailability(flow, site, instant)
 		result = availability{delivers: result.delivers || available.delivers, meetsSLA: available.meetsSLA}
 		if result.meetsSLA {
 			break
@@ -180,23 +180,23 @@ func (a *analysis) listDestinationSites(destination mesh.Destination) []mesh.Sit
 	return []mesh.SiteID{destination.Site}
 }
 
-func (j flowJudge) getAvailability(flow *judgedFlow, site mesh.SiteID, instant time.Duration) availability {
-	if !j.IsRunning(site, instant) {
+func (e flowEvaluator) getAvailability(flow *evaluatedFlow, site mesh.SiteID, instant time.Duration) availability {
+	if !e.IsRunning(site, instant) {
 		return availability{}
 	}
-	flowPolicy, _ := j.GetPolicy(flow.Policy, instant)
-	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, pathEpoch: j.GetPathEpoch(instant)}
-	result, isCached := j.availabilities[key]
+	flowPolicy, _ := e.GetPolicy(flow.Policy, instant)
+	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, pathEpoch: e.GetPathEpoch(instant)}
+	result, isCached := e.availabilities[key]
 	if isCached {
 		return result
 	}
-	for _, quality := range j.GetUnloadedSnapshot(instant).Paths(flow.Source, site, flowPolicy) {
+	for _, quality := range e.GetUnloadedSnapshot(instant).Paths(flow.Source, site, flowPolicy) {
 		result.meetsSLA = classifyQuality(flowPolicy.SLA, quality) == causeNone
 		result.delivers = result.delivers || result.meetsSLA || groundtruth.Delivers(quality)
 		if result.meetsSLA {
 			break
 		}
 	}
-	j.availabilities[key] = result
+	e.availabilities[key] = result
 	return result
 }
