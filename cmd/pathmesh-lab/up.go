@@ -8,8 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"syscall"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathmesh.example/pathmesh/internal/lab/control"
-	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/liveview"
 	"pathmesh.example/pathmesh/internal/lab/runner"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -49,41 +46,45 @@ Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and
 	var viewAddress netip.AddrPort
 	command.Flags().TextVar(&viewAddress, "listen", defaultViewAddress, "the live view's `address`; if the default is in use, a free port")
 	command.Flags().StringVar(&flags.gateways.Directory, "directory", getDefaultLabDirectory(), "the `directory` for the gateways' files and sockets")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		s, err := flags.loadScenario(append(arguments, "veltora")[0])
 		if err != nil {
 			return err
 		}
-		s.Duration = interactiveDuration
-		viewListener, err := listenForView(viewAddress)
-		if err != nil {
-			return err
-		}
-		defer viewListener.Close()
-		options := flags.buildOptions()
-		options.Interactive = true
-		site := &s.Topology.Sites[len(s.Topology.Sites)-1]
-		pageAddress, err := findFreeAddress(underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID}))
-		if err != nil {
-			return err
-		}
-		options.Gateways.HTTPAddresses = map[string]string{site.Name: pageAddress.String()}
-		cluster, err := runner.Start(command.Context(), s, options)
-		if err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, cluster.Close()) }()
-		controlListener, err := control.Listen(cluster.Launcher().Directory())
-		if err != nil {
-			return err
-		}
-		options.Logf("%s", formatInstructions(s.Topology, site, cluster.Launcher(), viewListener.Addr(), pageAddress))
-		if err := serveCluster(cluster, controlListener, viewListener, viewAddress.Addr()); command.Context().Err() == nil {
-			return err
-		}
-		return nil // interrupted
+		return runInteractiveCluster(command.Context(), s, flags.buildOptions(), viewAddress)
 	}
 	return command
+}
+
+// runInteractiveCluster returns nil once ctx is canceled, or the cause if the cluster fails.
+func runInteractiveCluster(ctx context.Context, s *scenario.Scenario, options runner.Options, viewAddress netip.AddrPort) (err error) {
+	s.Duration = interactiveDuration
+	viewListener, err := listenForView(viewAddress)
+	if err != nil {
+		return err
+	}
+	defer viewListener.Close()
+	options.Interactive = true
+	site := &s.Topology.Sites[len(s.Topology.Sites)-1]
+	pageAddress, err := findFreeAddress(underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID}))
+	if err != nil {
+		return err
+	}
+	options.Gateways.HTTPAddresses = map[string]string{site.Name: pageAddress.String()}
+	cluster, err := runner.Start(ctx, s, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	controlListener, err := control.Listen(cluster.Launcher().Directory())
+	if err != nil {
+		return err
+	}
+	options.Logf("%s", formatInstructions(s.Topology, site, cluster.Launcher(), viewListener.Addr(), pageAddress))
+	if err := serveCluster(cluster, controlListener, viewListener, viewAddress.Addr()); ctx.Err() == nil {
+		return err
+	}
+	return nil // interrupted
 }
 
 func listenForView(address netip.AddrPort) (net.Listener, error) {
@@ -114,39 +115,4 @@ func findFreeAddress(address netip.Addr) (net.Addr, error) {
 		return nil, err
 	}
 	return listener.Addr(), listener.Close()
-}
-
-func formatInstructions(topology *scenario.Topology, site *scenario.Site, files *launcher.Launcher, viewAddress, pageAddress net.Addr) string {
-	faultCommand := quoteForShell(os.Args[0]) + " fault"
-	if files.Directory() != getDefaultLabDirectory() {
-		faultCommand += " --directory " + quoteForShell(files.Directory())
-	}
-	return fmt.Sprintf(`
-Live view: http://%[1]s/
-Page and metrics of gateway %[8]s: http://%[9]s/
-
-In another terminal, query a gateway and edit a policy through it:
-  export PATHMESH_SOCKET=%[2]s
-  export PATHMESH_OPERATOR_KEY=%[3]s
-  %[4]s status
-  %[4]s flows
-  %[4]s policy set default priority=5
-
-Fail a trunk, then heal it:
-  %[5]s fail --trunk region=%[6]s,carrier=%[7]s
-  %[5]s heal
-
-Press Ctrl-C to stop all gateways.
-`, viewAddress, quoteForShell(files.GetAPISocket(site.Name)), quoteForShell(files.OperatorKeyFile()), quoteForShell(files.Binary()),
-		faultCommand, quoteForShell(topology.Regions[site.Region].Name), quoteForShell(topology.Carriers[site.Uplinks[0].Carrier].Name),
-		site.Name, pageAddress)
-}
-
-var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
-
-func quoteForShell(word string) string {
-	if shellWordPattern.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

@@ -71,7 +71,7 @@ func (c *checker) findPreferredDefaultPath(flow *history.FlowLog, chosen mesh.Pa
 		return mesh.Path{}, false // the gateway may not have applied the edit of default_path yet
 	}
 	getRank := func(uplink scenario.UplinkID) int {
-		return slices.Index(flowPolicy.DefaultPath, c.model.GetCarrier(uplink).Transport)
+		return slices.Index(flowPolicy.DefaultPath, c.model.Topology.GetCarrier(uplink).Transport)
 	}
 	getEnds := func(path mesh.Path) (local, remote scenario.UplinkID) {
 		return scenario.UplinkID{Site: flow.Source, Index: path.Local}, scenario.UplinkID{Site: path.Site, Index: path.Remote}

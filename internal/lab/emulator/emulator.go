@@ -64,7 +64,7 @@ type Emulator struct {
 
 	updateMutex      sync.Mutex    // serializes UpdateNetwork
 	backlogDropCount atomic.Uint64 // packets that exceeded maxBacklog or that ForwardPacket refused
-	drainedDropCount atomic.Uint64 // the drops that DrainStatistics has returned
+	drainedDropCount uint64        // the drops that DrainStatistics has returned; owned by it
 }
 
 // New returns an emulator with one shard for each set of options.Sockets.
@@ -98,19 +98,28 @@ func (e *Emulator) Run(ctx context.Context) error {
 	for index, shard := range e.shards {
 		group.Go(func() error {
 			if cpus := e.options.ShardCPUs; len(cpus) > 0 {
-				runtime.LockOSThread() // never unlocked, so the pinned thread ends with the goroutine
-				if err := cpus[index : index+1].RestrictThread(); err != nil {
+				if err := pinGoroutine(cpus[index]); err != nil {
 					return err
 				}
-				// Without CAP_SYS_NICE this fails, and the shard shares its CPU equally with any other thread there.
-				_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), pinnedShardNice)
 			}
 			return shard.run(ctx)
 		})
 	}
 	e.runRecorder(ctx)
-	defer e.recordDeliveries()
-	return group.Wait()
+	err := group.Wait()
+	e.recordDeliveries()
+	return err
+}
+
+// pinGoroutine gives the calling goroutine its own thread on cpu, at a high priority.
+func pinGoroutine(cpu int) error {
+	runtime.LockOSThread() // never unlocked, so the pinned thread ends with the goroutine
+	if err := (affinity.CPUs{cpu}).RestrictThread(); err != nil {
+		return err
+	}
+	// Without CAP_SYS_NICE this fails, and the thread shares its CPU equally with any other thread there.
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), pinnedShardNice)
+	return nil
 }
 
 // SetSiteStopped states whether a local site has no process. The packets to a stopped site are recorded

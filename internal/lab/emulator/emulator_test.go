@@ -45,7 +45,7 @@ func runEmulator(t *testing.T, e *Emulator) {
 	})
 }
 
-// uplinkSocket stands in for one uplink of a gateway.
+// uplinkSocket is the socket of one uplink, as a gateway binds it.
 type uplinkSocket struct {
 	tb         testing.TB
 	connection *net.UDPConn

@@ -56,6 +56,6 @@ func (e *Emulator) DrainStatistics() (Statistics, error) {
 			dropCount += uint64(receiveDropCount)
 		}
 	}
-	total.DropCount = dropCount - e.drainedDropCount.Swap(dropCount)
+	total.DropCount, e.drainedDropCount = dropCount-e.drainedDropCount, dropCount
 	return total, nil
 }

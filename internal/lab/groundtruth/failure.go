@@ -16,7 +16,7 @@ func (m *Model) FindFailureOnset(route Route, instant time.Duration) time.Durati
 	onset := scenario.Forever
 	tunnels, _ := route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
 	for _, tunnel := range tunnels {
-		if m.GetCarrier(tunnel.From).Network != m.GetCarrier(tunnel.To).Network {
+		if m.Topology.GetCarrier(tunnel.From).Network != m.Topology.GetCarrier(tunnel.To).Network {
 			return -scenario.Forever
 		}
 		if isBlocked, period := m.getNATState(tunnel, instant); isBlocked {

@@ -124,15 +124,11 @@ func (m *Model) FormatPath(source mesh.SiteID, path mesh.Path) string {
 		return "no path"
 	}
 	formatTunnel := func(tunnel underlay.Tunnel) string {
-		return m.formatUplink(tunnel.From) + " > " + m.formatUplink(tunnel.To)
+		return m.Topology.FormatUplink(tunnel.From) + " > " + m.Topology.FormatUplink(tunnel.To)
 	}
 	tunnels, tunnelCount := underlay.SplitPath(source, path)
 	if tunnelCount == 1 {
 		return formatTunnel(tunnels[0])
 	}
 	return formatTunnel(tunnels[0]) + ", " + formatTunnel(tunnels[1])
-}
-
-func (m *Model) formatUplink(uplink scenario.UplinkID) string {
-	return m.Topology.Site(uplink.Site).Name + "/" + m.GetCarrier(uplink).Name
 }

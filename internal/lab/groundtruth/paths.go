@@ -87,7 +87,7 @@ func (s Snapshot) appendLegs(legs []leg, localSite, remoteSite mesh.SiteID, perm
 		local := scenario.UplinkID{Site: localSite, Index: mesh.UplinkIndex(localIndex)}
 		for remoteIndex := range topology.Site(remoteSite).Uplinks {
 			remote := scenario.UplinkID{Site: remoteSite, Index: mesh.UplinkIndex(remoteIndex)}
-			localCarrier, remoteCarrier := s.model.GetCarrier(local), s.model.GetCarrier(remote)
+			localCarrier, remoteCarrier := topology.GetCarrier(local), topology.GetCarrier(remote)
 			if localCarrier.Network != remoteCarrier.Network || permitted != nil &&
 				(!permitted.Transports.Contains(localCarrier.Transport) || !permitted.Transports.Contains(remoteCarrier.Transport)) {
 				continue
@@ -112,11 +112,6 @@ func (s Snapshot) CanReach(source, destination mesh.SiteID) bool {
 		}
 	}
 	return false
-}
-
-// GetCarrier returns the carrier of an uplink.
-func (m *Model) GetCarrier(uplink scenario.UplinkID) *scenario.Carrier {
-	return &m.Topology.Carriers[m.Topology.Uplink(uplink).Carrier]
 }
 
 // CanSend reports whether receiver is running and some direct tunnel from sender can deliver a packet to it.

@@ -86,7 +86,7 @@ func newSiteFile[Record any](h *History, name string, getRecords func(*Site) *[]
 		},
 		read: func(path string) error {
 			return jsonfile.ReadLines(path, func(line siteLine[Record]) error {
-				if line.Site == 0 || int(line.Site) > len(h.Sites) || line.Record == nil {
+				if !h.Scenario.Topology.HasSite(line.Site) || line.Record == nil {
 					return fmt.Errorf(`expected a "site" from 1 to %d and a "record"`, len(h.Sites))
 				}
 				records := getRecords(h.Site(line.Site))

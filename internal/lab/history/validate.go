@@ -101,7 +101,7 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("version", site.Versions, func(version *AppliedVersion) (time.Duration, error) { return version.Time, nil }),
 		validateRecords("traffic sample", site.Traffic, func(sample *TrafficSample) (time.Duration, error) { return sample.Time, nil }),
 		validateRecords("usage sample", site.Usage, func(sample *UsageSample) (time.Duration, error) { return sample.Time, nil }),
-		// Several threads may record deliveries, so their order is not checked.
+		// Package groundtruth sorts the delivery periods, so their order is not checked.
 		validateRecords("delivery period", site.Deliveries, func(period *DeliveryPeriod) (time.Duration, error) {
 			return 0, v.validatePath(id, mesh.Path{Site: period.FromSite, Local: period.ToUplink, Remote: period.FromUplink})
 		}),
@@ -164,7 +164,7 @@ func (v validator) validateEdit(edit *Edit) error {
 }
 
 func (v validator) validateSiteID(id mesh.SiteID) error {
-	if id == 0 || int(id) > len(v.Sites) {
+	if !v.Scenario.Topology.HasSite(id) {
 		return fmt.Errorf("site %d does not exist", id)
 	}
 	return nil
@@ -177,7 +177,7 @@ func (v validator) validatePath(site mesh.SiteID, path mesh.Path) error {
 			if err := v.validateSiteID(uplink.Site); err != nil {
 				return err
 			}
-			if int(uplink.Index) >= len(v.Scenario.Topology.Site(uplink.Site).Uplinks) {
+			if !v.Scenario.Topology.HasUplink(uplink) {
 				return fmt.Errorf("uplink %d of site %d does not exist", uplink.Index, uplink.Site)
 			}
 		}

@@ -37,8 +37,7 @@ func (s *Site) planEdits() error {
 		}
 		editTime := event.Start
 		for repeat := 0; repeat < event.Edit.Repeat && editTime < s.options.Scenario.EndTime(); repeat++ {
-			id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeat))
-			edit, err := SignEdit(s.options.Scenario, s.options.Genesis, event.Edit, id, time.Unix(0, int64(editTime)).UTC())
+			edit, err := SignEdit(s.options.Scenario, s.options.Genesis, &event, repeat, time.Unix(0, int64(editTime)).UTC())
 			if err != nil {
 				return fmt.Errorf("sign the edit of events[%d]: %w", event.Index, err)
 			}
@@ -50,11 +49,12 @@ func (s *Site) planEdits() error {
 	return nil
 }
 
-// SignEdit returns one repeat of an edit event. It sets the event's fields and adds id as a key of the policy's labels.
-func SignEdit(s *scenario.Scenario, genesis *config.Config, edit *scenario.Edit, id config.EditID, signTime time.Time) (*config.Edit, error) {
-	spec := edit.Policy
+// SignEdit returns one repeat of an edit event. It sets the event's fields and adds its own ID as a key of the policy's labels.
+func SignEdit(s *scenario.Scenario, genesis *config.Config, event *scenario.Event, repeatIndex int, signTime time.Time) (*config.Edit, error) {
+	id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeatIndex))
+	spec := event.Edit.Policy
 	spec.Labels = map[string]string{string(id): editLabelValue}
-	maps.Copy(spec.Labels, edit.Policy.Labels)
+	maps.Copy(spec.Labels, event.Edit.Policy.Labels)
 	return config.NewPolicyEdit(genesis, s.OperatorKey(), id, signTime, spec)
 }
 

@@ -12,10 +12,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +23,6 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/hosts"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
-	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -77,9 +73,6 @@ type Cluster struct {
 // and starts playing s, whose RampPeriod it may set.
 // The cluster runs until ctx is canceled or Close is called.
 func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster, error) {
-	if siteCount := len(s.Topology.Sites); siteCount > underlay.MaxSites {
-		return nil, fmt.Errorf("the scenario has %d sites, expected at most %d", siteCount, underlay.MaxSites)
-	}
 	c := &Cluster{options: options, scenario: s, sites: map[mesh.SiteID]*site{}}
 	var err error
 	c.group, err = hosts.NewGroup(ctx, hosts.Options{Addresses: options.Hosts, Index: options.HostIndex, RunDigest: c.computeRunDigest()})
@@ -121,92 +114,6 @@ func (c *Cluster) Now() time.Duration { return c.group.Now() - c.origin }
 func (c *Cluster) computeRunDigest() [sha256.Size]byte {
 	gateways := c.options.Gateways
 	return sha256.Sum256(fmt.Appendln(c.scenario.Source(), c.scenario.Scale, gateways.Strategy, gateways.TickInterval, gateways.IdleProbeInterval, len(c.options.Hosts)))
-}
-
-func (c *Cluster) createNetwork() (err error) {
-	recorders := make([]history.Recorder, len(c.scenario.Topology.Sites)+1) // by site ID
-	for index := range c.scenario.Topology.Sites {
-		if spec := &c.scenario.Topology.Sites[index]; c.hostIndexes[spec.ID] == c.group.Index() {
-			c.sites[spec.ID] = &site{cluster: c, spec: spec, recorder: &recorders[spec.ID]}
-		}
-	}
-	// The genesis file contains the public port, so all hosts need the same one.
-	var ports emulator.Ports
-	if c.group.HostCount() > 1 {
-		basePort := c.options.Hosts[0].Port()
-		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
-	}
-	sharding, err := c.allocateCPUs()
-	if err != nil {
-		return err
-	}
-	if c.sockets, err = emulator.Listen(ports, sharding); err != nil {
-		return fmt.Errorf("start the emulator: %w", err)
-	}
-	options := emulator.Options{
-		Topology: c.scenario.Topology, Sockets: c.sockets, ShardCPUs: c.cpus.shards,
-		LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
-		NewRandom: func(shardIndex int) *rand.Rand {
-			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
-		},
-		ForwardPacket: func(site mesh.SiteID, frame []byte) bool {
-			return c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame)
-		},
-	}
-	if !c.options.Interactive {
-		options.RecordDelivery = func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
-	}
-	c.emulator = emulator.New(options)
-	c.links = newLinkFeedback(c)
-	return nil
-}
-
-func (c *Cluster) createGateways() (err error) {
-	if c.genesis, err = c.scenario.BuildGenesis(c.emulator.AddressPlan().GetInventoryEndpoint); err != nil {
-		return err
-	}
-	if c.launcher, err = launcher.New(c.options.Gateways); err != nil {
-		return err
-	}
-	if err := c.launcher.WriteSharedFiles(c.scenario, c.genesis); err != nil {
-		return err
-	}
-	if c.isOversubscribed() {
-		c.scenario.RampPeriod = c.scenario.Warmup / 2
-	}
-	for _, site := range c.sites {
-		if err := site.createGateway(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Cluster) joinHosts() error {
-	if c.group.HostCount() > 1 {
-		c.options.Logf("host %d is waiting for all %d hosts", c.group.Index(), c.group.HostCount())
-	}
-	if err := c.group.Join(c.handleFrame); err != nil {
-		return err
-	}
-	c.startWorker(func() error { return c.emulator.Run(c.ctx) })
-	c.startWorker(c.links.run)
-	return nil
-}
-
-func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) error {
-	switch kind {
-	case hosts.KindPacket:
-		return c.emulator.InjectPacket(payload)
-	case hosts.KindLoad:
-		return c.links.handleLoadFrame(payload)
-	case hosts.KindLinkStates:
-		return c.links.handleStateFrame(payload)
-	case hosts.KindResult:
-		return c.handleResultFrame(senderIndex, payload)
-	default:
-		return errors.New("unknown kind")
-	}
 }
 
 // startWorker runs work in a goroutine. An error stops the cluster.

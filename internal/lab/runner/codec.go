@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/lab/player"
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
@@ -27,7 +26,7 @@ func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpd
 	update.flowLoads, payload, err = decodeRecords(payload, func(load player.FlowLoad) bool {
 		tunnels, tunnelCount := underlay.SplitPath(load.Source, load.Path)
 		return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
-			return !hasUplink(network.Topology(), tunnel.From) || !hasUplink(network.Topology(), tunnel.To)
+			return !network.Topology().HasUplink(tunnel.From) || !network.Topology().HasUplink(tunnel.To)
 		})
 	})
 	if err == nil {
@@ -43,10 +42,6 @@ func decodeLinkStates(payload []byte, network *underlay.Network) ([]underlay.Lin
 
 func hasLink(network *underlay.Network, link underlay.LinkID) bool {
 	return link >= 0 && int(link) < network.LinkCount()
-}
-
-func hasUplink(topology *scenario.Topology, uplink scenario.UplinkID) bool {
-	return uplink.Site > 0 && int(uplink.Site) <= len(topology.Sites) && int(uplink.Index) < len(topology.Site(uplink.Site).Uplinks)
 }
 
 type record interface {

@@ -66,7 +66,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 		site.recorder.RecordVersion(history.AppliedVersion{Time: c.group.Now(), Version: applied.Version, Digest: hex.EncodeToString(applied.Digest)})
 	}
 	if len(response.Events) > 0 && site.state == history.ProcessRunning {
-		s.observeNotificationLag(mesh.Time(response.Events[0].BoottimeNs))
+		s.observeNotificationLagLocked(mesh.Time(response.Events[0].BoottimeNs))
 	}
 	for _, event := range response.Events {
 		if err := site.handleFlowEventLocked(event); err != nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
@@ -69,8 +68,7 @@ func (c *Cluster) playEdits(ctx context.Context, event scenario.Event) (results 
 		if err := sleep(ctx, event.Start+time.Duration(repeat)*event.Edit.Every-c.Now()); err != nil {
 			return results, err
 		}
-		id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeat))
-		edit, err := player.SignEdit(c.scenario, c.genesis, event.Edit, id, time.Now())
+		edit, err := player.SignEdit(c.scenario, c.genesis, &event, repeat, time.Now())
 		if err != nil {
 			return results, err
 		}

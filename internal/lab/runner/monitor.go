@@ -38,7 +38,7 @@ var lagDescriptions = [lagKindCount]string{
 	queueLag:        "the link queues were updated",
 }
 
-// Health is how faithfully one or more hosts have played the scenario.
+// Health holds the lags and failures of one or more hosts, which decide whether a run is valid.
 type Health struct {
 	Packets    emulator.Statistics
 	MaxLags    [lagKindCount]time.Duration

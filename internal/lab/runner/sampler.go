@@ -2,7 +2,6 @@ package runner
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/emulator"
@@ -11,37 +10,35 @@ import (
 
 const (
 	progressInterval = 5 * time.Second
-	// usageInterval is long because reading a process's PSS walks its page tables.
-	usageInterval = time.Minute
 	// minLoggedLag is the packet lag above which an interactive cluster, which writes no report, logs a warning.
 	minLoggedLag = 100 * time.Millisecond
 )
 
-// runSampler reads the counters of the emulator at every whole second until the end of the run.
-func (c *Cluster) runSampler() error {
-	var recentPackets emulator.Statistics // since the last progress line
-	var previousSampleTime time.Duration  // the actual time, since an overloaded host also delays this loop
+// sampleEverySecond calls sample at every whole second of run time, until the end of the run or an error.
+func (c *Cluster) sampleEverySecond(sample func(sampleTime time.Duration) error) error {
 	for sampleTime := time.Duration(0); sampleTime <= c.scenario.EndTime(); sampleTime += time.Second {
 		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
 			return err
 		}
+		if err := sample(sampleTime); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runSampler records the byte counters and the leader, and logs the progress.
+func (c *Cluster) runSampler() error {
+	var recentPackets emulator.Statistics // since the last progress line
+	return c.sampleEverySecond(func(sampleTime time.Duration) error {
 		for id, site := range c.sites {
 			site.recorder.RecordTraffic(history.TrafficSample{Time: sampleTime, UplinkBytes: c.emulator.ReadUplinkBytes(id)})
-			if c.options.Interactive {
-				site.recorder.Discard()
-			}
 		}
-		startTime := c.Now()
 		packets, err := c.sampleHealth()
 		if err != nil {
 			return err
 		}
 		recentPackets.Add(packets)
-		if c.options.Interactive {
-			c.logLag(packets, c.Now()-previousSampleTime)
-			previousSampleTime = startTime
-			continue
-		}
 		if c.scenario.HasEdits() {
 			c.leaders = append(c.leaders, history.LeaderSample{Time: sampleTime, Leader: c.findLocalLeader()})
 		}
@@ -49,8 +46,27 @@ func (c *Cluster) runSampler() error {
 			c.logProgress(sampleTime, recentPackets)
 			recentPackets = emulator.Statistics{}
 		}
-	}
-	return nil
+		return nil
+	})
+}
+
+// runInteractiveSampler discards the records, and logs each period in which the emulator fell behind.
+func (c *Cluster) runInteractiveSampler() error {
+	var periodStart time.Duration // the actual time, since an overloaded host also delays the samples
+	return c.sampleEverySecond(func(time.Duration) error {
+		for _, site := range c.sites {
+			site.recorder.Discard()
+		}
+		nextPeriodStart := c.Now()
+		packets, err := c.sampleHealth()
+		if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
+			now := c.Now()
+			c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
+				FormatRunTime(now), (now - periodStart + packets.MaxLag).Round(time.Millisecond), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
+		}
+		periodStart = nextPeriodStart
+		return err
+	})
 }
 
 // sampleHealth updates the monitor and returns the emulator's statistics since the previous call.
@@ -69,14 +85,6 @@ func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
 	return packets, err
 }
 
-// logLag warns if packets, the statistics of the last period, show that the emulator fell behind.
-func (c *Cluster) logLag(packets emulator.Statistics, period time.Duration) {
-	if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
-		c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
-			FormatRunTime(c.Now()), (period + packets.MaxLag).Round(time.Millisecond), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
-	}
-}
-
 func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
 	var flows FlowCounts
 	for _, site := range c.sites {
@@ -90,42 +98,4 @@ func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
 func describePackets(packets emulator.Statistics) string {
 	return fmt.Sprintf("emulator: %.0f packets/s, lag up to %v",
 		float64(packets.PacketCount)/progressInterval.Seconds(), packets.MaxLag.Round(time.Millisecond))
-}
-
-// runUsageSampler records each process's CPU time and memory from the end of warmup to the end of the run.
-func (c *Cluster) runUsageSampler() error {
-	// One round takes a CPU for seconds, which must not be a shard's.
-	runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
-	if err := c.cpus.hubs.RestrictThread(); err != nil {
-		return err
-	}
-	for sampleTime := c.scenario.Warmup; ; sampleTime = min(sampleTime+usageInterval, c.scenario.EndTime()) {
-		if err := sleep(c.ctx, sampleTime-c.Now()); err != nil {
-			return err
-		}
-		for _, site := range c.sites {
-			site.recordUsage(false)
-		}
-		for _, site := range c.sites {
-			site.recordUsage(true)
-		}
-		if sampleTime == c.scenario.EndTime() {
-			return nil
-		}
-	}
-}
-
-func (s *site) recordUsage(includeMemory bool) {
-	var sample history.UsageSample
-	session := s.getSession()
-	if includeMemory {
-		sample.MemoryBytes = s.gateway.ReadMemory()
-	}
-	cpuTime, isRunning := s.gateway.ReadCPUTime()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if isRunning && session.ctx.Err() == nil {
-		sample.Time, sample.CPUTime = s.cluster.Now(), cpuTime
-		s.recorder.RecordUsage(sample)
-	}
 }

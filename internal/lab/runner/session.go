@@ -124,10 +124,10 @@ func (s *session) queueCommandLocked(command *pathmeshv1.FlowCommand) {
 	notify(s.commandsQueued)
 }
 
-func (s *session) markStateChange() { s.stateChangeTime = clock.Read() }
+func (s *session) markStateChangeLocked() { s.stateChangeTime = clock.Read() }
 
-// observeNotificationLag measures how long the running gateway took to report an event at eventTime.
-func (s *session) observeNotificationLag(eventTime mesh.Time) {
+// observeNotificationLagLocked measures how long the running gateway took to report an event at eventTime.
+func (s *session) observeNotificationLagLocked(eventTime mesh.Time) {
 	c, lag := s.site.cluster, clock.Read().Sub(max(eventTime, s.stateChangeTime))
 	if previousMax := c.monitor.observeLag(notificationLag, lag); lag/maxLag > previousMax/maxLag {
 		c.options.Logf("%s a flow event of %s arrived %v late", FormatRunTime(c.Now()), s.site.spec.Name, lag.Round(time.Millisecond))

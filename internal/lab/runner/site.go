@@ -10,10 +10,8 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
-const (
-	// requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
-	requestInterval = 10 * time.Millisecond
-)
+// requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
+const requestInterval = 10 * time.Millisecond
 
 // site connects one player.Site to one gateway process.
 type site struct {
@@ -92,7 +90,7 @@ func (s *site) setProcessState(state history.ProcessState) {
 	if state == history.ProcessStopped {
 		s.session.cancel()
 	}
-	s.session.markStateChange()
+	s.session.markStateChangeLocked()
 	s.state = state
 	s.player.HandleProcessChange(s.cluster.Now(), state)
 	notify(s.deadlineChanged)

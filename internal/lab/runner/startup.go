@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
@@ -26,6 +27,28 @@ const (
 	maxSettleRounds = 15
 	pollInterval    = 10 * time.Millisecond
 )
+
+// createGateways writes the gateways' files and creates their players.
+func (c *Cluster) createGateways() (err error) {
+	if c.genesis, err = c.scenario.BuildGenesis(c.emulator.AddressPlan().GetInventoryEndpoint); err != nil {
+		return err
+	}
+	if c.launcher, err = launcher.New(c.options.Gateways); err != nil {
+		return err
+	}
+	if err := c.launcher.WriteSharedFiles(c.scenario, c.genesis); err != nil {
+		return err
+	}
+	if c.isOversubscribed() {
+		c.scenario.RampPeriod = c.scenario.Warmup / 2
+	}
+	for _, site := range c.sites {
+		if err := site.createGateway(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // startGateways starts the named sites first, and only as many processes at a time as can boot in parallel.
 func (c *Cluster) startGateways() error {
@@ -155,8 +178,12 @@ func (c *Cluster) startPlayback() error {
 	}
 	c.monitor.resetHealth()
 	c.faults = newFaultDriver(c)
-	for _, work := range []func() error{c.faults.run, c.runSampler, c.runUsageSampler} {
-		c.playback.Go(func() { c.stopOnError(work()) })
+	tasks := []func() error{c.faults.run, c.runSampler, c.runUsageSampler}
+	if c.options.Interactive {
+		tasks = []func() error{c.faults.run, c.runInteractiveSampler}
+	}
+	for _, task := range tasks {
+		c.playback.Go(func() { c.stopOnError(task()) })
 	}
 	for _, site := range c.sites {
 		c.startWorker(site.runPlayer)

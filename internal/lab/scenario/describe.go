@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// DescribeEvent returns one line for people, such as "degrade trunk east/mpls, delay 30ms".
+// DescribeEvent returns a one-line description, such as "degrade trunk east/mpls, delay 30ms".
 func (s *Scenario) DescribeEvent(event Event) string {
 	parts := []string{string(event.Action) + " " + s.describeTarget(event)}
 	addDetail := func(isSet bool, detail string) {
@@ -39,8 +39,7 @@ func (s *Scenario) describeTarget(event Event) string {
 	case event.Core != nil:
 		return fmt.Sprintf("core between %s and %s", topology.Regions[event.Core.Regions[0]].Name, topology.Regions[event.Core.Regions[1]].Name)
 	case len(event.Uplinks) == 1:
-		uplink := event.Uplinks[0]
-		return fmt.Sprintf("uplink %s/%s", topology.Site(uplink.Site).Name, topology.Carriers[topology.Uplink(uplink).Carrier].Name)
+		return "uplink " + topology.FormatUplink(event.Uplinks[0])
 	case len(event.Uplinks) > 1:
 		return fmt.Sprintf("%d uplinks", len(event.Uplinks))
 	case len(event.Sites) == 1:

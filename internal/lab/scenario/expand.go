@@ -15,11 +15,6 @@ const (
 	replicaCount      = 5
 )
 
-// nameIndexes resolves the names that a file defines.
-type nameIndexes struct {
-	regions, networks, carriers, profiles, sites, services nameIndex
-}
-
 // expandFile validates and expands file. Its errors are of type *yamlfile.FieldError.
 func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 	s := &Scenario{
@@ -74,7 +69,7 @@ func (s *Scenario) checkLimits() error {
 		checkRange("queue_delay", s.Topology.QueueDelay, 0, time.Minute),
 		checkLength("regions", len(file.Regions), 1, maxRegionCount),
 		checkLength("carriers", len(file.Carriers), 1, maxTrunkCount/max(len(file.Regions), 1)),
-		checkLength("sites", len(file.Sites), 0, maxSiteCount),
+		checkLength("sites", len(file.Sites), 0, MaxSiteCount),
 		checkRange("filler_policy_count", file.FillerPolicyCount, 0, policy.MaxPolicyCount),
 		checkRange("peers.zipf", file.Peers.Zipf, 0, maxZipfExponent),
 		checkLength("traffic", len(file.Traffic), 0, maxTrafficClassCount),

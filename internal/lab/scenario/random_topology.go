@@ -25,7 +25,7 @@ type fileGenerator struct {
 	siteNames []string
 }
 
-// generateFile returns a scenario of 12 to about 50 sites with overlapping faults of every kind.
+// generateFile returns a scenario of 12 to 47 sites with overlapping faults of every kind.
 func generateFile(seed uint64) *fileSpec {
 	g := &fileGenerator{
 		random: (&Scenario{Seed: seed}).NewRandom("random scenario", 0),

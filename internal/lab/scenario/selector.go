@@ -131,8 +131,8 @@ func drawSample[T mesh.SiteID | UplinkID](selector *siteSelector, candidates []T
 	indexes := random.Perm(len(candidates))[:sampleSize]
 	slices.Sort(indexes)
 	sample := make([]T, sampleSize)
-	for position, index := range indexes {
-		sample[position] = candidates[index]
+	for sampleIndex, index := range indexes {
+		sample[sampleIndex] = candidates[index]
 	}
 	return sample
 }

@@ -95,8 +95,8 @@ func (s *Scenario) addSite(site Site) error {
 // addBranches adds a region's branches. A branch's profile depends only on the seed and its name, not on the scale.
 func (s *Scenario) addBranches(spec *regionSpec, profiles []profile, referencedNames []string) error {
 	branchCount := roundShare(spec.BranchCount, s.Scale)
-	if branchCount > maxSiteCount-len(s.Topology.Sites) {
-		return yamlfile.Errorf("branch_count", "at scale %v the scenario exceeds the maximum of %d sites", s.Scale, maxSiteCount)
+	if branchCount > MaxSiteCount-len(s.Topology.Sites) {
+		return yamlfile.Errorf("branch_count", "at scale %v the scenario exceeds the maximum of %d sites", s.Scale, MaxSiteCount)
 	}
 	for _, number := range listBranchNumbers(spec, branchCount, referencedNames) {
 		drawn := drawProfile(profiles, s.NewRandom("profile in "+spec.Name, number).Float64())
@@ -193,11 +193,11 @@ func (f *fileSpec) listSiteReferences() []string {
 func (s *Scenario) findSites(path string, names []string) ([]mesh.SiteID, error) {
 	indexes, err := s.names.sites.findIndexes(path, names)
 	sites := make([]mesh.SiteID, len(indexes))
-	for position, index := range indexes {
-		if slices.Contains(indexes[:position], index) {
-			return nil, yamlfile.Errorf(yamlfile.IndexPath(path, position), "site %q is listed twice", names[position])
+	for listIndex, index := range indexes {
+		if slices.Contains(indexes[:listIndex], index) {
+			return nil, yamlfile.Errorf(yamlfile.IndexPath(path, listIndex), "site %q is listed twice", names[listIndex])
 		}
-		sites[position] = s.Topology.Sites[index].ID
+		sites[listIndex] = s.Topology.Sites[index].ID
 	}
 	return sites, err
 }

@@ -79,11 +79,27 @@ type Service struct {
 	Sites []mesh.SiteID
 }
 
+// HasSite reports whether a site with the given ID exists.
+func (t *Topology) HasSite(id mesh.SiteID) bool { return id > 0 && int(id) <= len(t.Sites) }
+
+// HasUplink reports whether an uplink with the given ID exists.
+func (t *Topology) HasUplink(id UplinkID) bool {
+	return t.HasSite(id.Site) && int(id.Index) < len(t.Site(id.Site).Uplinks)
+}
+
 // Site returns the site with the given ID, which must exist.
 func (t *Topology) Site(id mesh.SiteID) *Site { return &t.Sites[id-1] }
 
 // Uplink returns the uplink with the given ID, which must exist.
 func (t *Topology) Uplink(id UplinkID) *Uplink { return &t.Site(id.Site).Uplinks[id.Index] }
+
+// GetCarrier returns the carrier of an uplink.
+func (t *Topology) GetCarrier(uplink UplinkID) *Carrier { return &t.Carriers[t.Uplink(uplink).Carrier] }
+
+// FormatUplink names the site and the carrier of an uplink, as in "east-1/mpls".
+func (t *Topology) FormatUplink(uplink UplinkID) string {
+	return t.Site(uplink.Site).Name + "/" + t.GetCarrier(uplink).Name
+}
 
 // Service returns the service with the given ID, which must exist.
 func (t *Topology) Service(id mesh.ServiceID) *Service { return &t.Services[id-1] }

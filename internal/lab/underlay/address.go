@@ -20,6 +20,9 @@ const (
 	MaxSites = 1 << uplinkNumberBits / mesh.MaxUplinks
 )
 
+// This does not compile unless the address plan holds the sites of every scenario.
+const _ uint = MaxSites - scenario.MaxSiteCount
+
 // AddressPlan assigns endpoints to the uplinks of a topology.
 type AddressPlan struct {
 	Topology *scenario.Topology
@@ -47,8 +50,7 @@ func (p AddressPlan) LookupUplink(address netip.Addr) (scenario.UplinkID, bool) 
 	value := binary.BigEndian.Uint32(octets[:]) & (1<<24 - 1)
 	block, number := value>>uplinkNumberBits, value&(1<<uplinkNumberBits-1)
 	uplink := scenario.UplinkID{Site: mesh.SiteID(number/mesh.MaxUplinks + 1), Index: mesh.UplinkIndex(number % mesh.MaxUplinks)}
-	if block != localBlock && block < firstNATBlock ||
-		int(uplink.Site) > len(p.Topology.Sites) || int(uplink.Index) >= len(p.Topology.Site(uplink.Site).Uplinks) {
+	if block != localBlock && block < firstNATBlock || !p.Topology.HasUplink(uplink) {
 		return scenario.UplinkID{}, false
 	}
 	return uplink, true

@@ -1,0 +1,81 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/emulator"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/hosts"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// createNetwork creates this host's sites, its emulator and the feedback from load to link states.
+func (c *Cluster) createNetwork() (err error) {
+	recorders := make([]history.Recorder, len(c.scenario.Topology.Sites)+1) // by site ID
+	for index := range c.scenario.Topology.Sites {
+		if spec := &c.scenario.Topology.Sites[index]; c.hostIndexes[spec.ID] == c.group.Index() {
+			c.sites[spec.ID] = &site{cluster: c, spec: spec, recorder: &recorders[spec.ID]}
+		}
+	}
+	// The genesis file contains the public port, so all hosts need the same one.
+	var ports emulator.Ports
+	if c.group.HostCount() > 1 {
+		basePort := c.options.Hosts[0].Port()
+		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
+	}
+	sharding, err := c.allocateCPUs()
+	if err != nil {
+		return err
+	}
+	if c.sockets, err = emulator.Listen(ports, sharding); err != nil {
+		return fmt.Errorf("start the emulator: %w", err)
+	}
+	options := emulator.Options{
+		Topology: c.scenario.Topology, Sockets: c.sockets, ShardCPUs: c.cpus.shards,
+		LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
+		NewRandom: func(shardIndex int) *rand.Rand {
+			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
+		},
+		ForwardPacket: func(site mesh.SiteID, frame []byte) bool {
+			return c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame)
+		},
+	}
+	if !c.options.Interactive {
+		options.RecordDelivery = func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
+	}
+	c.emulator = emulator.New(options)
+	c.links = newLinkFeedback(c)
+	return nil
+}
+
+// joinHosts waits for the other hosts and starts the network, which needs their common clock.
+func (c *Cluster) joinHosts() error {
+	if c.group.HostCount() > 1 {
+		c.options.Logf("host %d is waiting for all %d hosts", c.group.Index(), c.group.HostCount())
+	}
+	if err := c.group.Join(c.handleFrame); err != nil {
+		return err
+	}
+	c.startWorker(func() error { return c.emulator.Run(c.ctx) })
+	c.startWorker(c.links.run)
+	return nil
+}
+
+func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) error {
+	switch kind {
+	case hosts.KindPacket:
+		return c.emulator.InjectPacket(payload)
+	case hosts.KindLoad:
+		return c.links.handleLoadFrame(payload)
+	case hosts.KindLinkStates:
+		return c.links.handleStateFrame(payload)
+	case hosts.KindResult:
+		return c.handleResultFrame(senderIndex, payload)
+	default:
+		return errors.New("unknown kind")
+	}
+}
