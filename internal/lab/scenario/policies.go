@@ -26,6 +26,9 @@ func (s *Scenario) addPolicies() error {
 		return &yamlfile.FieldError{Path: "filler_policy_count", Err: err}
 	}
 	s.PolicySet = policies
+	for index, spec := range s.Policies {
+		s.Policies[index].Name = policies.ByName(spec.Name).Name // the default policy's name is always in lower case
+	}
 	return nil
 }
 
