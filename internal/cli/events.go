@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -32,6 +33,9 @@ func (o *globalOptions) printEvents(command *cobra.Command, follow bool) error {
 		response, err := statusClient.ListEvents(command.Context(), request)
 		if follow && errors.Is(command.Context().Err(), context.Canceled) {
 			return nil
+		}
+		if follow && connect.CodeOf(err) == connect.CodeDeadlineExceeded && command.Context().Err() == nil {
+			continue // No event occurred within client.DefaultTimeout.
 		}
 		if err != nil {
 			return err
