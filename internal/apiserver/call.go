@@ -25,3 +25,27 @@ func callLoop(ctx context.Context, coreLoop *loop.Loop, task func(now mesh.Time,
 }
 
 func newStoppedError() error { return connect.NewError(connect.CodeUnavailable, loop.ErrStopped) }
+
+// awaitResult runs start on the loop, and waits until the core calls complete, which it may do once.
+func awaitResult[T any](ctx context.Context, coreLoop *loop.Loop, start func(now mesh.Time, g *gateway.Gateway, complete func(T, error))) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	err = callLoop(ctx, coreLoop, func(now mesh.Time, g *gateway.Gateway) error {
+		start(now, g, func(value T, err error) { results <- result{value, err} })
+		return nil
+	})
+	if err != nil {
+		return value, err
+	}
+	select {
+	case completed := <-results:
+		return completed.value, completed.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-coreLoop.Done():
+		return value, newStoppedError()
+	}
+}

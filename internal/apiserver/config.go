@@ -42,30 +42,6 @@ func NewConfigService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
 	}
 }
 
-// awaitResult runs start on the loop, and waits until the core calls complete, which it may do once.
-func awaitResult[T any](ctx context.Context, coreLoop *loop.Loop, start func(now mesh.Time, g *gateway.Gateway, complete func(T, error))) (value T, err error) {
-	type result struct {
-		value T
-		err   error
-	}
-	results := make(chan result, 1)
-	err = callLoop(ctx, coreLoop, func(now mesh.Time, g *gateway.Gateway) error {
-		start(now, g, func(value T, err error) { results <- result{value, err} })
-		return nil
-	})
-	if err != nil {
-		return value, err
-	}
-	select {
-	case completed := <-results:
-		return completed.value, completed.err
-	case <-ctx.Done():
-		return value, ctx.Err()
-	case <-coreLoop.Done():
-		return value, newStoppedError()
-	}
-}
-
 // localConfig is a version on which this gateway routes.
 type localConfig struct {
 	*config.Config

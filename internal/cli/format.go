@@ -3,6 +3,9 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // formatNameList abbreviates a long list to its first and last names.
@@ -30,3 +33,21 @@ func joinValues[T fmt.Stringer](values []T, separator string) string {
 }
 
 func formatMilliseconds(milliseconds float64) string { return fmt.Sprintf("%.1fms", milliseconds) }
+
+func appendQualifier(text, qualifier string, applies bool) string {
+	if applies {
+		return text + ", " + qualifier
+	}
+	return text
+}
+
+func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+// formatRoundedRate keeps three significant digits.
+func formatRoundedRate(bitsPerSecond uint64) string {
+	step := uint64(1)
+	for bitsPerSecond/step >= 1000 {
+		step *= 10
+	}
+	return units.Rate((bitsPerSecond + step/2) / step * step).String()
+}

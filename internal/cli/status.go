@@ -11,7 +11,6 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const statusPollInterval = 250 * time.Millisecond
@@ -81,22 +80,4 @@ func listSiteAttributes(status *pathmeshv1.GetStatusResponse) []string {
 		attributes = append(attributes, appendQualifier("replica", "leader", status.Leader))
 	}
 	return attributes
-}
-
-func appendQualifier(text, qualifier string, applies bool) string {
-	if applies {
-		return text + ", " + qualifier
-	}
-	return text
-}
-
-func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
-
-// formatRoundedRate keeps three significant digits.
-func formatRoundedRate(bitsPerSecond uint64) string {
-	step := uint64(1)
-	for bitsPerSecond/step >= 1000 {
-		step *= 10
-	}
-	return units.Rate((bitsPerSecond + step/2) / step * step).String()
 }

@@ -93,12 +93,3 @@ func newUndrainCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 }
-
-func (o *globalOptions) completeUplinkName(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-	if status, err := o.newClient().Status.GetStatus(command.Context(), &pathmeshv1.GetStatusRequest{}); err == nil && len(arguments) == 0 {
-		for _, uplink := range status.Uplinks {
-			names = append(names, uplink.Name)
-		}
-	}
-	return names, cobra.ShellCompDirectiveNoFileComp
-}

@@ -4,7 +4,7 @@
 // whose home it is (push.go). A gateway that learns that a peer is ahead pulls one delta
 // or snapshot from it (pull.go). One that hears no relay or replica keeps a few neighbors
 // of its own (neighbors.go). One whose disk may be old seeks confirmation before it
-// routes (confirm.go).
+// routes (confirm.go), from the assurances of other gateways (assurance.go).
 //
 // Invariant: the version returned by Config never decreases, is on disk, and is either
 // the genesis configuration or signed by three replicas.

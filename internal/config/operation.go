@@ -1,0 +1,45 @@
+package config
+
+import (
+	"pathmesh.example/pathmesh/internal/fields"
+)
+
+// Kind is the type of entry that an Operation changes.
+type Kind string
+
+// The kinds of entries.
+const (
+	KindPolicy   Kind = "policy"
+	KindSite     Kind = "site"
+	KindService  Kind = "service"
+	KindOperator Kind = "operator"
+	KindCarrier  Kind = "carrier"
+)
+
+// Action is what an Operation does to its entry.
+type Action string
+
+// The actions of operations.
+const (
+	ActionCreate  Action = "create"  // the entry must not exist
+	ActionUpdate  Action = "update"  // the entry must exist
+	ActionSet     Action = "set"     // creates or updates the entry
+	ActionDelete  Action = "delete"  // the entry must exist; the key of a site or an operator is revoked
+	ActionReorder Action = "reorder" // policies only
+)
+
+// Operation changes one entry field by field, so that concurrent edits of different fields both take effect.
+type Operation struct {
+	Action Action `json:"action"`
+	Kind   Kind   `json:"kind"`
+	Name   string `json:"name,omitempty"`
+	// Changes are applied in order.
+	Changes []fields.Field `json:"changes,omitempty"`
+	// Preconditions refuse the edit unless each field has the given state beforehand.
+	// For ActionDelete, a non-nil list must also name every field that is set.
+	Preconditions []fields.Field `json:"preconditions,omitzero"`
+	// Order, for ActionReorder, rearranges the named policies within the indexes that they occupy.
+	Order []string `json:"order,omitempty"`
+	// PreviousOrder, if not nil, refuses the edit unless those policies are in this order beforehand.
+	PreviousOrder []string `json:"previous_order,omitempty"`
+}
