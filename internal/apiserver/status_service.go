@@ -153,18 +153,20 @@ func (s *StatusService) SetUplinkDrained(ctx context.Context, request *pathmeshv
 }
 
 func findDrainTarget(uplinks []*pathmeshv1.UplinkStatus, request *pathmeshv1.SetUplinkDrainedRequest) (*pathmeshv1.UplinkStatus, error) {
-	var names []string
-	for _, target := range uplinks {
-		if names = append(names, target.Name); !strings.EqualFold(target.Name, request.Uplink) {
-			continue
-		}
-		isAlternative := func(other *pathmeshv1.UplinkStatus) bool {
-			return other != target && other.State == "up" && !other.Drained
-		}
-		if request.Drained && !target.Drained && !request.Force && !slices.ContainsFunc(uplinks, isAlternative) {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("no other uplink is up and undrained; the force option drains it anyway"))
-		}
-		return target, nil
+	names := make([]string, len(uplinks))
+	for index, status := range uplinks {
+		names[index] = status.Name
 	}
-	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
+	index := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, request.Uplink) })
+	if index < 0 {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
+	}
+	target := uplinks[index]
+	isAlternative := func(other *pathmeshv1.UplinkStatus) bool {
+		return other != target && other.State == "up" && !other.Drained
+	}
+	if request.Drained && !target.Drained && !request.Force && !slices.ContainsFunc(uplinks, isAlternative) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("no other uplink is up and undrained; the force option drains it anyway"))
+	}
+	return target, nil
 }

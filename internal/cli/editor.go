@@ -88,7 +88,8 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	}
 	if e.dryRun || len(plan.Operations) == 0 {
 		return e.options.printResult(e.command, plan, func(output *textOutput) {
-			if writePlan(output, plan); len(plan.Operations) > 0 {
+			writePlan(output, plan)
+			if len(plan.Operations) > 0 {
 				writeFlowImpacts(output, plan.FlowImpacts)
 			}
 		})

@@ -179,7 +179,8 @@ func diffVersions(command *cobra.Command, options *globalOptions, arguments []st
 	}
 	difference := &pathmeshv1.OperationList{Operations: editplan.EncodeOperations(config.DiffPolicies(files[0].Set(), files[1].Set()))}
 	return options.printResult(command, difference, func(output *textOutput) {
-		if writeOperations(output, "", difference.Operations); len(difference.Operations) == 0 {
+		writeOperations(output, "", difference.Operations)
+		if len(difference.Operations) == 0 {
 			output.writeLinef("versions %d and %d have the same policies", files[0].BaseVersion, files[1].BaseVersion)
 		}
 	})

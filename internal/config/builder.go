@@ -41,7 +41,7 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 	if changedKeyCount > 1 {
 		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result", changedKeyCount)
 	}
-	return b.inventory, b.finalize(b.appendEncoding(nil))
+	return b.inventory, b.finalize()
 }
 
 // putByID stores entry under id, which is an existing ID or the next one.

@@ -23,9 +23,10 @@ const (
 	maxInventorySize = MaxSnapshotSize - 2*policy.MaxEncodedSetSize
 )
 
-// finalize checks the invariants that span entries and builds the derived fields. encoded is the
-// result of appendEncoding. The path of an error is that of the entry in the InventorySpec of version 1.
-func (v *inventory) finalize(encoded []byte) error {
+// finalize checks the invariants that span entries and builds the derived fields.
+// The path of an error is that of the entry in the InventorySpec of version 1.
+func (v *inventory) finalize() error {
+	encoded := v.appendEncoding(nil)
 	if len(encoded) > maxInventorySize {
 		return fmt.Errorf("inventory size %d exceeds the maximum of %d bytes", len(encoded), maxInventorySize)
 	}

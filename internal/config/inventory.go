@@ -7,10 +7,11 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // ReplicaCount is the size of the replica group.
-const ReplicaCount = 5
+const ReplicaCount = wire.ReplicaCount
 
 // inventory is the part of a Config that policy edits do not change. In each
 // slice that is indexed by ID, the entry with ID n is at index n-1.
@@ -139,6 +140,12 @@ func (v *inventory) Replicas() []mesh.SiteID { return v.replicas }
 
 // IsReplica reports whether the site with id is a replica.
 func (v *inventory) IsReplica(id mesh.SiteID) bool { return slices.Contains(v.replicas, id) }
+
+// IsHub reports whether the site with id is a relay or a replica. All of those probe each other.
+func (v *inventory) IsHub(id mesh.SiteID) bool {
+	site := v.Site(id)
+	return site != nil && (site.Relay || v.IsReplica(id))
+}
 
 // LookupDestination returns the site or service with the longest prefix that contains address.
 func (v *inventory) LookupDestination(address netip.Addr) (mesh.Destination, bool) {

@@ -49,8 +49,7 @@ func (s *Survey) CollectVersions(now mesh.Time, onResult func(versions map[mesh.
 }
 
 func (s *Survey) observePeerVersion(site mesh.SiteID, version uint64) {
-	active := s.getConfig()
-	if local := active.Site(s.options.Site); local != nil && (local.Relay || active.IsReplica(local.ID)) {
+	if s.getConfig().IsHub(s.options.Site) {
 		s.peerVersions[site] = version
 	}
 }

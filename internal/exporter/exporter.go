@@ -1,6 +1,5 @@
-// Package exporter serves a gateway's Prometheus metrics. The only variable labels
-// are the uplink and the decision reason, so the number of series does not depend
-// on the number of peers, policies or flows.
+// Package exporter serves a gateway's Prometheus metrics. No label names a peer,
+// a policy or a flow, so a hub has as few series as a branch.
 package exporter
 
 import (

@@ -95,8 +95,8 @@ func (g *Gossip) Config() *config.Config { return g.current.config }
 
 // ObservePeerVersion processes the version that a probe from site carried.
 func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
-	if slices.Contains(g.neighbors.anchors, site) {
-		g.neighbors.anchorProbeTime = now
+	if slices.Contains(g.neighbors.upstreamSites, site) {
+		g.neighbors.upstreamProbeTime = now
 	}
 	g.recordPeerVersion(now, site, version)
 }
@@ -186,7 +186,7 @@ func (g *Gossip) activateVersion(now mesh.Time, next *certifiedVersion) {
 	previousVersion := g.current.config.Version
 	g.current = next
 	g.pull.source, g.pull.deadline = 0, 0
-	g.updateAnchors()
+	g.updateUpstreamSites()
 	g.options.OnApply(now, next.config)
 	g.pushVersion(now, previousVersion)
 }

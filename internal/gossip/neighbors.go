@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// anchorTimeout is the time without a probe from an anchor after which a gateway polls neighbors.
-	anchorTimeout = 4 * time.Second
-	pollInterval  = time.Second
+	// upstreamTimeout is the time without a probe from an upstream site after which a gateway polls neighbors.
+	upstreamTimeout = 4 * time.Second
+	pollInterval    = time.Second
 	// neighborTimeout is the time after which a silent neighbor is replaced, and a subscription ends.
 	neighborTimeout = 2500 * time.Millisecond
 	// neighborCount includes one replica. The others are polled only while it is silent.
@@ -29,28 +29,28 @@ type neighbor struct {
 
 // neighborState connects a gateway that is outside the push tree.
 type neighborState struct {
-	anchors         []mesh.SiteID // the sites that push to this gateway while they probe it
-	anchorProbeTime mesh.Time
-	nextPollTime    mesh.Time
-	nextRejoinTime  mesh.Time
-	polled          [neighborCount]neighbor // index 0 is a replica
+	upstreamSites     []mesh.SiteID // the sites that push to this gateway while they probe it
+	upstreamProbeTime mesh.Time
+	nextPollTime      mesh.Time
+	nextRejoinTime    mesh.Time
+	polled            [neighborCount]neighbor // index 0 is a replica
 	// subscriberExpiry holds the gateways that have this one as a neighbor.
 	subscriberExpiry map[mesh.SiteID]mesh.Time
 }
 
 func (g *Gossip) initNeighbors(now mesh.Time) {
 	g.neighbors = neighborState{
-		anchorProbeTime:  now,
-		nextRejoinTime:   now.Add(anchorTimeout + time.Duration(g.options.Random.Int64N(int64(rejoinInterval)))),
-		subscriberExpiry: map[mesh.SiteID]mesh.Time{},
+		upstreamProbeTime: now,
+		nextRejoinTime:    now.Add(upstreamTimeout + time.Duration(g.options.Random.Int64N(int64(rejoinInterval)))),
+		subscriberExpiry:  map[mesh.SiteID]mesh.Time{},
 	}
-	g.updateAnchors()
+	g.updateUpstreamSites()
 }
 
-func (g *Gossip) updateAnchors() {
-	g.neighbors.anchors = g.current.config.HomeRelays(g.options.Site)
-	if g.isHub(g.options.Site) {
-		g.neighbors.anchors = g.current.config.Replicas()
+func (g *Gossip) updateUpstreamSites() {
+	g.neighbors.upstreamSites = g.current.config.HomeRelays(g.options.Site)
+	if g.current.config.IsHub(g.options.Site) {
+		g.neighbors.upstreamSites = g.current.config.Replicas()
 	}
 }
 
@@ -73,7 +73,7 @@ func (g *Gossip) advanceNeighbors(now mesh.Time) {
 	}
 	state.nextPollTime = now.Add(pollInterval)
 	maps.DeleteFunc(state.subscriberExpiry, func(_ mesh.SiteID, expiry mesh.Time) bool { return now >= expiry })
-	if len(state.anchors) == 0 || now.Sub(state.anchorProbeTime) >= anchorTimeout {
+	if len(state.upstreamSites) == 0 || now.Sub(state.upstreamProbeTime) >= upstreamTimeout {
 		g.pollNeighbors(now)
 	}
 	if now >= state.nextRejoinTime {

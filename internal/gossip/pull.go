@@ -106,7 +106,7 @@ func (g *Gossip) advancePull(now mesh.Time) {
 // canPreemptPull reports whether a hub may replace a branch that has extended
 // the deadline. A branch could otherwise announce a large update and never send it.
 func (g *Gossip) canPreemptPull(now mesh.Time) bool {
-	return now.Sub(g.pull.startTime) >= pullTimeout && g.isHub(g.pull.candidate) && !g.isHub(g.pull.source)
+	return now.Sub(g.pull.startTime) >= pullTimeout && g.current.config.IsHub(g.pull.candidate) && !g.current.config.IsHub(g.pull.source)
 }
 
 func (g *Gossip) extendPull(now mesh.Time, site mesh.SiteID, updateSize uint32) {

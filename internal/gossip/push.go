@@ -29,13 +29,13 @@ func (g *Gossip) pushVersion(now mesh.Time, previousVersion uint64) {
 // pushes to relays and replicas. A relay pushes to the sites whose first live home relay it is.
 func (g *Gossip) listDownstreamPeers(now mesh.Time) []mesh.SiteID {
 	active, localSite := g.current.config, g.options.Site
-	if !g.isHub(localSite) {
+	if !active.IsHub(localSite) {
 		return nil
 	}
 	livePeers := g.options.Peers.AppendLivePeers(now, nil)
 	slices.Sort(livePeers)
 	isDownstream := func(site mesh.SiteID) bool {
-		if g.isHub(site) {
+		if active.IsHub(site) {
 			return active.IsReplica(localSite)
 		}
 		for _, relay := range active.HomeRelays(site) {
@@ -46,10 +46,4 @@ func (g *Gossip) listDownstreamPeers(now mesh.Time) []mesh.SiteID {
 		return false
 	}
 	return slices.DeleteFunc(slices.Clone(livePeers), func(site mesh.SiteID) bool { return !isDownstream(site) })
-}
-
-// isHub reports whether site is a relay or a replica. All of those probe each other.
-func (g *Gossip) isHub(site mesh.SiteID) bool {
-	entry := g.current.config.Site(site)
-	return entry != nil && (entry.Relay || g.current.config.IsReplica(site))
 }

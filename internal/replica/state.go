@@ -148,8 +148,10 @@ func formatError(err error) string { return strings.ToValidUTF8(err.Error(), "\u
 
 func (s *stateMachine) appendOutcome(outcome *editOutcome) {
 	s.outcomes, s.outcomeByID[outcome.ID] = append(s.outcomes, outcome), outcome
-	for s.outcomeBytes += outcome.size(); s.outcomeBytes > maxOutcomeBytes || len(s.outcomes) > maxOutcomeCount; s.outcomes = s.outcomes[1:] {
+	s.outcomeBytes += outcome.size()
+	for s.outcomeBytes > maxOutcomeBytes || len(s.outcomes) > maxOutcomeCount {
 		s.outcomeBytes -= s.outcomes[0].size()
 		delete(s.outcomeByID, s.outcomes[0].ID)
+		s.outcomes = s.outcomes[1:]
 	}
 }

@@ -35,9 +35,8 @@ type StatusSource interface {
 
 // NewServer returns the server for a listener at listenAddress.
 func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handler) *http.Server {
-	staticFiles, _ := fs.Sub(embeddedFiles, "static") // fails only for an invalid path
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(staticFiles))
+	mux.Handle("GET /", newStaticFileHandler())
 	mux.Handle("GET /metrics", limitRate(metrics))
 	mux.Handle("GET /healthz", newHealthHandler(source, false))
 	mux.Handle("GET /readyz", newHealthHandler(source, true))
@@ -71,6 +70,11 @@ func newGuardedServer(listenAddress netip.Addr, handler http.Handler) *http.Serv
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 64 << 10,
 	}
+}
+
+func newStaticFileHandler() http.Handler {
+	staticFiles, _ := fs.Sub(embeddedFiles, "static") // fails only for an invalid path
+	return http.FileServerFS(staticFiles)
 }
 
 func newHealthHandler(source StatusSource, requireReady bool) http.Handler {
