@@ -23,7 +23,7 @@ func isTornAppend(data []byte, offset int) bool {
 	if !startsWithRecordHeader(tail) {
 		secondSector := tail[firstSectorEnd:min(firstSectorEnd+sectorSize, len(tail))]
 		isHeaderTorn := isZero(tail[:firstSectorEnd]) || firstSectorEnd < recordHeaderSize && isZero(secondSector)
-		return isHeaderTorn && !containsRecordHeader(tail)
+		return isHeaderTorn && !containsRecordHeader(tail) && !isHeaderAltered(checksum(data[offset-checksumSize:]), tail, firstSectorEnd)
 	}
 	recordSize := recordHeaderSize + int64(binary.BigEndian.Uint32(tail)) + checksumSize
 	if recordSize > int64(len(tail)) {
@@ -31,6 +31,21 @@ func isTornAppend(data []byte, offset int) bool {
 	}
 	record, padding := tail[:recordSize], tail[recordSize:]
 	return len(record) > firstSectorEnd && containsZeroSector(record[firstSectorEnd:]) && isZero(padding)
+}
+
+// isHeaderAltered reports whether tail starts with a record that is intact, except for header bytes beyond its first sector.
+// A length has leading zeros, so a first sector that ends among them looks unwritten although it is not.
+func isHeaderAltered(previous checksum, tail []byte, firstSectorEnd int) bool {
+	body := tail[recordHeaderSize:]
+	for _, length := range []uint32{binary.BigEndian.Uint32(tail), ^binary.BigEndian.Uint32(tail[4:])} {
+		if firstSectorEnd >= recordHeaderSize || int64(length) > int64(len(body)) {
+			continue
+		}
+		if written, _ := appendRecord(nil, previous, body[:length]); bytes.HasPrefix(body, written[recordHeaderSize:]) {
+			return !bytes.HasPrefix(tail[firstSectorEnd:], written[firstSectorEnd:])
+		}
+	}
+	return false
 }
 
 func startsWithRecordHeader(data []byte) bool {

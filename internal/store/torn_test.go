@@ -64,13 +64,15 @@ func TestAppendReplacesTornAppend(t *testing.T) {
 }
 
 func TestBitFlipInLastRecordIsCorrupt(t *testing.T) {
-	const offset, recordSize = 100, 2 * sectorSize
-	data, firstRecord := buildLogFile(t, offset, recordSize)
-	for index := range recordHeaderSize + recordSize + checksumSize {
-		flipped := slices.Clone(data)
-		flipped[offset+index] ^= 1
-		if !openAndCheck(t, newStorageWithFile(t, flipped), firstRecord, false).IsCorrupt() {
-			t.Fatalf("a flipped bit in byte %d of the last record counts as a torn append", index)
+	const recordSize = 100
+	for offset := sectorSize; offset < 2*sectorSize; offset++ {
+		data, firstRecord := buildLogFile(t, offset, recordSize)
+		for index := range recordHeaderSize + recordSize + checksumSize {
+			flipped := slices.Clone(data)
+			flipped[offset+index] ^= 1
+			if !openAndCheck(t, newStorageWithFile(t, flipped), firstRecord, false).IsCorrupt() {
+				t.Fatalf("a flipped bit in byte %d of the last record, at offset %d, counts as a torn append", index, offset)
+			}
 		}
 	}
 }
