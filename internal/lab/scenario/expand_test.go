@@ -189,7 +189,7 @@ func TestGenesisUsesTheTopologyIDs(t *testing.T) {
 
 func TestGlobSelectsTheDefaultPolicyByItsCanonicalName(t *testing.T) {
 	s := mustParseVeltora(t, "policies: [{name: Default}]\n"+
-		"traffic: [{policy: '*', to: {any: true}, flows_per_second: 1, flow_duration: 1s, flow_rate: 1kbit}]", 0.01)
+		"traffic: [{policy: 'def*', to: {any: true}, flows_per_second: 1, flow_duration: 1s, flow_rate: 1kbit}]", 0.01)
 	if names, expected := s.Traffic[0].Policies, []string{"default"}; !slices.Equal(names, expected) {
 		t.Errorf("policies %q, expected %q", names, expected)
 	}
