@@ -30,9 +30,7 @@ func (t *Table) pollUnreachablePeers(now mesh.Time) {
 // pollFlowPaths sends one empty update on each path that carries an owned flow to peer. The update
 // is not retransmitted. Its acknowledgement reveals a restart of peer and a path for retransmissions.
 func (t *Table) pollFlowPaths(now mesh.Time, peer *peer) {
-	header := t.newUpdateHeader(now, peer)
-	t.lastSequence = header.Sequence
-	t.writer.Reset(header)
+	header := t.startUntrackedUpdate(now, peer)
 	polledPaths := make([]mesh.Path, 0, mesh.MaxUplinks*mesh.MaxUplinks)
 	for _, group := range peer.groups {
 		if !slices.Contains(polledPaths, group.Path) {

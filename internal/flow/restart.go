@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"iter"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -24,6 +25,35 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 		flow.flags |= flagHandingBack
 	}
 	t.resyncPeer(now, peer)
+}
+
+// EncodeBindings yields updates with the complete bindings of the owned flows on path, for a site that may have restarted.
+// It changes no flow, so HandlePeerRestart still transmits them all. Each message is valid until the next.
+func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		peer := t.peerBySite[path.Site]
+		if peer == nil {
+			return
+		}
+		hasRecords := false
+		for _, group := range peer.groups {
+			if group.Path != path {
+				continue
+			}
+			for _, flow := range group.flows {
+				if !hasRecords {
+					t.startUntrackedUpdate(now, peer)
+				}
+				t.writer.AppendRecord(new(newBindingRecord(flow)))
+				if hasRecords = !t.isUpdateFull(); !hasRecords && !yield(t.writer.Bytes()) {
+					return
+				}
+			}
+		}
+		if hasRecords {
+			yield(t.writer.Bytes())
+		}
+	}
 }
 
 func (p *peer) stopHandBack(flow *Flow) {

@@ -17,6 +17,20 @@ func TestRestartedPeerReceivesBindingsAgain(t *testing.T) {
 	network.checkSymmetry()
 }
 
+func TestEncodedBindingsAreComplete(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	for port := range uint16(100) { // several messages
+		owner.openFlow(owner.newTupleRequest(remote, port+1))
+	}
+	network.runFor(time.Second)
+	remote.restart(false)
+	path := newPath(remote.id, 0)
+	for message := range owner.EncodeBindings(network.now, path) {
+		remote.HandleMessage(network.now, path.Reverse(owner.id), message)
+	}
+	network.checkSymmetry()
+}
+
 func TestUnreportedRestartIsDetectedByBootNonce(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	owner.openFlow(owner.newTupleRequest(remote, 1))

@@ -166,7 +166,7 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 	t.writer.Reset(header)
 	flows, work := t.flowBuffer[:0], messageWork
 	for _, queue := range [...]*[]*Flow{&peer.urgentQueue, &peer.routineQueue} {
-		for ; len(*queue) > 0 && work < workLimit && len(t.writer.Bytes()) <= transport.MaxMessageSize-wire.MaxFlowRecordSize; work++ {
+		for ; len(*queue) > 0 && work < workLimit && !t.isUpdateFull(); work++ {
 			flow := popFront(queue)
 			if flow.path.Site != peer.site || !flow.hasFlag(flagInUrgentQueue|flagInRoutineQueue) {
 				continue
@@ -209,7 +209,16 @@ func (t *Table) newUpdateHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 	return header
 }
 
-func (t *Table) appendRecord(flow *Flow, sequence uint64) {
+// startUntrackedUpdate starts a message in t.writer that is not retransmitted.
+func (t *Table) startUntrackedUpdate(now mesh.Time, peer *peer) wire.FlowUpdate {
+	header := t.newUpdateHeader(now, peer)
+	t.lastSequence = header.Sequence
+	t.writer.Reset(header)
+	return header
+}
+
+// newBindingRecord returns the complete binding of flow.
+func newBindingRecord(flow *Flow) wire.FlowRecord {
 	record := wire.FlowRecord{
 		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate),
 		Decision: wire.FlowDecision{
@@ -218,8 +227,21 @@ func (t *Table) appendRecord(flow *Flow, sequence uint64) {
 		},
 	}
 	record.Decision.Path.Site = 0
-	if flow.tuple != nil && !flow.hasFlag(flagPeerHasTuple) {
+	if flow.tuple != nil {
 		record.Tuple = wire.FlowTuple(flow.tuple.key)
+	}
+	return record
+}
+
+// isUpdateFull reports whether another record may not fit in the message in t.writer.
+func (t *Table) isUpdateFull() bool {
+	return len(t.writer.Bytes()) > transport.MaxMessageSize-wire.MaxFlowRecordSize
+}
+
+func (t *Table) appendRecord(flow *Flow, sequence uint64) {
+	record := newBindingRecord(flow)
+	if flow.hasFlag(flagPeerHasTuple) {
+		record.Tuple = wire.FlowTuple{}
 	}
 	if flow.state == stateClosed {
 		record.Kind = wire.FlowClose

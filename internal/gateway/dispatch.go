@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"iter"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -47,6 +48,10 @@ func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 func (d *dispatcher) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	d.prober.HandlePeerRestart(site)
 	d.flows.HandlePeerRestart(now, site)
+}
+
+func (d *dispatcher) EncodeEarlyMessages(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
+	return d.flows.EncodeBindings(now, path)
 }
 
 func (d *dispatcher) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool {

@@ -164,6 +164,7 @@ func TestServiceFlowChangesSiteOnlyWhenNoPathDelivers(t *testing.T) {
 	f := newFixture(t)
 	primary := f.Nodes[0]
 	f.Nodes[1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{addDelay(20 * time.Millisecond), addDelay(20 * time.Millisecond)}
+	f.RunFor(mesh.MaxMeasurementAge) // The measured delay puts the flow at primary.
 	id := f.openSettledFlow(toService, "voice")
 
 	// The two sites now share no network, so only the other relay connects them.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"iter"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -42,6 +43,10 @@ func (r *falseReporter) HandleMessage(_, _ mesh.Time, path mesh.Path, message []
 
 func (*falseReporter) HandlePeerReady(mesh.Time, mesh.SiteID)   {}
 func (*falseReporter) HandlePeerRestart(mesh.Time, mesh.SiteID) {}
+
+func (*falseReporter) EncodeEarlyMessages(mesh.Time, mesh.Path) iter.Seq[[]byte] {
+	return func(func([]byte) bool) {}
+}
 
 func (*falseReporter) SelectControlPath(mesh.Time, mesh.SiteID, int) (mesh.Path, time.Duration, bool) {
 	return mesh.Path{}, 0, false

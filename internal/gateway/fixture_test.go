@@ -2,9 +2,11 @@ package gateway_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -38,23 +40,51 @@ type fixture struct {
 func newFixture(tb testing.TB, modifiers ...func(*gateway.Options)) *fixture {
 	tb.Helper()
 	sla := &policy.SLASpec{Latency: new(units.Duration(150 * time.Millisecond)), Loss: new(units.Percent(1))}
-	f := &fixture{tb: tb, decisions: make(map[flow.ID]mesh.Decision), Mesh: gatewaytest.NewMesh(tb, configtest.New(tb, 7,
+	f := startFixture(tb, configtest.New(tb, 7,
 		policy.Spec{Name: "voice", Priority: new(1), SLA: sla},
 		policy.Spec{Name: "wired", Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband}},
 		policy.Spec{Name: "direct", AllowRelay: new(false)},
 		policy.Spec{Name: "broadband-first", DefaultPath: []policy.Transport{policy.TransportBroadband}},
 		policy.Spec{Name: "fastest", Cost: "latency_ms + 0 * latency_stddev_ms"},
 		policy.Spec{Name: "steadiest", Cost: "latency_ms + 10 * latency_stddev_ms"},
-	), modifiers...)}
-	f.source, f.target = f.Nodes[5], f.Nodes[6]
+	), modifiers...)
 	f.source.Impairments[isp] = addDelay(10 * time.Millisecond)
+	f.RunFor(5 * time.Second)
+	return f
+}
+
+// newFixtureWithInventory is newFixture for a mesh with inventory and policies, and equally fast uplinks.
+func newFixtureWithInventory(tb testing.TB, inventory config.InventorySpec, policies ...policy.Spec) *fixture {
+	tb.Helper()
+	genesis, err := config.NewGenesis(inventory, append(policies, policy.Spec{Name: "voice", Priority: new(1)}))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	f := startFixture(tb, genesis)
+	f.RunFor(5 * time.Second)
+	return f
+}
+
+// newModifiedInventory returns the inventory of newFixture with modifySite applied to every site.
+func newModifiedInventory(modifySite func(site *config.SiteSpec)) config.InventorySpec {
+	inventory := configtest.NewInventory(7)
+	for index := range inventory.Sites {
+		modifySite(&inventory.Sites[index])
+	}
+	return inventory
+}
+
+// startFixture starts the sites of genesis. Site 6 is source, and site 7 is target.
+func startFixture(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.Options)) *fixture {
+	tb.Helper()
+	f := &fixture{tb: tb, decisions: make(map[flow.ID]mesh.Decision), Mesh: gatewaytest.NewMesh(tb, genesis, modifiers...)}
+	f.source, f.target = f.Nodes[5], f.Nodes[6]
 	f.source.OnFlowEvent = func(event flow.Event) {
 		f.decisions[event.ID] = event.Decision.Decision
 		if event.Kind == flow.EventMoved {
 			f.moves = append(f.moves, event)
 		}
 	}
-	f.RunFor(5 * time.Second)
 	return f
 }
 
@@ -104,6 +134,10 @@ func (f *fixture) expectMoveCount(expected int) {
 	if len(f.moves) != expected {
 		f.tb.Fatalf("%d moves, expected %d: %+v", len(f.moves), expected, f.moves)
 	}
+}
+
+func (f *fixture) hasFailover() bool {
+	return slices.ContainsFunc(f.moves, func(move flow.Event) bool { return move.Decision.Reason == mesh.ReasonPathFailed })
 }
 
 func failUplinks(node *gatewaytest.Node, uplinks ...mesh.UplinkIndex) {

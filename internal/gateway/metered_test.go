@@ -6,39 +6,9 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/flow"
-	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 )
-
-// newFixtureWithInventory is newFixture for a mesh with inventory and policies, and equally fast uplinks.
-func newFixtureWithInventory(tb testing.TB, inventory config.InventorySpec, policies ...policy.Spec) *fixture {
-	tb.Helper()
-	genesis, err := config.NewGenesis(inventory, append(policies, policy.Spec{Name: "voice", Priority: new(1)}))
-	if err != nil {
-		tb.Fatal(err)
-	}
-	f := &fixture{tb: tb, decisions: make(map[flow.ID]mesh.Decision), Mesh: gatewaytest.NewMesh(tb, genesis)}
-	f.source, f.target = f.Nodes[5], f.Nodes[6]
-	f.source.OnFlowEvent = func(event flow.Event) {
-		f.decisions[event.ID] = event.Decision.Decision
-		if event.Kind == flow.EventMoved {
-			f.moves = append(f.moves, event)
-		}
-	}
-	f.RunFor(5 * time.Second)
-	return f
-}
-
-// newModifiedInventory returns the inventory of newFixture with modifySite applied to every site.
-func newModifiedInventory(modifySite func(site *config.SiteSpec)) config.InventorySpec {
-	inventory := configtest.NewInventory(7)
-	for index := range inventory.Sites {
-		modifySite(&inventory.Sites[index])
-	}
-	return inventory
-}
 
 func TestCellularIsUsedWhenItsKeepaliveTargetsHaveFailed(t *testing.T) {
 	f := newFixture(t)

@@ -63,10 +63,12 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 		f.RunFor(mesh.MinDwellTime)
 		f.source.IsPaused = true
 		failUplinks(f.source, mpls, isp, lte)
-		for _, node := range f.Nodes[:5] {
-			failUplinks(node, mpls)
-		}
+		failUplinks(f.target, mpls)
 		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasMPLSVerdict(f.target) })
+		for _, node := range f.Nodes[:5] {
+			failUplinks(node, mpls) // Only source can refute the verdict.
+		}
+		failUplinks(f.target)
 		f.RunFor(3*time.Second + offset)
 		f.source.IsPaused = false
 		failUplinks(f.source)

@@ -31,6 +31,13 @@ const (
 	MaxIdleProbeInterval = 2500 * time.Millisecond
 )
 
+// On a slow path, a peer can restart before its missing probes are noticed. The owner's
+// next probe then reveals the restart, and slowPathInterval leaves P6's second a margin for jitter.
+const (
+	slowRoundTrip    = 150 * time.Millisecond
+	slowPathInterval = 850 * time.Millisecond
+)
+
 var probeIntervals = [...]time.Duration{
 	RateNone:      time.Second, // how often an idle monitor is tested for removal
 	RateKeepalive: 2 * time.Second,
@@ -132,8 +139,11 @@ func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
 }
 
 func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
-	if rate == RateKeepalive && monitor.MeteredCount == 0 {
+	switch {
+	case rate == RateKeepalive && monitor.MeteredCount == 0:
 		return p.options.IdleProbeInterval
+	case rate == RateNormal && monitor.isInUse() && monitor.roundTrip > slowRoundTrip:
+		return slowPathInterval
 	}
 	return probeIntervals[rate]
 }

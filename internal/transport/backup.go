@@ -14,6 +14,8 @@ import (
 // backup relays, and a site behind a NAT opens tunnels to its own while its home relays are silent.
 
 const (
+	// maxStartupRelayCount bounds the relays, besides its home relays, that a starting gateway contacts.
+	maxStartupRelayCount = 16
 	// maxBackupRelays bounds the backup relays of one site.
 	maxBackupRelays = 8
 	// Once the signals of a tunnel have been unanswered for a delay, each also uses a number of backup relays.
@@ -83,26 +85,30 @@ func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
 	return p != nil && p.current != nil && isRecent(now, p.current.activityTime, maxRelaySilence)
 }
 
-// MaintainReachability keeps a site behind a NAT reachable for signals. A caller that probes the home relays calls it on every
-// tick. The first call contacts them without waiting for a probe. Later calls also ping the backup relays while they do not answer.
+// MaintainReachability keeps the local site reachable through relays. A caller that probes the home relays calls it on every tick.
+// The first call contacts the relays, which may have forwarded packets to the previous process (early.go). For a
+// site behind a NAT, later calls ping the backup relays while the home relays do not answer.
 func (t *Transport) MaintainReachability(now mesh.Time) {
 	switch {
 	case t.nextHomeCheckTime == 0:
 		t.nextHomeCheckTime = now.Add(firstContactTimeout)
-		t.pingRelays(now, t.homeRelays, scopeDirect)
+		relays := t.config.Relays()
+		t.pingRelays(now, slices.Concat(t.homeRelays, relays[:min(len(relays), maxStartupRelayCount)]), scopeDirect)
 	case now >= t.nextHomeCheckTime:
 		t.nextHomeCheckTime = now.Add(homeCheckInterval)
-		if !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
+		if t.hasDynamicUplink() && !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
 			t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
 		}
 	}
 }
 
-// pingRelays opens the tunnels of a discovery's scope to relays, unless all local uplinks are publicly reachable.
+// hasDynamicUplink reports whether a local uplink is not publicly reachable.
+func (t *Transport) hasDynamicUplink() bool {
+	return slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !uplink.IsVacant() && !isPublic(&uplink) })
+}
+
+// pingRelays opens the tunnels of a discovery's scope to relays.
 func (t *Transport) pingRelays(now mesh.Time, relays []mesh.SiteID, scope int) {
-	if !slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !uplink.IsVacant() && !isPublic(&uplink) }) {
-		return
-	}
 	for _, relay := range relays {
 		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scope) {
 			t.Send(now, path, mesh.Routine, pingMessage)

@@ -205,6 +205,7 @@ func (t *Transport) handleResponse(now mesh.Time, p *peer, from *arrival, body [
 		t.learnRoute(now, p, from, true)
 	}
 	t.announcePeer(now, p, hasRestarted)
+	t.receiveEarlyPackets(now, p)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -76,16 +77,17 @@ type receivedMessage struct {
 }
 
 type testNode struct {
-	*Transport // nil while the node is stopped
-	network    *testNetwork
-	site       mesh.SiteID
-	key        config.PrivateKey
-	links      []*testUplink
-	routes     map[mesh.SiteID][]mesh.Path // the Router's paths
-	hasFlows   bool                        // on every path
-	received   []receivedMessage           // without echo requests
-	restarts   []mesh.SiteID
-	unanswered []mesh.Path // echo requests to repeat in HandlePeerReady
+	*Transport    // nil while the node is stopped
+	network       *testNetwork
+	site          mesh.SiteID
+	key           config.PrivateKey
+	links         []*testUplink
+	routes        map[mesh.SiteID][]mesh.Path // the Router's paths
+	hasFlows      bool                        // on every path
+	received      []receivedMessage           // without echo requests
+	restarts      []mesh.SiteID
+	earlyMessages [][]byte
+	unanswered    []mesh.Path // echo requests to repeat in HandlePeerReady
 }
 
 func newTestConfig(tb testing.TB, siteCount int) *config.Config {
@@ -324,6 +326,10 @@ func (node *testNode) HandlePeerReady(_ mesh.Time, site mesh.SiteID) {
 			node.requestEcho(path)
 		}
 	}
+}
+
+func (node *testNode) EncodeEarlyMessages(mesh.Time, mesh.Path) iter.Seq[[]byte] {
+	return slices.Values(node.earlyMessages)
 }
 
 func (node *testNode) HandlePeerRestart(_ mesh.Time, site mesh.SiteID) {

@@ -33,6 +33,8 @@ type peer struct {
 	signalRelay      mesh.SiteID      // forwarded the last signal of the peer; 0 if none
 	secret           *staticSecret    // nil until used
 	envelopeBudget   tokenBucket      // zero until used
+	earlyBudget      tokenBucket      // zero until used
+	forwarded        forwardedSet     // empty unless the local site is a relay
 	setup            *setup           // nil unless a session, a tunnel or a route is being set up
 	transfers        *peerTransfers   // nil until a reliable message is exchanged
 }
@@ -88,6 +90,7 @@ func (t *Transport) expirePeers(now mesh.Time) {
 		t.expireSessions(now, p)
 		t.expireEndpoints(now, p)
 		t.expireReassemblies(now, p)
+		p.forwarded.expireMessages(now)
 	}
 }
 

@@ -57,6 +57,7 @@ func (t *Transport) receiveControlPacket(now mesh.Time, p *peer, from *arrival, 
 	s := p.findSession(header.KeyID)
 	if s == nil {
 		t.counters.UnknownSession++
+		t.holdEarlyPacket(p, from, header.KeyID, packet)
 		t.recoverSession(now, p, from)
 		return
 	}

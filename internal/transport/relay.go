@@ -33,9 +33,14 @@ func (t *Transport) sendRelayed(now mesh.Time, p *peer, path mesh.Path, urgency 
 	if !hasFirstLeg || !hasSession {
 		return false
 	}
-	packet := t.sealMessage(t.packetBuffer[:0], p.current, path, urgency, message)
-	t.sendDirect(relay, path.FirstLeg(), urgency, t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+	t.sendThroughRelay(relay, p.current, path, urgency, message)
 	return true
+}
+
+// sendThroughRelay sends message in the end-to-end session s. relay must have a session.
+func (t *Transport) sendThroughRelay(relay *peer, s *session, path mesh.Path, urgency mesh.Urgency, message []byte) {
+	packet := t.sealMessage(t.packetBuffer[:0], s, path, urgency, message)
+	t.sendDirect(relay, path.FirstLeg(), urgency, t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
 }
 
 // encodeRelayMessage returns a message that is valid until the next call.
@@ -120,6 +125,7 @@ func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Pa
 		isReady = target.getTunnel(outboundLeg).isOpen(now)
 	} else if isReady {
 		t.sendDirect(target, outboundLeg, header.Urgency, message)
+		target.forwarded.recordMessage(now, inboundLeg, outboundLeg, message)
 	}
 	if !isReady {
 		t.holdMessage(now, target, outboundLeg, header.Urgency, message)

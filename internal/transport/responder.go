@@ -64,7 +64,9 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		t.ensureSetup(now, p).replies = nil
 		t.publishPeer(p)
 	}
-	t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.response)
+	if t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.response) {
+		t.sendEarlyMessages(now, p, from.path)
+	}
 	return nil
 }
 
@@ -103,23 +105,24 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 	return newSession(now, received.ID, keyID, parameters, sendState, receiveState), response, nil
 }
 
-// sendHandshakeReply sends a handshake packet back the way that from came.
-func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) {
+// sendHandshakeReply sends a handshake packet back the way that from came, and reports whether it did.
+func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) bool {
 	setup := t.ensureSetup(now, p)
 	isAnswered := slices.ContainsFunc(setup.replies, func(reply handshakeReply) bool {
 		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType && now.Sub(reply.time) < minReplyInterval
 	})
 	if isAnswered || !t.isValidPath(from.path) {
-		return
+		return false
 	}
 	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{path: from.path, source: from.source, packetType: packetType, time: now})
 	packet := t.sealSetupPacket(nil, p, from.path, packetType, mesh.Urgent, body)
 	if from.path.IsRelayed() {
 		t.relayHandshakePacket(now, from.path, packet)
-		return
+		return true
 	}
 	t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), packet)
 	if from.isSignalled && p.getTunnel(from.path).isDynamic() {
 		t.sendSignal(now, p, from.path, packet)
 	}
+	return true
 }

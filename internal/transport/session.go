@@ -144,6 +144,11 @@ func (p *peer) isSessionLive(now mesh.Time) bool {
 	return p.current != nil && p.current.hasReceived && isRecent(now, p.current.activityTime, livenessWindow)
 }
 
+// isRestartedIn reports whether s belongs to another process of p than the last confirmed session did.
+func (p *peer) isRestartedIn(s *session) bool {
+	return p.bootNonce != 0 && p.bootNonce != s.keys.PeerBootNonce
+}
+
 // allocateKeyID returns a key ID that no session or initiation of p uses. It is
 // random, so that it rarely matches a session from before a restart.
 func (t *Transport) allocateKeyID(p *peer) uint8 {
@@ -158,7 +163,7 @@ func (t *Transport) allocateKeyID(p *peer) uint8 {
 // Replaced sessions still receive, so a key rotation loses no packet.
 // It reports whether the peer has restarted since its previous session.
 func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
-	hasRestarted = p.bootNonce != 0 && p.bootNonce != s.keys.PeerBootNonce
+	hasRestarted = p.isRestartedIn(s)
 	if hasRestarted {
 		p.replaced = nil
 		t.restartTransfers(now, p)

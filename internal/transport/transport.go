@@ -11,6 +11,7 @@ package transport
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,9 @@ type Handler interface {
 	HandlePeerReady(now mesh.Time, site mesh.SiteID)
 	// HandlePeerRestart reports that the boot nonce of site changed. It precedes every message of the new process.
 	HandlePeerRestart(now mesh.Time, site mesh.SiteID)
+	// EncodeEarlyMessages yields what a new process of path.Site needs first on path. The restart is unproven, so
+	// the handler must not act on it otherwise. Each message is valid until the next.
+	EncodeEarlyMessages(now mesh.Time, path mesh.Path) iter.Seq[[]byte]
 }
 
 // Router supplies measured paths.
@@ -110,6 +114,7 @@ type Transport struct {
 	durations       handshakeDurations
 	handshakeBudget tokenBucket
 	recoveryBudget  tokenBucket
+	earlyPackets    []earlyPacket
 
 	// Scratch space, one buffer for each level of encapsulation.
 	datagramBuffer [wire.MaxPacketSize]byte // a packet to a neighbor

@@ -87,7 +87,8 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 // Restart replaces the node's gateway with a new one on the same storage.
 func (n *Node) Restart(tb testing.TB) {
 	tb.Helper()
-	n.inbox, n.jobs = nil, nil
+	n.TakeDatagrams() // Those in flight reach the new gateway.
+	n.jobs = nil
 	var err error
 	if n.Gateway, err = gateway.New(n.mesh.Now, n.options); err != nil {
 		tb.Fatalf("start %s: %v", n.Site.Name, err)

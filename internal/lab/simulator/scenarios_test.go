@@ -82,6 +82,7 @@ var regressionSeeds = []uint64{
 	92,  // P4: an exhausted probe budget kept the default path from being checked
 	140, // P6: a destination lacked the binding of a relayed flow
 	144, // P5: a one-way delay step of 767 ms was taken for a failure
+	243, // P6: after a short restart, the bindings waited for a probe and then for a whole handshake
 	245, // P6: a destination kept a stale binding
 	278, // P6: a relayed path returned late after a restart
 	378, // P5: a path recovered between the last request of the train and the verdict

@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+func (packet *testPacket) hasType(packetType wire.PacketType) bool {
+	header, _ := wire.ParsePacketHeader(packet.payload)
+	return header.Type == packetType
+}
+
+func TestEarlyMessagesArriveWithTheResponse(t *testing.T) {
+	for _, responseDelay := range []time.Duration{0, 10 * time.Millisecond} {
+		network := newConnectedTestNetwork(t, branchA, pathToBranchB)
+		sender, receiver := network.getNode(branchA), network.getNode(branchB)
+		sender.earlyMessages = [][]byte{network.newMessage(1), network.newMessage(MaxMessageSize)}
+		network.filter = func(packet *testPacket) bool {
+			if packet.hasType(wire.PacketResponse) {
+				packet.arrivalTime = packet.arrivalTime.Add(responseDelay)
+			}
+			return true
+		}
+		receiver.startProcess()
+		receiver.received = nil
+		sender.requestEcho(pathToBranchB)
+		network.runFor(roundTrip*3/2 + responseDelay)
+		if len(receiver.received) != 2 || len(sender.restarts) != 0 {
+			t.Errorf("response delay %v: %d messages and %d restarts, expected 2 messages before the restart is proven", responseDelay, len(receiver.received), len(sender.restarts))
+		}
+	}
+}
+
+func TestReplayedInitiationCausesBoundedEarlyMessages(t *testing.T) {
+	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
+	sender, receiver, packets := network.getNode(branchA), network.getNode(branchB), network.recordPackets()
+	for range 2 {
+		receiver.startProcess()
+		network.measureEcho(branchA, pathToBranchB)
+	}
+	initiation := (*packets)[slices.IndexFunc(*packets, func(packet *testPacket) bool { return packet.hasType(wire.PacketInitiation) })]
+	sender.earlyMessages, receiver.received, *packets = slices.Repeat([][]byte{network.newMessage(MaxMessageSize)}, 10), nil, nil
+
+	const replaySeconds = 10
+	network.runPeriodically(replaySeconds*time.Second, minReplyInterval, func() {
+		sender.requestEcho(pathToBranchB)
+		network.deliverPacket(initiation)
+	})
+	earlyCount := len(slices.DeleteFunc(*packets, func(packet *testPacket) bool { return len(packet.payload) < MaxMessageSize }))
+	if maxCount := earlyMessageBurst + replaySeconds*earlyMessagesPerSecond; earlyCount < earlyMessageBurst || earlyCount > maxCount {
+		t.Errorf("%d early messages were sent, expected %d to %d", earlyCount, earlyMessageBurst, maxCount)
+	}
+	if len(receiver.received) != 0 || len(sender.restarts) != 2 {
+		t.Errorf("%d early messages were readable and %d restarts were reported, expected 0 and 2", len(receiver.received), len(sender.restarts))
+	}
+}
