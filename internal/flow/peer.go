@@ -174,6 +174,7 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 			t.enqueueDecision(now, peer, flow, mesh.Urgent)
 		}
 	}
+	t.enqueueKeepalive(now, peer, mesh.Routine) // The base must be delivered even if no flow remains.
 	if peer.hasQueuedFlows() {
 		t.scheduleFlushByUrgency(now, peer, mesh.Urgent)
 	}
@@ -203,7 +204,6 @@ func (t *Table) maintainPeers(now mesh.Time) {
 			peer.contactTime = now
 		case silence >= resyncTimeout:
 			t.resyncPeer(now, peer)
-			fallthrough // The new base replaces the discarded closes, so it must be delivered even if no flow remains.
 		case silence >= keepaliveInterval:
 			t.enqueueKeepalive(now, peer, mesh.Routine)
 		}

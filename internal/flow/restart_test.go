@@ -23,12 +23,30 @@ func TestEncodedBindingsAreComplete(t *testing.T) {
 		owner.openFlow(owner.newTupleRequest(remote, port+1))
 	}
 	network.runFor(time.Second)
-	remote.restart(false)
-	path := newPath(remote.id, 0)
-	for message := range owner.EncodeBindings(network.now, path) {
-		remote.HandleMessage(network.now, path.Reverse(owner.id), message)
-	}
+	remote.restartWithEarlyBindings(owner)
 	network.checkSymmetry()
+}
+
+// Audit seed 1 at 3,000 processes: the resync discarded the close, and had no flow left to carry its base.
+func TestEarlyBindingOfClosedFlowExpires(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openFlow(owner.newRequest(remote)).ID
+	network.runFor(time.Second)
+	network.partition()
+	remote.restartWithEarlyBindings(owner)
+	owner.closeID(id)
+	owner.HandlePeerRestart(network.now, remote.id)
+	network.heal()
+	network.runFor(2 * resyncGracePeriod)
+	network.checkSymmetry()
+}
+
+func (s *testSite) restartWithEarlyBindings(owner *testSite) {
+	s.restart(false)
+	path := newPath(s.id, 0)
+	for message := range owner.EncodeBindings(s.network.now, path) {
+		s.HandleMessage(s.network.now, path.Reverse(owner.id), message)
+	}
 }
 
 func TestUnreportedRestartIsDetectedByBootNonce(t *testing.T) {
