@@ -26,6 +26,8 @@ zeros may follow the record at which parsing stops. It erred both ways: an appen
 corrupt, and a flipped bit in the data of the last synced record did not, so vouching dropped that record. A damaged record now
 counts as torn only if it is truncated or has a sector of zeros, and no record follows it. A synced sector that later reads as
 zeros can give the same bytes. Telling those apart needs a commit record, and so a second sync for each append; that was not built.
+Commit `517740f` also accepted data behind a zeroed header. A review showed that one lost sector then drops four synced records
+unnoticed, so that case is refused again: a refusal costs only time.
 
 A fixed `GOGC=250` gives the same minimum, but lets a hub's heap reach 3.5 times its live size. So the percentage is set again after each collection.
 

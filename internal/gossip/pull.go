@@ -30,9 +30,9 @@ type pullState struct {
 }
 
 // lagState describes a period in which peers keep reporting versions that this gateway does not hold.
-// The period ends when the gateway holds highestVersion, or after lagTimeout without such a report.
+// The period ends when the gateway applies a version, or after lagTimeout without such a report.
 type lagState struct {
-	highestVersion uint64
+	heldVersion    uint64
 	startTime      mesh.Time
 	lastReportTime mesh.Time
 }
@@ -51,9 +51,9 @@ func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint
 		return
 	}
 	if !g.isLagging(now) {
-		g.lag = lagState{startTime: now}
+		g.lag = lagState{heldVersion: g.current.config.Version, startTime: now}
 	}
-	g.lag.highestVersion, g.lag.lastReportTime = max(g.lag.highestVersion, version), now
+	g.lag.lastReportTime = now
 	if g.canReplaceCandidate(now, site) {
 		g.pull.candidate, g.pull.candidateVersion = site, version
 	}
@@ -74,7 +74,7 @@ func (g *Gossip) hasMeasuredPath(now mesh.Time, site mesh.SiteID) bool {
 }
 
 func (g *Gossip) isLagging(now mesh.Time) bool {
-	return g.lag.highestVersion > g.current.config.Version && now.Sub(g.lag.lastReportTime) < lagTimeout
+	return g.lag.heldVersion == g.current.config.Version && now.Sub(g.lag.lastReportTime) < lagTimeout
 }
 
 // isPullStalled reports whether this gateway has lagged for lagTimeout, and is neither receiving nor installing an update.

@@ -9,21 +9,19 @@ import (
 // sectorSize divides the unit that any disk writes atomically.
 const sectorSize = 512
 
-// isTornAppend reports whether one interrupted append explains data from offset, where its valid records end.
+// isTornAppend reports whether data from offset, where its valid records end, is one interrupted append.
 //
 // An append overwrites zeros, and starts only after the previous one is durable. A power cut therefore leaves
-// one record, truncated or with any of its sectors still zero, and no later record. Damage to synced records
-// that has this same form cannot be detected (journal/edit-cost.md).
+// one record, truncated or with some of its sectors still zero. Data behind a zeroed header is not accepted,
+// because a lost sector of several synced records has the same form (journal/edit-cost.md).
 func isTornAppend(data []byte, offset int) bool {
 	tail := data[offset:]
 	if len(tail) < recordHeaderSize {
 		return true
 	}
 	firstSectorEnd := min(sectorSize-offset%sectorSize, len(tail))
-	if !startsWithRecordHeader(tail) {
-		secondSector := tail[firstSectorEnd:min(firstSectorEnd+sectorSize, len(tail))]
-		isHeaderTorn := isZero(tail[:firstSectorEnd]) || firstSectorEnd < recordHeaderSize && isZero(secondSector)
-		return isHeaderTorn && !containsRecordHeader(tail) && !isHeaderAltered(checksum(data[offset-checksumSize:]), tail, firstSectorEnd)
+	if binary.BigEndian.Uint32(tail) != ^binary.BigEndian.Uint32(tail[4:]) {
+		return isZero(tail) || firstSectorEnd < recordHeaderSize && isZero(tail[firstSectorEnd:])
 	}
 	recordSize := recordHeaderSize + int64(binary.BigEndian.Uint32(tail)) + checksumSize
 	if recordSize > int64(len(tail)) {
@@ -31,34 +29,6 @@ func isTornAppend(data []byte, offset int) bool {
 	}
 	record, padding := tail[:recordSize], tail[recordSize:]
 	return len(record) > firstSectorEnd && containsZeroSector(record[firstSectorEnd:]) && isZero(padding)
-}
-
-// isHeaderAltered reports whether tail starts with a record that is intact, except for header bytes beyond its first sector.
-// A length has leading zeros, so a first sector that ends among them looks unwritten although it is not.
-func isHeaderAltered(previous checksum, tail []byte, firstSectorEnd int) bool {
-	body := tail[recordHeaderSize:]
-	for _, length := range []uint32{binary.BigEndian.Uint32(tail), ^binary.BigEndian.Uint32(tail[4:])} {
-		if firstSectorEnd >= recordHeaderSize || int64(length) > int64(len(body)) {
-			continue
-		}
-		if written, _ := appendRecord(nil, previous, body[:length]); bytes.HasPrefix(body, written[recordHeaderSize:]) {
-			return !bytes.HasPrefix(tail[firstSectorEnd:], written[firstSectorEnd:])
-		}
-	}
-	return false
-}
-
-func startsWithRecordHeader(data []byte) bool {
-	return len(data) >= recordHeaderSize && binary.BigEndian.Uint32(data) == ^binary.BigEndian.Uint32(data[4:])
-}
-
-func containsRecordHeader(data []byte) bool {
-	for index := range data {
-		if startsWithRecordHeader(data[index:]) {
-			return true
-		}
-	}
-	return false
 }
 
 // containsZeroSector requires data to start at a sector boundary.

@@ -28,7 +28,7 @@ func newStorageWithFile(t *testing.T, data []byte) *Memory {
 	return storage
 }
 
-func TestNoSubsetOfAnAppendsSectorsIsCorrupt(t *testing.T) {
+func TestTornAppendIsCorruptOnlyIfDataFollowsMissingHeader(t *testing.T) {
 	const recordSize = 3*sectorSize + 100
 	for offset := sectorSize; offset < 2*sectorSize; offset++ {
 		data, firstRecord := buildLogFile(t, offset, recordSize)
@@ -43,8 +43,10 @@ func TestNoSubsetOfAnAppendsSectorsIsCorrupt(t *testing.T) {
 			if bytes.Equal(torn, data) {
 				continue // The append wrote only zeros to the missing sectors.
 			}
-			if openAndCheck(t, newStorageWithFile(t, torn), firstRecord, false).IsCorrupt() {
-				t.Fatalf("append at offset %d without the sectors %05b counts as corruption", offset, missingSectors)
+			headerEnd := offset + recordHeaderSize
+			expected := !bytes.Equal(torn[:headerEnd], data[:headerEnd]) && !isZero(torn[headerEnd:])
+			if isCorrupt := openAndCheck(t, newStorageWithFile(t, torn), firstRecord, false).IsCorrupt(); isCorrupt != expected {
+				t.Fatalf("append at offset %d without the sectors %05b: IsCorrupt is %t, expected %t", offset, missingSectors, isCorrupt, expected)
 			}
 		}
 	}
@@ -87,5 +89,13 @@ func TestMissingSectorBeforeAnotherRecordIsCorrupt(t *testing.T) {
 				t.Fatalf("the loss of sector %d of a synced record at offset %d counts as a torn append", sector, offset)
 			}
 		}
+	}
+}
+
+func TestMissingSectorOfSeveralRecordsIsCorrupt(t *testing.T) {
+	data, firstRecord := buildLogFile(t, sectorSize, 100, 100, 100, 300)
+	clear(data[sectorSize : 2*sectorSize])
+	if !openAndCheck(t, newStorageWithFile(t, data), firstRecord, false).IsCorrupt() {
+		t.Error("the loss of a sector with four record headers counts as a torn append")
 	}
 }
