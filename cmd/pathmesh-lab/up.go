@@ -21,6 +21,8 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
+const controlShutdownTimeout = 10 * time.Second
+
 // interactiveDuration replaces the duration of a scenario that runs until it is interrupted.
 const interactiveDuration = 10 * 365 * 24 * time.Hour
 
@@ -103,7 +105,10 @@ func serveCluster(cluster *runner.Cluster, controlListener, viewListener net.Lis
 	group.Go(func() error { return controlServer.Serve(controlListener) })
 	group.Go(func() error { return viewServer.Serve(viewListener) })
 	view.CollectSamples(ctx, cluster.ReadStatus)
-	err := errors.Join(context.Cause(ctx), controlServer.Close(), viewServer.Close())
+	// A fault command that restarts a gateway must end before the cluster is closed.
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), controlShutdownTimeout)
+	defer cancel()
+	err := errors.Join(context.Cause(ctx), controlServer.Shutdown(shutdownContext), viewServer.Close())
 	_ = group.Wait() // An error other than http.ErrServerClosed is the cause of ctx.
 	return err
 }

@@ -25,7 +25,7 @@ func tuneHeap() {
 // threads to look for work (journal/wake-up-cost.md). The GOMAXPROCS environment variable overrides that limit.
 func (d *daemon) tuneRuntime() {
 	processorCount := 1
-	if active := d.gateway.Config(); active.Site(d.site).Relay || active.IsReplica(d.site) {
+	if d.gateway.Config().IsHub(d.site) {
 		hugepage.ReserveHeap(hubHugePageHeapSize)
 		processorCount = min(hubProcessorCount, runtime.GOMAXPROCS(0))
 	}
