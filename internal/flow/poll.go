@@ -30,7 +30,8 @@ func (t *Table) pollUnreachablePeers(now mesh.Time) {
 // pollFlowPaths sends one empty update on each path that carries an owned flow to peer. The update
 // is not retransmitted. Its acknowledgement reveals a restart of peer and a path for retransmissions.
 func (t *Table) pollFlowPaths(now mesh.Time, peer *peer) {
-	header := t.startUntrackedUpdate(now, peer)
+	header := t.newUntrackedHeader(now, peer)
+	t.writer.Reset(header)
 	polledPaths := make([]mesh.Path, 0, mesh.MaxUplinks*mesh.MaxUplinks)
 	for _, group := range peer.groups {
 		if !slices.Contains(polledPaths, group.Path) {

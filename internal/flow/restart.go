@@ -42,7 +42,9 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 			}
 			for _, flow := range group.flows {
 				if !hasRecords {
-					t.startUntrackedUpdate(now, peer)
+					header := t.newUntrackedHeader(now, peer)
+					header.Floor = header.Base // The messages may be reordered.
+					t.writer.Reset(header)
 				}
 				t.writer.AppendRecord(new(newBindingRecord(flow)))
 				if hasRecords = !t.isUpdateFull(); !hasRecords && !yield(t.writer.Bytes()) {

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,10 +42,15 @@ func TestEarlyBindingOfClosedFlowExpires(t *testing.T) {
 	network.checkSymmetry()
 }
 
+// restartWithEarlyBindings delivers the messages of EncodeBindings in reverse order.
 func (s *testSite) restartWithEarlyBindings(owner *testSite) {
 	s.restart(false)
 	path := newPath(s.id, 0)
+	var messages [][]byte
 	for message := range owner.EncodeBindings(s.network.now, path) {
+		messages = append(messages, slices.Clone(message))
+	}
+	for _, message := range slices.Backward(messages) {
 		s.HandleMessage(s.network.now, path.Reverse(owner.id), message)
 	}
 }

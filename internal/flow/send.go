@@ -209,11 +209,10 @@ func (t *Table) newUpdateHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 	return header
 }
 
-// startUntrackedUpdate starts a message in t.writer that is not retransmitted.
-func (t *Table) startUntrackedUpdate(now mesh.Time, peer *peer) wire.FlowUpdate {
+// newUntrackedHeader returns the header of a message that is not retransmitted.
+func (t *Table) newUntrackedHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 	header := t.newUpdateHeader(now, peer)
 	t.lastSequence = header.Sequence
-	t.writer.Reset(header)
 	return header
 }
 

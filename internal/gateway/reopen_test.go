@@ -33,7 +33,7 @@ const (
 
 func TestTunnelsReopenAfterFaults(t *testing.T) {
 	// These seeds each exposed a defect (journal/nat-traversal.md).
-	seeds := []uint64{91, 509, 639, 894, 982, 1399, 1901, 1916}
+	seeds := []uint64{91, 509, 639, 894, 982, 1271, 1399, 1901, 1916}
 	for seed := range *reopenSeedCount {
 		seeds = append(seeds, seed)
 	}

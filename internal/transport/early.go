@@ -41,18 +41,23 @@ func (t *Transport) sendEarlyMessages(now mesh.Time, p *peer, path mesh.Path) {
 	}
 }
 
-// sendEarlyMessage uses only endpoints that were authenticated earlier. It returns false if the budget of p is exhausted.
+// sendEarlyMessage returns false if the budget of p is exhausted, or if the first leg of path is not open: its endpoint may then be forged.
 func (t *Transport) sendEarlyMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) bool {
+	leg := path.FirstLeg()
+	neighbor := t.peers.Get(leg.Site)
+	if neighbor == nil || neighbor.current == nil || !neighbor.hasTunnel(leg) || !neighbor.getTunnel(leg).isOpen(now) {
+		return false
+	}
 	if p.earlyBudget == (tokenBucket{}) {
 		p.earlyBudget = newTokenBucket(earlyMessagesPerSecond, earlyMessageBurst)
 	}
 	if !p.earlyBudget.takeToken(now) {
 		return false
 	}
-	if p.hasTunnel(path) {
+	if path.IsRelayed() {
+		t.sendThroughRelay(neighbor, p.unconfirmed, path, mesh.Urgent, message)
+	} else {
 		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.unconfirmed, path, mesh.Urgent, message))
-	} else if relay := t.peers.Get(path.Relay); relay != nil && relay.current != nil {
-		t.sendThroughRelay(relay, p.unconfirmed, path, mesh.Urgent, message)
 	}
 	return true
 }

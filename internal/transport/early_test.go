@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -55,5 +57,32 @@ func TestReplayedInitiationCausesBoundedEarlyMessages(t *testing.T) {
 	}
 	if len(receiver.received) != 0 || len(sender.restarts) != 2 {
 		t.Errorf("%d early messages were readable and %d restarts were reported, expected 0 and 2", len(receiver.received), len(sender.restarts))
+	}
+}
+
+func TestEarlyMessagesAvoidEndpointFromReplayedEnvelope(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, office, packets := network.getNode(relayA), network.getNode(officeA), network.recordPackets()
+	office.requestEcho(mesh.Path{Site: officeB})
+	network.connectHomeRelays()
+	recorded := *packets
+	office.startProcess()
+	network.connectHomeRelays()
+	office.links[0].isDown = true
+	network.runFor(mappingLifetime)
+
+	forgedSource := netip.MustParseAddrPort("127.201.0.1:9")
+	relay.earlyMessages, *packets = [][]byte{network.newMessage(MaxMessageSize)}, nil
+	for _, packetType := range []wire.PacketType{wire.PacketEnvelope, wire.PacketInitiation} {
+		replayed := recorded[slices.IndexFunc(recorded, func(packet *testPacket) bool {
+			return packet.hasType(packetType) && packet.sender == office.links[0] && packet.destination == relay.links[1].endpoint
+		})]
+		replayed.source = forgedSource
+		network.deliverPacket(replayed)
+	}
+	for _, packet := range *packets {
+		if packet.destination == forgedSource && len(packet.payload) >= MaxMessageSize {
+			t.Errorf("an early message was sent to the forged source %v", forgedSource)
+		}
 	}
 }

@@ -119,6 +119,18 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 	}
 }
 
+// expediteHandshakesAfterOutage makes the retries that have backed off due at once, if all uplinks have been silent until now.
+func (t *Transport) expediteHandshakesAfterOutage(now mesh.Time) {
+	if slices.ContainsFunc(t.uplinks[:], func(uplink localUplink) bool { return isRecent(now, uplink.receiveTime, livenessWindow) }) {
+		return
+	}
+	for _, p := range t.setupPeers {
+		if p.setup != nil && p.setup.handshake.backoff.attemptCount >= maxRetryDoublings {
+			p.setup.handshake.backoff.attemptTime = 0
+		}
+	}
+}
+
 func (t *Transport) createInitiation(now mesh.Time, p *peer) (*initiation, error) {
 	t.lastHandshakeID.Sequence++
 	id, keyID := t.lastHandshakeID, t.allocateKeyID(p)

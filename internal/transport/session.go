@@ -177,6 +177,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
 	}
 	p.cancelHandshake()
+	t.expediteHandshakesAfterOutage(now)
 	for _, tunnel := range p.allTunnels() {
 		if tunnel.isDynamic() {
 			tunnel.mapping.signalBackoff.attemptCount = 0 // The peer is reachable, so a signal may now succeed.
