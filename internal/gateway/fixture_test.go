@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -134,10 +133,6 @@ func (f *fixture) expectMoveCount(expected int) {
 	if len(f.moves) != expected {
 		f.tb.Fatalf("%d moves, expected %d: %+v", len(f.moves), expected, f.moves)
 	}
-}
-
-func (f *fixture) hasFailover() bool {
-	return slices.ContainsFunc(f.moves, func(move flow.Event) bool { return move.Decision.Reason == mesh.ReasonPathFailed })
 }
 
 func failUplinks(node *gatewaytest.Node, uplinks ...mesh.UplinkIndex) {

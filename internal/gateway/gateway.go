@@ -184,7 +184,8 @@ func (g *Gateway) NextDeadline() mesh.Time {
 	if g.isInTick {
 		return g.lastRunTime
 	}
-	return min(g.nextTickTime, g.prober.NextDeadline(), g.flows.NextDeadline(), g.plane.NextDeadline(), g.transport.NextDeadline())
+	return min(g.nextTickTime, g.prober.NextDeadline(), g.selector.NextDeadline(),
+		g.flows.NextDeadline(), g.plane.NextDeadline(), g.transport.NextDeadline())
 }
 
 // SetUplinkPresent applies the kernel's link state of a local uplink.

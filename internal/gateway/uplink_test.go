@@ -79,10 +79,16 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 
 // Audit seed 16: all tested peers were beyond a partition.
 func TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) { expectNoVerdictWithDistantPeer(t, delay) })
+	}
+}
+
+func expectNoVerdictWithDistantPeer(t *testing.T, delay time.Duration) {
 	for offset := time.Duration(0); offset < time.Second; offset += 350 * time.Millisecond {
 		m := gatewaytest.NewMesh(t, configtest.New(t, 20))
 		source, distant := m.Nodes[19], m.Nodes[18]
-		distant.Impairments[mpls] = addDelay(10 * time.Millisecond)
+		distant.Impairments[mpls] = addDelay(delay)
 		for _, node := range m.Nodes[:19] {
 			request := flow.Request{Destination: mesh.Destination{Site: node.Site.ID}, Policy: source.Config().Policies.Default()}
 			if _, err := source.Flows().Open(m.Now, request); err != nil {

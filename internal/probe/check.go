@@ -20,6 +20,9 @@ const (
 
 	// spikeTolerance is the sudden rise in one-way delay that causes no verdict.
 	spikeTolerance = 115 * time.Millisecond
+	// corroborationTolerance is by how much a second packet must be late for a verdict.
+	// The first missed probe may have been lost at random, or sent late by a busy peer.
+	corroborationTolerance = 70 * time.Millisecond
 	// stepTolerance is half the sudden rise in round-trip time that does not cause StateFailed.
 	stepTolerance = 550 * time.Millisecond
 	// maxVerdictAge is how long StateFailed justifies a move. A path has failed if it lost packets within 3 s (P5).
@@ -255,7 +258,7 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 
 	// The conventional strategy gives no verdict on a path in use before its train is complete.
 	if c.probeCount >= c.downCount && (!p.options.Conventional || !monitor.isInUse()) {
-		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout, spikeTolerance))
+		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout, spikeTolerance), c.startTime.Add(monitor.VerdictTimeout(now)))
 		if monitor.isStreaming(now) {
 			downTime = c.downProbeTime.Add(timeout)
 		}

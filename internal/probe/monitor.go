@@ -141,6 +141,14 @@ func (m *Monitor) Timeout(now mesh.Time) time.Duration {
 	return m.roundTrip + m.delayMargin(now)
 }
 
+// VerdictTimeout returns the time after which a missing reply supports a verdict.
+func (m *Monitor) VerdictTimeout(now mesh.Time) time.Duration {
+	if m.isStreaming(now) {
+		return m.Timeout(now)
+	}
+	return max(m.Timeout(now), m.roundTrip+corroborationTolerance)
+}
+
 // delayMargin returns by how much a packet may be later than the previous one without being overdue.
 func (m *Monitor) delayMargin(now mesh.Time) time.Duration {
 	margin, entries := schedulingMargin+m.budget.getMargin()+m.Peer.stallMargin.getDuration(now), m.Delay.Entries(now)

@@ -39,6 +39,22 @@ type uplinkCheck struct {
 	isSilent     bool      // the evidence is a missed arrival, so any arrival ends the check
 	isWide       bool      // see wideTestCount
 	tested       []*Monitor
+
+	// The probe that started the check may have been lost at random. By corroborationTime,
+	// a packet of another peer or the answer to a test has been missing for corroborationTolerance.
+	firstPeer         *Peer
+	firstMissTime     mesh.Time
+	corroborationTime mesh.Time
+}
+
+// recordMiss notes that a packet of peer has been missing since missTime.
+func (c *uplinkCheck) recordMiss(peer *Peer, missTime mesh.Time) {
+	switch {
+	case c.firstPeer == nil:
+		c.firstPeer, c.firstMissTime, c.corroborationTime = peer, missTime, mesh.Never
+	case peer != c.firstPeer:
+		c.corroborationTime = min(c.corroborationTime, max(missTime, c.firstMissTime).Add(corroborationTolerance))
+	}
 }
 
 // UplinkStatus returns the local uplinks that are down or drained.
@@ -116,10 +132,12 @@ func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
 		return
 	}
 	tolerance := uplinkSpikeTolerance + monitor.delayMargin(now) - schedulingMargin
-	if verdictTime := c.computeDownTime(monitor.roundTrip, tolerance); uplink.check.verdictTime == 0 || verdictTime < uplink.check.verdictTime {
-		uplink.check = uplinkCheck{evidenceTime: c.evidenceTime, verdictTime: verdictTime, isSilent: isSilent, tested: uplink.check.tested}
-		p.checkDeadline = now
+	verdictTime := c.computeDownTime(monitor.roundTrip, tolerance)
+	if uplink.check.verdictTime == 0 || !uplink.check.isWide && verdictTime < uplink.check.verdictTime {
+		uplink.check.evidenceTime, uplink.check.verdictTime, uplink.check.isSilent = c.evidenceTime, verdictTime, isSilent
 	}
+	uplink.check.recordMiss(monitor.Peer, c.computeDownTime(monitor.roundTrip, 0))
+	p.checkDeadline = now
 }
 
 // advanceUplinkCheck tests paths or gives the verdict when it is due, and returns the check's next deadline.
@@ -132,11 +150,11 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 		if testTime := c.verdictTime.Add(-uplinkTestLead); now < testTime {
 			return testTime
 		}
-		c.tested = p.testPaths(now, index, randomTestCount)
-	}
-	if len(c.tested) < 2 {
-		*c = uplinkCheck{}
-		return mesh.Never
+		if c.tested = p.testPaths(now, index, randomTestCount); len(c.tested) < 2 {
+			*c = uplinkCheck{}
+			return mesh.Never
+		}
+		c.corroborationTime = min(c.corroborationTime, now.Add(c.tested[0].roundTrip+corroborationTolerance))
 	}
 	overdueTimes := make([]mesh.Time, 0, nearestTestCount+randomTestCount)
 	for _, monitor := range c.tested {
@@ -151,7 +169,7 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 	// The nearest peers are the most likely to be on the same side of a partition, so all of them must be overdue.
 	c.verdictTime = max(c.verdictTime, slices.Max(overdueTimes[:min(nearestTestCount, len(overdueTimes))]))
 	slices.Sort(overdueTimes)
-	if verdictTime := max(c.verdictTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
+	if verdictTime := max(c.verdictTime, c.corroborationTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
 		return verdictTime
 	}
 	// A partition can hide all tested peers, and leaves few packets to outlast a spike in the delay of the others.

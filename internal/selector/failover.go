@@ -91,8 +91,9 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	case len(ranked.candidates) == 0:
 		s.moveToDefaultPath(now, u, group)
 	case u.monitor != nil && !s.prober.ConfirmVerdict(now, u.monitor) && !isUplinkDown:
-	case !isUplinkDown && u.monitor.State() == probe.StateDown && now.Sub(u.failure.answerTime) < u.monitor.Timeout(now):
-		// A peer that was stalled answers on all paths at once, and the answer on this one may be in flight.
+	case !isUplinkDown && u.monitor.State() == probe.StateDown && now.Sub(u.failure.answerTime) < u.monitor.VerdictTimeout(now):
+		// A peer that was stalled or busy answers one uplink after another, so the answer on this path may follow.
+		s.deadline = min(s.deadline, u.failure.answerTime.Add(u.monitor.VerdictTimeout(now)))
 	case !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
 		s.evacuateGroup(now, u, group, ranked)
 	}

@@ -26,6 +26,9 @@ import (
 // PeerIdleTimeout is how long a peer stays active after its last flow.
 const PeerIdleTimeout = 5 * time.Minute
 
+// deadlineGranularity batches the failovers of a hub, whose paths time out one by one.
+const deadlineGranularity = 5 * time.Millisecond
+
 // FlowTable is the part of flow.Table that a Selector calls.
 type FlowTable interface {
 	Move(now mesh.Time, flow *flow.Flow, decision mesh.Decision) bool
@@ -65,6 +68,7 @@ type Selector struct {
 	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
 	failing      []*usage      // the usages that Advance revisits: their path is down or being checked
 	hasNewInput  bool          // a verdict or a proof arrived since the last Advance
+	deadline     mesh.Time     // when the earliest failover stops waiting for an answer
 	moveBudget   int           // how many flows may still be moved one by one in this wake-up
 
 	// Scratch space.
@@ -83,6 +87,7 @@ func New(now mesh.Time, options Options) *Selector {
 		explorations: make(map[explorationKey]*exploration),
 		services:     make(serviceCache),
 		lastTickTime: now,
+		deadline:     mesh.Never,
 	}
 }
 
@@ -140,14 +145,20 @@ func (s *Selector) Tick(now mesh.Time) {
 
 // Advance moves flows off failed paths and decides the flows that were waiting for a proof.
 func (s *Selector) Advance(now mesh.Time) {
+	if now >= s.deadline {
+		s.hasNewInput, s.deadline = true, mesh.Never
+	}
 	if !s.hasNewInput || !s.isEnabled {
 		return
 	}
 	s.hasNewInput = false
 	s.failOver(now)
-	s.elapsed = 0
+	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(deadlineGranularity))
 	s.table.RetryPending(now)
 }
+
+// NextDeadline returns when Advance has work that cannot wait for a tick.
+func (s *Selector) NextDeadline() mesh.Time { return s.deadline }
 
 // listSites returns the remote sites that serve destination. The slice is valid until the next call.
 func (s *Selector) listSites(destination mesh.Destination) []mesh.SiteID {
