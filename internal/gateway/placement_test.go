@@ -136,3 +136,14 @@ func BenchmarkPathDecision(b *testing.B) {
 		})
 	}
 }
+
+// Audit seed 2 at 3,000 processes: the refusal came at the first tick after the timeout.
+func TestUnreachableSiteIsRefusedWithinTimeout(t *testing.T) {
+	f := newFixture(t, func(options *gateway.Options) { options.TickInterval = 200 * time.Millisecond })
+	failUplinks(f.target, mpls, isp, lte)
+	f.RunFor(50 * time.Millisecond)
+	requestTime := f.Now
+	if reason := f.decisions[f.openFlow(toTarget, "voice")].Reason; reason != mesh.ReasonUnreachable || f.Now.Sub(requestTime) > 4*time.Second {
+		t.Errorf("reason %v after %v, expected %v within 4s", reason, f.Now.Sub(requestTime), mesh.ReasonUnreachable)
+	}
+}

@@ -105,6 +105,9 @@ func New(now mesh.Time, options Options) *Prober {
 // Site returns the inventory entry of the local site.
 func (p *Prober) Site() *config.Site { return p.site }
 
+// TickInterval returns Options.TickInterval.
+func (p *Prober) TickInterval() time.Duration { return p.options.TickInterval }
+
 // Monitors returns the monitors of all peers. The slice is valid until the next ContinueTick or SetConfig.
 func (p *Prober) Monitors() []*Monitor { return p.monitors }
 

@@ -94,7 +94,7 @@ func (s *Selector) placeWithoutProof(now mesh.Time, sites []mesh.SiteID, flowPol
 			return mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}
 		}
 	}
-	if waitTime < placementTimeout {
+	if waitTime+s.prober.TickInterval() <= placementTimeout { // The next tick is the next attempt.
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return mesh.Decision{Reason: mesh.ReasonUnreachable}
