@@ -57,7 +57,7 @@ type Emulator struct {
 	options    Options
 	plan       underlay.AddressPlan
 	isLocal    []bool                    // by site ID
-	isStopped  []atomic.Bool             // by site ID
+	processes  []processState            // by site ID
 	uplinks    [][mesh.MaxUplinks]uplink // by site ID; one array, so that it spans few pages
 	shards     []*shard
 	deliveries []siteDelivery // owned by recordDeliveries
@@ -74,7 +74,7 @@ func New(options Options) *Emulator {
 		options:   options,
 		plan:      underlay.AddressPlan{Topology: topology, Ports: options.Sockets.Ports.Public},
 		isLocal:   make([]bool, len(topology.Sites)+1),
-		isStopped: make([]atomic.Bool, len(topology.Sites)+1),
+		processes: make([]processState, len(topology.Sites)+1),
 		uplinks:   make([][mesh.MaxUplinks]uplink, len(topology.Sites)+1),
 	}
 	for _, id := range options.LocalSites {
@@ -120,12 +120,6 @@ func pinGoroutine(cpu int) error {
 	// Without CAP_SYS_NICE this fails, and the thread shares its CPU equally with any other thread there.
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), pinnedShardNice)
 	return nil
-}
-
-// SetSiteStopped states whether a local site has no process. The packets to a stopped site are recorded
-// but not sent: the kernel would answer each with an ICMP error, while all its peers check their paths.
-func (e *Emulator) SetSiteStopped(site mesh.SiteID, isStopped bool) {
-	e.isStopped[site].Store(isStopped)
 }
 
 // UpdateNetwork calls update on each shard's copy of the network. It stalls one shard at a time.

@@ -112,10 +112,14 @@ func TestPacketToStoppedSiteIsRecordedButNotSent(t *testing.T) {
 	e.options.RecordDelivery = func(_ mesh.SiteID, delivery history.Delivery) { deliveries <- delivery }
 	runEmulator(t, e)
 	sender, receiver := bindUplink(t, e, east, underlaytest.MPLS), bindUplink(t, e, west, underlaytest.MPLS)
-	e.SetSiteStopped(west, true)
+	e.MarkSiteStopped(west)
 	sender.sendText("while stopped", receiver.endpoint)
 	<-deliveries
-	e.SetSiteStopped(west, false)
+	e.MarkSiteStarting(west)
+	sender.sendText("while starting", receiver.endpoint)
+	<-deliveries
+	receiver.sendText("first packet", sender.endpoint)
+	<-deliveries
 	sender.sendText("after the restart", receiver.endpoint)
 	receiver.expectText("after the restart")
 }

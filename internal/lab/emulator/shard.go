@@ -140,6 +140,7 @@ func (s *shard) acceptPackets(now time.Duration, packets []packet) {
 	for index := range timely {
 		if p := &timely[index]; p.dueTime == 0 && e.isLocal[p.tunnel.From.Site] {
 			p.source = e.getUplink(p.tunnel.From).sendPacket(p)
+			e.processes[p.tunnel.From.Site].recordSend()
 		}
 	}
 	s.networkMutex.Lock()
@@ -179,7 +180,7 @@ func (s *shard) deliverPackets(packets []packet) {
 			continue
 		}
 		s.admitted = append(s.admitted, p.describeDelivery(now))
-		if e.isStopped[p.tunnel.To.Site].Load() {
+		if !e.processes[p.tunnel.To.Site].isListening() {
 			continue
 		}
 		writer := s.writers[0]

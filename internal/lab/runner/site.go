@@ -100,13 +100,13 @@ func (s *site) killGateway() error {
 	<-s.getSession().launched
 	s.recordUsage(false)
 	s.setProcessState(history.ProcessStopped)
-	s.cluster.emulator.SetSiteStopped(s.spec.ID, true)
+	s.cluster.emulator.MarkSiteStopped(s.spec.ID)
 	return s.gateway.Kill()
 }
 
 // restartGateway does not wait for the process, so that many restarts do not delay the next fault.
 func (s *site) restartGateway(disk scenario.Disk, reboot bool) {
-	s.cluster.emulator.SetSiteStopped(s.spec.ID, false)
+	s.cluster.emulator.MarkSiteStarting(s.spec.ID)
 	s.startSession(disk, reboot)
 	s.setProcessState(history.ProcessRunning)
 }
