@@ -101,8 +101,7 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message
 	p.reviewAcknowledgement(now, arrivalTime, monitor)
 	if p.isRecoveryExpected(now, monitor) {
 		p.sendRequest(now, monitor) // also the reply
-	} else if probe.IsRequest && monitor.needsReply(now, arrivalTime) {
-		monitor.lastReplyTime = now
+	} else if probe.IsRequest && monitor.claimReply(now, arrivalTime) {
 		p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), false)
 	}
 }

@@ -50,6 +50,7 @@ type Monitor struct {
 	outbound     outboundState
 
 	state              State
+	replyCount         uint8         // see claimReply
 	sequenceNumber     uint16        // of the latest probe sent
 	roundTrip          time.Duration // the latest, of any age: for timeouts, never for decisions
 	proofTime          mesh.Time     // the start of the latest completed round trip

@@ -8,12 +8,14 @@ import (
 )
 
 // When a hub stalls, all of its peers start checks, and answering them would cause the next stall.
-// So the peers extend their timeouts, and the hub answers the queued requests of a path once.
+// So the peers extend their timeouts, and the hub answers only the first queued requests of a path.
 const (
 	// minPeerStall is by how much a probe must be sent later than announced to show that its sender stalled.
 	minPeerStall = 30 * time.Millisecond
 	// maxStallMargin bounds what the stalls of a peer add to the timeouts of its paths.
 	maxStallMargin = 500 * time.Millisecond
+	// maxQueuedReplies exceeds one, so that a single lost reply gives no verdict.
+	maxQueuedReplies = 2
 )
 
 // stallMargin is the largest addition to timeouts that a peer's recent stalls justify. The zero value adds nothing.
@@ -43,7 +45,16 @@ func (m *Monitor) detectPeerStall(now mesh.Time, probe *wire.Probe) {
 	}
 }
 
-// needsReply is false for a request that was queued for longer than schedulingMargin, during which the path sent a reply.
-func (m *Monitor) needsReply(now, arrivalTime mesh.Time) bool {
-	return now.Sub(arrivalTime) <= schedulingMargin || m.lastReplyTime < arrivalTime
+// claimReply reports whether to answer a request, and counts the reply. Requests that were queued
+// together for longer than schedulingMargin share maxQueuedReplies.
+func (m *Monitor) claimReply(now, arrivalTime mesh.Time) bool {
+	if now.Sub(arrivalTime) <= schedulingMargin || m.lastReplyTime < arrivalTime {
+		m.replyCount = 0
+	}
+	if m.replyCount == maxQueuedReplies {
+		return false
+	}
+	m.lastReplyTime = now
+	m.replyCount++
+	return true
 }

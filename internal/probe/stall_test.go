@@ -70,8 +70,8 @@ func TestPeerStallExtendsTimeouts(t *testing.T) {
 	}
 }
 
-func TestQueuedRequestsShareOneReply(t *testing.T) {
-	for queueTime, expectedCount := range map[time.Duration]int{schedulingMargin: 3, schedulingMargin + 1: 1, maxReplyDelay: 0} {
+func TestQueuedRequestsShareTwoReplies(t *testing.T) {
+	for queueTime, expectedCount := range map[time.Duration]int{schedulingMargin: 3, schedulingMargin + 1: 2, maxReplyDelay: 0} {
 		p := newTestProber(t)
 		for index := range uint16(3) {
 			request := wire.Probe{IsRequest: true, SequenceNumber: index + 1, SendTime: wire.NewTimestamp(testStartTime)}
