@@ -4,7 +4,6 @@
 package loop
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -174,15 +173,19 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 		if callerTask != nil {
 			tasks = append(tasks, callerTask)
 		}
+		// readTime precedes the read, because datagrams that arrive during a preemption in it stay unread.
+		readTime := quietTime
+		if readTime == 0 {
+			readTime = clock.Read()
+		}
 		now := network.ReceiveDatagrams(quietTime, receive)
-		readTime := cmp.Or(quietTime, now)
 		for _, task := range tasks {
 			task(now, g)
 		}
 		for count := 0; count < maxCatchUpCount && clock.Read().Sub(readTime) > maxClockLag; count++ {
 			network.Flush()
+			readTime = clock.Read()
 			now = network.ReceiveDatagrams(0, receive)
-			readTime = now
 		}
 		g.Advance(now)
 		network.Flush()

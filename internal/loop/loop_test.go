@@ -29,6 +29,11 @@ func (silentNetwork) Flush()                     {}
 
 func startLoop(tb testing.TB) (loop *Loop, stop func()) {
 	tb.Helper()
+	return startLoopOnNetwork(tb, silentNetwork{})
+}
+
+func startLoopOnNetwork(tb testing.TB, network Network) (loop *Loop, stop func()) {
+	tb.Helper()
 	loop, err := New()
 	if err != nil {
 		tb.Fatal(err)
@@ -43,7 +48,7 @@ func startLoop(tb testing.TB) (loop *Loop, stop func()) {
 	ctx, cancel := context.WithCancel(tb.Context())
 	go func() {
 		defer loop.Close()
-		if err := loop.Run(ctx, g, silentNetwork{}); err != nil {
+		if err := loop.Run(ctx, g, network); err != nil {
 			tb.Error(err)
 		}
 	}()
@@ -74,6 +79,31 @@ func TestCallsAreSerializedAndNeverRunAtAnEarlierTime(t *testing.T) {
 	callers.Wait()
 	if callCount != callerCount*callsPerCaller {
 		t.Errorf("%d calls ran, expected %d", callCount, callerCount*callsPerCaller)
+	}
+}
+
+// preemptedNetwork is preempted between reading its sockets and reading the clock.
+type preemptedNetwork struct {
+	silentNetwork
+	readCount int
+}
+
+func (n *preemptedNetwork) ReceiveDatagrams(mesh.Time, func(mesh.Time, mesh.Datagram)) mesh.Time {
+	n.readCount++
+	time.Sleep(2 * maxClockLag)
+	return clock.Read()
+}
+
+func TestPreemptedReadIsRepeated(t *testing.T) {
+	network := &preemptedNetwork{}
+	loop, _ := startLoopOnNetwork(t, network)
+	repeatCounts := make(chan int, 1)
+	loop.Post(func(mesh.Time, *gateway.Gateway) {
+		network.readCount = 0
+		loop.Post(func(mesh.Time, *gateway.Gateway) { repeatCounts <- network.readCount - 1 }) // after the next wake-up's first read
+	})
+	if repeatCount := <-repeatCounts; repeatCount != maxCatchUpCount {
+		t.Errorf("%d repeated reads, expected %d", repeatCount, maxCatchUpCount)
 	}
 }
 
