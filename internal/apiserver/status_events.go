@@ -4,11 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/eventlog"
 	"pathmesh.example/pathmesh/internal/flow"
@@ -146,11 +148,11 @@ func (r *eventRecorder) recordPendingEvents(now mesh.Time, g *gateway.Gateway) {
 	names := encoder{r.config, r.localSite}
 	for index := range r.pendingEvents {
 		event := &r.pendingEvents[index]
-		r.recordEvent(getEventCategory(event), names.encodeGatewayEvent(event))
+		r.recordEvent(event.Time, getEventCategory(event), names.encodeGatewayEvent(event))
 	}
 	for index := range r.pendingMoves {
 		move := &r.pendingMoves[index]
-		r.recordEvent(move.category, names.encodeMoveEvent(now, g, move))
+		r.recordEvent(move.first.Decision.Time, move.category, names.encodeMoveEvent(now, g, move))
 	}
 	for category, count := range r.pendingCounts {
 		if count > maxPendingEventCount {
@@ -167,11 +169,13 @@ func (r *eventRecorder) recordDrain(uplinkName string, isDrained bool) {
 	if isDrained {
 		event.Kind = "uplink_drained"
 	}
-	r.recordEvent(eventlog.CategoryGateway, event)
+	r.recordEvent(clock.Read(), eventlog.CategoryGateway, event)
 }
 
-func (r *eventRecorder) recordEvent(category eventlog.Category, event *pathmeshv1.Event) {
-	event.Time = timestamppb.Now()
+// recordEvent dates event and its log line to eventTime. The process may have stalled since then.
+func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Category, event *pathmeshv1.Event) {
+	wallTime := time.Now().Add(eventTime.Sub(clock.Read()))
+	event.Time = timestamppb.New(wallTime)
 	r.log.Append(category, event)
 	if !r.logLimiters[category].Allow() {
 		r.omittedCounts[category]++
@@ -185,7 +189,11 @@ func (r *eventRecorder) recordEvent(category eventlog.Category, event *pathmeshv
 		attributes = append(attributes, slog.Uint64("omitted_event_count", r.omittedCounts[category]))
 		r.omittedCounts[category] = 0
 	}
-	r.logger.LogAttrs(context.Background(), level, event.Kind, attributes...)
+	if ctx := context.Background(); r.logger.Enabled(ctx, level) {
+		record := slog.NewRecord(wallTime, level, event.Kind, 0)
+		record.AddAttrs(attributes...)
+		_ = r.logger.Handler().Handle(ctx, record) // slog.Logger discards this error too.
+	}
 }
 
 // findLastMove returns the move that made the current decision of liveFlow, or nil.
