@@ -13,8 +13,10 @@ import (
 // Critical flows leave a bad path at once. The others leave at uniformly distributed times, within
 // one more step for each priority level, so that the queue feedback can direct them.
 const (
-	breachExitStep  = 600 * time.Millisecond
+	breachExitStep  = 540 * time.Millisecond
 	failureExitStep = 430 * time.Millisecond
+	// slowStartPeriod is how long after a breach flows leave at half their rate. The first queue feedback takes that long.
+	slowStartPeriod = 500 * time.Millisecond
 	// lateExitStep applies to flows that had nowhere to go within exitGrace after their period. Flows of
 	// other gateways are then waiting too, and all see the next good path at the same moment.
 	lateExitStep = 5 * time.Second
@@ -34,6 +36,18 @@ const (
 
 func computeExitPeriod(flowPolicy *policy.Policy, step time.Duration) time.Duration {
 	return time.Duration(max(0, flowPolicy.Priority-policy.LowestCriticalPriority)) * step
+}
+
+// computeBreachExitTime returns within how long the flows of flowPolicy are to leave a path whose breach began breachAge ago.
+func computeBreachExitTime(flowPolicy *policy.Policy, breachAge time.Duration) time.Duration {
+	remainingTime := computeExitPeriod(flowPolicy, breachExitStep) - breachAge
+	switch {
+	case breachAge < slowStartPeriod:
+		return 2 * remainingTime
+	case remainingTime < -exitGrace:
+		return computeExitPeriod(flowPolicy, lateExitStep)
+	}
+	return remainingTime
 }
 
 // computeExitProbability returns the probability that a flow of group leaves in this tick, if all are to leave within remainingTime.

@@ -84,10 +84,7 @@ func (s *Selector) steerGroup(now mesh.Time, u *usage, group *flow.Group, isRevi
 	ranked.oldestTime = min(ranked.oldestTime, current.estimate.OldestTime)
 	switch best := &ranked.candidates[0]; {
 	case isExitRequired(cause, &current, best):
-		remainingTime := computeExitPeriod(group.Policy, breachExitStep) - now.Sub(cmp.Or(u.breachTime, now))
-		if remainingTime < -exitGrace {
-			remainingTime = computeExitPeriod(group.Policy, lateExitStep)
-		}
+		remainingTime := computeBreachExitTime(group.Policy, now.Sub(cmp.Or(u.breachTime, now)))
 		s.moveFlows(now, group, ranked, cause, s.computeExitProbability(group, remainingTime))
 	case cause == mesh.ReasonCongestion:
 		if current.estimate.QueueDelayMs < 3*computeCongestionLimit(group.Policy) { // not worth the flows' own SLA
