@@ -29,15 +29,6 @@ type Socket struct {
 	sources   *sourceTable // nil unless the source address is sticky
 }
 
-// Listen binds a socket that supports Reader.Read.
-func Listen(options Options) (*Socket, error) {
-	sockets, err := ListenGroup(options, []Queue{{Blocking: true}}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return sockets[0], nil
-}
-
 func openSocket(options Options, queue Queue) (*Socket, error) {
 	family := unix.AF_INET
 	if options.Address.Addr().Is6() {
