@@ -101,8 +101,10 @@ func requireNoError(b *testing.B, err error) {
 func startBranches(b *testing.B) *config.Config {
 	var shards [shardCount]branchShard
 	for index := range shards {
-		socket, err := udp.Listen(udp.Options{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), Interface: "lo", BufferSize: 32 << 20, Timestamps: true})
+		options := udp.Options{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), Interface: "lo", BufferSize: 32 << 20, Timestamps: true}
+		sockets, err := udp.ListenGroup(options, []udp.Queue{{Blocking: true}}, nil)
 		requireNoError(b, err)
+		socket := sockets[0]
 		b.Cleanup(func() { _ = socket.Close() })
 		shards[index] = branchShard{port: socket.LocalAddr().Port(), reader: socket.NewReader(256, wire.MaxPacketSize), writer: socket.NewWriter(1), branches: map[mesh.SiteID]*branch{}}
 	}
