@@ -25,12 +25,8 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-const (
-	// DefaultTickInterval is the default interval at which routine work is batched.
-	DefaultTickInterval = 50 * time.Millisecond
-	// stallThreshold is by how much a wake-up must be late to count as a stall.
-	stallThreshold = 50 * time.Millisecond
-)
+// DefaultTickInterval is the default interval at which routine work is batched.
+const DefaultTickInterval = 50 * time.Millisecond
 
 // Options configures a Gateway.
 type Options struct {
@@ -69,6 +65,7 @@ type Gateway struct {
 
 	startTime          mesh.Time
 	lastRunTime        mesh.Time
+	stallEndTime       mesh.Time // of the latest reported stall, or the start
 	nextTickTime       mesh.Time
 	backlogAdvanceTime mesh.Time // when Receive last advanced the configuration plane
 	isInTick           bool      // a tick needs another Advance
@@ -79,7 +76,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g := &Gateway{
 		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
 		tickInterval: cmp.Or(options.TickInterval, DefaultTickInterval),
-		startTime:    now, lastRunTime: now, nextTickTime: now,
+		startTime:    now, lastRunTime: now, stallEndTime: now, nextTickTime: now,
 	}
 	source := rand.NewChaCha8(options.Seed)
 	random, links := rand.New(source), (*dispatcher)(g)
@@ -148,6 +145,7 @@ func (g *Gateway) Config() *config.Config { return g.plane.Config() }
 // Receive processes one datagram.
 func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.detectStall(now)
+	g.detectBacklog(now, &datagram)
 	g.transport.Receive(now, datagram)
 	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats.
 	if now.Sub(max(g.nextTickTime, g.backlogAdvanceTime)) > g.tickInterval {
@@ -200,16 +198,6 @@ func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrain
 
 // SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
 func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane(dataPlane) }
-
-// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it gives no false verdict.
-func (g *Gateway) detectStall(now mesh.Time) {
-	g.prober.HandleLateWakeup(now.Sub(g.nextTickTime))
-	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
-		g.prober.HandleStall(now, idleTime)
-		g.emitEvent(Event{Kind: EventStall, Time: now, Duration: idleTime})
-	}
-	g.lastRunTime = now
-}
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.transport.SetConfig(now, next)

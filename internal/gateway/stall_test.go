@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/probe"
 	"pathmesh.example/pathmesh/internal/selector"
 	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // requestFlow opens a flow of the policy "voice" at source and does not wait for its decision.
@@ -97,4 +99,22 @@ func testStallAfterFirstAnswer(t *testing.T, phase time.Duration) {
 	f.target.IsPaused = false
 	f.RunFor(time.Second)
 	f.expectDecision(info.ID, mpls, mesh.ReasonDefaultPath)
+}
+
+// Audit seed 2 at 3,000 processes: flows left a hub that had logged no stall.
+func TestStallShorterThanTickIsReportedIfUrgentDatagramWaited(t *testing.T) {
+	for urgency, expectedCount := range map[mesh.Urgency]int{mesh.Routine: 0, mesh.Urgent: 1} {
+		f := newFixture(t, func(options *gateway.Options) { options.TickInterval = 200 * time.Millisecond })
+		path := f.decisions[f.openSettledFlow(toTarget, "wired")].Path
+		f.target.IsPaused, f.target.Events = true, nil
+		for range 2 {
+			f.source.Transport().Send(f.Now, path, urgency, []byte{byte(wire.MessagePong)})
+		}
+		f.RunFor(110 * time.Millisecond)
+		f.target.IsPaused = false
+		f.RunFor(time.Second)
+		if stalls := slices.DeleteFunc(f.target.Events, func(event gateway.Event) bool { return event.Kind != gateway.EventStall }); len(stalls) != expectedCount {
+			t.Errorf("urgency %v: stalls %+v, expected %d", urgency, stalls, expectedCount)
+		}
+	}
 }
