@@ -32,19 +32,56 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 | failure_verdict, 16 | An uplink was declared down as a partition began, probably because all six tested peers were beyond it | `TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer` |
 | failure_verdict, 5 | A peer's verdict of 3 s earlier arrived just after the peer had reversed it | `TestVerdictFromBeforeContactMovesNoFlow` |
 | provisional, 14 | In a one-way partition, probes announced versions that no pull could fetch, so no gateway confirmed another | `TestPeersConfirmEmptyDiskWhileNewerVersionIsUnreachable` |
+| P6, simulated 243 | After a short restart, the bindings waited for the owner's next probe and then for two round trips | `TestRestartedPeerIsBoundWithinSecondAndRoundTrip` |
+| flow_cleanup, 1 at 3,000 | Caused by that fix: a flow closed after its early binding, and the resync discarded the close | `TestEarlyBindingOfClosedFlowExpires` |
+| open_deadline, 2 at 3,000 | The refusal came at the first tick after 4 s, and the tick was 200 ms | `TestUnreachableSiteIsRefusedWithinTimeout` |
+| failure_verdict, 6, and 1 and 2 at 3,000 | [Several causes](#verdicts-that-rested-on-one-packet) | `TestLostProbeAndShortSpikeGiveNoVerdict` and others |
 
 `failure_verdict` found 33 moves in the first pass over 20 seeds, 2 in the second and 2 in the third, whose record was lost
 before it was read in full. Each fix of an uplink verdict covered the case at hand, and the next pass found another. Testing
 all peers whenever a remote fault is plausible should have come first.
 
-Simulated seed 243 breaks P6 on the final build. It passed before, with other probe phases, so the fault is probably old. The checker means to count from the restarted gateway's first packet, but the history merges gaps under 2.5 s, so it
-counted from the restart. That is the stricter reading of the promise, and it was kept. Next to try: store the list of peers
-with inbound flows in the runtime directory, and contact them at the start.
-
 No run broke a check of P1, the version order, or P3.
 
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.
+
+### Bindings after a short restart
+
+Seed 243 was one of 500, but a test that draws the downtime (0.05 to 2 s) and the round trip (up to 0.8 s) of two sites with one uplink showed a whole kind.
+
+| Late bindings | Public | Both behind NAT | Relayed |
+|---|---|---|---|
+| Before, of 300 each | 66 | 68 | 211 |
+| Bindings follow the handshake response; relays repeat their latest deliveries | 6 | 5 | 17 |
+| A starting gateway contacts the relays, and the test network keeps packets in flight across a restart; of 1,000 each | 0 | 0 | 0 |
+
+The last two changes were measured only together; the two direct cases that were traced were the test network's. The 850 ms
+interval on slow paths came later, as slack for jitter, and was not measured alone. The first plan, a stored list of peers, was not built: an old or empty disk
+loses it, and it still takes two round trips. An independent review of the fix found that a replayed envelope could direct 77 kB at a forged address, and that
+reordered messages were dropped. A lost probe or response can still make a binding late.
+
+### Verdicts that rested on one packet
+
+The tolerance of 115 ms counted from the first missed probe. If that probe was lost, or sent late, the request after it
+had only its timeout: about 25 ms of margin. In virtual time, one lost probe and 30 ms more each way gave a false uplink verdict
+at 24 of 34 phases. The records of the audit's five moves were gone, so it is not proven that they had this cause.
+
+| Change | Evidence | Cost, on 310 simulated gateways and eight seeds |
+|---|---|---|
+| A second packet must be 80 or 90 ms late | | Rejected: a sparse uplink then misses the 300 ms of `TestCriticalFlowLeavesFailedUplink` |
+| 70 ms | 0 of 34 phases. On 900 processes that a real-time thread froze for 40 to 80 ms, paths in use went `down` 33 times instead of 50 (one run each) | Dead trunk: median +47 ms, p99 +20 |
+| Flows also wait that long after the peer answered on another path, on a timer instead of the next tick | 15 of 15 pauses moved a flow before, and none after | With the above: trunk median +33 ms, p99 +10; uplink p99 +0 to 6, outbound +32 |
+| A busy gateway answers two queued requests, not one | Inferred from one move at 3,000, whose path recovered exactly one round trip after the fourth request | Not measured |
+| The loop reads again after a preemption inside a read | Found by reading, after a path was `down` for 1 ms | Not measured alone |
+
+A review found that the first version let a later miss cut the wide uplink test short: 20 of 20 false verdicts with a distant peer.
+
+Two further reports at 3,000 seem to have been true verdicts that the gateways' logs hid. In one, a starved peer logged two
+stalls with the same time, that of the end of its wake-up. In the other, five flows left one hub within 54 ms while it served
+for two dead data centers; with a 200 ms tick it logged no stall under 250 ms, and none for a backlog. Events now carry their own
+time, and an urgent packet that waited 100 ms counts as a stall. The audit's rules are unchanged, but these logs let it excuse
+more. They also showed that hubs at 3,000 fall up to 1.7 s behind in a burst.
 
 ### The soak's 420 failovers were not key rotation
 

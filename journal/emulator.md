@@ -118,8 +118,16 @@ gateway, and the sampler avoids those CPUs. The next run was valid, with a highe
 gateway and its fault came 3 s after the sampler. The same fault was valid with 310 gateways on 8 cores, run by an
 unprivileged user, with 0.03% of packets late.
 
+## Restarts at 3,000 gateways
+
+In the audit, the emulator fell 200 to 300 ms behind for seconds after each restart of about 100 gateways. It resumed
+sending to a site when the launch began. Until the process had bound its sockets, each packet missed the kernel's hash by address and searched
+all sockets of the shared port (`__udp4_lib_lookup` led the shards' profile). It now waits for the site's first packet. The host's stalled
+time in seeds 1 to 3 fell from 11.1%, 5.3% and 14.5% to 0.0%, one run each, together with one small change to the gateway.
+
 ## Wrong guesses
 
+- *Preempted shards wait for a thread behind the branches.* That wait was 0.09 s in 22 thread-seconds, and keeping the lab off the branches' CPUs changed nothing.
 - *Shards can be selected by the receiver alone.* Six such shards carried 294,000 packets/s in an overload, against 349,000
   by tunnel, presumably because the data centers' uplinks saturated some. Packets to a hub are now assigned by their sender.
 - *Two shards suffice for 310 gateways.* They do in the steady state. In a burst most packets wake their receiver, and a

@@ -77,3 +77,20 @@ time held them there. Critical p99 over eight seeds, in ms:
 | A median of the newest 16 samples instead of 32 | 4,142 | 5 |
 | Pacing flows from 96 kbit/s instead of 128 | 1,995 | 2 |
 | A relay with findings assesses its pools in every tick (chosen) | 1,295 | 0 |
+
+Eight seeds were too few. When unrelated changes shifted the probe phases, the test's seed 3 failed, and 32 seeds showed
+that the tail had remained. Bulk flows fill the small trunk in 0.4 s, and the feedback takes 0.3 s. Means over the 32:
+
+| Variant | Seeds over 1,500 | `overload_ms` | Avoidable flow-seconds: critical, all |
+|---|---|---|---|
+| The above | 5 | 1,168 | 133, 1,423 |
+| With the unrelated changes | 9 | 1,194 | 144, 1,432 |
+| And also testing the newest 14 samples | 9 | 1,392 | 151, 1,453 |
+| Or a growth sample every 140 ms, not 400 | 7 | 1,428 | 134, 1,335 |
+| Or a step of 750 ms, not 600 | 8 | 1,386 | 174, 1,615 |
+| Or half the rate for 400 ms | 7 | 1,032 | 139, 1,497 |
+| Or a third of the rate for 400 ms, step 520 ms | 7 | 982 | 135, 1,461 |
+| Or half the rate for 500 ms, step 540 ms (chosen) | 6 | 979 | 136, 1,450 |
+
+The choice passes the test's three seeds, which were among the 32, and the counts differ by no more than chance. So
+about one seed in six still misses at this size. Next to try: the hub hands out shares of its trunks' headroom.

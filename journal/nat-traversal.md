@@ -73,3 +73,8 @@ The backup relays made a split more expensive. Simulated: 300 gateways with 36 p
 | Those take one tunnel to each relay | 16,100 | 17,100 | 576 |
 
 Rejected without a measurement: no signals while the peer's public uplinks are silent too, which is exactly a failover to cellular; and one backoff per peer, under which the only working tunnel of four would wait 6 s.
+
+## Retries after an outage
+
+Seed 1271 of `TestTunnelsReopenAfterFaults` took 1.65 s: a site that had restarted during its outage reached its peer at once, but
+its handshakes with the relays had backed off to 1.6 s. The first session after 2 s of silence now makes them due. Seeds 0 to 9,999 then passed.
