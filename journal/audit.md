@@ -69,9 +69,9 @@ at 24 of 34 phases. The records of the audit's five moves were gone, so it is no
 
 | Change | Evidence | Cost, on 310 simulated gateways and eight seeds |
 |---|---|---|
-| A second packet must be 80 or 90 ms late | | Rejected: a sparse uplink then misses the 300 ms of `TestCriticalFlowLeavesFailedUplink` |
-| 70 ms | 0 of 34 phases. On 900 processes that a real-time thread froze for 40 to 80 ms, paths in use went `down` 33 times instead of 50 (one run each) | Dead trunk: median +47 ms, p99 +20 |
-| Flows also wait that long after the peer answered on another path, on a timer instead of the next tick | 15 of 15 pauses moved a flow before, and none after | With the above: trunk median +33 ms, p99 +10; uplink p99 +0 to 6, outbound +32 |
+| A second packet must be 80 or 90 ms late | | At 80: trunk median +47 ms, p99 +20. Rejected: a sparse uplink then misses the 300 ms of `TestCriticalFlowLeavesFailedUplink` |
+| 70 ms | 0 of 34 phases. On 900 processes that a real-time thread froze for 40 to 80 ms, paths in use went `down` 33 times instead of 50 (one run each) | Not measured alone |
+| Flows also wait that long after the peer answered on another path, on a timer instead of the next tick | 15 of 15 pauses moved a flow before, and none after | With the above: trunk median +33 ms, p99 +10; uplink p99 +3 at most, outbound +27 |
 | A busy gateway answers two queued requests, not one | Inferred from one move at 3,000, whose path recovered exactly one round trip after the fourth request | Not measured |
 | The loop reads again after a preemption inside a read | Found by reading, after a path was `down` for 1 ms | Not measured alone |
 

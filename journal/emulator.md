@@ -127,7 +127,7 @@ time in seeds 1 to 3 fell from 11.1%, 5.3% and 14.5% to 0.0%, one run each, toge
 
 ## Wrong guesses
 
-- *Preempted shards wait for a thread behind the branches.* That wait was 0.09 s in 22 thread-seconds, and keeping the lab off the branches' CPUs changed nothing.
+- *Preempted shards wait for a thread behind the branches.* Keeping the lab off the branches' CPUs changed nothing.
 - *Shards can be selected by the receiver alone.* Six such shards carried 294,000 packets/s in an overload, against 349,000
   by tunnel, presumably because the data centers' uplinks saturated some. Packets to a hub are now assigned by their sender.
 - *Two shards suffice for 310 gateways.* They do in the steady state. In a burst most packets wake their receiver, and a
