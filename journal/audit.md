@@ -41,7 +41,9 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 before it was read in full. Each fix of an uplink verdict covered the case at hand, and the next pass found another. Testing
 all peers whenever a remote fault is plausible should have come first.
 
-No run broke a check of P1, the version order, or P3.
+No run broke a check of P1, the version order, or P3. The last pass, after the last fix, caught all 26 mutants and had one violation: a hub's
+memory in the soak. The previous soak had shown the same growth, 43 to 55 MB, just inside the allowance, and it was left alone. Next: a heap profile of a hub before and after a partition.
+Five of the 13 runs at 3,000 before that pass had a violation, each followed by a change, so its three clean runs are weak evidence.
 
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.

@@ -92,5 +92,6 @@ that the tail had remained. Bulk flows fill the small trunk in 0.4 s, and the fe
 | Or a third of the rate for 400 ms, step 520 ms | 7 | 982 | 135, 1,461 |
 | Or half the rate for 500 ms, step 540 ms (chosen) | 6 | 979 | 136, 1,450 |
 
-The choice passes the test's three seeds, which were among the 32, and the counts differ by no more than chance. So
-about one seed in six still misses at this size. Next to try: the hub hands out shares of its trunks' headroom.
+The choice passes the test's three seeds, which were among the 32, and the counts differ by no more than chance. On the held-out
+seeds 33 to 64, the first row gave 5 misses and 1,169 ms, the second 9 and 1,512, and the chosen one 7 and 1,573. So
+the tail is not fixed: about one seed in five misses at this size. Next to try: the hub hands out shares of its trunks' headroom.
