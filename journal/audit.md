@@ -187,3 +187,8 @@ Each was lowered in a recheck of over 20 stored runs.
 | A peer behind over 3 s of delay is unreachable; a peer first heard in the last 3 s is no contact; one instant of isolation excuses a placement | Weaker than P4's 10 s of silence, which `unchecked_default` checks |
 | P6 counts from a restarted gateway's first packet, and a NAT is blocked until a packet passes | Weaker: a gateway that stays silent is excused. The audit allows a fixed 1 s and 2.5 s |
 | An oversubscribed host ramps up the initial flows | Changes no rule, but such a run says nothing about the cold burst |
+
+## Hub CPU after the last fixes
+
+`BenchmarkHub`, alternating, before and after the fixes to bindings and verdicts: 22.2, 29.6 and 22.8% against 24.0, 21.2 and 42.1% on one
+machine, and 31.4, 30.4 and 29.0% against 34.6, 30.8 and 34.2% on another. Five of six pairs rose, so a cost of about a tenth is likely. It was not profiled.
