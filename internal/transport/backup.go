@@ -92,14 +92,24 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 	switch {
 	case t.nextHomeCheckTime == 0:
 		t.nextHomeCheckTime = now.Add(firstContactTimeout)
-		relays := t.config.Relays()
-		t.pingRelays(now, slices.Concat(t.homeRelays, relays[:min(len(relays), maxStartupRelayCount)]), scopeDirect)
+		t.pingRelays(now, t.listStartupRelays(), scopeDirect)
 	case now >= t.nextHomeCheckTime:
 		t.nextHomeCheckTime = now.Add(homeCheckInterval)
 		if t.hasDynamicUplink() && !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
 			t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
 		}
 	}
+}
+
+// listStartupRelays returns the home relays, and then the others among the inventory's first maxStartupRelayCount.
+func (t *Transport) listStartupRelays() []mesh.SiteID {
+	relays := slices.Clip(t.homeRelays)
+	for index, relay := range t.config.Relays() {
+		if index < maxStartupRelayCount && !slices.Contains(relays, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // hasDynamicUplink reports whether a local uplink is not publicly reachable.

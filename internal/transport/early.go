@@ -48,10 +48,7 @@ func (t *Transport) sendEarlyMessage(now mesh.Time, p *peer, path mesh.Path, mes
 	if neighbor == nil || neighbor.current == nil || !neighbor.hasTunnel(leg) || !neighbor.getTunnel(leg).isOpen(now) {
 		return false
 	}
-	if p.earlyBudget == (tokenBucket{}) {
-		p.earlyBudget = newTokenBucket(earlyMessagesPerSecond, earlyMessageBurst)
-	}
-	if !p.earlyBudget.takeToken(now) {
+	if !p.earlyBudget.takeToken(now, earlyMessagesPerSecond, earlyMessageBurst) {
 		return false
 	}
 	if path.IsRelayed() {

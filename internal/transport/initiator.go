@@ -99,7 +99,7 @@ func (t *Transport) advanceHandshake(now mesh.Time, p *peer) {
 		return
 	}
 	if h.initiation == nil || now.Sub(h.initiation.creationTime) >= maxInitiationAge {
-		if !t.handshakeBudget.takeToken(now) || !t.ensureSecret(p) {
+		if !t.handshakeBudget.takeToken(now, handshakesPerSecond, handshakeBurst) || !t.ensureSecret(p) {
 			return
 		}
 		created, err := t.createInitiation(now, p)
@@ -171,7 +171,7 @@ func (t *Transport) recoverSession(now mesh.Time, p *peer, from *arrival) {
 	if p.isSessionLive(now) {
 		return
 	}
-	if !t.recoveryBudget.takeToken(now) {
+	if !t.recoveryBudget.takeToken(now, recoveriesPerSecond, recoveryBurst) {
 		t.counters.RateLimited++
 		return
 	}

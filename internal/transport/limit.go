@@ -8,21 +8,20 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// tokenBucket is a rate limiter on the core's clock.
+// tokenBucket is a rate limiter on the core's clock. The zero value is full, and allocates at its first use.
 type tokenBucket struct{ limiter *rate.Limiter }
 
-func newTokenBucket(tokensPerSecond rate.Limit, burst int) tokenBucket {
-	return tokenBucket{limiter: rate.NewLimiter(tokensPerSecond, burst)}
-}
-
-// takeToken consumes one token if there is one.
-func (b tokenBucket) takeToken(now mesh.Time) bool {
+// takeToken consumes one token if there is one. The first call fixes tokensPerSecond and burst.
+func (b *tokenBucket) takeToken(now mesh.Time, tokensPerSecond rate.Limit, burst int) bool {
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(tokensPerSecond, burst)
+	}
 	return b.limiter.AllowN(time.Unix(0, int64(now)), 1)
 }
 
 // hasToken reports whether takeToken would succeed.
-func (b tokenBucket) hasToken(now mesh.Time) bool {
-	return b.limiter.TokensAt(time.Unix(0, int64(now))) >= 1
+func (b *tokenBucket) hasToken(now mesh.Time) bool {
+	return b.limiter == nil || b.limiter.TokensAt(time.Unix(0, int64(now))) >= 1
 }
 
 // isRecent reports whether eventTime is set and less than maxAge before now.

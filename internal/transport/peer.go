@@ -32,8 +32,8 @@ type peer struct {
 	lastInitiationID wire.HandshakeID // of the last initiation that was answered
 	signalRelay      mesh.SiteID      // forwarded the last signal of the peer; 0 if none
 	secret           *staticSecret    // nil until used
-	envelopeBudget   tokenBucket      // zero until used
-	earlyBudget      tokenBucket      // zero until used
+	envelopeBudget   tokenBucket      // for handleEnvelope
+	earlyBudget      tokenBucket      // for sendEarlyMessage
 	forwarded        forwardedSet     // empty unless the local site is a relay
 	setup            *setup           // nil unless a session, a tunnel or a route is being set up
 	transfers        *peerTransfers   // nil until a reliable message is exchanged

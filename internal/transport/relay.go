@@ -68,10 +68,7 @@ func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, urg
 
 // handleEnvelope processes the message of an envelope whose tag is valid.
 func (t *Transport) handleEnvelope(now mesh.Time, p *peer, from *arrival, message []byte) error {
-	if p.envelopeBudget == (tokenBucket{}) {
-		p.envelopeBudget = newTokenBucket(envelopesPerSecond, envelopeBurst)
-	}
-	if !p.envelopeBudget.takeToken(now) {
+	if !p.envelopeBudget.takeToken(now, envelopesPerSecond, envelopeBurst) {
 		t.counters.RateLimited++
 		return nil
 	}

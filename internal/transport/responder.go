@@ -52,7 +52,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		p.setup.handshake.recovery = new(*from)
 		t.advanceHandshake(now, p)
 		return nil
-	case !t.handshakeBudget.takeToken(now):
+	case !t.handshakeBudget.takeToken(now, handshakesPerSecond, handshakeBurst):
 		t.ensureSetup(now, p).deferred = &deferredInitiation{from: *from, body: bytes.Clone(body)}
 		return nil
 	default:

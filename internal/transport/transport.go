@@ -144,8 +144,6 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		router:          options.Router,
 		reliable:        reliableState{deadline: mesh.Never},
 		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
-		handshakeBudget: newTokenBucket(handshakesPerSecond, handshakeBurst),
-		recoveryBudget:  newTokenBucket(recoveriesPerSecond, recoveryBurst),
 		nextExpiryTime:  now.Add(expiryInterval),
 	}, nil
 }
