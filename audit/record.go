@@ -33,7 +33,7 @@ type site struct {
 
 	Sessions     []interval // from the first to the last response of each flow stream
 	Stalls       []interval // each encloses a period in which the gateway did not answer
-	LoggedStalls []interval // as the gateway reported them, from 100 ms
+	LoggedStalls []loggedStall
 	Events       []flowEvent
 	Versions     []appliedVersion
 	Windows      []windowSample
@@ -45,6 +45,12 @@ type site struct {
 }
 
 type uplink struct{ Carrier, Transport string }
+
+// loggedStall is a stall of 100 ms or more, as the gateway reported it.
+type loggedStall struct {
+	Period    interval
+	IsBacklog bool // an urgent packet waited, but no wake-up was late by a tick
+}
 
 // flowEvent is an event of a flow stream. It has no pointer, so that the garbage collector does not scan the gigabytes of a soak.
 type flowEvent struct {

@@ -55,6 +55,8 @@ type result struct {
 	FaultCount     int     `json:"fault_count"`
 	ViolationCount int     `json:"violation_count"`
 	ExcusedCount   int     `json:"excused_count"`
+	// BacklogExcusedCount is the part of ExcusedCount that only a logged backlog excuses.
+	BacklogExcusedCount int `json:"backlog_excused_count"`
 	// IsConclusive is false if stalls excused a check and exceeded maxStallPercent.
 	IsConclusive bool `json:"conclusive"`
 	// MeanPeerCount is the number of sites with which the mean branch had a flow.
@@ -81,19 +83,21 @@ type auditor struct {
 	result *result
 }
 
-// checkRecord applies every check twice. What fails only when stalls are ignored counts as excused.
+// checkRecord applies every check with and without stalls. What fails only when they are ignored counts as excused.
 func checkRecord(r *record) *result {
 	flows := r.collectFlows()
-	var strict *result
-	var strictPass sync.WaitGroup
-	strictPass.Go(func() { strict = applyChecks(r.copyWithoutStalls(), flows) })
+	var strict, withoutBacklogs *result
+	var passes sync.WaitGroup
+	passes.Go(func() { strict = applyChecks(r.copyWithoutStalls(), flows) })
+	passes.Go(func() { withoutBacklogs = applyChecks(r.copyWithoutBacklogs(), flows) })
 	tolerant := applyChecks(r, flows)
-	strictPass.Wait()
+	passes.Wait()
 	for name, strictCounts := range strict.Checks {
 		counts := tolerant.getTally(name)
 		counts.CheckCount, counts.ExcusedCount = strictCounts.CheckCount, strictCounts.ViolationCount-counts.ViolationCount
 	}
 	tolerant.ExcusedCount = strict.ViolationCount - tolerant.ViolationCount
+	tolerant.BacklogExcusedCount = withoutBacklogs.ViolationCount - tolerant.ViolationCount
 	tolerant.HostStallPercent, tolerant.GatewayStallPercent = r.computeStallPercents()
 	tolerant.IsConclusive = tolerant.ExcusedCount == 0 || tolerant.GatewayStallPercent <= maxStallPercent
 	tolerant.MeanPeerCount = r.computeMeanPeerCount()

@@ -54,3 +54,15 @@ func TestResultAccountsForStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestResultCountsWhatOnlyBacklogExcuses(t *testing.T) {
+	l := &lab{bootTime: time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)}
+	for cause, expectedCount := range map[string]int{"backlog": 1, "late_wakeup": 0} {
+		r := buildEarlyMoveRecord()
+		r.Sites[0].Events[0].Reason = reasonPathFailed
+		r.Sites[1].LoggedStalls = l.parseLoggedStalls([]byte("time=2027-01-08T00:00:49.900Z level=WARN msg=stall seconds=0.15 cause=" + cause + "\n"))
+		if result := checkRecord(r); result.Checks[checkFailureVerdict].ExcusedCount != 1 || result.BacklogExcusedCount != expectedCount {
+			t.Errorf("cause %s: a backlog excused %d checks, expected %d of 1; result:\n%v", cause, result.BacklogExcusedCount, expectedCount, result)
+		}
+	}
+}

@@ -24,16 +24,17 @@ func measureHostStalls(ctx context.Context) (stalls []interval) {
 }
 
 // parseLoggedStalls skips a line that it cannot parse, which excuses less.
-func (l *lab) parseLoggedStalls(log []byte) (stalls []interval) {
+func (l *lab) parseLoggedStalls(log []byte) (stalls []loggedStall) {
 	for line := range bytes.Lines(log) {
 		if !bytes.Contains(line, []byte(" msg=stall ")) {
 			continue
 		}
-		var timeText string
+		var timeText, cause string
 		var seconds float64
-		_, scanErr := fmt.Sscanf(string(line), "time=%s level=WARN msg=stall seconds=%g", &timeText, &seconds)
+		_, scanErr := fmt.Sscanf(string(line), "time=%s level=WARN msg=stall seconds=%g cause=%s", &timeText, &seconds, &cause)
 		if endTime, err := time.Parse(time.RFC3339, timeText); scanErr == nil && err == nil {
-			stalls = append(stalls, lookBack(endTime.Sub(l.bootTime), time.Duration(seconds*float64(time.Second))))
+			period := lookBack(endTime.Sub(l.bootTime), time.Duration(seconds*float64(time.Second)))
+			stalls = append(stalls, loggedStall{Period: period, IsBacklog: cause == "backlog"})
 		}
 	}
 	return stalls
@@ -42,8 +43,8 @@ func (l *lab) parseLoggedStalls(log []byte) (stalls []interval) {
 // getLongestLoggedStall returns 0 if no stall that the gateway logged overlaps period.
 func (s *site) getLongestLoggedStall(period interval) (longest time.Duration) {
 	for _, stall := range s.LoggedStalls {
-		if stall.overlaps(period) {
-			longest = max(longest, stall.length())
+		if stall.Period.overlaps(period) {
+			longest = max(longest, stall.Period.length())
 		}
 	}
 	return longest
@@ -70,15 +71,32 @@ func (r *record) splitStalls(siteIndex int, stalls []interval) (pauses, unplanne
 
 // copyWithoutStalls returns a shallow copy of r in which only the injected faults excuse a gateway.
 func (r *record) copyWithoutStalls() *record {
-	strict := *r
-	strict.HostStalls, strict.Sites = nil, nil
-	for index := range r.Sites {
-		s := *r.Sites[index]
+	strict := r.cloneSites()
+	strict.HostStalls = nil
+	for index, s := range strict.Sites {
 		s.Stalls, _ = r.splitStalls(index, s.Stalls)
 		s.LoggedStalls = nil
-		strict.Sites = append(strict.Sites, &s)
 	}
-	return &strict
+	return strict
+}
+
+// copyWithoutBacklogs returns a shallow copy of r in which no logged backlog excuses a gateway.
+func (r *record) copyWithoutBacklogs() *record {
+	copied := r.cloneSites()
+	for _, s := range copied.Sites {
+		s.LoggedStalls = slices.DeleteFunc(slices.Clone(s.LoggedStalls), func(stall loggedStall) bool { return stall.IsBacklog })
+	}
+	return copied
+}
+
+// cloneSites returns a shallow copy of r with shallow copies of its sites.
+func (r *record) cloneSites() *record {
+	copied := *r
+	copied.Sites = nil
+	for _, s := range r.Sites {
+		copied.Sites = append(copied.Sites, new(*s))
+	}
+	return &copied
 }
 
 // computeStallPercents returns the shares of the time at full load in which the host was stalled,
@@ -86,7 +104,11 @@ func (r *record) copyWithoutStalls() *record {
 func (r *record) computeStallPercents() (host, gateway float64) {
 	period := interval{r.Load.Start + rampDuration, r.Load.End}
 	for index, s := range r.Sites {
-		_, unplanned := r.splitStalls(index, slices.Concat(s.Stalls, s.LoggedStalls))
+		stalls := slices.Clone(s.Stalls)
+		for _, stall := range s.LoggedStalls {
+			stalls = append(stalls, stall.Period)
+		}
+		_, unplanned := r.splitStalls(index, stalls)
 		gateway += computeCoveredPercent(append(unplanned, r.HostStalls...), period) / float64(len(r.Sites))
 	}
 	return computeCoveredPercent(r.HostStalls, period), gateway

@@ -11,6 +11,11 @@ import (
 	"pathmesh.example/pathmesh/internal/selector"
 )
 
+var stallSummaries = map[gateway.StallCause]string{
+	gateway.StallCauseLateWakeup: "the process did not run",
+	gateway.StallCauseBacklog:    "an urgent packet waited",
+}
+
 func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
 	message := &pathmeshv1.Event{Kind: string(event.Kind)}
 	switch event.Kind {
@@ -24,7 +29,8 @@ func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
 		message.Detail, message.Summary = &pathmeshv1.Event_Path{Path: path}, path.Format()
 	case gateway.EventStall:
 		message.Detail = &pathmeshv1.Event_StallSeconds{StallSeconds: event.Duration.Seconds()}
-		message.Summary = fmt.Sprint("the process did not run for ", event.Duration.Round(time.Millisecond))
+		message.StallCause = string(event.StallCause)
+		message.Summary = fmt.Sprint(stallSummaries[event.StallCause], " for ", event.Duration.Round(time.Millisecond))
 	}
 	return message
 }
@@ -72,7 +78,7 @@ func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
 	case *pathmeshv1.Event_Path:
 		return []slog.Attr{slog.String("peer", detail.Path.Site), slog.String("path", event.Summary)}
 	case *pathmeshv1.Event_StallSeconds:
-		return []slog.Attr{slog.Float64("seconds", detail.StallSeconds)}
+		return []slog.Attr{slog.Float64("seconds", detail.StallSeconds), slog.String("cause", event.StallCause)}
 	case *pathmeshv1.Event_Move:
 		move := detail.Move
 		attributes := []slog.Attr{

@@ -18,17 +18,28 @@ const (
 	EventPathDown       EventKind = "path_down"       // Path; see probe.StateDown
 	EventPathFailed     EventKind = "path_failed"     // Path; see probe.StateFailed
 	EventPathRecovered  EventKind = "path_recovered"  // Path
-	EventStall          EventKind = "stall"           // Duration
+	EventStall          EventKind = "stall"           // Duration, StallCause
+)
+
+// StallCause is how a stall was detected, as logs and the API name it.
+type StallCause string
+
+const (
+	// StallCauseLateWakeup means that the routing core did not run for longer than a tick explains.
+	StallCauseLateWakeup StallCause = "late_wakeup"
+	// StallCauseBacklog means that an urgent datagram waited, although the core was never that late.
+	StallCauseBacklog StallCause = "backlog"
 )
 
 // Event reports a change of the gateway's state other than that of a flow.
 type Event struct {
-	Kind     EventKind        `json:"kind"`
-	Time     mesh.Time        `json:"time"`
-	Uplink   mesh.UplinkIndex `json:"uplink"`
-	Path     mesh.Path        `json:"path,omitzero"`
-	Version  uint64           `json:"version,omitempty"`
-	Duration time.Duration    `json:"duration,omitempty"`
+	Kind       EventKind        `json:"kind"`
+	Time       mesh.Time        `json:"time"`
+	Uplink     mesh.UplinkIndex `json:"uplink"`
+	Path       mesh.Path        `json:"path,omitzero"`
+	Version    uint64           `json:"version,omitempty"`
+	Duration   time.Duration    `json:"duration,omitempty"`
+	StallCause StallCause       `json:"stall_cause,omitempty"`
 }
 
 func (g *Gateway) emitEvent(event Event) {

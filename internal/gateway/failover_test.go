@@ -128,7 +128,7 @@ func TestPausedGatewayGivesNoVerdict(t *testing.T) {
 	f.source.IsPaused = false
 	f.RunFor(5 * time.Second)
 	f.expectMoveCount(0)
-	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall {
+	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall || events[0].StallCause != gateway.StallCauseLateWakeup {
 		t.Errorf("events %+v, expected only a stall", events)
 	}
 }

@@ -19,7 +19,7 @@ func (g *Gateway) detectStall(now mesh.Time) {
 	g.prober.HandleLateWakeup(now.Sub(g.nextTickTime))
 	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
 		g.prober.HandleStall(now, idleTime)
-		g.reportStall(now, idleTime)
+		g.reportStall(now, idleTime, StallCauseLateWakeup)
 	}
 	g.lastRunTime = now
 }
@@ -27,11 +27,11 @@ func (g *Gateway) detectStall(now mesh.Time) {
 // detectBacklog reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
 func (g *Gateway) detectBacklog(now mesh.Time, datagram *mesh.Datagram) {
 	if waitTime := now.Sub(datagram.ArrivalTime); waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime && wire.IsUrgent(datagram.Payload) {
-		g.reportStall(now, waitTime)
+		g.reportStall(now, waitTime, StallCauseBacklog)
 	}
 }
 
-func (g *Gateway) reportStall(now mesh.Time, duration time.Duration) {
+func (g *Gateway) reportStall(now mesh.Time, duration time.Duration, cause StallCause) {
 	g.stallEndTime = now
-	g.emitEvent(Event{Kind: EventStall, Time: now, Duration: duration})
+	g.emitEvent(Event{Kind: EventStall, Time: now, Duration: duration, StallCause: cause})
 }

@@ -113,8 +113,9 @@ func TestStallShorterThanTickIsReportedIfUrgentDatagramWaited(t *testing.T) {
 		f.RunFor(110 * time.Millisecond)
 		f.target.IsPaused = false
 		f.RunFor(time.Second)
-		if stalls := slices.DeleteFunc(f.target.Events, func(event gateway.Event) bool { return event.Kind != gateway.EventStall }); len(stalls) != expectedCount {
-			t.Errorf("urgency %v: stalls %+v, expected %d", urgency, stalls, expectedCount)
+		stalls := slices.DeleteFunc(f.target.Events, func(event gateway.Event) bool { return event.Kind != gateway.EventStall })
+		if len(stalls) != expectedCount || (expectedCount > 0 && stalls[0].StallCause != gateway.StallCauseBacklog) {
+			t.Errorf("urgency %v: stalls %+v, expected %d with cause %s", urgency, stalls, expectedCount, gateway.StallCauseBacklog)
 		}
 	}
 }

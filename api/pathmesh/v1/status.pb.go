@@ -1382,7 +1382,9 @@ type Event struct {
 	//	*Event_Path
 	//	*Event_StallSeconds
 	//	*Event_Move
-	Detail        isEvent_Detail `protobuf_oneof:"detail"`
+	Detail isEvent_Detail `protobuf_oneof:"detail"`
+	// Set for a stall: late_wakeup if the process did not run, or backlog if an urgent packet waited.
+	StallCause    string `protobuf:"bytes,10,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1497,13 @@ func (x *Event) GetMove() *FlowMove {
 		}
 	}
 	return nil
+}
+
+func (x *Event) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
 }
 
 type isEvent_Detail interface {
@@ -1878,7 +1887,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"@\n" +
 	"\x12ListEventsResponse\x12*\n" +
-	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\xbe\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\xdf\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -1888,7 +1897,10 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x06uplink\x18\x06 \x01(\tH\x00R\x06uplink\x12'\n" +
 	"\x04path\x18\a \x01(\v2\x11.pathmesh.v1.PathH\x00R\x04path\x12%\n" +
 	"\rstall_seconds\x18\b \x01(\x01H\x00R\fstallSeconds\x12+\n" +
-	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04moveB\b\n" +
+	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04move\x12\x1f\n" +
+	"\vstall_cause\x18\n" +
+	" \x01(\tR\n" +
+	"stallCauseB\b\n" +
 	"\x06detail\"\xb3\x02\n" +
 	"\bFlowMove\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1d\n" +
