@@ -13,6 +13,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/heaptest"
 )
 
 func checkSnapshotRoundTrip(tb testing.TB, original *config.Config) *config.Config {
@@ -111,21 +112,14 @@ func BenchmarkConfig(b *testing.B) {
 func benchmarkDecode(b *testing.B, snapshot []byte) {
 	var decoded *config.Config
 	var err error
-	initialHeapSize := measureHeapSize()
+	initialHeapSize := heaptest.MeasureLiveSize()
 	for b.Loop() {
 		if decoded, err = config.DecodeSnapshot(snapshot); err != nil {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric((measureHeapSize()-initialHeapSize)/1e6, "retained-MB")
+	b.ReportMetric(float64(heaptest.MeasureLiveSize()-initialHeapSize)/1e6, "retained-MB")
 	b.ReportMetric(float64(len(snapshot))/1e6, "snapshot-MB")
 	runtime.KeepAlive(decoded)
 	runtime.KeepAlive(snapshot)
-}
-
-func measureHeapSize() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc)
 }

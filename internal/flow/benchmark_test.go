@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -83,10 +84,7 @@ func BenchmarkHubFill(b *testing.B) {
 			hub.fillTable(hasTuples)
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*hubFlowCount), "ns/open")
-		var memory runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&memory)
-		b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+		b.ReportMetric(float64(heaptest.MeasureLiveSize())/1e6, "heap-MB")
 		expectEqual(b, "owned count", hub.OwnedCount(), hubFlowCount)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -103,7 +104,7 @@ func TestFalseMeasurementsFailNoPathThatAvoidsTheirSender(t *testing.T) {
 
 func TestProbeFloodUsesBoundedMemory(t *testing.T) {
 	f := newFixture(t)
-	reporter, initialSize := newFalseReporter(f, 1), measureLiveHeap()
+	reporter, initialSize := newFalseReporter(f, 1), heaptest.MeasureLiveSize()
 	for range 400 {
 		reporter.runStep(f, 200)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/gossip"
+	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -125,16 +125,9 @@ func FuzzAuthenticatedPeer(f *testing.F) {
 	})
 }
 
-func measureLiveHeap() (byteCount int64) {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 func (f *fixture) expectHeapGrowthBelow(initialSize, limit int64) {
 	f.tb.Helper()
-	growth := measureLiveHeap() - initialSize
+	growth := heaptest.MeasureLiveSize() - initialSize
 	f.tb.Logf("the heap grew by %d bytes", growth)
 	if growth > limit {
 		f.tb.Errorf("heap growth of %d bytes, expected at most %d", growth, limit)
@@ -143,7 +136,7 @@ func (f *fixture) expectHeapGrowthBelow(initialSize, limit int64) {
 
 func TestMutatedMessagesOfAuthenticatedPeerUseBoundedMemory(t *testing.T) {
 	f, random := newUntrustedPeerFixture(t), rand.New(rand.NewPCG(1, 1))
-	samples, initialSize := listSampleMessages(t, f.source.Config()), measureLiveHeap()
+	samples, initialSize := listSampleMessages(t, f.source.Config()), heaptest.MeasureLiveSize()
 	for range 200 {
 		for _, sample := range samples {
 			message := bytes.Clone(sample)

@@ -12,6 +12,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -90,11 +91,8 @@ func applyLabelEdits(t *testing.T, state *stateMachine, editCount int) []wire.Hi
 }
 
 func measureLiveHeap() int {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.GC() // The second cycle empties every sync.Pool.
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc)
+	runtime.GC() // Two cycles empty every sync.Pool.
+	return int(heaptest.MeasureLiveSize())
 }
 
 func TestEditAddsLittleToDiskAndMemory(t *testing.T) {

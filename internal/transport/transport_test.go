@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -148,17 +149,10 @@ func BenchmarkHubRestart(b *testing.B) {
 		hub.startProcess()
 		b.ReportMetric(connectOffices().Seconds(), "virtual-s")
 	}
-	heapSize := measureHeapSize()
+	heapSize := heaptest.MeasureLiveSize()
 	hub.Transport = nil
-	b.ReportMetric((heapSize-measureHeapSize())/officeCount, "B/peer")
+	b.ReportMetric(float64(heapSize-heaptest.MeasureLiveSize())/officeCount, "B/peer")
 	runtime.KeepAlive(network)
-}
-
-func measureHeapSize() float64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
 }
 
 // The allocator aligns an object of 512 or 1,024 bytes to its size, so it lies within one page. The larger has a header of 8 bytes.
