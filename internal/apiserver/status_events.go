@@ -176,7 +176,9 @@ func (r *eventRecorder) recordDrain(uplinkName string, isDrained bool) {
 func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Category, event *pathmeshv1.Event) {
 	wallTime := time.Now().Add(eventTime.Sub(clock.Read()))
 	event.Time = timestamppb.New(wallTime)
-	r.log.Append(category, event)
+	if err := r.log.Append(category, event); err != nil {
+		r.logger.Error("event not retained", "error", err)
+	}
 	if !r.logLimiters[category].Allow() {
 		r.omittedCounts[category]++
 		return
@@ -197,13 +199,14 @@ func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Categ
 }
 
 // findLastMove returns the move that made the current decision of liveFlow, or nil.
-func (r *eventRecorder) findLastMove(liveFlow *pathmeshv1.Flow) *pathmeshv1.FlowMove {
-	for _, event := range slices.Backward(r.log.ListAfter(0)) {
+func (r *eventRecorder) findLastMove(liveFlow *pathmeshv1.Flow) (*pathmeshv1.FlowMove, error) {
+	events, err := r.log.ListAfter(0)
+	for _, event := range slices.Backward(events) {
 		if move := event.GetMove(); move.GetBoottimeNs() == liveFlow.Decision.BoottimeNs && slices.Contains(move.GetFlowIds(), liveFlow.Id) {
-			return move
+			return move, nil
 		}
 	}
-	return nil
+	return nil, err
 }
 
 func (r *eventRecorder) encodeCounters() *pathmeshv1.EventCounters {

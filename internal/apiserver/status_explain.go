@@ -35,7 +35,7 @@ func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.Exp
 		return err
 	})
 	if err == nil && response.Flow != nil {
-		response.LastMove = s.recorder.findLastMove(response.Flow)
+		response.LastMove, err = s.recorder.findLastMove(response.Flow)
 	}
 	return response, err
 }

@@ -121,7 +121,8 @@ func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket Sock
 // ListEvents implements the status API.
 func (s *StatusService) ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error) {
 	if !request.Wait {
-		return &pathmeshv1.ListEventsResponse{Events: s.recorder.log.ListAfter(request.AfterSequence)}, nil
+		events, err := s.recorder.log.ListAfter(request.AfterSequence)
+		return &pathmeshv1.ListEventsResponse{Events: events}, err
 	}
 	events, err := s.recorder.log.WaitAfter(ctx, request.AfterSequence)
 	return &pathmeshv1.ListEventsResponse{Events: events}, err

@@ -4,8 +4,11 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 )
@@ -26,29 +29,40 @@ const (
 	CategoryCount
 )
 
+// entry is an encoded event. Decoded, a move is a dozen small objects that outlive the
+// burst which allocated them, and keep its pages resident (journal/resource-growth.md).
+type entry struct {
+	sequence uint64
+	encoding []byte
+}
+
 // Log is a sequence of immutable events. It is safe for concurrent use, and the zero value is empty.
 type Log struct {
 	mutex        sync.Mutex
-	events       [CategoryCount][]*pathmeshv1.Event
+	entries      [CategoryCount][]entry
 	lastSequence uint64
 	appended     chan struct{} // closed by the next Append; nil while nobody waits
 }
 
-// Append sets the sequence number of event and retains it.
-func (l *Log) Append(category Category, event *pathmeshv1.Event) {
+// Append retains a copy of event under the next sequence number. If event cannot be encoded, it leaves a gap instead.
+func (l *Log) Append(category Category, event *pathmeshv1.Event) error {
+	encoding, err := proto.Marshal(event)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastSequence++
-	event.Sequence = l.lastSequence
-	events := l.events[category]
-	if len(events) == Capacity {
-		events = slices.Delete(events, 0, 1)
+	if err != nil {
+		return fmt.Errorf("encode %s event: %w", event.Kind, err)
 	}
-	l.events[category] = append(events, event)
+	entries := l.entries[category]
+	if len(entries) == Capacity {
+		entries = slices.Delete(entries, 0, 1)
+	}
+	l.entries[category] = append(entries, entry{l.lastSequence, encoding})
 	if l.appended != nil {
 		close(l.appended)
 		l.appended = nil
 	}
+	return nil
 }
 
 // Skip leaves a gap in the sequence numbers for eventCount events that were not recorded.
@@ -59,21 +73,29 @@ func (l *Log) Skip(eventCount uint64) {
 }
 
 // ListAfter returns the retained events whose sequence number exceeds sequence, oldest first.
-func (l *Log) ListAfter(sequence uint64) []*pathmeshv1.Event {
+func (l *Log) ListAfter(sequence uint64) ([]*pathmeshv1.Event, error) {
 	l.mutex.Lock()
-	events := slices.Concat(l.events[:]...)
+	entries := slices.Concat(l.entries[:]...)
 	l.mutex.Unlock()
-	events = slices.DeleteFunc(events, func(event *pathmeshv1.Event) bool { return event.Sequence <= sequence })
-	slices.SortFunc(events, func(a, b *pathmeshv1.Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return events
+	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.sequence <= sequence })
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	events := make([]*pathmeshv1.Event, len(entries))
+	for index, e := range entries {
+		events[index] = new(pathmeshv1.Event)
+		if err := proto.Unmarshal(e.encoding, events[index]); err != nil {
+			return nil, fmt.Errorf("decode event %d: %w", e.sequence, err)
+		}
+		events[index].Sequence = e.sequence
+	}
+	return events, nil
 }
 
 // WaitAfter is ListAfter, but waits until the result is not empty.
 func (l *Log) WaitAfter(ctx context.Context, sequence uint64) ([]*pathmeshv1.Event, error) {
 	for {
 		appended := l.watchAppend()
-		if events := l.ListAfter(sequence); len(events) > 0 {
-			return events, nil
+		if events, err := l.ListAfter(sequence); err != nil || len(events) > 0 {
+			return events, err
 		}
 		select {
 		case <-appended:

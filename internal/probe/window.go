@@ -30,10 +30,10 @@ type Window[Sample any] struct {
 func (w *Window[Sample]) Add(now, sampleTime mesh.Time, sample Sample) {
 	w.firstIndex = max(w.firstIndex, len(w.entries)+1-maxWindowLength)
 	if len(w.entries) == cap(w.entries) {
-		// Compact, and resize so that a quarter of the length or more is free.
+		// Compact, and resize so that a quarter of the length or more is free, and a past burst leaves no excess.
 		fresh := w.Entries(now)
-		if needed := len(fresh)*5/4 + 2; needed > cap(w.entries) || needed < cap(w.entries)/3 {
-			w.entries = make([]Entry[Sample], 0, len(fresh)*3/2+4)
+		if capacity := len(fresh)*3/2 + 4; cap(w.entries) < len(fresh)*5/4+2 || cap(w.entries) > capacity*9/8 {
+			w.entries = make([]Entry[Sample], 0, capacity)
 		}
 		w.entries, w.firstIndex = append(w.entries[:0], fresh...), 0
 	}

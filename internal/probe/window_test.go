@@ -25,3 +25,42 @@ func TestWindowHoldsExactlyTheFreshSamples(t *testing.T) {
 		}
 	}
 }
+
+// Soak seed 101: a hub's windows kept up to 2.5 times their capacity after the faults.
+func TestWindowReleasesTheCapacityOfBurst(t *testing.T) {
+	measureCapacity := func(burstLength int) int {
+		var window Window[int]
+		now := mesh.Time(time.Hour)
+		for range burstLength {
+			window.Add(now, now, 0)
+		}
+		for range 2 * maxWindowLength {
+			window.Add(now, now, 0)
+			now = now.Add(probeIntervals[RateNormal])
+		}
+		return cap(window.entries)
+	}
+	maxCapacity := measureCapacity(0) * 5 / 4
+	for burstLength := range maxWindowLength {
+		if capacity := measureCapacity(burstLength); capacity > maxCapacity {
+			t.Fatalf("capacity %d after a burst of %d samples, expected at most %d", capacity, burstLength, maxCapacity)
+		}
+	}
+}
+
+func TestWindowDoesNotAllocateAtSteadyRate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, interval := range probeIntervals {
+		var window Window[int]
+		now := mesh.Time(time.Hour)
+		allocationCount := testing.AllocsPerRun(10, func() {
+			for range maxWindowLength {
+				window.Add(now, now, 0)
+				now = now.Add(interval*19/20 + time.Duration(random.Int64N(int64(interval/10))))
+			}
+		})
+		if allocationCount > 0 {
+			t.Errorf("interval %v: %v allocations in %d samples, expected 0", interval, allocationCount, maxWindowLength)
+		}
+	}
+}

@@ -43,7 +43,11 @@ func (s *forwardedSet) takeMessages() []*forwardedMessage {
 }
 
 func (s *forwardedSet) expireMessages(now mesh.Time) {
+	previousCount := len(s.messages)
 	maps.DeleteFunc(s.messages, func(_ [2]mesh.Path, latest *forwardedMessage) bool {
 		return !isRecent(now, latest.sendTime, livenessWindow)
 	})
+	if len(s.messages) < previousCount {
+		s.messages = maps.Collect(maps.All(s.messages)) // A map keeps its peak capacity, and so does its clone.
+	}
 }

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/heaptest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Soak seed 101: relays kept the maps that they had grown during the faults.
+func TestForwardedSetReleasesTheMemoryOfExpiredPaths(t *testing.T) {
+	const pathCount, maxBytesPerPath = 100_000, 1
+	var set forwardedSet
+	now, initialSize := mesh.Time(time.Hour), heaptest.MeasureLiveSize()
+	for site := range mesh.SiteID(pathCount) {
+		set.recordMessage(now, mesh.Path{Site: site}, pathToBranchB, []byte("expired"))
+	}
+	now = now.Add(livenessWindow)
+	set.recordMessage(now, mesh.Path{Site: branchA}, pathToBranchB, []byte("recent"))
+	set.expireMessages(now)
+	if growth := heaptest.MeasureLiveSize() - initialSize; growth > pathCount*maxBytesPerPath {
+		t.Errorf("%d bytes remain of %d paths, expected at most %d for each", growth, pathCount, maxBytesPerPath)
+	}
+	if messages := set.takeMessages(); len(messages) != 1 || string(messages[0].message) != "recent" {
+		t.Errorf("%d messages remain, expected only the recent one", len(messages))
+	}
+}
