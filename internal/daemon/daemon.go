@@ -18,6 +18,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/exporter"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/hugepage"
 	"pathmesh.example/pathmesh/internal/loop"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/settings"
@@ -57,18 +58,20 @@ type daemon struct {
 	ports   *uplink.Ports
 	gateway *gateway.Gateway
 	uplinks *uplinkManager
+
+	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }
 
 // Run runs a gateway until ctx is done or a part of it fails.
 func Run(ctx context.Context, options Options) error {
-	if options.OwnsProcess {
-		tuneHeap()
-	}
 	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
 	defer stopLogger()
 	d := &daemon{settings: options.Settings, logger: logger}
 	defer d.runCleanups()
 
+	if options.OwnsProcess {
+		d.tuneHeap()
+	}
 	for _, start := range []func() error{d.loadIdentity, d.openStorage, d.createLoop, d.startForwarder, d.createPorts, d.createGateway, d.bindUplinks, d.startServers} {
 		if err := start(); err != nil {
 			return err

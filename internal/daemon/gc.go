@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"pathmesh.example/pathmesh/internal/hugepage"
 )
 
 const (
@@ -17,17 +19,22 @@ const (
 	defaultGCPercent   = 100
 )
 
-// maintainMinHeapGoal adjusts the collector now and after every collection, so that its goal is the larger of
-// minHeapGoal and the default. The runtime has no such setting. The GOGC environment variable overrides it.
-func maintainMinHeapGoal() {
-	if os.Getenv("GOGC") != "" {
-		return
+// maintainHeapGoal runs now and after every collection. It makes the collector's goal the larger of minHeapGoal and the
+// default, unless the GOGC environment variable is set. It limits hugePages to the goal, which every cycle fills anyway,
+// so that the memory of a past burst stays released (journal/resource-growth.md).
+func maintainHeapGoal(hugePages *hugepage.HeapRange) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(computeGCPercent(readRuntimeMetric("/gc/heap/live:bytes")))
 	}
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(liveHeap)
-	debug.SetGCPercent(computeGCPercent(liveHeap[0].Value.Uint64()))
+	hugePages.SetLimit(readRuntimeMetric("/gc/heap/goal:bytes"))
 	// The object holds a pointer, so that it shares no allocation with a live one.
-	runtime.AddCleanup(new(*byte), func(struct{}) { maintainMinHeapGoal() }, struct{}{})
+	runtime.AddCleanup(new(*byte), maintainHeapGoal, hugePages)
+}
+
+func readRuntimeMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 func computeGCPercent(liveHeapSize uint64) int {

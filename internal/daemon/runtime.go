@@ -3,8 +3,6 @@ package daemon
 import (
 	"os"
 	"runtime"
-
-	"pathmesh.example/pathmesh/internal/hugepage"
 )
 
 const (
@@ -16,9 +14,9 @@ const (
 )
 
 // tuneHeap must precede the gateway's allocations.
-func tuneHeap() {
-	hugepage.ReserveHeap(branchHugePageHeapSize)
-	maintainMinHeapGoal()
+func (d *daemon) tuneHeap() {
+	d.hugePages.Extend(branchHugePageHeapSize)
+	maintainHeapGoal(&d.hugePages)
 }
 
 // tuneRuntime sizes the Go runtime for the site's role. It limits the scheduler, whose idle processors wake
@@ -26,7 +24,7 @@ func tuneHeap() {
 func (d *daemon) tuneRuntime() {
 	processorCount := 1
 	if d.gateway.Config().IsHub(d.site) {
-		hugepage.ReserveHeap(hubHugePageHeapSize)
+		d.hugePages.Extend(hubHugePageHeapSize)
 		processorCount = min(hubProcessorCount, runtime.GOMAXPROCS(0))
 	}
 	if os.Getenv("GOMAXPROCS") == "" && !d.settings.Forwarder.Enabled {

@@ -4,19 +4,52 @@
 package hugepage
 
 import (
+	"cmp"
 	"runtime/debug"
+	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// ReserveHeap requests huge pages for the next size bytes of heap growth, up to half of the
-// host's memory. It runs a garbage collection. The range then uses no memory until the heap reaches it.
-func ReserveHeap(size uint64) {
+const hugePageSize = 2 << 20
+
+// HeapRange is a part of the heap's address space that uses huge pages. The runtime fills it from
+// its start. It is safe for concurrent use, and the zero value is empty.
+type HeapRange struct {
+	mutex      sync.Mutex
+	start, end uintptr
+}
+
+// Extend adds the next size bytes of heap growth, up to half of the host's memory, and lifts the limit.
+// It runs a garbage collection. The range then uses no memory until the heap reaches it.
+func (r *HeapRange) Extend(size uint64) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
+	// Advice needs a mapping, and the runtime keeps this one after the collection.
 	reservation := make([]byte, min(size, system.Totalram/2))
-	_ = unix.Madvise(reservation, unix.MADV_HUGEPAGE) // a kernel without huge pages is only slower
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(reservation)))
+	r.mutex.Lock()
+	r.start, r.end = min(cmp.Or(r.start, address), address), max(r.end, address+uintptr(len(reservation)))
+	adviseRange(r.start, r.end, unix.MADV_HUGEPAGE)
+	r.mutex.Unlock()
 	debug.FreeOSMemory()
+}
+
+// SetLimit confines new huge pages to the first size bytes of r. Where they are allowed, the kernel
+// makes a whole huge page resident again around one live object, after the runtime has released the rest.
+func (r *HeapRange) SetLimit(size uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit := r.start + uintptr(min(size, uint64(r.end-r.start)))
+	limit = min((limit+hugePageSize-1)/hugePageSize*hugePageSize, r.end)
+	adviseRange(r.start, limit, unix.MADV_HUGEPAGE)
+	adviseRange(limit, r.end, unix.MADV_NOHUGEPAGE)
+}
+
+// adviseRange ignores errors: a kernel without huge pages is only slower.
+func adviseRange(start, end, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice)
 }

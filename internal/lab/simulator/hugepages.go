@@ -12,6 +12,6 @@ const (
 // reserveHugePages backs the heap of a large simulation with huge pages. See journal/simulator.md.
 func reserveHugePages(siteCount int) {
 	if siteCount >= minHugePageSiteCount {
-		hugepage.ReserveHeap(uint64(siteCount) * heapBytesPerSite)
+		new(hugepage.HeapRange).Extend(uint64(siteCount) * heapBytesPerSite)
 	}
 }
