@@ -49,7 +49,7 @@ type uplink struct{ Carrier, Transport string }
 // loggedStall is a stall of 100 ms or more, as the gateway reported it.
 type loggedStall struct {
 	Period    interval
-	IsBacklog bool // an urgent packet waited, but no wake-up was late by a tick
+	IsBacklog bool // detected by the wait of an urgent packet, not by a late wake-up
 }
 
 // flowEvent is an event of a flow stream. It has no pointer, so that the garbage collector does not scan the gigabytes of a soak.

@@ -200,13 +200,16 @@ func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Categ
 
 // findLastMove returns the move that made the current decision of liveFlow, or nil.
 func (r *eventRecorder) findLastMove(liveFlow *pathmeshv1.Flow) (*pathmeshv1.FlowMove, error) {
-	events, err := r.log.ListAfter(0)
-	for _, event := range slices.Backward(events) {
-		if move := event.GetMove(); move.GetBoottimeNs() == liveFlow.Decision.BoottimeNs && slices.Contains(move.GetFlowIds(), liveFlow.Id) {
-			return move, nil
+	for _, category := range [...]eventlog.Category{eventlog.CategoryCriticalMove, eventlog.CategoryMove} {
+		event, err := r.log.FindLast(category, func(event *pathmeshv1.Event) bool {
+			move := event.GetMove()
+			return move.GetBoottimeNs() == liveFlow.Decision.BoottimeNs && slices.Contains(move.GetFlowIds(), liveFlow.Id)
+		})
+		if event != nil || err != nil {
+			return event.GetMove(), err
 		}
 	}
-	return nil, err
+	return nil, nil
 }
 
 func (r *eventRecorder) encodeCounters() *pathmeshv1.EventCounters {

@@ -20,7 +20,7 @@ const (
 )
 
 // maintainHeapGoal runs now and after every collection. It makes the collector's goal the larger of minHeapGoal and the
-// default, unless the GOGC environment variable is set. It limits hugePages to the goal, which every cycle fills anyway,
+// default, unless the GOGC environment variable is set. It limits hugePages to the goal, which the heap reaches in every cycle,
 // so that the memory of a past burst stays released (journal/resource-growth.md).
 func maintainHeapGoal(hugePages *hugepage.HeapRange) {
 	if os.Getenv("GOGC") == "" {

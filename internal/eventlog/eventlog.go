@@ -29,11 +29,20 @@ const (
 	CategoryCount
 )
 
-// entry is an encoded event. Decoded, a move is a dozen small objects that outlive the
+// entry is an encoded event. Decoded, a move is many small allocations that outlive the
 // burst which allocated them, and keep its pages resident (journal/resource-growth.md).
 type entry struct {
 	sequence uint64
 	encoding []byte
+}
+
+func (e entry) decodeEvent() (*pathmeshv1.Event, error) {
+	event := new(pathmeshv1.Event)
+	if err := proto.Unmarshal(e.encoding, event); err != nil {
+		return nil, fmt.Errorf("decode event %d: %w", e.sequence, err)
+	}
+	event.Sequence = e.sequence
+	return event, nil
 }
 
 // Log is a sequence of immutable events. It is safe for concurrent use, and the zero value is empty.
@@ -79,15 +88,28 @@ func (l *Log) ListAfter(sequence uint64) ([]*pathmeshv1.Event, error) {
 	l.mutex.Unlock()
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.sequence <= sequence })
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.sequence, b.sequence) })
-	events := make([]*pathmeshv1.Event, len(entries))
-	for index, e := range entries {
-		events[index] = new(pathmeshv1.Event)
-		if err := proto.Unmarshal(e.encoding, events[index]); err != nil {
-			return nil, fmt.Errorf("decode event %d: %w", e.sequence, err)
+	events := make([]*pathmeshv1.Event, 0, len(entries))
+	for _, e := range entries {
+		event, err := e.decodeEvent()
+		if err != nil {
+			return nil, err
 		}
-		events[index].Sequence = e.sequence
+		events = append(events, event)
 	}
 	return events, nil
+}
+
+// FindLast returns the newest event of category that satisfies isMatch, or nil.
+func (l *Log) FindLast(category Category, isMatch func(*pathmeshv1.Event) bool) (*pathmeshv1.Event, error) {
+	l.mutex.Lock()
+	entries := slices.Clone(l.entries[category])
+	l.mutex.Unlock()
+	for _, e := range slices.Backward(entries) {
+		if event, err := e.decodeEvent(); err != nil || isMatch(event) {
+			return event, err
+		}
+	}
+	return nil, nil
 }
 
 // WaitAfter is ListAfter, but waits until the result is not empty.

@@ -65,7 +65,7 @@ func newMoveEvent() *pathmeshv1.Event {
 }
 
 // Soak seed 101: decoded events were the largest part of what a hub kept after the faults.
-func TestEventTakesLittleMoreMemoryThanItsEncoding(t *testing.T) {
+func TestEventMemoryOverheadIsBounded(t *testing.T) {
 	const eventCount, maxOverhead = int(CategoryCount) * Capacity, 128
 	maxEventSize := int64(proto.Size(newMoveEvent()) + maxOverhead)
 	var log Log

@@ -25,9 +25,9 @@ const (
 type StallCause string
 
 const (
-	// StallCauseLateWakeup means that the routing core did not run for longer than a tick explains.
+	// StallCauseLateWakeup means that the routing core did not run for the tick interval plus stallThreshold.
 	StallCauseLateWakeup StallCause = "late_wakeup"
-	// StallCauseBacklog means that an urgent datagram waited, although the core was never that late.
+	// StallCauseBacklog means that an urgent datagram waited for backlogThreshold, without such a late wake-up.
 	StallCauseBacklog StallCause = "backlog"
 )
 

@@ -129,7 +129,7 @@ func TestPausedGatewayGivesNoVerdict(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.expectMoveCount(0)
 	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall || events[0].StallCause != gateway.StallCauseLateWakeup {
-		t.Errorf("events %+v, expected only a stall", events)
+		t.Errorf("events %+v, expected only a stall with cause late_wakeup", events)
 	}
 }
 

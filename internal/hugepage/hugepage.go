@@ -21,7 +21,7 @@ type HeapRange struct {
 	start, end uintptr
 }
 
-// Extend adds the next size bytes of heap growth, up to half of the host's memory, and lifts the limit.
+// Extend adds the next size bytes of heap growth, up to half of the host's memory, and undoes SetLimit.
 // It runs a garbage collection. The range then uses no memory until the heap reaches it.
 func (r *HeapRange) Extend(size uint64) {
 	var system unix.Sysinfo_t
@@ -51,5 +51,6 @@ func (r *HeapRange) SetLimit(size uint64) {
 
 // adviseRange ignores errors: a kernel without huge pages is only slower.
 func adviseRange(start, end, advice uintptr) {
+	start -= start % uintptr(unix.Getpagesize())
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice)
 }

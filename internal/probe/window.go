@@ -30,9 +30,10 @@ type Window[Sample any] struct {
 func (w *Window[Sample]) Add(now, sampleTime mesh.Time, sample Sample) {
 	w.firstIndex = max(w.firstIndex, len(w.entries)+1-maxWindowLength)
 	if len(w.entries) == cap(w.entries) {
-		// Compact, and resize so that a quarter of the length or more is free, and a past burst leaves no excess.
+		// Compact, and resize unless the capacity is about 1.25 to 1.7 times the length. A wider
+		// range keeps the memory of a burst in every window of a hub (journal/resource-growth.md).
 		fresh := w.Entries(now)
-		if capacity := len(fresh)*3/2 + 4; cap(w.entries) < len(fresh)*5/4+2 || cap(w.entries) > capacity*9/8 {
+		if capacity := len(fresh)*3/2 + 4; cap(w.entries) < len(fresh)*5/4+2 || cap(w.entries) > capacity*9/8+2 {
 			w.entries = make([]Entry[Sample], 0, capacity)
 		}
 		w.entries, w.firstIndex = append(w.entries[:0], fresh...), 0

@@ -48,19 +48,23 @@ func TestWindowReleasesTheCapacityOfBurst(t *testing.T) {
 	}
 }
 
-func TestWindowDoesNotAllocateAtSteadyRate(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, interval := range probeIntervals {
-		var window Window[int]
-		now := mesh.Time(time.Hour)
-		allocationCount := testing.AllocsPerRun(10, func() {
-			for range maxWindowLength {
-				window.Add(now, now, 0)
-				now = now.Add(interval*19/20 + time.Duration(random.Int64N(int64(interval/10))))
+func TestWindowRarelyAllocatesAtSteadyRate(t *testing.T) {
+	for lossRate, maxAllocationCount := range map[float64]float64{0: 0, 0.1: 2} {
+		random := rand.New(rand.NewPCG(1, 1))
+		for _, interval := range probeIntervals {
+			var window Window[int]
+			now := mesh.Time(time.Hour)
+			allocationCount := testing.AllocsPerRun(10, func() {
+				for range maxWindowLength {
+					if random.Float64() >= lossRate {
+						window.Add(now, now, 0)
+					}
+					now = now.Add(interval*19/20 + time.Duration(random.Int64N(int64(interval/10))))
+				}
+			})
+			if allocationCount > maxAllocationCount {
+				t.Errorf("interval %v, loss rate %v: %v allocations in %d probes, expected at most %v", interval, lossRate, allocationCount, maxWindowLength, maxAllocationCount)
 			}
-		})
-		if allocationCount > 0 {
-			t.Errorf("interval %v: %v allocations in %d samples, expected 0", interval, allocationCount, maxWindowLength)
 		}
 	}
 }

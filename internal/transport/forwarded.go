@@ -8,9 +8,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// minMapCapacity is the number of entries for which the runtime allocates even the smallest map.
+const minMapCapacity = 8
+
 // forwardedSet holds the latest delivery that a relay has sent to one peer on each relayed path. The zero value is empty.
 type forwardedSet struct {
 	messages     map[[2]mesh.Path]*forwardedMessage // by inbound and outbound leg
+	peakLength   int                                // of messages, before an expiry
 	messageCount uint64
 }
 
@@ -38,16 +42,17 @@ func (s *forwardedSet) recordMessage(now mesh.Time, inboundLeg, outboundLeg mesh
 // takeMessages empties s and returns its messages, oldest first.
 func (s *forwardedSet) takeMessages() []*forwardedMessage {
 	messages := slices.SortedFunc(maps.Values(s.messages), func(a, b *forwardedMessage) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
-	s.messages = nil
+	s.messages, s.peakLength = nil, 0
 	return messages
 }
 
 func (s *forwardedSet) expireMessages(now mesh.Time) {
-	previousCount := len(s.messages)
+	s.peakLength = max(s.peakLength, len(s.messages))
 	maps.DeleteFunc(s.messages, func(_ [2]mesh.Path, latest *forwardedMessage) bool {
 		return !isRecent(now, latest.sendTime, livenessWindow)
 	})
-	if len(s.messages) < previousCount {
-		s.messages = maps.Collect(maps.All(s.messages)) // A map keeps its peak capacity, and so does its clone.
+	// A map keeps its peak capacity, and so does its clone.
+	if s.peakLength > max(2*len(s.messages), minMapCapacity) {
+		s.messages, s.peakLength = maps.Collect(maps.All(s.messages)), len(s.messages)
 	}
 }

@@ -26,3 +26,20 @@ func TestForwardedSetReleasesTheMemoryOfExpiredPaths(t *testing.T) {
 		t.Errorf("%d messages remain, expected only the recent one", len(messages))
 	}
 }
+
+func TestForwardedSetKeepsItsMapWhileFewPathsExpire(t *testing.T) {
+	const pathCount = 100
+	var set forwardedSet
+	now := mesh.Time(time.Hour)
+	for site := range mesh.SiteID(pathCount) {
+		set.recordMessage(now.Add(time.Duration(site)), mesh.Path{Site: site}, pathToBranchB, nil)
+	}
+	now = now.Add(livenessWindow)
+	allocationCount := testing.AllocsPerRun(pathCount/4, func() {
+		set.expireMessages(now)
+		now++
+	})
+	if allocationCount > 0 || len(set.messages) > pathCount*3/4 {
+		t.Errorf("%v allocations per expiry and %d paths, expected 0 and at most %d", allocationCount, len(set.messages), pathCount*3/4)
+	}
+}

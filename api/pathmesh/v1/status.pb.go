@@ -1383,7 +1383,8 @@ type Event struct {
 	//	*Event_StallSeconds
 	//	*Event_Move
 	Detail isEvent_Detail `protobuf_oneof:"detail"`
-	// Set for a stall: late_wakeup if the process did not run, or backlog if an urgent packet waited.
+	// Set for a stall: late_wakeup if routing did not run for a tick plus 50 ms, otherwise backlog,
+	// if an urgent packet waited 100 ms. Overload or a lack of CPU can cause either.
 	StallCause    string `protobuf:"bytes,10,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
