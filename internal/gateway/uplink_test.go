@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // Audit seed 4: three peers beyond a partition were overdue before the fourth could answer.
@@ -27,7 +29,7 @@ func TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer(t *testing.T) {
 			failUplinks(node, mpls, isp, lte)
 		}
 		f.RunFor(2 * time.Second)
-		if hasMPLSVerdict(f.source) {
+		if hasUplinkVerdict(f.source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
@@ -48,7 +50,7 @@ func TestSpikeGivesNoUplinkVerdictWhilePeersAreDead(t *testing.T) {
 		failUplinks(f.target, mpls)
 		f.source.Impairments[mpls] = addDelay(80 * time.Millisecond)
 		f.RunFor(time.Second)
-		if hasMPLSVerdict(f.source) {
+		if hasUplinkVerdict(f.source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although it only became slower", offset)
 		}
 	}
@@ -64,7 +66,7 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 		f.source.IsPaused = true
 		failUplinks(f.source, mpls, isp, lte)
 		failUplinks(f.target, mpls)
-		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasMPLSVerdict(f.target) })
+		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasUplinkVerdict(f.target, mpls) })
 		for _, node := range f.Nodes[:5] {
 			failUplinks(node, mpls) // Only source can refute the verdict.
 		}
@@ -99,12 +101,49 @@ func expectNoVerdictWithDistantPeer(t *testing.T, delay time.Duration) {
 		for _, node := range m.Nodes[:18] {
 			failUplinks(node, mpls, isp, lte)
 		}
-		if m.RunFor(3 * time.Second); hasMPLSVerdict(source) {
+		if m.RunFor(3 * time.Second); hasUplinkVerdict(source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
 }
 
-func hasMPLSVerdict(node *gatewaytest.Node) bool {
-	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == mpls })
+// Soak seed 101: the only path that avoided a failed trunk was not the first to its peer, so it was not tested.
+func TestRemoteFailureGivesNoVerdictOnUplinkWithOneWorkingTunnel(t *testing.T) {
+	// Only the last uplinks of source and target share a carrier and a region.
+	inventory := configtest.NewInventory(7)
+	inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband})
+	source, target := &inventory.Sites[5], &inventory.Sites[6]
+	source.Region, source.Uplinks = target.Region, source.Uplinks[:lte]
+	source.Uplinks[isp].Carrier, target.Uplinks[lte].Carrier, target.Uplinks[lte].Metered = "isp-b", "isp-b", false
+
+	for name, testCase := range map[string]struct {
+		failedUplink, workingUplink mesh.UplinkIndex // of target
+		otherPeerDelay              time.Duration
+	}{
+		"trunk, with target nearest":         {isp, lte, 20 * time.Millisecond},
+		"trunk, with other peers nearer":     {isp, lte, 0},
+		"the fastest tunnel's remote uplink": {lte, isp, 20 * time.Millisecond},
+	} {
+		for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
+			f := newFixtureWithInventory(t, inventory)
+			f.target.Impairments[testCase.workingUplink] = addDelay(10 * time.Millisecond)
+			for _, node := range f.Nodes[:5] {
+				node.Impairments[isp] = addDelay(testCase.otherPeerDelay)
+				f.openFlow(mesh.Destination{Site: node.Site.ID}, "default")
+			}
+			f.openSettledFlow(toTarget, "default")
+			f.RunFor(offset)
+			for _, node := range f.Nodes[:5] {
+				failUplinks(node, isp, lte)
+			}
+			failUplinks(f.target, testCase.failedUplink)
+			if f.RunFor(3 * time.Second); hasUplinkVerdict(f.source, isp) {
+				t.Errorf("%s, offset %v: the isp uplink was declared down, although a peer answers on it", name, offset)
+			}
+		}
+	}
+}
+
+func hasUplinkVerdict(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
+	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink })
 }

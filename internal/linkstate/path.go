@@ -38,10 +38,8 @@ func (d *Database) NewObserver(monitor *probe.Monitor) probe.PathObserver {
 
 func getPathState(monitor *probe.Monitor) *pathState { return monitor.Observer.(*pathState) }
 
-func (s *pathState) crossesTrunk() bool { return s.monitor.LocalTrunk != s.monitor.RemoteTrunk }
-
 func (s *pathState) getQueuePool() *queuePool {
-	if s.crossesTrunk() {
+	if s.monitor.CrossesTrunk() {
 		return &s.uplink.trunkQueue
 	}
 	return &s.uplink.localQueue
@@ -66,7 +64,7 @@ func (s *pathState) ObserveLoss(sampleTime mesh.Time, sample probe.LossSample) {
 		return
 	}
 	s.corridor.addSample(&s.member, sample)
-	if s.crossesTrunk() {
+	if s.monitor.CrossesTrunk() {
 		s.uplink.trunk.addSample(&s.corridor.trunkMember, sample)
 	}
 }

@@ -19,7 +19,7 @@ func (s *pathState) collectFindings(now mesh.Time) findings {
 		return findings{}
 	}
 	result := findings{loss: selectWorse(now, s.corridor.assessment, lossAssessment{})}
-	if s.crossesTrunk() {
+	if s.monitor.CrossesTrunk() {
 		result.loss = selectWorse(now, result.loss, selectWorse(now, s.uplink.trunk.assessment, s.uplink.reportedTrunkLoss))
 	} else if trunkLoss := s.uplink.trunk.assessment; trunkLoss.isValid(now) && result.loss.Percent < trunkLoss.Percent/3 {
 		// The paths that skip the trunk are much cleaner, so the loss is not on the local uplink.
@@ -69,7 +69,7 @@ func (s *pathState) ObserveReport(minSendTime mesh.Time, report wire.Report) {
 	oldestTime := minSendTime.Add(-report.Age)
 	s.received = findings{loss: lossAssessment{report.Loss, oldestTime}, queue: queueAssessment{report.QueueDelayMs, oldestTime}}
 	// Only a relay is believed about the trunk, because that finding lowers the rank of paths that do not touch it.
-	if s.isPooled && s.monitor.Peer.IsRelay && !s.crossesTrunk() {
+	if s.isPooled && s.monitor.Peer.IsRelay && !s.monitor.CrossesTrunk() {
 		s.uplink.reportedTrunkLoss = lossAssessment{report.TrunkLoss, oldestTime}
 	}
 }

@@ -12,9 +12,12 @@ import (
 type Attributes struct {
 	Transports   policy.TransportSet // of every uplink on the path
 	MeteredCount uint8
-	// The trunks at the two ends of the first leg. They are equal if that leg crosses no trunk.
+	// The trunks at the two ends of the first leg.
 	LocalTrunk, RemoteTrunk Trunk
 }
+
+// CrossesTrunk reports whether the first leg leaves the local uplink's carrier or region.
+func (a *Attributes) CrossesTrunk() bool { return a.LocalTrunk != a.RemoteTrunk }
 
 // Trunk identifies the link that all uplinks of one carrier in one region share.
 type Trunk struct {

@@ -209,8 +209,8 @@ func (p *Prober) testPaths(now mesh.Time, index mesh.UplinkIndex, randomCount in
 		return monitor.Path.Local == index && monitor.state == StateAlive && !monitor.Path.IsRelayed() && monitor.outbound.rate != RateNone
 	}
 	for _, peer := range p.peers {
-		if monitorIndex := slices.IndexFunc(peer.monitors, isCandidate); monitorIndex >= 0 {
-			candidates = append(candidates, peer.monitors[monitorIndex])
+		if monitor := findFastestMonitor(peer.monitors, isCandidate); monitor != nil {
+			candidates = append(candidates, monitor)
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *Monitor) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
@@ -222,7 +222,29 @@ func (p *Prober) testPaths(now mesh.Time, index mesh.UplinkIndex, randomCount in
 	for _, monitor := range candidates[:testCount] {
 		p.Check(now, monitor)
 	}
+	// A failed trunk or remote carrier can affect all of those paths. An answer on the further ones ends the check, but the verdict does not wait for it.
+	for _, tested := range candidates[:min(testCount, nearestTestCount+randomTestCount)] {
+		for _, monitor := range tested.Peer.monitors {
+			if isCandidate(monitor) {
+				p.Check(now, monitor)
+			}
+		}
+	}
+	avoidsTrunk := func(monitor *Monitor) bool { return isCandidate(monitor) && !monitor.CrossesTrunk() }
+	if monitor := findFastestMonitor(p.monitors, avoidsTrunk); monitor != nil {
+		p.Check(now, monitor)
+	}
 	return candidates[:testCount]
+}
+
+// findFastestMonitor returns the monitor with the lowest round-trip time that satisfies isCandidate, or nil.
+func findFastestMonitor(monitors []*Monitor, isCandidate func(*Monitor) bool) (fastest *Monitor) {
+	for _, monitor := range monitors {
+		if isCandidate(monitor) && (fastest == nil || monitor.roundTrip < fastest.roundTrip) {
+			fastest = monitor
+		}
+	}
+	return fastest
 }
 
 // setUplinkDown gives the verdict on a local uplink and tells the peers over the surviving paths.

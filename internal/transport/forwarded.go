@@ -14,7 +14,7 @@ const minMapCapacity = 8
 // forwardedSet holds the latest delivery that a relay has sent to one peer on each relayed path. The zero value is empty.
 type forwardedSet struct {
 	messages     map[[2]mesh.Path]*forwardedMessage // by inbound and outbound leg
-	peakLength   int                                // of messages, before an expiry
+	peakLength   int                                // the maximum len(messages) since the map was allocated
 	messageCount uint64
 }
 
