@@ -41,9 +41,9 @@ seed seemed to demand too much. Something that shares none of its code had to ju
 before it was read in full. Each fix of an uplink verdict covered the case at hand, and the next pass found another. Testing
 all peers whenever a remote fault is plausible should have come first.
 
-No run broke a check of P1, the version order, or P3. The last pass, after the last fix, caught all 26 mutants and had one violation: a hub's
-memory in the soak. The previous soak had shown the same growth, 43 to 55 MB, just inside the allowance, and it was left alone. Next: a heap profile of a hub before and after a partition.
-Five of the 13 runs at 3,000 before that pass had a violation, each followed by a change, so its three clean runs are weak evidence.
+No run broke a check of P1, the version order, or P3. The pass on `8ad353a` caught all 26 mutants and had one violation: a hub's
+memory in the soak ([resource-growth.md](resource-growth.md)). The previous soak had shown the same growth just inside the allowance, and it was left alone.
+Five of the 13 runs at 3,000 before that pass had a violation, each followed by a change, so three clean runs are weak evidence.
 
 Two regression tests that were written from a guess at the cause passed without their fix. For the budget, only
 printing its level at the moment of a violation (14 of 10) settled the cause.
@@ -191,4 +191,18 @@ Each was lowered in a recheck of over 20 stored runs.
 ## Hub CPU after the last fixes
 
 `BenchmarkHub`, alternating, before and after the fixes to bindings and verdicts: 22.2, 29.6 and 22.8% against 24.0, 21.2 and 42.1% on one
-machine, and 31.4, 30.4 and 29.0% against 34.6, 30.8 and 34.2% on another. Five of six pairs rose, so a cost of about a tenth is likely. It was not profiled.
+machine, and 31.4, 30.4 and 29.0% against 34.6, 30.8 and 34.2% on another. Five of six pairs rose, which suggested a cost of a tenth. That was noise: eight
+alternating pairs on a quiet host gave medians of 22.6% (21.8 to 26.2) before and 21.7% (20.8 to 25.4) after, with the smaller live heap.
+
+## A false uplink verdict after a trunk failure
+
+On `3d875ce` the soak passed its resource checks, but had one `failure_verdict` violation in 97,567. The three runs at 3,000 were
+first inconclusive, with 30 to 46% of the CPU time stolen by the host; repeated, they were conclusive. Neither set had a violation.
+
+A region's trunk had failed 0.9 s earlier. The branch's uplink check tested the first tunnel to each peer. For the regional hub
+that was the one to another carrier, which crosses the trunk, and not the working one. The verdict was reversed after 18 ms, but had moved a flow.
+
+| Option | Result, with seven simulated gateways |
+|---|---|
+| Prefer tunnels that cross no trunk, for each peer and among peers | Fixes this case. But it gives a false verdict in 3 of 5 runs if that tunnel's remote uplink is among the failed, and one slow peer in the region delays a true verdict from 260 to 510 ms |
+| Test all tunnels to the six peers, and the fastest that crosses no trunk, without waiting for them (chosen) | No false verdict in either case, and 260 ms |

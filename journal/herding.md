@@ -95,3 +95,6 @@ that the tail had remained. Bulk flows fill the small trunk in 0.4 s, and the fe
 The choice passes the test's three seeds, which were among the 32, and the counts differ by no more than chance. On the held-out
 seeds 33 to 64, the first row gave 5 misses and 1,169 ms, the second 9 and 1,512, and the chosen one 7 and 1,573. So
 the tail is not fixed: about one seed in five misses at this size. Next to try: the hub hands out shares of its trunks' headroom.
+
+A larger sample settled whether to keep the half rate. On seeds 65 to 256 it missed 39 times, against 40 without it, and its
+mean p99 differed by 28 ± 43 ms (standard error). It does shorten `overload_ms`, by 142 ± 39 from 1,235, for 2% more avoidable time of all flows. It stays for that.
