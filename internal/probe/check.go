@@ -49,6 +49,7 @@ type check struct {
 	nextQueryTime    mesh.Time // see querySilence
 	isSuspicion      bool      // a missed probe started the check
 	isDeferred       bool      // see idleCheckDelay
+	isEager          bool      // the requests for StateDown leave at once, even if the path is idle
 	isOutboundSilent bool      // the peer has confirmed that no request arrived within stepTolerance
 	hasFinalRequest  bool      // see sendFinalRequest
 }
@@ -295,9 +296,9 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 // follow only if it is late. A clean path in use gets them at once, because there a miss is likely a failure.
 func (p *Prober) sendTrain(now mesh.Time, monitor *Monitor, timeout time.Duration) {
 	c := &monitor.check
-	trainCount, isEager := c.downCount, false
+	trainCount, isEager := c.downCount, c.isEager
 	if monitor.isInUse() {
-		trainCount, isEager = failureProbeCount, c.downCount == downProbeCount && !monitor.isPeerOverloaded(now)
+		trainCount, isEager = failureProbeCount, isEager || c.downCount == downProbeCount && !monitor.isPeerOverloaded(now)
 	}
 	for c.probeCount < trainCount {
 		switch {

@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,12 +9,6 @@ import (
 )
 
 const (
-	// An uplink check tests the paths to the nearest peers, which time out first,
-	// and to random others, so that a failure of the nearest ones alone gives no verdict.
-	nearestTestCount = 4
-	randomTestCount  = 2
-	// wideTestCount replaces randomTestCount in the second test, which a sign of a remote fault calls for.
-	wideTestCount = 60
 	// verdictPeerCount peers must be overdue for a verdict on an uplink, or all if it has fewer, but never one alone.
 	verdictPeerCount = 3
 	// uplinkSpikeTolerance is spikeTolerance with less margin, because any of an uplink's many packets ends its silence.
@@ -39,6 +32,7 @@ type uplinkCheck struct {
 	isSilent     bool      // the evidence is a missed arrival, so any arrival ends the check
 	isWide       bool      // see wideTestCount
 	tested       []*Monitor
+	disjointTime mesh.Time // when the requests of testDisjointPaths time out
 
 	// The probe that started the check may have been lost at random. By corroborationTime,
 	// a packet of another peer or the answer to a test has been missing for corroborationTolerance.
@@ -154,6 +148,7 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 			*c = uplinkCheck{}
 			return mesh.Never
 		}
+		c.disjointTime = now.Add(p.testDisjointPaths(now, c.tested[0]))
 		c.corroborationTime = min(c.corroborationTime, now.Add(c.tested[0].roundTrip+corroborationTolerance))
 	}
 	overdueTimes := make([]mesh.Time, 0, nearestTestCount+randomTestCount)
@@ -167,7 +162,7 @@ func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.
 		overdueTimes = append(overdueTimes, sendTime.Add(monitor.Timeout(now)))
 	}
 	// The nearest peers are the most likely to be on the same side of a partition, so all of them must be overdue.
-	c.verdictTime = max(c.verdictTime, slices.Max(overdueTimes[:min(nearestTestCount, len(overdueTimes))]))
+	c.verdictTime = max(c.verdictTime, c.disjointTime, slices.Max(overdueTimes[:min(nearestTestCount, len(overdueTimes))]))
 	slices.Sort(overdueTimes)
 	if verdictTime := max(c.verdictTime, c.corroborationTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
 		return verdictTime
@@ -200,51 +195,6 @@ func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) 
 		}
 	}
 	return otherCount > 0 && 2*otherCount >= ownCount || downCount > 1
-}
-
-// testPaths checks and returns live direct paths on the uplink: to the nearest peers, and to randomCount others.
-func (p *Prober) testPaths(now mesh.Time, index mesh.UplinkIndex, randomCount int) []*Monitor {
-	var candidates []*Monitor
-	isCandidate := func(monitor *Monitor) bool {
-		return monitor.Path.Local == index && monitor.state == StateAlive && !monitor.Path.IsRelayed() && monitor.outbound.rate != RateNone
-	}
-	for _, peer := range p.peers {
-		if monitor := findFastestMonitor(peer.monitors, isCandidate); monitor != nil {
-			candidates = append(candidates, monitor)
-		}
-	}
-	slices.SortFunc(candidates, func(a, b *Monitor) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	testCount := min(len(candidates), nearestTestCount+randomCount)
-	for i := nearestTestCount; i < testCount; i++ {
-		j := i + p.options.Random.IntN(len(candidates)-i)
-		candidates[i], candidates[j] = candidates[j], candidates[i]
-	}
-	for _, monitor := range candidates[:testCount] {
-		p.Check(now, monitor)
-	}
-	// A failed trunk or remote carrier can affect all of those paths. An answer on the further ones ends the check, but the verdict does not wait for it.
-	for _, tested := range candidates[:min(testCount, nearestTestCount+randomTestCount)] {
-		for _, monitor := range tested.Peer.monitors {
-			if isCandidate(monitor) {
-				p.Check(now, monitor)
-			}
-		}
-	}
-	avoidsTrunk := func(monitor *Monitor) bool { return isCandidate(monitor) && !monitor.CrossesTrunk() }
-	if monitor := findFastestMonitor(p.monitors, avoidsTrunk); monitor != nil {
-		p.Check(now, monitor)
-	}
-	return candidates[:testCount]
-}
-
-// findFastestMonitor returns the monitor with the lowest round-trip time that satisfies isCandidate, or nil.
-func findFastestMonitor(monitors []*Monitor, isCandidate func(*Monitor) bool) (fastest *Monitor) {
-	for _, monitor := range monitors {
-		if isCandidate(monitor) && (fastest == nil || monitor.roundTrip < fastest.roundTrip) {
-			fastest = monitor
-		}
-	}
-	return fastest
 }
 
 // setUplinkDown gives the verdict on a local uplink and tells the peers over the surviving paths.
