@@ -147,3 +147,36 @@ func TestRemoteFailureGivesNoVerdictOnUplinkWithOneWorkingTunnel(t *testing.T) {
 func hasUplinkVerdict(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
 	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink })
 }
+
+// Simulated seed 350: the peer did not know of the flow yet, and the interval between its probes counted as silence.
+func TestInboundDelayStepAtPeerFailsNoPathOfNewFlow(t *testing.T) {
+	broadband := policy.Spec{Name: "broadband", Transports: []policy.Transport{policy.TransportBroadband}}
+	voice := policy.Spec{Name: "voice", Priority: new(1), Transports: []policy.Transport{policy.TransportPrivate}}
+	genesis := configtest.New(t, 16, broadband, voice)
+	for _, step := range []time.Duration{750 * time.Millisecond, 1050 * time.Millisecond} {
+		for seed := range byte(8) {
+			f := startFixture(t, genesis, func(options *gateway.Options) { options.Seed[1] = seed })
+			f.RunFor(5 * time.Second)
+			// The uplink check of target tests nearer peers than source.
+			f.source.Impairments[mpls] = addDelay(10 * time.Millisecond)
+			for _, node := range f.Nodes[7:] {
+				request := flow.Request{Destination: mesh.Destination{Site: node.Site.ID}, Policy: genesis.Policies.Default()}
+				if _, err := f.target.Flows().Open(f.Now, request); err != nil {
+					t.Fatal(err)
+				}
+			}
+			f.openSettledFlow(toTarget, "broadband")
+			f.target.Impairments[mpls] = func(isOutbound bool) (time.Duration, bool) {
+				if isOutbound {
+					return 0, false
+				}
+				return step, false
+			}
+			f.expectDecision(f.openFlow(toTarget, "voice"), mpls, mesh.ReasonWithinSLA)
+			f.RunFor(3 * time.Second)
+			if slices.ContainsFunc(f.source.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventPathFailed }) {
+				t.Errorf("seed %d: a path was declared failed after a step of %v in its delay", seed, step)
+			}
+		}
+	}
+}

@@ -40,6 +40,7 @@ const (
 type check struct {
 	startTime        mesh.Time
 	silenceTime      mesh.Time // when the first missed inbound probe was due; 0 if packets have arrived since
+	announcedTime    mesh.Time // when the next probe that the peer has announced is due; 0 if none
 	evidenceTime     mesh.Time // the send time of the first probe that is known to be unanswered
 	nextProbeTime    mesh.Time
 	downProbeTime    mesh.Time // the send time of request number downCount
@@ -108,6 +109,9 @@ func (p *Prober) startCheck(now mesh.Time, monitor *Monitor, suspicion check) {
 		return
 	}
 	suspicion.startTime, suspicion.nextProbeTime, suspicion.downCount = now, now, downProbeCount
+	if monitor.announcedInterval != 0 {
+		suspicion.announcedTime = monitor.inbound.arrivalTime.Add(monitor.announcedInterval)
+	}
 	if monitor.isLossy(now) {
 		suspicion.downCount = lossyDownProbeCount
 	}
@@ -235,13 +239,16 @@ func (c *check) computeDownTime(timeout, tolerance time.Duration) mesh.Time {
 
 // computeFailureTime returns when a step of twice stepTolerance in the round-trip time no longer explains the missing packets.
 func (c *check) computeFailureTime(timeout time.Duration) mesh.Time {
-	switch {
-	case c.silenceTime == 0:
-		return c.startTime.Add(timeout + 2*stepTolerance)
-	case c.isOutboundSilent:
-		return c.startTime.Add(stepTolerance)
+	failureTime := c.startTime.Add(timeout + 2*stepTolerance)
+	if c.silenceTime == 0 || c.announcedTime == 0 {
+		return failureTime
 	}
-	return c.startTime.Add(2 * stepTolerance)
+	inboundTolerance := 2 * stepTolerance
+	if c.isOutboundSilent {
+		inboundTolerance = stepTolerance
+	}
+	// A peer that has not yet heard of the flows sends nothing before announcedTime, so that silence shows no loss.
+	return min(failureTime, max(c.startTime, c.announcedTime).Add(inboundTolerance))
 }
 
 // computeEarliestFailureTime is computeFailureTime if the peer confirms the silence.

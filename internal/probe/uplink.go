@@ -246,7 +246,7 @@ func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
 func (p *Prober) applyUplinkVerdict(now mesh.Time, monitor *Monitor) {
 	p.markDown(now, monitor, now)
 	if monitor.CarriesFlows() && monitor.state == StateDown {
-		// Both ends send requests from now on, so after a step in delay the silence ends within that step.
+		// Each end that knows of the flows sends requests from now on, so after a step in delay the silence ends within that step.
 		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: now})
 	}
 }

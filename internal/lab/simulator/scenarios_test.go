@@ -85,6 +85,7 @@ var regressionSeeds = []uint64{
 	243, // P6: after a short restart, the bindings waited for a probe and then for a whole handshake
 	245, // P6: a destination kept a stale binding
 	278, // P6: a relayed path returned late after a restart
+	350, // P5: the interval between two probes of the peer was taken for silence
 	378, // P5: a path recovered between the last request of the train and the verdict
 	401, // P6: a destination lacked the binding of a relayed flow
 }
