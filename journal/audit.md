@@ -205,4 +205,37 @@ that was the one to another carrier, which crosses the trunk, and not the workin
 | Option | Result, with seven simulated gateways |
 |---|---|
 | Prefer tunnels that cross no trunk, for each peer and among peers | Fixes this case. But it gives a false verdict in 3 of 5 runs if that tunnel's remote uplink is among the failed, and one slow peer in the region delays a true verdict from 260 to 510 ms |
-| Test all tunnels to the six peers, and the fastest that crosses no trunk, without waiting for them (chosen) | No false verdict in either case, and 260 ms |
+| Test all tunnels to the six peers, and the fastest that crosses no trunk, without waiting for them (`84358cb`) | No false verdict in either case, and 260 ms |
+
+That again covered only the case at hand. A review found that it had also made the verdict wait for each peer's fastest tunnel instead of its first, so
+the failure of a faster carrier now gave up to 8 false verdicts in 10. The kind of fault is that all awaited tunnels share one remote link.
+
+| Option, simulated | Result |
+|---|---|
+| Wait for each of the nearest peers' slowest tunnel (chosen) | Fixes the carrier case. Alone, it left `uplink-failure` and `trunk-failure` unchanged at scale 0.2 |
+| Also wait for the fastest tunnel outside each failure domain of the nearest (chosen) | With one remote fault and a single distant peer left, 25 of 25 false verdicts became 0. The first form, alone, moved the critical median of `uplink-failure` by -4 to +2 ms and its p99 by -3 to +61 ms |
+| Three domains: local trunk, remote region, remote carrier | A second review found the fourth: a remote trunk whose region has another carrier |
+| One request on such a tunnel | One lost packet gave the verdict in 5 of 5 runs. Waiting two timeouts doubles the delay; three requests at once cost no time (chosen) |
+| Wait for all tunnels to the peers that have the fastest ones | Not built: one hub's satellite uplink would delay the verdicts of all its branches |
+
+The price falls on a branch with few peers, one of which has a 900 ms uplink: its verdict takes 1.0 to 1.1 s instead of 160 to 290 ms. Its critical flow
+moved at most 30 ms later, on the path's own verdict. When five peers and the faster uplink of a sixth fail together, and the last tunnel is 80 or 150 ms slower
+each way, 3 of 10 runs still give a false verdict. The next step would be to move no flow from a path until one of its own probes is missed.
+
+## Silence that was only the probe interval
+
+The change above shifted the timing of simulated seed 350, which then broke P5. The fault was older. An uplink got 756 ms of inbound delay, and its
+gateway announced a verdict. A peer had just moved a flow onto a path to it, and counted the path as silent from that notice, because "both ends send requests from now on".
+But the binding was among the delayed packets, so the other end had no reason to send before its next routine probe. The path was `failed` after 614 ms.
+
+The first fix changed only the check that an uplink verdict starts. But an owner also expects probes at a rate that it has only requested, so
+the rule now covers every check: silence counts from the probe that the peer announced. Seeds 1 to 1,500 then passed.
+
+| Slowest `failed` verdict after the peer's uplink fails, of 10 simulated | Before | After |
+|---|---|---|
+| Settled critical flow | 770 ms | 770 ms |
+| Settled other flow | 1.14 s | 1.42 s |
+| New critical flow | 1.10 s | 1.53 s |
+
+Only flows within their dwell time wait for that verdict. Three versions of the regression test passed on the old code: the other end's uplink check
+must not include the owner, or its requests end the silence.
