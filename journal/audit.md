@@ -239,3 +239,12 @@ the rule now covers every check: silence counts from the probe that the peer ann
 
 Only flows within their dwell time wait for that verdict. Three versions of the regression test passed on the old code: the other end's uplink check
 must not include the owner, or its requests end the silence.
+
+## The final pass
+
+On `61516fb`, 20 seeds at 300 processes, three at 3,000 and the soak ran 37,959,033 checks with no violation. Stalls excused 7,528.
+Seed 1 at 3,000 was first inconclusive (89% stalled, 3,018 excused checks, no violation) while the host stole 19 to 32% of the CPU time, and was repeated once.
+Seed 3 had been inconclusive twice on `84358cb` for the same reason.
+
+The last two faults were found by a review and by a shift in timing, after all 20 seeds and 500 simulated ones had passed. A clean pass shows that
+such faults are rare in these schedules, not that none remains.
