@@ -248,3 +248,8 @@ Seed 3 had been inconclusive twice on `84358cb` for the same reason.
 
 The last two faults were found by a review and by a shift in timing, after all 20 seeds and 500 simulated ones had passed. A clean pass shows that
 such faults are rare in these schedules, not that none remains.
+
+## The demo on two cores
+
+With its minimum of 24 branches, `make demo` on two cores was not valid in 2 of 3 runs: the emulator lagged during the cold start. One run of
+`84358cb` failed too. With 12 branches, 4 of 4 runs were valid, with at most 0.07% of packets late, so that became the minimum.

@@ -14,7 +14,7 @@ import (
 // Without --scale, up and demo start about this many branches, which leaves most of the machine idle.
 const (
 	branchesPerCore    = 3
-	minDefaultBranches = 24
+	minDefaultBranches = 12
 	maxDefaultBranches = 300
 )
 
