@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocognit
     - gocritic
@@ -17,6 +18,130 @@ linters:
     - unparam
     - usestdlibvars
     - wastedassign
+  settings:
+    depguard:
+      rules:
+        product:
+          files:
+            - "$all"
+            - "!**/internal/lab/**"
+            - "!**/cmd/pathmesh-lab/**"
+            - "!$test"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal/lab, desc: a gateway never sees the lab}
+        audit:
+          files:
+            - "**/audit/**"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: the audit uses only public interfaces}
+        base:
+          list-mode: lax
+          files:
+            - "**/internal/mesh/**"
+            - "**/internal/units/**"
+            - "**/internal/wire/**"
+            - "**/internal/encoding/**"
+            - "**/internal/sys/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+        config:
+          list-mode: lax
+          files:
+            - "**/internal/config/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+        transport:
+          list-mode: lax
+          files:
+            - "**/internal/transport/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+        routing:
+          list-mode: lax
+          files:
+            - "**/internal/routing/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/routing
+        replication:
+          list-mode: lax
+          files:
+            - "**/internal/replication/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/replication
+        gateway:
+          list-mode: lax
+          files:
+            - "**/internal/gateway/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/gateway
+            - pathmesh.example/pathmesh/internal/replication
+            - pathmesh.example/pathmesh/internal/routing
+            - pathmesh.example/pathmesh/internal/transport
+        dataplane:
+          list-mode: lax
+          files:
+            - "**/internal/dataplane/**"
+            - "!$test"
+            - "!**/*test/*.go"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/encoding
+            - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/dataplane
+            - pathmesh.example/pathmesh/internal/routing/flow
+            - pathmesh.example/pathmesh/internal/sys
+            - pathmesh.example/pathmesh/internal/transport
   exclusions:
     presets:
       - std-error-handling

@@ -4,10 +4,10 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 # These packages test the single-threaded core in virtual time, where the race detector only costs time.
 # The simulator's tests run the same core on many threads, with the race detector.
-SINGLE_THREADED_PACKAGES := ./internal/configplane ./internal/gateway
+SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
 # elections, so they run one at a time, after everything else.
-REAL_TIME_PACKAGES := ./internal/apiserver ./internal/cli ./internal/daemon ./internal/forwarder/e2e ./cmd/... ./audit
+REAL_TIME_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
 UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 GO_TEST := go test -timeout 30m
 

@@ -6,7 +6,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/editplan"
+	"pathmesh.example/pathmesh/internal/config/editplan"
 )
 
 // Operator signs edits with an operator's private key, which it never sends to a gateway.

@@ -6,7 +6,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/editplan"
+	"pathmesh.example/pathmesh/internal/config/editplan"
 )
 
 func TestSignPlanSignsOnlyRequestedOperations(t *testing.T) {

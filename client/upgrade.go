@@ -13,7 +13,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
-	"pathmesh.example/pathmesh/internal/flowstream"
+	"pathmesh.example/pathmesh/internal/server/flowstream"
 )
 
 // errUpgradeDeclined means that the gateway's release, or a proxy in front of it, lacks flowstream.Protocol.

@@ -19,7 +19,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/client"
-	"pathmesh.example/pathmesh/internal/apiserver"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
 )
 
 // The documented exit codes of the editing commands.

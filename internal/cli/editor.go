@@ -12,7 +12,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/editplan"
+	"pathmesh.example/pathmesh/internal/config/editplan"
 )
 
 // The exit codes of a command that edits. 0 means acknowledged or nothing to change, and 1 an error before any submission.

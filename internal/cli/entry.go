@@ -8,7 +8,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/config/fields"
 )
 
 // fetchConfig returns the gateway's current configuration version.

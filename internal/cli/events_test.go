@@ -13,7 +13,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
-	"pathmesh.example/pathmesh/internal/apiserver"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
 )
 
 // idleStatusService answers ListEvents with a timeout, then with one event, and then with an error.

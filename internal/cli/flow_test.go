@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 func TestFlowCommands(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
-	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 func newFlowWatchCommand(options *globalOptions) *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/sitecsv"
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/config/sitecsv"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 func newInitCommand(options *globalOptions) *cobra.Command {

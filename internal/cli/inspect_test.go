@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/units"
 )
 

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // printResult prints message as indented JSON under --json, and otherwise the text that writeText produces.

@@ -11,7 +11,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // getPendingEditPath returns the file, in the user's XDG state directory, that holds the edit with id.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/fields"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 func newPolicyEntryCommands(options *globalOptions) entryCommands[policy.Spec] {

@@ -11,7 +11,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/editplan"
+	"pathmesh.example/pathmesh/internal/config/editplan"
 )
 
 func addPolicyFileFlag(command *cobra.Command) *string {

@@ -16,7 +16,7 @@ import (
 
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/buildinfo"
-	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 // Values of cobra.Command.GroupID: the sections of the root command's help.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/daemon"
-	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 func newRunCommand(*globalOptions) *cobra.Command {

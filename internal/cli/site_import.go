@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/sitecsv"
+	"pathmesh.example/pathmesh/internal/config/sitecsv"
 )
 
 const maxBatchRetryCount = 3

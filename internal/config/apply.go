@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"pathmesh.example/pathmesh/internal/fields"
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // ErrConflict is wrapped by the error for an edit whose IfVersion or precondition does not hold.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // inventoryBuilder is a modifiable copy of an inventory. It shares the entries of base, and so

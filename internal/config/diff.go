@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"pathmesh.example/pathmesh/internal/fields"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // DiffPolicies returns the operations that turn previous into next, matching policies by name. Their

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/fields"
-	"pathmesh.example/pathmesh/internal/jsonscan"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/jsonscan"
 )
 
 const (

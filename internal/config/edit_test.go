@@ -12,7 +12,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 func newPriorityEdit(t *testing.T, base *config.Config, editTime time.Time, priority int) *config.Edit {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/config/fields"
 )
 
 // entryTable gives operations uniform access to the entries of one Kind. See inventoryBuilder for the contract.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/gaissmai/bart"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // The limits of an inventory. Revoked sites and deleted services count, because their IDs are not reused.

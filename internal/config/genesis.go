@@ -7,8 +7,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of

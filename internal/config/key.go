@@ -15,7 +15,7 @@ import (
 	"slices"
 	"strings"
 
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // The text form of a key is a prefix, then the key and its CRC-32 in unpadded URL-safe

@@ -1,7 +1,7 @@
 package config
 
 import (
-	"pathmesh.example/pathmesh/internal/fields"
+	"pathmesh.example/pathmesh/internal/config/fields"
 )
 
 // Kind is the type of entry that an Operation changes.

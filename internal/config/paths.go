@@ -3,8 +3,8 @@ package config
 import (
 	"iter"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // HasPath reports whether the inventory contains every tunnel of path, as localSite sees it, and its relay if it has one.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"pathmesh.example/pathmesh/internal/fields"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // policyBuilder is a modifiable copy of the policy list, with the same contract as inventoryBuilder.

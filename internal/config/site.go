@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // These IDs start at 1, are dense, are stable across configuration versions and are never reused.

@@ -5,8 +5,8 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // siteIndex is a sorted list of hash<<32 | SiteID. It takes 8 bytes a site, a fifth of a map, and holds no pointers.

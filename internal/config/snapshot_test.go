@@ -13,7 +13,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/heaptest"
+	"pathmesh.example/pathmesh/internal/testing/heaptest"
 )
 
 func checkSnapshotRoundTrip(tb testing.TB, original *config.Config) *config.Config {

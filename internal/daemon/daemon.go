@@ -14,17 +14,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathmesh.example/pathmesh/internal/buildinfo"
-	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/exporter"
+	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
-	"pathmesh.example/pathmesh/internal/hugepage"
-	"pathmesh.example/pathmesh/internal/loop"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/settings"
-	"pathmesh.example/pathmesh/internal/store"
-	"pathmesh.example/pathmesh/internal/udp"
-	"pathmesh.example/pathmesh/internal/uplink"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/server/exporter"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/hugepage"
+	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
 // Options configures Run.

@@ -19,7 +19,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 func TestStartFailsWithCauseAndHarmsNothing(t *testing.T) {

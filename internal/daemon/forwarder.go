@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 
-	"pathmesh.example/pathmesh/internal/datapath"
-	"pathmesh.example/pathmesh/internal/exporter"
-	"pathmesh.example/pathmesh/internal/forwarder"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/server/exporter"
 )
 
 // startForwarder creates the TUN device and connects the data plane to the loop, if the settings enable it.

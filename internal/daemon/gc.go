@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 
-	"pathmesh.example/pathmesh/internal/hugepage"
+	"pathmesh.example/pathmesh/internal/sys/hugepage"
 )
 
 const (

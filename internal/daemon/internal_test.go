@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/net/nettest"
 
-	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 func TestResolveBinding(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/settings"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"pathmesh.example/pathmesh/internal/apiserver"
-	"pathmesh.example/pathmesh/internal/exporter"
-	"pathmesh.example/pathmesh/internal/web"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
+	"pathmesh.example/pathmesh/internal/server/exporter"
+	"pathmesh.example/pathmesh/internal/server/web"
 )
 
 // maxHTTPConnectionCount keeps unauthenticated clients from exhausting file descriptors.

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pathmesh.example/pathmesh/internal/apiserver"
-	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/settings"
-	"pathmesh.example/pathmesh/internal/uplink"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 // bindRetryInterval covers failures that no link notification ends, such as a port in use.

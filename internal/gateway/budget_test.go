@@ -8,7 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 )
 
 // expectNoVerdict fails the test if node has declared an uplink down, or a path for which isExempt is false.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/probe"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 )
 
 // EventKind is the type of an Event, as logs and the API name it.

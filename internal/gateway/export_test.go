@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"pathmesh.example/pathmesh/internal/probe"
-	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
 // Selector exposes the selector to benchmarks.

@@ -7,7 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
 func TestCriticalFlowLeavesFailedUplink(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/configplane"
-	"pathmesh.example/pathmesh/internal/flow"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 func openFlowTo(tb testing.TB, now mesh.Time, owner, remote *gatewaytest.Node, policyName string, tuple policy.FiveTuple) {
@@ -30,7 +30,7 @@ func TestBothDirectionsShareOnePathUnderVersionSkew(t *testing.T) {
 	network.RunFor(10 * time.Second)
 	oldNode.IsDiskStalled = true // A version applies only once it is on disk.
 	edit := configtest.SignEdit(t, genesis, "skew", configtest.NewOperation(t, config.ActionUpdate, config.KindPolicy, "voice", "transports=[broadband]"))
-	newNode.ConfigPlane().SubmitEdit(network.Now, edit, func(mesh.Time, configplane.EditResult) {})
+	newNode.ConfigPlane().SubmitEdit(network.Now, edit, func(mesh.Time, replication.EditResult) {})
 	network.RunFor(mesh.MinDwellTime)
 	if oldVersion, newVersion := oldNode.Config().Version, newNode.Config().Version; oldVersion != 1 || newVersion != 2 {
 		t.Fatalf("the gateways run versions %d and %d, expected 1 and 2", oldVersion, newVersion)

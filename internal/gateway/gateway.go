@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/configplane"
-	"pathmesh.example/pathmesh/internal/flow"
-	"pathmesh.example/pathmesh/internal/linkstate"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/probe"
-	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/linkstate"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -39,7 +39,7 @@ type Options struct {
 	// Seed determines all randomness, session keys included. It must be secret and differ at every start.
 	Seed [32]byte
 
-	Storage  configplane.Storage
+	Storage  replication.Storage
 	Executor mesh.Executor
 	Sender   mesh.DatagramSender
 
@@ -56,7 +56,7 @@ type Gateway struct {
 	tickInterval time.Duration
 	onEvent      func(Event)
 
-	plane     *configplane.Plane
+	plane     *replication.Plane
 	transport *transport.Transport
 	prober    *probe.Prober
 	database  *linkstate.Database
@@ -82,7 +82,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	random, links := rand.New(source), (*dispatcher)(g)
 
 	var err error
-	g.plane, err = configplane.New(now, configplane.Options{
+	g.plane, err = replication.New(now, replication.Options{
 		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
 		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
 		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
@@ -134,7 +134,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 func (g *Gateway) Flows() *flow.Table { return g.flows }
 
 // ConfigPlane returns the component that edits and replicates the configuration.
-func (g *Gateway) ConfigPlane() *configplane.Plane { return g.plane }
+func (g *Gateway) ConfigPlane() *replication.Plane { return g.plane }
 
 // Transport returns the transport layer.
 func (g *Gateway) Transport() *transport.Transport { return g.transport }
@@ -208,7 +208,7 @@ func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }
 
-func (g *Gateway) applyState(now mesh.Time, state configplane.State) {
-	g.selector.SetEnabled(now, state != configplane.StateCatchingUp)
-	g.flows.SetProvisional(state == configplane.StateProvisional)
+func (g *Gateway) applyState(now mesh.Time, state replication.State) {
+	g.selector.SetEnabled(now, state != replication.StateCatchingUp)
+	g.flows.SetProvisional(state == replication.StateProvisional)
 }

@@ -6,8 +6,8 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 func TestCellularIsUsedWhenItsKeepaliveTargetsHaveFailed(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 func TestUnmeasuredDestinationTakesFirstLiveDefaultPath(t *testing.T) {

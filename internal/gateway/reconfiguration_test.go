@@ -8,19 +8,19 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/configplane"
-	"pathmesh.example/pathmesh/internal/gossip"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // submitEdit submits an operation in the form "action kind name change..." and returns its result.
-func (f *fixture) submitEdit(operation string) (result *configplane.EditResult) {
+func (f *fixture) submitEdit(operation string) (result *replication.EditResult) {
 	f.tb.Helper()
 	words, replica := strings.Fields(operation), f.Nodes[2]
 	edit := configtest.SignEdit(f.tb, replica.Config(), config.EditID(fmt.Sprint(f.Now)),
 		configtest.NewOperation(f.tb, config.Action(words[0]), config.Kind(words[1]), words[2], words[3:]...))
-	replica.ConfigPlane().SubmitEdit(f.Now, edit, func(_ mesh.Time, outcome configplane.EditResult) { result = &outcome })
+	replica.ConfigPlane().SubmitEdit(f.Now, edit, func(_ mesh.Time, outcome replication.EditResult) { result = &outcome })
 	f.waitUntil(6*time.Second, "the result of "+operation, func() bool { return result != nil })
 	return result
 }

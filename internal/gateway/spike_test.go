@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // One lost probe must not use up the tolerance for a spike that follows it.

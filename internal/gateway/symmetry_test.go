@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 var restartSeedCount = flag.Uint64("restart-seeds", 30, "number of random restarts per path kind in TestRestartedPeerIsBoundWithinSecondAndRoundTrip")

@@ -11,9 +11,9 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
-	"pathmesh.example/pathmesh/internal/gossip"
-	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
+	"pathmesh.example/pathmesh/internal/testing/heaptest"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/heaptest"
 )
 
 // Soak seed 101: relays kept the maps that they had grown during the faults.

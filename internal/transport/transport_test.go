@@ -10,8 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"pathmesh.example/pathmesh/internal/heaptest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/heaptest"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 

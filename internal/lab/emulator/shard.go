@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/lab/underlay"
-	"pathmesh.example/pathmesh/internal/udp"
+	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
 const (

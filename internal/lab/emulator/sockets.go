@@ -3,7 +3,7 @@ package emulator
 import (
 	"net/netip"
 
-	"pathmesh.example/pathmesh/internal/udp"
+	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
 // socketBufferSize holds about 40,000 probes, which is half a second of a fully loaded shard.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // GetPolicy returns the named policy as of instant, and when it next changes. An edit counts from its reply,

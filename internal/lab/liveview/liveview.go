@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/runner"
-	"pathmesh.example/pathmesh/internal/web"
+	"pathmesh.example/pathmesh/internal/server/web"
 )
 
 const (

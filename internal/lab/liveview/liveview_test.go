@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"pathmesh.example/pathmesh/internal/browsertest"
 	"pathmesh.example/pathmesh/internal/lab/runner"
+	"pathmesh.example/pathmesh/internal/testing/browsertest"
 )
 
 func newSample(seconds float64) runner.Status {

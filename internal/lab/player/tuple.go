@@ -3,9 +3,9 @@ package player
 import (
 	"net/netip"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
 )
 
 // A lab flow's tuple only identifies it: the request names the policy and the destination.

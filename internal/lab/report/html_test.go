@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"pathmesh.example/pathmesh/internal/browsertest"
+	"pathmesh.example/pathmesh/internal/testing/browsertest"
 )
 
 func TestPageInBrowser(t *testing.T) {

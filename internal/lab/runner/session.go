@@ -9,9 +9,9 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
-	"pathmesh.example/pathmesh/internal/clock"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 // session is the lifetime of one gateway process and of the flow stream to it.

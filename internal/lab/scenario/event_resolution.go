@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // ParseEvent resolves one event, written as an element of a file's event list, against

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 const (

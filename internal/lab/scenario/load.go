@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 	"pathmesh.example/pathmesh/scenarios"
 )
 

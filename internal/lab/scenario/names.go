@@ -3,8 +3,8 @@ package scenario
 import (
 	"strings"
 
-	"pathmesh.example/pathmesh/internal/policy"
-	"pathmesh.example/pathmesh/internal/yamlfile"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
 // nameIndexes resolves the names that a file defines.

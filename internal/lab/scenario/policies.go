@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // addPolicies validates the file's policies and appends the filler policies.

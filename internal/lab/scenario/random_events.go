@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"pathmesh.example/pathmesh/internal/policy"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/units"
 )
 

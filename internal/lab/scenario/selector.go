@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 type role string

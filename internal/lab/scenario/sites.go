@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // profile is a resolved profileSpec.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 func (s *Scenario) addTrafficClass(spec *trafficSpec) error {

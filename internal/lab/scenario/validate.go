@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/units"
-	"pathmesh.example/pathmesh/internal/yamlfile"
 )
 
 // MaxSiteCount is the limit on a scenario's sites. It is the size of the underlay's address plan.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/configplane"
-	"pathmesh.example/pathmesh/internal/flow"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -56,7 +56,7 @@ func (c apiClient) ClaimFlow(gatewayFlowID uint64, rate units.Rate) {
 // SubmitEdit implements player.Client.
 func (c apiClient) SubmitEdit(edit *config.Edit) {
 	c.node.process.queueCall(func(now mesh.Time, g *gateway.Gateway) {
-		g.ConfigPlane().SubmitEdit(now, edit, func(_ mesh.Time, result configplane.EditResult) {
+		g.ConfigPlane().SubmitEdit(now, edit, func(_ mesh.Time, result replication.EditResult) {
 			c.node.player.HandleEditResult(c.node.now, player.EditResult{
 				ID: edit.ID, Outcome: history.EditOutcome(result.Outcome.String()), Version: result.Version, Detail: result.Reason,
 			})

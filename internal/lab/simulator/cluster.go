@@ -4,7 +4,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/store"
+	"pathmesh.example/pathmesh/internal/replication/store"
 )
 
 // FindLeader implements player.Cluster.

@@ -6,7 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/store"
+	"pathmesh.example/pathmesh/internal/replication/store"
 )
 
 // A job takes jobOverhead, plus a uniform time between minSyncLatency and maxSyncLatency for each fsync.

@@ -1,6 +1,6 @@
 package simulator
 
-import "pathmesh.example/pathmesh/internal/hugepage"
+import "pathmesh.example/pathmesh/internal/sys/hugepage"
 
 const (
 	// heapBytesPerSite is an upper estimate of a simulation's heap, garbage included.

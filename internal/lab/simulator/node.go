@@ -9,7 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/store"
+	"pathmesh.example/pathmesh/internal/replication/store"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/underlay"
-	"pathmesh.example/pathmesh/internal/selector"
+	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/configplane"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
 )
 
 const (
@@ -125,7 +125,7 @@ func (p *process) readPackets(now mesh.Time) {
 // recordAppliedVersion records the version that the Flow API would report as applied, if it changed.
 func (p *process) recordAppliedVersion() {
 	current := p.gateway.Config()
-	if current == p.recordedConfig || p.gateway.ConfigPlane().State() != configplane.StateConfirmed {
+	if current == p.recordedConfig || p.gateway.ConfigPlane().State() != replication.StateConfirmed {
 		return
 	}
 	p.recordedConfig = current

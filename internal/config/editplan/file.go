@@ -1,0 +1,72 @@
+// Package editplan derives the operations of an edit from a policy file or from an earlier version.
+package editplan
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+)
+
+// MaxFileSize is the maximum size of a policy file in bytes. A file of 200 policies takes about 60 kB.
+const MaxFileSize = 3 << 20
+
+// Document is the content of a policy file.
+type Document struct {
+	// BaseVersion and MeshID identify the version from which the file was exported, if it was.
+	BaseVersion uint64        `json:"base_version,omitempty"`
+	MeshID      string        `json:"mesh_id,omitempty"`
+	Policies    []policy.Spec `json:"policies"`
+}
+
+// File is a valid policy file.
+type File struct {
+	Document
+
+	name string
+	set  *policy.Set // Policies, compiled; it has a default policy even if Policies has none
+}
+
+// ParseFile decodes and validates a policy file. An error names the file, the line and the field.
+func ParseFile(name string, content []byte) (*File, error) {
+	if len(content) > MaxFileSize {
+		return nil, fmt.Errorf("%s: file size exceeds the maximum of %d bytes", name, MaxFileSize)
+	}
+	file := &File{name: name}
+	source, err := yamlfile.Decode(name, content, &file.Document)
+	if err != nil {
+		return nil, err
+	}
+	if file.Policies == nil {
+		return nil, source.Locate(yamlfile.Errorf("policies", "a list is required; write [] for no policies"))
+	}
+	if file.set, err = policy.NewSet(file.Policies); err != nil {
+		return nil, source.Locate(err)
+	}
+	for index, spec := range file.Policies {
+		file.Policies[index] = file.set.ByName(spec.Name).Spec()
+	}
+	return file, nil
+}
+
+// Set returns the compiled policies of f.
+func (f *File) Set() *policy.Set { return f.set }
+
+// ExportPolicies returns the document that holds the named policies of version, or all of them if names is empty.
+func (h *History) ExportPolicies(version uint64, names []string) (Document, error) {
+	set, _, err := h.rebuildPolicies(version)
+	if err != nil {
+		return Document{}, err
+	}
+	selected := map[string]bool{}
+	for _, name := range names {
+		if set.ByName(name) == nil {
+			return Document{}, fmt.Errorf("%s %q does not exist in version %d", config.KindPolicy, name, version)
+		}
+		selected[set.ByName(name).Name] = true
+	}
+	specs := slices.DeleteFunc(set.Specs(), func(spec policy.Spec) bool { return len(names) > 0 && !selected[spec.Name] })
+	return Document{BaseVersion: version, MeshID: h.Current.MeshID.String(), Policies: specs}, nil
+}

@@ -1,0 +1,131 @@
+package sitecsv
+
+import (
+	"encoding/csv"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"pathmesh.example/pathmesh/internal/config/fields"
+)
+
+// The values of column.field that are not paths in a config.SiteSpec or a config.UplinkSpec.
+const (
+	fieldSite    = "site"
+	fieldUplink  = "uplink"
+	fieldIgnored = "notes"
+)
+
+// fieldsByTitle is keyed by the lower-case letters of a column title.
+var fieldsByTitle = map[string]string{
+	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay",
+	"publickey": "public_key", "prefix": "prefixes", "prefixes": "prefixes",
+	"uplink": fieldUplink, "uplinkname": fieldUplink, "carrier": "carrier", "capacity": "capacity",
+	"metered": "metered", "nat": "nat", "endpoint": "endpoint",
+	"note": fieldIgnored, "notes": fieldIgnored, "comment": fieldIgnored, "comments": fieldIgnored,
+	"remarks": fieldIgnored, "description": fieldIgnored,
+}
+
+var (
+	uplinkFields   = []string{fieldUplink, "carrier", "capacity", "metered", "nat", "endpoint"}
+	requiredFields = []string{fieldSite, "region", "public_key", "carrier", "capacity"}
+
+	titleSeparators = strings.NewReplacer(" ", "", "\u00a0", "", "\n", "", "_", "", "-", "", ".", "")
+	// titlePattern matches "region", "carrier2", "uplink2carrier" and "capacity(Mbit)".
+	titlePattern = regexp.MustCompile(`^([A-Za-z]+)([1-4]?)([A-Za-z]*)(?:\((.+)\))?$`)
+)
+
+type column struct {
+	title       string
+	field       string // empty if the title is unknown
+	uplinkIndex int
+	unit        string // of a capacity that is a plain number
+}
+
+func (c column) isUplinkField() bool { return slices.Contains(uplinkFields, c.field) }
+
+func parseColumn(title string) column {
+	compact := titleSeparators.Replace(title)
+	if compact == "" || compact[0] == '#' {
+		return column{title: title, field: fieldIgnored}
+	}
+	match := titlePattern.FindStringSubmatch(compact)
+	if match == nil {
+		return column{title: title}
+	}
+	letters, number := strings.ToLower(match[1]+match[3]), match[2]
+	parsed := column{title: title, field: fieldsByTitle[letters], unit: match[4]}
+	hasUplinkPrefix := parsed.field == ""
+	if hasUplinkPrefix {
+		parsed.field = fieldsByTitle[strings.TrimPrefix(letters, fieldUplink)]
+	}
+	if number != "" {
+		parsed.uplinkIndex = int(number[0] - '1')
+	}
+	if ((hasUplinkPrefix || number != "") && !parsed.isUplinkField()) || (parsed.unit != "" && parsed.field != "capacity") {
+		parsed.field = ""
+	}
+	return parsed
+}
+
+func countKnownColumns(titles []string) int {
+	count := 0
+	for _, title := range titles {
+		if field := parseColumn(title).field; field != "" && field != fieldIgnored {
+			count++
+		}
+	}
+	return count
+}
+
+func parseHeader(titles []string) ([]column, error) {
+	columns := make([]column, len(titles))
+	for index, title := range titles {
+		parsed := parseColumn(title)
+		isSame := func(other column) bool { return other.field == parsed.field && other.uplinkIndex == parsed.uplinkIndex }
+		if parsed.field == "" {
+			return nil, fmt.Errorf("unknown column %q, expected site, region, public_key, relay, prefixes, %s or notes; start a title with # to ignore its column",
+				title, strings.Join(uplinkFields, ", "))
+		}
+		if parsed.field != fieldIgnored && slices.ContainsFunc(columns[:index], isSame) {
+			return nil, fmt.Errorf("column %q appears twice; number the columns of further uplinks, as in carrier_2", title)
+		}
+		columns[index] = parsed
+	}
+	for _, field := range requiredFields {
+		if !slices.ContainsFunc(columns, func(candidate column) bool { return candidate.field == field }) {
+			return nil, fmt.Errorf("required column %q is missing", field)
+		}
+	}
+	return columns, nil
+}
+
+// parseCell converts a cell to the text form of its field.
+func (c column) parseCell(cell string) fields.Field {
+	switch {
+	case c.field == "prefixes":
+		isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
+		cell = strings.Join(strings.FieldsFunc(cell, isSeparator), ",")
+	case strings.Trim(cell, "0123456789") == "": // "1.000" is ambiguous between locales, so it gets no unit and is rejected
+		cell += c.unit
+	}
+	return fields.Field{Path: c.field, Value: cell}
+}
+
+const maxTitleRowCount = 20
+
+// findHeader returns the first row that names two known columns under some delimiter, and a reader at the next row.
+func findHeader(text string) (*csv.Reader, []string) {
+	for _, delimiter := range ",;\t|" {
+		reader := csv.NewReader(strings.NewReader(text))
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		for range maxTitleRowCount {
+			if row, err := reader.Read(); err == nil && countKnownColumns(row) >= 2 {
+				return reader, row
+			}
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,226 @@
+// Package loop runs a gateway's single-threaded routing core one wake-up at a time, and lets other
+// goroutines call into it and subscribe to its events. "The loop's goroutine" is the one that runs
+// the current wake-up: that of Run, or one in Call that found the loop idle.
+package loop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+)
+
+// ErrStopped is returned by Call when the loop stops before running the task.
+var ErrStopped = errors.New("the gateway is shutting down")
+
+const (
+	// maxClockLag is how far the time passed to Gateway.Advance may lag before the loop reads
+	// the network and the clock again. Probes carry that time, so lag is measured as latency.
+	maxClockLag = 500 * time.Microsecond
+	// maxCatchUpCount bounds those additional reads, so that a packet flood cannot postpone Advance.
+	maxCatchUpCount = 2
+)
+
+// Task runs on the loop's goroutine with exclusive access to the core. It must not
+// block, and must not let g or any of its mutable state escape to another goroutine.
+type Task = func(now mesh.Time, g *gateway.Gateway)
+
+// Network is the datagram I/O of a Loop. Only the loop's goroutine calls it.
+type Network interface {
+	// ReceiveDatagrams passes every datagram that arrived before the call to handleDatagram,
+	// and returns a clock reading that is not before any time that it passed. If quietTime
+	// is not 0, it skips the watched sockets, which had received nothing new by that time.
+	ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time
+	// Flush transmits the datagrams that the core sent.
+	Flush()
+}
+
+// Loop serializes all access to one gateway. Its methods are safe for concurrent
+// use unless stated otherwise.
+type Loop struct {
+	poller  *poller
+	stopped chan struct{}
+
+	flowSubscribers  subscriberList[func(flow.Event)]
+	eventSubscribers subscriberList[func(gateway.Event)]
+	flushSubscribers subscriberList[Task]
+
+	// wakeupMutex is held during a wake-up, and is locked before mutex. It also guards the poller's timer.
+	wakeupMutex sync.Mutex
+	// runWakeup runs the queued tasks and then callerTask, which may be nil. It is nil outside Run.
+	runWakeup func(quietTime mesh.Time, callerTask Task)
+
+	mutex       sync.Mutex
+	queuedTasks []Task
+	isClosed    bool
+}
+
+// New returns a Loop that queues tasks until Run is called. The caller must close it.
+func New() (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &Loop{poller: poller, stopped: make(chan struct{})}, nil
+}
+
+// Close discards queued tasks and fails pending calls. It must be called once, and not during Run.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed, l.queuedTasks = true, nil
+	l.poller.close()
+	close(l.stopped)
+}
+
+// Done returns a channel that is closed once no further task will run.
+func (l *Loop) Done() <-chan struct{} { return l.stopped }
+
+// WatchDescriptor makes each datagram that arrives on a socket wake the loop, until the socket is closed.
+func (l *Loop) WatchDescriptor(descriptor int) error { return l.poller.addDescriptor(descriptor) }
+
+// Post queues task and returns at once. Tasks run in the order in which they were
+// posted, at a time after the call. The queue is unbounded: a caller that posts on
+// behalf of a client must limit that client's outstanding tasks.
+func (l *Loop) Post(task Task) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return
+	}
+	if len(l.queuedTasks) == 0 {
+		l.poller.sendSignal()
+	}
+	l.queuedTasks = append(l.queuedTasks, task)
+}
+
+// Call runs task and waits for it. If it returns an error, task has not run and
+// never will. It must not be called from the loop's goroutine.
+func (l *Loop) Call(ctx context.Context, task Task) error {
+	if ctx.Err() == nil && l.tryRunWakeup(task) {
+		return nil
+	}
+	var isClaimed atomic.Bool
+	completed := make(chan struct{})
+	l.Post(func(now mesh.Time, g *gateway.Gateway) {
+		if isClaimed.CompareAndSwap(false, true) {
+			task(now, g)
+			close(completed)
+		}
+	})
+	var err error
+	select {
+	case <-completed:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-l.stopped:
+		err = ErrStopped
+	}
+	if isClaimed.CompareAndSwap(false, true) {
+		return err
+	}
+	<-completed
+	return nil
+}
+
+// tryRunWakeup runs a wake-up with task on the calling goroutine, unless the loop is busy or not running.
+// That saves three system calls and two goroutine switches, each of which may wake a thread.
+func (l *Loop) tryRunWakeup(task Task) bool {
+	if !l.wakeupMutex.TryLock() {
+		return false
+	}
+	defer l.wakeupMutex.Unlock()
+	defer crashOnPanic()
+	if l.runWakeup == nil {
+		return false
+	}
+	l.runWakeup(0, task)
+	return true
+}
+
+// crashOnPanic, when deferred, makes a panic fatal. An HTTP server would recover from it and leave the core inconsistent.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
+}
+
+// Run drives g until ctx is done. It may be called once.
+func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) error {
+	isRunning := true
+	stopWatching := context.AfterFunc(ctx, func() {
+		l.Post(func(mesh.Time, *gateway.Gateway) { isRunning = false })
+	})
+	defer stopWatching()
+
+	var tasks []Task
+	receive := g.Receive
+	var timerErr error
+	runWakeup := func(quietTime mesh.Time, callerTask Task) {
+		// Tasks are taken before the clock is read. Wherever the process is paused,
+		// a request is therefore never decided at a time before it was made.
+		tasks = l.takeTasks(tasks)
+		if callerTask != nil {
+			tasks = append(tasks, callerTask)
+		}
+		// readTime precedes the read, because datagrams that arrive during a preemption in it stay unread.
+		readTime := quietTime
+		if readTime == 0 {
+			readTime = clock.Read()
+		}
+		now := network.ReceiveDatagrams(quietTime, receive)
+		for _, task := range tasks {
+			task(now, g)
+		}
+		for count := 0; count < maxCatchUpCount && clock.Read().Sub(readTime) > maxClockLag; count++ {
+			network.Flush()
+			readTime = clock.Read()
+			now = network.ReceiveDatagrams(0, receive)
+		}
+		g.Advance(now)
+		network.Flush()
+		for flush := range l.flushSubscribers.all {
+			flush(now, g)
+		}
+		network.Flush()
+		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {
+			timerErr, isRunning = err, false
+			l.poller.sendSignal()
+		}
+	}
+	l.setWakeupFunction(runWakeup)
+	err := l.poller.run(func() (isDone bool) {
+		l.wakeupMutex.Lock()
+		defer l.wakeupMutex.Unlock()
+		runWakeup(l.poller.consumeEvents(), nil)
+		return !isRunning
+	})
+	l.setWakeupFunction(nil)
+	return errors.Join(err, timerErr)
+}
+
+func (l *Loop) setWakeupFunction(runWakeup func(quietTime mesh.Time, callerTask Task)) {
+	l.wakeupMutex.Lock()
+	defer l.wakeupMutex.Unlock()
+	l.runWakeup = runWakeup
+}
+
+// takeTasks returns the queued tasks, and reuses the memory of completedTasks for the queue.
+func (l *Loop) takeTasks(completedTasks []Task) []Task {
+	clear(completedTasks)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tasks := l.queuedTasks
+	l.queuedTasks = completedTasks[:0]
+	return tasks
+}

@@ -1,0 +1,68 @@
+// Package settings defines the local settings file of one gateway. Unlike the
+// mesh configuration, settings are neither versioned nor shared between sites.
+package settings
+
+import (
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// Defaults that other packages also refer to.
+const (
+	DefaultFile             = "/etc/pathmesh/gateway.yaml"
+	DefaultRuntimeDirectory = "/run/pathmesh"
+	// DefaultPort is the UDP port of an uplink for which neither the settings nor the inventory give one.
+	DefaultPort = 7470
+)
+
+// Settings is a validated settings file with defaults applied and absolute paths.
+// The gateway's site is the one in the genesis file whose public key matches KeyFile.
+type Settings struct {
+	KeyFile           string
+	GenesisFile       string
+	DataDirectory     string
+	RuntimeDirectory  string // must be emptied by a reboot and by nothing else
+	APISocket         string
+	HTTPListen        netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
+	Strategy          selector.Strategy
+	TickInterval      time.Duration // 0 for the gateway's default
+	IdleProbeInterval time.Duration // 0 for the gateway's default
+	LogLevel          slog.Level
+	LogJSON           bool
+	Uplinks           []Uplink
+	Forwarder         Forwarder
+}
+
+// Uplink binds one of the site's inventory uplinks to a local address, an interface or both.
+type Uplink struct {
+	Name      string
+	Listen    netip.AddrPort // invalid if not given
+	Interface string         // empty if not given
+}
+
+// Forwarder configures the built-in data plane.
+type Forwarder struct {
+	Enabled bool   `yaml:"enabled"`
+	Device  string `yaml:"device"` // name of the TUN device
+	MTU     int    `yaml:"mtu"`    // of the TUN device; 0 for the forwarder's default
+}
+
+// GetAPISocket returns the default path of the API socket of a gateway that uses runtimeDirectory.
+func GetAPISocket(runtimeDirectory string) string {
+	return filepath.Join(runtimeDirectory, "api.sock")
+}
+
+// FindUplink returns the settings of the uplink called name, or the zero Uplink if there are none.
+func (s *Settings) FindUplink(name string) Uplink {
+	for _, uplink := range s.Uplinks {
+		if strings.EqualFold(uplink.Name, name) {
+			return uplink
+		}
+	}
+	return Uplink{}
+}

@@ -1,0 +1,72 @@
+package uplink
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const maxDatagramSize = wire.MaxPacketSize
+
+// receiveQueue is the read state of one control socket.
+type receiveQueue struct {
+	uplink    mesh.UplinkIndex
+	isWatched bool // see Options.WatchDescriptor
+	hasMore   bool // the last read did not empty the socket
+	reader    *udp.Reader
+	pending   []udp.Message // read from the socket but not yet delivered
+	emptyTime mesh.Time     // no queued datagram arrived before this time
+}
+
+// readBatch treats an error as an empty socket: on an open, unconnected socket only a transient lack of memory causes one.
+func (q *receiveQueue) readBatch() {
+	q.pending, _ = q.reader.ReadQueued()
+	q.hasMore = !q.reader.IsDrained()
+}
+
+// ReceiveDatagrams implements loop.Network. It merges the sockets in order of arrival,
+// so that splitting a port into several sockets reorders nothing. It reads at most
+// one batch per socket past the start of the call, so it returns even under a flood.
+// handleDatagram must not call Bind or Unbind.
+func (p *Ports) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time {
+	startTime := quietTime
+	if quietTime == 0 {
+		startTime = clock.Read()
+	}
+	for _, queue := range p.queues {
+		if quietTime == 0 || !queue.isWatched || queue.hasMore {
+			queue.readBatch()
+		}
+	}
+	now := p.converter.Synchronize()
+	for queue := p.findEarliestQueue(); queue != nil; queue = p.findEarliestQueue() {
+		message := &queue.pending[0]
+		queue.pending = queue.pending[1:]
+		counters := &p.counters[queue.uplink]
+		counters.ReceivedPackets++
+		counters.ReceivedBytes += uint64(len(message.Payload))
+		arrivalTime := p.converter.ConvertTimestamp(message.Timestamp, queue.emptyTime, now)
+		handleDatagram(now, mesh.Datagram{Uplink: queue.uplink, Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime})
+		if len(queue.pending) == 0 && queue.hasMore && arrivalTime < startTime {
+			queue.readBatch()
+			now = p.converter.Synchronize()
+		}
+	}
+	for _, queue := range p.queues {
+		if !queue.hasMore {
+			queue.emptyTime = startTime
+		}
+	}
+	return now
+}
+
+func (p *Ports) findEarliestQueue() *receiveQueue {
+	var earliest *receiveQueue
+	for _, queue := range p.queues {
+		if len(queue.pending) > 0 && (earliest == nil || queue.pending[0].Timestamp < earliest.pending[0].Timestamp) {
+			earliest = queue
+		}
+	}
+	return earliest
+}

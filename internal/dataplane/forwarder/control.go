@@ -1,0 +1,199 @@
+package forwarder
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Everything in this file runs on the core's goroutine.
+
+const (
+	// idleTimeout ends a flow without packets. Its next packet opens a new flow.
+	idleTimeout = time.Minute
+	// serviceIdleTimeout applies to an established TCP connection to a service, where
+	// a new flow could select another site. It exceeds the default TCP keepalive interval.
+	serviceIdleTimeout = 130 * time.Minute
+	// pressureIdleTimeout replaces idleTimeout while the cache is three quarters full.
+	pressureIdleTimeout = 2 * time.Second
+	// bindingTimeout is how long replies follow a remote site's packets without its binding.
+	bindingTimeout = 5 * time.Second
+
+	// The sweep visits each entry once per sweepInterval. A refusal is cached until that visit.
+	sweepInterval     = time.Second
+	sweepStepInterval = 10 * time.Millisecond
+	// These limit the work of one Advance, so that probes stay on time.
+	maxOpensPerStep  = 512
+	maxVisitsPerStep = 4096
+)
+
+// controlState is the part of a Forwarder that only the core's goroutine uses.
+type controlState struct {
+	changedEntries []*entry
+	sweepQueue     []*entry // in order of visitTime; may contain deleted entries
+	nextSweepTime  mesh.Time
+}
+
+// entryControl is the part of an entry that only the core's goroutine uses.
+type entryControl struct {
+	isTracked       bool // Advance has taken the entry from newEntries
+	isDeleted       bool
+	creationTime    mesh.Time
+	visitTime       mesh.Time
+	activityTime    mesh.Time // of the last visit that found new packets
+	visitedActivity activity
+}
+
+// HandleFlowEvent notes a change of the flow table for the next Advance. It must be called on the core's goroutine.
+func (f *Forwarder) HandleFlowEvent(event flow.Event) {
+	if e := f.cache.findKey(event.Tuple); e != nil && e.control.isTracked {
+		f.control.changedEntries = append(f.control.changedEntries, e)
+	}
+}
+
+// Advance opens flows for new tuples, copies the table's decisions, and reports rates.
+// It must be called on the core's goroutine, at the end of each wake-up.
+func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config) {
+	f.config.Store(active)
+	for _, e := range f.control.changedEntries {
+		if !e.control.isDeleted {
+			f.copyDecision(table, e)
+		}
+	}
+	f.control.changedEntries = nil
+
+	entries, hasMore := f.newEntries.takeEntries(maxOpensPerStep)
+	for _, e := range entries {
+		f.trackEntry(now, table, active, e)
+	}
+	if hasMore {
+		f.options.Wake()
+	}
+	if now >= f.control.nextSweepTime {
+		f.control.nextSweepTime = now.Add(sweepStepInterval)
+		f.sweepEntries(now, table)
+	}
+}
+
+// trackEntry connects a new entry to the table. If the local site sent the first packet and no flow has its tuple, it opens one.
+func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.Config, e *entry) {
+	tuple := e.key.FiveTuple()
+	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
+	switch {
+	case table.FindByTuple(tuple) != nil:
+		f.copyDecision(table, e)
+	case e.path == mesh.Path{}:
+		destination, _ := active.LookupDestination(tuple.Destination.Addr())
+		// After an error the table has no such flow, which copyDecision treats as a refusal.
+		_, _ = table.Open(now, flow.Request{
+			Destination: destination, Policy: e.selectPolicy(active, tuple), Tuple: tuple,
+			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent,
+		})
+		f.copyDecision(table, e)
+	}
+	e.control = entryControl{isTracked: true, creationTime: now, visitTime: now, activityTime: now}
+	f.control.sweepQueue = append(f.control.sweepQueue, e)
+}
+
+// copyDecision makes e agree with the table.
+func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
+	current := table.FindByTuple(e.key.FiveTuple())
+	switch {
+	case current == nil && e.path != mesh.Path{}:
+		f.deleteEntry(e)
+	case current == nil:
+		f.setPath(e, mesh.Path{})
+	case current.Info().Decision.Reason != mesh.ReasonPending:
+		f.setPath(e, current.Info().Decision.Path)
+	}
+}
+
+// setPath decides e, and refuses it if path is zero.
+func (f *Forwarder) setPath(e *entry, path mesh.Path) {
+	e.mutex.Lock()
+	e.path, e.isRefused = path, path == mesh.Path{}
+	hasHeldPackets := len(e.heldPackets) > 0
+	e.mutex.Unlock()
+	if hasHeldPackets && f.decidedEntries.pushEntry(e) {
+		sendSignal(f.releaseSignal)
+	}
+}
+
+func (f *Forwarder) deleteEntry(e *entry) {
+	e.control.isDeleted = true
+	f.cache.deleteEntry(e)
+}
+
+func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
+	queue := &f.control.sweepQueue
+	isUnderPressure := f.cache.countEntries() >= f.options.MaxFlows*3/4
+	for range maxVisitsPerStep {
+		if len(*queue) == 0 || now.Sub((*queue)[0].control.visitTime) < sweepInterval {
+			return
+		}
+		e := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		if !e.control.isDeleted {
+			f.visitEntry(now, table, e, isUnderPressure)
+			e.control.visitTime = now
+			*queue = append(*queue, e)
+		}
+	}
+}
+
+// visitEntry reports the rate of an owned flow and renews its lease if it had packets. The table expires it otherwise.
+func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry, isUnderPressure bool) {
+	current := table.FindByTuple(e.key.FiveTuple())
+	if current == nil {
+		if e.isRefused || now.Sub(e.control.creationTime) >= bindingTimeout {
+			f.deleteEntry(e)
+		}
+		return
+	}
+	e.mutex.Lock()
+	latest, previous := e.activity, e.control.visitedActivity
+	e.mutex.Unlock()
+	if e.control.visitedActivity = latest; latest != previous {
+		e.control.activityTime = now
+	}
+	info := current.Info()
+	timeout := selectIdleTimeout(info, latest)
+	isEvictable := isUnderPressure && now.Sub(e.control.activityTime) >= pressureIdleTimeout
+	// The flow exists and the rate is within range, so the table's methods cannot fail.
+	switch {
+	case info.Decision.Reason == mesh.ReasonPending:
+	case info.Inbound || info.Client != 0:
+		// The remote site or a client of the Flow API controls the flow.
+		if isEvictable {
+			f.deleteEntry(e)
+		}
+	case isEvictable && timeout == idleTimeout:
+		_ = table.Close(now, info.ID)
+	default:
+		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
+		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))
+		if byteCount > 0 {
+			_ = table.Renew(now, info.ID, flow.Lease{Duration: timeout})
+		}
+	}
+}
+
+func selectIdleTimeout(info flow.Info, latest activity) time.Duration {
+	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.receivedBytes > 0 && !latest.isClosing
+	if info.Service != 0 && isEstablished {
+		return serviceIdleTimeout
+	}
+	return idleTimeout
+}
+
+// sendSignal wakes the receiver of signal, a channel of capacity 1, without blocking.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,120 @@
+package forwarder
+
+import (
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// deviceBatchSize is the number of packets into which one 64 KiB read can be split, at the minimum segment size of 536 bytes.
+	deviceBatchSize   = 128
+	fragmentCacheSize = 256
+)
+
+// egress is the state of the goroutine that reads the device.
+type egress struct {
+	*Forwarder
+	output *transmitter
+
+	// The flow of the previous packet of this batch.
+	lastTuple policy.FiveTuple
+	lastEntry *entry
+
+	firstFragments [fragmentCacheSize]firstFragment // by fragment ID
+}
+
+// firstFragment gives the later fragments of a datagram their ports.
+type firstFragment struct {
+	id    uint32
+	tuple policy.FiveTuple
+}
+
+func (f *Forwarder) runEgress() {
+	worker := &egress{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
+	buffers, sizes := newDeviceBuffers(deviceBatchSize), make([]int, deviceBatchSize)
+	for {
+		packetCount, err := f.options.Device.Read(buffers, sizes, deviceOffset)
+		worker.lastEntry = nil
+		for index, size := range sizes[:packetCount] {
+			worker.forwardPacket(buffers[index][deviceOffset:][:size])
+		}
+		worker.output.flush()
+		if isDeviceFailure(err) {
+			f.deviceFailure <- err
+			return
+		} else if err != nil {
+			f.countDrop(DropMalformed)
+		}
+	}
+}
+
+func (w *egress) forwardPacket(packet []byte) {
+	var header ippacket.Header
+	if !header.Parse(packet) {
+		w.countDrop(DropMalformed)
+		return
+	}
+	e := w.selectEntry(&header, packet)
+	if e == nil {
+		return
+	}
+	header.ClampMSS(packet, w.options.MTU)
+
+	e.mutex.Lock()
+	e.activity.sentBytes += uint64(len(packet))
+	e.activity.recordFlags(header.TCPFlags)
+	path, isRefused := e.path, e.isRefused
+	isWaiting := !isRefused && (path == mesh.Path{} || len(e.heldPackets) > 0)
+	if isWaiting {
+		w.holdPacket(e, packet)
+	}
+	e.mutex.Unlock()
+
+	if isRefused {
+		w.countDrop(DropUnreachable)
+	} else if !isWaiting {
+		w.output.sendPayload(datapath.Route{Path: path}, packet)
+	}
+}
+
+// selectEntry returns the flow of a packet. If there can be none, it counts a drop and returns nil.
+func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
+	if header.IsFragment {
+		w.resolveFragment(header)
+	}
+	if w.lastEntry != nil && header.Tuple == w.lastTuple && !header.IsICMPError {
+		return w.lastEntry
+	}
+	active, destination := w.config.Load(), header.Tuple.Destination.Addr()
+	if _, ok := active.LookupDestination(destination); !ok || active.OwnsAddress(w.options.Site, destination) {
+		w.countDrop(DropNoRoute)
+		return nil
+	}
+	if !active.OwnsAddress(w.options.Site, header.Tuple.Source.Addr()) {
+		w.countDrop(DropForeignSource)
+		return nil
+	}
+	// An ICMP error follows the flow that it reports on. For a service, only that path leads to the right site.
+	if quoted, ok := header.ParseQuotedTuple(packet); ok {
+		if e := w.cache.findEntry(quoted.Reverse()); e != nil {
+			return e
+		}
+	}
+	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, mesh.Path{})
+	if w.lastEntry == nil {
+		w.countDrop(DropTableFull)
+	}
+	return w.lastEntry
+}
+
+// resolveFragment gives a later fragment the tuple of its first fragment. Without one, it belongs to a flow with no ports.
+func (w *egress) resolveFragment(header *ippacket.Header) {
+	first, tuple := &w.firstFragments[header.FragmentID%fragmentCacheSize], header.Tuple
+	if !header.IsLaterFragment {
+		*first = firstFragment{id: header.FragmentID, tuple: tuple}
+	} else if first.id == header.FragmentID && first.tuple.Source.Addr() == tuple.Source.Addr() && first.tuple.Destination.Addr() == tuple.Destination.Addr() {
+		header.Tuple = first.tuple
+	}
+}

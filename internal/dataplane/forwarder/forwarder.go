@@ -1,0 +1,92 @@
+// Package forwarder is the built-in data plane. It carries IP packets between a
+// TUN device and the paths that the flow table assigns to their flows.
+//
+// Packets never pass through the routing core. Each goroutine takes a batch from input to output:
+//
+//	egress.go   one goroutine:  read the device, look up the flow, encrypt, send
+//	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
+//	release.go  one goroutine:  send the packets that waited for their flow's first decision
+//	samples.go  one goroutine:  send padding on paths that seem to drop data
+//
+// They share a cache of the flow table (cache.go), which the core's goroutine keeps current (control.go).
+package forwarder
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+)
+
+const (
+	// DefaultMTU lets a relayed packet cross an IPv6 underlay with PPPoE unfragmented.
+	DefaultMTU = 1380
+	// DefaultMaxFlows is the default of Options.MaxFlows.
+	DefaultMaxFlows = 1 << 18
+)
+
+// Options configures a Forwarder.
+type Options struct {
+	Site   mesh.SiteID
+	Config *config.Config
+	Codec  *datapath.Codec
+	Device Device
+	MTU    int // of Device
+	// MaxFlows limits the flows that the Forwarder tracks. 0 selects DefaultMaxFlows.
+	MaxFlows int
+	// Wake asks for a call to Advance. It must not block.
+	Wake func()
+}
+
+// Forwarder moves packets between a Device and the mesh.
+type Forwarder struct {
+	options  Options
+	config   atomic.Pointer[config.Config]
+	sockets  [mesh.MaxUplinks]atomic.Pointer[udp.Socket]
+	cache    flowCache
+	control  controlState
+	counters counters
+
+	newEntries     entryQueue // for Advance
+	decidedEntries entryQueue // for the release goroutine
+	releaseSignal  chan struct{}
+	deviceFailure  chan error
+	paddingPaths   chan mesh.Path
+	workers        sync.WaitGroup
+}
+
+// Start returns a running Forwarder, which owns options.Device.
+func Start(options Options) *Forwarder {
+	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
+	f := &Forwarder{options: options, releaseSignal: make(chan struct{}, 1), deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding)}
+	f.config.Store(options.Config)
+	f.workers.Go(f.runEgress)
+	f.workers.Go(f.runRelease)
+	f.workers.Go(f.runPadding)
+	return f
+}
+
+// DeviceFailure receives the error that ends reading from the device, for example because it was deleted.
+func (f *Forwarder) DeviceFailure() <-chan error { return f.deviceFailure }
+
+// SetUplinkSocket sets the socket for an uplink's data packets, or nil. The Forwarder reads it until its owner closes it.
+func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {
+	f.sockets[uplink].Store(socket)
+	if socket != nil {
+		f.workers.Go(func() { f.runIngress(uplink, socket) })
+	}
+}
+
+// Close closes the device and waits for all goroutines. Every socket must
+// be closed before, and no other method but ReadStatistics may be called afterwards.
+func (f *Forwarder) Close() error {
+	err := f.options.Device.Close()
+	close(f.releaseSignal)
+	close(f.paddingPaths)
+	f.workers.Wait()
+	return err
+}

@@ -1,0 +1,81 @@
+package ippacket
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+)
+
+const (
+	icmpHeaderSize = 8
+	hopLimit       = 64
+
+	// The maximum lengths of an error packet (RFC 1812, section 4.3.2.3; RFC 4443, section 2.4).
+	maxIPv4ErrorSize = 576
+	maxIPv6ErrorSize = 1280
+
+	codeHostUnreachable    = 1 // ICMP
+	codeAddressUnreachable = 3 // ICMPv6
+)
+
+func isICMPEcho(protocol policy.Protocol, messageType byte) bool {
+	type4, type6 := ipv4.ICMPType(messageType), ipv6.ICMPType(messageType)
+	return protocol == policy.ProtocolICMP && (type4 == ipv4.ICMPTypeEcho || type4 == ipv4.ICMPTypeEchoReply) ||
+		protocol == policy.ProtocolICMPv6 && (type6 == ipv6.ICMPTypeEchoRequest || type6 == ipv6.ICMPTypeEchoReply)
+}
+
+func isICMPError(protocol policy.Protocol, messageType byte) bool {
+	type4, type6 := ipv4.ICMPType(messageType), ipv6.ICMPType(messageType)
+	if protocol == policy.ProtocolICMP {
+		return type4 == ipv4.ICMPTypeDestinationUnreachable || type4 == ipv4.ICMPTypeTimeExceeded || type4 == ipv4.ICMPTypeParameterProblem
+	}
+	return protocol == policy.ProtocolICMPv6 && type6 < ipv6.ICMPTypeEchoRequest
+}
+
+// ParseQuotedTuple returns the tuple of the packet that an ICMP error reports on. h must describe packet.
+func (h *Header) ParseQuotedTuple(packet []byte) (tuple policy.FiveTuple, ok bool) {
+	var quoted Header
+	ok = h.IsICMPError && quoted.parsePrefix(packet[h.payloadOffset+icmpHeaderSize:])
+	return quoted.Tuple, ok && quoted.Tuple.Source.Addr() == h.Tuple.Destination.Addr()
+}
+
+// NewUnreachableError returns an ICMP error that tells the source of packet that its destination is unreachable.
+// It returns nil for a packet that must not cause an error. The error comes from the unreachable
+// address, which passes reverse path filters and needs no address of the forwarder's own.
+func NewUnreachableError(packet []byte) []byte {
+	var header Header
+	if !header.Parse(packet) || header.IsICMPError || header.IsLaterFragment {
+		return nil
+	}
+	addresses := slices.Concat(header.Tuple.Destination.Addr().AsSlice(), header.Tuple.Source.Addr().AsSlice())
+	if header.Tuple.Source.Addr().Is4() {
+		return newIPv4Error(addresses, packet)
+	}
+	return newIPv6Error(addresses, packet)
+}
+
+func newIPv4Error(addresses, packet []byte) []byte {
+	message := newICMPMessage(byte(ipv4.ICMPTypeDestinationUnreachable), codeHostUnreachable, packet, maxIPv4ErrorSize-ipv4.HeaderLen)
+	binary.BigEndian.PutUint16(message[2:], ^sumWords(0, message))
+	header := append([]byte{0: ipv4.Version<<4 | ipv4.HeaderLen/4, 8: hopLimit, 9: byte(policy.ProtocolICMP), 11: 0}, addresses...)
+	binary.BigEndian.PutUint16(header[2:], uint16(len(header)+len(message)))
+	binary.BigEndian.PutUint16(header[10:], ^sumWords(0, header))
+	return append(header, message...)
+}
+
+func newIPv6Error(addresses, packet []byte) []byte {
+	message := newICMPMessage(byte(ipv6.ICMPTypeDestinationUnreachable), codeAddressUnreachable, packet, maxIPv6ErrorSize-ipv6.HeaderLen)
+	pseudoHeaderSum := sumWords(uint16(len(message))+uint16(policy.ProtocolICMPv6), addresses)
+	binary.BigEndian.PutUint16(message[2:], ^sumWords(pseudoHeaderSum, message))
+	header := append([]byte{0: ipv6.Version << 4, 6: byte(policy.ProtocolICMPv6), 7: hopLimit}, addresses...)
+	binary.BigEndian.PutUint16(header[4:], uint16(len(message)))
+	return append(header, message...)
+}
+
+func newICMPMessage(messageType, code byte, quoted []byte, maxSize int) []byte {
+	return append([]byte{messageType, code, icmpHeaderSize - 1: 0}, quoted[:min(len(quoted), maxSize-icmpHeaderSize)]...)
+}

@@ -1,0 +1,78 @@
+package gossip
+
+import (
+	"fmt"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// LogName is the data file that holds a gateway's version. Each record is an encoded wire.Update.
+	LogName = "versions.log"
+
+	// Beyond either limit, a snapshot replaces the deltas. They bound the file size and the replay at start.
+	maxLoggedEditCount = 256
+	maxLoggedBytes     = 4 << 20
+)
+
+// versionLog stores the active version. After openVersionLog, only executor jobs access it.
+type versionLog struct {
+	log         *store.Log
+	baseVersion uint64 // the genesis configuration or snapshot that the deltas build on
+	deltaBytes  int
+}
+
+func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog, *certifiedVersion, error) {
+	log, records, err := store.OpenLog(storage, LogName)
+	if err != nil {
+		return nil, nil, err
+	}
+	disk := &versionLog{log: log, baseVersion: genesis.Version}
+	current := &certifiedVersion{config: genesis, certificate: NewCertificate(genesis)}
+	for index, record := range records {
+		if current, err = disk.replayRecord(current, record); err != nil {
+			return nil, nil, fmt.Errorf("%s, record %d: %w: the data directory does not belong to this genesis file", LogName, index+1, err)
+		}
+	}
+	return disk, current, nil
+}
+
+func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*certifiedVersion, error) {
+	message, err := wire.ParseConfigMessage(record)
+	if err != nil {
+		return nil, err
+	}
+	update, ok := message.(*wire.Update)
+	switch {
+	case !ok:
+		return nil, fmt.Errorf("record type %T, expected an update", message)
+	case update.Certificate.Version == current.config.Version && update.Certificate.Digest != current.certificate.Digest:
+		return nil, fmt.Errorf("version %d has other contents", current.config.Version)
+	case update.Certificate.Version <= current.config.Version:
+		return current, nil // the genesis file is an export of this version or a later one
+	case len(update.Snapshot) > 0:
+		l.baseVersion = update.Certificate.Version
+	default:
+		l.deltaBytes += len(record)
+	}
+	return current.applyUpdate(update)
+}
+
+// saveVersion durably replaces current by next.
+func (l *versionLog) saveVersion(current, next *certifiedVersion) error {
+	delta := next.encodeDelta(current.config.Version)
+	isWithinLimits := delta != nil && next.config.Version-l.baseVersion <= maxLoggedEditCount && l.deltaBytes+len(delta) <= maxLoggedBytes
+	if isWithinLimits && l.log.CanAppend() {
+		l.deltaBytes += len(delta)
+		return l.log.Append(delta)
+	}
+	l.baseVersion, l.deltaBytes = next.config.Version, 0
+	return l.log.Rewrite(next.encodeSnapshot())
+}
+
+// saveGenesis starts an empty log with a reference to the genesis configuration.
+func (l *versionLog) saveGenesis(genesis *certifiedVersion) error {
+	return l.log.Rewrite(genesis.encodeDelta(genesis.config.Version))
+}

@@ -1,0 +1,201 @@
+// Package gossip spreads certified configuration versions, and keeps a gateway's own version on disk.
+//
+// A version is pushed from the replicas to the relays, and from each relay to the sites
+// whose home it is (push.go). A gateway that learns that a peer is ahead pulls one delta
+// or snapshot from it (pull.go). One that hears no relay or replica keeps a few neighbors
+// of its own (neighbors.go). One whose disk may be old seeks confirmation before it
+// routes (confirm.go), from the assurances of other gateways (assurance.go).
+//
+// Invariant: the version returned by Config never decreases, is on disk, and is either
+// the genesis configuration or signed by three replicas.
+package gossip
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// maxQueuedUpdates bounds the updates that wait while another is verified and stored.
+const maxQueuedUpdates = 8
+
+// Network sends messages to other sites, over relays if necessary.
+type Network interface {
+	// SendToSite transmits message once. It does not retain message.
+	SendToSite(now mesh.Time, site mesh.SiteID, urgency mesh.Urgency, message []byte)
+	// SendReliable retransmits message for a few seconds, and retains it. Each
+	// process of the receiving site gets it at most once.
+	SendReliable(now mesh.Time, site mesh.SiteID, message []byte)
+}
+
+// Peers lists the sites that answer this gateway's probes.
+type Peers interface {
+	// AppendLivePeers appends them to sites in a deterministic order.
+	AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.SiteID
+	// SelectControlPath returns, for attempt 0, the best measured path to site.
+	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
+}
+
+// Options configures the configuration plane of one gateway.
+type Options struct {
+	Site     mesh.SiteID
+	Key      config.PrivateKey
+	Genesis  *config.Config // version 1, or an export of a later version
+	Storage  store.Storage
+	Executor mesh.Executor
+	Random   *rand.Rand
+	Network  Network
+	Peers    Peers
+	Logger   *slog.Logger
+	// OnApply is called with each new version, in any State, but not with the one loaded at start.
+	OnApply func(now mesh.Time, next *config.Config)
+	// OnStateChange is called with each new State. It may be nil.
+	OnStateChange func(now mesh.Time, state State)
+}
+
+// Gossip is one gateway's part of version dissemination. It is not safe for concurrent use.
+type Gossip struct {
+	options Options
+	disk    *versionLog
+	current *certifiedVersion
+
+	queuedUpdates []*wire.Update
+	isInstalling  bool
+
+	pull         pullState
+	lag          lagState
+	snapshot     snapshotCache
+	neighbors    neighborState
+	confirmation confirmationState
+}
+
+// New loads the stored version. It blocks on options.Storage.
+func New(now mesh.Time, options Options) (*Gossip, error) {
+	disk, current, err := openVersionLog(options.Storage, options.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gossip{options: options, disk: disk, current: current}
+	g.initNeighbors(now)
+	g.initConfirmation(now, disk.log.IsMarked())
+	if !disk.log.CanAppend() {
+		g.submitWrite(func() error { return disk.saveGenesis(current) })
+	}
+	return g, nil
+}
+
+// Config returns the active version.
+func (g *Gossip) Config() *config.Config { return g.current.config }
+
+// ObservePeerVersion processes the version that a probe from site carried.
+func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
+	if slices.Contains(g.neighbors.upstreamSites, site) {
+		g.neighbors.upstreamProbeTime = now
+	}
+	g.recordPeerVersion(now, site, version)
+}
+
+// HandleMessage processes a message of wire.ProtocolGossip from site.
+func (g *Gossip) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.ConfigMessage) {
+	switch message := message.(type) {
+	case *wire.VersionQuery:
+		if message.Subscribe {
+			g.addSubscriber(now, site)
+		}
+		g.recordPeerVersion(now, site, message.Version)
+		g.answerQuery(now, site, message.Nonce)
+	case *wire.VersionReport:
+		g.recordNeighborReply(now, site)
+		g.recordAssurance(now, site, message)
+		g.recordPeerVersion(now, site, message.Version)
+	case *wire.UpdateRequest:
+		g.serveUpdate(now, site, message.Version)
+	case *wire.UpdateNotice:
+		g.extendPull(now, site, message.Size)
+	case *wire.Update:
+		g.SubmitUpdate(message)
+		g.recordPeerVersion(now, site, message.Certificate.Version)
+	}
+}
+
+// Advance runs the timers that are due. None of them needs a wake-up before the next tick.
+func (g *Gossip) Advance(now mesh.Time) {
+	g.advanceConfirmation(now)
+	g.advancePull(now)
+	g.advanceNeighbors(now)
+}
+
+// SubmitUpdate verifies, stores and applies update, unless it is stale. update must not be modified afterwards.
+func (g *Gossip) SubmitUpdate(update *wire.Update) {
+	if len(g.queuedUpdates) == maxQueuedUpdates {
+		g.queuedUpdates = slices.Delete(g.queuedUpdates, 0, 1)
+	}
+	g.queuedUpdates = append(g.queuedUpdates, update)
+	g.installNextUpdate()
+}
+
+// installNextUpdate starts on the last queued update that applies. If none does, it drops them all: a pull fills the gap.
+func (g *Gossip) installNextUpdate() {
+	if g.isInstalling {
+		return
+	}
+	for index, update := range slices.Backward(g.queuedUpdates) {
+		if isApplicable(update, g.current.config.Version) {
+			g.queuedUpdates = slices.Delete(g.queuedUpdates, index, index+1)
+			g.installUpdate(update)
+			return
+		}
+	}
+	g.queuedUpdates = nil
+}
+
+// installUpdate also verifies and compiles on the executor, because a long delta would stall probing.
+func (g *Gossip) installUpdate(update *wire.Update) {
+	g.isInstalling = true
+	current, disk := g.current, g.disk
+	var next *certifiedVersion
+	g.options.Executor.Submit(func() (err error) {
+		if err = verifyUpdate(current.config, update); err != nil {
+			return err
+		}
+		if next, err = current.applyUpdate(update); err != nil {
+			return err
+		}
+		return disk.saveVersion(current, next)
+	}, func(now mesh.Time, err error) {
+		g.isInstalling = false
+		if err != nil {
+			g.options.Logger.Error("version not applied", "version", update.Certificate.Version, "error", err)
+		} else {
+			g.activateVersion(now, next)
+		}
+		if isStorageFailure := err != nil && next != nil; isStorageFailure && g.State() == StateCatchingUp {
+			g.setState(now, StateProvisional) // a full disk must not stop a site from routing
+		}
+		g.installNextUpdate()
+	})
+}
+
+func (g *Gossip) activateVersion(now mesh.Time, next *certifiedVersion) {
+	previousVersion := g.current.config.Version
+	g.current = next
+	g.pull.source, g.pull.deadline = 0, 0
+	g.updateUpstreamSites()
+	g.options.OnApply(now, next.config)
+	g.pushVersion(now, previousVersion)
+}
+
+// submitWrite runs a write whose failure costs only a confirmation after the next restart.
+func (g *Gossip) submitWrite(write func() error) {
+	g.options.Executor.Submit(write, func(_ mesh.Time, err error) {
+		if err != nil {
+			g.options.Logger.Error("version log not written", "error", err)
+		}
+	})
+}

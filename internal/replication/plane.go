@@ -1,0 +1,121 @@
+// Package replication is a gateway's configuration plane. It combines version dissemination
+// (package gossip), the local replica if there is one (package replica), and the client through
+// which any gateway reaches the replica group.
+package replication
+
+import (
+	"log/slog"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
+	"pathmesh.example/pathmesh/internal/replication/replica"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+type (
+	// Options configures a Plane. Logger and OnStateChange are optional.
+	Options = gossip.Options
+	// Storage is a gateway's data directory and runtime directory.
+	Storage = store.Storage
+	// State tells whether the gateway may route on its version.
+	State = gossip.State
+)
+
+// The states, in the order in which a gateway passes them.
+const (
+	StateCatchingUp  = gossip.StateCatchingUp
+	StateProvisional = gossip.StateProvisional
+	StateConfirmed   = gossip.StateConfirmed
+)
+
+// Plane is the configuration plane of one gateway. It is not safe for concurrent use.
+// Advance must follow every other call and every executor completion, in the same wake-up.
+type Plane struct {
+	network *loopbackNetwork
+	gossip  *gossip.Gossip
+	replica *replica.Replica // nil on most gateways
+	client  client
+	survey  *Survey
+}
+
+// New loads the stored version, and starts the local replica if the site is one. It blocks on options.Storage.
+func New(now mesh.Time, options Options) (*Plane, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	network := &loopbackNetwork{remote: options.Network, localSite: options.Site}
+	options.Network = network
+	versions, err := gossip.New(now, options)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plane{network: network, gossip: versions, client: client{network: network, random: options.Random, versions: versions}}
+	p.survey = newSurvey(options, versions.Config)
+	if options.Genesis.IsReplica(options.Site) {
+		p.replica = replica.New(options, versions)
+		versions.SetAuthority(p.replica)
+	}
+	return p, nil
+}
+
+// Config returns the newest version on the local disk.
+func (p *Plane) Config() *config.Config { return p.gossip.Config() }
+
+// State returns whether the gateway may route on Config, and report it as applied.
+func (p *Plane) State() State { return p.gossip.State() }
+
+// Survey returns the survey of the versions that the sites run.
+func (p *Plane) Survey() *Survey { return p.survey }
+
+// IsLeader reports whether the local replica, if any, considers itself the Raft leader.
+func (p *Plane) IsLeader() bool { return p.replica != nil && p.replica.IsLeader() }
+
+// ObservePeerVersion processes the version that a probe from site carried. It does not allocate.
+func (p *Plane) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
+	p.gossip.ObservePeerVersion(now, site, version)
+	p.survey.observePeerVersion(site, version)
+}
+
+// HandleMessage processes a message of wire.ProtocolGossip or wire.ProtocolReplica, and drops a malformed one.
+func (p *Plane) HandleMessage(now mesh.Time, path mesh.Path, data []byte) {
+	message, err := wire.ParseConfigMessage(data)
+	switch {
+	case err != nil:
+	case p.survey.handleMessage(now, path.Site, message):
+	case wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip:
+		p.gossip.HandleMessage(now, path.Site, message)
+	case p.client.handleMessage(now, path.Site, message):
+	case p.replica != nil:
+		p.replica.HandleMessage(now, path.Site, message)
+	}
+}
+
+// Advance runs the timers that are due, and performs the work that earlier calls queued.
+func (p *Plane) Advance(now mesh.Time) {
+	for {
+		p.gossip.Advance(now)
+		p.client.advance(now)
+		p.survey.advance(now)
+		if p.replica != nil {
+			p.replica.Advance(now)
+		}
+		messages := p.network.queue
+		if len(messages) == 0 {
+			return
+		}
+		p.network.queue = nil
+		for _, message := range messages {
+			p.HandleMessage(now, mesh.Path{Site: p.network.localSite}, message)
+		}
+	}
+}
+
+// NextDeadline returns the time of the next timer that cannot wait for a tick.
+func (p *Plane) NextDeadline() mesh.Time {
+	if p.replica == nil {
+		return mesh.Never
+	}
+	return p.replica.NextDeadline()
+}

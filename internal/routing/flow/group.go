@@ -1,0 +1,124 @@
+package flow
+
+import (
+	"iter"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Group is a non-empty set of owned flows with one path, destination and policy. Only the table
+// modifies its fields. Flows whose policy or service was deleted keep a group of their own.
+type Group struct {
+	Path        mesh.Path
+	Destination mesh.Destination
+	Policy      *policy.Policy
+
+	key              groupKey
+	peerIndex        int32 // index in peer.groups
+	peer             *peer
+	flows            flowSet
+	rate             units.Rate
+	earliestDwellEnd mesh.Time  // a lower bound over flows
+	move             *groupMove // nil unless a MoveGroup is unfinished
+}
+
+type groupKey struct {
+	path    mesh.Path
+	policy  policy.ID
+	service mesh.ServiceID
+}
+
+// Len returns the number of flows.
+func (g *Group) Len() int { return len(g.flows) }
+
+// Rate returns the summed rate of the flows.
+func (g *Group) Rate() units.Rate { return g.rate }
+
+// IsMoving reports whether a MoveGroup call is unfinished.
+func (g *Group) IsMoving() bool { return g.move != nil }
+
+// Flows iterates over the flows. The caller may move or close the current flow.
+func (g *Group) Flows() iter.Seq[*Flow] { return g.flows.all() }
+
+// Movable is Flows restricted to the flows whose dwell time has expired. After a
+// complete iteration that leaves none in the group, it is O(1) until one expires.
+func (g *Group) Movable(now mesh.Time) iter.Seq[*Flow] {
+	return func(yield func(*Flow) bool) {
+		if now < g.earliestDwellEnd {
+			return
+		}
+		earliestDwellEnd := mesh.Never
+		for flow := range g.flows.all() {
+			if flow.dwellEnd <= now && !yield(flow) {
+				return
+			}
+			if flow.group == g {
+				earliestDwellEnd = min(earliestDwellEnd, flow.dwellEnd)
+			}
+		}
+		g.earliestDwellEnd = earliestDwellEnd
+	}
+}
+
+func (g *Group) hasMovableFlow(now mesh.Time) bool {
+	for range g.Movable(now) {
+		return true
+	}
+	return false
+}
+
+// getGroup returns the group with key. A new group is registered when its first flow joins.
+func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
+	group := t.groups[key]
+	if group == nil {
+		group = &Group{Path: key.path, key: key, peer: t.getPeer(now, key.path.Site), earliestDwellEnd: mesh.Never}
+		group.Destination, group.Policy = t.resolveGroupKey(key)
+	}
+	return group
+}
+
+func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy) {
+	if key.service != 0 && t.config.Service(key.service) != nil {
+		return mesh.Destination{Service: key.service}, t.resolvePolicy(key.policy)
+	}
+	return mesh.Destination{Site: key.path.Site}, t.resolvePolicy(key.policy)
+}
+
+func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
+	if flowPolicy := t.config.Policies.ByID(id); flowPolicy != nil {
+		return flowPolicy
+	}
+	return t.config.Policies.Default()
+}
+
+func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
+	flow.group = group
+	group.flows.add(flow)
+	group.rate += flow.rate
+	group.earliestDwellEnd = min(group.earliestDwellEnd, flow.dwellEnd)
+	t.uplinks[group.Path.Local].add(flow)
+	if group.Len() == 1 {
+		t.groups[group.key] = group
+		group.peerIndex = int32(len(group.peer.groups))
+		group.peer.groups = append(group.peer.groups, group)
+		t.selector.AddGroup(now, group)
+	}
+}
+
+func (t *Table) leaveGroup(now mesh.Time, flow *Flow) {
+	group := flow.group
+	flow.group = nil
+	group.flows.remove(flow)
+	group.rate -= flow.rate
+	t.uplinks[group.Path.Local].remove(flow)
+	if group.Len() == 0 {
+		delete(t.groups, group.key)
+		groups, lastIndex := group.peer.groups, len(group.peer.groups)-1
+		groups[lastIndex].peerIndex = group.peerIndex
+		groups[group.peerIndex], groups[lastIndex] = groups[lastIndex], nil
+		group.peer.groups, group.move = groups[:lastIndex], nil
+		t.selector.RemoveGroup(now, group)
+	}
+}

@@ -1,0 +1,261 @@
+package flow
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// Errors that the table's methods wrap.
+var (
+	ErrNotFound       = errors.New("flow not found")
+	ErrTableFull      = errors.New("flow table is full")
+	ErrInvalidRequest = errors.New("invalid flow request")
+)
+
+// Request describes a flow to open.
+type Request struct {
+	Destination mesh.Destination
+	Policy      *policy.Policy // of the active configuration
+	Rate        units.Rate
+	Tuple       policy.FiveTuple // optional; its source is at the local site
+	Lease       Lease
+	// Urgency is that of the first binding. Urgent makes it reach the peer with the flow's first packet.
+	Urgency mesh.Urgency
+}
+
+// pendingKey identifies flows that wait for the same event, so that RetryPending asks only for the oldest.
+type pendingKey struct {
+	destination mesh.Destination
+	policy      policy.ID
+	hasTuple    bool
+	urgency     mesh.Urgency
+}
+
+type pendingQueue struct {
+	key   pendingKey
+	flows []*Flow // oldest first; may contain flows that are no longer pending
+}
+
+// Open adds a flow and returns its state. If the decision's reason is ReasonPending, an
+// EventDecided or EventClosed follows. A refused flow is not in the table. If the tuple is
+// already open, Open returns that flow, which may be inbound, and renews it if it is owned.
+func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
+	if err := t.validateRequest(&request); err != nil {
+		return Info{}, err
+	}
+	tuple := NewTupleKey(request.Tuple)
+	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.Urgency}
+	if key.hasTuple {
+		if existing := t.tuples.find(tuple); existing != nil {
+			t.reopenFlow(now, existing, &request)
+			return existing.Info(), nil
+		}
+	}
+	if len(t.owned) >= t.maxFlows {
+		return Info{}, fmt.Errorf("%w: the limit is %d owned flows", ErrTableFull, t.maxFlows)
+	}
+
+	flow := &Flow{id: t.allocateID(), policy: key.policy, service: key.destination.Service, rate: request.Rate, openTime: now}
+	t.setLease(now, flow, request.Lease)
+	t.addPendingFlow(flow, tuple)
+	decision := t.selectPlacement(now, flow, key, request.Policy)
+	if decision.Reason == mesh.ReasonPending {
+		t.enqueuePendingFlow(flow, key)
+	} else {
+		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, EventOpened)
+	}
+	info := flow.Info()
+	info.Decision.MeasurementAge = decision.MeasurementAge
+	return info, nil
+}
+
+// allocateID returns the next ID that no restored flow has.
+func (t *Table) allocateID() ID {
+	t.lastID++
+	for t.restoreTime != 0 && t.owned[t.lastID] != nil {
+		t.lastID++
+	}
+	return t.lastID
+}
+
+func (t *Table) validateRequest(request *Request) error {
+	switch destination := request.Destination; {
+	case destination.Site == t.site:
+		return fmt.Errorf("%w: the destination is the local site", ErrInvalidRequest)
+	case !t.hasDestination(destination):
+		return fmt.Errorf("%w: configuration version %d has no destination %+v", ErrInvalidRequest, t.config.Version, destination)
+	}
+	return validateRate(request.Rate)
+}
+
+func validateRate(rate units.Rate) error {
+	if rate < 0 || rate > MaxRate {
+		return fmt.Errorf("%w: rate %d bit/s exceeds the maximum of %v", ErrInvalidRequest, uint64(rate), MaxRate)
+	}
+	return nil
+}
+
+func (t *Table) hasDestination(destination mesh.Destination) bool {
+	if destination.Service != 0 {
+		return destination.Site == 0 && t.config.Service(destination.Service) != nil
+	}
+	return t.config.Site(destination.Site) != nil
+}
+
+func (t *Table) reopenFlow(now mesh.Time, flow *Flow, request *Request) {
+	if flow.state == stateInbound {
+		return
+	}
+	t.setLease(now, flow, request.Lease)
+	if request.Rate != 0 {
+		t.setOwnedRate(now, flow, request.Rate)
+	}
+}
+
+func (t *Table) addPendingFlow(flow *Flow, tuple TupleKey) {
+	t.owned[flow.id] = flow
+	t.pendingCount++
+	t.slots.add(flow)
+	if !tuple.IsZero() {
+		t.tuples.add(flow, tuple)
+	}
+}
+
+func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
+	queue := t.pendingQueueByKey[key]
+	if queue == nil {
+		queue = &pendingQueue{key: key}
+		t.pendingQueueByKey[key] = queue
+		t.pendingQueues = append(t.pendingQueues, queue)
+	}
+	if len(queue.flows) > 2*t.pendingCount+workLimit {
+		queue.flows = slices.DeleteFunc(queue.flows, func(queued *Flow) bool { return queued.state != statePending })
+	}
+	queue.flows = append(queue.flows, flow)
+}
+
+func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
+	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.openTime)
+	if key.hasTuple && decision.Path.Site != 0 && t.awaitHandBack(now, key.destination) {
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
+	return decision
+}
+
+func (t *Table) stampDecision(now mesh.Time, decision mesh.Decision) Decision {
+	return Decision{Decision: decision, Version: t.config.Version, Provisional: t.isProvisional, Time: now}
+}
+
+// completeOpen places or refuses a pending flow and emits an event of the given kind.
+func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgency mesh.Urgency, kind EventKind) {
+	flow.setDecision(&decision)
+	if decision.Path.Site == 0 {
+		t.removeOwnedFlow(now, flow)
+	} else {
+		flow.state = statePlaced
+		t.pendingCount--
+		group := t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service})
+		t.joinGroup(now, flow, group)
+		t.enqueueDecision(now, group.peer, flow, urgency)
+	}
+	event := Event{Kind: kind}
+	event.Decision.MeasurementAge = decision.MeasurementAge
+	t.emitEvent(now, flow, event)
+}
+
+// RetryPending asks the selector again for the flows that await a decision.
+func (t *Table) RetryPending(now mesh.Time) {
+	budget := workLimit
+	t.pendingQueues = slices.DeleteFunc(t.pendingQueues, func(queue *pendingQueue) bool {
+		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key); budget-- {
+			popFront(&queue.flows)
+		}
+		if len(queue.flows) == 0 {
+			delete(t.pendingQueueByKey, queue.key)
+		}
+		return len(queue.flows) == 0
+	})
+	if t.hasPendingBacklog = budget == 0; t.hasPendingBacklog {
+		t.deadline = now
+	}
+}
+
+// retryFlow reports whether flow is no longer pending.
+func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
+	if flow.state != statePending {
+		return true
+	}
+	decision := mesh.Decision{Reason: mesh.ReasonUnreachable}
+	if t.hasDestination(key.destination) {
+		decision = t.selectPlacement(now, flow, key, t.resolvePolicy(key.policy))
+	}
+	if decision.Reason == mesh.ReasonPending {
+		return false
+	}
+	t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, EventDecided)
+	return true
+}
+
+// SetRate changes the rate of an owned flow.
+func (t *Table) SetRate(now mesh.Time, id ID, rate units.Rate) error {
+	if err := validateRate(rate); err != nil {
+		return err
+	}
+	flow, err := t.getOwnedFlow(id)
+	if err == nil {
+		t.setOwnedRate(now, flow, rate)
+	}
+	return err
+}
+
+func (t *Table) setOwnedRate(now mesh.Time, flow *Flow, rate units.Rate) {
+	if group := flow.group; group != nil {
+		group.rate += rate - flow.rate
+		t.uplinks[flow.path.Local].rate += rate - flow.rate
+		if quantizeRate(rate) != quantizeRate(flow.rate) {
+			t.enqueueRate(now, group.peer, flow)
+		}
+	}
+	flow.rate = rate
+}
+
+// Close ends an owned flow.
+func (t *Table) Close(now mesh.Time, id ID) error {
+	flow, err := t.getOwnedFlow(id)
+	if err == nil {
+		t.closeFlow(now, flow, CauseClosed)
+	}
+	return err
+}
+
+func (t *Table) getOwnedFlow(id ID) (*Flow, error) {
+	if flow := t.owned[id]; flow != nil {
+		return flow, nil
+	}
+	return nil, fmt.Errorf("%w: this gateway owns no flow with ID %d", ErrNotFound, id)
+}
+
+func (t *Table) closeFlow(now mesh.Time, flow *Flow, cause CloseCause) {
+	t.removeOwnedFlow(now, flow)
+	t.emitEvent(now, flow, Event{Kind: EventClosed, Cause: cause})
+}
+
+func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
+	delete(t.owned, flow.id)
+	t.slots.remove(flow)
+	t.tuples.remove(flow)
+	flow.state = stateClosed
+	if flow.group == nil {
+		t.pendingCount--
+		return
+	}
+	if flow.hasFlag(flagPeerMayKnow) {
+		t.enqueueClose(now, flow.group.peer, flow)
+	}
+	t.leaveGroup(now, flow)
+}

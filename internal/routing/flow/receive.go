@@ -1,0 +1,203 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// resyncGracePeriod is how long a binding outlives a resync that has not transmitted it yet.
+const resyncGracePeriod = 10 * time.Second
+
+// HandleMessage processes a message of the flow protocol that arrived on path. It drops a malformed message whole.
+func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
+	if len(message) == 0 || t.config.Site(path.Site) == nil {
+		return
+	}
+	if messageType := wire.MessageType(message[0]); messageType == wire.MessageFlowUpdate {
+		header, records, err := wire.ParseFlowUpdate(message, t.recordBuffer[:0])
+		if t.recordBuffer = records; err == nil && !slices.ContainsFunc(records, lacksDecision) {
+			t.handleUpdate(now, t.observePeer(now, path, header.BootNonce), header, records)
+		}
+	} else if ack, err := wire.ParseFlowAck(message); messageType == wire.MessageFlowAck && err == nil {
+		t.handleAck(now, t.observePeer(now, path, ack.BootNonce), &ack)
+	}
+}
+
+// lacksDecision reports whether record would create a flow that has a path and yet appears pending or refused.
+func lacksDecision(record wire.FlowRecord) bool {
+	reason := record.Decision.Reason
+	return record.Kind != wire.FlowClose && (reason == mesh.ReasonPending || reason == mesh.ReasonUnreachable || reason == mesh.ReasonShed)
+}
+
+// hasCapacity reports whether a peer that holds peerCount of totalCount flows may add one. The last
+// sixteenth of the table is reserved for peers with fewer flows than that, so that one peer cannot fill it.
+func (t *Table) hasCapacity(totalCount, peerCount int) bool {
+	reserve := t.maxFlows / 16
+	return totalCount < t.maxFlows-reserve || totalCount < t.maxFlows && peerCount < reserve
+}
+
+// observePeer returns the sender of a message. It detects a restart that the
+// transport did not report because it had forgotten the peer.
+func (t *Table) observePeer(now mesh.Time, path mesh.Path, bootNonce uint32) *peer {
+	peer := t.getPeer(now, path.Site)
+	if peer.bootNonce != 0 && peer.bootNonce != bootNonce {
+		t.HandlePeerRestart(now, path.Site)
+	}
+	peer.bootNonce, peer.lastPath = bootNonce, path
+	return peer
+}
+
+func (t *Table) handleUpdate(now mesh.Time, peer *peer, header wire.FlowUpdate, records []wire.FlowRecord) {
+	if header.Sequence < peer.receiveFloor {
+		return // The tombstones that would reject its records are gone.
+	}
+	peer.receiveTime, peer.receiveFloor = now, max(peer.receiveFloor, header.Floor)
+	if header.Base > peer.receiveBase {
+		peer.receiveBase = header.Base
+		for _, flow := range peer.inbound {
+			if flow.sequence != 0 && flow.sequence < header.Base {
+				flow.limitLifetime(now.Add(resyncGracePeriod))
+			}
+		}
+	}
+
+	ack := wire.FlowAck{BootNonce: t.bootNonce, Sequence: header.Sequence}
+	for index := range records {
+		switch record := &records[index]; record.Kind {
+		case wire.FlowBind:
+			if !t.applyBinding(now, peer, record, header.Sequence) {
+				ack.RefusedRecords = append(ack.RefusedRecords, index)
+			}
+		case wire.FlowClose:
+			t.applyClose(now, peer, ID(record.ID), header.Sequence)
+		case wire.FlowHandBack:
+			if !t.collectServiceHandBack(now, peer, record) {
+				t.restoreFlow(now, peer, record)
+			}
+		}
+	}
+	peer.receiveFloor = peer.tombstones.prune(peer.receiveFloor)
+	ack.IsHandingBack = peer.handBackCount > 0
+	t.ackBuffer = wire.AppendFlowAck(t.ackBuffer[:0], ack)
+	t.sender.Send(now, peer.lastPath, header.AckUrgency, t.ackBuffer)
+}
+
+// applyBinding creates or updates an inbound binding, unless record is obsolete. It returns false if the table is full.
+func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord, sequence uint64) bool {
+	flow, event := peer.inboundByID[ID(record.ID)], Event{Kind: EventRebound}
+	switch {
+	case flow != nil && sequence <= flow.sequence, flow == nil && peer.tombstones.covers(ID(record.ID), sequence):
+		return true
+	case flow == nil && !t.hasCapacity(t.inboundCount, len(peer.inbound)):
+		return false
+	case flow == nil:
+		flow, event.Kind = t.addInboundFlow(peer, ID(record.ID)), EventBound
+	default:
+		t.uplinks[flow.path.Local].remove(flow)
+	}
+
+	peer.stopHandBack(flow)
+	flow.sequence, flow.expirySecond, flow.siteEpoch = sequence, 0, record.Decision.SiteEpoch
+	flow.policy, flow.service, flow.rate = policy.ID(record.Policy), record.Service, decodeRate(record)
+	decision := decodeDecision(now, peer, record)
+	hasChanged := decision.Path != flow.path || decision.Version != flow.version
+	if hasChanged || decision.Reason != flow.reason {
+		event.PreviousPath = flow.path
+		flow.setDecision(&decision)
+	}
+	t.uplinks[flow.path.Local].add(flow)
+
+	rival := t.indexInboundTuple(peer, flow, record)
+	if hasChanged {
+		t.emitEvent(now, flow, event)
+	}
+	if rival != nil && t.mustYield(rival, peer) {
+		t.removeOwnedFlow(now, rival)
+		t.emitEvent(now, rival, Event{Kind: EventClosed, Cause: CauseSuperseded, Successor: flow.id})
+	}
+	return true
+}
+
+// mustYield resolves a simultaneous open. The lower site ID owns the flow; a flow without a path always yields.
+func (t *Table) mustYield(flow *Flow, peer *peer) bool {
+	return flow.state == statePending || (flow.state == statePlaced && flow.path.Site == peer.site && peer.site < t.site)
+}
+
+// indexInboundTuple gives flow the tuple of record and returns the flow that had that tuple before, or nil.
+func (t *Table) indexInboundTuple(peer *peer, flow *Flow, record *wire.FlowRecord) *Flow {
+	tuple := t.decodeTuple(peer, record)
+	if flow.tuple != nil || tuple.IsZero() {
+		return nil
+	}
+	rival := t.tuples.find(tuple)
+	t.tuples.add(flow, tuple)
+	return rival
+}
+
+// decodeTuple returns the tuple of record as the local site sends it. The result is zero
+// if the remote address belongs to another site, whose traffic peer could otherwise capture.
+func (t *Table) decodeTuple(peer *peer, record *wire.FlowRecord) TupleKey {
+	if TupleKey(record.Tuple).IsZero() {
+		return TupleKey{}
+	}
+	tuple := TupleKey(record.Tuple).FiveTuple()
+	if address := tuple.Source.Addr(); !t.config.OwnsAddress(peer.site, address) {
+		if _, isRouted := t.config.LookupDestination(address); isRouted {
+			return TupleKey{}
+		}
+	}
+	return NewTupleKey(tuple.Reverse())
+}
+
+func decodeDecision(now mesh.Time, peer *peer, record *wire.FlowRecord) Decision {
+	decision := &record.Decision
+	return Decision{
+		Decision: mesh.Decision{Path: decision.Path.Reverse(peer.site), Reason: decision.Reason},
+		Version:  decision.Version, Provisional: decision.Provisional, Time: now,
+	}
+}
+
+func decodeRate(record *wire.FlowRecord) units.Rate {
+	return units.Rate(min(record.Rate, uint64(MaxRate)))
+}
+
+func (t *Table) applyClose(now mesh.Time, peer *peer, id ID, sequence uint64) {
+	if flow := peer.inboundByID[id]; flow != nil {
+		if sequence <= flow.sequence {
+			return
+		}
+		t.unbindFlow(now, peer, flow, CauseClosed)
+	}
+	if sequence > peer.receiveFloor {
+		peer.tombstones.add(id, sequence)
+	}
+}
+
+func (t *Table) addInboundFlow(peer *peer, id ID) *Flow {
+	flow := &Flow{id: id, state: stateInbound}
+	if peer.inboundByID == nil {
+		peer.inboundByID = make(map[ID]*Flow)
+	}
+	peer.inboundByID[id] = flow
+	peer.inbound.add(flow)
+	t.slots.add(flow)
+	t.inboundCount++
+	return flow
+}
+
+func (t *Table) unbindFlow(now mesh.Time, peer *peer, flow *Flow, cause CloseCause) {
+	delete(peer.inboundByID, flow.id)
+	peer.inbound.remove(flow)
+	peer.stopHandBack(flow)
+	t.slots.remove(flow)
+	t.tuples.remove(flow)
+	t.inboundCount--
+	t.uplinks[flow.path.Local].remove(flow)
+	flow.state = stateUnbound
+	t.emitEvent(now, flow, Event{Kind: EventUnbound, Cause: cause})
+}

@@ -1,0 +1,163 @@
+package flow
+
+import (
+	"iter"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// handBackTimeout bounds the wait for a peer's hand-back.
+const handBackTimeout = time.Second
+
+// HandlePeerRestart transmits the owned flows of site again, and hands back those that site owned.
+func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
+	peer := t.peerBySite[site]
+	if peer == nil {
+		return
+	}
+	peer.bootNonce, peer.receiveFloor, peer.receiveBase, peer.receiveTime = 0, 0, 0, now
+	peer.tombstones, peer.handBackCount = tombstoneSet{}, len(peer.inbound)
+	for _, flow := range peer.inbound {
+		flow.sequence = 0
+		flow.flags |= flagHandingBack
+	}
+	t.resyncPeer(now, peer)
+}
+
+// EncodeBindings yields updates with the complete bindings of the owned flows on path, for a site that may have restarted.
+// It changes no flow, so HandlePeerRestart still transmits them all. Each message is valid until the next.
+func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		peer := t.peerBySite[path.Site]
+		if peer == nil {
+			return
+		}
+		hasRecords := false
+		for _, group := range peer.groups {
+			if group.Path != path {
+				continue
+			}
+			for _, flow := range group.flows {
+				if !hasRecords {
+					header := t.newUntrackedHeader(now, peer)
+					header.Floor = header.Base // The messages may be reordered.
+					t.writer.Reset(header)
+				}
+				t.writer.AppendRecord(new(newBindingRecord(flow)))
+				if hasRecords = !t.isUpdateFull(); !hasRecords && !yield(t.writer.Bytes()) {
+					return
+				}
+			}
+		}
+		if hasRecords {
+			yield(t.writer.Bytes())
+		}
+	}
+}
+
+func (p *peer) stopHandBack(flow *Flow) {
+	if flow.hasFlag(flagHandingBack) {
+		flow.flags &^= flagHandingBack
+		p.handBackCount--
+	}
+}
+
+// awaitHandBack reports whether a new flow with a tuple must wait, because a site of destination
+// may hold that tuple from before the local restart: placing it anew could change its path within
+// the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
+func (t *Table) awaitHandBack(now mesh.Time, destination mesh.Destination) bool {
+	if now.Sub(t.bootTime) >= dwellTime {
+		return false
+	}
+	sites := []mesh.SiteID{destination.Site}
+	if destination.Service != 0 {
+		sites = t.config.Service(destination.Service).Sites
+	}
+	mustWait := t.findServiceHandBack(destination.Service) != nil
+	for _, site := range sites {
+		if site == t.site {
+			continue
+		}
+		peer := t.getPeer(now, site)
+		if peer.handBackDeadline == 0 {
+			t.requestHandBack(now, peer)
+		}
+		mustWait = mustWait || peer.isAwaitingHandBack(now)
+	}
+	return mustWait
+}
+
+func (t *Table) requestHandBack(now mesh.Time, peer *peer) {
+	peer.handBackDeadline = now.Add(handBackTimeout)
+	t.enqueueKeepalive(now, peer, mesh.Urgent)
+}
+
+func (p *peer) isAwaitingHandBack(now mesh.Time) bool { return now < p.handBackDeadline }
+
+// completeHandBack records that peer has no more flows to hand back.
+func (t *Table) completeHandBack(now mesh.Time, peer *peer) {
+	if peer.isAwaitingHandBack(now) {
+		t.hasPendingBacklog, t.deadline = true, now
+	}
+	peer.handBackDeadline, peer.hasHandedBack = now, true
+}
+
+// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding. It
+// starts a full dwell time, because the flow may have made a move that peer never received.
+func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) {
+	id, decision, tuple := ID(record.ID), decodeDecision(now, peer, record), t.decodeTuple(peer, record)
+	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
+		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
+		return
+	}
+	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
+		t.continueAsReopenedFlow(now, reopened, decision)
+		t.enqueueCloseOfID(now, peer, id)
+		return
+	}
+	flow := &Flow{
+		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
+		dwellEnd: now.Add(dwellTime), siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
+	}
+	flow.limitLifetime(now.Add(OrphanTimeout))
+	t.addPendingFlow(flow, tuple)
+	t.completeOpen(now, flow, decision, mesh.Routine, EventRestored)
+}
+
+// claimRestoredID reports whether id is handed back for the first time. A
+// retransmitted hand-back must not recreate a flow that has since been closed.
+func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
+	_, isRestored := t.restoredIDs[id]
+	isOfThisBoot := id > ID(t.bootNonce)<<32 && id <= t.lastID
+	if isRestored || isOfThisBoot || id == 0 || t.owned[id] != nil || len(t.restoredIDs) >= t.maxFlows {
+		return false
+	}
+	if t.restoredIDs == nil {
+		t.restoredIDs = make(map[ID]struct{})
+	}
+	t.restoredIDs[id], t.restoreTime = struct{}{}, now
+	return true
+}
+
+// continueAsReopenedFlow transfers a handed-back decision to the flow that a client has opened with the same tuple.
+func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision) {
+	if flow.state == statePending {
+		flow.dwellEnd = now.Add(dwellTime)
+		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
+	} else {
+		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
+	}
+}
+
+// hasPath reports whether the configuration defines every site and uplink of path.
+func (t *Table) hasPath(path mesh.Path) bool {
+	hasUplink := func(id mesh.SiteID, uplink mesh.UplinkIndex) bool {
+		site := t.config.Site(id)
+		return site != nil && int(uplink) < len(site.Uplinks)
+	}
+	hasRelay := path.Relay != t.site && path.Relay != path.Site && hasUplink(path.Relay, max(path.RelayIn, path.RelayOut))
+	return hasUplink(t.site, path.Local) && hasUplink(path.Site, path.Remote) && (!path.IsRelayed() || hasRelay)
+}

@@ -1,0 +1,77 @@
+package probe
+
+import (
+	"iter"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Attributes are the properties of a path that follow from the inventory.
+type Attributes struct {
+	Transports   policy.TransportSet // of every uplink on the path
+	MeteredCount uint8
+	// The trunks at the two ends of the first leg.
+	LocalTrunk, RemoteTrunk Trunk
+}
+
+// CrossesTrunk reports whether the first leg leaves the local uplink's carrier or region.
+func (a *Attributes) CrossesTrunk() bool { return a.LocalTrunk != a.RemoteTrunk }
+
+// Trunk identifies the link that all uplinks of one carrier in one region share.
+type Trunk struct {
+	Region  config.RegionID
+	Carrier config.CarrierID
+}
+
+// DescribePath returns the attributes of path. ok is false if the inventory has no such path.
+func (p *Prober) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
+	local, remote := p.config.Site(p.options.Site), p.config.Site(path.Site)
+	if path.IsRelayed() {
+		relay := p.config.Site(path.Relay)
+		ok = attributes.addTunnel(local, relay, path.FirstLeg()) && relay.Relay &&
+			attributes.addTunnel(relay, remote, path.SecondLeg()) && local != remote
+	} else {
+		ok = attributes.addTunnel(local, remote, path)
+	}
+	if ok {
+		attributes.LocalTrunk = Trunk{local.RegionID, local.Uplinks[path.Local].CarrierID}
+		leg := path.FirstLeg()
+		next := p.config.Site(leg.Site)
+		attributes.RemoteTrunk = Trunk{next.RegionID, next.Uplinks[leg.Remote].CarrierID}
+	}
+	return attributes, ok
+}
+
+// addTunnel adds the two uplinks of tunnel to a, and reports whether they reach each other.
+func (a *Attributes) addTunnel(from, to *config.Site, tunnel mesh.Path) bool {
+	if from == nil || to == nil || from == to || int(tunnel.Local) >= len(from.Uplinks) || int(tunnel.Remote) >= len(to.Uplinks) {
+		return false
+	}
+	ends := [2]*config.Uplink{&from.Uplinks[tunnel.Local], &to.Uplinks[tunnel.Remote]}
+	for _, uplink := range ends {
+		a.Transports |= policy.NewTransportSet(uplink.Transport)
+		if uplink.Metered {
+			a.MeteredCount++
+		}
+	}
+	return ends[0].CanReach(ends[1])
+}
+
+// Tunnels yields the direct paths to site in inventory order. site may be nil.
+func (p *Prober) Tunnels(site *config.Site) iter.Seq2[mesh.Path, Attributes] {
+	return func(yield func(mesh.Path, Attributes) bool) {
+		if site == nil {
+			return
+		}
+		for local := range p.site.Uplinks {
+			for remote := range site.Uplinks {
+				path := mesh.Path{Site: site.ID, Local: mesh.UplinkIndex(local), Remote: mesh.UplinkIndex(remote)}
+				if attributes, ok := p.DescribePath(path); ok && !yield(path, attributes) {
+					return
+				}
+			}
+		}
+	}
+}

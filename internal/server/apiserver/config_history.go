@@ -1,0 +1,81 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+)
+
+const (
+	defaultHistoryPageSize = 100
+	maxHistoryPageSize     = 1000
+)
+
+// fetchHistoryPage returns up to limit edits from lastVersion (0: the newest) backwards.
+func (s *configService) fetchHistoryPage(ctx context.Context, lastVersion, limit uint64) ([]editplan.Entry, error) {
+	records, err := awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func([]replication.HistoryEntry, error)) {
+		g.ConfigPlane().FetchHistory(now, lastVersion, int(min(limit, maxHistoryPageSize)), func(_ mesh.Time, records []replication.HistoryEntry, err error) {
+			complete(records, err)
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", editplan.ErrHistoryUnavailable, err)
+	}
+	entries := make([]editplan.Entry, len(records))
+	for index, record := range records {
+		edit, editErr := config.DecodeEdit(record.Edit)
+		undo, undoErr := config.DecodeUndo(record.Undo)
+		if err := errors.Join(editErr, undoErr); err != nil {
+			return nil, fmt.Errorf("%w: version %d: %w", editplan.ErrHistoryUnavailable, record.Version, err)
+		}
+		entries[index] = editplan.Entry{Version: record.Version, Edit: edit, Undo: undo}
+	}
+	return entries, nil
+}
+
+func (s *configService) newHistory(ctx context.Context, current *config.Config) *editplan.History {
+	return &editplan.History{Current: current, FetchPage: func(lastVersion, limit uint64) ([]editplan.Entry, error) {
+		return s.fetchHistoryPage(ctx, lastVersion, limit)
+	}}
+}
+
+// getNewestConfig returns this gateway's configuration once it includes the newest edit that a replica reports.
+func (s *configService) getNewestConfig(ctx context.Context) (localConfig, error) {
+	entries, err := s.fetchHistoryPage(ctx, 0, 1)
+	if err != nil {
+		return localConfig{}, err
+	}
+	if len(entries) == 0 {
+		return s.getConfig(ctx)
+	}
+	current, err := s.waitForVersion(ctx, entries[0].Version)
+	if err == nil && current.Version < entries[0].Version {
+		err = fmt.Errorf("%w: this gateway runs version %d and has not yet received version %d", editplan.ErrHistoryUnavailable, current.Version, entries[0].Version)
+	}
+	return current, err
+}
+
+func (s *configService) ListHistory(ctx context.Context, request *pathmeshv1.ListHistoryRequest) (*pathmeshv1.ListHistoryResponse, error) {
+	entries, err := s.fetchHistoryPage(ctx, request.LastVersion, uint64(cmp.Or(request.Limit, defaultHistoryPageSize)))
+	if err != nil {
+		return nil, convertConfigError(err)
+	}
+	response := &pathmeshv1.ListHistoryResponse{}
+	for _, entry := range entries {
+		edit := entry.Edit
+		response.Entries = append(response.Entries, &pathmeshv1.HistoryEntry{
+			Version: entry.Version, Id: string(edit.ID), Operator: edit.Operator, Time: edit.Time.Format(time.RFC3339),
+			Message: edit.Message, Source: edit.Source, Operations: editplan.EncodeOperations(entry.ListOperations()),
+		})
+	}
+	return response, nil
+}

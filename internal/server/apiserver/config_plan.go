@@ -1,0 +1,116 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/editplan"
+)
+
+// recheckTimeout bounds the query for a newer version before a plan is reported as invalid or empty.
+const recheckTimeout = time.Second
+
+// PlanEdit normally plans against this gateway's version without a round trip: the replicas validate the
+// edit again, against the version that it lands on. That does not cover a plan that is never submitted,
+// or one that must overwrite every later edit, so for those it first catches up with the replicas.
+func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
+	getBase := s.getConfig
+	if request.GetRollbackVersion() != 0 || request.GetPolicyFile().GetForce() {
+		getBase = s.getNewestConfig
+	}
+	current, err := getBase(ctx)
+	if err != nil {
+		return nil, convertConfigError(err)
+	}
+	response, err := s.planAgainst(ctx, current.Config, request)
+	if len(response.GetOperations()) == 0 && !errors.Is(err, editplan.ErrHistoryUnavailable) {
+		recheckContext, cancel := context.WithTimeout(ctx, recheckTimeout)
+		defer cancel()
+		if newest, recheckErr := s.getNewestConfig(recheckContext); recheckErr == nil && newest.Version > current.Version {
+			response, err = s.planAgainst(ctx, newest.Config, request)
+		}
+	}
+	if err != nil {
+		return nil, convertConfigError(err)
+	}
+	return response, nil
+}
+
+func (s *configService) planAgainst(ctx context.Context, current *config.Config, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
+	operator, err := findOperator(current, request.OperatorPublicKey)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := planChange(s.newHistory(ctx, current), request, operator)
+	if err != nil {
+		return nil, err
+	}
+	draft := config.Edit{
+		ID: cmp.Or(config.EditID(request.Id), config.NewEditID()), Operator: operator, Time: time.Now().Truncate(time.Second),
+		Message: request.Message, Source: plan.Source, IfVersion: request.IfVersion, Operations: plan.Operations,
+	}
+	response := &pathmeshv1.PlanEditResponse{
+		Version: current.Version, RetainedOperations: editplan.EncodeOperations(plan.RetainedOperations), RetainedPolicies: plan.RetainedPolicies,
+	}
+	if len(plan.Operations) > 0 {
+		payload, err := current.EncodePayload(draft) // Its size limit also bounds the work of ApplyUnverified.
+		if err != nil {
+			return nil, err
+		}
+		if operator != "" {
+			response.Id, response.Payload = string(draft.ID), payload
+		}
+	}
+	next, err := current.ApplyUnverified(&draft)
+	if err != nil {
+		return nil, err
+	}
+	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
+	if request.PreviewFlows {
+		response.FlowImpacts, err = s.previewFlows(ctx, next)
+	}
+	return response, err
+}
+
+// findOperator returns "" if publicKey is empty.
+func findOperator(current *config.Config, publicKey string) (string, error) {
+	if publicKey == "" {
+		return "", nil
+	}
+	var key config.PublicKey
+	if err := key.UnmarshalText([]byte(publicKey)); err != nil {
+		return "", fmt.Errorf("operator_public_key: %w", err)
+	}
+	return current.FindOperatorName(key)
+}
+
+func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, operator string) (editplan.Plan, error) {
+	switch change := request.Change.(type) {
+	case *pathmeshv1.PlanEditRequest_OperationList:
+		if err := config.CheckOperationLimit(len(change.OperationList.GetOperations())); err != nil {
+			return editplan.Plan{}, err
+		}
+		if size := proto.Size(change.OperationList); size > config.MaxEditSize {
+			return editplan.Plan{}, fmt.Errorf("operation_list size %d exceeds the maximum of %d bytes", size, config.MaxEditSize)
+		}
+		return editplan.Plan{Operations: editplan.DecodeOperations(change.OperationList.GetOperations())}, nil
+	case *pathmeshv1.PlanEditRequest_RollbackVersion:
+		return history.PlanRollback(change.RollbackVersion)
+	case *pathmeshv1.PlanEditRequest_PolicyFile:
+		file, err := editplan.ParseUploadedFile(cmp.Or(change.PolicyFile.GetName(), editplan.UnnamedFile), change.PolicyFile.GetContent())
+		if err != nil {
+			return editplan.Plan{}, err
+		}
+		return history.PlanApply(file, editplan.ApplyOptions{
+			Operator: operator, IfVersion: request.IfVersion, Prune: change.PolicyFile.GetPrune(), Force: change.PolicyFile.GetForce(),
+		})
+	}
+	return editplan.Plan{}, errors.New("one of operation_list, policy_file and rollback_version is required")
+}

@@ -1,0 +1,186 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	maxFlowPageSize = 1000
+	// maxWaitersPerFlow limits the opens of one tuple that await the same decision.
+	maxWaitersPerFlow = 1024
+)
+
+// flowService implements pathmeshv1connect.FlowServiceHandler.
+type flowService struct {
+	loop      *loop.Loop
+	localSite mesh.SiteID
+
+	// Only the loop's goroutine accesses these fields.
+	subscribers []*flowSubscriber
+	waiters     map[flow.ID][]func(flow.Event) // called with the event that ends a pending open
+}
+
+// NewFlowService returns the Flow API of the gateway that coreLoop runs.
+func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
+	service := &flowService{loop: coreLoop, localSite: localSite, waiters: make(map[flow.ID][]func(flow.Event))}
+	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
+	coreLoop.SubscribeFlush(service.flushSubscribers)
+	return func(options ...connect.HandlerOption) (string, http.Handler) {
+		route, handler := pathmeshv1connect.NewFlowServiceHandler(service, options...)
+		return route, service.handleUpgrades(handler)
+	}
+}
+
+func (s *flowService) OpenFlow(ctx context.Context, request *pathmeshv1.OpenFlowRequest) (*pathmeshv1.OpenFlowResponse, error) {
+	var info flow.Info
+	var active *config.Config
+	var outcome chan flow.Event
+	tuple := parseRequestTuple(request)
+	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) (err error) {
+		active = g.Config()
+		if info, err = s.openFlow(now, g, 0, request, &tuple); err == nil && info.Decision.Reason == mesh.ReasonPending {
+			outcome = make(chan flow.Event, 1)
+			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) { outcome <- event })
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if outcome != nil {
+		switch event, err := s.awaitOutcome(ctx, info.ID, outcome); {
+		case err != nil:
+			return nil, err
+		case event.Kind == flow.EventDecided:
+			info = event.Info
+		case event.Cause == flow.CauseSuperseded:
+			return s.OpenFlow(ctx, request) // The tuple now finds the peer's flow.
+		default:
+			return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("flow %d ended before its decision: %v", info.ID, event.Cause))
+		}
+	}
+	return &pathmeshv1.OpenFlowResponse{Flow: encoder{active, s.localSite}.encodeFlow(&info)}, nil
+}
+
+// awaitOutcome waits for the end of a pending open. If the only caller cancels, it closes the flow, whose ID nobody knows.
+func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-chan flow.Event) (flow.Event, error) {
+	select {
+	case event := <-outcome:
+		return event, nil
+	case <-s.loop.Done():
+		return flow.Event{}, newStoppedError()
+	case <-ctx.Done():
+		s.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+			if len(s.waiters[id]) == 1 {
+				_ = g.Flows().Close(now, id) // A flow with a waiter exists.
+			}
+		})
+		return flow.Event{}, ctx.Err()
+	}
+}
+
+// openFlow executes an open. If the flow is pending, the caller may add one waiter.
+func (s *flowService) openFlow(now mesh.Time, g *gateway.Gateway, client flow.ClientID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (flow.Info, error) {
+	request, err := resolveOpenRequest(g.Config(), message, tuple)
+	if err != nil {
+		return flow.Info{}, err
+	}
+	if request.Lease, err = resolveLease(client, message.GetLeaseSeconds()); err != nil {
+		return flow.Info{}, err
+	}
+	info, err := g.Flows().Open(now, request)
+	if info.Decision.Reason == mesh.ReasonPending && len(s.waiters[info.ID]) >= maxWaitersPerFlow {
+		err = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d opens already await the decision of flow %d", maxWaitersPerFlow, info.ID))
+	}
+	return info, convertTableError(err)
+}
+
+func (s *flowService) SetFlowRate(ctx context.Context, request *pathmeshv1.SetFlowRateRequest) (*pathmeshv1.SetFlowRateResponse, error) {
+	response := &pathmeshv1.SetFlowRateResponse{}
+	return response, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		if err := setFlowRate(now, g.Flows(), 0, request); err != nil {
+			return err
+		}
+		info := g.Flows().Find(flow.ID(request.GetId())).Info()
+		response.Flow = encoder{g.Config(), s.localSite}.encodeFlow(&info)
+		return nil
+	})
+}
+
+func setFlowRate(now mesh.Time, table *flow.Table, client flow.ClientID, request *pathmeshv1.SetFlowRateRequest) error {
+	lease, err := resolveLease(client, request.GetLeaseSeconds())
+	if err == nil {
+		err = table.SetRate(now, flow.ID(request.GetId()), units.Rate(request.GetRateBps()))
+	}
+	if err == nil {
+		err = table.Renew(now, flow.ID(request.GetId()), lease)
+	}
+	return convertTableError(err)
+}
+
+func (s *flowService) CloseFlow(ctx context.Context, request *pathmeshv1.CloseFlowRequest) (*pathmeshv1.CloseFlowResponse, error) {
+	return &pathmeshv1.CloseFlowResponse{}, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		return convertTableError(g.Flows().Close(now, flow.ID(request.GetId())))
+	})
+}
+
+func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlowsRequest) (*pathmeshv1.ListFlowsResponse, error) {
+	pageSize := int(min(cmp.Or(request.GetPageSize(), maxFlowPageSize), maxFlowPageSize))
+	response := &pathmeshv1.ListFlowsResponse{}
+	var page []flow.Info
+	var active *config.Config
+	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		active = g.Config()
+		filter, err := resolveFlowFilter(active, request)
+		if err != nil {
+			return err
+		}
+		response.BoottimeNs = int64(now)
+		response.NextPageToken = uint32(g.Flows().Scan(int(request.GetPageToken()), func(entry *flow.Flow) bool {
+			if info := entry.Info(); filter.matches(&info) {
+				page = append(page, info)
+			}
+			return len(page) < pageSize
+		}))
+		return nil
+	})
+	for index := range page {
+		response.Flows = append(response.Flows, encoder{active, s.localSite}.encodeFlow(&page[index]))
+	}
+	return response, err
+}
+
+// flowFilter selects flows. A zero field matches every flow.
+type flowFilter struct {
+	policy *policy.Policy
+	site   mesh.SiteID
+}
+
+func resolveFlowFilter(active *config.Config, request *pathmeshv1.ListFlowsRequest) (filter flowFilter, err error) {
+	if request.GetPolicy() != "" {
+		filter.policy, err = findPolicy(active, request.GetPolicy())
+	}
+	if request.GetSite() != "" && err == nil {
+		filter.site, err = findSiteID(active, request.GetSite())
+	}
+	return filter, err
+}
+
+func (f flowFilter) matches(info *flow.Info) bool {
+	return (f.policy == nil || f.policy.ID == info.Policy) && (f.site == 0 || f.site == info.Decision.Path.Site)
+}

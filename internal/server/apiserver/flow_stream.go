@@ -1,0 +1,175 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+const (
+	maxCommandsPerRequest = 4096
+	// minPipelinedCommandCount is the size from which a request executes while the next is decoded.
+	minPipelinedCommandCount = 64
+	// backpressureBacklog is the backlog above which a subscriber's commands and scans wait.
+	backpressureBacklog = 4 * eventsPerResponse
+)
+
+// flowStream is a StreamFlows call. One goroutine may send while another receives.
+type flowStream interface {
+	Send(*pathmeshv1.StreamFlowsResponse) error
+	// Receive returns io.EOF if the client has closed only its sending side.
+	Receive() (*pathmeshv1.StreamFlowsRequest, error)
+}
+
+func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchFlowsRequest, stream *connect.ServerStream[pathmeshv1.WatchFlowsResponse]) error {
+	ctx, subscriber, err := s.subscribe(ctx, false)
+	defer subscriber.cancel(nil)
+	if err != nil {
+		return err
+	}
+	if request.GetIncludeExisting() {
+		go s.reportExistingFlows(ctx, subscriber)
+	}
+	return s.sendBatches(ctx, subscriber, func(response *pathmeshv1.StreamFlowsResponse) error {
+		return stream.Send(&pathmeshv1.WatchFlowsResponse{Events: response.GetEvents()})
+	})
+}
+
+func (s *flowService) StreamFlows(ctx context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]) error {
+	return s.runStream(ctx, stream)
+}
+
+// runStream returns the error that ended stream, which is never nil.
+func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
+	ctx, subscriber, err := s.subscribe(ctx, true)
+	defer subscriber.cancel(nil)
+	if err != nil {
+		return err
+	}
+	go func() {
+		// After the client closes its side, the stream still holds its flows and reports their events.
+		if err := s.receiveCommands(ctx, subscriber, stream); !errors.Is(err, io.EOF) {
+			subscriber.cancel(err)
+		}
+	}()
+	return s.sendBatches(ctx, subscriber, stream.Send)
+}
+
+func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, stream flowStream) error {
+	var execution sync.WaitGroup // of the previous request
+	defer execution.Wait()
+	for ctx.Err() == nil {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		commands := request.GetCommands()
+		if len(commands) > maxCommandsPerRequest {
+			return newInvalidArgumentf("the request has %d commands, expected at most %d", len(commands), maxCommandsPerRequest)
+		}
+		task := s.prepareCommands(subscriber, commands)
+		execution.Wait()
+		if request.GetIncludeExisting() {
+			s.reportExistingFlows(ctx, subscriber)
+		}
+		if len(commands) >= minPipelinedCommandCount {
+			execution.Go(func() { s.callWithBackpressure(ctx, subscriber, task) })
+		} else {
+			s.callWithBackpressure(ctx, subscriber, task)
+		}
+	}
+	return ctx.Err()
+}
+
+// prepareCommands does the work that needs no access to the core, and returns the task that executes commands.
+func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pathmeshv1.FlowCommand) loop.Task {
+	tuples := make([]parsedTuple, len(commands))
+	for index, command := range commands {
+		tuples[index] = parseRequestTuple(command.GetOpen())
+	}
+	return func(now mesh.Time, g *gateway.Gateway) {
+		for index, command := range commands {
+			if err := s.executeCommand(now, g, subscriber, command, &tuples[index]); err != nil {
+				batch := subscriber.getOpenBatch()
+				batch.errors = append(batch.errors, encodeCommandError(command, err))
+			}
+		}
+	}
+}
+
+// callWithBackpressure runs task on the loop once the subscriber's backlog is small.
+// It returns false, without running task, if ctx ends or the loop stops first.
+func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flowSubscriber, task loop.Task) bool {
+	for subscriber.backlog.Load() > backpressureBacklog {
+		select {
+		case <-subscriber.drained:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return s.loop.Call(ctx, task) == nil
+}
+
+func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple) error {
+	switch operation := command.GetCommand().(type) {
+	case *pathmeshv1.FlowCommand_Open:
+		info, err := s.openFlow(now, g, subscriber.client, operation.Open, tuple)
+		if err != nil {
+			return err
+		}
+		requestID := command.GetRequestId()
+		if info.Decision.Reason == mesh.ReasonPending {
+			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) {
+				subscriber.addNotification(flowNotification{Event: event, requestID: requestID})
+			})
+		} else {
+			subscriber.addNotification(flowNotification{Event: flow.Event{Kind: flow.EventOpened, Time: now, Info: info}, requestID: requestID})
+		}
+		return nil
+	case *pathmeshv1.FlowCommand_SetRate:
+		return setFlowRate(now, g.Flows(), subscriber.client, operation.SetRate)
+	case *pathmeshv1.FlowCommand_Close:
+		subscriber.closingFlow = flow.ID(operation.Close.GetId())
+		err := g.Flows().Close(now, subscriber.closingFlow)
+		subscriber.closingFlow = 0
+		return convertTableError(err)
+	}
+	return newInvalidArgumentf("the command is empty, expected open, set_rate or close")
+}
+
+func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {
+	return &pathmeshv1.FlowCommandError{RequestId: command.GetRequestId(), Code: connect.CodeOf(err).String(), Message: getErrorMessage(err)}
+}
+
+// getErrorMessage returns the text of err without its status code.
+func getErrorMessage(err error) string {
+	if statusError, ok := errors.AsType[*connect.Error](err); ok {
+		return statusError.Message()
+	}
+	return err.Error()
+}
+
+// reportExistingFlows adds the state of every flow to the subscriber's events, a part of the table per wake-up.
+func (s *flowService) reportExistingFlows(ctx context.Context, subscriber *flowSubscriber) {
+	cursor := 0
+	scanPart := func(now mesh.Time, g *gateway.Gateway) {
+		cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
+			subscriber.addNotification(flowNotification{Event: flow.Event{Time: now, Info: entry.Info()}, isExisting: true})
+			return true
+		})
+	}
+	for s.callWithBackpressure(ctx, subscriber, scanPart) {
+		if cursor == 0 {
+			return
+		}
+	}
+}

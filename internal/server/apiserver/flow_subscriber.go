@@ -1,0 +1,231 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+const (
+	maxFlowSubscribers = 256
+	eventsPerResponse  = 1024
+	smallBatchLength   = 64 // a batch that outgrows this takes its full capacity in one step
+	// A subscriber is disconnected when its unsent events exceed minBacklogLimit plus twice the largest
+	// size of the table since it last caught up. So moving and then closing every flow never exceeds the limit.
+	minBacklogLimit = 1 << 16
+)
+
+// flowBatch is the content of one response.
+type flowBatch struct {
+	config        *config.Config
+	notifications []flowNotification
+	errors        []*pathmeshv1.FlowCommandError
+	versions      []*pathmeshv1.AppliedVersion
+}
+
+// getWeight returns the batch's contribution to the backlog.
+func (b *flowBatch) getWeight() int64 { return int64(1 + len(b.notifications) + len(b.errors)) }
+
+// flowSubscriber passes batches from the loop's goroutine to the goroutine of one
+// streaming call. It wakes that goroutine at most once per wake-up of the loop.
+type flowSubscriber struct {
+	cancel   context.CancelCauseFunc // ends the call
+	readable chan struct{}           // signaled when readyBatches grows
+	drained  chan struct{}           // signaled when backlog shrinks
+	backlog  atomic.Int64            // the weight of the batches that are ready or being sent
+
+	// Only the loop's goroutine accesses these fields.
+	client          flow.ClientID // 0 for a watcher, which receives every event
+	openBatches     []*flowBatch  // those of the current wake-up
+	reportedVersion uint64
+	peakFlowCount   int
+	closingFlow     flow.ID // the flow that the subscriber's own command is closing
+
+	mutex        sync.Mutex
+	readyBatches []*flowBatch
+}
+
+// subscribe registers a subscriber until the returned context ends. The caller must call its cancel function.
+func (s *flowService) subscribe(ctx context.Context, holdsFlows bool) (context.Context, *flowSubscriber, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	subscriber := &flowSubscriber{cancel: cancel, readable: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	return ctx, subscriber, callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+		if len(s.subscribers) >= maxFlowSubscribers {
+			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the gateway already serves the maximum of %d flow streams", maxFlowSubscribers))
+		}
+		if holdsFlows {
+			subscriber.client = g.Flows().AddClient()
+		}
+		subscriber.getOpenBatch() // The first response confirms the subscription.
+		s.subscribers = append(s.subscribers, subscriber)
+		context.AfterFunc(ctx, func() { s.unsubscribe(subscriber) })
+		return nil
+	})
+}
+
+// unsubscribe releases the subscriber's memory and flows, even while its call is blocked in a write.
+func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
+	s.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
+		g.Flows().RemoveClient(subscriber.client)
+		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
+		subscriber.mutex.Lock()
+		defer subscriber.mutex.Unlock()
+		subscriber.readyBatches = nil
+	})
+}
+
+func (s *flowService) dispatchEvent(event flow.Event) {
+	endsPendingOpen := event.Kind == flow.EventDecided || (event.Kind == flow.EventClosed && event.Decision.Reason == mesh.ReasonPending)
+	if endsPendingOpen {
+		for _, waiter := range s.waiters[event.ID] {
+			waiter(event)
+		}
+		delete(s.waiters, event.ID)
+	}
+	answersOpen := endsPendingOpen || event.Kind == flow.EventOpened
+	// Any stream may be about to claim a flow that none holds, and must not miss its moves until then.
+	isUnheld := event.Client == 0 || !slices.ContainsFunc(s.subscribers, func(holder *flowSubscriber) bool { return holder.client == event.Client })
+	for _, subscriber := range s.subscribers {
+		isOwn := (isUnheld || event.Client == subscriber.client) && !answersOpen && event.ID != subscriber.closingFlow
+		if isOwn || subscriber.client == 0 || event.Inbound || event.Kind == flow.EventRestored {
+			subscriber.addNotification(flowNotification{Event: event})
+		}
+	}
+}
+
+func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
+	for _, subscriber := range s.subscribers {
+		active := g.Config()
+		if subscriber.client != 0 && active.Version != subscriber.reportedVersion && g.ConfigPlane().State() == replication.StateConfirmed {
+			digest, batch := active.Digest(), subscriber.getOpenBatch()
+			batch.versions = append(batch.versions, &pathmeshv1.AppliedVersion{Version: active.Version, Digest: digest[:], BoottimeNs: int64(now)})
+			subscriber.reportedVersion = active.Version
+		}
+		table := g.Flows()
+		subscriber.publishBatches(active, table.OwnedCount()+table.PendingCount()+table.InboundCount())
+	}
+}
+
+func (s *flowSubscriber) getOpenBatch() *flowBatch {
+	if count := len(s.openBatches); count == 0 || len(s.openBatches[count-1].notifications) == eventsPerResponse {
+		s.openBatches = append(s.openBatches, &flowBatch{})
+	}
+	return s.openBatches[len(s.openBatches)-1]
+}
+
+func (s *flowSubscriber) addNotification(notification flowNotification) {
+	batch := s.getOpenBatch()
+	if len(batch.notifications) == smallBatchLength {
+		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
+	}
+	batch.notifications = append(batch.notifications, notification)
+}
+
+// publishBatches makes the open batches ready, or ends the call if its client reads too slowly.
+func (s *flowSubscriber) publishBatches(active *config.Config, flowCount int) {
+	backlog := s.backlog.Load()
+	s.peakFlowCount = max(s.peakFlowCount, flowCount)
+	if len(s.openBatches) == 0 {
+		if backlog == 0 {
+			s.peakFlowCount = flowCount
+		}
+		return
+	}
+	if limit := int64(minBacklogLimit + 2*s.peakFlowCount); backlog > limit {
+		s.cancel(connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the client has left more than %d events unread; reconnect with include_existing", limit)))
+	}
+	for _, batch := range s.openBatches {
+		batch.config = active
+		s.backlog.Add(batch.getWeight())
+	}
+	s.mutex.Lock()
+	s.readyBatches = append(s.readyBatches, s.openBatches...)
+	s.mutex.Unlock()
+	s.openBatches = slices.Delete(s.openBatches, 0, len(s.openBatches))
+	sendSignal(s.readable)
+}
+
+// takeBatch merges as many of the oldest ready batches as fit in one response, or returns nil. A busy loop
+// completes many wake-ups for each turn that the sender gets, so one response per wake-up would fall ever further behind.
+func (s *flowSubscriber) takeBatch() *flowBatch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.readyBatches) == 0 {
+		return nil
+	}
+	batch, takenCount := s.readyBatches[0], 1
+	for _, next := range s.readyBatches[1:] {
+		if next.config != batch.config || batch.getWeight()+next.getWeight() > eventsPerResponse {
+			break
+		}
+		batch.notifications = append(batch.notifications, next.notifications...)
+		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
+		takenCount++
+	}
+	s.backlog.Add(int64(1 - takenCount))
+	clear(s.readyBatches[:takenCount])
+	s.readyBatches = s.readyBatches[takenCount:]
+	return batch
+}
+
+// sendBatches encodes and sends the subscriber's batches until ctx ends or a send fails.
+func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscriber, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	for ctx.Err() == nil {
+		batch := subscriber.takeBatch()
+		if batch == nil {
+			select {
+			case <-subscriber.readable:
+			case <-ctx.Done():
+			case <-s.loop.Done():
+				return newStoppedError()
+			}
+			continue
+		}
+		if err := s.sendBatch(batch, send); err != nil {
+			return err
+		}
+		subscriber.backlog.Add(-batch.getWeight())
+		sendSignal(subscriber.drained)
+	}
+	return context.Cause(ctx)
+}
+
+// The pools hold the messages of a response. Garbage collection empties the second one after a burst.
+var (
+	smallStoragePool = newStoragePool(smallBatchLength)
+	fullStoragePool  = newStoragePool(eventsPerResponse)
+)
+
+func newStoragePool(eventCount int) *sync.Pool {
+	return &sync.Pool{New: func() any { return new(make([]flowEventStorage, eventCount)) }}
+}
+
+func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	pool := smallStoragePool
+	if len(batch.notifications) > smallBatchLength {
+		pool = fullStoragePool
+	}
+	storage := pool.Get().(*[]flowEventStorage)
+	defer pool.Put(storage)
+	events := encoder{batch.config, s.localSite}.encodeFlowEvents(*storage, batch.notifications)
+	return send(&pathmeshv1.StreamFlowsResponse{Events: events, Errors: batch.errors, Versions: batch.versions})
+}
+
+// sendSignal makes a channel of capacity 1 readable.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

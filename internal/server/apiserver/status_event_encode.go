@@ -1,0 +1,95 @@
+package apiserver
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+var stallSummaries = map[gateway.StallCause]string{
+	gateway.StallCauseLateWakeup: "the process did not run",
+	gateway.StallCauseBacklog:    "an urgent packet waited",
+}
+
+func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
+	message := &pathmeshv1.Event{Kind: string(event.Kind)}
+	switch event.Kind {
+	case gateway.EventVersionApplied:
+		message.Detail, message.Summary = &pathmeshv1.Event_Version{Version: event.Version}, fmt.Sprint("version ", event.Version)
+	case gateway.EventUplinkDown, gateway.EventUplinkUp:
+		_, name := e.getUplinkNames(e.localSite, event.Uplink)
+		message.Detail, message.Summary = &pathmeshv1.Event_Uplink{Uplink: name}, name
+	case gateway.EventPathDown, gateway.EventPathFailed, gateway.EventPathRecovered:
+		path := e.encodePath(event.Path)
+		message.Detail, message.Summary = &pathmeshv1.Event_Path{Path: path}, path.Format()
+	case gateway.EventStall:
+		message.Detail = &pathmeshv1.Event_StallSeconds{StallSeconds: event.Duration.Seconds()}
+		message.StallCause = string(event.StallCause)
+		message.Summary = fmt.Sprint(stallSummaries[event.StallCause], " for ", event.Duration.Round(time.Millisecond))
+	}
+	return message
+}
+
+func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pendingMove) *pathmeshv1.Event {
+	describePath := func(path mesh.Path) *pathmeshv1.PathStatus {
+		for _, status := range g.ListPaths(now, path.Site) {
+			if status.Path == path {
+				return e.encodePathStatus(&status)
+			}
+		}
+		return e.encodePathStatus(&selector.PathStatus{Path: path})
+	}
+	first := e.encodeFlow(&pending.first.Info)
+	move := &pathmeshv1.FlowMove{
+		Policy: first.Policy, FlowCount: pending.flowCount, FlowIds: pending.flowIDs, Inbound: first.Inbound, Tuple: first.Tuple,
+		Reason: first.Decision.Reason, BoottimeNs: first.Decision.BoottimeNs,
+		From: describePath(pending.first.PreviousPath), To: describePath(pending.first.Decision.Path),
+	}
+	return &pathmeshv1.Event{Kind: "flows_moved", Summary: summarizeMove(move), Detail: &pathmeshv1.Event_Move{Move: move}}
+}
+
+func summarizeMove(move *pathmeshv1.FlowMove) string {
+	subject := move.Policy
+	if move.Inbound {
+		subject = "inbound " + subject
+	}
+	switch {
+	case move.FlowCount > 1:
+		subject = fmt.Sprintf("%d %s flows", move.FlowCount, subject)
+	case move.Tuple != nil:
+		subject += " flow " + move.Tuple.Format()
+	default:
+		subject += fmt.Sprint(" flow ", move.FlowIds[0])
+	}
+	return fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
+}
+
+func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
+	switch detail := event.Detail.(type) {
+	case *pathmeshv1.Event_Version:
+		return []slog.Attr{slog.Uint64("version", detail.Version)}
+	case *pathmeshv1.Event_Uplink:
+		return []slog.Attr{slog.String("uplink", detail.Uplink)}
+	case *pathmeshv1.Event_Path:
+		return []slog.Attr{slog.String("peer", detail.Path.Site), slog.String("path", event.Summary)}
+	case *pathmeshv1.Event_StallSeconds:
+		return []slog.Attr{slog.Float64("seconds", detail.StallSeconds), slog.String("cause", event.StallCause)}
+	case *pathmeshv1.Event_Move:
+		move := detail.Move
+		attributes := []slog.Attr{
+			slog.String("policy", move.Policy), slog.String("reason", move.Reason), slog.Bool("inbound", move.Inbound),
+			slog.String("from", move.From.Format()), slog.String("to", move.To.Format()),
+			slog.Uint64("flow_count", uint64(move.FlowCount)), slog.String("first_flow_id", fmt.Sprint(move.FlowIds[0])),
+		}
+		if move.Tuple != nil {
+			attributes = append(attributes, slog.String("first_flow_tuple", move.Tuple.Format()))
+		}
+		return attributes
+	}
+	return nil
+}

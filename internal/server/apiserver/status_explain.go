@@ -1,0 +1,150 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// explainSubject is a flow to explain.
+type explainSubject struct {
+	destination mesh.Destination
+	policy      *policy.Policy
+	liveFlow    *flow.Flow // nil for a hypothetical flow
+}
+
+// ExplainFlow implements the status API.
+func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.ExplainFlowRequest) (response *pathmeshv1.ExplainFlowResponse, err error) {
+	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		subject, err := s.resolveExplainSubject(g, request)
+		if err == nil {
+			response = encoder{g.Config(), s.localSite}.encodeExplanation(now, subject, g.ExplainFlow(now, subject.destination, subject.policy))
+		}
+		return err
+	})
+	if err == nil && response.Flow != nil {
+		response.LastMove, err = s.recorder.findLastMove(response.Flow)
+	}
+	return response, err
+}
+
+func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
+	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
+	if request.GetRequest() != nil {
+		described, err := resolveOpenRequest(g.Config(), request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
+		if err != nil {
+			return explainSubject{}, err
+		}
+		if described.Destination.Site == s.localSite {
+			return explainSubject{}, newInvalidArgumentf("the destination is this gateway's own site, expected a remote one")
+		}
+		if liveFlow = g.Flows().FindByTuple(described.Tuple); liveFlow == nil {
+			return explainSubject{destination: described.Destination, policy: described.Policy}, nil
+		}
+	}
+	if liveFlow == nil {
+		return explainSubject{}, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("this gateway owns no flow with ID %d; explain an inbound flow by its tuple or at its remote site", request.GetFlowId()))
+	}
+	if group := liveFlow.Group(); group != nil {
+		return explainSubject{destination: group.Destination, policy: group.Policy, liveFlow: liveFlow}, nil
+	}
+	info, policies := liveFlow.Info(), g.Config().Policies
+	if !info.Inbound {
+		return explainSubject{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("flow %d is waiting for its first decision", info.ID))
+	}
+	destination := mesh.Destination{Site: info.Decision.Path.Site}
+	return explainSubject{destination: destination, policy: cmp.Or(policies.ByID(info.Policy), policies.Default()), liveFlow: liveFlow}, nil
+}
+
+func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candidates []selector.Candidate) *pathmeshv1.ExplainFlowResponse {
+	sla := subject.policy.SLA
+	response := &pathmeshv1.ExplainFlowResponse{
+		Policy: subject.policy.Name, Priority: uint32(subject.policy.Priority),
+		LatencyLimitMs:   encodeOptional(units.ToMilliseconds(sla.Latency), sla.Latency != policy.NoDurationLimit),
+		JitterLimitMs:    encodeOptional(units.ToMilliseconds(sla.Jitter), sla.Jitter != policy.NoDurationLimit),
+		LossLimitPercent: encodeOptional(sla.LossPercent, sla.LossPercent != policy.NoLossLimit),
+	}
+	if service := e.config.Service(subject.destination.Service); service != nil {
+		response.Destination = service.Name
+	} else if site := e.config.Site(subject.destination.Site); site != nil {
+		response.Destination = site.Name
+	}
+	var info flow.Info
+	if subject.liveFlow != nil {
+		info = subject.liveFlow.Info()
+		response.Flow, response.DecisionAgeSeconds = e.encodeFlow(&info), now.Sub(info.Decision.Time).Seconds()
+		// The dwell has no end time until the peer acknowledges the move.
+		response.DwellRemainingSeconds = min(max(subject.liveFlow.DwellEnd().Sub(now), 0), mesh.MinDwellTime).Seconds()
+	}
+	for _, candidate := range candidates {
+		response.Candidates = append(response.Candidates, &pathmeshv1.Candidate{
+			Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
+			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,
+		})
+	}
+	slices.SortStableFunc(response.Candidates, func(a, b *pathmeshv1.Candidate) int {
+		return cmp.Or(cmp.Compare(rankCandidate(a), rankCandidate(b)), cmp.Compare(a.GetCost(), b.GetCost()))
+	})
+	return response
+}
+
+func encodeOptional(value float64, isPresent bool) *float64 {
+	if !isPresent {
+		return nil
+	}
+	return &value
+}
+
+// isScored is false for a path that stopped answering, whose samples predate that verdict.
+func isScored(candidate *selector.Candidate) bool {
+	return candidate.SampleCount > 0 && candidate.State == probe.StateAlive
+}
+
+func describeExclusion(candidate *selector.Candidate) string {
+	switch {
+	case !candidate.IsPermitted:
+		return "not permitted by the policy"
+	case candidate.State >= probe.StateDown:
+		return "not answering"
+	case candidate.IsDrained:
+		return "drained"
+	case !candidate.IsProven:
+		return "needs a probe first"
+	}
+	return ""
+}
+
+func listSLABreaches(sla policy.SLA, candidate *selector.Candidate) (breaches []string) {
+	checkLimit := func(name string, metrics policy.Metrics) {
+		if isScored(candidate) && !sla.IsMetBy(&metrics) {
+			breaches = append(breaches, name)
+		}
+	}
+	checkLimit("latency", policy.Metrics{LatencyMs: candidate.Metrics.LatencyMs})
+	checkLimit("jitter", policy.Metrics{JitterMs: candidate.Metrics.JitterMs})
+	checkLimit("loss", policy.Metrics{LossPercent: candidate.Metrics.LossPercent})
+	return breaches
+}
+
+func rankCandidate(candidate *pathmeshv1.Candidate) int {
+	switch {
+	case candidate.Exclusion != "":
+		return 2
+	case candidate.Cost == nil || len(candidate.SlaBreaches) > 0:
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,173 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
+	"pathmesh.example/pathmesh/internal/buildinfo"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+)
+
+// Uplinks is the daemon's side of the local uplinks.
+type Uplinks interface {
+	// ReadSocketState must be called on the loop's goroutine.
+	ReadSocketState(index mesh.UplinkIndex) SocketState
+	// SaveDrain stores whether an uplink is drained. It blocks, and calls must be serialized.
+	SaveDrain(name string, isDrained bool) error
+	// Reconcile is a loop.Task that applies the saved drains and binds the ports.
+	Reconcile(now mesh.Time, g *gateway.Gateway)
+}
+
+// SocketState is the state of one uplink's UDP port.
+type SocketState struct {
+	uplink.Binding
+	uplink.Counters
+	Err error // why the port is unbound
+}
+
+// StatusService implements the status API. The web page and the metrics call it directly.
+type StatusService struct {
+	loop       *loop.Loop
+	localSite  mesh.SiteID
+	uplinks    Uplinks
+	recorder   *eventRecorder
+	drainMutex sync.Mutex
+}
+
+// NewStatusService returns a service that records the events of coreLoop and writes them to logger.
+func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, uplinks Uplinks, logger *slog.Logger) *StatusService {
+	return &StatusService{loop: coreLoop, localSite: localSite, uplinks: uplinks, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
+}
+
+// NewHandler is the Service function of s.
+func (s *StatusService) NewHandler(options ...connect.HandlerOption) (string, http.Handler) {
+	return pathmeshv1connect.NewStatusServiceHandler(s, options...)
+}
+
+// GetStatus implements the status API.
+func (s *StatusService) GetStatus(ctx context.Context, _ *pathmeshv1.GetStatusRequest) (response *pathmeshv1.GetStatusResponse, err error) {
+	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		response = s.encodeStatus(now, g)
+		return nil
+	})
+	return response, err
+}
+
+func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmeshv1.GetStatusResponse {
+	status, active, plane := g.GetStatus(now), g.Config(), g.ConfigPlane()
+	response := &pathmeshv1.GetStatusResponse{
+		Site: status.Site.Name, SiteId: uint32(s.localSite), Region: status.Site.Region,
+		Relay: status.Site.Relay, Replica: active.IsReplica(s.localSite), Leader: plane.IsLeader(),
+		SoftwareVersion: buildinfo.Version(), UptimeSeconds: status.Uptime.Seconds(), Strategy: status.Strategy.String(),
+		PeerCount: uint32(status.PeerCount), ReachablePeerCount: uint32(status.ReachablePeerCount),
+		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
+		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(),
+	}
+	if plane.State() == replication.StateConfirmed {
+		response.Version = active.Version
+	}
+	for index := range mesh.UplinkIndex(len(status.Uplinks)) {
+		if entry := status.Site.Uplink(index); entry != nil {
+			message := encodeUplink(entry, status.Uplinks[index], s.uplinks.ReadSocketState(index))
+			message.FlowCount = uint32(g.Flows().UplinkFlowCount(index))
+			response.Uplinks = append(response.Uplinks, message)
+		}
+	}
+	switch {
+	case active.Site(s.localSite) == nil:
+		response.NotReadyReason = "the site has been revoked"
+	case status.PeerCount > 0 && status.ReachablePeerCount == 0:
+		response.NotReadyReason = "no peer is reachable"
+	case plane.State() == replication.StateCatchingUp:
+		response.NotReadyReason = "catching up with the configuration"
+	}
+	return response
+}
+
+func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket SocketState) *pathmeshv1.UplinkStatus {
+	message := &pathmeshv1.UplinkStatus{
+		Name: entry.Name, Carrier: entry.Carrier, Transport: entry.Transport.String(), Metered: entry.Metered,
+		State: "up", Drained: status.IsDrained, Interface: socket.Interface,
+		CapacityBps: uint64(entry.Capacity), FlowRateBps: uint64(status.Rate),
+		Received: &pathmeshv1.PacketCounters{Packets: socket.ReceivedPackets, Bytes: socket.ReceivedBytes, Drops: socket.ReceiveDrops},
+		Sent:     &pathmeshv1.PacketCounters{Packets: socket.SentPackets, Bytes: socket.SentBytes, Drops: socket.SendDrops},
+	}
+	if socket.Address.IsValid() {
+		message.Listen = socket.Address.String()
+	}
+	if socket.Err != nil {
+		message.State, message.Error = "absent", socket.Err.Error()
+	} else if status.IsDown || status.PathCount > 0 && status.FailedPathCount == status.PathCount {
+		message.State = "down"
+	}
+	return message
+}
+
+// ListEvents implements the status API.
+func (s *StatusService) ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error) {
+	if !request.Wait {
+		events, err := s.recorder.log.ListAfter(request.AfterSequence)
+		return &pathmeshv1.ListEventsResponse{Events: events}, err
+	}
+	events, err := s.recorder.log.WaitAfter(ctx, request.AfterSequence)
+	return &pathmeshv1.ListEventsResponse{Events: events}, err
+}
+
+// SetUplinkDrained implements the status API.
+func (s *StatusService) SetUplinkDrained(ctx context.Context, request *pathmeshv1.SetUplinkDrainedRequest) (*pathmeshv1.SetUplinkDrainedResponse, error) {
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	status, err := s.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	target, err := findDrainTarget(status.Uplinks, request)
+	if err != nil || target.Drained == request.Drained {
+		return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err
+	}
+	if err := s.uplinks.SaveDrain(target.Name, request.Drained); err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	target.Drained = request.Drained
+	// What was saved must take effect even if the client has gone.
+	err = callLoop(context.WithoutCancel(ctx), s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		s.recorder.recordDrain(target.Name, request.Drained)
+		s.uplinks.Reconcile(now, g)
+		return nil
+	})
+	return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err
+}
+
+func findDrainTarget(uplinks []*pathmeshv1.UplinkStatus, request *pathmeshv1.SetUplinkDrainedRequest) (*pathmeshv1.UplinkStatus, error) {
+	names := make([]string, len(uplinks))
+	for index, status := range uplinks {
+		names[index] = status.Name
+	}
+	index := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, request.Uplink) })
+	if index < 0 {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
+	}
+	target := uplinks[index]
+	isAlternative := func(other *pathmeshv1.UplinkStatus) bool {
+		return other != target && other.State == "up" && !other.Drained
+	}
+	if request.Drained && !target.Drained && !request.Force && !slices.ContainsFunc(uplinks, isAlternative) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("no other uplink is up and undrained; the force option drains it anyway"))
+	}
+	return target, nil
+}
