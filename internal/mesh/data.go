@@ -6,6 +6,16 @@ type DataCounters struct {
 	Sent     uint32
 	Received uint32
 	Expected uint32 // sent by the remote site, up to the newest packet that arrived
+
+	// A received packet's transit time is the local Time of its arrival minus the remote site's Time of its
+	// sending, in microseconds modulo 2^32. It is the one-way delay plus the unknown offset of the two clocks.
+	// A data plane samples at most one packet of a path per millisecond, or none if it has no timestamps.
+	DelayCount uint32 // sampled packets
+	DelaySum   uint32 // of their transit times, modulo 2^32
+	JitterSum  uint32 // of the absolute differences between consecutive transit times, modulo 2^32
+
+	// ReadTime is when the data plane read the counts. It is 0 if they are current.
+	ReadTime Time
 }
 
 // DataPlane is what the routing core needs of a forwarder. Its methods must not block.
