@@ -12,7 +12,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -141,8 +140,8 @@ func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt int)
 
 func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, payload []byte) bool {
 	network := s.network
-	if len(payload) > transport.MaxMessageSize {
-		network.tb.Fatalf("message of %d bytes, expected at most %d", len(payload), transport.MaxMessageSize)
+	if len(payload) > wire.MaxMessageSize {
+		network.tb.Fatalf("message of %d bytes, expected at most %d", len(payload), wire.MaxMessageSize)
 	}
 	network.packetCount++
 	network.byteCount += len(payload)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // FuzzRandomSchedule plays seeded operations and faults. The dwell time must hold throughout,
@@ -166,7 +166,7 @@ func FuzzHandleMessage(f *testing.F) {
 	createNetwork(f, func(message testMessage) { f.Add(message.payload) })
 	f.Fuzz(func(t *testing.T, message []byte) {
 		network, site := createNetwork(t, func(testMessage) {})
-		site.HandleMessage(network.now, newPath(2, 0), message[:min(len(message), transport.MaxMessageSize)])
+		site.HandleMessage(network.now, newPath(2, 0), message[:min(len(message), wire.MaxMessageSize)])
 		network.runFor(time.Second)
 		site.checkAggregates()
 	})

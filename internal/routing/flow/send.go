@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -234,7 +233,7 @@ func newBindingRecord(flow *Flow) wire.FlowRecord {
 
 // isUpdateFull reports whether another record may not fit in the message in t.writer.
 func (t *Table) isUpdateFull() bool {
-	return len(t.writer.Bytes()) > transport.MaxMessageSize-wire.MaxFlowRecordSize
+	return len(t.writer.Bytes()) > wire.MaxMessageSize-wire.MaxFlowRecordSize
 }
 
 func (t *Table) appendRecord(flow *Flow, sequence uint64) {
