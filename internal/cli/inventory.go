@@ -73,9 +73,9 @@ func newServiceEntryCommands(options *globalOptions) entryCommands[config.Servic
 			}
 			return specs
 		},
-		columns: []string{"NAME", "SITES", "PREFIXES"},
+		columns: []string{"NAME", "SITES", "PREFIXES", "FAILOVER DELAY"},
 		formatRow: func(_ *config.Config, service config.ServiceSpec) []string {
-			return []string{service.Name, strings.Join(service.Sites, ","), joinValues(service.Prefixes, ",")}
+			return []string{service.Name, strings.Join(service.Sites, ","), joinValues(service.Prefixes, ","), service.ResolveFailoverDelay().String()}
 		},
 	}
 }
@@ -85,7 +85,7 @@ func newServiceCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("service", "Add, change and delete destinations that several sites serve", groupConfigure,
 		services.newListCommand("List the services"),
 		services.newAddCommand("Add a service", "  pathmesh service add payments sites=dc-east,dc-west prefixes=10.200.0.0/24"),
-		services.newSetCommand("  pathmesh service set payments sites=dc-east,dc-south"),
+		services.newSetCommand("  pathmesh service set payments sites=dc-east,dc-south failover_delay=10s"),
 		services.newDeleteCommand("delete", "revoke", "Delete services"),
 	)
 }

@@ -214,7 +214,10 @@ func (b *inventoryBuilder) putService(spec ServiceSpec) error {
 	if err != nil {
 		return err
 	}
-	service := &Service{ID: mesh.ServiceID(len(b.services) + 1), Name: spec.Name, Sites: sites, Prefixes: spec.Prefixes}
+	service := &Service{
+		ID: mesh.ServiceID(len(b.services) + 1), Name: spec.Name, Sites: sites, Prefixes: spec.Prefixes,
+		FailoverDelay: spec.ResolveFailoverDelay(),
+	}
 	if previous := b.ServiceByName(spec.Name); previous != nil {
 		service.ID = previous.ID
 	}

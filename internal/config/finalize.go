@@ -58,6 +58,10 @@ func (v *inventory) checkServices() error {
 		if len(service.Sites) == 0 || slices.ContainsFunc(service.Sites, v.isUnknownSite) {
 			err = yamlfile.Errorf("sites", "service %q requires at least one site, and all of its sites must exist", service.Name)
 		}
+		if service.FailoverDelay < 0 || service.FailoverDelay > maxFailoverDelay {
+			err = yamlfile.Errorf("failover_delay", "failover_delay of service %q is %v, expected 0s to %v",
+				service.Name, service.FailoverDelay, maxFailoverDelay)
+		}
 		if err != nil {
 			return yamlfile.PrefixPath(formatEntryPath("services", service.ID), err)
 		}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
@@ -55,7 +56,16 @@ type Service struct {
 	Name     string
 	Sites    []mesh.SiteID
 	Prefixes []netip.Prefix
+	// FailoverDelay is the time for which its site must be unreachable before an established flow moves to another site.
+	FailoverDelay time.Duration
 }
+
+const (
+	// DefaultFailoverDelay outlasts a pause or a restart of a gateway, because a change of site resets every connection.
+	DefaultFailoverDelay = 3 * time.Second
+	// maxFailoverDelay exceeds the time for which any transport protocol retransmits.
+	maxFailoverDelay = time.Hour
+)
 
 // IsVacant reports whether u was removed by an edit.
 func (u *Uplink) IsVacant() bool { return u.CarrierID == 0 }

@@ -46,8 +46,8 @@ func (d *snapshotDecoder) readConfig() (_ *Config, err error) {
 	decoded.lastPolicyID = policy.ID(d.ReadUint32())
 	policies := readList(d, policy.MaxPolicyCount, func(int) *policy.Policy { return d.readPolicy(decoded.lastPolicyID) })
 	d.readInventory()
-	if d.Len() > 0 || decoded.Version == 0 {
-		d.recordError(fmt.Errorf("version %d with %d trailing bytes, expected a positive version and none", decoded.Version, d.Len()))
+	if decoded.Version == 0 {
+		d.recordError(errors.New("version is 0, expected a positive version"))
 	}
 	if d.recordError(nil); d.err != nil {
 		return nil, d.err
@@ -83,6 +83,7 @@ func (d *snapshotDecoder) readInventory() {
 	b.replicas = readList(d, ReplicaCount, d.readSiteID)
 	b.operators = readList(d, maxTableSize, func(int) OperatorSpec { return OperatorSpec{Name: d.readString(), PublicKey: d.readPublicKey()} })
 	b.revokedKeys = readList(d, d.Len()/(2*keySize), func(int) PublicKey { return d.readPublicKey() })
+	d.readExtensions()
 }
 
 func (d *snapshotDecoder) readSite(index int) *Site {
@@ -118,7 +119,10 @@ func (d *snapshotDecoder) readService(index int) *Service {
 	if name == "" {
 		return nil
 	}
-	return &Service{ID: mesh.ServiceID(index + 1), Name: name, Sites: readList(d, maxSiteCount, d.readSiteID), Prefixes: d.readPrefixes()}
+	return &Service{
+		ID: mesh.ServiceID(index + 1), Name: name, Sites: readList(d, maxSiteCount, d.readSiteID), Prefixes: d.readPrefixes(),
+		FailoverDelay: DefaultFailoverDelay,
+	}
 }
 
 func (d *snapshotDecoder) readPrefixes() []netip.Prefix {

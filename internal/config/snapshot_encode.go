@@ -12,7 +12,7 @@ import (
 // elements, a string is a list of bytes, and integers without a size are varints.
 //
 //	snapshot: "PMCF", format (1), version (8), mesh ID (32), last policy ID (4), list of policy JSON strings,
-//	          lists of: region name, carrier, site, service, replica site ID, operator, revoked public key
+//	          lists of: region name, carrier, site, service, replica site ID, operator, revoked public key; extensions
 //	carrier:  name, network name, transport (1)
 //	site:     name, and unless it is empty (revoked): region ID, flags (1), public key (64), list of uplink, list of prefix
 //	uplink:   carrier ID, and unless it is 0 (vacant): name (empty for the default), capacity, flags (1), address, port (2)
@@ -53,7 +53,8 @@ func (v *inventory) appendEncoding(data []byte) []byte {
 	data = appendList(data, v.operators, func(data []byte, operator OperatorSpec) []byte {
 		return operator.PublicKey.appendBytes(appendString(data, operator.Name))
 	})
-	return appendList(data, v.revokedKeys, func(data []byte, key PublicKey) []byte { return key.appendBytes(data) })
+	data = appendList(data, v.revokedKeys, func(data []byte, key PublicKey) []byte { return key.appendBytes(data) })
+	return v.appendExtensions(data)
 }
 
 func appendSite(data []byte, site *Site) []byte {

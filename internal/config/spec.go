@@ -2,6 +2,7 @@ package config
 
 import (
 	"net/netip"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -46,9 +47,18 @@ type UplinkSpec struct {
 
 // ServiceSpec is the file form of a Service.
 type ServiceSpec struct {
-	Name     string         `json:"name"`
-	Sites    []string       `json:"sites"`
-	Prefixes []netip.Prefix `json:"prefixes,omitempty"`
+	Name          string          `json:"name"`
+	Sites         []string        `json:"sites"`
+	Prefixes      []netip.Prefix  `json:"prefixes,omitempty"`
+	FailoverDelay *units.Duration `json:"failover_delay,omitempty"` // default: DefaultFailoverDelay
+}
+
+// ResolveFailoverDelay returns the failover delay of s, or the default if it has none.
+func (s ServiceSpec) ResolveFailoverDelay() time.Duration {
+	if s.FailoverDelay == nil {
+		return DefaultFailoverDelay
+	}
+	return s.FailoverDelay.Duration()
 }
 
 // OperatorSpec names a key that may sign edits.
@@ -73,7 +83,11 @@ func (v *inventory) ExportSite(site *Site) SiteSpec {
 
 // ExportService returns the file form of service.
 func (v *inventory) ExportService(service *Service) ServiceSpec {
-	return ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.Sites), Prefixes: service.Prefixes}
+	spec := ServiceSpec{Name: service.Name, Sites: v.ListSiteNames(service.Sites), Prefixes: service.Prefixes}
+	if service.FailoverDelay != DefaultFailoverDelay {
+		spec.FailoverDelay = new(units.Duration(service.FailoverDelay))
+	}
+	return spec
 }
 
 // ListSiteNames returns the names of the sites with ids, all of which must exist.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -75,8 +76,13 @@ type siteSpec struct {
 }
 
 type serviceSpec struct {
-	Name  string   `json:"name"`
-	Sites []string `json:"sites"`
+	Name          string          `json:"name"`
+	Sites         []string        `json:"sites"`
+	FailoverDelay *units.Duration `json:"failover_delay,omitzero"`
+}
+
+func (s *serviceSpec) toInventorySpec() config.ServiceSpec {
+	return config.ServiceSpec{Name: s.Name, Sites: s.Sites, FailoverDelay: s.FailoverDelay}
 }
 
 type peersSpec struct {

@@ -34,7 +34,7 @@ func (s *Scenario) BuildGenesis(getEndpoint func(UplinkID) netip.AddrPort) (*con
 		inventory.Sites = append(inventory.Sites, s.buildSiteSpec(&s.Topology.Sites[index], getEndpoint))
 	}
 	for _, service := range s.file.Services {
-		inventory.Services = append(inventory.Services, config.ServiceSpec{Name: service.Name, Sites: service.Sites})
+		inventory.Services = append(inventory.Services, service.toInventorySpec())
 	}
 	genesis, err := config.NewGenesis(inventory, s.Policies)
 	if err != nil {

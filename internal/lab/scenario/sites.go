@@ -211,6 +211,7 @@ func (s *Scenario) findSite(path, name string) (mesh.SiteID, error) {
 func (s *Scenario) addService(spec *serviceSpec) error {
 	sites, sitesError := s.findSites("sites", spec.Sites)
 	id := mesh.ServiceID(len(s.Topology.Services) + 1)
-	s.Topology.Services = append(s.Topology.Services, Service{ID: id, Name: spec.Name, Sites: sites})
+	service := Service{ID: id, Name: spec.Name, Sites: sites, FailoverDelay: spec.toInventorySpec().ResolveFailoverDelay()}
+	s.Topology.Services = append(s.Topology.Services, service)
 	return cmp.Or(s.names.services.addName("name", spec.Name), sitesError, checkPresent("sites", len(sites) > 0))
 }

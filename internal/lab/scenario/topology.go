@@ -77,6 +77,8 @@ type Service struct {
 	ID    mesh.ServiceID
 	Name  string
 	Sites []mesh.SiteID
+	// FailoverDelay is config.Service.FailoverDelay.
+	FailoverDelay time.Duration
 }
 
 // HasSite reports whether a site with the given ID exists.
