@@ -33,6 +33,7 @@ func fetchText(host *namespace, url string) string {
 }
 
 func TestPingAndCurl(t *testing.T) {
+	t.Parallel()
 	m := startMesh(t)
 	text := strings.Repeat(rand.Text(), 100_000)
 	for _, site := range m.sites[1:] {
@@ -59,13 +60,14 @@ func TestPingAndCurl(t *testing.T) {
 			t.Errorf("%s: received %d bytes that differ from the %d sent", name, len(received), len(text))
 		}
 	}
-	metrics := fetchText(m.client.gateway, "http://127.0.0.1:7471/metrics")
+	metrics := m.client.fetchMetrics()
 	if !strings.Contains(metrics, `pathmesh_forwarder_drops_total{cause="unauthenticated"} 0`) {
 		t.Errorf("metrics lack a zero count of unauthenticated data packets:\n%s", metrics)
 	}
 }
 
 func TestLargePackets(t *testing.T) {
+	t.Parallel()
 	m := startMesh(t)
 	for _, address := range []string{serverIPv4, serverIPv6} {
 		output := m.client.host.runScript("! ping -n -c 1 -W 10 -M do -s 1400 %s", address)
@@ -81,8 +83,10 @@ func TestLargePackets(t *testing.T) {
 }
 
 func TestTCPTransferSurvivesUplinkFailure(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range uplinkFaults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			m := startMesh(t)
 			const byteCount = 10 << 20
 			transfer := m.startTransfer("--bytes 10M --bitrate 20M --length 8K --window 128K")
@@ -104,6 +108,7 @@ var uplinkFaults = map[string]func(m *testMesh, uplink string){
 }
 
 func TestRoutesFollowTheConfigurationAndTheProcess(t *testing.T) {
+	t.Parallel()
 	m := startMesh(t)
 	gateway := m.server.gateway
 	waitForRoutes := func(expectedCount int) {
@@ -114,11 +119,9 @@ func TestRoutesFollowTheConfigurationAndTheProcess(t *testing.T) {
 	}
 	const initialCount = 2*(siteCount-1) + 1
 	waitForRoutes(initialCount)
-	waitUntil(t, "an acknowledged edit", func() bool {
-		return gateway.tryScript("%q --socket %q/run/api.sock site revoke site-6 --key %q/operator.key", m.program, m.server.directory, m.directory)
-	})
+	m.submitEdit(m.server, "site revoke site-6")
 	waitForRoutes(initialCount - 2)
-	if m.client.host.tryScript("ping -n -c 1 -W 1 %s", serverIPv4) {
+	if m.client.host.tryPing(serverIPv4) {
 		t.Error("a revoked site received an echo reply")
 	}
 	gateway.runScript("ip route delete 10.0.1.0/24")

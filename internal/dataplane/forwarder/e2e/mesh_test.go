@@ -2,14 +2,11 @@ package e2e
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -20,39 +17,33 @@ import (
 
 // Site N has the prefixes 10.0.N.0/24 and fd00:N::/64. Its gateway has the addresses that end in 1, and its host
 // those that end in 2. Sites 1 and 2 are relays. Every site has the uplinks "mpls" and "isp", except as stated.
+//
+// The public addresses of site N are 198.18.N.2 and 2001:db8:18:N::2 on "mpls", and 198.19.N.2 and 2001:db8:19:N::2
+// on "isp". The underlay's ports are "mplsN" and "ispN", with the addresses that end in 1.
 const (
 	siteCount        = 6
 	serverSite       = 3
-	internetOnlySite = 4 // its endpoint is not in the inventory
+	internetOnlySite = 4 // behind a kernel NAT; its endpoint is not in the inventory
 	privateOnlySite  = 5
 	clientSite       = 6
 
 	serverIPv4 = "10.0.3.2"
 	serverIPv6 = "fd00:3::2"
 	voicePort  = 5060
+
+	// The underlay has these addresses. They stand for a server on the Internet.
+	internetIPv4 = "203.0.113.1"
+	internetIPv6 = "2001:db8:ffff::1"
 )
 
-var buildDirectory string
-
-func TestMain(m *testing.M) {
-	var err error
-	if buildDirectory, err = os.MkdirTemp("", "pathmesh-e2e-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(buildDirectory)
-	m.Run()
-}
-
-// buildProgram returns the path of a Go program, and builds it at the first call.
-func buildProgram(tb testing.TB, importPath string, flags ...string) string {
-	tb.Helper()
-	path := filepath.Join(buildDirectory, filepath.Base(importPath))
-	if _, err := os.Stat(path); err != nil {
-		if output, err := exec.Command("go", slices.Concat([]string{"build", "-o", path}, flags, []string{importPath})...).CombinedOutput(); err != nil {
-			tb.Fatalf("build %s: %v\n%s", importPath, err, output)
-		}
-	}
-	return path
+// meshOptions varies the mesh. The zero value is the default mesh.
+type meshOptions struct {
+	// hasIPv6Underlay gives the uplinks IPv6 endpoints, except those behind a NAT.
+	hasIPv6Underlay bool
+	// editInventory changes the inventory before the network is built. Every uplink with NAT set gets a kernel NAT.
+	editInventory func(inventory *config.InventorySpec)
+	// policies follow the policy "voice".
+	policies []policy.Spec
 }
 
 // testMesh is six sites, each with a gateway and a host, and one router that is the underlay.
@@ -65,56 +56,55 @@ type testMesh struct {
 	client, server *testSite
 }
 
-type testSite struct {
-	gateway, host *namespace
-	directory     string
-	daemon        *process
-}
-
-// startMesh returns when the client's host reaches the server's.
+// startMesh returns the default mesh, once the client's host reaches the server's. A test may start one mesh.
 func startMesh(tb testing.TB) *testMesh {
 	tb.Helper()
-	for _, program := range []string{"ip", "nft", "ping", "curl", "iperf3", "tcpdump"} {
+	m := newMesh(tb, meshOptions{})
+	m.startDaemons()
+	return m
+}
+
+// newMesh builds the network and starts no gateway, so that a test can change the network and the sites' settings first.
+func newMesh(tb testing.TB, options meshOptions) *testMesh {
+	tb.Helper()
+	for _, program := range []string{"ip", "ethtool", "nft", "ping", "curl", "iperf3", "tcpdump"} {
 		if _, err := exec.LookPath(program); err != nil {
 			tb.Skipf("network namespace tests require root and %s: %v", program, err)
 		}
 	}
-	m := &testMesh{tb: tb, underlay: newNamespace(tb), program: buildProgram(tb, "pathmesh.example/pathmesh/cmd/pathmesh")}
+	limitParallelMeshes(tb)
+	m := &testMesh{tb: tb, underlay: newNamespace(tb), program: getGatewayProgram(tb)}
 	var err error
 	// The path of tb.TempDir can exceed the limit for a Unix socket.
-	if m.directory, err = os.MkdirTemp(buildDirectory, ""); err != nil {
+	m.directory, err = os.MkdirTemp(buildDirectory, "")
+	if err != nil {
 		tb.Fatal(err)
 	}
-	m.underlay.runScript(`nft 'add table inet faults; add chain inet faults transit { type filter hook forward priority 0; }'`)
-	for site := range m.writeGenesis().Sites() {
+	m.underlay.runScript(`ip address add %s/32 dev lo; ip address add %s/128 dev lo
+		nft 'add table inet faults; add chain inet faults transit { type filter hook forward priority 0; }'`, internetIPv4, internetIPv6)
+	for site := range m.writeGenesis(options).Sites() {
 		m.sites[site.ID] = m.createSite(site)
 	}
-	for _, site := range m.sites[1:] {
-		m.startDaemon(site)
-	}
 	m.client, m.server = m.sites[clientSite], m.sites[serverSite]
-	m.waitForPing(m.client.host, serverIPv4)
 	return m
 }
 
-func (m *testMesh) writeGenesis() *config.Config {
-	inventory := configtest.NewInventory(siteCount)
-	for index := range inventory.Sites {
-		site, id := &inventory.Sites[index], index+1
-		site.Prefixes = append(site.Prefixes, netip.MustParsePrefix(fmt.Sprintf("fd00:%d::/64", id)))
-		site.Uplinks = site.Uplinks[:2]
-		for uplink := range site.Uplinks {
-			site.Uplinks[uplink].Endpoint = netip.MustParseAddrPort(fmt.Sprintf("198.%d.%d.2:7470", 18+uplink, id))
-		}
-		switch id {
-		case internetOnlySite:
-			site.Uplinks = site.Uplinks[1:]
-			site.Uplinks[0].NAT, site.Uplinks[0].Endpoint = true, netip.AddrPort{}
-		case privateOnlySite:
-			site.Uplinks = site.Uplinks[:1]
-		}
+// startDaemons starts every gateway, and returns when the client's host reaches the server's.
+func (m *testMesh) startDaemons() {
+	m.tb.Helper()
+	for _, site := range m.sites[1:] {
+		m.startDaemon(site)
 	}
-	genesis, err := config.NewGenesis(inventory, []policy.Spec{{Name: "voice", Priority: new(1), Match: &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}}})
+	m.waitForPing(m.client.host, serverIPv4)
+}
+
+func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
+	inventory := newInventory(options.hasIPv6Underlay)
+	if options.editInventory != nil {
+		options.editInventory(&inventory)
+	}
+	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
+	genesis, err := config.NewGenesis(inventory, append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {
 		err = cmp.Or(config.WriteGenesisFile(filepath.Join(m.directory, "genesis.bin"), genesis),
 			config.WriteKeyFile(filepath.Join(m.directory, "operator.key"), configtest.OperatorKey()))
@@ -125,96 +115,58 @@ func (m *testMesh) writeGenesis() *config.Config {
 	return genesis
 }
 
-func (m *testMesh) createSite(entry *config.Site) *testSite {
-	site := &testSite{gateway: newNamespace(m.tb), host: newNamespace(m.tb), directory: filepath.Join(m.directory, entry.Name)}
-	site.gateway.connectTo(site.host, "lan", "lan")
-	site.gateway.runScript("ip address add 10.0.%[1]d.1/24 dev lan; ip address add fd00:%[1]d::1/64 dev lan nodad", entry.ID)
-	site.host.runScript(`ip address add 10.0.%[1]d.2/24 dev lan; ip address add fd00:%[1]d::2/64 dev lan nodad
-		ip route add default via 10.0.%[1]d.1; ip route add default via fd00:%[1]d::1`, entry.ID)
-	var bindings []string
-	for _, uplink := range entry.Uplinks {
-		subnet, port := fmt.Sprintf("198.%d.%d", 17+uplink.CarrierID, entry.ID), fmt.Sprint(uplink.Name, entry.ID)
-		site.gateway.connectTo(m.underlay, uplink.Name, port)
-		m.underlay.runScript("ip address add %s.1/24 dev %s", subnet, port)
-		site.gateway.runScript("ip address add %[1]s.2/24 dev %[2]s; ip route add default via %[1]s.1 metric %[3]d", subnet, uplink.Name, 100+uplink.CarrierID)
-		bindings = append(bindings, fmt.Sprintf("{name: %[1]s, interface: %[1]s}", uplink.Name))
+func newInventory(hasIPv6Underlay bool) config.InventorySpec {
+	endpointFormat := "198.%d.%d.2:7470"
+	if hasIPv6Underlay {
+		endpointFormat = "[2001:db8:%d:%d::2]:7470"
 	}
-	settings := fmt.Appendf(nil, `key_file: site.key
-genesis_file: ../genesis.bin
-data_directory: data
-runtime_directory: run
-uplinks: [%s]
-forwarder: {enabled: true, device: pathmesh0}
-`, strings.Join(bindings, ", "))
-	if err := cmp.Or(
-		os.Mkdir(site.directory, 0o700),
-		config.WriteKeyFile(filepath.Join(site.directory, "site.key"), configtest.SiteKey(entry.ID)),
-		os.WriteFile(filepath.Join(site.directory, "gateway.yaml"), settings, 0o600),
-	); err != nil {
-		m.tb.Fatal(err)
-	}
-	return site
-}
-
-func (m *testMesh) startDaemon(site *testSite) {
-	daemon := site.gateway.startScript("exec %q run --config %q/gateway.yaml", m.program, site.directory)
-	site.daemon = daemon
-	m.tb.Cleanup(func() {
-		if m.tb.Failed() {
-			m.tb.Logf("log of %s:\n%s", filepath.Base(site.directory), daemon.readOutput())
+	inventory := configtest.NewInventory(siteCount)
+	for index := range inventory.Sites {
+		site, id := &inventory.Sites[index], index+1
+		site.Prefixes = append(site.Prefixes, netip.MustParsePrefix(fmt.Sprintf("fd00:%d::/64", id)))
+		site.Uplinks = site.Uplinks[:2]
+		for uplink := range site.Uplinks {
+			site.Uplinks[uplink].Endpoint = netip.MustParseAddrPort(fmt.Sprintf(endpointFormat, 18+uplink, id))
 		}
-	})
-}
-
-func (m *testMesh) waitForPing(source *namespace, address string) {
-	m.tb.Helper()
-	waitUntil(m.tb, "an echo reply from "+address, func() bool { return source.tryScript("ping -n -c 1 -W 1 %s", address) })
+		switch id {
+		case internetOnlySite:
+			site.Uplinks = site.Uplinks[1:]
+			site.Uplinks[0].NAT, site.Uplinks[0].Endpoint = true, netip.AddrPort{}
+		case privateOnlySite:
+			site.Uplinks = site.Uplinks[:1]
+		}
+	}
+	return inventory
 }
 
 // failUplink silently drops the packets of a site's uplink that match an nftables expression, in both directions.
 func (m *testMesh) failUplink(site mesh.SiteID, uplink, expression string) {
-	m.underlay.runScript("nft 'add rule inet faults transit iifname %[1]s%[2]d %[3]s drop; add rule inet faults transit oifname %[1]s%[2]d %[3]s drop'", uplink, site, expression)
+	m.underlay.runScript(`nft 'add rule inet faults transit iifname %[1]s%[2]d %[3]s drop
+		add rule inet faults transit oifname %[1]s%[2]d %[3]s drop'`, uplink, site, expression)
 }
 
-// captureDataUplink returns the client's uplink that carries data packets. It fails unless that is one uplink, in both directions.
-func (m *testMesh) captureDataUplink() string {
+// tryCommand runs the CLI against a site's gateway, and returns its output and whether it succeeded.
+func (m *testMesh) tryCommand(site *testSite, arguments string) (output string, isSuccess bool) {
+	command := site.gateway.startScript("exec %q --socket %q/run/api.sock %s", m.program, site.directory, arguments)
+	err := command.wait()
+	return command.readOutput(), err == nil
+}
+
+// runCommand returns the output of a CLI command that must succeed.
+func (m *testMesh) runCommand(site *testSite, arguments string) string {
 	m.tb.Helper()
-	output := m.client.gateway.runScript("exec timeout 30 tcpdump -i any -n -t -q --immediate-mode -c 60 'udp[8] & 0x40 != 0'")
-	var seen []string
-	for line := range strings.Lines(output) {
-		if fields := strings.Fields(line); len(fields) > 2 && fields[2] == "IP" {
-			seen = append(seen, fields[0]+" "+fields[1])
-		}
+	output, isSuccess := m.tryCommand(site, arguments)
+	if !isSuccess {
+		m.tb.Fatalf("pathmesh %s failed:\n%s", arguments, output)
 	}
-	slices.Sort(seen)
-	uplink, _, _ := strings.Cut(strings.Join(seen, " "), " ")
-	if !slices.Equal(slices.Compact(seen), []string{uplink + " In", uplink + " Out"}) {
-		m.tb.Fatalf("capture does not show both directions on one uplink:\n%s", output)
-	}
-	return uplink
+	return output
 }
 
-// startTransfer starts one TCP stream from the client's host to the server's.
-func (m *testMesh) startTransfer(flags string) *process {
-	m.server.host.startServer("listening on", "exec iperf3 --server --one-off --forceflush")
-	return m.client.host.startScript("exec timeout 60 iperf3 --client %s --json %s", serverIPv4, flags)
-}
-
-type transferResult struct {
-	ByteCount int64   `json:"bytes"`
-	BitRate   float64 `json:"bits_per_second"`
-}
-
-func (m *testMesh) finishTransfer(transfer *process) transferResult {
+// submitEdit repeats an edit command of the CLI, signed with the operator's key, until it is acknowledged.
+func (m *testMesh) submitEdit(site *testSite, arguments string) {
 	m.tb.Helper()
-	var report struct {
-		End struct {
-			Received transferResult `json:"sum_received"`
-		}
-		Error string
-	}
-	if err := json.Unmarshal([]byte(waitForSuccess(m.tb, transfer)), &report); err != nil || report.Error != "" {
-		m.tb.Fatalf("iperf3 reported %q; decoding error: %v", report.Error, err)
-	}
-	return report.End.Received
+	waitUntil(m.tb, "the acknowledgement of "+arguments, func() bool {
+		_, isSuccess := m.tryCommand(site, fmt.Sprintf("%s --key %q/operator.key", arguments, m.directory))
+		return isSuccess
+	})
 }

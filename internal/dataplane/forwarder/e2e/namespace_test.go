@@ -117,10 +117,12 @@ func (n *namespace) tryScript(format string, arguments ...any) bool {
 	return n.startScript(format, arguments...).wait() == nil
 }
 
-// connectTo creates a veth pair with the given interface names.
+// connectTo creates a veth pair with the given interface names. The end in n coalesces with GRO, as a physical NIC does.
+// A veth device applies GRO only if its peer has no segmentation offload.
 func (n *namespace) connectTo(other *namespace, name, otherName string) {
-	n.runScript("ip link add name %s up type veth peer name %s netns %d", name, otherName, other.threadID)
-	other.runScript("ip link set dev %s up", otherName)
+	n.tb.Helper()
+	n.runScript("ip link add name %[1]s up type veth peer name %[2]s netns %[3]d; ethtool -K %[1]s gro on", name, otherName, other.threadID)
+	other.runScript("ip link set dev %[1]s up; ethtool -K %[1]s tso off tx-udp-segmentation off", otherName)
 }
 
 func waitForSuccess(tb testing.TB, p *process) string {

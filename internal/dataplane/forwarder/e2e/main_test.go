@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+)
+
+// coresPerMesh keeps parallel meshes from starving each other: a gateway without CPU time misses probes.
+const coresPerMesh = 2
+
+var (
+	gatewayProgram = flag.String("gateway", "", "path of the pathmesh binary to test; default: build the working tree")
+
+	buildDirectory string
+	buildMutex     sync.Mutex
+	// meshSemaphore holds one element for each running mesh.
+	meshSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerMesh))
+)
+
+func TestMain(m *testing.M) {
+	var err error
+	buildDirectory, err = os.MkdirTemp("", "pathmesh-e2e-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+// getGatewayProgram returns the path of the pathmesh binary under test.
+func getGatewayProgram(tb testing.TB) string {
+	tb.Helper()
+	if *gatewayProgram != "" {
+		return *gatewayProgram
+	}
+	return buildProgram(tb, "pathmesh.example/pathmesh/cmd/pathmesh")
+}
+
+// buildProgram returns the path of a Go program, and builds it at the first call.
+func buildProgram(tb testing.TB, importPath string, flags ...string) string {
+	tb.Helper()
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
+	path := filepath.Join(buildDirectory, filepath.Base(importPath))
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
+	arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{importPath})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		tb.Fatalf("build %s: %v\n%s", importPath, err, output)
+	}
+	return path
+}
+
+// limitParallelMeshes blocks until the machine has cores for another mesh, and holds them until the test ends.
+func limitParallelMeshes(tb testing.TB) {
+	if _, isBenchmark := tb.(*testing.B); isBenchmark {
+		return // Benchmarks run serially, and start several meshes before their cleanup.
+	}
+	meshSemaphore <- struct{}{}
+	tb.Cleanup(func() { <-meshSemaphore })
+}
