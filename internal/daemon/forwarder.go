@@ -25,7 +25,7 @@ func (d *daemon) startForwarder() error {
 	}
 	codec, routes := datapath.NewCodec(d.site), forwarder.NewRouteInstaller(d.site, settings.Device, d.logger)
 	dataPlane := forwarder.Start(forwarder.Options{
-		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu,
+		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		Wake: func() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) },
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })

@@ -43,6 +43,7 @@ const (
 	PacketData                            // one encrypted IP packet
 	PacketDataToRelay                     // a data packet on the first leg of a relayed path
 	PacketDataFromRelay                   // a data packet on the second leg of a relayed path
+	PacketPathProbe                       // a data packet of path MTU discovery, which is not a loss or delay sample
 )
 
 // IsHandshake reports whether t carries a Noise message.

@@ -1,10 +1,11 @@
 // Package datapath encrypts, decrypts and relays data packets outside the routing
 // core, with the sessions and endpoints that the transport publishes.
 //
-//	direct:  session header (9), encrypted IP packet, tag (16)
+//	direct:  session header (9), send time (4), encrypted payload, tag (16)
 //	relayed: session header (9), relay leg (4), direct packet, tag (16)
 //
 // The outer tag of a relayed packet authenticates one leg. It encrypts nothing, because the inner packet is already encrypted.
+// The send time is the sender's mesh.Time in microseconds modulo 2^32. A relay leaves it unchanged.
 package datapath
 
 import (
@@ -18,8 +19,10 @@ import (
 )
 
 const (
-	directOverhead = wire.SessionHeaderSize + wire.TagSize
-	legOverhead    = wire.SessionHeaderSize + wire.RelayLegSize + wire.TagSize
+	timestampSize    = 4
+	directHeaderSize = wire.SessionHeaderSize + timestampSize
+	directOverhead   = directHeaderSize + wire.TagSize
+	legOverhead      = wire.SessionHeaderSize + wire.RelayLegSize + wire.TagSize
 
 	// rekeyCounter is the packet count of one stream at which its session should be replaced.
 	rekeyCounter = math.MaxUint32 / 2
@@ -83,13 +86,13 @@ func (p *peer) selectCounters(bootNonce uint64) map[mesh.Path]*pathCounters {
 	return make(map[mesh.Path]*pathCounters)
 }
 
-// ReadCounters returns the packet counts of path. They exclude packets that the local site relays.
+// ReadCounters returns the packet counts and delay sums of path. They exclude packets that the local site relays.
 func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if p := c.peers[path.Site]; p != nil && p.state.Current != nil {
 		if counters := p.findSession(p.state.Current.ReceiveKeyID).counters[path]; counters != nil {
-			return mesh.DataCounters{Sent: counters.sent.Load(), Received: counters.received.Load(), Expected: counters.expected.Load()}
+			return counters.read()
 		}
 	}
 	return mesh.DataCounters{}

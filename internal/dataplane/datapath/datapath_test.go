@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -33,6 +34,7 @@ type testMesh struct {
 	codecs  [target + 1]*Codec
 	sealers [target + 1]*Sealer
 	openers [target + 1]*Opener
+	clocks  [target + 1]mesh.Time
 	buffers [target + 1][2048]byte
 }
 
@@ -52,7 +54,7 @@ func newTestMesh(tb testing.TB) *testMesh {
 
 // sealPayload returns a datagram that is valid until site seals or opens another.
 func (m *testMesh) sealPayload(site mesh.SiteID, route Route, payload []byte) []byte {
-	hop, ok := m.sealers[site].SetRoute(route)
+	hop, ok := m.sealers[site].SetRoute(m.clocks[site], route)
 	if !ok {
 		m.tb.Fatalf("site %d has no route %+v", site, route)
 	}
@@ -66,13 +68,13 @@ func (m *testMesh) sealPayload(site mesh.SiteID, route Route, payload []byte) []
 // deliverDatagram reports whether a datagram of source reaches target.
 func (m *testMesh) deliverDatagram(path mesh.Path, datagram []byte) bool {
 	if path.IsRelayed() {
-		payload, route, ok := m.openers[relay].Open(nil, path.RelayIn, datagram)
+		payload, route, ok := m.openers[relay].Open(nil, path.RelayIn, m.clocks[relay], datagram)
 		if !ok {
 			return false
 		}
 		datagram = m.sealPayload(relay, route, payload)
 	}
-	payload, route, ok := m.openers[target].Open(m.buffers[target][:0], path.Remote, datagram)
+	payload, route, ok := m.openers[target].Open(m.buffers[target][:0], path.Remote, m.clocks[target], datagram)
 	if expected := (Route{Path: path.Reverse(source)}); ok && (route != expected || !bytes.Equal(payload, testPayload)) {
 		m.tb.Fatalf("received %q on %+v, expected the test payload on %+v", payload, route, expected)
 	}
@@ -118,6 +120,30 @@ func TestCountersShowLossAcrossKeyRotation(t *testing.T) {
 	}
 }
 
+func TestDelayIsSampledEndToEndOncePerMillisecond(t *testing.T) {
+	const clockOffset = 5 * time.Hour
+	// The sender's timestamp wraps between the first two packets.
+	const startTime = mesh.Time((1<<32 - 1) * time.Microsecond)
+	for _, path := range []mesh.Path{directPath, relayedPath} {
+		m := newTestMesh(t)
+		m.clocks[relay] = mesh.Time(time.Minute)
+		for _, packet := range []struct{ sendTime, delay time.Duration }{
+			{0, 20 * time.Millisecond},
+			{time.Microsecond, 20900 * time.Microsecond}, // arrives too soon for a sample
+			{10 * time.Millisecond, 27 * time.Millisecond},
+			{30 * time.Millisecond, 22 * time.Millisecond},
+		} {
+			m.clocks[source], m.clocks[target] = startTime.Add(packet.sendTime), startTime.Add(packet.sendTime+packet.delay+clockOffset)
+			m.transferPayload(path)
+		}
+		const expectedDelaySum = (69_000 + 3*clockOffset/time.Microsecond) % (1 << 32)
+		expected := mesh.DataCounters{Received: 4, Expected: 4, DelayCount: 3, DelaySum: uint32(expectedDelaySum), JitterSum: 12_000}
+		if counters := m.codecs[target].ReadCounters(path.Reverse(source)); counters != expected {
+			t.Errorf("counters of %+v are %+v, expected %+v", path, counters, expected)
+		}
+	}
+}
+
 func TestRestartOfPeerResetsCounters(t *testing.T) {
 	m := newTestMesh(t)
 	m.transferPayload(directPath)
@@ -135,7 +161,7 @@ func TestEndedSessionCarriesNothing(t *testing.T) {
 	m := newTestMesh(t)
 	m.transferPayload(directPath)
 	m.codecs[target].SetPeerState(source, new(transport.PeerState))
-	_, canSend := m.sealers[target].SetRoute(Route{Path: relayedPath.Reverse(source)})
+	_, canSend := m.sealers[target].SetRoute(0, Route{Path: relayedPath.Reverse(source)})
 	if canSend || m.deliverDatagram(directPath, m.sealPayload(source, Route{Path: directPath}, testPayload)) {
 		t.Error("target still exchanges packets with a site whose session has ended")
 	}

@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"encoding/binary"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -14,12 +16,13 @@ type Opener struct {
 // NewOpener returns an Opener.
 func (c *Codec) NewOpener() *Opener { return &Opener{codec: c} }
 
-// Open processes a datagram that arrived on uplink. ok is false if it is malformed, forged or replayed.
+// Open processes a datagram that arrived on uplink at arrivalTime, which is 0 if unknown.
+// ok is false if it is malformed, forged or replayed.
 //
 // If route.IsTransit, payload is the part of datagram to pass to a Sealer with that route.
 // Otherwise payload is buffer with the decrypted IP packet appended, and route.Path leads back to its sender.
 // buffer must not overlap datagram.
-func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, datagram []byte) (payload []byte, route Route, ok bool) {
+func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, arrivalTime mesh.Time, datagram []byte) (payload []byte, route Route, ok bool) {
 	header, ok := wire.ParseSessionHeader(datagram)
 	if !ok || header.ReceiverUplink != uplink {
 		return nil, Route{}, false
@@ -37,8 +40,12 @@ func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, datagram []byte) (
 		}
 		path = mesh.JoinLegs(path, otherLeg)
 	}
-	payload, ok = o.openPacket(buffer, path, header, datagram, wire.SessionHeaderSize)
-	return payload, Route{Path: path}, ok
+	if len(datagram) < directOverhead {
+		return nil, Route{}, false
+	}
+	payload, stream := o.openPacket(buffer, path, header, datagram, directHeaderSize)
+	sendTime := timestamp(binary.BigEndian.Uint32(datagram[wire.SessionHeaderSize:]))
+	return payload, Route{Path: path}, stream != nil && stream.acceptPacket(header.Counter, sendTime, arrivalTime)
 }
 
 // openLeg returns the packet inside a datagram to or from a relay, or nil.
@@ -47,7 +54,8 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 		return nil, mesh.Path{}
 	}
 	tagOffset := len(datagram) - wire.TagSize
-	if _, ok := o.openPacket(nil, header.Tunnel(), header, datagram, tagOffset); !ok {
+	_, stream := o.openPacket(nil, header.Tunnel(), header, datagram, tagOffset)
+	if stream == nil || !stream.acceptPacket(header.Counter, 0, 0) {
 		return nil, mesh.Path{}
 	}
 	body := datagram[wire.SessionHeaderSize:tagOffset]
@@ -55,20 +63,20 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 }
 
 // openPacket authenticates packet and appends the decryption of packet[ciphertextOffset:] to buffer.
-// Only an authenticated packet creates state.
-func (o *Opener) openPacket(buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int) ([]byte, bool) {
+// It returns the packet's stream, or nil. Only an authenticated packet creates state.
+func (o *Opener) openPacket(buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int) ([]byte, *stream) {
 	key := streamKey{path: path, packetType: header.Type}
 	keys, stream := o.codec.findStream(key, header.KeyID)
 	if keys == nil {
-		return nil, false
+		return nil, nil
 	}
 	o.nonce = wire.NewNonce(header.Type, path.Reverse(o.codec.site), header.Counter)
 	plaintext, err := keys.ReceiveCipher.Open(buffer, o.nonce[:], packet[ciphertextOffset:], packet[:ciphertextOffset])
 	if err != nil {
-		return nil, false
+		return nil, nil
 	}
 	if stream == nil {
 		stream = o.codec.ensureStream(key, keys)
 	}
-	return plaintext, stream != nil && stream.acceptCounter(header.Counter)
+	return plaintext, stream
 }

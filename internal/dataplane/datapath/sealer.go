@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"encoding/binary"
 	"math"
 	"net/netip"
 
@@ -31,6 +32,7 @@ type Sealer struct {
 	endToEnd *stream // nil for a transit route
 	leg      *stream // nil for a direct path
 	otherLeg mesh.Path
+	sendTime timestamp
 	nonce    wire.Nonce
 }
 
@@ -38,8 +40,9 @@ type Sealer struct {
 func (c *Codec) NewSealer() *Sealer { return &Sealer{codec: c} }
 
 // SetRoute looks up the current sessions and endpoint of route, and reports whether they all exist.
-// Call it again for each batch of packets, so that key rotations and rebinds take effect.
-func (s *Sealer) SetRoute(route Route) (Hop, bool) {
+// Call it again for each batch of packets, so that key rotations and rebinds take effect. now is the batch's send time.
+func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
+	s.sendTime = newTimestamp(now)
 	tunnel := route.Path.FirstLeg()
 	state := s.codec.getPeerState(tunnel.Site)
 	if state == nil {
@@ -96,6 +99,7 @@ func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
 		return buffer
 	}
 	s.endToEnd.counters.sent.Store(counter + 1)
+	packet = binary.BigEndian.AppendUint32(packet, uint32(s.sendTime))
 	s.nonce = wire.NewNonce(wire.PacketData, s.endToEnd.path, counter)
 	return s.endToEnd.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])
 }

@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"math"
-	"sync"
 	"sync/atomic"
 
 	"golang.zx2c4.com/wireguard/replay"
@@ -24,12 +23,10 @@ type stream struct {
 	counters    *pathCounters
 	sendCounter atomic.Uint64
 
-	receiveMutex sync.Mutex
+	// counters.mutex guards these fields.
 	nextCounter  uint64 // one more than the highest received counter
 	replayFilter replay.Filter
 }
-
-type pathCounters struct{ sent, received, expected atomic.Uint32 }
 
 // newStream continues the numbering of the path's previous session, so that the
 // receiver can count the packets that were lost at the end of that session.
@@ -41,20 +38,23 @@ func newStream(key streamKey, keys *transport.SessionKeys, counters *pathCounter
 	return created
 }
 
-// acceptCounter records an authenticated packet and reports whether it is not a replay.
-func (s *stream) acceptCounter(counter uint32) bool {
-	s.receiveMutex.Lock()
-	defer s.receiveMutex.Unlock()
+// acceptPacket records an authenticated packet and reports whether it is not a replay.
+// If arrivalTime is 0, the packet is not a delay sample.
+func (s *stream) acceptPacket(counter uint32, sendTime timestamp, arrivalTime mesh.Time) bool {
+	s.counters.mutex.Lock()
+	defer s.counters.mutex.Unlock()
 	if !s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64) {
 		return false
 	}
+	inbound := &s.counters.inbound
 	if next := uint64(counter) + 1; next > s.nextCounter {
 		// A slightly lower number is from a replaced session. A much lower one means that the numbering restarted.
-		if expected := s.counters.expected.Load(); uint32(next) > expected || expected-uint32(next) > rekeyCounter/2 {
-			s.counters.expected.Store(uint32(next))
+		if uint32(next) > inbound.Expected || inbound.Expected-uint32(next) > rekeyCounter/2 {
+			inbound.Expected = uint32(next)
 		}
 		s.nextCounter = next
 	}
-	s.counters.received.Add(1)
+	inbound.Received++
+	s.counters.sampleDelayLocked(sendTime, arrivalTime)
 	return true
 }

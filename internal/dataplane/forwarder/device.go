@@ -12,13 +12,6 @@ import (
 
 const (
 	cloneDevicePath = "/dev/net/tun"
-
-	// deviceOffset is the space that the device needs before each packet, for its offload header.
-	deviceOffset = 16
-	// deviceBufferSize lets the device coalesce packets in place. The kernel backs only the pages that are used.
-	deviceBufferSize = deviceOffset + 1<<16 - 1
-	// deviceBufferStride is not a multiple of the page size, so that the packets of a batch use different cache sets.
-	deviceBufferStride = 1<<16 + 23*64
 )
 
 // Device is the part of a TUN device that carries packets. See tun.Device.
@@ -42,7 +35,7 @@ func OpenDevice(name string, mtu int) (Device, error) {
 	}
 	link, err := netlink.LinkByName(name)
 	if err == nil {
-		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetUp(link))
+		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, deviceBatchSize), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err), device.Close())
@@ -68,22 +61,8 @@ func createDevice(name string) (Device, error) {
 	return device, err
 }
 
-func newDeviceBuffers(count int) [][]byte {
-	buffers, memory := make([][]byte, count), make([]byte, count*deviceBufferStride)
-	for index := range buffers {
-		buffers[index] = memory[index*deviceBufferStride:][:deviceBufferSize:deviceBufferSize]
-	}
-	return buffers
-}
-
 // isDeviceFailure distinguishes a failed read, which is permanent, from a malformed offload header.
 func isDeviceFailure(err error) bool {
 	_, isPathError := errors.AsType[*os.PathError](err)
 	return isPathError || errors.Is(err, os.ErrClosed)
-}
-
-func (f *Forwarder) writeDevice(buffers [][]byte) {
-	if _, err := f.options.Device.Write(buffers, deviceOffset); err != nil {
-		f.countDrop(DropOutputError)
-	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// deviceBatchSize is the number of packets into which one 64 KiB read can be split, at the minimum segment size of 536 bytes.
+	// deviceBatchSize is the number of packets into which one read can be split. It is the device's
+	// gso_max_segs, so the kernel itself splits a packet that has more segments.
 	deviceBatchSize   = 128
 	fragmentCacheSize = 256
 )

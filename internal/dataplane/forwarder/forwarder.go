@@ -13,6 +13,7 @@ package forwarder
 
 import (
 	"cmp"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -36,6 +37,9 @@ type Options struct {
 	Codec  *datapath.Codec
 	Device Device
 	MTU    int // of Device
+	// DeviceName is the network interface whose drops the Statistics include. It may be empty.
+	DeviceName string
+	Logger     *slog.Logger // nil discards the log
 	// MaxFlows limits the flows that the Forwarder tracks. 0 selects DefaultMaxFlows.
 	MaxFlows int
 	// Wake asks for a call to Advance. It must not block.
@@ -62,6 +66,7 @@ type Forwarder struct {
 // Start returns a running Forwarder, which owns options.Device.
 func Start(options Options) *Forwarder {
 	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	f := &Forwarder{options: options, releaseSignal: make(chan struct{}, 1), deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding)}
 	f.config.Store(options.Config)
 	f.workers.Go(f.runEgress)

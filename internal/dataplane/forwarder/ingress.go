@@ -38,16 +38,23 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
 		transit: f.newTransmitter(&f.counters.relayed), buffers: newDeviceBuffers(udp.MaxSegmentCount),
 	}
+	arrivals, err := newArrivalClock()
+	if err != nil {
+		f.options.Logger.Warn("data packets are not delay samples", "uplink_index", uplink, "error", err)
+	}
+	defer arrivals.close()
 	reader := socket.NewReader(socketBatchSize, udp.MaxCoalescedSize)
 	for {
 		messages, err := reader.Read()
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
+		arrivals.startBatch(reader.IsDrained())
 		worker.lastSite = 0
 		for _, message := range messages {
+			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
 			for datagram := range slices.Chunk(message.Payload, cmp.Or(message.SegmentSize, udp.MaxCoalescedSize)) {
-				worker.receiveDatagram(datagram)
+				worker.receiveDatagram(arrivalTime, datagram)
 			}
 			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
 			if len(worker.packets) >= len(worker.buffers)/2 {
@@ -59,11 +66,11 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	}
 }
 
-func (w *ingress) receiveDatagram(datagram []byte) {
+func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 	if len(w.packets) == len(w.buffers) {
 		w.flushPackets()
 	}
-	payload, route, ok := w.opener.Open(w.buffers[len(w.packets)][:deviceOffset], w.uplink, datagram)
+	payload, route, ok := w.opener.Open(w.buffers[len(w.packets)][:deviceOffset], w.uplink, arrivalTime, datagram)
 	switch {
 	case !ok:
 		w.countDrop(DropUnauthenticated)

@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
@@ -61,7 +62,7 @@ func (t *transmitter) canAppend(size int) bool {
 }
 
 func (t *transmitter) startMessage(route datapath.Route, payloadSize int) {
-	hop, ok := t.sealer.SetRoute(route)
+	hop, ok := t.sealer.SetRoute(clock.Read(), route)
 	t.route, t.hop, t.segmentSize, t.writer = route, hop, payloadSize+hop.Overhead, nil
 	socket := t.forwarder.sockets[hop.Uplink].Load()
 	if !ok || socket == nil {
