@@ -23,7 +23,7 @@ type settingsFlags struct {
 // addSettingsFlags also makes command validate them before it runs.
 func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	flags := &settingsFlags{}
-	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy, "the gateways' path selection `strategy`; conventional is the baseline")
+	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy, "the gateways' path selection `strategy`; conventional and tuned are the baselines")
 	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
 	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", probe.MinIdleProbeInterval,
 		"the `interval` at which gateways probe tunnels without flows, except those to relays")

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -176,6 +177,8 @@ func TestServiceFlowChangesSiteOnlyWhenNoPathDelivers(t *testing.T) {
 	}
 
 	failUplinks(primary, mpls, isp, lte)
+	f.RunFor(config.DefaultFailoverDelay)
+	f.expectMoveCount(1)
 	f.waitUntil(2*time.Second, "a move to site 2", func() bool { return f.decisions[id].Path.Site == 2 })
 
 	failUplinks(primary)

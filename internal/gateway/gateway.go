@@ -95,13 +95,14 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		return nil, fmt.Errorf("site ID %d is not in the inventory of version %d", options.Site, active.Version)
 	}
 	g.database = linkstate.New(linkstate.Options{
-		Conventional:  options.Strategy == selector.StrategyConventional,
+		Conventional:  options.Strategy != selector.StrategyDefault,
 		GetUplinkRate: func(uplink mesh.UplinkIndex) units.Rate { return g.flows.UplinkRate(uplink) },
 	})
 	g.prober = probe.New(now, probe.Options{
 		Site: options.Site, Config: active, TickInterval: g.tickInterval, Random: random, Sender: links,
 		IdleProbeInterval: options.IdleProbeInterval,
-		Conventional:      options.Strategy == selector.StrategyConventional,
+		Conventional:      options.Strategy != selector.StrategyDefault,
+		WaitsForTrain:     options.Strategy == selector.StrategyConventional,
 		NewObserver:       g.database.NewObserver,
 		OnStateChange:     g.handlePathState,
 		OnCheckPassed:     func() { g.selector.HandleCheckPassed() },
@@ -194,6 +195,11 @@ func (g *Gateway) SetUplinkPresent(now mesh.Time, uplink mesh.UplinkIndex, isPre
 // SetUplinkDrained sets whether both ends move flows off a local uplink, as their dwell times allow.
 func (g *Gateway) SetUplinkDrained(_ mesh.Time, uplink mesh.UplinkIndex, isDrained bool) {
 	g.prober.SetUplinkDrained(uplink, isDrained)
+}
+
+// SetServiceState announces whether the local site can serve service. Peers learn it from the next probes.
+func (g *Gateway) SetServiceState(_ mesh.Time, service mesh.ServiceID, state mesh.ServiceState) {
+	g.prober.SetServiceState(service, state)
 }
 
 // SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.

@@ -41,7 +41,7 @@ func (g *Gateway) setStandingProbes(active *config.Config) {
 }
 
 func (g *Gateway) getRelayRate() probe.Rate {
-	if g.strategy == selector.StrategyConventional {
+	if g.strategy != selector.StrategyDefault {
 		return probe.RateNormal
 	}
 	return probe.RateIntense

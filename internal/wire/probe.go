@@ -53,6 +53,7 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 //	uplink status, optional: drained set (high four bits) and down set 1
 //	report, optional:        age 1, loss 2, trunk loss 2, queue delay 1
 //	data counters, optional: sent 4, received 4, expected 4
+//	each withdrawal:         varint of the service ID times 4, plus the state
 type Probe struct {
 	IsRequest      bool
 	InUse          bool  // the sender owns flows on the path
@@ -65,6 +66,16 @@ type Probe struct {
 	Uplinks        UplinkStatus
 	Report         Report
 	Data           mesh.DataCounters // of the sender's forwarder
+	Withdrawals    []Withdrawal
+}
+
+// MaxWithdrawalCount keeps a probe within MaxMessageSize.
+const MaxWithdrawalCount = 200
+
+// Withdrawal is the state of a service that is not available at the sender. Service 0 stands for all that are not listed.
+type Withdrawal struct {
+	Service mesh.ServiceID
+	State   mesh.ServiceState
 }
 
 // Echo acknowledges the newest probe that the sender received on the path.
@@ -142,6 +153,9 @@ func (p *Probe) Append(buffer []byte) []byte {
 			buffer = binary.BigEndian.AppendUint32(buffer, counter)
 		}
 	}
+	for _, withdrawal := range p.Withdrawals {
+		buffer = binary.AppendUvarint(buffer, uint64(withdrawal.Service)<<2|uint64(withdrawal.State))
+	}
 	return buffer
 }
 
@@ -181,6 +195,10 @@ func ParseProbe(message []byte) (Probe, error) {
 	}
 	if flags&probeFlagData != 0 {
 		probe.Data = mesh.DataCounters{Sent: reader.ReadUint32(), Received: reader.ReadUint32(), Expected: reader.ReadUint32()}
+	}
+	for reader.Len() > 0 && len(probe.Withdrawals) < MaxWithdrawalCount {
+		value := reader.ReadUvarint()
+		probe.Withdrawals = append(probe.Withdrawals, Withdrawal{mesh.ServiceID(value >> 2), mesh.ServiceState(value & 3)})
 	}
 	return probe, reader.Err()
 }

@@ -29,13 +29,24 @@ var completeProbe = Probe{
 
 func TestProbeKeepsEveryField(t *testing.T) {
 	message := completeProbe.Append(nil)
-	if parsed, err := ParseProbe(message); err != nil || parsed != completeProbe {
+	if parsed, err := ParseProbe(message); err != nil || !reflect.DeepEqual(parsed, completeProbe) {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, completeProbe)
 	}
 	for length := range message {
 		if _, err := ParseProbe(message[:length]); err == nil {
 			t.Errorf("no error for %d of %d bytes", length, len(message))
 		}
+	}
+}
+
+func TestProbeKeepsWithdrawals(t *testing.T) {
+	probe := completeProbe
+	for index := range MaxWithdrawalCount {
+		probe.Withdrawals = append(probe.Withdrawals, Withdrawal{mesh.ServiceID(1<<32 - 1 - index), mesh.ServiceState(1 + index%3)})
+	}
+	message := probe.Append(nil)
+	if parsed, err := ParseProbe(message); err != nil || !reflect.DeepEqual(parsed, probe) || len(message) > MaxMessageSize {
+		t.Errorf("%d bytes parsed as %+v with error %v, expected %+v", len(message), parsed, err, probe)
 	}
 }
 

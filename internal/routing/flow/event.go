@@ -37,7 +37,7 @@ const (
 	EventOpened EventKind = iota
 	// EventDecided reports the placement or refusal of a flow for which Open returned ReasonPending.
 	EventDecided
-	// EventMoved reports that an owned flow changed paths.
+	// EventMoved reports that an owned flow changed paths. The remote site has changed before, if it is reachable.
 	EventMoved
 	// EventClosed reports the end of an owned flow, placed or pending. None follows a refusal.
 	EventClosed

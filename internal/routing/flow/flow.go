@@ -41,11 +41,11 @@ const (
 // Flow is an owned flow or an inbound binding. Its 112 bytes fill an allocator size class.
 type Flow struct {
 	id           ID
-	group        *Group      // nil unless statePlaced
-	tuple        *tupleEntry // nil if the flow has no tuple
+	group        *Group       // nil unless statePlaced
+	tuple        *tupleEntry  // nil if the flow has no tuple
+	move         *pendingMove // nil unless the decision below is a move that has not taken effect
 	rate         units.Rate
-	openTime     mesh.Time
-	decisionTime mesh.Time
+	decisionTime mesh.Time // the time of the request while statePending
 	dwellEnd     mesh.Time
 	version      uint64
 	// sequence is, for an owned flow, that of the first message that carried its current
@@ -77,7 +77,7 @@ func (f *Flow) Info() (info Info) {
 	return info
 }
 
-// fillInfo sets the fields of info, which must be zero.
+// fillInfo sets the fields of info, which must be zero but for its measurement age.
 func (f *Flow) fillInfo(info *Info) {
 	info.ID, info.Inbound, info.Client, info.Rate = f.id, f.state >= stateInbound, f.client, f.rate
 	info.Policy, info.Service = f.policy, f.service
@@ -87,9 +87,20 @@ func (f *Flow) fillInfo(info *Info) {
 	if f.tuple != nil {
 		info.Tuple = f.tuple.key
 	}
-	decision := &info.Decision
-	decision.Path, decision.Reason, decision.Time = f.path, f.reason, f.decisionTime
-	decision.Version, decision.Provisional = f.version, f.hasFlag(flagProvisional)
+	measurementAge := info.Decision.MeasurementAge
+	info.Decision = f.getEffectiveDecision()
+	info.Decision.MeasurementAge = measurementAge
+}
+
+// getEffectiveDecision returns the decision that the local site's packets follow.
+func (f *Flow) getEffectiveDecision() Decision {
+	if f.move != nil {
+		return f.move.previous
+	}
+	return Decision{
+		Decision: mesh.Decision{Path: f.path, Reason: f.reason},
+		Version:  f.version, Provisional: f.hasFlag(flagProvisional), Time: f.decisionTime,
+	}
 }
 
 // hasFlag reports whether any bit of flags is set.

@@ -26,7 +26,14 @@ type groupMove struct {
 	cursor         int // the flows at lower indexes remain
 }
 
-// Move applies decision to an owned flow and reports whether the flow changed paths.
+// pendingMove is a move that the remote site has not acknowledged. The remote site's binding is the only copy
+// of a flow that survives a local crash, so a move that took effect before it was stored there could be undone (P5).
+type pendingMove struct {
+	previous       Decision      // still in effect
+	measurementAge time.Duration // of the new decision
+}
+
+// Move applies decision to an owned flow and reports whether the flow changed groups. EventMoved follows the acknowledgement.
 // It refuses within the dwell time unless the reason is ReasonPathFailed.
 func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
 	if flow.group == nil || !isPathChange(flow.group, decision) || (now < flow.dwellEnd && decision.Reason != mesh.ReasonPathFailed) {
@@ -126,8 +133,7 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 }
 
 func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Decision) {
-	event := Event{Kind: EventMoved, PreviousPath: flow.path}
-	event.Decision.MeasurementAge = decision.MeasurementAge
+	flow.move = &pendingMove{previous: flow.getEffectiveDecision(), measurementAge: decision.MeasurementAge}
 	if previousPeer := flow.group.peer; previousPeer != target.peer {
 		if flow.hasFlag(flagPeerMayKnow) {
 			t.enqueueCloseOfID(now, previousPeer, flow.id)
@@ -140,7 +146,35 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 	flow.dwellEnd = mesh.Never
 	t.joinGroup(now, flow, target)
 	t.enqueueDecision(now, target.peer, flow, mesh.Urgent)
-	t.emitEvent(now, flow, event)
+}
+
+// completeMove makes the pending move of flow, if it has one, take effect at the local site.
+func (t *Table) completeMove(now mesh.Time, flow *Flow) {
+	move := flow.move
+	if move == nil || flow.state != statePlaced {
+		return
+	}
+	flow.move, flow.decisionTime = nil, now
+	if flow.path != move.previous.Path {
+		event := Event{Kind: EventMoved, PreviousPath: move.previous.Path}
+		event.Decision.MeasurementAge = move.measurementAge
+		t.emitEvent(now, flow, event)
+	}
+}
+
+// completeMovesAtPeer completes the pending moves towards peer that are at least minAge old, without its acknowledgement.
+func (t *Table) completeMovesAtPeer(now mesh.Time, peer *peer, minAge time.Duration) {
+	completeMoves := func(flows []*Flow) {
+		for _, flow := range flows {
+			if flow.path.Site == peer.site && now.Sub(flow.decisionTime) >= minAge {
+				t.completeMove(now, flow)
+			}
+		}
+	}
+	completeMoves(peer.urgentQueue)
+	for _, message := range peer.sentMessages {
+		completeMoves(message.flows)
+	}
 }
 
 // prefetchFlows loads flows into the processor's cache. The cache misses of this short loop

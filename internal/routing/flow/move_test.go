@@ -29,10 +29,23 @@ func TestMoveEnforcesDwellTime(t *testing.T) {
 			expectEqual(t, "first move", owner.moveID(id, newPath(remote.id, 1), testCase.firstReason), true)
 			network.runFor(testCase.elapsedTime)
 			expectEqual(t, "second move", owner.moveID(id, newPath(remote.id, 2), testCase.secondReason), testCase.expectedMoved)
-			network.runFor(oneWayDelay)
+			network.runFor(ackDelay)
 			network.checkSymmetry()
 		})
 	}
+}
+
+func TestMoveTakesEffectAfterRemoteSiteStoresIt(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openFlow(owner.newRequest(remote)).ID
+	network.runFor(time.Second)
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonPathFailed)
+	network.runFor(oneWayDelay)
+	expectEqual(t, "path changes at the remote site", len(remote.listEvents(EventRebound)), 1)
+	expectEqual(t, "path before the acknowledgement", owner.Find(id).Info().Decision.Path, newPath(remote.id, 0))
+	network.runFor(oneWayDelay)
+	expectEqual(t, "path after the acknowledgement", owner.Find(id).Info().Decision.Path, newPath(remote.id, 1))
+	expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 1)
 }
 
 func TestDwellTimeCountsFromAcknowledgement(t *testing.T) {
@@ -98,7 +111,7 @@ func TestMoveGroupBoundsWorkAndMovesCriticalFlowsFirst(t *testing.T) {
 		owner.Advance(network.now)
 		expectEqual(t, "backup and voice flows on the failed path", [2]int{backup.Len(), voice.Len()}, expectedLengths)
 	}
-	network.runFor(oneWayDelay)
+	network.runFor(2 * oneWayDelay)
 	network.checkSymmetry()
 }
 

@@ -60,7 +60,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		return Info{}, fmt.Errorf("%w: the limit is %d owned flows", ErrTableFull, t.maxFlows)
 	}
 
-	flow := &Flow{id: t.allocateID(), policy: key.policy, service: key.destination.Service, rate: request.Rate, openTime: now}
+	flow := &Flow{id: t.allocateID(), policy: key.policy, service: key.destination.Service, rate: request.Rate, decisionTime: now}
 	t.setLease(now, flow, request.Lease)
 	t.addPendingFlow(flow, tuple)
 	decision := t.selectPlacement(now, flow, key, request.Policy)
@@ -140,7 +140,7 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 }
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
-	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.openTime)
+	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
 	if key.hasTuple && decision.Path.Site != 0 && t.awaitHandBack(now, key.destination) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}

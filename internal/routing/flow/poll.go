@@ -10,20 +10,25 @@ import (
 const (
 	// pollInterval leaves time within P6's second for the handshake with a restarted peer. The probe interval of a failed path does not.
 	pollInterval = 290 * time.Millisecond
+	// maxBindingDelay is for how long, beyond a round trip, the two ends of a flow may differ (P6).
+	maxBindingDelay = time.Second
 	// ackPathLifetime is how long an acknowledgement counts as evidence that its path delivers.
 	ackPathLifetime = 2 * pollInterval
 )
 
-// pollUnreachablePeers polls each peer that has owned flows and no live path.
+// pollUnreachablePeers polls each peer that has owned flows and no live path, and stops waiting for overdue acknowledgements of moves.
 func (t *Table) pollUnreachablePeers(now mesh.Time) {
 	t.pollTime = now.Add(pollInterval)
 	for _, peer := range t.peers {
 		if len(peer.groups) == 0 {
 			continue
 		}
-		if _, _, isLive := t.router.SelectControlPath(now, peer.site, 0); !isLive {
-			t.pollFlowPaths(now, peer)
+		if _, roundTrip, isLive := t.router.SelectControlPath(now, peer.site, 0); isLive {
+			t.completeMovesAtPeer(now, peer, maxBindingDelay+roundTrip)
+			continue
 		}
+		t.completeMovesAtPeer(now, peer, 0)
+		t.pollFlowPaths(now, peer)
 	}
 }
 

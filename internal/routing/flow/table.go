@@ -188,6 +188,7 @@ func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisi
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.config = next
 	for _, peer := range t.peers {
+		t.completeMovesAtPeer(now, peer, 0) // No decision may take effect under a later version than its own (P2).
 		if next.Site(peer.site) == nil || next.Site(t.site) == nil {
 			t.revokePeer(now, peer)
 		}

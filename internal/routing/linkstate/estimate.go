@@ -17,6 +17,8 @@ type Estimate struct {
 	LowerBound policy.Metrics
 	// Latest holds the latency, jitter and loss of the newest few samples. If they break an SLA, more samples are needed.
 	Latest policy.Metrics
+	// MeasuredLossPercent is the share of the path's own packets that were lost, in the worse direction.
+	MeasuredLossPercent float64
 	// QueueDelayMs is the recent growth of the round-trip time on the links that the path shares with others.
 	QueueDelayMs float64
 	// SampleCount is the number of round trips. If it is 0, the estimate is void.
@@ -73,11 +75,12 @@ func (e *Estimate) addLoss(now mesh.Time, entries []probe.Entry[probe.LossSample
 	}
 	e.OldestTime = min(e.OldestTime, entries[0].Time)
 	whole := sumLoss(entries, 0)
-	if whole[2].Lost <= ignoredCount {
-		return
-	}
 	toPercent := func(lostCount float64, counts probe.LossCount) float64 {
 		return 100 * max(lostCount, 0) / float64(max(counts.Sent, 1))
+	}
+	e.MeasuredLossPercent = max(toPercent(float64(whole[0].Lost), whole[0]), toPercent(float64(whole[1].Lost), whole[1]))
+	if whole[2].Lost <= ignoredCount {
+		return
 	}
 	for direction, recent := range sumLoss(entries, now.Add(-recentLossSpan)) {
 		counts := whole[direction]

@@ -31,7 +31,7 @@ func (d *Database) NewObserver(monitor *probe.Monitor) probe.PathObserver {
 	if !d.options.Conventional {
 		state.isPooled = !monitor.Path.IsRelayed()
 		state.corridor = state.uplink.findCorridor(monitor.RemoteTrunk)
-		state.member = lossMember{source: uint32(monitor.Path.Site), samples: &monitor.Loss}
+		state.member = lossMember{source: uint32(monitor.Path.Site), samples: &monitor.ProbeLoss}
 	}
 	return state
 }

@@ -93,7 +93,7 @@ func (p *Prober) HasSpareBudget() bool {
 
 // mayDeferCheck reports whether idleCheckDelay applies. It never does between relays, whose verdicts show other sites that a site is dead.
 func (p *Prober) mayDeferCheck(monitor *Monitor) bool {
-	isIdle := !monitor.isInUse() && monitor.demand.baseRate < RateFast
+	isIdle := !monitor.CarriesFlows() && monitor.demand.baseRate < RateFast
 	return isIdle && !p.options.Conventional && float64(len(p.watchedMonitors))*p.budget.pathShare > maxCheckShare
 }
 
@@ -129,5 +129,5 @@ func (m *Monitor) isPeerOverloaded(now mesh.Time) bool {
 
 // maySuspect reports whether a missed probe on the path of monitor is worth a check.
 func (p *Prober) maySuspect(now mesh.Time, monitor *Monitor) bool {
-	return monitor.isInUse() || p.HasSpareBudget() && !monitor.isPeerOverloaded(now)
+	return monitor.CarriesFlows() || p.HasSpareBudget() && !monitor.isPeerOverloaded(now)
 }

@@ -145,7 +145,7 @@ func (p *Prober) repeatCheck(now mesh.Time, monitor *Monitor) {
 func (p *Prober) missAllowance(now mesh.Time, monitor *Monitor) time.Duration {
 	switch {
 	case p.options.Conventional:
-		return (conventionalMissCount - 1) * probeIntervals[RateNormal]
+		return (conventionalMissCount - 1) * p.getInterval(monitor, monitor.rate(now))
 	case monitor.isLossy(now):
 		return p.getInterval(monitor, monitor.rate(now))
 	}
@@ -265,7 +265,7 @@ func (p *Prober) advanceCheck(now mesh.Time, monitor *Monitor) mesh.Time {
 	deadline := c.nextProbeTime
 
 	// The conventional strategy gives no verdict on a path in use before its train is complete.
-	if c.probeCount >= c.downCount && (!p.options.Conventional || !monitor.isInUse()) {
+	if c.probeCount >= c.downCount && (!p.options.WaitsForTrain || !monitor.isInUse()) {
 		downTime := max(c.downProbeTime.Add(timeout), c.computeDownTime(timeout, spikeTolerance), c.startTime.Add(monitor.VerdictTimeout(now)))
 		if monitor.isStreaming(now) {
 			downTime = c.downProbeTime.Add(timeout)

@@ -31,6 +31,7 @@ type dataState struct {
 	settledPeerSent uint32            // peer.Sent at the latest reading; those packets have arrived by the next, or are lost
 	missingCount    int32             // packets that the latest reading found missing for the first time
 	hasBaseline     bool              // previous.Expected includes the packets that were lost before sampling began
+	mayStream       bool              // see isStreaming
 	needsPadding    bool              // the peer last reported only losses
 
 	inboundRun, outboundRun lossRun
@@ -63,7 +64,7 @@ func (p *Prober) SetDataPlane(dataPlane mesh.DataPlane) {
 // isStreaming reports whether the path has critical flows and forwards packets. Every millisecond
 // of a failure then loses some, so the path is probed at RateIntense and gets no spikeTolerance.
 func (m *Monitor) isStreaming(now mesh.Time) bool {
-	return m.demand.flowRate >= RateFast && m.data != nil && now.Sub(m.data.activeTime) < dataIdleTimeout
+	return m.demand.flowRate >= RateFast && m.data != nil && m.data.mayStream && now.Sub(m.data.activeTime) < dataIdleTimeout
 }
 
 // sampleData records the inbound data loss since the previous reading, and returns the counters for a probe to carry.
@@ -73,7 +74,7 @@ func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) mesh.DataCounters {
 		return mesh.DataCounters{}
 	}
 	if monitor.data == nil {
-		monitor.data = &dataState{readTime: now, previous: p.dataPlane.ReadCounters(monitor.Path)}
+		monitor.data = &dataState{readTime: now, mayStream: !p.options.Conventional, previous: p.dataPlane.ReadCounters(monitor.Path)}
 	}
 	data := monitor.data
 	if now.Sub(data.readTime) >= dataReadInterval {

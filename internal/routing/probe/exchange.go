@@ -31,9 +31,13 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		Uplinks:        p.status,
 		Data:           p.sampleData(now, monitor),
 		Report:         monitor.Observer.BuildReport(now),
+		Withdrawals:    p.listWithdrawals(),
 	}
 	if monitor.outbound.rate = monitor.rate(now); monitor.outbound.rate != RateNone {
 		probe.NextInterval = max(monitor.nextSendTime.Sub(now), time.Millisecond)
+	}
+	if monitor.Path.IsRelayed() && monitor.state == StateAlive {
+		urgency = mesh.Urgent // A routine probe would wait for the relay's tick, which data packets do not.
 	}
 	p.buffer = probe.Append(p.buffer[:0])
 	if !p.options.Sender.Send(now, monitor.Path, urgency, p.buffer) {
@@ -136,6 +140,7 @@ func (p *Prober) recordRoundTrip(now, arrivalTime, echoTime mesh.Time, monitor *
 func (m *Monitor) recordLoss(now mesh.Time, sample LossSample) {
 	sample.DetectionTime = now
 	m.Loss.Add(now, m.proofTime, sample)
+	m.ProbeLoss.Add(now, m.proofTime, sample)
 	m.Observer.ObserveLoss(m.proofTime, sample)
 	if sample.HasLoss() {
 		m.lossTimes = [2]mesh.Time{m.lossTimes[1], m.proofTime}

@@ -37,10 +37,11 @@ const (
 type Monitor struct {
 	Path mesh.Path
 	Attributes
-	Peer     *Peer
-	Observer PathObserver
-	Delay    Window[DelaySample]
-	Loss     Window[LossSample]
+	Peer      *Peer
+	Observer  PathObserver
+	Delay     Window[DelaySample]
+	Loss      Window[LossSample] // of probes and data packets
+	ProbeLoss Window[LossSample]
 
 	budget       *budget // the prober's
 	index        int     // in Prober.monitors

@@ -16,6 +16,8 @@ type Peer struct {
 	Version uint64            // the configuration version in its latest probe
 	Uplinks wire.UplinkStatus // as it reports them
 
+	withdrawals     []wire.Withdrawal
+	withdrawalTime  mesh.Time // when withdrawals last changed
 	monitors        []*Monitor
 	tunnels         [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
 	phase           uint32                                     // see findSendTime

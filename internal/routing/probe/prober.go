@@ -50,6 +50,8 @@ type Options struct {
 	Sender       Sender
 	// Conventional starts a check after three missed probes instead of one, and gives no uplink verdicts.
 	Conventional bool
+	// WaitsForTrain gives no verdict on a path in use before its whole train has timed out.
+	WaitsForTrain bool
 	// IdleProbeInterval applies to the unmetered tunnels without flows to sites that are not relays. 0 selects
 	// MinIdleProbeInterval. The maximum saves over a quarter of a branch's packets, but a new flow then often waits
 	// a round trip or takes a costlier path. It is for hosts that are short of CPU (journal/scale.md).
@@ -69,12 +71,14 @@ type Prober struct {
 	config  *config.Config
 	site    *config.Site
 
-	peersByID mesh.SiteMap[Peer]
-	peers     []*Peer
-	monitors  []*Monitor
-	dueTimes  []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
-	uplinks   [mesh.MaxUplinks]uplinkState
-	status    wire.UplinkStatus
+	peersByID   mesh.SiteMap[Peer]
+	peers       []*Peer
+	monitors    []*Monitor
+	dueTimes    []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
+	uplinks     [mesh.MaxUplinks]uplinkState
+	status      wire.UplinkStatus
+	withdrawals []wire.Withdrawal // of the local site, the most severe first
+	isolation   isolationTest
 
 	watchedMonitors []*Monitor // those that cannot wait for a tick: they are being checked, or streaming
 	budget          budget
@@ -230,12 +234,6 @@ func (p *Prober) discardEvidence(now mesh.Time) {
 		}
 		monitor.check = check{} // the selector or the next miss starts another
 	}
-}
-
-// IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
-func (p *Prober) IsIsolated(now mesh.Time) bool {
-	isRunning := now.Sub(p.tickTime) < maxBufferedStall // an API call can precede HandleStall
-	return isRunning && p.ProbingDuration(now, p.lastContactTime) > mesh.MaxMeasurementAge
 }
 
 // RecordContact notes an authenticated packet of any protocol.

@@ -50,10 +50,10 @@ func (s *inboundState) isNewerThan(probe *wire.Probe) bool {
 	return s.sendTime.Sub(probe.SendTime) > 0
 }
 
-// settleGaps counts the missing probes as lost. A run of them counts once,
-// because a check multiplies the probes that one short outage loses.
+// settleGaps counts the missing probes as lost. A run of them counts at most four
+// times, because a check multiplies the probes that one short outage loses.
 func (s *inboundState) settleGaps() LossCount {
-	lostCount := bits.OnesCount64(s.missing &^ (s.missing >> 1))
+	lostCount := bits.OnesCount64(s.missing &^ (s.missing >> 1 & (s.missing >> 2) & (s.missing >> 3) & (s.missing >> 4)))
 	s.lostCount += uint8(lostCount)
 	s.discardGaps()
 	return LossCount{Sent: uint32(lostCount), Lost: uint32(lostCount)}

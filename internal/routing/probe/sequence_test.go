@@ -16,7 +16,8 @@ func TestInboundStateCountsLoss(t *testing.T) {
 		"in order":          {[]int{1, 2, 3}, 0},
 		"reordered":         {[]int{1, 4, 2, 3}, 0},
 		"two gaps":          {[]int{1, 3, 5}, 2},
-		"one run":           {[]int{1, 6}, 1},
+		"short run":         {[]int{1, 5}, 3},
+		"long run":          {[]int{1, 20}, 4},
 		"gap at wraparound": {[]int{65535, 65537}, 1},
 		"outage":            {[]int{1, 3 + maxSequenceGap}, 0},
 	} {

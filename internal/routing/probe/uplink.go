@@ -267,6 +267,9 @@ func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, p
 	// A verdict from a time without contact rests on no path to this site, so those paths get their own.
 	hadContact := peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < mesh.MaxProofAge && peer.statusTime >= p.resumeTime
 	peer.Uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
+	if !slices.Equal(peer.withdrawals, probe.Withdrawals) {
+		peer.withdrawals, peer.withdrawalTime = probe.Withdrawals, now
+	}
 	if newlyDown == 0 || !hadContact {
 		return
 	}

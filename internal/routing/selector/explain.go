@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -23,6 +24,7 @@ type Candidate struct {
 	PathStatus
 	IsPermitted bool
 	IsProven    bool // it may take a flow without a check
+	IsWithdrawn bool // its site takes no new flows of the service
 	Cost        float64
 }
 
@@ -30,24 +32,38 @@ type Candidate struct {
 func (s *Selector) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
 	estimate := s.database.EstimatePath(now, monitor)
 	_, isDrained := s.prober.FindUplinkStatus(monitor)
-	return PathStatus{
+	status := PathStatus{
 		Path: monitor.Path, State: monitor.State(), IsDrained: isDrained,
 		Metrics:     estimate.Metrics,
 		SampleCount: estimate.SampleCount, MeasurementAge: now.Sub(estimate.OldestTime),
 	}
+	status.Metrics.LossPercent = max(status.Metrics.LossPercent, estimate.MeasuredLossPercent)
+	return status
 }
 
-// Explain evaluates the paths to destination under flowPolicy. It sends no probe and moves no flow.
+// Explain returns the paths to destination: first those that a new flow of flowPolicy
+// could take, in the order of their rank, and then the others. It sends no probe and moves no flow.
 func (s *Selector) Explain(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) (candidates []Candidate) {
+	servingSites := s.listServingSites(now, destination)
+	addCandidate := func(evaluated candidate, isUsable bool) {
+		monitor := evaluated.monitor
+		candidates = append(candidates, Candidate{
+			PathStatus:  s.DescribePath(now, monitor),
+			IsPermitted: isPermitted(flowPolicy, monitor.Path, monitor.Attributes),
+			IsProven:    isUsable,
+			IsWithdrawn: !slices.Contains(servingSites, monitor.Path.Site),
+			Cost:        evaluated.cost,
+		})
+	}
+	ranked := s.rankPaths(now, servingSites, flowPolicy, 0).candidates
+	for _, evaluated := range ranked {
+		addCandidate(evaluated, true)
+	}
 	for _, site := range s.listSites(destination) {
 		for _, monitor := range s.prober.FindPeer(site).Monitors() {
-			status := s.DescribePath(now, monitor)
-			candidates = append(candidates, Candidate{
-				PathStatus:  status,
-				IsPermitted: isPermitted(flowPolicy, monitor.Path, monitor.Attributes),
-				IsProven:    monitor.IsProven(now),
-				Cost:        flowPolicy.Cost(&status.Metrics),
-			})
+			if !slices.ContainsFunc(ranked, func(c candidate) bool { return c.monitor == monitor }) {
+				addCandidate(s.evaluatePath(now, monitor, flowPolicy), s.isUsable(now, monitor, 0))
+			}
 		}
 	}
 	return candidates

@@ -14,21 +14,21 @@ import (
 const (
 	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
 	maxMovesPerTick = 100_000
-	// maxHoldTime is how long a flow stays on a failed path because every alternative is congested.
-	maxHoldTime = 20 * time.Second
+	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
+	// the alternatives are. It leaves the binding half a second of the 3 s that a failover may take.
+	maxEvacuationTime = 2500 * time.Millisecond
 	// searchDelay is how long flows that are not critical wait for a silent site before metered and relayed paths are sought.
 	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
 	searchDelay = 500 * time.Millisecond
-	// siteSearchTimeout is how long metered and relayed paths to a flow's site are sought before
-	// the flow moves to another site of its service, unless the relays cannot reach the site either.
+	// siteSearchTimeout is how long a search for metered and relayed paths may take.
 	siteSearchTimeout = 700 * time.Millisecond
 )
 
 // failureState tracks one episode in which a path in use does not answer. The zero value means none.
 type failureState struct {
 	isListed      bool      // in Selector.failing
-	isHeld        bool      // flows have stayed past their exit period, because the alternatives were congested
 	suspicionTime mesh.Time // when the episode began
+	reachableTime mesh.Time // when another path to the site was last usable, or suspicionTime
 	searchTime    mesh.Time // when the search for metered and relayed paths began
 	answerTime    mesh.Time // the AnswerTime of the first other path to the site that answered
 }
@@ -46,7 +46,7 @@ func (s *Selector) failOver(now mesh.Time) {
 		if len(u.groups) == 0 || u.isAlive() && !u.monitor.IsChecking() {
 			u.failure = failureState{}
 		} else if u.failure.suspicionTime == 0 {
-			u.failure.suspicionTime = now
+			u.failure.suspicionTime, u.failure.reachableTime = now, now
 		}
 		return !u.failure.isListed
 	})
@@ -94,7 +94,7 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	case !isUplinkDown && u.monitor.State() == probe.StateDown && now.Sub(u.failure.answerTime) < u.monitor.VerdictTimeout(now):
 		// A peer that was stalled or busy answers one uplink after another, so the answer on this path may follow.
 		s.deadline = min(s.deadline, u.failure.answerTime.Add(u.monitor.VerdictTimeout(now)))
-	case !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
+	case u.isEvacuationLate(now) || !u.failure.expectsBetterPath(now, &ranked, group.Policy, isWaiting):
 		s.evacuateGroup(now, u, group, ranked)
 	}
 }
@@ -104,6 +104,9 @@ func (s *Selector) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 func (s *Selector) rankReplacements(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time, isOverdue bool) (ranked ranking, isWaiting bool) {
 	sites := []mesh.SiteID{u.path.Site}
 	ranked = s.rankPaths(now, sites, group.Policy, minProofTime)
+	if len(ranked.candidates) > 0 {
+		u.failure.reachableTime = now
+	}
 	isWaiting = ranked.hasUnproven && s.checkUnproven(now, sites, group.Policy, minProofTime)
 	isSearchDue := isOverdue && (group.Policy.IsCritical() || len(ranked.candidates) > 0 || now.Sub(u.failure.suspicionTime) >= searchDelay)
 	if !isSearchDue || ranked.isSatisfactory() || isWaiting && u.failure.searchTime == 0 {
@@ -131,42 +134,53 @@ func (f *failureState) expectsBetterPath(now mesh.Time, ranked *ranking, flowPol
 	return now.Sub(f.searchTime) < siteSearchTimeout && (isBestFallback || !flowPolicy.IsCritical())
 }
 
-// rankOtherSites ranks the paths to all sites of the group's service, and reports whether more answers are expected.
-// Moving there breaks the flows' connections, so the ranking is empty until the search for a path to their own site has failed.
+// rankOtherSites ranks the paths to the other sites of the group's service, and reports whether more answers are expected.
+// Moving there resets the flows' connections, so the ranking is empty until the service's failover delay has passed.
 func (s *Selector) rankOtherSites(now mesh.Time, u *usage, group *flow.Group, minProofTime mesh.Time) (ranked ranking, isWaiting bool) {
-	sites := s.listSites(group.Destination)
-	s.checkUnproven(now, sites, group.Policy, minProofTime)
-	if now.Sub(u.failure.searchTime) < siteSearchTimeout && !s.explorations[newExplorationKey(u.path.Site, group.Policy)].isSiteUnreachable() {
+	sites := slices.DeleteFunc(slices.Clone(s.listServingSites(now, group.Destination)), func(site mesh.SiteID) bool { return site == u.path.Site })
+	isWaiting = s.checkUnproven(now, sites, group.Policy, minProofTime)
+	if s.prober.ProbingDuration(now, u.failure.reachableTime) < s.config.Service(group.Destination.Service).FailoverDelay {
 		return ranking{}, true
 	}
-	sites = slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return site == u.path.Site })
-	ranked, isWaiting = s.rankPaths(now, sites, group.Policy, minProofTime), s.checkUnproven(now, sites, group.Policy, minProofTime)
+	ranked = s.rankPaths(now, sites, group.Policy, minProofTime)
 	if len(ranked.candidates) == 0 && !isWaiting {
 		s.explore(now, sites, group.Policy, true)
 	}
 	return ranked, isWaiting
 }
 
+// isEvacuationLate reports whether the path may have delivered nothing for maxEvacuationTime.
+func (u *usage) isEvacuationLate(now mesh.Time) bool {
+	if u.monitor == nil {
+		return true
+	}
+	onsetTime := u.monitor.AnswerTime()
+	if u.monitor.LastArrivalTime() >= u.failure.suspicionTime { // Only the outbound direction has failed.
+		onsetTime = u.monitor.ProofTime()
+	}
+	return now.Sub(onsetTime) >= maxEvacuationTime
+}
+
 // evacuateGroup moves the flows of group to ranked paths: all if the path has failed, and otherwise those outside their dwell time.
 func (s *Selector) evacuateGroup(now mesh.Time, u *usage, group *flow.Group, ranked ranking) {
+	isLate, hasFailed := u.isEvacuationLate(now), u.monitor == nil || u.monitor.State() == probe.StateFailed
 	probability := s.computeExitProbability(group, s.computeEvacuationTime(now, u, group.Policy))
-	if s.moveFlows(now, group, ranked, mesh.ReasonPathFailed, probability) && probability == 1 {
-		u.failure.isHeld = true
-	}
-	if hasFailed := u.monitor == nil || u.monitor.State() == probe.StateFailed; !hasFailed || group.Len() == 0 {
+	s.moveFlows(now, group, ranked, mesh.ReasonPathFailed, probability)
+	if group.Len() == 0 || !isLate && !hasFailed {
 		return
 	}
 	target := s.choosePath(ranked.candidates, group.Policy, spreadEvenly)
-	if s.random.Float64() < probability && admits(target, group.Policy, mesh.ReasonPathFailed) || now.Sub(u.failure.suspicionTime) >= maxHoldTime {
-		s.table.MoveGroup(now, group, target.decide(now, mesh.ReasonPathFailed, ranked.oldestTime))
+	decision := target.decide(now, mesh.ReasonPathFailed, ranked.oldestTime)
+	switch {
+	case !hasFailed:
+		s.table.MoveMovable(now, group, decision)
+	case isLate || s.random.Float64() < probability && admits(target, group.Policy, mesh.ReasonPathFailed):
+		s.table.MoveGroup(now, group, decision)
 	}
 }
 
 // computeEvacuationTime returns within how long from now the flows of flowPolicy are to leave the dead path of u.
 func (s *Selector) computeEvacuationTime(now mesh.Time, u *usage, flowPolicy *policy.Policy) time.Duration {
-	if u.failure.isHeld {
-		return computeExitPeriod(flowPolicy, lateExitStep)
-	}
 	if u.monitor == nil {
 		return 0
 	}

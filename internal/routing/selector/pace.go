@@ -14,7 +14,7 @@ import (
 // one more step for each priority level, so that the queue feedback can direct them.
 const (
 	breachExitStep  = 540 * time.Millisecond
-	failureExitStep = 430 * time.Millisecond
+	failureExitStep = 400 * time.Millisecond
 	// slowStartPeriod is how long after a breach flows leave at half their rate. The first queue feedback takes that long.
 	slowStartPeriod = 500 * time.Millisecond
 	// lateExitStep applies to flows that had nowhere to go within exitGrace after their period. Flows of
@@ -55,17 +55,16 @@ func (s *Selector) computeExitProbability(group *flow.Group, remainingTime time.
 	if meanRate := group.Rate() / units.Rate(group.Len()); 0 < meanRate && meanRate < pacedFlowRate {
 		remainingTime = max(remainingTime, 0) * time.Duration(meanRate) / time.Duration(pacedFlowRate)
 	}
-	if s.strategy == StrategyConventional || remainingTime <= s.elapsed {
+	if s.strategy != StrategyDefault || remainingTime <= s.elapsed {
 		return 1
 	}
 	return float64(s.elapsed) / float64(remainingTime)
 }
 
 // moveFlows moves each flow of group that is outside its dwell time, with probability, to a path drawn from ranked.
-// It reports whether a flow stayed because its target was congested.
-func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, reason mesh.Reason, probability float64) (isHeld bool) {
+func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, reason mesh.Reason, probability float64) {
 	if probability == 0 || len(ranked.candidates) == 0 {
-		return false
+		return
 	}
 	mode := spreadEvenly
 	if reason == mesh.ReasonLowerCost {
@@ -73,11 +72,11 @@ func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, r
 	}
 	if probability == 1 && group.Len() >= minBulkMoveCount {
 		target := s.choosePath(ranked.candidates, group.Policy, mode)
-		if isHeld = !admits(target, group.Policy, reason); !isHeld {
+		if admits(target, group.Policy, reason) {
 			s.moveBudget -= group.Len()
 			s.table.MoveMovable(now, group, target.decide(now, reason, ranked.oldestTime))
 		}
-		return isHeld
+		return
 	}
 	for movable := range group.Movable(now) {
 		s.moveBudget--
@@ -86,11 +85,8 @@ func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, r
 		}
 		if target := s.choosePath(ranked.candidates, group.Policy, mode); admits(target, group.Policy, reason) {
 			s.table.Move(now, movable, target.decide(now, reason, ranked.oldestTime))
-		} else {
-			isHeld = true
 		}
 	}
-	return isHeld
 }
 
 // admits reports whether a flow may move to target for reason. A flow stays, even out of

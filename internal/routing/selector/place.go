@@ -20,15 +20,16 @@ const (
 // PlaceFlow implements flow.Selector.
 func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
 	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
-	if decision, ok := s.services.findDecision(now, cacheKey); ok {
+	if decision, ok := s.findCachedDecision(now, cacheKey); ok {
 		return decision
 	}
-	sites := s.listSites(destination)
-	isMeasured := false
-	for _, site := range sites {
-		peer := s.prober.ActivatePeer(now, site, now.Add(PeerIdleTimeout))
-		isMeasured = isMeasured || peer.WasMeasuredAt(now, max(requestTime, s.enableTime))
+	for _, site := range s.listSites(destination) {
+		s.prober.ActivatePeer(now, site, now.Add(PeerIdleTimeout))
 	}
+	sites := s.listServingSites(now, destination)
+	isMeasured := slices.ContainsFunc(sites, func(site mesh.SiteID) bool {
+		return s.prober.FindPeer(site).WasMeasuredAt(now, max(requestTime, s.enableTime))
+	})
 	if !s.isEnabled {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
@@ -44,7 +45,7 @@ func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 		}
 		switch {
 		case len(ranked.candidates) == 0:
-			return s.placeWithoutProof(now, sites, flowPolicy, waitTime)
+			return s.placeWithoutProof(now, sites, flowPolicy, requestTime)
 		case !isMeasured:
 			return s.placeByDefaultOrder(now, sites, flowPolicy, ranked.candidates)
 		case isWaiting && waitTime < betterPathTimeout && (!ranked.isSatisfactory() || isFallback(ranked.candidates[0].monitor)):
@@ -87,13 +88,14 @@ func isFallback(monitor *probe.Monitor) bool {
 	return monitor.MeteredCount > 0 || monitor.Path.IsRelayed()
 }
 
-// placeWithoutProof decides for a flow that has waited for waitTime and that no path has answered.
-func (s *Selector) placeWithoutProof(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, waitTime time.Duration) mesh.Decision {
-	if s.prober.IsIsolated(now) {
+// placeWithoutProof decides for a flow that was requested at requestTime and that no path has answered.
+func (s *Selector) placeWithoutProof(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
+	if s.prober.ConfirmIsolation(now, requestTime) {
 		if path, ok := s.findDefaultTunnel(sites, flowPolicy); ok {
 			return mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}
 		}
 	}
+	waitTime := s.prober.ProbingDuration(now, max(requestTime, s.enableTime))
 	if waitTime+s.prober.TickInterval() <= placementTimeout { // The next tick is the next attempt.
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}

@@ -32,12 +32,12 @@ func (c serviceCache) storeChoice(now mesh.Time, key serviceKey, ranked *ranking
 	}
 }
 
-func (c serviceCache) findDecision(now mesh.Time, key serviceKey) (decision mesh.Decision, ok bool) {
+func (s *Selector) findCachedDecision(now mesh.Time, key serviceKey) (decision mesh.Decision, ok bool) {
 	if key.service == 0 {
 		return mesh.Decision{}, false
 	}
-	choice := c[key]
-	if now >= choice.expiryTime || !choice.monitor.IsProven(now) {
+	choice := s.services[key]
+	if now >= choice.expiryTime || !s.isUsable(now, choice.monitor, 0) {
 		return mesh.Decision{}, false
 	}
 	return mesh.Decision{Path: choice.monitor.Path, Reason: mesh.ReasonWithinSLA, MeasurementAge: now.Sub(choice.oldestTime)}, true

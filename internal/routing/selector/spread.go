@@ -27,10 +27,13 @@ const (
 // choosePath draws one of the candidates that are comparable to the best. candidates must be ranked and not empty.
 func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy, mode choiceMode) *candidate {
 	best := &candidates[0]
+	if s.strategy == StrategyTuned && mode == spreadEvenly {
+		return s.chooseUniformly(candidates)
+	}
 	if flowPolicy.IsCritical() {
 		mode = preferLowestCost
 	}
-	if s.strategy == StrategyConventional || best.tier >= tierOutOfSLA || mode == preferLowestCost && best.estimate.QueueDelayMs == 0 {
+	if s.strategy != StrategyDefault || best.tier >= tierOutOfSLA || mode == preferLowestCost && best.estimate.QueueDelayMs == 0 {
 		return best
 	}
 	scaleMs, minQueueMs := queueScaleMs, best.estimate.QueueDelayMs
@@ -58,6 +61,20 @@ func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy,
 			return option
 		case mode == spreadEvenly && draw*weightSum < weight:
 			chosen = option
+		}
+	}
+	return chosen
+}
+
+// chooseUniformly draws one of the candidates that are comparable to the best, with equal probabilities.
+func (s *Selector) chooseUniformly(candidates []candidate) *candidate {
+	chosen, count := &candidates[0], 0
+	for index := range candidates {
+		if candidates[index].isComparableTo(&candidates[0]) && candidates[0].tier < tierOutOfSLA {
+			count++
+			if s.random.IntN(count) == 0 {
+				chosen = &candidates[index]
+			}
 		}
 	}
 	return chosen

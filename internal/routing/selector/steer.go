@@ -35,6 +35,11 @@ func (s *Selector) steerUsage(now mesh.Time, u *usage) {
 	if len(u.groups) == 0 {
 		return
 	}
+	if u.monitor.Peer.WithdrawalTime() != 0 {
+		for _, group := range slices.Clone(u.groups) {
+			s.leaveWithdrawnSite(now, u, group)
+		}
+	}
 	estimate := s.database.EstimatePath(now, u.monitor)
 	if _, isDrained := s.prober.FindUplinkStatus(u.monitor); u.isPermitted && !isDrained && u.strictest.IsMetBy(&estimate.LowerBound) {
 		u.breachTime = 0

@@ -15,9 +15,12 @@ const (
 	// StrategyConventional is the reference for comparisons: 1 Hz probes on each tunnel,
 	// three misses confirmed by a probe train, and the lowest cost within the SLA with 20% hysteresis.
 	StrategyConventional
+	// StrategyTuned is StrategyConventional at its best, within the same control traffic as StrategyDefault: 150 ms probes
+	// for critical flows, a failover without waiting for the train, random spreading, and no moves for a small saving.
+	StrategyTuned
 )
 
-var strategyNames = []string{"default", "conventional"}
+var strategyNames = []string{"default", "conventional", "tuned"}
 
 func (s Strategy) String() string { return strategyNames[s] }
 
@@ -28,7 +31,7 @@ func (s Strategy) MarshalText() ([]byte, error) { return []byte(s.String()), nil
 func (s *Strategy) UnmarshalText(text []byte) error {
 	index := slices.Index(strategyNames, strings.ToLower(strings.TrimSpace(string(text))))
 	if index < 0 {
-		return fmt.Errorf("unknown strategy %q, expected %s", text, strings.Join(strategyNames, " or "))
+		return fmt.Errorf("unknown strategy %q, expected one of %s", text, strings.Join(strategyNames, ", "))
 	}
 	*s = Strategy(index)
 	return nil

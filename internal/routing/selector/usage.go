@@ -88,7 +88,7 @@ func (s *Selector) refreshUsage(now mesh.Time, u *usage) bool {
 	if u.isStale && u.monitor != nil {
 		u.summarizeGroups()
 		rate := probe.RateNormal
-		if u.hasCritical && s.strategy == StrategyDefault {
+		if u.hasCritical && s.strategy != StrategyConventional {
 			rate = probe.RateFast
 		}
 		s.prober.SetFlowRate(u.monitor, rate)

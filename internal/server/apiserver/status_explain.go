@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -95,9 +94,6 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candid
 			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,
 		})
 	}
-	slices.SortStableFunc(response.Candidates, func(a, b *pathmeshv1.Candidate) int {
-		return cmp.Or(cmp.Compare(rankCandidate(a), rankCandidate(b)), cmp.Compare(a.GetCost(), b.GetCost()))
-	})
 	return response
 }
 
@@ -119,6 +115,8 @@ func describeExclusion(candidate *selector.Candidate) string {
 		return "not permitted by the policy"
 	case candidate.State >= probe.StateDown:
 		return "not answering"
+	case candidate.IsWithdrawn:
+		return "withdrawn from the service"
 	case candidate.IsDrained:
 		return "drained"
 	case !candidate.IsProven:
@@ -137,14 +135,4 @@ func listSLABreaches(sla policy.SLA, candidate *selector.Candidate) (breaches []
 	checkLimit("jitter", policy.Metrics{JitterMs: candidate.Metrics.JitterMs})
 	checkLimit("loss", policy.Metrics{LossPercent: candidate.Metrics.LossPercent})
 	return breaches
-}
-
-func rankCandidate(candidate *pathmeshv1.Candidate) int {
-	switch {
-	case candidate.Exclusion != "":
-		return 2
-	case candidate.Cost == nil || len(candidate.SlaBreaches) > 0:
-		return 1
-	}
-	return 0
 }

@@ -1,0 +1,49 @@
+package probe
+
+import (
+	"cmp"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// SetServiceState sets the state of a local service that every probe announces.
+func (p *Prober) SetServiceState(service mesh.ServiceID, state mesh.ServiceState) {
+	p.withdrawals = slices.DeleteFunc(p.withdrawals, func(w wire.Withdrawal) bool { return w.Service == service })
+	if state != mesh.ServiceAvailable {
+		p.withdrawals = append(p.withdrawals, wire.Withdrawal{Service: service, State: state})
+		slices.SortStableFunc(p.withdrawals, func(a, b wire.Withdrawal) int { return cmp.Compare(b.State, a.State) })
+	}
+}
+
+// listWithdrawals returns the withdrawals for one probe. If not all fit, the last stands for every other service.
+func (p *Prober) listWithdrawals() []wire.Withdrawal {
+	if len(p.withdrawals) <= wire.MaxWithdrawalCount {
+		return p.withdrawals
+	}
+	listed := slices.Clone(p.withdrawals[:wire.MaxWithdrawalCount])
+	listed[len(listed)-1].Service = 0
+	return listed
+}
+
+// ServiceState returns the state of service that the peer reported within the window. p may be nil.
+func (p *Peer) ServiceState(now mesh.Time, service mesh.ServiceID) mesh.ServiceState {
+	if p == nil || now.Sub(p.lastProofTime) >= WindowDuration {
+		return mesh.ServiceAvailable
+	}
+	for _, withdrawal := range p.withdrawals {
+		if withdrawal.Service == service || withdrawal.Service == 0 {
+			return withdrawal.State
+		}
+	}
+	return mesh.ServiceAvailable
+}
+
+// WithdrawalTime returns when the peer last changed the state of a service, or 0 if all are available.
+func (p *Peer) WithdrawalTime() mesh.Time {
+	if len(p.withdrawals) == 0 {
+		return 0
+	}
+	return p.withdrawalTime
+}
