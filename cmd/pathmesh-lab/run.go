@@ -17,6 +17,7 @@ type runFlags struct {
 	scenario        *scenarioFlags
 	outputDirectory string
 	settings        *settingsFlags
+	dataPlane       history.DataPlane
 	simulate        bool
 	simulation      *simulationFlags
 	process         *processFlags
@@ -41,6 +42,8 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 	}
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
 	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
+	command.Flags().TextVar(&flags.dataPlane, "data-plane", history.DataPlaneModel,
+		"the `source` of data packet counts: model draws them from the links, and none leaves the gateways with probes alone")
 	command.MarkFlagsMutuallyExclusive("simulate", "hosts")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })

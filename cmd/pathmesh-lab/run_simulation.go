@@ -40,6 +40,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		Strategy:          f.settings.strategy,
 		TickInterval:      f.settings.tickInterval,
 		IdleProbeInterval: f.settings.idleProbeInterval,
+		DataPlane:         f.dataPlane,
 		Window:            f.simulation.window,
 		WorkerCount:       f.simulation.workerCount,
 		OnProgress: func(now time.Duration) {

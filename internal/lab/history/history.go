@@ -9,6 +9,7 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,11 +40,39 @@ const (
 	ModeSimulated Mode = "simulated"
 )
 
+// DataPlane states what carried the flows' packets.
+type DataPlane string
+
+// The data planes of a run.
+const (
+	// DataPlaneModel gives the gateways packet counts and delay samples that are drawn from the link model.
+	DataPlaneModel DataPlane = "model"
+	// DataPlaneNone leaves the gateways with their probes alone.
+	DataPlaneNone DataPlane = "none"
+	// DataPlanePackets is the real forwarder.
+	DataPlanePackets DataPlane = "packets"
+)
+
+// MarshalText implements encoding.TextMarshaler.
+func (d DataPlane) MarshalText() ([]byte, error) { return []byte(d), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *DataPlane) UnmarshalText(text []byte) error {
+	known := []DataPlane{DataPlaneModel, DataPlaneNone, DataPlanePackets}
+	if !slices.Contains(known, DataPlane(text)) {
+		return fmt.Errorf("unknown data plane %q, expected one of %q", text, known)
+	}
+	*d = DataPlane(text)
+	return nil
+}
+
 // Run describes how a scenario was executed.
 type Run struct {
-	Mode      Mode   `json:"mode"`
-	Strategy  string `json:"strategy"`
-	HostCount int    `json:"host_count"`
+	Mode     Mode   `json:"mode"`
+	Strategy string `json:"strategy"`
+	// DataPlane is empty in a history from before there was a choice, which means DataPlaneNone.
+	DataPlane DataPlane `json:"data_plane,omitempty"`
+	HostCount int       `json:"host_count"`
 	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
 	// StartupTime is the time from the launch of the first gateway until all were ready.

@@ -49,7 +49,7 @@ func (s *Site) openFlow(now time.Duration, planned traffic.Flow) {
 	s.flows[number] = flow
 	heap.Push(&s.flowEnds, flow)
 	s.options.Client.OpenFlow(OpenRequest{
-		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}),
+		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}, planned.Elastic),
 		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate,
 	})
 }

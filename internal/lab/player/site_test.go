@@ -199,11 +199,14 @@ func TestEachRepeatIsALabelledEditWithOneOutcome(t *testing.T) {
 
 func TestTupleIdentifiesAFlowAtBothEnds(t *testing.T) {
 	expected := history.FlowID{Source: 1 << 16, Number: 0x12345678}
-	tuple := encodeTuple(expected)
+	tuple := encodeTuple(expected, true)
 	forward, _ := DecodeTuple(tuple)
 	reverse, isLabFlow := DecodeTuple(tuple.Reverse())
 	if forward != expected || reverse != expected || !isLabFlow {
 		t.Errorf("decoded %v and %v (%t), expected %v", forward, reverse, isLabFlow, expected)
+	}
+	if !IsElastic(tuple.Reverse()) || IsElastic(encodeTuple(expected, false)) {
+		t.Error("expected IsElastic to return the argument of encodeTuple")
 	}
 	tuple.Destination = tuple.Source
 	if id, isLabFlow := DecodeTuple(tuple); isLabFlow {

@@ -71,10 +71,14 @@ func (n *node) handleFlowEvent(event flow.Event) {
 		return
 	}
 	decision := event.Decision
-	n.player.HandleFlowEvent(history.FlowEvent{
+	record := history.FlowEvent{
 		Time: n.now, FlowID: id, Kind: convertEventKind(event), Path: decision.Path, Reason: decision.Reason,
 		Provisional: decision.Provisional, Version: decision.Version, MeasurementAge: decision.MeasurementAge,
-	}, uint64(event.ID))
+	}
+	if n.dataPlane != nil {
+		n.dataPlane.HandleFlowEvent(record, event.Rate, player.IsElastic(event.Tuple.FiveTuple()))
+	}
+	n.player.HandleFlowEvent(record, uint64(event.ID))
 }
 
 func convertEventKind(event flow.Event) history.FlowEventKind {

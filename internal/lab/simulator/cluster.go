@@ -26,6 +26,7 @@ func (s *simulation) SetLinkFault(event *scenario.Event, active bool) error {
 // RebindUplink implements player.Cluster.
 func (s *simulation) RebindUplink(uplink scenario.UplinkID) error {
 	s.synchronizeNode(uplink.Site).interfaces[uplink.Index].Rebind()
+	s.dataEnvironment.RebindUplink(s.now, uplink)
 	return nil
 }
 
@@ -56,6 +57,9 @@ func (s *simulation) StartGateway(site mesh.SiteID, disk scenario.Disk, reboot b
 		node.disk.ClearRuntime()
 		node.clockOffset = minUptime - s.now
 	}
+	if node.dataPlane != nil {
+		node.dataPlane.SetClockOffset(node.clockOffset)
+	}
 	return node.startProcess()
 }
 
@@ -74,6 +78,10 @@ func (s *simulation) ResumeGateway(site mesh.SiteID) error {
 func (s *simulation) recordProcessChange(site mesh.SiteID, state history.ProcessState) *node {
 	node := s.synchronizeNode(site)
 	node.player.HandleProcessChange(s.now, state)
+	s.dataEnvironment.SetProcessState(s.now, site, state)
+	if node.dataPlane != nil {
+		node.dataPlane.SetProcessState(s.now, state)
+	}
 	node.logText("process " + string(state))
 	return node
 }

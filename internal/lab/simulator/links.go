@@ -17,6 +17,7 @@ type linkStepper struct {
 
 	stepTime     time.Duration
 	flowLoads    []player.FlowLoad       // not added to dynamics yet
+	paddingBytes []underlay.LinkBytes    // likewise
 	transmitters []*underlay.Transmitter // by worker index: the one that the worker does not use at present
 	linkBytes    []underlay.LinkBytes    // reused by runWindow
 	states       []underlay.LinkState    // computed and not published yet
@@ -36,6 +37,8 @@ func (l *linkStepper) collectLoad(stepTime time.Duration, workers []*worker) {
 	for index, worker := range workers {
 		l.flowLoads = append(l.flowLoads, worker.flowLoads...)
 		worker.flowLoads = worker.flowLoads[:0]
+		l.paddingBytes = append(l.paddingBytes, worker.paddingBytes...)
+		worker.paddingBytes = worker.paddingBytes[:0]
 		if stepTime%underlay.SampleInterval == 0 {
 			worker.transmitter, l.transmitters[index] = l.transmitters[index], worker.transmitter
 		}
@@ -47,7 +50,8 @@ func (l *linkStepper) runWindow(*worker) error {
 	for _, load := range l.flowLoads {
 		l.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
 	}
-	l.flowLoads = l.flowLoads[:0]
+	l.dynamics.AddControlBytes(l.paddingBytes)
+	l.flowLoads, l.paddingBytes = l.flowLoads[:0], l.paddingBytes[:0]
 	for _, transmitter := range l.transmitters {
 		l.linkBytes = transmitter.DrainBytes(l.linkBytes[:0])
 		if l.stepTime > 0 {

@@ -53,6 +53,9 @@ func (n *node) admitPackets() {
 			From: p.from, To: p.toUplink, Ports: [2]uint16{p.source.Port(), p.destination.Port()},
 			SendTime: p.sendTime, ArrivalTime: p.arrivalTime,
 		})
+		if n.dataPlane != nil {
+			n.dataPlane.RecordControlPacket(underlay.Tunnel{From: p.from, To: scenario.UplinkID{Site: n.site.ID, Index: p.toUplink}}, p.sendTime)
+		}
 		if n.process == nil || !n.process.bufferPacket(p) {
 			packetPool.Put(p)
 		}
@@ -63,6 +66,9 @@ func (n *node) recordTraffic(now time.Duration) {
 	sample := history.TrafficSample{Time: now}
 	for index := range n.interfaces {
 		sample.UplinkBytes[index] = n.interfaces[index].SentBytes + n.interfaces[index].ReceivedBytes
+		if n.dataPlane != nil {
+			sample.UplinkBytes[index] += n.dataPlane.PaddingBytes(mesh.UplinkIndex(index))
+		}
 	}
 	n.recorder.RecordTraffic(sample)
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -43,6 +44,9 @@ type node struct {
 	inbox           inbox
 	sentPacketCount uint64
 
+	dataPlane    *datamodel.Plane // nil with history.DataPlaneNone
+	dataStepTime time.Duration    // of the next step; scenario.Forever without a data plane
+
 	player     *player.Site
 	recorder   history.Recorder
 	logEntries []logEntry
@@ -64,6 +68,7 @@ func newNode(sim *simulation, site *scenario.Site) (*node, error) {
 		n.launchTime += n.drawDuration(launchPeriod)
 	}
 	sim.visitTimes[site.ID-1].Store(int64(n.launchTime))
+	n.createDataPlane()
 	var err error
 	n.player, err = player.NewSite(player.SiteOptions{
 		Scenario: sim.scenario, Genesis: sim.genesis, Site: site.ID,
@@ -112,7 +117,7 @@ func (n *node) getNextEventTime() time.Duration {
 	if n.isRunning() {
 		wakeTime = n.process.getWakeTime(n.inbox.getReadableTime(mesh.Urgent))
 	}
-	return min(n.launchTime, n.getPlayerDeadline(), wakeTime)
+	return min(n.launchTime, n.dataStepTime, n.getPlayerDeadline(), wakeTime)
 }
 
 func (n *node) getPlayerDeadline() time.Duration {
@@ -127,6 +132,10 @@ func (n *node) processEvents() error {
 	if n.launchTime <= n.now {
 		n.launchTime = scenario.Forever
 		return n.startProcess()
+	}
+	if n.dataStepTime <= n.now {
+		n.dataPlane.Step(n.dataStepTime, n.worker.dataTransmitter)
+		n.dataStepTime += underlay.StepInterval
 	}
 	if n.getPlayerDeadline() <= n.now {
 		n.player.Advance(n.now)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -25,6 +26,8 @@ const (
 type Options struct {
 	Strategy                        selector.Strategy
 	TickInterval, IdleProbeInterval time.Duration // of every gateway
+	// DataPlane is history.DataPlaneModel, the default, or history.DataPlaneNone.
+	DataPlane history.DataPlane
 	// Window is the period for which sites run independently. A packet whose delay is shorter
 	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
 	Window time.Duration
@@ -37,6 +40,10 @@ type Options struct {
 }
 
 func (o *Options) applyDefaults(siteCount int) error {
+	o.DataPlane = cmp.Or(o.DataPlane, history.DataPlaneModel)
+	if o.DataPlane != history.DataPlaneModel && o.DataPlane != history.DataPlaneNone {
+		return fmt.Errorf("data plane %q cannot be simulated, expected %q or %q", o.DataPlane, history.DataPlaneModel, history.DataPlaneNone)
+	}
 	o.Window = cmp.Or(o.Window, DefaultWindow)
 	if o.Window < minWindow || o.Window > underlay.StepInterval {
 		return fmt.Errorf("window %v is out of range, expected %v to %v", o.Window, minWindow, underlay.StepInterval)

@@ -61,6 +61,9 @@ func (n *node) startProcess() error {
 	if err != nil {
 		return fmt.Errorf("start the gateway: %w", err)
 	}
+	if n.dataPlane != nil {
+		p.gateway.SetDataPlane(modelledForwarder{n})
+	}
 	n.process = p
 	return nil
 }

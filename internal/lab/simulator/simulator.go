@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -43,9 +44,11 @@ type simulation struct {
 	plan     underlay.AddressPlan
 	network  *underlay.Network
 	links    *linkStepper
-	timeline *player.Timeline
-	history  *history.History
-	pool     *workerPool
+	// dataEnvironment is read by the nodes' data planes.
+	dataEnvironment *datamodel.Environment
+	timeline        *player.Timeline
+	history         *history.History
+	pool            *workerPool
 
 	nodes    []*node       // by site index
 	arrivals []packetStack // by site index
@@ -92,13 +95,17 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 		network:  underlay.NewNetwork(s.Topology),
 		history: &history.History{
 			Scenario: s,
-			Run:      history.Run{Mode: history.ModeSimulated, Strategy: options.Strategy.String(), HostCount: 1, StartupTime: startupTime},
+			Run: history.Run{
+				Mode: history.ModeSimulated, Strategy: options.Strategy.String(), DataPlane: options.DataPlane,
+				HostCount: 1, StartupTime: startupTime,
+			},
 		},
 		arrivals:   make([]packetStack, len(s.Topology.Sites)),
 		visitTimes: make([]atomic.Int64, len(s.Topology.Sites)),
 		now:        -startupTime,
 	}
 	sim.links = newLinkStepper(sim.network, underlay.NewDynamics(sim.network, s.NewRandom("loss bursts", 0)), options.WorkerCount)
+	sim.dataEnvironment = datamodel.NewEnvironment(sim.network)
 	sim.timeline = player.NewTimeline(s, sim)
 	var err error
 	if sim.genesis, err = s.BuildGenesis(sim.plan.GetInventoryEndpoint); err != nil {

@@ -20,7 +20,10 @@ type task interface {
 // worker is the state of one thread. The coordinator accesses it between windows.
 type worker struct {
 	transmitter *underlay.Transmitter
-	flowLoads   []player.FlowLoad // since the last linkStepper.collectLoad
+	// dataTransmitter draws data packets. Its byte counts are not used, because flows are load already.
+	dataTransmitter *underlay.Transmitter
+	flowLoads       []player.FlowLoad    // since the last linkStepper.collectLoad
+	paddingBytes    []underlay.LinkBytes // likewise
 }
 
 // workerPool runs the tasks of each window in parallel. The calling goroutine is workers[0].
@@ -51,7 +54,9 @@ func newWorkerPool(workerCount int, network *underlay.Network) *workerPool {
 	first := newBatch()
 	pool := &workerPool{nextBatch: first}
 	for range workerCount {
-		pool.workers = append(pool.workers, &worker{transmitter: underlay.NewTransmitter(network)})
+		pool.workers = append(pool.workers, &worker{
+			transmitter: underlay.NewTransmitter(network), dataTransmitter: underlay.NewTransmitter(network),
+		})
 	}
 	for _, worker := range pool.workers[1:] {
 		pool.waitGroup.Add(1)

@@ -1,0 +1,45 @@
+package datamodel
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Schedule states when a site sends packets on one path, until its next Schedule for that path.
+// Packet k, counted from 0, is sent when Position + PacketRate * (time - Time) passes k.
+type Schedule struct {
+	Sender mesh.SiteID
+	Path   mesh.Path // as Sender sees it
+
+	Time       time.Duration
+	Position   float64 // in packets, at Time
+	PacketRate float64 // per second
+	// PaddingCount packets, which Position includes, are padding that is sent at Time.
+	PaddingCount int32
+
+	ClockOffset time.Duration // Sender's clock minus the run time
+	// SenderRestartCount and ReceiverRestartCount identify the two processes whose session carries the packets.
+	SenderRestartCount, ReceiverRestartCount uint32
+}
+
+func (s *Schedule) getPosition(now time.Duration) float64 {
+	return s.Position + s.PacketRate*(now-s.Time).Seconds()
+}
+
+// countPackets returns the number of packets that were sent before now.
+func (s *Schedule) countPackets(now time.Duration) int64 { return int64(math.Ceil(s.getPosition(now))) }
+
+// getSendTime returns when the packet with the given number is sent, or scenario.Forever.
+func (s *Schedule) getSendTime(packetNumber int64) time.Duration {
+	remainingCount := float64(packetNumber) - s.Position
+	switch {
+	case remainingCount < 0:
+		return s.Time
+	case s.PacketRate == 0:
+		return scenario.Forever
+	}
+	return s.Time + time.Duration(min(remainingCount/s.PacketRate*float64(time.Second), float64(scenario.Forever/2)))
+}

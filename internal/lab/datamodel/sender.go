@@ -1,0 +1,156 @@
+package datamodel
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/traffic"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// PaddingSize is the size in bytes of a padding packet, with its headers.
+	PaddingSize = 1500
+
+	// minRetransmissionTimeout is that of Linux's TCP.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	// stalledPacketRate is the mean of TCP's retransmissions, per second, over the first 3 s of an outage.
+	stalledPacketRate = 4.0 / 3
+	// elasticRateResolution is the relative change of a path's packet rate that is worth a new Schedule.
+	elasticRateResolution = 0.2
+)
+
+// flowEnd is the local end of a flow. The zero value sends nothing.
+type flowEnd struct {
+	path    mesh.Path
+	rate    units.Rate
+	elastic bool
+}
+
+// sender is the part of a Plane that sends.
+type sender struct {
+	flows          map[history.FlowID]flowEnd
+	elasticStreams []*stream // a superset of the streams with elastic flows
+}
+
+// demand is what the flows of one path offer. The rates are integers, so that removing a flow leaves no rounding error.
+type demand struct {
+	inelasticRate, elasticRate int64 // in packets per 1,000 s
+	elasticFlowCount           int64
+}
+
+const demandRateScale = 1000
+
+type outboundStream struct {
+	demand demand
+	// previousSchedule applies until schedule.Time.
+	schedule, previousSchedule Schedule
+	isListedElastic            bool // in sender.elasticStreams
+}
+
+func (o *outboundStream) countSentPackets(now time.Duration) int64 {
+	if now < o.schedule.Time {
+		return o.previousSchedule.countPackets(now)
+	}
+	return o.schedule.countPackets(now)
+}
+
+// HandleFlowEvent makes the site send a flow's packets on the path that its own gateway has decided or mirrored.
+func (p *Plane) HandleFlowEvent(event history.FlowEvent, rate units.Rate, elastic bool) {
+	previous, flow := p.flows[event.FlowID], flowEnd{}
+	if event.HasPath() {
+		flow = flowEnd{path: event.Path, rate: rate, elastic: elastic}
+		p.flows[event.FlowID] = flow
+	} else {
+		delete(p.flows, event.FlowID)
+	}
+	if flow != previous {
+		p.addDemand(event.Time, previous, -1)
+		p.addDemand(event.Time, flow, 1)
+	}
+}
+
+func (p *Plane) addDemand(now time.Duration, flow flowEnd, flowCount int64) {
+	if flow.path == (mesh.Path{}) {
+		return
+	}
+	s := p.ensureStream(flow.path)
+	outbound := &s.outbound
+	rate := flowCount * int64(traffic.GetPacketRate(flow.rate, flow.elastic)*demandRateScale)
+	if flow.elastic {
+		outbound.demand.elasticRate += rate
+		outbound.demand.elasticFlowCount += flowCount
+	} else {
+		outbound.demand.inelasticRate += rate
+	}
+	if flow.elastic && !outbound.isListedElastic {
+		outbound.isListedElastic = true
+		p.elasticStreams = append(p.elasticStreams, s)
+	}
+	p.updateSchedule(now, s, 0)
+}
+
+// SendPadding adds packetCount packets of PaddingSize to path. The caller adds their load to the links.
+func (p *Plane) SendPadding(now time.Duration, path mesh.Path, packetCount int) {
+	p.paddingBytes[path.Local] += int64(packetCount) * PaddingSize
+	p.updateSchedule(now, p.ensureStream(path), packetCount)
+}
+
+// updateSchedule announces the current packet rate of s, and paddingCount more packets, for the first step after now.
+func (p *Plane) updateSchedule(now time.Duration, s *stream, paddingCount int) {
+	outbound, packetRate := &s.outbound, p.computePacketRate(s)
+	if packetRate == outbound.schedule.PacketRate && paddingCount == 0 {
+		return
+	}
+	startTime := now.Truncate(p.options.StepInterval) + p.options.StepInterval
+	if outbound.schedule.Time != startTime {
+		outbound.previousSchedule = outbound.schedule
+	}
+	outbound.schedule = Schedule{
+		Sender: p.options.Site, Path: s.path, Time: startTime, PacketRate: packetRate,
+		Position: outbound.schedule.getPosition(startTime) + float64(paddingCount), PaddingCount: int32(paddingCount),
+		ClockOffset: p.clockOffset, SenderRestartCount: p.restartCount, ReceiverRestartCount: p.peerRestartCounts[s.path.Site],
+	}
+	p.options.SendSchedule(outbound.schedule)
+}
+
+func (p *Plane) computePacketRate(s *stream) float64 {
+	if p.state != history.ProcessRunning {
+		return 0
+	}
+	offered := s.outbound.demand
+	elasticRate := float64(offered.elasticRate) / demandRateScale
+	if offered.elasticFlowCount > 0 {
+		quality := p.options.Environment.Network.MeasurePath(p.options.Site, s.path, underlay.CurrentQueues)
+		elasticRate = min(elasticRate, float64(offered.elasticFlowCount)*computeTCPPacketRate(quality))
+	}
+	return float64(offered.inelasticRate)/demandRateScale + elasticRate
+}
+
+// computeTCPPacketRate returns the packets per second of one TCP connection, by the equation of RFC 5348, section 3.1.
+func computeTCPPacketRate(quality underlay.Quality) float64 {
+	loss, roundTrip := 1-min(quality.Forward.Delivery, quality.Reverse.Delivery), quality.Latency().Seconds()
+	timeout := roundTrip + minRetransmissionTimeout.Seconds()
+	packetTime := roundTrip*math.Sqrt(2*loss/3) + timeout*3*math.Sqrt(3*loss/8)*loss*(1+32*loss*loss)
+	return max(1/packetTime, stalledPacketRate)
+}
+
+// adaptElasticRates lets elastic flows follow their paths' loss and delay, as often as they do in the link model.
+func (p *Plane) adaptElasticRates(now time.Duration) {
+	if now%underlay.SampleInterval >= p.options.StepInterval {
+		return
+	}
+	p.elasticStreams = slices.DeleteFunc(p.elasticStreams, func(s *stream) bool {
+		s.outbound.isListedElastic = s.outbound.demand.elasticFlowCount > 0
+		return !s.outbound.isListedElastic
+	})
+	for _, s := range p.elasticStreams {
+		if current := s.outbound.schedule.PacketRate; math.Abs(p.computePacketRate(s)-current) > elasticRateResolution*current {
+			p.updateSchedule(now, s, 0)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package simulator
+
+import (
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// createDataPlane gives the node a modelled data plane, if the run has one. Its steps begin with the flows, at run time 0.
+// A schedule applies from the step after its announcement, which is in a later window, so threads cannot change the result.
+func (n *node) createDataPlane() {
+	sim := n.simulation
+	if sim.options.DataPlane == history.DataPlaneNone {
+		n.dataStepTime = scenario.Forever
+		return
+	}
+	n.dataPlane = datamodel.NewPlane(datamodel.Options{
+		Site: n.site.ID, Environment: sim.dataEnvironment, StepInterval: underlay.StepInterval,
+		Random:       sim.scenario.NewRandom("data packets", int(n.site.ID)),
+		SendSchedule: func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
+	}, n.clockOffset)
+}
+
+// modelledForwarder implements mesh.DataPlane at the node's current time.
+type modelledForwarder struct{ node *node }
+
+// ReadCounters implements mesh.DataPlane.
+func (f modelledForwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
+	return f.node.dataPlane.ReadCounters(f.node.now, path)
+}
+
+// SendPadding implements mesh.DataPlane. Padding loads the links as control packets do.
+func (f modelledForwarder) SendPadding(path mesh.Path, packetCount int) {
+	n := f.node
+	n.dataPlane.SendPadding(max(n.now, 0), path, packetCount)
+	for _, link := range n.simulation.network.AppendPathLinks(nil, n.site.ID, path) {
+		n.worker.paddingBytes = append(n.worker.paddingBytes, underlay.LinkBytes{Link: link, ByteCount: int64(packetCount) * datamodel.PaddingSize})
+	}
+}
