@@ -63,7 +63,7 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 		update.Bytes(), wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: 1, RefusedRecords: []int{0}}),
 	}
 	for _, message := range []wire.ConfigMessage{
-		&wire.VersionQuery{Version: 1, Nonce: 1, Subscribe: true}, &wire.VersionReport{Version: 2, Nonce: 1, Assurance: wire.AssuranceQuorum},
+		&wire.VersionQuery{Version: 1, Nonce: 1, Subscribe: true}, &wire.VersionReport{Version: 2, Nonce: 1},
 		&wire.UpdateRequest{}, &wire.UpdateNotice{Size: 1}, newForgedUpdate(tb, base, toTarget.Site),
 		&wire.SurveyRequest{RequestID: 1}, &wire.SurveyReply{RequestID: 1, Groups: []wire.VersionGroup{{Version: 1, Sites: []byte{0xff}}}},
 		&wire.RaftMessage{GroupID: 1, Data: []byte{8, 3}}, &wire.Bootstrap{RaftID: 1, Record: []byte{1}}, &wire.Eviction{RaftID: 1, GroupID: 1, Term: 9},

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -123,36 +121,6 @@ func TestGatewayThatLagsBeyondTheKeptEditsGetsSnapshot(t *testing.T) {
 	}
 }
 
-func TestOldDiskIsConfirmedOnlyByThreeConfirmedPeers(t *testing.T) {
-	c := newCluster(t, 12)
-	connectPeers(c.branches())
-	oldDisks := c.cloneDisks()
-	c.branch().commitEdits(3)
-	c.waitUntilConverged(time.Second)
-	killNodes(c.replicas()...)
-	killNodes(c.nodes[11])
-	restored := c.nodes[5:9] // four restored neighbors and two confirmed peers do not suffice
-	for _, n := range restored {
-		n.rebootWithDisk(oldDisks[n])
-		n.waitForState(0, replication.StateCatchingUp, 1)
-	}
-	c.runFor(10 * time.Second)
-	c.branch().waitForState(0, replication.StateProvisional, 4)
-	startNodes(c.branch())
-	c.branch().waitForState(0, replication.StateCatchingUp, 4) // a restart confirms nothing
-	startNodes(c.nodes[11])
-	c.waitUntilConverged(10 * time.Second)
-}
-
-func TestOneProvenReplicaConfirmsEmptyDisk(t *testing.T) {
-	c := newCluster(t, 6)
-	c.branch().commitEdits(3)
-	c.waitUntilConverged(time.Second)
-	killNodes(c.nodes[:4]...)
-	wipeNodes(c.branch())
-	c.branch().waitForState(4*time.Second, replication.StateConfirmed, 4)
-}
-
 func TestReplicaThatJustResumedConfirmsNoOldVersion(t *testing.T) {
 	c := newCluster(t, 6)
 	_, followers := c.waitForLeader()
@@ -165,16 +133,6 @@ func TestReplicaThatJustResumedConfirmsNoOldVersion(t *testing.T) {
 	wipeNodes(c.branch())
 	c.runFor(4500 * time.Millisecond)
 	c.healNetwork()
-	c.waitUntilConverged(3 * time.Second)
-}
-
-func TestGatewayWithFullDiskRoutesProvisionally(t *testing.T) {
-	c := newCluster(t, 6)
-	c.nodes[0].commitEdits(1)
-	c.branch().diskError = syscall.ENOSPC
-	wipeNodes(c.branch())
-	c.branch().waitForState(2*time.Second, replication.StateProvisional, 1)
-	c.branch().diskError = nil
 	c.waitUntilConverged(3 * time.Second)
 }
 
@@ -203,48 +161,12 @@ func TestObservePeerVersionAndIdleAdvanceDoNotAllocate(t *testing.T) {
 	}
 }
 
-func TestVersionThatNobodyDeliversDoesNotStopRouting(t *testing.T) {
-	c := newCluster(t, 7)
-	killNodes(c.nodes[1:5]...)
-	var nonce uint64
-	c.filter = func(from, _ *node, message wire.ConfigMessage) bool {
-		if query, ok := message.(*wire.VersionQuery); ok && from == c.branch() {
-			nonce = max(nonce, query.Nonce)
-		}
-		return true
-	}
-	wipeNodes(c.branch())
-	faultyPeer := c.nodes[6]
-	faultyPeer.runPeriodically(200*time.Millisecond, func() {
-		report := &wire.VersionReport{Version: 1 << 60, Nonce: nonce, Assurance: wire.AssuranceConfirmedPeer}
-		faultyPeer.SendToSite(c.now, c.branch().site, mesh.Routine, wire.EncodeConfigMessage(report))
-	})
-	c.branch().waitForState(21*time.Second, replication.StateProvisional, 1)
-	startNodes(c.nodes[1:5]...)
-	c.waitUntilConverged(5 * time.Second)
-}
-
 // partitionOneWay drops what side sends to the other nodes, and all but the probes that they send to side.
 func (c *cluster) partitionOneWay(side []*node) {
 	c.blockOutput(side...)
 	c.filter = func(from, to *node, message wire.ConfigMessage) bool {
 		return message == nil || slices.Contains(side, from) == slices.Contains(side, to)
 	}
-}
-
-func TestPeersConfirmEmptyDiskWhileNewerVersionIsUnreachable(t *testing.T) {
-	c := newCluster(t, 10)
-	side := c.nodes[6:]
-	connectPeers(c.nodes)
-	c.branch().commitEdits(1)
-	c.runFor(3 * time.Second)
-	c.partitionOneWay(side)
-	c.branch().commitEdits(1)
-	c.runFor(probeInterval)
-	wipeNodes(side[0])
-	side[0].waitForState(8*time.Second, replication.StateConfirmed, 2)
-	c.healNetwork()
-	c.waitUntilConverged(3 * time.Second)
 }
 
 func TestPullPrefersReachablePeer(t *testing.T) {

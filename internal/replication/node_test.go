@@ -33,7 +33,7 @@ type node struct {
 	disk           *store.Memory
 	diskError      error   // fails every write to the data directory
 	trafficPeers   []*node // probed in addition to relays and replicas
-	appliedVersion uint64  // the highest that any process of the node reported
+	appliedVersion uint64  // the highest on which any process of the node routed
 }
 
 // process is one run of a gateway. It implements the plane's network, peers, executor and storage.
@@ -44,9 +44,6 @@ type process struct {
 	resumeTime mesh.Time
 	diskTime   mesh.Time // when the last submitted job completes
 	probeTimes map[mesh.SiteID]mesh.Time
-
-	highestReportedVersion uint64 // by any probe or wire.VersionReport
-	highestAssurance       wire.Assurance
 }
 
 func startNodes(nodes ...*node) {
@@ -107,7 +104,7 @@ func wipeNodes(nodes ...*node) {
 }
 
 func (n *node) rebootWithDisk(disk *store.Memory) {
-	n.disk = disk.Clone()
+	n.disk = disk.CloneDevice()
 	n.disk.ClearRuntime()
 	startNodes(n)
 }
@@ -120,14 +117,13 @@ func (n *node) checkVersionOrder() {
 		c.tb.Fatalf("site %d: version %d has two contents", n.site, active.Version)
 	}
 	c.digests[active.Version] = active.Digest()
-	if n.plane.State() == replication.StateConfirmed {
-		// The documented limit of P2: without a quorum, sources confirm the gateway although nobody that it hears has its old version.
-		hasOnlyLaggingSources := n.highestAssurance > wire.AssuranceNone && n.highestAssurance < wire.AssuranceQuorum && active.Version >= n.highestReportedVersion
-		if active.Version < n.appliedVersion && !hasOnlyLaggingSources {
-			c.tb.Fatalf("site %d moved back from version %d to %d", n.site, n.appliedVersion, active.Version)
-		}
-		n.appliedVersion = active.Version
+	if n.plane.State() == replication.StateCatchingUp {
+		return
 	}
+	if active.Version < n.appliedVersion {
+		c.tb.Fatalf("site %d moved back from version %d to %d", n.site, n.appliedVersion, active.Version)
+	}
+	n.appliedVersion = active.Version
 }
 
 // wake runs call and then Advance, once the process is not paused, unless it has been killed.
@@ -183,6 +179,13 @@ func (p *process) ReplaceFile(name string, data []byte) error {
 	return p.Memory.ReplaceFile(name, data)
 }
 
+func (p *process) WriteBoundFile(name string, data []byte) error {
+	if p.node.diskError != nil {
+		return p.node.diskError
+	}
+	return p.Memory.WriteBoundFile(name, data)
+}
+
 // AppendFile leaves the data in the file even if it fails, as a failed fsync does.
 func (p *process) AppendFile(name string, offset int, data []byte) error {
 	return errors.Join(p.Memory.AppendFile(name, offset, data), p.node.diskError)
@@ -199,7 +202,7 @@ func (p *process) sendProbes() {
 	for _, to := range from.cluster.nodes {
 		if to != from && (from.isProbing(to) || to.isProbing(from)) {
 			from.transmitPacket(to, nil, func(now mesh.Time, receiver *process) {
-				receiver.probeTimes[from.site], receiver.highestReportedVersion = now, max(receiver.highestReportedVersion, version)
+				receiver.probeTimes[from.site] = now
 				receiver.plane.ObservePeerVersion(now, from.site, version)
 			})
 		}
@@ -242,12 +245,6 @@ func (n *node) transmitPacket(to *node, data []byte, onArrival func(now mesh.Tim
 }
 
 func (p *process) receiveMessage(now mesh.Time, from *node, data []byte) {
-	if wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip {
-		message, _ := wire.ParseConfigMessage(data)
-		if report, ok := message.(*wire.VersionReport); ok {
-			p.highestReportedVersion, p.highestAssurance = max(p.highestReportedVersion, report.Version), max(p.highestAssurance, report.Assurance)
-		}
-	}
 	p.plane.HandleMessage(now, mesh.Path{Site: from.site}, data)
 }
 

@@ -66,6 +66,14 @@ func (p *Plane) Config() *config.Config { return p.gossip.Config() }
 // State returns whether the gateway may route on Config, and report it as applied.
 func (p *Plane) State() State { return p.gossip.State() }
 
+// DescribeWait returns why State is StateCatchingUp, or "".
+func (p *Plane) DescribeWait() string { return p.gossip.DescribeWait() }
+
+// AcceptLocalVersion calls gossip.Gossip.AcceptLocalVersion.
+func (p *Plane) AcceptLocalVersion(now mesh.Time, onResult func(now mesh.Time, err error)) {
+	p.gossip.AcceptLocalVersion(now, onResult)
+}
+
 // Survey returns the survey of the versions that the sites run.
 func (p *Plane) Survey() *Survey { return p.survey }
 

@@ -24,25 +24,11 @@ type VersionQuery struct {
 	Subscribe bool `cbor:"3,keyasint,omitzero"`
 }
 
-// Assurance states what a VersionReport proves.
-type Assurance uint8
-
-const (
-	// AssuranceNone means that the sender's own version may be old.
-	AssuranceNone Assurance = iota
-	// AssuranceConfirmedPeer means that the sender is a confirmed gateway.
-	AssuranceConfirmedPeer
-	// AssuranceProvenReplica means that the sender is a confirmed gateway and a proven replica.
-	AssuranceProvenReplica
-	// AssuranceQuorum means that no later version was committed when the query was sent.
-	AssuranceQuorum
-)
-
 // VersionReport answers a VersionQuery, or announces a version whose update is too large to push.
 type VersionReport struct {
-	Version   uint64    `cbor:"1,keyasint"`
-	Nonce     uint64    `cbor:"2,keyasint,omitzero"`
-	Assurance Assurance `cbor:"3,keyasint,omitzero"`
+	Version uint64 `cbor:"1,keyasint"`
+	// Nonce, if set, is that of a query, and a quorum of the replicas read Version after that query arrived.
+	Nonce uint64 `cbor:"2,keyasint,omitzero"`
 }
 
 // UpdateRequest requests an Update from Version to the receiver's version.

@@ -25,6 +25,8 @@ const (
 type RaftMessage struct {
 	GroupID uint64 `cbor:"1,keyasint"`
 	Data    []byte `cbor:"2,keyasint"`
+	// Timestamp, in a heartbeat response, is the follower's clock. A heartbeat echoes the last one that its sender received.
+	Timestamp mesh.Time `cbor:"3,keyasint,omitzero"`
 }
 
 // Bootstrap gives the recovering replica with RaftID the first record of its new log.

@@ -1,7 +1,8 @@
 package gossip
 
 import (
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 type State uint8
 
 const (
-	// StateCatchingUp means that the disk may be old or empty. The gateway makes no decisions yet.
+	// StateCatchingUp means that the gateway makes no decisions. After a reboot it is asking its peers.
+	// With lost data it waits for a quorum read, however long that takes, because all its peers may lag.
 	StateCatchingUp State = iota
-	// StateProvisional means that no source of confirmation is reachable. The gateway routes
-	// on the newest version that it can find, and reports no applied version.
+	// StateProvisional means that the gateway routes without a quorum read, after a reboot or on an
+	// operator's command. It reports no applied version.
 	StateProvisional
 	// StateConfirmed means that the gateway has not moved back. It is final.
 	StateConfirmed
@@ -26,169 +28,172 @@ const (
 func (s State) String() string { return [...]string{"catching_up", "provisional", "confirmed"}[s] }
 
 const (
-	queryInterval            = 500 * time.Millisecond
-	provisionalQueryInterval = 2 * time.Second
-	// queryDelayPerSite bounds the back-off of unanswered queries, to 12 s in a mesh of 3,000.
+	queryInterval = 500 * time.Millisecond
+	// queryDelayPerSite bounds the back-off of queries, so that the replicas' load does not grow with the mesh up to 3,000 sites.
 	queryDelayPerSite = 4 * time.Millisecond
-	// quorumAnswerTimeout is the time for which only wire.AssuranceQuorum confirms. The other
-	// sources can lag behind a version that this gateway applied just before it stopped.
-	// It outlasts an election.
-	quorumAnswerTimeout = 2 * time.Second
-	// randomQueryDelay keeps a cold start free of handshakes with random sites.
-	randomQueryDelay   = 3 * time.Second
-	provisionalTimeout = 5 * time.Second
-	// After provisionalTimeout, the mean interval between queries of random sites doubles up to
-	// maxRandomQueryInterval. Each needs a handshake, and thousands of gateways can overload a relay with them.
-	maxRandomQueryInterval = time.Minute
-	// maxCatchUpTime keeps a source that claims a version, but never delivers it, from stopping a site.
+	maxQueryDelay     = 12 * time.Second
+	// replicaSilence is the gap between a replica's probes after which it may have restarted, or missed a query.
+	replicaSilence = 3 * time.Second
+
+	// A rebooted gateway waits peerAnswerTimeout for reports of a newer version: a handshake, a query and one retry.
+	// It waits until pullAnswerTimeout for that version's transfer to begin, which leaves a probe time within 2 s.
+	peerAnswerTimeout = time.Second
+	pullAnswerTimeout = 1500 * time.Millisecond
+	// maxCatchUpTime keeps a peer that announces transfers, but never completes one, from stopping a rebooted site.
 	maxCatchUpTime = 20 * time.Second
-	// assuranceLifetime bounds the wait for a version whose only holder has vanished.
-	assuranceLifetime = 5 * time.Second
-	// confirmedPeerQuorum is the number of confirmed peers that substitute for a proven replica.
-	confirmedPeerQuorum = 3
-	// After a start, or a stall of stallThreshold, a gateway gives no assurance for
-	// observationTime, in which its peers' probes show it any version that it missed.
-	stallThreshold  = time.Second
-	observationTime = 2 * time.Second
+	// After a stall of stallThreshold, the answers are still in the socket buffer, so those waits start again.
+	stallThreshold = time.Second
+	// peerQueryCount is the number of relays, and of random sites, that a gateway asks if no site has answered.
+	peerQueryCount = 4
 )
 
-type assurance struct {
-	level   wire.Assurance
-	version uint64
-	expiry  mesh.Time
-}
+// ErrNotLost is the result of AcceptLocalVersion on a gateway that does not wait for a quorum read.
+var ErrNotLost = errors.New("this gateway does not wait for a quorum: its data is not lost, or was already accepted")
 
 type confirmationState struct {
-	state State
+	state      State
+	lossReason string // "" unless the data is lost
+	isSaving   bool   // the executor is recording the next state
 
-	// To obtain confirmation.
-	nonce               uint64
-	startTime           mesh.Time
-	nextQueryTime       mesh.Time
-	assurances          map[mesh.SiteID]assurance
-	nextRandomQueryTime mesh.Time
-	randomQueryInterval time.Duration
-
-	// To give it.
-	authority          Authority // nil unless this gateway is a replica
-	lastAdvanceTime    mesh.Time
-	observationEndTime mesh.Time
+	nonce           uint64
+	quorumVersion   uint64 // the lowest that a quorum read since the start, or 0
+	hasReport       bool
+	startTime       mesh.Time
+	lastAdvanceTime mesh.Time
+	nextQueryTime   mesh.Time
+	queryRound      int
+	probeTimes      [wire.ReplicaCount]mesh.Time // of each replica's last probe
 }
 
 // State returns the confirmation state.
 func (g *Gossip) State() State { return g.confirmation.state }
 
-func (g *Gossip) initConfirmation(now mesh.Time, isDiskProven bool) {
-	g.confirmation = confirmationState{state: StateConfirmed, lastAdvanceTime: now, observationEndTime: now.Add(observationTime)}
-	if !isDiskProven {
-		g.confirmation = confirmationState{
-			nonce: g.options.Random.Uint64() | 1, startTime: now, assurances: map[mesh.SiteID]assurance{}, lastAdvanceTime: now,
-		}
+// DescribeWait returns why the gateway is in StateCatchingUp, or "" in any other state.
+func (g *Gossip) DescribeWait() string {
+	c := &g.confirmation
+	switch {
+	case c.state != StateCatchingUp:
+		return ""
+	case c.lossReason == "":
+		return "catching up with the configuration after a reboot"
+	case c.quorumVersion != 0:
+		return fmt.Sprintf("the configuration data is lost or new (%s): catching up with version %d", c.lossReason, c.quorumVersion)
+	}
+	return fmt.Sprintf("the configuration data is lost or new (%s): waiting for a quorum of the replicas; "+
+		"`pathmesh accept-local-version` routes on version %d without one", c.lossReason, g.current.config.Version)
+}
+
+// AcceptLocalVersion makes a gateway with lost data route on the version that it holds, as after a reboot.
+// That version may be older than one that it applied before. onResult may be called before AcceptLocalVersion returns.
+func (g *Gossip) AcceptLocalVersion(now mesh.Time, onResult func(now mesh.Time, err error)) {
+	if g.confirmation.lossReason == "" {
+		onResult(now, ErrNotLost)
+		return
+	}
+	g.options.Logger.Warn("an operator accepted the local version without a quorum", "version", g.current.config.Version)
+	g.saveState(StateProvisional, func(now mesh.Time) { onResult(now, nil) })
+}
+
+func (g *Gossip) initConfirmation(now mesh.Time, lossReason string, isMarked bool) {
+	if lossReason == "" && isMarked {
+		g.confirmation.state = StateConfirmed
+		return
+	}
+	g.confirmation = confirmationState{lossReason: lossReason, nonce: g.options.Random.Uint64() | 1, startTime: now, lastAdvanceTime: now}
+	g.options.Logger.Info(g.DescribeWait())
+}
+
+// recordReport keeps the lowest quorum version, so that a stream of edits cannot postpone confirmation.
+func (g *Gossip) recordReport(site mesh.SiteID, report *wire.VersionReport) {
+	c := &g.confirmation
+	c.hasReport = true
+	isQuorumRead := c.state != StateConfirmed && report.Nonce == c.nonce && g.current.config.IsReplica(site)
+	if isQuorumRead && (c.quorumVersion == 0 || report.Version < c.quorumVersion) {
+		c.quorumVersion = report.Version
 	}
 }
 
-// recordAssurance keeps a site's first answer of each level, so that a stream of edits cannot postpone confirmation.
-func (g *Gossip) recordAssurance(now mesh.Time, site mesh.SiteID, report *wire.VersionReport) {
-	c, level := &g.confirmation, min(report.Assurance, wire.AssuranceConfirmedPeer)
-	if g.current.config.IsReplica(site) {
-		level = report.Assurance
+// queryReturningReplica queries site at once if it is a replica whose probes have just begun, whatever the back-off.
+func (g *Gossip) queryReturningReplica(now mesh.Time, site mesh.SiteID) {
+	c := &g.confirmation
+	index := slices.Index(g.current.config.Replicas(), site)
+	if c.state == StateConfirmed || index < 0 {
+		return
 	}
-	if c.state != StateConfirmed && report.Nonce == c.nonce && level > c.assurances[site].level {
-		c.assurances[site] = assurance{level: level, version: report.Version, expiry: now.Add(assuranceLifetime)}
+	if c.probeTimes[index] == 0 || now.Sub(c.probeTimes[index]) >= replicaSilence {
+		g.querySites(now, []mesh.SiteID{site}, c.nonce)
 	}
+	c.probeTimes[index] = now
 }
 
 func (g *Gossip) advanceConfirmation(now mesh.Time) {
 	c := &g.confirmation
-	if now.Sub(c.lastAdvanceTime) > stallThreshold {
-		c.startTime, c.observationEndTime = now, now.Add(observationTime)
-	}
-	c.lastAdvanceTime = now
 	if c.state == StateConfirmed {
 		return
 	}
-	if !g.isCatchingUp(now) {
-		maps.DeleteFunc(c.assurances, func(_ mesh.SiteID, entry assurance) bool {
-			return now >= entry.expiry && entry.version > g.current.config.Version
-		})
+	if now.Sub(c.lastAdvanceTime) > stallThreshold {
+		c.startTime = now
 	}
-	requiredVersion, hasSource := g.getRequiredVersion(now)
-	switch {
-	case hasSource && g.current.config.Version >= requiredVersion:
-		c.assurances = nil
-		g.submitWrite(g.disk.log.Mark)
-		g.setState(now, StateConfirmed)
-	case c.state == StateCatchingUp && (!hasSource && now.Sub(c.startTime) >= provisionalTimeout || now.Sub(c.startTime) >= maxCatchUpTime):
+	c.lastAdvanceTime = now
+	if c.quorumVersion != 0 && g.current.config.Version >= c.quorumVersion && !c.isSaving {
+		g.saveState(StateConfirmed, func(mesh.Time) {})
+	}
+	if c.state == StateCatchingUp && c.lossReason == "" && g.hasAskedPeers(now) {
 		g.setState(now, StateProvisional)
-	case now >= c.nextQueryTime:
-		g.requestAssurances(now)
+	}
+	if now >= c.nextQueryTime {
+		g.requestReports(now)
 	}
 }
 
-// getRequiredVersion returns the version that confirms this gateway, if enough sources have answered.
-func (g *Gossip) getRequiredVersion(now mesh.Time) (version uint64, ok bool) {
-	c := &g.confirmation
-	var quorumVersion, highestVersion uint64
-	hasProvenReplica := false
-	for _, entry := range c.assurances {
-		highestVersion = max(highestVersion, entry.version)
-		hasProvenReplica = hasProvenReplica || entry.level == wire.AssuranceProvenReplica
-		if entry.level == wire.AssuranceQuorum && (quorumVersion == 0 || entry.version < quorumVersion) {
-			quorumVersion = entry.version
+// hasAskedPeers reports whether a rebooted gateway holds the newest version that its peers can give it.
+func (g *Gossip) hasAskedPeers(now mesh.Time) bool {
+	elapsedTime := now.Sub(g.confirmation.startTime)
+	switch {
+	case g.isTransferring(now):
+		return elapsedTime >= maxCatchUpTime
+	case g.isCatchingUp(now):
+		return elapsedTime >= pullAnswerTimeout
+	}
+	return elapsedTime >= peerAnswerTimeout
+}
+
+// saveState enters state once the disk records it, so that a gateway that has routed also routes after a reboot.
+// A failed write costs a quorum read after the next start, and does not stop the site now.
+func (g *Gossip) saveState(state State, onSaved func(now mesh.Time)) {
+	c, disk, wasLost := &g.confirmation, g.disk, g.confirmation.lossReason != ""
+	c.isSaving = true
+	g.options.Executor.Submit(func() error { return disk.saveConfirmation(wasLost, state == StateConfirmed) }, func(now mesh.Time, err error) {
+		g.logWriteError(now, err)
+		c.isSaving, c.lossReason = false, ""
+		if state > c.state {
+			g.setState(now, state)
 		}
-	}
-	if quorumVersion != 0 {
-		return quorumVersion, true
-	}
-	if g.isCatchingUp(now) && now.Sub(c.startTime) < provisionalTimeout {
-		highestVersion = max(highestVersion, g.current.config.Version+1) // a site that gives no assurance is ahead of the sources
-	}
-	hasEnoughSources := hasProvenReplica || len(c.assurances) >= confirmedPeerQuorum
-	return highestVersion, hasEnoughSources && now.Sub(c.startTime) >= quorumAnswerTimeout
+		onSaved(now)
+	})
 }
 
-// requestAssurances queries a set of sites that widens with time: replicas, then peers and relays, then random sites.
-func (g *Gossip) requestAssurances(now mesh.Time) {
+// requestReports queries two replicas at first, and then all. A rebooted gateway also asks the sites that it can reach without them.
+func (g *Gossip) requestReports(now mesh.Time) {
 	c, active := &g.confirmation, g.current.config
-	c.nextQueryTime = now.Add(queryInterval)
-	if c.state == StateProvisional {
-		c.nextQueryTime = now.Add(provisionalQueryInterval)
+	// The whole mesh may be starting at once, and its queries must not keep the replicas from starting.
+	maxDelay := min(2*now.Sub(c.startTime), time.Duration(active.SiteCount())*queryDelayPerSite, maxQueryDelay)
+	c.nextQueryTime = now.Add(queryInterval + maxDelay/2 + time.Duration(g.options.Random.Int64N(int64(maxDelay/2)+1)))
+	sites := slices.Clone(active.Replicas())
+	if c.queryRound == 0 {
+		sites = g.sampleSites(sites, 2)
 	}
-	// Without any answer, the whole mesh may be starting at once, and its queries must not keep the replicas from starting.
-	if len(c.assurances) == 0 {
-		maxDelay := min(2*now.Sub(c.startTime), time.Duration(active.SiteCount())*queryDelayPerSite)
-		c.nextQueryTime = c.nextQueryTime.Add(maxDelay/2 + time.Duration(g.options.Random.Int64N(int64(maxDelay/2)+1)))
-	}
-	sites := g.sampleSites(active.Replicas(), 2)
-	if now.Sub(c.startTime) >= queryInterval {
-		sites = append(sites, g.sampleSites(g.options.Peers.AppendLivePeers(now, nil), confirmedPeerQuorum+1)...)
-		sites = append(sites, g.sampleSites(active.Relays(), 1)...)
-	}
-	if now.Sub(c.startTime) >= quorumAnswerTimeout/2 {
-		sites = append(sites, active.Replicas()...) // the first proven replica to answer may lag behind another
-	}
-	if g.tryRandomQuery(now) {
-		sites = append(sites, g.sampleSites(active.Relays(), confirmedPeerQuorum)...)
-		for range 2 * confirmedPeerQuorum {
-			sites = append(sites, g.drawSite())
+	if c.state == StateCatchingUp && c.lossReason == "" {
+		sites = append(sites, active.HomeRelays(g.options.Site)...)
+		if c.queryRound > 0 && !c.hasReport {
+			sites = append(sites, g.sampleSites(active.Relays(), peerQueryCount)...)
+			for range peerQueryCount {
+				sites = append(sites, g.drawSite())
+			}
 		}
 	}
+	c.queryRound++
 	g.querySites(now, sites, c.nonce)
-}
-
-// tryRandomQuery reports whether a query of random sites is due, and if so schedules the next.
-func (g *Gossip) tryRandomQuery(now mesh.Time) bool {
-	c := &g.confirmation
-	if elapsed := now.Sub(c.startTime); c.state == StateCatchingUp && elapsed < provisionalTimeout {
-		c.nextRandomQueryTime = now.Add(provisionalTimeout)
-		return elapsed >= randomQueryDelay
-	}
-	if now < c.nextRandomQueryTime {
-		return false
-	}
-	c.randomQueryInterval = min(2*max(c.randomQueryInterval, provisionalTimeout), maxRandomQueryInterval)
-	c.nextRandomQueryTime = now.Add(c.randomQueryInterval/2 + time.Duration(g.options.Random.Int64N(int64(c.randomQueryInterval))))
-	return true
 }
 
 // querySites sends a VersionQuery to each distinct element of sites, which it sorts.
@@ -196,7 +201,7 @@ func (g *Gossip) querySites(now mesh.Time, sites []mesh.SiteID, nonce uint64) {
 	query := wire.EncodeConfigMessage(&wire.VersionQuery{Version: g.current.config.Version, Nonce: nonce})
 	slices.Sort(sites)
 	for _, site := range slices.Compact(sites) {
-		if g.isRemoteSite(site) {
+		if g.isRemoteSite(site) || nonce != 0 && site == g.options.Site { // the local replica may be the leader
 			g.options.Network.SendReliable(now, site, query)
 		}
 	}

@@ -1,54 +1,32 @@
 package gossip
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-func TestOnlyReplicaConfirmsVersionAlone(t *testing.T) {
-	const startTime mesh.Time = 1
+func TestOnlyReplicaReportWithCurrentNonceIsQuorumRead(t *testing.T) {
 	genesis := configtest.New(t, 7)
-	for _, level := range []wire.Assurance{wire.AssuranceProvenReplica, wire.AssuranceQuorum} {
-		for _, site := range []mesh.SiteID{1, 7} {
-			g := &Gossip{options: Options{Site: 6, Random: rand.New(rand.NewPCG(1, 1))}, current: &certifiedVersion{config: genesis}}
-			g.initConfirmation(startTime, false)
-			g.HandleMessage(startTime, site, &wire.VersionReport{Version: 1, Nonce: g.confirmation.nonce, Assurance: level})
-			if _, hasSource := g.getRequiredVersion(startTime.Add(quorumAnswerTimeout)); hasSource != genesis.IsReplica(site) {
-				t.Errorf("assurance %d from site %d: confirmed is %t, expected %t", level, site, hasSource, !hasSource)
-			}
-		}
-	}
-}
-
-func TestRandomQueriesBackOffOnceProvisional(t *testing.T) {
-	const startTime mesh.Time = 1
-	g := &Gossip{options: Options{Random: rand.New(rand.NewPCG(1, 1))}}
-	g.initConfirmation(startTime, false)
-	now := startTime
-	for _, phase := range []struct {
-		state              State
-		duration           time.Duration
-		minCount, maxCount int
+	for name, testCase := range map[string]struct {
+		site            mesh.SiteID
+		nonceOffset     uint64
+		expectedVersion uint64
 	}{
-		{StateCatchingUp, randomQueryDelay, 0, 0},
-		{StateCatchingUp, provisionalTimeout - randomQueryDelay, 4, 4},
-		{StateProvisional, time.Minute, 3, 4},
-		{StateProvisional, 10 * time.Minute, 6, 20},
+		"replica":                     {site: 1, expectedVersion: 1},
+		"branch":                      {site: 7},
+		"nonce of an earlier process": {site: 1, nonceOffset: 2},
 	} {
-		g.confirmation.state = phase.state
-		queryCount := 0
-		for endTime := now.Add(phase.duration); now < endTime; now = now.Add(queryInterval) {
-			if g.tryRandomQuery(now) {
-				queryCount++
-			}
-		}
-		if queryCount < phase.minCount || queryCount > phase.maxCount {
-			t.Errorf("%d queries in %v while %v, expected %d to %d", queryCount, phase.duration, phase.state, phase.minCount, phase.maxCount)
+		options := Options{Site: 6, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}
+		g := &Gossip{options: options, current: &certifiedVersion{config: genesis}}
+		g.initConfirmation(1, "empty", false)
+		g.HandleMessage(1, testCase.site, &wire.VersionReport{Version: 1, Nonce: g.confirmation.nonce + testCase.nonceOffset})
+		if g.confirmation.quorumVersion != testCase.expectedVersion {
+			t.Errorf("%s: quorum version %d, expected %d", name, g.confirmation.quorumVersion, testCase.expectedVersion)
 		}
 	}
 }

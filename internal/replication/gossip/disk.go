@@ -19,7 +19,11 @@ const (
 
 // versionLog stores the active version. After openVersionLog, only executor jobs access it.
 type versionLog struct {
+	storage     store.Storage
 	log         *store.Log
+	genesis     *config.Config
+	version     uint64 // the last that was loaded or saved
+	isBound     bool   // the data is not lost, so each version is followed by the bound file
 	baseVersion uint64 // the genesis configuration or snapshot that the deltas build on
 	deltaBytes  int
 }
@@ -29,13 +33,14 @@ func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog,
 	if err != nil {
 		return nil, nil, err
 	}
-	disk := &versionLog{log: log, baseVersion: genesis.Version}
+	disk := &versionLog{storage: storage, log: log, genesis: genesis, baseVersion: genesis.Version}
 	current := &certifiedVersion{config: genesis, certificate: NewCertificate(genesis)}
 	for index, record := range records {
 		if current, err = disk.replayRecord(current, record); err != nil {
 			return nil, nil, fmt.Errorf("%s, record %d: %w: the data directory does not belong to this genesis file", LogName, index+1, err)
 		}
 	}
+	disk.version = current.config.Version
 	return disk, current, nil
 }
 
@@ -62,17 +67,46 @@ func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*ce
 
 // saveVersion durably replaces current by next.
 func (l *versionLog) saveVersion(current, next *certifiedVersion) error {
-	delta := next.encodeDelta(current.config.Version)
-	isWithinLimits := delta != nil && next.config.Version-l.baseVersion <= maxLoggedEditCount && l.deltaBytes+len(delta) <= maxLoggedBytes
-	if isWithinLimits && l.log.CanAppend() {
-		l.deltaBytes += len(delta)
-		return l.log.Append(delta)
+	if err := l.writeVersion(current, next); err != nil {
+		return err
 	}
-	l.baseVersion, l.deltaBytes = next.config.Version, 0
-	return l.log.Rewrite(next.encodeSnapshot())
+	l.version = next.config.Version
+	if !l.isBound {
+		return nil
+	}
+	return l.bindVersion(l.version)
 }
 
-// saveGenesis starts an empty log with a reference to the genesis configuration.
-func (l *versionLog) saveGenesis(genesis *certifiedVersion) error {
-	return l.log.Rewrite(genesis.encodeDelta(genesis.config.Version))
+func (l *versionLog) writeVersion(current, next *certifiedVersion) error {
+	delta := next.encodeDelta(current.config.Version)
+	isWithinLimits := delta != nil && next.config.Version-l.baseVersion <= maxLoggedEditCount && l.deltaBytes+len(delta) <= maxLoggedBytes
+	if !isWithinLimits || !l.canAppend() {
+		return l.rewrite(next)
+	}
+	l.deltaBytes += len(delta)
+	return l.log.Append(delta)
+}
+
+func (l *versionLog) canAppend() bool { return l.log.CanAppend() && !l.log.HasLegacyFormat() }
+
+// rewrite replaces the log by a snapshot of current, or by a reference to the genesis configuration.
+func (l *versionLog) rewrite(current *certifiedVersion) error {
+	l.baseVersion, l.deltaBytes = current.config.Version, 0
+	if current.config == l.genesis {
+		return l.log.Rewrite(current.encodeDelta(current.config.Version))
+	}
+	return l.log.Rewrite(current.encodeSnapshot())
+}
+
+// saveConfirmation records that the data is no longer lost and, with mustMark, that a restart of the process may route at once.
+func (l *versionLog) saveConfirmation(wasLost, mustMark bool) error {
+	if wasLost {
+		if err := l.bindVersion(l.version); err != nil {
+			return err
+		}
+	}
+	if !mustMark {
+		return nil
+	}
+	return l.log.Mark()
 }

@@ -3,8 +3,8 @@
 // A version is pushed from the replicas to the relays, and from each relay to the sites
 // whose home it is (push.go). A gateway that learns that a peer is ahead pulls one delta
 // or snapshot from it (pull.go). One that hears no relay or replica keeps a few neighbors
-// of its own (neighbors.go). One whose disk may be old seeks confirmation before it
-// routes (confirm.go), from the assurances of other gateways (assurance.go).
+// of its own (neighbors.go). One whose data may be lost (loss.go) seeks confirmation
+// before it routes (confirm.go), from a read by a quorum of the replicas (reader.go).
 //
 // Invariant: the version returned by Config never decreases, is on disk, and is either
 // the genesis configuration or signed by three replicas.
@@ -69,10 +69,10 @@ type Gossip struct {
 	isInstalling  bool
 
 	pull         pullState
-	lag          lagState
 	snapshot     snapshotCache
 	neighbors    neighborState
 	confirmation confirmationState
+	reader       quorumReader
 }
 
 // New loads the stored version. It blocks on options.Storage.
@@ -81,12 +81,14 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
+	lossReason, mustRevoke, err := disk.detectLoss(current.config.Version)
+	if err != nil {
+		return nil, err
+	}
 	g := &Gossip{options: options, disk: disk, current: current}
 	g.initNeighbors(now)
-	g.initConfirmation(now, disk.log.IsMarked())
-	if !disk.log.CanAppend() {
-		g.submitWrite(func() error { return disk.saveGenesis(current) })
-	}
+	g.initConfirmation(now, lossReason, disk.log.IsMarked())
+	options.Executor.Submit(func() error { return disk.prepare(current, lossReason != "", mustRevoke) }, g.logWriteError)
 	return g, nil
 }
 
@@ -98,6 +100,7 @@ func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uin
 	if slices.Contains(g.neighbors.upstreamSites, site) {
 		g.neighbors.upstreamProbeTime = now
 	}
+	g.queryReturningReplica(now, site)
 	g.recordPeerVersion(now, site, version)
 }
 
@@ -112,7 +115,7 @@ func (g *Gossip) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.Con
 		g.answerQuery(now, site, message.Nonce)
 	case *wire.VersionReport:
 		g.recordNeighborReply(now, site)
-		g.recordAssurance(now, site, message)
+		g.recordReport(site, message)
 		g.recordPeerVersion(now, site, message.Version)
 	case *wire.UpdateRequest:
 		g.serveUpdate(now, site, message.Version)
@@ -127,6 +130,7 @@ func (g *Gossip) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.Con
 // Advance runs the timers that are due. None of them needs a wake-up before the next tick.
 func (g *Gossip) Advance(now mesh.Time) {
 	g.advanceConfirmation(now)
+	g.advanceReader(now)
 	g.advancePull(now)
 	g.advanceNeighbors(now)
 }
@@ -175,9 +179,6 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 		} else {
 			g.activateVersion(now, next)
 		}
-		if isStorageFailure := err != nil && next != nil; isStorageFailure && g.State() == StateCatchingUp {
-			g.setState(now, StateProvisional) // a full disk must not stop a site from routing
-		}
 		g.installNextUpdate()
 	})
 }
@@ -191,11 +192,9 @@ func (g *Gossip) activateVersion(now mesh.Time, next *certifiedVersion) {
 	g.pushVersion(now, previousVersion)
 }
 
-// submitWrite runs a write whose failure costs only a confirmation after the next restart.
-func (g *Gossip) submitWrite(write func() error) {
-	g.options.Executor.Submit(write, func(_ mesh.Time, err error) {
-		if err != nil {
-			g.options.Logger.Error("version log not written", "error", err)
-		}
-	})
+// logWriteError completes a write whose failure costs only a confirmation after the next start.
+func (g *Gossip) logWriteError(_ mesh.Time, err error) {
+	if err != nil {
+		g.options.Logger.Error("version log not written", "error", err)
+	}
 }

@@ -11,8 +11,6 @@ import (
 const (
 	// pullTimeout is the time after which a pull that applied nothing is repeated, with another peer if possible.
 	pullTimeout = time.Second
-	// lagTimeout is the time after which a version that no pull has delivered counts as unreachable.
-	lagTimeout = 2 * pullTimeout
 	// largeUpdateSize is the size above which an update's transfer time is added to the timeout.
 	largeUpdateSize = 4 << 10
 	// snapshotCacheLifetime is the time for which an encoded snapshot stays in memory.
@@ -29,14 +27,6 @@ type pullState struct {
 	isExtended       bool // the source may extend the deadline once
 }
 
-// lagState describes a period in which peers keep reporting versions that this gateway does not hold.
-// The period ends when the gateway applies a version, or after lagTimeout without such a report.
-type lagState struct {
-	heldVersion    uint64
-	startTime      mesh.Time
-	lastReportTime mesh.Time
-}
-
 // snapshotCache shares one encoding among the peers that are too far behind for a delta.
 type snapshotCache struct {
 	version    uint64
@@ -50,10 +40,6 @@ func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint
 	if version <= g.current.config.Version {
 		return
 	}
-	if !g.isLagging(now) {
-		g.lag = lagState{heldVersion: g.current.config.Version, startTime: now}
-	}
-	g.lag.lastReportTime = now
 	if g.canReplaceCandidate(now, site) {
 		g.pull.candidate, g.pull.candidateVersion = site, version
 	}
@@ -73,14 +59,9 @@ func (g *Gossip) hasMeasuredPath(now mesh.Time, site mesh.SiteID) bool {
 	return ok
 }
 
-func (g *Gossip) isLagging(now mesh.Time) bool {
-	return g.lag.heldVersion == g.current.config.Version && now.Sub(g.lag.lastReportTime) < lagTimeout
-}
-
-// isPullStalled reports whether this gateway has lagged for lagTimeout, and is neither receiving nor installing an update.
-func (g *Gossip) isPullStalled(now mesh.Time) bool {
-	isReceiving := g.pull.isExtended && now < g.pull.deadline
-	return g.isLagging(now) && now.Sub(g.lag.startTime) >= lagTimeout && !isReceiving && !g.isInstalling
+// isTransferring reports whether this gateway is receiving or installing an update.
+func (g *Gossip) isTransferring(now mesh.Time) bool {
+	return g.isInstalling || g.pull.isExtended && now < g.pull.deadline
 }
 
 func (g *Gossip) hasPullCandidate() bool {

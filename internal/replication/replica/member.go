@@ -45,6 +45,8 @@ type member struct {
 	transfers             [wire.ReplicaCount]transferState
 	keyChangeTimes        [wire.ReplicaCount]mesh.Time
 	voterContactTimes     [wire.ReplicaCount]mesh.Time
+	roundTripTimes        [wire.ReplicaCount]mesh.Time // the local time that each leader last echoed
+	followerTimestamps    [wire.ReplicaCount]mesh.Time // for a leader to echo
 	proposals             []proposal
 	lastRead              *readBatch // the last read that a quorum confirmed
 	lostVersionDetail     string     // set once the log is known to lack a certified version
@@ -106,7 +108,10 @@ func (m *member) advance(now mesh.Time) {
 		m.reconcileMembers(now)
 	}
 	m.processReady(now)
-	m.startWrite()
+	for m.isActive() && m.writer.pending != nil && !m.writer.isWriting {
+		m.startWrite(now)
+		m.processReady(now)
+	}
 }
 
 func (m *member) processReady(now mesh.Time) {

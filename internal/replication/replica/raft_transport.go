@@ -41,9 +41,9 @@ func getTransferDeadline(now mesh.Time, message []byte) mesh.Time {
 	return now.Add(minTransferTimeout + wire.EstimateTransferTime(len(message)))
 }
 
-func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
+func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.RaftMessage) {
 	var message raftpb.Message
-	if proto.Unmarshal(data, &message) != nil || !slices.Contains(peerMessageTypes, message.GetType()) ||
+	if proto.Unmarshal(received.Data, &message) != nil || !slices.Contains(peerMessageTypes, message.GetType()) ||
 		message.GetTo() != m.raftID || getReplicaIndex(message.GetFrom()) != peerIndex {
 		return
 	}
@@ -56,6 +56,10 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
 	case messageType == raftpb.MsgHeartbeat && isFromLeader && message.GetCommit() > m.getLastIndex():
 		m.replica.stopVoting("the log lacks entries that this replica acknowledged") // an operator vouched for an old disk
 		return
+	case messageType == raftpb.MsgHeartbeat && isFromLeader && received.Timestamp <= now:
+		m.roundTripTimes[peerIndex] = received.Timestamp
+	case messageType == raftpb.MsgHeartbeatResp:
+		m.followerTimestamps[peerIndex] = received.Timestamp
 	}
 	if m.isLeaderSilent(now, leaderTimeout) {
 		m.logRaftError(m.node.ForgetLeader())
@@ -72,19 +76,25 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, data []byte) {
 	}
 }
 
-func encodeRaftMessage(groupID uint64, message *raftpb.Message) ([]byte, error) {
+func encodeRaftMessage(groupID uint64, message *raftpb.Message, timestamp mesh.Time) ([]byte, error) {
 	data, err := proto.Marshal(message)
-	return wire.EncodeConfigMessage(&wire.RaftMessage{GroupID: groupID, Data: data}), err
+	return wire.EncodeConfigMessage(&wire.RaftMessage{GroupID: groupID, Data: data, Timestamp: timestamp}), err
 }
 
 // sendRaftMessage sends all but heartbeats reliably. Raft tolerates loss, but a lost vote costs a whole campaign.
 func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
-	data, err := encodeRaftMessage(m.groupID, message)
+	peerIndex := getReplicaIndex(message.GetTo())
+	var timestamp mesh.Time
+	if message.GetType() == raftpb.MsgHeartbeat {
+		timestamp = m.followerTimestamps[peerIndex]
+	} else if message.GetType() == raftpb.MsgHeartbeatResp {
+		timestamp = now
+	}
+	data, err := encodeRaftMessage(m.groupID, message, timestamp)
 	if err != nil {
 		m.logRaftError(err)
 		return
 	}
-	peerIndex := getReplicaIndex(message.GetTo())
 	network, site := m.replica.options.Network, m.replica.sites[peerIndex]
 	if message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgHeartbeatResp {
 		network.SendToSite(now, site, mesh.Urgent, data)
@@ -113,7 +123,7 @@ func (m *member) sendSnapshot(message *raftpb.Message, state *stateSnapshot) {
 			return nil, err
 		}
 		message.Snapshot.Data = data
-		return encodeRaftMessage(groupID, message)
+		return encodeRaftMessage(groupID, message, 0)
 	})
 }
 

@@ -36,9 +36,11 @@ type readBatch struct {
 // ReadCommittedVersion implements gossip.Authority.
 func (r *Replica) ReadCommittedVersion(now mesh.Time, onRead func(now mesh.Time, version uint64)) {
 	r.requestRead(now, func(now mesh.Time, m *member) {
-		if m != nil {
-			onRead(now, m.state.config.Version)
+		if m == nil {
+			onRead(now, 0)
+			return
 		}
+		onRead(now, m.state.config.Version)
 	})
 }
 

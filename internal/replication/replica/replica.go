@@ -98,7 +98,7 @@ func (r *Replica) handlePeerMessage(now mesh.Time, peerIndex int, message wire.C
 	switch message := message.(type) {
 	case *wire.RaftMessage:
 		if r.member != nil && message.GroupID == r.member.groupID {
-			r.member.handleRaftMessage(now, peerIndex, message.Data)
+			r.member.handleRaftMessage(now, peerIndex, message)
 		}
 	case *wire.ReplicaStatus:
 		r.handleStatus(now, peerIndex, message)

@@ -66,6 +66,9 @@ func (r *Replica) handleQuery(now mesh.Time, site mesh.SiteID, query *wire.Repli
 	}
 	status := r.getStatus(now)
 	status.RequestID = query.RequestID
+	if !r.canReachLeader(now, status.Leader) {
+		status.Leader = 0
+	}
 	r.sendMessage(now, site, status)
 }
 

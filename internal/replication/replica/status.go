@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,9 @@ const (
 	// leaderHintTimeout is the silence after which a replica no longer refers gateways to its leader.
 	// An edit that is sent to an unreachable leader cannot be refused, so it is short.
 	leaderHintTimeout = 250 * time.Millisecond
+	// maxLeaderRoundTripAge ends the referrals of a replica that hears its leader but cannot reach it.
+	// It is below the second after which a minority side must refuse edits.
+	maxLeaderRoundTripAge = 750 * time.Millisecond
 	// maxDetailLength keeps a status within one packet.
 	maxDetailLength = 200
 )
@@ -74,6 +78,12 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) {
 		status.Leader = m.replica.sites[getReplicaIndex(leader)]
 	}
+}
+
+// canReachLeader reports whether leader is the local replica, or one to which it has recently completed a round trip.
+func (r *Replica) canReachLeader(now mesh.Time, leader mesh.SiteID) bool {
+	index := slices.Index(r.sites, leader)
+	return index == r.index || index >= 0 && now.Sub(r.member.roundTripTimes[index]) < maxLeaderRoundTripAge
 }
 
 func (r *Replica) advanceStatus(now mesh.Time) {

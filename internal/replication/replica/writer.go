@@ -14,12 +14,15 @@ import (
 const (
 	compactionEntryCount = 256
 	compactionBytes      = 8 << 20
+	// recordsPerEntry bounds the log of a replica that only votes. An entry normally takes two records: its own and its commit.
+	recordsPerEntry = 4
 )
 
 // logWrite is one durable write, with the messages that may be sent only after it.
 type logWrite struct {
-	record    logRecord
-	responses []*raftpb.Message
+	record     logRecord
+	responses  []*raftpb.Message
+	hasChanges bool // false if record only repeats what the disk holds
 
 	// If the write compacts the log, checkpoint replaces it. checkpoint includes record.
 	checkpoint      *logRecord
@@ -29,11 +32,12 @@ type logWrite struct {
 
 // logWriter merges everything that Raft queues during one write into the next, so that a slow disk has no backlog.
 type logWriter struct {
-	hardState  *raftpb.HardState // the latest, written or not
-	pending    *logWrite
-	isWriting  bool
-	entryCount int // since the last checkpoint
-	entryBytes int
+	hardState   *raftpb.HardState // the latest, written or not
+	pending     *logWrite
+	isWriting   bool
+	entryCount  int // since the last checkpoint
+	entryBytes  int
+	recordCount int
 }
 
 func (m *member) queueWrite(message *raftpb.Message) {
@@ -45,16 +49,20 @@ func (m *member) queueWrite(message *raftpb.Message) {
 		w.pending = &logWrite{}
 	}
 	w.pending.record.merge(&logRecord{identity: m.identity, hardState: w.hardState, snapshot: message.GetSnapshot(), entries: message.GetEntries()})
+	w.pending.hasChanges = w.pending.hasChanges || message.GetTerm() != 0 || message.GetSnapshot() != nil || len(message.GetEntries()) > 0
 	w.pending.responses = append(w.pending.responses, message.GetResponses()...)
 }
 
-func (m *member) startWrite() {
+// startWrite takes the pending write. No other may be running.
+func (m *member) startWrite(now mesh.Time) {
 	write, file := m.writer.pending, m.file
-	if write == nil || m.writer.isWriting || !m.isActive() {
+	m.writer.pending = nil
+	if !write.hasChanges { // such as a pre-vote
+		m.stepMessages(now, write.responses)
 		return
 	}
-	m.writer.pending, m.writer.isWriting = nil, true
-	if write.record.snapshot == nil && (m.writer.entryCount >= compactionEntryCount || m.writer.entryBytes >= compactionBytes) {
+	m.writer.isWriting = true
+	if write.record.snapshot == nil && (max(m.writer.entryCount, m.writer.recordCount/recordsPerEntry) >= compactionEntryCount || m.writer.entryBytes >= compactionBytes) {
 		write.checkpoint, write.checkpointState = m.newCheckpoint(), m.state.stateSnapshot
 		write.checkpoint.entries = m.listUnappliedEntries()
 		write.checkpoint.merge(&write.record)
@@ -117,7 +125,7 @@ func (w *logWrite) execute(file *store.Log) error {
 func (m *member) finishWrite(write *logWrite) error {
 	m.writer.isWriting = false
 	if write.checkpoint != nil || write.receivedState != nil {
-		m.writer.entryCount, m.writer.entryBytes = 0, 0
+		m.writer.entryCount, m.writer.entryBytes, m.writer.recordCount = 0, 0, 0
 	}
 	if write.receivedState != nil {
 		m.state, m.applied = write.receivedState, write.record.snapshot.GetMetadata()
@@ -146,6 +154,7 @@ func (m *member) storeRecord(record *logRecord) error {
 			return err
 		}
 	}
+	m.writer.recordCount++
 	for _, entry := range record.entries {
 		m.writer.entryCount++
 		m.writer.entryBytes += len(entry.GetData())

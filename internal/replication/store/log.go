@@ -19,11 +19,14 @@ import (
 // that was ever written to the log. The marker is the last checksum.
 const (
 	logMagic      = "PATHMESH"
-	formatVersion = 1
+	formatVersion = 2
 	checksumSize  = 16
 	headerSize    = len(logMagic) + 2 + checksumSize // without the header's own checksum
 
 	recordHeaderSize = 8
+
+	// legacyFormatVersion has the same layout, but its writer kept no bound file. Rewrite ends it.
+	legacyFormatVersion = 1
 )
 
 type checksum [checksumSize]byte
@@ -45,6 +48,9 @@ type Log struct {
 	checksum checksum
 	marked   bool
 	corrupt  bool
+
+	hasLegacyFormat   bool
+	contradictsMarker bool
 }
 
 // OpenLog returns the log called name with its longest valid prefix of records.
@@ -61,6 +67,7 @@ func OpenLog(storage Storage, name string) (*Log, [][]byte, error) {
 	log := &Log{storage: storage, name: name}
 	records, err := log.parseFile(data, marker)
 	if err == nil && !log.marked && len(marker) > 0 {
+		log.contradictsMarker = true
 		err = log.Unmark() // the marker must not validate a disk that is restored later
 	}
 	if err != nil {
@@ -74,9 +81,12 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 	header := reader.ReadBytes(headerSize)
 	current := checksum{}.extend(header)
 	if !bytes.Equal(reader.ReadBytes(checksumSize), current[:]) {
+		l.corrupt = len(data) > 0
 		return nil, nil
 	}
-	if version := binary.BigEndian.Uint16(header[len(logMagic):]); version != formatVersion {
+	version := binary.BigEndian.Uint16(header[len(logMagic):])
+	l.hasLegacyFormat = version == legacyFormatVersion
+	if version != formatVersion && !l.hasLegacyFormat {
 		return nil, fmt.Errorf("format version %d, expected %d: a newer Pathmesh release wrote this file", version, formatVersion)
 	}
 	// A process that is killed inside Rewrite leaves the replaced file's marker.
@@ -111,6 +121,12 @@ func (l *Log) IsMarked() bool { return l.marked }
 // IsCorrupt reports whether OpenLog found damage that an interrupted write does not explain.
 func (l *Log) IsCorrupt() bool { return l.corrupt }
 
+// ContradictsMarker reports whether OpenLog found a marker of this boot for a write that the log lacks.
+func (l *Log) ContradictsMarker() bool { return l.contradictsMarker }
+
+// HasLegacyFormat reports whether the file was created by a release that kept no bound file.
+func (l *Log) HasLegacyFormat() bool { return l.hasLegacyFormat }
+
 // Mark writes the marker now and after every later write. The log must have a record.
 func (l *Log) Mark() error {
 	l.marked = true
@@ -140,7 +156,7 @@ func (l *Log) Rewrite(record []byte) error {
 	header := append(binary.BigEndian.AppendUint16([]byte(logMagic), formatVersion), l.checksum[:]...)
 	headerChecksum := checksum{}.extend(header)
 	data, next := appendRecord(append(header, headerChecksum[:]...), headerChecksum, record)
-	l.size = 0 // after a failure, either file may be in place
+	l.size, l.hasLegacyFormat = 0, false // after a failure, either file may be in place
 	if err := l.storage.ReplaceFile(l.name, data); err != nil {
 		return fmt.Errorf("write %d bytes to %s: %w", len(data), l.name, err)
 	}

@@ -170,8 +170,8 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	header := slices.Concat([]byte(logMagic), []byte{0, formatVersion + 1}, make([]byte, checksumSize))
 	headerChecksum := checksum{}.extend(header)
 	checkNoError(t, storage.ReplaceFile(testLogName, append(header, headerChecksum[:]...)))
-	if _, _, err := OpenLog(storage, testLogName); err == nil || !strings.Contains(err.Error(), "format version 2") {
-		t.Errorf("error %v, expected one that names format version 2", err)
+	if _, _, err := OpenLog(storage, testLogName); err == nil || !strings.Contains(err.Error(), "format version 3") {
+		t.Errorf("error %v, expected one that names format version 3", err)
 	}
 }
 

@@ -9,16 +9,27 @@ import (
 type Memory struct {
 	files   map[string][]byte // bytes below a slice's length are never modified, so clones share them
 	markers map[string][]byte
+	// boundFiles holds nil for a copy.
+	boundFiles map[string][]byte
 }
 
 // NewMemory returns an empty disk with an empty runtime directory.
 func NewMemory() *Memory {
-	return &Memory{files: map[string][]byte{}, markers: map[string][]byte{}}
+	return &Memory{files: map[string][]byte{}, markers: map[string][]byte{}, boundFiles: map[string][]byte{}}
 }
 
-// Clone returns an independent copy of both directories.
+// Clone returns a file-by-file copy of both directories, as a backup makes it.
 func (m *Memory) Clone() *Memory {
-	clone := &Memory{files: map[string][]byte{}, markers: maps.Clone(m.markers)}
+	clone := m.CloneDevice()
+	for name := range clone.boundFiles {
+		clone.boundFiles[name] = nil
+	}
+	return clone
+}
+
+// CloneDevice returns a block-level image of both directories, in which the bound files are originals.
+func (m *Memory) CloneDevice() *Memory {
+	clone := &Memory{files: map[string][]byte{}, markers: maps.Clone(m.markers), boundFiles: maps.Clone(m.boundFiles)}
 	for name, data := range m.files {
 		clone.files[name] = slices.Clip(data)
 	}
@@ -44,6 +55,21 @@ func (m *Memory) AppendFile(name string, offset int, data []byte) error {
 		contents = slices.Clip(contents[:offset])
 	}
 	m.files[name] = append(contents, data...)
+	return nil
+}
+
+// ReadBoundFile implements Storage.
+func (m *Memory) ReadBoundFile(name string) ([]byte, error) {
+	data, exists := m.boundFiles[name]
+	if exists && data == nil {
+		return nil, ErrCopied
+	}
+	return data, nil
+}
+
+// WriteBoundFile implements Storage.
+func (m *Memory) WriteBoundFile(name string, data []byte) error {
+	m.boundFiles[name] = append([]byte{}, data...)
 	return nil
 }
 

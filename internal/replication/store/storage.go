@@ -1,7 +1,8 @@
 // Package store keeps a gateway's durable state in checksummed append-only logs,
 // and proves after a restart whether a log has lost anything.
 //
-// An old disk cannot be told from a current one by reading it. So every durable
+// A bound file (bound.go) exposes a restored copy of the data directory, but a rolled-back
+// block device cannot be told from a current one by reading it. So every durable
 // write is followed by a marker in the runtime directory, which is a tmpfs. A marker
 // survives a process restart, but no reboot, and therefore no disk swap or restore.
 package store
@@ -14,6 +15,10 @@ type Storage interface {
 	ReplaceFile(name string, data []byte) error
 	// AppendFile truncates an existing data file to offset bytes and durably appends data. Zero bytes may follow it.
 	AppendFile(name string, offset int, data []byte) error
+	// ReadBoundFile returns the data of a bound file, nil if it does not exist, or ErrCopied.
+	ReadBoundFile(name string) ([]byte, error)
+	// WriteBoundFile atomically and durably creates a new bound file, and voids every link to the previous one. It may retain data.
+	WriteBoundFile(name string, data []byte) error
 	// ReadMarker returns the runtime marker of a data file, or nil if there is none.
 	ReadMarker(name string) ([]byte, error)
 	// WriteMarker sets the runtime marker of a data file, atomically if its length stays the same. It may retain marker.
