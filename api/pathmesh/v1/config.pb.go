@@ -116,7 +116,7 @@ type GetSnapshotResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Snapshot []byte                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The gateway could not confirm its disk after a restart, so it may have run a newer version before.
+	// No quorum of the replicas has confirmed this version since the gateway rebooted.
 	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1859,6 +1859,86 @@ func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
+type AcceptLocalVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLocalVersionRequest) Reset() {
+	*x = AcceptLocalVersionRequest{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLocalVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLocalVersionRequest) ProtoMessage() {}
+
+func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLocalVersionRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLocalVersionRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
+}
+
+type AcceptLocalVersionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLocalVersionResponse) Reset() {
+	*x = AcceptLocalVersionResponse{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLocalVersionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLocalVersionResponse) ProtoMessage() {}
+
+func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLocalVersionResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLocalVersionResponse) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *AcceptLocalVersionResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_pathmesh_v1_config_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_config_proto_rawDesc = "" +
@@ -1991,12 +2071,15 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x17VouchForReplicaResponse\"=\n" +
 	"\x16RestoreReplicasRequest\x12#\n" +
 	"\rallow_missing\x18\x01 \x01(\bR\fallowMissing\"\x19\n" +
-	"\x17RestoreReplicasResponse*~\n" +
+	"\x17RestoreReplicasResponse\"\x1b\n" +
+	"\x19AcceptLocalVersionRequest\"6\n" +
+	"\x1aAcceptLocalVersionResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion*~\n" +
 	"\vEditOutcome\x12\x1c\n" +
 	"\x18EDIT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19EDIT_OUTCOME_ACKNOWLEDGED\x10\x01\x12\x18\n" +
 	"\x14EDIT_OUTCOME_REFUSED\x10\x02\x12\x18\n" +
-	"\x14EDIT_OUTCOME_UNKNOWN\x10\x032\xed\x06\n" +
+	"\x14EDIT_OUTCOME_UNKNOWN\x10\x032\xd4\a\n" +
 	"\rConfigService\x12P\n" +
 	"\vGetSnapshot\x12\x1f.pathmesh.v1.GetSnapshotRequest\x1a .pathmesh.v1.GetSnapshotResponse\x12P\n" +
 	"\vGetPolicies\x12\x1f.pathmesh.v1.GetPoliciesRequest\x1a .pathmesh.v1.GetPoliciesResponse\x12G\n" +
@@ -2009,7 +2092,8 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x14GetReplicationStatus\x12(.pathmesh.v1.GetReplicationStatusRequest\x1a).pathmesh.v1.GetReplicationStatusResponse\x12V\n" +
 	"\rGetLocalState\x12!.pathmesh.v1.GetLocalStateRequest\x1a\".pathmesh.v1.GetLocalStateResponse\x12\\\n" +
 	"\x0fVouchForReplica\x12#.pathmesh.v1.VouchForReplicaRequest\x1a$.pathmesh.v1.VouchForReplicaResponse\x12\\\n" +
-	"\x0fRestoreReplicas\x12#.pathmesh.v1.RestoreReplicasRequest\x1a$.pathmesh.v1.RestoreReplicasResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
+	"\x0fRestoreReplicas\x12#.pathmesh.v1.RestoreReplicasRequest\x1a$.pathmesh.v1.RestoreReplicasResponse\x12e\n" +
+	"\x12AcceptLocalVersion\x12&.pathmesh.v1.AcceptLocalVersionRequest\x1a'.pathmesh.v1.AcceptLocalVersionResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
 var (
 	file_pathmesh_v1_config_proto_rawDescOnce sync.Once
@@ -2024,7 +2108,7 @@ func file_pathmesh_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_pathmesh_v1_config_proto_goTypes = []any{
 	(EditOutcome)(0),                     // 0: pathmesh.v1.EditOutcome
 	(*GetSnapshotRequest)(nil),           // 1: pathmesh.v1.GetSnapshotRequest
@@ -2056,7 +2140,9 @@ var file_pathmesh_v1_config_proto_goTypes = []any{
 	(*VouchForReplicaResponse)(nil),      // 27: pathmesh.v1.VouchForReplicaResponse
 	(*RestoreReplicasRequest)(nil),       // 28: pathmesh.v1.RestoreReplicasRequest
 	(*RestoreReplicasResponse)(nil),      // 29: pathmesh.v1.RestoreReplicasResponse
-	(*Path)(nil),                         // 30: pathmesh.v1.Path
+	(*AcceptLocalVersionRequest)(nil),    // 30: pathmesh.v1.AcceptLocalVersionRequest
+	(*AcceptLocalVersionResponse)(nil),   // 31: pathmesh.v1.AcceptLocalVersionResponse
+	(*Path)(nil),                         // 32: pathmesh.v1.Path
 }
 var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.Operation.changes:type_name -> pathmesh.v1.FieldChange
@@ -2066,8 +2152,8 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	6,  // 4: pathmesh.v1.PlanEditResponse.operations:type_name -> pathmesh.v1.Operation
 	6,  // 5: pathmesh.v1.PlanEditResponse.retained_operations:type_name -> pathmesh.v1.Operation
 	11, // 6: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
-	30, // 7: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
-	30, // 8: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
+	32, // 7: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
+	32, // 8: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
 	0,  // 9: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
 	12, // 10: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
 	12, // 11: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
@@ -2086,18 +2172,20 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	20, // 24: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
 	26, // 25: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
 	28, // 26: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
-	2,  // 27: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
-	4,  // 28: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
-	10, // 29: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
-	14, // 30: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
-	16, // 31: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
-	18, // 32: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
-	23, // 33: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
-	21, // 34: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
-	27, // 35: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
-	29, // 36: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
+	30, // 27: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
+	2,  // 28: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
+	4,  // 29: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
+	10, // 30: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
+	14, // 31: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
+	16, // 32: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
+	18, // 33: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
+	23, // 34: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
+	21, // 35: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
+	27, // 36: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
+	29, // 37: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
+	31, // 38: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2121,7 +2209,7 @@ func file_pathmesh_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_config_proto_rawDesc), len(file_pathmesh_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,6 +72,12 @@ func (t *timedStorage) ReplaceFile(name string, data []byte) error {
 	return t.Storage.ReplaceFile(name, data)
 }
 
+// WriteBoundFile implements store.Storage. It syncs the file and its directory.
+func (t *timedStorage) WriteBoundFile(name string, data []byte) error {
+	t.syncCount += 2
+	return t.Storage.WriteBoundFile(name, data)
+}
+
 // AppendFile implements store.Storage.
 func (t *timedStorage) AppendFile(name string, offset int, data []byte) error {
 	t.syncCount++

@@ -53,7 +53,9 @@ type localConfig struct {
 func (s *configService) waitForVersion(ctx context.Context, version uint64) (localConfig, error) {
 	for deadline := time.Now().Add(applyTimeout); ; time.Sleep(versionPollInterval) {
 		var current localConfig
+		var waitReason string
 		err := callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+			waitReason = g.ConfigPlane().DescribeWait()
 			if state := g.ConfigPlane().State(); state != replication.StateCatchingUp {
 				current = localConfig{g.Config(), state == replication.StateProvisional}
 			}
@@ -64,7 +66,7 @@ func (s *configService) waitForVersion(ctx context.Context, version uint64) (loc
 			return current, err
 		}
 		if isExpired {
-			return current, connect.NewError(connect.CodeUnavailable, errors.New("the gateway has just started and is catching up with the configuration; try again in a few seconds"))
+			return current, connect.NewError(connect.CodeUnavailable, errors.New("the gateway is not ready: "+waitReason))
 		}
 	}
 }

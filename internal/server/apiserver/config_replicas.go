@@ -96,6 +96,19 @@ func (s *configService) RestoreReplicas(ctx context.Context, request *pathmeshv1
 	})
 }
 
+func (s *configService) AcceptLocalVersion(
+	ctx context.Context, _ *pathmeshv1.AcceptLocalVersionRequest,
+) (*pathmeshv1.AcceptLocalVersionResponse, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.AcceptLocalVersionResponse, error)) {
+		g.ConfigPlane().AcceptLocalVersion(now, newRepairCallback(func(response *pathmeshv1.AcceptLocalVersionResponse, err error) {
+			if err == nil {
+				response.Version = g.Config().Version
+			}
+			complete(response, err)
+		}))
+	})
+}
+
 // newRepairCallback completes a call with an empty response, or with the replica's refusal.
 func newRepairCallback[Response any](complete func(*Response, error)) func(mesh.Time, error) {
 	return func(_ mesh.Time, err error) {

@@ -91,10 +91,10 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 	switch {
 	case active.Site(s.localSite) == nil:
 		response.NotReadyReason = "the site has been revoked"
+	case plane.State() == replication.StateCatchingUp:
+		response.NotReadyReason = plane.DescribeWait()
 	case status.PeerCount > 0 && status.ReachablePeerCount == 0:
 		response.NotReadyReason = "no peer is reachable"
-	case plane.State() == replication.StateCatchingUp:
-		response.NotReadyReason = "catching up with the configuration"
 	}
 	return response
 }

@@ -62,6 +62,9 @@ const (
 	// ConfigServiceRestoreReplicasProcedure is the fully-qualified name of the ConfigService's
 	// RestoreReplicas RPC.
 	ConfigServiceRestoreReplicasProcedure = "/pathmesh.v1.ConfigService/RestoreReplicas"
+	// ConfigServiceAcceptLocalVersionProcedure is the fully-qualified name of the ConfigService's
+	// AcceptLocalVersion RPC.
+	ConfigServiceAcceptLocalVersionProcedure = "/pathmesh.v1.ConfigService/AcceptLocalVersion"
 )
 
 // ConfigServiceClient is a client for the pathmesh.v1.ConfigService service.
@@ -88,6 +91,9 @@ type ConfigServiceClient interface {
 	VouchForReplica(context.Context, *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error)
 	// Restarts the replica group from the newest signed version that this replica can reach.
 	RestoreReplicas(context.Context, *v1.RestoreReplicasRequest) (*v1.RestoreReplicasResponse, error)
+	// Makes a gateway whose data is lost route on the version that it holds, without a quorum of the replicas.
+	// That version may be older than one that it applied before. Error: failed_precondition if its data is not lost.
+	AcceptLocalVersion(context.Context, *v1.AcceptLocalVersionRequest) (*v1.AcceptLocalVersionResponse, error)
 }
 
 // NewConfigServiceClient constructs a client for the pathmesh.v1.ConfigService service. By default,
@@ -161,6 +167,12 @@ func NewConfigServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(configServiceMethods.ByName("RestoreReplicas")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptLocalVersion: connect.NewClient[v1.AcceptLocalVersionRequest, v1.AcceptLocalVersionResponse](
+			httpClient,
+			baseURL+ConfigServiceAcceptLocalVersionProcedure,
+			connect.WithSchema(configServiceMethods.ByName("AcceptLocalVersion")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -176,6 +188,7 @@ type configServiceClient struct {
 	getLocalState        *connect.Client[v1.GetLocalStateRequest, v1.GetLocalStateResponse]
 	vouchForReplica      *connect.Client[v1.VouchForReplicaRequest, v1.VouchForReplicaResponse]
 	restoreReplicas      *connect.Client[v1.RestoreReplicasRequest, v1.RestoreReplicasResponse]
+	acceptLocalVersion   *connect.Client[v1.AcceptLocalVersionRequest, v1.AcceptLocalVersionResponse]
 }
 
 // GetSnapshot calls pathmesh.v1.ConfigService.GetSnapshot.
@@ -268,6 +281,15 @@ func (c *configServiceClient) RestoreReplicas(ctx context.Context, req *v1.Resto
 	return nil, err
 }
 
+// AcceptLocalVersion calls pathmesh.v1.ConfigService.AcceptLocalVersion.
+func (c *configServiceClient) AcceptLocalVersion(ctx context.Context, req *v1.AcceptLocalVersionRequest) (*v1.AcceptLocalVersionResponse, error) {
+	response, err := c.acceptLocalVersion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConfigServiceHandler is an implementation of the pathmesh.v1.ConfigService service.
 type ConfigServiceHandler interface {
 	// Returns this gateway's whole configuration in the binary snapshot format.
@@ -292,6 +314,9 @@ type ConfigServiceHandler interface {
 	VouchForReplica(context.Context, *v1.VouchForReplicaRequest) (*v1.VouchForReplicaResponse, error)
 	// Restarts the replica group from the newest signed version that this replica can reach.
 	RestoreReplicas(context.Context, *v1.RestoreReplicasRequest) (*v1.RestoreReplicasResponse, error)
+	// Makes a gateway whose data is lost route on the version that it holds, without a quorum of the replicas.
+	// That version may be older than one that it applied before. Error: failed_precondition if its data is not lost.
+	AcceptLocalVersion(context.Context, *v1.AcceptLocalVersionRequest) (*v1.AcceptLocalVersionResponse, error)
 }
 
 // NewConfigServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -361,6 +386,12 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(configServiceMethods.ByName("RestoreReplicas")),
 		connect.WithHandlerOptions(opts...),
 	)
+	configServiceAcceptLocalVersionHandler := connect.NewUnaryHandlerSimple(
+		ConfigServiceAcceptLocalVersionProcedure,
+		svc.AcceptLocalVersion,
+		connect.WithSchema(configServiceMethods.ByName("AcceptLocalVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pathmesh.v1.ConfigService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ConfigServiceGetSnapshotProcedure:
@@ -383,6 +414,8 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 			configServiceVouchForReplicaHandler.ServeHTTP(w, r)
 		case ConfigServiceRestoreReplicasProcedure:
 			configServiceRestoreReplicasHandler.ServeHTTP(w, r)
+		case ConfigServiceAcceptLocalVersionProcedure:
+			configServiceAcceptLocalVersionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -430,4 +463,8 @@ func (UnimplementedConfigServiceHandler) VouchForReplica(context.Context, *v1.Vo
 
 func (UnimplementedConfigServiceHandler) RestoreReplicas(context.Context, *v1.RestoreReplicasRequest) (*v1.RestoreReplicasResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.ConfigService.RestoreReplicas is not implemented"))
+}
+
+func (UnimplementedConfigServiceHandler) AcceptLocalVersion(context.Context, *v1.AcceptLocalVersionRequest) (*v1.AcceptLocalVersionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.ConfigService.AcceptLocalVersion is not implemented"))
 }
