@@ -25,6 +25,9 @@ type Activation struct {
 func (m *Model) buildActivations() {
 	latestIndexes := map[int]int{} // in Activations, by event index
 	for _, fault := range m.History.Faults {
+		if fault.RampStep > 0 {
+			continue
+		}
 		index, hasBegun := latestIndexes[fault.Event]
 		if !fault.Active {
 			if hasBegun {

@@ -72,7 +72,7 @@ func NewModel(h *history.History) (*Model, error) {
 // buildNetworks creates one network for each distinct set of active link faults, so flaps share theirs.
 func (m *Model) buildNetworks() {
 	m.networks = newTimeline(m.HealthyNetwork)
-	activeEvents := map[int]scenario.Event{}
+	activeEvents, rampSteps := map[int]scenario.Event{}, map[int]int{} // by event index
 	networks := map[string]*underlay.Network{}
 	for _, fault := range m.History.Faults {
 		event := m.History.ResolveEvent(fault)
@@ -80,12 +80,13 @@ func (m *Model) buildNetworks() {
 		case !event.Action.IsLinkFault():
 			continue
 		case fault.Active:
-			activeEvents[fault.Event] = event
+			activeEvents[fault.Event], rampSteps[fault.Event] = event, fault.RampStep
 		default:
 			delete(activeEvents, fault.Event)
+			delete(rampSteps, fault.Event)
 		}
 		indexes := slices.Sorted(maps.Keys(activeEvents))
-		key := fmt.Sprint(indexes)
+		key := fmt.Sprint(rampSteps)
 		if networks[key] == nil {
 			networks[key] = underlay.NewNetwork(m.Topology)
 			for _, index := range indexes {

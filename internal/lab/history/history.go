@@ -94,11 +94,13 @@ type Fault struct {
 	Event  int           `json:"event"` // the index in Scenario.Events
 	Active bool          `json:"active"`
 	Leader mesh.SiteID   `json:"leader,omitempty"` // the argument of ResolveLeader, if the event targets the leader
+	// RampStep, if not 0, means that the event was already active and advanced to this step of its ramp.
+	RampStep int `json:"ramp_step,omitempty"`
 }
 
-// ResolveEvent returns the event of fault, restricted to the leader if it targets the leader.
+// ResolveEvent returns the event of fault at its ramp step, restricted to the leader if it targets the leader.
 func (h *History) ResolveEvent(fault Fault) scenario.Event {
-	event := h.Scenario.Events[fault.Event]
+	event := h.Scenario.Events[fault.Event].AtRampStep(fault.RampStep)
 	if event.TargetsLeader {
 		return event.ResolveLeader(fault.Leader)
 	}

@@ -63,7 +63,10 @@ type validator struct {
 }
 
 func (v validator) validateFault(fault *Fault) (time.Duration, error) {
-	return fault.Time, validateIndex("event", fault.Event, len(v.Scenario.Events))
+	return fault.Time, cmp.Or(
+		validateIndex("event", fault.Event, len(v.Scenario.Events)),
+		validateIndex("ramp step", fault.RampStep, scenario.RampStepCount),
+	)
 }
 
 func (v validator) validateLinkSample(sample *LinkSample) (time.Duration, error) {

@@ -133,7 +133,19 @@ func (t *Timeline) beginPeriod(event *scenario.Event, leader mesh.SiteID, onset 
 	if event.Action != scenario.ActionRebind {
 		t.scheduleStep(step{time: end, event: event, isEnd: true, apply: func() error { return t.setFault(event, leader, false) }})
 	}
+	if event.Ramp > 0 {
+		return t.applyRampStep(event, leader, 0)
+	}
 	return t.setFault(event, leader, true)
+}
+
+// applyRampStep activates event with the degradation of rampStep, and schedules the next step.
+func (t *Timeline) applyRampStep(event *scenario.Event, leader mesh.SiteID, rampStep int) error {
+	if nextTime := event.GetRampStepTime(rampStep + 1); rampStep+1 < scenario.RampStepCount && nextTime < event.End {
+		t.scheduleStep(step{time: nextTime, event: event, apply: func() error { return t.applyRampStep(event, leader, rampStep+1) }})
+	}
+	t.faults = append(t.faults, history.Fault{Time: t.now, Event: event.Index, Active: true, Leader: leader, RampStep: rampStep})
+	return t.cluster.SetLinkFault(new(event.AtRampStep(rampStep)), true)
 }
 
 func (t *Timeline) setFault(event *scenario.Event, leader mesh.SiteID, active bool) error {

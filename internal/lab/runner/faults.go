@@ -59,6 +59,10 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 	err := f.timeline.Advance(min(c.Now(), c.scenario.EndTime()-1))
 	c.monitor.observeLag(faultLag, c.Now()-deadline)
 	for _, fault := range f.timeline.Faults()[f.loggedCount:] {
+		f.loggedCount++
+		if fault.RampStep > 0 {
+			continue
+		}
 		phase := "ends"
 		if fault.Active {
 			phase = "begins"
@@ -68,7 +72,6 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 			event = event.ResolveLeader(fault.Leader)
 		}
 		c.options.Logf("%s fault %d %s: %s", FormatRunTime(fault.Time), fault.Event+1, phase, c.scenario.DescribeEvent(event))
-		f.loggedCount++
 	}
 	return f.timeline.NextDeadline(), err
 }

@@ -22,6 +22,8 @@ func (s *Scenario) DescribeEvent(event Event) string {
 	addDetail(added.Capacity != 0, "capacity replaced")
 	addDetail(added.Duplicate != 0, fmt.Sprintf("duplicate %.4g%%", 100*added.Duplicate))
 	addDetail(added.Reorder != 0, fmt.Sprintf("hold %.4g%% for %v", 100*added.Reorder, added.ReorderDelay))
+	addDetail(added.ForeignLoad != 0, fmt.Sprintf("foreign load %.4g%%", 100*added.ForeignLoad))
+	addDetail(event.Ramp != 0, "ramp of "+event.Ramp.String())
 	addDetail(event.Flap != Flap{}, "flapping")
 	addDetail(event.Disk == DiskOld || event.Disk == DiskEmpty, string(event.Disk)+" disk")
 	return strings.Join(parts, ", ")
@@ -38,6 +40,9 @@ func (s *Scenario) describeTarget(event Event) string {
 		return fmt.Sprintf("trunk %s/%s", topology.Regions[event.Trunk.Region].Name, topology.Carriers[event.Trunk.Carrier].Name)
 	case event.Core != nil:
 		return fmt.Sprintf("core between %s and %s", topology.Regions[event.Core.Regions[0]].Name, topology.Regions[event.Core.Regions[1]].Name)
+	case event.Peering != nil:
+		carriers := event.Peering.Carriers
+		return fmt.Sprintf("peering between %s and %s", topology.Carriers[carriers[0]].Name, topology.Carriers[carriers[1]].Name)
 	case len(event.Uplinks) == 1:
 		return "uplink " + topology.FormatUplink(event.Uplinks[0])
 	case len(event.Uplinks) > 1:

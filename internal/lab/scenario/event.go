@@ -34,7 +34,8 @@ func (a Action) IsLinkFault() bool {
 }
 
 // Direction selects the affected directions of a link fault. It is seen from the
-// uplink's site, the trunk's region, the core's first region or the partition's side.
+// uplink's site, the trunk's region, the core's first region,
+// the peering's first carrier or the partition's side.
 type Direction string
 
 // The directions of a link fault.
@@ -74,20 +75,22 @@ type Event struct {
 
 	// Sites are the gateways of kill and pause, the side of partition, or the one gateway that takes an edit.
 	Sites []mesh.SiteID
-	// Uplinks, Trunk and Core are the alternative targets of fail and degrade.
-	// Rebind uses Uplinks. A selector that matches nothing leaves all three empty.
+	// Uplinks, Trunk, Core and Peering are the alternative targets of fail and degrade.
+	// Rebind uses Uplinks. A selector that matches nothing leaves all of them empty.
 	Uplinks []UplinkID
 	Trunk   *TrunkTarget
 	Core    *CoreTarget
+	Peering *PeeringTarget
 	// TargetsLeader means that Sites and Uplinks list only candidates; see ResolveLeader.
 	TargetsLeader bool
 
-	Direction   Direction   // of a link fault
-	Flap        Flap        // of a link fault; zero for a steady fault
-	Degradation Degradation // of degrade
-	Disk        Disk        // of kill
-	Reboot      bool        // of kill: the runtime directory is cleared; always true unless Disk is DiskIntact
-	Edit        *Edit       // of edit
+	Direction   Direction     // of a link fault
+	Flap        Flap          // of a link fault; zero for a steady fault
+	Degradation Degradation   // of degrade
+	Ramp        time.Duration // of degrade: the time in which it reaches its full effect; see AtRampStep
+	Disk        Disk          // of kill
+	Reboot      bool          // of kill: the runtime directory is cleared; always true unless Disk is DiskIntact
+	Edit        *Edit         // of edit
 }
 
 // Forever is the End of an event that is never undone. Adding a run time to it does not overflow.
@@ -121,6 +124,7 @@ type Degradation struct {
 	// Capacity, if not 0, replaces the capacity of a trunk, the core or a named site's
 	// uplink, and is scaled like those. BranchCapacity is the unscaled value, for a branch's uplink.
 	Capacity, BranchCapacity units.Rate
+	ForeignLoad              float64 // as a fraction of the capacity without faults
 
 	Duplicate    float64       // the probability that a packet is delivered twice
 	Reorder      float64       // the probability that a packet is held for ReorderDelay
@@ -132,6 +136,26 @@ type Edit struct {
 	Policy policy.Spec // the fields to set
 	Repeat int         // the number of edits, at least 1
 	Every  time.Duration
+}
+
+// RampStepCount is the number of equal steps in which a ramp reaches its full effect.
+const RampStepCount = 32
+
+// GetRampStepTime returns the run time at which a step of e's ramp begins. Step 0 begins at Start, and the last after Ramp.
+func (e Event) GetRampStepTime(step int) time.Duration {
+	return e.Start + e.Ramp*time.Duration(step)/(RampStepCount-1)
+}
+
+// AtRampStep returns e with the degradation of a step from 0 to RampStepCount-1. Without a ramp, it returns e.
+func (e Event) AtRampStep(step int) Event {
+	if e.Ramp == 0 {
+		return e
+	}
+	added, fraction := &e.Degradation, float64(step+1)/RampStepCount
+	added.Delay, added.Jitter = time.Duration(fraction*float64(added.Delay)), time.Duration(fraction*float64(added.Jitter))
+	added.Loss, added.ForeignLoad = fraction*added.Loss, fraction*added.ForeignLoad
+	added.Duplicate, added.Reorder = fraction*added.Duplicate, fraction*added.Reorder
+	return e
 }
 
 // ResolveLeader returns e restricted to the given leader. If leader is not a

@@ -73,6 +73,7 @@ func checkEventFields(spec *eventSpec) error {
 		{"uplinks", true, spec.Uplinks != nil, is(ActionFail, ActionDegrade, ActionRebind)},
 		{"trunk", true, spec.Trunk != nil, is(ActionFail, ActionDegrade)},
 		{"core", true, spec.Core != nil, is(ActionFail, ActionDegrade)},
+		{"peering", true, spec.Peering != nil, is(ActionFail, ActionDegrade)},
 		{"side", true, spec.Side != nil, is(ActionPartition)},
 		{"sites", true, spec.Sites != nil, is(ActionKill, ActionPause)},
 		{"via", true, spec.Via != "", is(ActionEdit)},
@@ -87,6 +88,8 @@ func checkEventFields(spec *eventSpec) error {
 		{"duplicate", false, spec.Duplicate != 0, is(ActionDegrade)},
 		{"reorder", false, spec.Reorder != 0, is(ActionDegrade)},
 		{"reorder_delay", false, spec.ReorderDelay != 0, is(ActionDegrade)},
+		{"foreign_load", false, spec.ForeignLoad != 0, is(ActionDegrade)},
+		{"ramp", false, spec.Ramp != 0, is(ActionDegrade)},
 		{"disk", false, spec.Disk != "", is(ActionKill)},
 		{"reboot", false, spec.Reboot, is(ActionKill)},
 		{"policy", false, spec.Policy != nil, is(ActionEdit)},
@@ -123,6 +126,9 @@ func (s *Scenario) resolveTargets(event *Event, spec *eventSpec, random *rand.Ra
 	case spec.Core != nil:
 		event.Core, err = s.selectCore(spec.Core)
 		return yamlfile.PrefixPath("core", err)
+	case spec.Peering != nil:
+		event.Peering, err = s.selectPeering(spec.Peering)
+		return yamlfile.PrefixPath("peering", err)
 	case spec.Side != nil:
 		event.TargetsLeader = spec.Side.Role == roleLeader
 		event.Sites, err = s.selectSites(spec.Side, random)
@@ -154,6 +160,14 @@ func (s *Scenario) resolveDegradation(event *Event, spec *eventSpec) error {
 		Delay: spec.Delay.Duration(), Jitter: spec.Jitter.Duration(),
 		Loss: spec.Loss.Fraction(), LossBurst: spec.LossBurst.Duration(),
 		Duplicate: spec.Duplicate.Fraction(), Reorder: spec.Reorder.Fraction(), ReorderDelay: spec.ReorderDelay.Duration(),
+		ForeignLoad: spec.ForeignLoad.Fraction(),
+	}
+	event.Ramp = spec.Ramp.Duration()
+	if spec.Ramp != 0 && (spec.Flap != nil || spec.Capacity != nil) {
+		return yamlfile.Errorf("ramp", "an event with flap or capacity cannot have a ramp; to reduce capacity gradually, use foreign_load")
+	}
+	if spec.ForeignLoad != 0 && spec.Core != nil {
+		return yamlfile.Errorf("foreign_load", "the value is a share of the capacity, and the core has no capacity limit")
 	}
 	if spec.Capacity != nil {
 		event.Degradation.Capacity, event.Degradation.BranchCapacity = s.scaleCapacity(*spec.Capacity), *spec.Capacity
@@ -164,6 +178,7 @@ func (s *Scenario) resolveDegradation(event *Event, spec *eventSpec) error {
 		checkRange("loss_burst", cmp.Or(spec.LossBurst, minDuration), minDuration, maxDuration),
 		checkPresent("loss", spec.Loss != 0 || spec.LossBurst == 0),
 		checkCapacity("capacity", yamlfile.GetOrDefault(spec.Capacity, 1)),
+		checkRange("ramp", spec.Ramp, 0, maxDuration),
 		checkRange("reorder_delay", spec.ReorderDelay, 0, maxDuration),
 		checkPresent("reorder", spec.Reorder != 0 || spec.ReorderDelay == 0),
 		checkPresent("reorder_delay", spec.ReorderDelay != 0 || spec.Reorder == 0),

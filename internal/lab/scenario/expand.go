@@ -28,6 +28,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		names: nameIndexes{
 			regions: newNameIndex("region"), networks: newNameIndex("network"), carriers: newNameIndex("carrier"),
 			profiles: newNameIndex("profile"), sites: newNameIndex("site"), services: newNameIndex("service"),
+			conduits: newNameIndex("conduit"),
 		},
 	}
 	// Each step uses only the results of the steps before it.
@@ -36,6 +37,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		func() error { return addEach("regions", file.Regions, s.addRegion) },
 		func() error { return addEach("carriers", file.Carriers, s.addCarrier) },
 		s.addTrunks,
+		func() error { return addEach("peerings", file.Peerings, s.addPeering) },
 		s.addSites,
 		s.addReplicas,
 		func() error { return addEach("services", file.Services, s.addService) },
@@ -69,6 +71,7 @@ func (s *Scenario) checkLimits() error {
 		checkRange("queue_delay", s.Topology.QueueDelay, 0, time.Minute),
 		checkLength("regions", len(file.Regions), 1, maxRegionCount),
 		checkLength("carriers", len(file.Carriers), 1, maxTrunkCount/max(len(file.Regions), 1)),
+		checkLength("peerings", len(file.Peerings), 0, maxPeeringCount),
 		checkLength("sites", len(file.Sites), 0, MaxSiteCount),
 		checkRange("filler_policy_count", file.FillerPolicyCount, 0, policy.MaxPolicyCount),
 		checkRange("peers.zipf", file.Peers.Zipf, 0, maxZipfExponent),
@@ -126,7 +129,7 @@ func (s *Scenario) scaleCapacity(capacity units.Rate) units.Rate {
 func (s *Scenario) addTrunks() error {
 	for region := range s.file.Regions {
 		for carrier, spec := range s.file.Carriers {
-			trunk := Trunk{Region: region, Carrier: carrier, Capacity: s.scaleCapacity(spec.TrunkCapacity)}
+			trunk := Trunk{Region: region, Carrier: carrier, Capacity: s.scaleCapacity(spec.TrunkCapacity), Queue: Queue{Buffer: DefaultBuffer}}
 			s.Topology.Trunks = append(s.Topology.Trunks, trunk)
 		}
 	}
@@ -140,8 +143,10 @@ func (s *Scenario) addTrunks() error {
 			return yamlfile.Errorf("", "the trunk of carrier %q in region %q is already overridden", spec.Carrier, spec.Region)
 		}
 		isOverridden[*target] = true
-		s.Topology.Trunks[s.Topology.TrunkIndex(target.Region, target.Carrier)].Capacity = s.scaleCapacity(spec.Capacity)
-		return checkCapacity("capacity", spec.Capacity)
+		trunk := &s.Topology.Trunks[s.Topology.TrunkIndex(target.Region, target.Carrier)]
+		trunk.Capacity = s.scaleCapacity(spec.Capacity)
+		trunk.Queue, err = spec.resolveQueue()
+		return cmp.Or(checkCapacity("capacity", spec.Capacity), err)
 	})
 }
 

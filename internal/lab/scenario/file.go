@@ -17,6 +17,7 @@ type fileSpec struct {
 	Regions           []regionSpec    `json:"regions"`
 	Carriers          []carrierSpec   `json:"carriers"`
 	Trunks            []trunkSpec     `json:"trunks,omitzero"`
+	Peerings          []peeringSpec   `json:"peerings,omitzero"`
 	Profiles          []profileSpec   `json:"profiles"`
 	Sites             []siteSpec      `json:"sites,omitzero"`
 	Replicas          []string        `json:"replicas"`
@@ -50,6 +51,7 @@ type trunkSelector struct {
 type trunkSpec struct {
 	trunkSelector
 	Capacity units.Rate `json:"capacity"`
+	queueSpec
 }
 
 type profileSpec struct {
@@ -66,6 +68,16 @@ type uplinkSpec struct {
 	Loss     units.Percent  `json:"loss,omitzero"`
 	Metered  bool           `json:"metered,omitzero"`
 	NAT      bool           `json:"nat,omitzero"`
+
+	TrueCapacity trueCapacitySpec `json:"true_capacity,omitzero"`
+	JitterTail   float64          `json:"jitter_tail,omitzero"`
+	Conduit      string           `json:"conduit,omitzero"`
+	queueSpec
+}
+
+type trueCapacitySpec struct {
+	Out *units.Rate `json:"out,omitzero"`
+	In  *units.Rate `json:"in,omitzero"`
 }
 
 type siteSpec struct {
@@ -127,6 +139,7 @@ type uplinkSelector struct {
 	siteSelector
 	Carrier   string           `json:"carrier,omitzero"`
 	Transport policy.Transport `json:"transport,omitzero"`
+	Conduit   string           `json:"conduit,omitzero"`
 }
 
 type coreSelector struct {
@@ -144,13 +157,14 @@ type eventSpec struct {
 	For    *units.Duration `json:"for,omitzero"`
 	Action Action          `json:"action"`
 
-	Uplinks   *uplinkSelector `json:"uplinks,omitzero"`
-	Trunk     *trunkSelector  `json:"trunk,omitzero"`
-	Core      *coreSelector   `json:"core,omitzero"`
-	Side      *siteSelector   `json:"side,omitzero"`
-	Sites     *siteSelector   `json:"sites,omitzero"`
-	Direction Direction       `json:"direction,omitzero"`
-	Flap      *flapSpec       `json:"flap,omitzero"`
+	Uplinks   *uplinkSelector  `json:"uplinks,omitzero"`
+	Trunk     *trunkSelector   `json:"trunk,omitzero"`
+	Core      *coreSelector    `json:"core,omitzero"`
+	Peering   *peeringSelector `json:"peering,omitzero"`
+	Side      *siteSelector    `json:"side,omitzero"`
+	Sites     *siteSelector    `json:"sites,omitzero"`
+	Direction Direction        `json:"direction,omitzero"`
+	Flap      *flapSpec        `json:"flap,omitzero"`
 
 	Delay        units.Duration `json:"delay,omitzero"`
 	Jitter       units.Duration `json:"jitter,omitzero"`
@@ -160,6 +174,8 @@ type eventSpec struct {
 	Duplicate    units.Percent  `json:"duplicate,omitzero"`
 	Reorder      units.Percent  `json:"reorder,omitzero"`
 	ReorderDelay units.Duration `json:"reorder_delay,omitzero"`
+	ForeignLoad  units.Percent  `json:"foreign_load,omitzero"`
+	Ramp         units.Duration `json:"ramp,omitzero"`
 
 	Disk   Disk `json:"disk,omitzero"`
 	Reboot bool `json:"reboot,omitzero"`

@@ -156,7 +156,7 @@ var invalidFiles = map[string]string{
 
 	"events: [{at: 1s, sites: {}}]":                                       "events[0].action: field is required",
 	"events: [{action: explode}]":                                         `events[0].action: unknown action "explode"`,
-	"events: [{action: fail}]":                                            "events[0].action: action fail has 0 targets, expected exactly one of [uplinks trunk core]",
+	"events: [{action: fail}]":                                            "events[0].action: action fail has 0 targets, expected exactly one of [uplinks trunk core peering]",
 	"events: [{action: fail, uplinks: {}, delay: 1s}]":                    "events[0].delay: action fail does not take this field",
 	"events: [{action: fail, uplinks: {}, flap: {down: 1s}}]":             "events[0].flap.up: value is missing or zero",
 	"events: [{action: fail, core: {between: [south]}}]":                  "events[0].core.between: list has 1 elements, expected 2",

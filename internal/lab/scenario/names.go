@@ -9,7 +9,7 @@ import (
 
 // nameIndexes resolves the names that a file defines.
 type nameIndexes struct {
-	regions, networks, carriers, profiles, sites, services nameIndex
+	regions, networks, carriers, profiles, sites, services, conduits nameIndex
 }
 
 // nameIndex numbers the names of one kind of object in order of definition.

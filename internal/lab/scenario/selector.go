@@ -30,25 +30,43 @@ func (s *Scenario) selectSites(selector *siteSelector, random *rand.Rand) ([]mes
 	if err != nil {
 		return nil, err
 	}
-	return drawTargets(selector, sites, random, func(site mesh.SiteID) []mesh.SiteID { return []mesh.SiteID{site} }), nil
+	return drawSites(selector, sites, random), nil
 }
 
-// selectUplinks returns the sorted uplinks of a selector, whose fraction or count applies to uplinks.
+// selectUplinks returns the sorted uplinks of a selector. Its fraction or count applies
+// to uplinks, or to sites if it names a conduit, because a cut affects all uplinks in it.
 func (s *Scenario) selectUplinks(selector *uplinkSelector, requireNAT bool, random *rand.Rand) ([]UplinkID, error) {
 	sites, sitesError := s.filterSites(&selector.siteSelector)
-	if err := cmp.Or(sitesError, s.names.carriers.checkOptionalName("carrier", selector.Carrier)); err != nil {
+	if err := cmp.Or(
+		sitesError,
+		s.names.carriers.checkOptionalName("carrier", selector.Carrier),
+		s.names.conduits.checkOptionalName("conduit", selector.Conduit),
+	); err != nil {
 		return nil, err
 	}
-	return drawTargets(&selector.siteSelector, sites, random, func(site mesh.SiteID) (uplinks []UplinkID) {
+	listUplinks := func(site mesh.SiteID) (uplinks []UplinkID) {
 		for index, uplink := range s.Topology.Site(site).Uplinks {
 			carrier := s.Topology.Carriers[uplink.Carrier]
 			isMatch := matchesName(selector.Carrier, carrier.Name) && cmp.Or(selector.Transport, carrier.Transport) == carrier.Transport
-			if isMatch && (uplink.NAT || !requireNAT) {
+			if isMatch && matchesName(selector.Conduit, uplink.Conduit) && (uplink.NAT || !requireNAT) {
 				uplinks = append(uplinks, UplinkID{Site: site, Index: mesh.UplinkIndex(index)})
 			}
 		}
 		return uplinks
-	}), nil
+	}
+	if selector.Conduit == "" {
+		return drawTargets(&selector.siteSelector, sites, random, listUplinks), nil
+	}
+	sites = slices.DeleteFunc(sites, func(site mesh.SiteID) bool { return len(listUplinks(site)) == 0 })
+	var uplinks []UplinkID
+	for _, site := range drawSites(&selector.siteSelector, sites, random) {
+		uplinks = append(uplinks, listUplinks(site)...)
+	}
+	return uplinks, nil
+}
+
+func drawSites(selector *siteSelector, sites []mesh.SiteID, random *rand.Rand) []mesh.SiteID {
+	return drawTargets(selector, sites, random, func(site mesh.SiteID) []mesh.SiteID { return []mesh.SiteID{site} })
 }
 
 // drawTargets samples the targets that listTargets returns for sites. For the leader role

@@ -55,21 +55,40 @@ func (s *Scenario) resolveProfile(spec *profileSpec) (profile, error) {
 		if slices.ContainsFunc(resolved.uplinks, func(other Uplink) bool { return other.Carrier == carrier }) {
 			return yamlfile.Errorf("carrier", "the profile already has an uplink of carrier %q", uplink.Carrier)
 		}
-		resolved.uplinks = append(resolved.uplinks, Uplink{
-			Carrier: carrier, Capacity: uplink.Capacity, Delay: uplink.Delay.Duration(), Jitter: uplink.Jitter.Duration(),
-			Loss: uplink.Loss.Fraction(), Metered: uplink.Metered, NAT: uplink.NAT,
-		})
-		return cmp.Or(
-			checkCapacity("capacity", uplink.Capacity),
-			checkRange("delay", uplink.Delay, 0, maxDuration),
-			checkRange("jitter", uplink.Jitter, 0, maxDuration),
-		)
+		next, err := s.resolveUplink(uplink, carrier)
+		resolved.uplinks = append(resolved.uplinks, next)
+		return err
 	})
 	return resolved, cmp.Or(
 		s.names.profiles.addName("name", spec.Name),
 		checkRange("weight", resolved.weight, 0, math.MaxInt32),
 		checkLength("uplinks", len(spec.Uplinks), 1, mesh.MaxUplinks),
 		uplinksError,
+	)
+}
+
+func (s *Scenario) resolveUplink(spec *uplinkSpec, carrier int) (Uplink, error) {
+	queue, queueError := spec.resolveQueue()
+	uplink := Uplink{
+		Carrier: carrier, Capacity: spec.Capacity,
+		OutCapacity: yamlfile.GetOrDefault(spec.TrueCapacity.Out, spec.Capacity),
+		InCapacity:  yamlfile.GetOrDefault(spec.TrueCapacity.In, spec.Capacity),
+		Delay:       spec.Delay.Duration(), Jitter: spec.Jitter.Duration(), JitterTail: spec.JitterTail,
+		Loss: spec.Loss.Fraction(), Metered: spec.Metered, NAT: spec.NAT, Conduit: spec.Conduit, Queue: queue,
+	}
+	var conduitError error
+	if spec.Conduit != "" && s.names.conduits.getIndex(spec.Conduit) < 0 {
+		conduitError = s.names.conduits.addName("conduit", spec.Conduit)
+	}
+	return uplink, cmp.Or(
+		checkCapacity("capacity", spec.Capacity),
+		checkCapacity("true_capacity.out", uplink.OutCapacity),
+		checkCapacity("true_capacity.in", uplink.InCapacity),
+		checkRange("delay", spec.Delay, 0, maxDuration),
+		checkRange("jitter", spec.Jitter, 0, maxDuration),
+		checkRange("jitter_tail", spec.JitterTail, 0, maxJitterTail),
+		conduitError,
+		queueError,
 	)
 }
 
@@ -81,7 +100,9 @@ func (s *Scenario) addNamedSite(spec *siteSpec, profiles []profile) error {
 	}
 	uplinks := slices.Clone(profiles[profileIndex].uplinks)
 	for index := range uplinks {
-		uplinks[index].Capacity = s.scaleCapacity(uplinks[index].Capacity)
+		uplink := &uplinks[index]
+		uplink.Capacity = s.scaleCapacity(uplink.Capacity)
+		uplink.OutCapacity, uplink.InCapacity = s.scaleCapacity(uplink.OutCapacity), s.scaleCapacity(uplink.InCapacity)
 	}
 	return s.addSite(Site{Name: spec.Name, Region: region, Profile: spec.Profile, Named: true, Relay: spec.Relay, Uplinks: uplinks})
 }

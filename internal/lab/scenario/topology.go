@@ -16,7 +16,8 @@ type Topology struct {
 	Networks   []string
 	Carriers   []Carrier
 	Trunks     []Trunk // one per region and carrier; see TrunkIndex
-	Sites      []Site  // Sites[i].ID is i+1; the named sites come first
+	Peerings   []Peering
+	Sites      []Site // Sites[i].ID is i+1; the named sites come first
 	Replicas   []mesh.SiteID
 	Services   []Service // Services[i].ID is i+1
 	QueueDelay time.Duration
@@ -41,6 +42,7 @@ type Trunk struct {
 	Region   int
 	Carrier  int
 	Capacity units.Rate
+	Queue    Queue
 }
 
 // Site is one gateway and its uplinks.
@@ -57,13 +59,18 @@ type Site struct {
 
 // Uplink is a site's access link. Each value applies to each direction.
 type Uplink struct {
-	Carrier  int
-	Capacity units.Rate
-	Delay    time.Duration // one-way
-	Jitter   time.Duration // the standard deviation of Delay
-	Loss     float64       // a probability, from 0 to 1
-	Metered  bool
-	NAT      bool
+	Carrier int
+	// Capacity is what the inventory states. OutCapacity and InCapacity are the true rates from and to the site.
+	Capacity, OutCapacity, InCapacity units.Rate
+
+	Delay      time.Duration // one-way
+	Jitter     time.Duration // the standard deviation of Delay
+	JitterTail float64       // the shape of the lognormal distribution of Delay; 0 is a normal distribution
+	Loss       float64       // a probability, from 0 to 1
+	Metered    bool
+	NAT        bool
+	Conduit    string // shared by those uplinks of a site that one cut affects together
+	Queue      Queue
 }
 
 // UplinkID identifies an uplink in a Topology.

@@ -18,6 +18,8 @@ const MaxSiteCount = 1 << 16
 const (
 	maxRegionCount       = 256
 	maxTrunkCount        = 2048 // regions times carriers
+	maxPeeringCount      = 256
+	maxJitterTail        = 2
 	maxMeanPeerCount     = 1000
 	maxTrafficClassCount = 1000
 	maxEventCount        = 10_000

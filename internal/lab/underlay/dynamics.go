@@ -18,9 +18,6 @@ const (
 	// load, at which elastic flows adapt, and at which trunk loads are published.
 	SampleInterval = 100 * time.Millisecond
 
-	// maxBacklog is the size of every queue, as time at the link's capacity.
-	maxBacklog = 100 * time.Millisecond
-
 	// A link's state is published again when it has changed by this much. Packets
 	// and the checker both use the published state, so they never disagree.
 	delayResolution = 50 * time.Microsecond
@@ -37,6 +34,7 @@ type Dynamics struct {
 	activeLinks  []LinkID // the links whose state can change in the next step
 	elasticFlows map[elasticPath]units.Rate
 	elasticLinks []LinkID // the links with elastic demand
+	variations   []variation
 	changes      []LinkState
 
 	stepTime     time.Duration
@@ -46,26 +44,36 @@ type Dynamics struct {
 
 // queue is the load and backlog of one link.
 type queue struct {
-	inelasticLoad units.Rate
-	controlLoad   units.Rate
-	controlBytes  int64      // since Dynamics.sampleTime
-	elasticDemand units.Rate // what elastic flows would send without congestion
-	elasticLoad   units.Rate // what they send
-	backlog       time.Duration
+	inelasticLoad     units.Rate
+	controlLoad       units.Rate
+	controlBytes      int64      // since Dynamics.sampleTime
+	elasticDemand     units.Rate // what elastic flows would send without congestion
+	elasticLoad       units.Rate // what they send
+	backlog           time.Duration
+	capacityReduction float64       // the current fraction of scenario.CapacityVariation
+	addedDelay        time.Duration // the current delay of scenario.DelayVariation
 	// burstPhaseEnd is when the current outage, or the gap between two, ends. It is 0 without loss bursts.
 	burstPhaseEnd time.Duration
-	active        bool // listed in Dynamics.activeLinks
+	burstLoss     float64 // from which burstPhaseEnd was drawn
+	active        bool    // listed in Dynamics.activeLinks
 	published     LinkState
 }
 
-// NewDynamics returns the dynamics of network with no load, at run time 0. random draws the loss bursts.
+// NewDynamics returns the dynamics of network with no load, at run time 0. random draws the loss bursts and the variations.
 func NewDynamics(network *Network, random *rand.Rand) *Dynamics {
-	return &Dynamics{
+	d := &Dynamics{
 		network:      network,
 		random:       random,
 		queues:       make([]queue, network.LinkCount()),
 		elasticFlows: map[elasticPath]units.Rate{},
+		variations:   listVariations(network),
 	}
+	for id := range LinkID(network.LinkCount()) {
+		if network.ForeignLoad(id) > 0 {
+			d.activateLink(id)
+		}
+	}
+	return d
 }
 
 // AddFlowLoad adds rate to the links of path in the direction away from source.
@@ -99,6 +107,7 @@ func (d *Dynamics) Step(now time.Duration) []LinkState {
 	isSampleDue := now/SampleInterval > d.sampleTime/SampleInterval
 	if isSampleDue {
 		d.sampleControlLoad(now)
+		d.advanceVariations(now)
 	}
 	if isSampleDue || d.faultVersion != d.network.faultVersion {
 		d.faultVersion = d.network.faultVersion
@@ -148,10 +157,15 @@ func (d *Dynamics) sampleControlLoad(now time.Duration) {
 	}
 }
 
+// getInelasticLoad returns the load of a link that does not back off.
+func (d *Dynamics) getInelasticLoad(id LinkID) units.Rate {
+	return d.queues[id].inelasticLoad + d.queues[id].controlLoad + d.network.ForeignLoad(id)
+}
+
 // advanceQueue integrates a link's fluid backlog over elapsedTime and returns its state.
 func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState {
-	queue, capacity := &d.queues[id], d.network.Capacity(id)
-	state := LinkState{Link: id, Load: queue.inelasticLoad + queue.controlLoad + queue.elasticLoad}
+	queue, capacity, buffer := &d.queues[id], d.Capacity(id), d.network.Queue(id).Buffer
+	state := LinkState{Link: id, Load: d.getInelasticLoad(id) + queue.elasticLoad, QueueDelay: queue.addedDelay}
 	if capacity == 0 {
 		queue.backlog = 0
 		return state
@@ -163,12 +177,14 @@ func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState 
 		// Elastic flows back off on loss, so they fill the queue at their whole demand.
 		fillRate += float64(queue.elasticDemand-queue.elasticLoad) / float64(capacity)
 	}
-	queue.backlog = min(max(queue.backlog+time.Duration(fillRate*float64(elapsedTime)), 0), maxBacklog)
-	if state.Overloaded && queue.backlog == maxBacklog {
+	queue.backlog = min(max(queue.backlog+time.Duration(fillRate*float64(elapsedTime)), 0), buffer)
+	if state.Overloaded && queue.backlog == buffer {
 		state.OverflowLoss = 1 - 1/utilization
 	}
-	utilization = min(utilization, 1)
-	state.QueueDelay = queue.backlog + time.Duration(math.Round(float64(d.network.topology.QueueDelay)*utilization/(1.1-utilization)))
+	if buffer > 0 {
+		utilization = min(utilization, 1)
+		state.QueueDelay += queue.backlog + time.Duration(math.Round(float64(d.network.topology.QueueDelay)*utilization/(1.1-utilization)))
+	}
 	return state
 }
 
@@ -189,7 +205,10 @@ func (d *Dynamics) advanceLossBursts(id LinkID, now time.Duration) bool {
 	}
 	if queue.burstPhaseEnd == 0 {
 		outage = d.random.Float64() < loss
-		queue.burstPhaseEnd = now + drawPhaseLength()
+	}
+	// Phase lengths are memoryless, so the rest of a phase can be drawn again when a ramp changes the loss.
+	if queue.burstPhaseEnd == 0 || queue.burstLoss != loss {
+		queue.burstPhaseEnd, queue.burstLoss = now+drawPhaseLength(), loss
 	}
 	for queue.burstPhaseEnd <= now {
 		outage = !outage

@@ -82,8 +82,8 @@ func (d *Dynamics) addElasticLink(id LinkID) *elasticLink {
 	d.elasticLinks = append(d.elasticLinks, id)
 	d.activateLink(id)
 	link := &elasticLink{queue: &d.queues[id], limit: math.MaxInt64}
-	if capacity := d.network.Capacity(id); capacity != 0 {
-		link.limit = units.Rate(float64(capacity)/(1-elasticLoss)) - link.queue.inelasticLoad - link.queue.controlLoad
+	if capacity := d.Capacity(id); capacity != 0 {
+		link.limit = units.Rate(float64(capacity)/(1-elasticLoss)) - d.getInelasticLoad(id)
 	}
 	return link
 }

@@ -16,21 +16,24 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// LinkID identifies one direction of a trunk, of an uplink or of the core
-// between two regions. IDs are dense, from 0 to Network.LinkCount()-1:
+// LinkID identifies one direction of a trunk, of an uplink, of the core
+// between two regions or of a peering. IDs are dense, from 0 to Network.LinkCount()-1:
 //
 //	2*trunkIndex + d                              trunks
 //	2*trunkCount + 2*(4*(site-1)+uplinkIndex) + d uplinks
-//	the rest, by (network, from region, to region) the core
+//	next, by (network, from region, to region)    the core
+//	last, 2*peeringIndex + d                      peerings
 //
-// d is 0 for the direction out of the region or site, and 1 for the direction into it.
+// d is 0 for the direction out of the region, site or first carrier, and 1 for the direction into it.
 type LinkID int32
+
+const noLink LinkID = -1
 
 // LinkState is the part of a link's behavior that depends on load and time.
 type LinkState struct {
 	Link         LinkID        `json:"link"`
-	Load         units.Rate    `json:"load"`                     // offered, control packets included
-	QueueDelay   time.Duration `json:"queue_delay_ns,omitempty"` // the backlog included
+	Load         units.Rate    `json:"load"`                     // offered, control packets and foreign load included
+	QueueDelay   time.Duration `json:"queue_delay_ns,omitempty"` // the backlog and the delay variation included
 	OverflowLoss float64       `json:"overflow_loss,omitempty"`  // the fraction that a full queue drops
 	Overloaded   bool          `json:"overloaded,omitempty"`     // Load exceeds the capacity
 	Outage       bool          `json:"outage,omitempty"`         // a loss burst is in progress
@@ -42,11 +45,14 @@ type link struct {
 	delay        time.Duration
 	queueDelay   time.Duration
 	jitter       time.Duration
+	jitterTail   float64
 	loss         float64 // independent per packet; 1 on a failed link
 	overflowLoss float64
 	outage       bool
-	capacity     units.Rate // 0 means unlimited
 	impairments  *impairments
+	capacity     units.Rate // 0 means unlimited
+	foreignLoad  units.Rate
+	queue        *scenario.Queue
 }
 
 // impairments are the effects that only a degraded link has.
@@ -60,8 +66,8 @@ type impairments struct {
 	capacityReplaced bool
 }
 
-// maxTunnelLinks is the number of links in the longest tunnel: uplink, trunk, core, trunk, uplink.
-const maxTunnelLinks = 5
+// maxTunnelLinks is the number of links in the longest tunnel: uplink, trunk, core, peering, trunk, uplink.
+const maxTunnelLinks = 6
 
 // route is one direction of a tunnel.
 type route struct {
@@ -126,12 +132,26 @@ func (n *Network) findRoute(tunnel Tunnel) route {
 	}
 	trunkOut, _ := n.TrunkLinks(fromTrunk)
 	_, trunkIn := n.TrunkLinks(toTrunk)
-	return route{
-		links:     [maxTunnelLinks]LinkID{first, trunkOut, crossing.link, trunkIn, last},
-		linkCount: maxTunnelLinks,
-		coreDelay: crossing.delay,
-		connected: true,
+	result := route{coreDelay: crossing.delay, connected: true}
+	if crossing.peering == noLink {
+		result.links, result.linkCount = [maxTunnelLinks]LinkID{first, trunkOut, crossing.link, trunkIn, last}, maxTunnelLinks-1
+	} else {
+		result.links, result.linkCount = [maxTunnelLinks]LinkID{first, trunkOut, crossing.link, crossing.peering, trunkIn, last}, maxTunnelLinks
 	}
+	return result
+}
+
+// findPeeringLink returns the direction of a peering from one carrier to another, or noLink if they have no peering.
+func (n *Network) findPeeringLink(fromCarrier, toCarrier int) LinkID {
+	index := n.topology.FindPeering(fromCarrier, toCarrier)
+	if index < 0 {
+		return noLink
+	}
+	out := n.firstPeeringLink + LinkID(2*index)
+	if n.topology.Peerings[index].Carriers[0] == fromCarrier {
+		return out
+	}
+	return out + 1
 }
 
 func (n *Network) getCoreLink(network, fromRegion, toRegion int) LinkID {

@@ -12,11 +12,12 @@ import (
 // Network is the state of every link at one instant. SetFault and SetLinkState
 // need exclusive access; all other methods only read and may run concurrently.
 type Network struct {
-	topology        *scenario.Topology
-	firstUplinkLink LinkID
-	firstCoreLink   LinkID
-	uplinkTrunks    []int32        // the trunk index, by uplink number
-	coreCrossings   []coreCrossing // by fromTrunk*trunkCount + toTrunk
+	topology         *scenario.Topology
+	firstUplinkLink  LinkID
+	firstCoreLink    LinkID
+	firstPeeringLink LinkID
+	uplinkTrunks     []int32        // the trunk index, by uplink number
+	coreCrossings    []coreCrossing // by fromTrunk*trunkCount + toTrunk
 
 	links []link
 	// faults holds the active fail and degrade events of every link that ever had one.
@@ -29,6 +30,7 @@ type Network struct {
 // coreCrossing is the route across the core from one trunk to another.
 type coreCrossing struct {
 	link      LinkID
+	peering   LinkID // or noLink
 	connected bool
 	delay     time.Duration
 }
@@ -50,6 +52,7 @@ func NewNetwork(topology *scenario.Topology) *Network {
 		uplinkTrunks:    make([]int32, uplinkNumberCount),
 		faults:          map[LinkID][]scenario.Event{},
 	}
+	n.firstPeeringLink = n.getCoreLink(len(topology.Networks), 0, 0)
 	for _, site := range topology.Sites {
 		for index, uplink := range site.Uplinks {
 			number := getUplinkNumber(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})
@@ -61,12 +64,13 @@ func NewNetwork(topology *scenario.Topology) *Network {
 		for toIndex, to := range topology.Trunks {
 			n.coreCrossings = append(n.coreCrossings, coreCrossing{
 				link:      n.getCoreLink(network, from.Region, to.Region),
+				peering:   n.findPeeringLink(from.Carrier, to.Carrier),
 				connected: network == topology.Carriers[to.Carrier].Network,
 				delay:     topology.CoreDelay(fromIndex, toIndex),
 			})
 		}
 	}
-	n.links = make([]link, n.getCoreLink(len(topology.Networks), 0, 0))
+	n.links = make([]link, int(n.firstPeeringLink)+2*len(topology.Peerings))
 	for id := range n.links {
 		n.links[id] = n.getHealthyLink(LinkID(id))
 	}
@@ -76,8 +80,14 @@ func NewNetwork(topology *scenario.Topology) *Network {
 // Topology returns the topology that n was built from.
 func (n *Network) Topology() *scenario.Topology { return n.topology }
 
-// Capacity returns a link's current capacity, or 0 if it is unlimited.
+// Capacity returns a link's true capacity with the active faults and before its variation, or 0 if it is unlimited.
 func (n *Network) Capacity(id LinkID) units.Rate { return n.links[id].capacity }
+
+// ForeignLoad returns the rate that traffic from outside the mesh offers to a link, with the active faults.
+func (n *Network) ForeignLoad(id LinkID) units.Rate { return n.links[id].foreignLoad }
+
+// Queue returns the description of a link's queue, which the caller must not modify.
+func (n *Network) Queue(id LinkID) *scenario.Queue { return n.links[id].queue }
 
 // SetLinkState applies a state that Dynamics.Step returned.
 func (n *Network) SetLinkState(state LinkState) {
@@ -86,7 +96,7 @@ func (n *Network) SetLinkState(state LinkState) {
 }
 
 // SetFault activates or deactivates a fail, degrade or partition event, which
-// event.Index identifies. The caller expands flapping into repeated calls.
+// event.Index identifies. The caller expands flaps and ramps into repeated calls.
 // Overlapping degradations add up, and the lowest of their capacities applies.
 func (n *Network) SetFault(event scenario.Event, active bool) {
 	n.faultVersion++
@@ -122,6 +132,10 @@ func (n *Network) ListFaultLinks(event scenario.Event) []LinkID {
 	if trunk := event.Trunk; trunk != nil {
 		addLinks(n.TrunkLinks(n.topology.TrunkIndex(trunk.Region, trunk.Carrier)))
 	}
+	if peering := event.Peering; peering != nil {
+		first, second := peering.Carriers[0], peering.Carriers[1]
+		addLinks(n.findPeeringLink(first, second), n.findPeeringLink(second, first))
+	}
 	if core := event.Core; core != nil {
 		for network := range n.topology.Networks {
 			if core.Network == scenario.AllNetworks || core.Network == network {
@@ -135,6 +149,7 @@ func (n *Network) ListFaultLinks(event scenario.Event) []LinkID {
 // rebuildLink recomputes a link from its active faults and keeps its LinkState.
 func (n *Network) rebuildLink(id LinkID) {
 	previous, next := n.links[id], n.getHealthyLink(id)
+	healthyCapacity := next.capacity
 	for _, fault := range n.faults[id] {
 		if fault.Action == scenario.ActionFail {
 			next.loss = 1
@@ -144,6 +159,7 @@ func (n *Network) rebuildLink(id LinkID) {
 			fault.Degradation.Capacity = fault.Degradation.BranchCapacity
 		}
 		next.addDegradation(fault.Degradation)
+		next.foreignLoad += units.Rate(fault.Degradation.ForeignLoad * float64(healthyCapacity))
 	}
 	next.queueDelay, next.overflowLoss = previous.queueDelay, previous.overflowLoss
 	next.outage = previous.outage && next.hasLossBursts()
@@ -173,19 +189,36 @@ func (l *link) addDegradation(degradation scenario.Degradation) {
 
 func (l *link) hasLossBursts() bool { return l.impairments != nil && l.impairments.burstLoss > 0 }
 
+// defaultQueue is the queue of the core, which matters once a fault limits its capacity.
+var defaultQueue = scenario.Queue{Buffer: scenario.DefaultBuffer}
+
+func newLink(capacity units.Rate, queue *scenario.Queue) link {
+	return link{capacity: capacity, foreignLoad: units.Rate(queue.ForeignLoad * float64(capacity)), queue: queue}
+}
+
 func (n *Network) getHealthyLink(id LinkID) link {
 	if id < n.firstUplinkLink {
-		return link{capacity: n.topology.Trunks[id/2].Capacity}
+		trunk := &n.topology.Trunks[id/2]
+		return newLink(trunk.Capacity, &trunk.Queue)
+	}
+	if id >= n.firstPeeringLink {
+		peering := &n.topology.Peerings[(id-n.firstPeeringLink)/2]
+		result := newLink(peering.Capacity, &peering.Queue)
+		result.delay = peering.Delay
+		return result
 	}
 	site, index := n.findUplink(id)
 	if site == nil || index >= len(site.Uplinks) {
-		return link{}
+		return newLink(0, &defaultQueue)
 	}
-	uplink := site.Uplinks[index]
-	return link{delay: uplink.Delay, jitter: uplink.Jitter, loss: uplink.Loss, capacity: uplink.Capacity}
+	uplink := &site.Uplinks[index]
+	capacities := [2]units.Rate{uplink.OutCapacity, uplink.InCapacity}
+	result := newLink(capacities[id%2], &uplink.Queue)
+	result.delay, result.jitter, result.jitterTail, result.loss = uplink.Delay, uplink.Jitter, uplink.JitterTail, uplink.Loss
+	return result
 }
 
-// findUplink returns the site and uplink index of a link. The site is nil for a trunk or the core.
+// findUplink returns the site and uplink index of a link. The site is nil for other links.
 func (n *Network) findUplink(id LinkID) (*scenario.Site, int) {
 	if id < n.firstUplinkLink || id >= n.firstCoreLink {
 		return nil, 0

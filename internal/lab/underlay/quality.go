@@ -18,8 +18,9 @@ const (
 
 // OneWayQuality is the true behavior of one direction of a path. Probabilities range from 0 to 1.
 type OneWayQuality struct {
-	Delay    time.Duration // the mean
-	Variance float64       // of the delay, in square nanoseconds
+	Delay      time.Duration // the mean
+	Variance   float64       // of the delay, in square nanoseconds
+	TailWeight float64       // the sum of each link's variance times its jitter tail
 	// MeanDelivery is the probability of delivery with loss bursts averaged over time.
 	MeanDelivery float64
 	// Delivery is the probability of delivery at this instant: 0 during a loss burst.
@@ -39,11 +40,8 @@ func (q Quality) LatencyStddev() time.Duration {
 	return time.Duration(math.Sqrt(q.Forward.Variance + q.Reverse.Variance))
 }
 
-// Jitter returns the mean absolute difference between consecutive one-way delays
-// in the worse direction, which is 2σ/√π for independent normal delays.
-func (q Quality) Jitter() time.Duration {
-	return time.Duration(2 * math.Sqrt(max(q.Forward.Variance, q.Reverse.Variance)/math.Pi))
-}
+// Jitter returns the mean absolute difference between consecutive one-way delays in the worse direction.
+func (q Quality) Jitter() time.Duration { return max(q.Forward.Jitter(), q.Reverse.Jitter()) }
 
 // Loss returns the mean loss probability of the worse direction.
 func (q Quality) Loss() float64 { return 1 - min(q.Forward.MeanDelivery, q.Reverse.MeanDelivery) }
@@ -74,6 +72,7 @@ func (q OneWayQuality) Append(next OneWayQuality) OneWayQuality {
 	return OneWayQuality{
 		Delay:        q.Delay + next.Delay,
 		Variance:     q.Variance + next.Variance,
+		TailWeight:   q.TailWeight + next.TailWeight,
 		MeanDelivery: q.MeanDelivery * next.MeanDelivery,
 		Delivery:     q.Delivery * next.Delivery,
 	}
@@ -112,6 +111,7 @@ func (n *Network) measureTunnel(tunnel Tunnel, mode QueueMode, quality OneWayQua
 func (n *Network) MeasureLink(id LinkID, mode QueueMode) OneWayQuality {
 	link := &n.links[id]
 	quality := OneWayQuality{Delay: link.delay, Variance: float64(link.jitter) * float64(link.jitter), Delivery: 1 - link.loss}
+	quality.TailWeight = quality.Variance * link.jitterTail
 	if mode == CurrentQueues {
 		quality.Delay += link.queueDelay
 		quality.Delivery *= 1 - link.overflowLoss
@@ -126,7 +126,7 @@ func (n *Network) MeasureLink(id LinkID, mode QueueMode) OneWayQuality {
 	return quality
 }
 
-// getMeanDelay returns the mean of a tunnel's normal delay distribution, given its standard deviation in nanoseconds.
+// getMeanDelay returns the mean of a tunnel's delay distribution, given its standard deviation in nanoseconds.
 func getMeanDelay(linkDelaySum time.Duration, stddev float64) time.Duration {
 	return max(linkDelaySum, time.Duration(2*stddev))
 }

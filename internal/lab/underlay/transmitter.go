@@ -61,10 +61,9 @@ func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int
 			}
 		}
 	}
-	stddev := math.Sqrt(quality.Variance)
-	meanDelay := getMeanDelay(quality.Delay, stddev)
+	quality.Delay = getMeanDelay(quality.Delay, math.Sqrt(quality.Variance))
 	for index := range result.CopyCount {
-		result.Delays[index] = holdTime + max(0, meanDelay+time.Duration(stddev*random.NormFloat64()))
+		result.Delays[index] = holdTime + quality.DrawDelay(random)
 	}
 	return result
 }

@@ -53,7 +53,18 @@ replicas: [east, west, north, south, center]
 // NewScenario returns the topology at the given scale, with no traffic and no events.
 func NewScenario(tb testing.TB, scale float64) *scenario.Scenario {
 	tb.Helper()
-	s, err := scenario.Parse("test.yaml", []byte(source), scenario.Options{Scale: scale})
+	return parseScenario(tb, source, scale)
+}
+
+// NewExtendedScenario returns the topology with more top-level fields.
+func NewExtendedScenario(tb testing.TB, fields string) *scenario.Scenario {
+	tb.Helper()
+	return parseScenario(tb, source+fields, 1)
+}
+
+func parseScenario(tb testing.TB, text string, scale float64) *scenario.Scenario {
+	tb.Helper()
+	s, err := scenario.Parse("test.yaml", []byte(text), scenario.Options{Scale: scale})
 	if err != nil {
 		tb.Fatal(err)
 	}
