@@ -18,51 +18,29 @@ const (
 	failureLookback = 3 * time.Second
 )
 
-// minDelayStep is the smallest step in round-trip time that counts as a failure.
-// A gateway must tolerate smaller ones, which are latency spikes.
-const minDelayStep = 1100 * time.Millisecond
+// minFailureSilence is the time without any possible round trip from which a path has failed, although it loses no packet.
+const minFailureSilence = 1100 * time.Millisecond
 
-// checkDwell checks P5 on every path change that the source or a destination saw.
+// checkDwell checks P5 on every path change that the source or a destination saw, a restoration after a crash included.
 func (c *checker) checkDwell(flow *history.FlowLog) {
 	changes := flow.ListPathChanges()
 	for index, change := range changes {
 		c.Dwell.Checked++
-		previous, found := findDwellStart(changes[:index], change)
+		previous, found := findLastChange(changes[:index], func(other history.PathChange) bool {
+			return other.Site == change.Site && other.To == change.From
+		})
 		if !found || change.Time-c.getEarliestTime(previous.Site, previous.Time) >= mesh.MinDwellTime {
 			continue
 		}
-		move := change
-		if change.Site != flow.Source {
-			// A destination only mirrors, so the source's move decides whether the path had failed.
-			if sourceMove, found := findLastChange(changes, func(other history.PathChange) bool {
-				return other.Site == flow.Source && other.To == change.To && c.getEffectWindow(flow, other.SiteFlowEvent).Start <= change.Time
-			}); found {
-				move = sourceMove
-			}
-		}
-		if HadPathFailed(c.model, flow, move) {
+		if HadPathFailed(c.model, flow, change) {
 			continue
 		}
-		delivery := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(flow.Source, move.From), move.Time).RoundTripDelivery()
+		delivery := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(flow.Source, change.From), change.Time).RoundTripDelivery()
 		c.addFlowViolation(&c.Dwell, change.Time, change.Site, flow, fmt.Sprintf(
 			"%s from [%s] to [%s] with reason %v, %v after its previous change; the old path had not failed (round-trip delivery %.1f%%)",
-			change.Kind, c.model.FormatPath(flow.Source, move.From), c.model.FormatPath(flow.Source, move.To),
-			move.Reason, change.Time-previous.Time, 100*delivery))
+			change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
+			change.Reason, change.Time-previous.Time, 100*delivery))
 	}
-}
-
-// findDwellStart returns the change from which the dwell time of change counts. A restarted source gets back
-// the last binding that arrived at the destination. That is no move, and it cancels the moves that never arrived.
-func findDwellStart(earlierChanges []history.PathChange, change history.PathChange) (history.PathChange, bool) {
-	isRestoration := func(other history.PathChange) bool {
-		return other.Kind == history.FlowBound && other.Site == other.Source
-	}
-	if isRestoration(change) {
-		return history.PathChange{}, false
-	}
-	return findLastChange(earlierChanges, func(other history.PathChange) bool {
-		return other.Site == change.Site && other.To == change.From && !isRestoration(other)
-	})
 }
 
 func findLastChange(changes []history.PathChange, matches func(history.PathChange) bool) (history.PathChange, bool) {
@@ -74,15 +52,48 @@ func findLastChange(changes []history.PathChange, matches func(history.PathChang
 	return history.PathChange{}, false
 }
 
-// HadPathFailed reports whether the path that move left had failed, as P5 defines it.
+// listObservations returns change, and the same move as the flow's other end saw it. Either end may be the first.
+// The source's view of a move is the one that names the path that it left.
+func listObservations(flow *history.FlowLog, change history.PathChange) []history.PathChange {
+	otherEnd := flow.Source
+	if change.Site == flow.Source {
+		otherEnd = change.To.Site
+	}
+	var nearest history.PathChange
+	var previous mesh.Path
+	for _, event := range flow.Events {
+		if event.Site != otherEnd || !event.HasPath() {
+			continue
+		}
+		path := event.GetBinding().Path
+		isNearer := nearest.FlowEvent == nil || (event.Time-change.Time).Abs() < (nearest.Time-change.Time).Abs()
+		if path == change.To && path != previous && event.Kind != history.FlowPlaced && isNearer {
+			nearest = history.PathChange{SiteFlowEvent: event, From: change.From, To: path}
+			if otherEnd == flow.Source {
+				nearest.From = previous
+			}
+		}
+		previous = path
+	}
+	if nearest.From == (mesh.Path{}) {
+		return []history.PathChange{change}
+	}
+	return []history.PathChange{change, nearest}
+}
+
+// HadPathFailed reports whether the path that move left had failed, as P5 defines it, when either end made the move.
 func HadPathFailed(model *groundtruth.Model, flow *history.FlowLog, move history.PathChange) bool {
 	c := checker{model: model}
+	return slices.ContainsFunc(listObservations(flow, move), func(observed history.PathChange) bool { return c.hadPathFailed(flow, observed) })
+}
+
+func (c *checker) hadPathFailed(flow *history.FlowLog, move history.PathChange) bool {
 	window := c.getEffectWindow(flow, move.SiteFlowEvent)
 	lookback := history.Interval{Start: window.Start - failureLookback, End: window.End}
 	isFailed := func(quality underlay.Quality) bool { return quality.RoundTripDelivery() < groundtruth.MinDelivery }
 	route := groundtruth.NewSymmetricRoute(flow.Source, move.From)
 	var failureTime time.Duration
-	for _, span := range groundtruth.Trace(model, route, lookback, isFailed) {
+	for _, span := range groundtruth.Trace(c.model, route, lookback, isFailed) {
 		if !span.Class {
 			continue
 		}
@@ -90,7 +101,7 @@ func HadPathFailed(model *groundtruth.Model, flow *history.FlowLog, move history
 			return true
 		}
 	}
-	return slices.ContainsFunc(model.ListDelayGaps(route, minDelayStep), func(gap history.Interval) bool {
-		return gap.Intersect(lookback).Length() >= minFailureTime
+	return slices.ContainsFunc(c.model.ListDelayGaps(route, minFailureSilence), func(gap history.Interval) bool {
+		return gap.Length() >= minFailureSilence && gap.Overlaps(lookback)
 	})
 }

@@ -30,11 +30,24 @@ func TestDwell(t *testing.T) {
 			Move(2, fixture.ISPPath, mesh.ReasonSLABreach).Bind(2.5, fixture.ISPPath).
 			Move(32, fixture.MPLSPath, mesh.ReasonSLABreach).Bind(32.1, fixture.MPLSPath)
 	}
+	// The destination makes the second move at 20 s, and the source when it gets the acknowledgement.
+	bindFirst := func(b *fixture.Builder) {
+		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).
+			Bind(2, fixture.ISPPath).Move(2.1, fixture.ISPPath, mesh.ReasonSLABreach).
+			Bind(20, fixture.MPLSPath).Move(21, fixture.MPLSPath, mesh.ReasonPathFailed)
+	}
 	restart := []string{"{at: 3s, for: 2s, action: kill, sites: {name: east-1}}"}
-	moveAfterRestart := func(restoredPath, nextPath mesh.Path) func(*fixture.Builder) {
+	restoreAt := func(instant float64, path mesh.Path) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
 			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Move(2, fixture.ISPPath, mesh.ReasonSLABreach).
-				AddEvent(fixture.EastBranch, 6, history.FlowEvent{Kind: history.FlowBound, Path: restoredPath}).Move(7, nextPath, mesh.ReasonSLABreach)
+				AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowBound, Path: path})
+		}
+	}
+	moveAfterRestoration := func(instant float64, restoredPath mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).Place(1, fixture.LTEPath).Move(2, restoredPath, mesh.ReasonSLABreach).
+				AddEvent(fixture.EastBranch, instant, history.FlowEvent{Kind: history.FlowBound, Path: fixture.ISPPath}).
+				Move(instant+1, fixture.MPLSPath, mesh.ReasonSLABreach)
 		}
 	}
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
@@ -51,13 +64,18 @@ func TestDwell(t *testing.T) {
 		"round-trip delivery of 50.4%":  {faultISP("at: 10s, action: degrade, loss: 29%"), moveTwice(20), "round-trip delivery 50.4%"},
 		"900 ms of delay":               {faultISP("at: 10s, action: degrade, delay: 900ms"), moveTwice(20), violation},
 		"latency spike":                 {faultISP("at: 19s, action: degrade, delay: 499ms"), moveTwice(20), violation},
-		"brief step of 1.1 s":           {faultISP("at: 19s, for: 750ms, action: degrade, delay: 550ms"), moveTwice(20), ""},
-		"brief step under 1.1 s":        {faultISP("at: 19s, for: 750ms, action: degrade, delay: 549ms"), moveTwice(20), violation},
+		"no round trip for 1.1 s":       {faultISP("at: 18900ms, action: degrade, delay: 550ms"), moveTwice(20), ""},
+		"step under 1.1 s":              {faultISP("at: 18s, action: degrade, delay: 549ms"), moveTwice(20), violation},
+		"step after the move":           {faultISP("at: 20001ms, action: degrade, delay: 6s"), moveTwice(20), violation},
+		"step that ends within 1.1 s":   {faultISP("at: 18s, for: 750ms, action: degrade, delay: 550ms"), moveTwice(20), violation},
 		"delay step for 99 ms":          {faultISP("at: 19s, for: 99ms, action: degrade, delay: 6s"), moveTwice(20), violation},
 		"no arrival after a delay step": {faultISP("at: 10s, action: degrade, delay: 6s"), moveTwice(20), ""},
 		"arrivals after a delay step":   {faultISP("at: 10s, action: degrade, delay: 6s, direction: out"), moveTwice(20), violation},
-		"restart cancels a lost move":   {restart, moveAfterRestart(fixture.MPLSPath, fixture.LTEPath), ""},
-		"restart keeps the dwell":       {restart, moveAfterRestart(fixture.ISPPath, fixture.MPLSPath), violation},
+		"restored on its path":          {restart, restoreAt(6, fixture.ISPPath), ""},
+		"restored on its earlier path":  {restart, restoreAt(6, fixture.MPLSPath), violation},
+		"restored there after 30 s":     {restart, restoreAt(32, fixture.MPLSPath), ""},
+		"restart keeps the dwell":       {restart, moveAfterRestoration(6, fixture.ISPPath), violation},
+		"restoration starts the dwell":  {restart, moveAfterRestoration(40, fixture.MPLSPath), violation},
 		"paused destination":            {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: dc-west}}"}, moveTwice(20), ""},
 		"paused source":                 {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: east-1}}"}, moveTwice(20), violation},
 		"within the observation delay":  {nil, moveTwiceWithDelay(31.9), ""},
@@ -65,6 +83,7 @@ func TestDwell(t *testing.T) {
 		"notification held by a pause":  {[]string{"{at: 1200ms, for: 750ms, action: pause, sites: {name: east-1}}"}, moveTwiceWithDelay(31.2), ""},
 		"destination sees under 30 s":   {nil, bindLate, "29.6s after its previous change"},
 		"destination mirrors a failure": {faultISP("at: 31s, action: fail"), bindLate, ""},
+		"destination moves first":       {faultISP("at: 16s, for: 1500ms, action: fail"), bindFirst, ""},
 		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
 			moveTwice(20)(b)
