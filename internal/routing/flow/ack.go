@@ -31,6 +31,7 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	for _, flow := range message.flows {
 		t.acknowledgeFlow(now, peer, flow, ack.Sequence)
 	}
+	peer.isResyncing = peer.isResyncing && (peer.inFlightCount > 0 || len(peer.urgentQueue) > 0)
 	t.sendTime = min(t.sendTime, peer.flushTime) // The window may have opened.
 	if !ack.IsHandingBack {
 		t.completeHandBack(now, peer)

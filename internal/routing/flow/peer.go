@@ -36,6 +36,7 @@ type peer struct {
 	urgentQueue, routineQueue []*Flow
 	needsKeepalive            bool      // until an acknowledgement arrives, a flush sends a message even if the queues are empty
 	isActive                  bool      // listed in Table.activePeers
+	isResyncing               bool      // the peer has restarted and may lack bindings, whose tuples it must not open as its own
 	hasHandedBack             bool      // the peer has confirmed that it holds no more flows from before the local restart
 	handBackDeadline          mesh.Time // the end of the wait for the peer's hand-back; 0 if no wait has started
 	flushTime                 mesh.Time // when to transmit the queues

@@ -82,7 +82,7 @@ func (t *Table) handleUpdate(now mesh.Time, peer *peer, header wire.FlowUpdate, 
 		}
 	}
 	peer.receiveFloor = peer.tombstones.prune(peer.receiveFloor)
-	ack.IsHandingBack = peer.handBackCount > 0
+	ack.IsHandingBack = peer.handBackCount > 0 || peer.isResyncing
 	t.ackBuffer = wire.AppendFlowAck(t.ackBuffer[:0], ack)
 	t.sender.Send(now, peer.lastPath, header.AckUrgency, t.ackBuffer)
 }

@@ -24,6 +24,7 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 		flow.sequence = 0
 		flow.flags |= flagHandingBack
 	}
+	peer.isResyncing = len(peer.groups) > 0
 	t.resyncPeer(now, peer)
 }
 

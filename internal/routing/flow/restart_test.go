@@ -196,3 +196,18 @@ func TestServiceFlowIsRestoredWithoutASilentSite(t *testing.T) {
 	network.runFor(symmetryTimeout)
 	network.checkSymmetry()
 }
+
+func TestRestartedSiteDoesNotTakeOverEstablishedFlow(t *testing.T) {
+	network, lower, higher, _ := newTestNetwork(t, 1)
+	request := higher.newTupleRequest(lower, 1)
+	established := higher.openFlow(request)
+	network.runFor(time.Second)
+	network.dropMessages(func(message testMessage) bool { return message.source == higher && !message.isAck() })
+	lower.restart(true)
+	lower.openFlow(lower.newTupleRequest(higher, 1)) // The server's next packet precedes the binding.
+	network.runFor(5 * oneWayDelay)
+	network.heal()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "flow of the tuple", higher.FindByTuple(request.Tuple).id, established.ID)
+	network.checkSymmetry()
+}
