@@ -10,6 +10,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 // runFlags are the flags of the run command.
@@ -43,7 +44,8 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
 	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
 	command.Flags().TextVar(&flags.dataPlane, "data-plane", history.DataPlaneModel,
-		"the `source` of data packet counts: model draws them from the links, and none leaves the gateways with probes alone")
+		"the `source` of data packet counts: model draws them from the links, packets sends real ones through the forwarder (as root), and "+
+			"none leaves the gateways with probes alone")
 	command.MarkFlagsMutuallyExclusive("simulate", "hosts")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })
@@ -55,7 +57,7 @@ func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error 
 	if !f.simulate && *f.simulation != defaultSimulationFlags {
 		return errors.New("--window, --workers and --event-log require --simulate")
 	}
-	expanded, err := f.scenario.loadScenario(nameOrPath)
+	expanded, err := f.loadScenario(command, nameOrPath)
 	if err != nil {
 		return err
 	}
@@ -65,6 +67,13 @@ func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error 
 		}
 		return f.runProcesses(command, expanded)
 	})
+}
+
+func (f *runFlags) loadScenario(command *cobra.Command, nameOrPath string) (*scenario.Scenario, error) {
+	if f.dataPlane == history.DataPlanePackets {
+		return f.loadPacketScenario(command, nameOrPath)
+	}
+	return f.scenario.loadScenario(nameOrPath)
 }
 
 // playAndReport calls play and reports on its history, unless that is nil. It

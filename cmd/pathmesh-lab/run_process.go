@@ -53,6 +53,7 @@ func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_
 	options := runner.Options{
 		Gateways: f.settings.completeOptions(f.process.gateways), HostIndex: f.process.hostIndex, Logf: log.New(command.ErrOrStderr(), "", 0).Printf,
 	}
+	options.DataPlane = f.dataPlane
 	if f.outputDirectory != "" {
 		options.Gateways.LogDirectory = filepath.Join(f.outputDirectory, "logs")
 	}

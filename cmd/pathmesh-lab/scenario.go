@@ -14,15 +14,17 @@ import (
 
 // scenarioFlags are the flags of every command that expands a scenario.
 type scenarioFlags struct {
-	command *cobra.Command
-	scale   float64
-	seed    uint64
-	warmup  time.Duration
+	command   *cobra.Command
+	scale     float64
+	rateScale float64
+	seed      uint64
+	warmup    time.Duration
 }
 
 func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags := &scenarioFlags{command: command}
 	command.Flags().Float64Var(&flags.scale, "scale", 1, "multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
+	command.Flags().Float64Var(&flags.rateScale, "rate-scale", 1, "multiply all capacities and flow rates by this `factor`, which preserves utilizations")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().DurationVar(&flags.warmup, "warmup", 0, "replace the `duration` of the scenario's warmup")
 	command.ValidArgsFunction = cobra.FixedCompletions(scenario.ListBuiltinNames(), cobra.ShellCompDirectiveDefault)
@@ -41,7 +43,11 @@ func (f *scenarioFlags) loadScenario(nameOrPath string) (*scenario.Scenario, err
 	if f.command.Flags().Changed("warmup") {
 		options.Warmup = new(units.Duration(f.warmup))
 	}
-	return scenario.Load(nameOrPath, options)
+	s, err := scenario.Load(nameOrPath, options)
+	if err != nil || f.rateScale == 1 {
+		return s, err
+	}
+	return s.ScaleRates(f.rateScale)
 }
 
 func newScenarioCommand() *cobra.Command {

@@ -80,15 +80,15 @@ func (s *shard) run(ctx context.Context) error {
 		s.acceptInjectedPackets()
 		s.queue.removeDuePackets(tickTime, s.deliverPackets)
 		if isDrained {
-			sleepThread(tickTime + tickInterval - now())
+			SleepThread(tickTime + tickInterval - now())
 		}
 	}
 	return nil
 }
 
-// sleepThread blocks in the kernel for at most duration. Unlike time.Sleep, it wakes no other thread
+// SleepThread blocks in the kernel for at most duration. Unlike time.Sleep, it wakes no other thread
 // and does not depend on a runtime timer, which the garbage collector's workers can delay.
-func sleepThread(duration time.Duration) {
+func SleepThread(duration time.Duration) {
 	if duration > 0 {
 		timeout := unix.NsecToTimespec(int64(duration))
 		_ = unix.Nanosleep(&timeout, nil) // after EINTR, the shard polls early
@@ -202,6 +202,6 @@ func (s *shard) deliverPackets(packets []packet) {
 	s.sendDropCount = sendDropCount
 	s.deliveries = append(s.deliveries, s.admitted...)
 	for index := range packets {
-		s.statistics.addPacket(now - packets[index].dueTime)
+		s.statistics.AddPacket(now - packets[index].dueTime)
 	}
 }

@@ -20,7 +20,8 @@ type Statistics struct {
 	MaxLag      time.Duration
 }
 
-func (s *Statistics) addPacket(lag time.Duration) {
+// AddPacket counts a packet that was sent lag after its due time.
+func (s *Statistics) AddPacket(lag time.Duration) {
 	s.PacketCount++
 	if lag > LateThreshold {
 		s.LateCount++

@@ -34,7 +34,7 @@ type recordFile struct {
 }
 
 func (h *History) listRecordFiles() []recordFile {
-	return []recordFile{
+	files := []recordFile{
 		newGlobalFile("faults", &h.Faults),
 		newGlobalFile("links", &h.Links),
 		newGlobalFile("leaders", &h.Leaders),
@@ -48,6 +48,10 @@ func (h *History) listRecordFiles() []recordFile {
 		newSiteFile(h, "traffic", func(site *Site) *[]TrafficSample { return &site.Traffic }),
 		newSiteFile(h, "usage", func(site *Site) *[]UsageSample { return &site.Usage }),
 	}
+	if h.Run.DataPlane == DataPlanePackets {
+		files = append(files, newSiteFile(h, "endpoints", func(site *Site) *[]EndpointSample { return &site.Endpoints }))
+	}
+	return files
 }
 
 func getRecordPath(directory, name string) string { return filepath.Join(directory, name+".jsonl.gz") }

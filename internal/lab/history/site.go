@@ -18,6 +18,7 @@ type Site struct {
 	Deliveries     []DeliveryPeriod // in order of Start
 	Traffic        []TrafficSample
 	Usage          []UsageSample
+	Endpoints      []EndpointSample
 }
 
 // FlowID identifies a flow in a run.

@@ -104,6 +104,9 @@ func (v validator) validateSite(id mesh.SiteID) error {
 		validateRecords("version", site.Versions, func(version *AppliedVersion) (time.Duration, error) { return version.Time, nil }),
 		validateRecords("traffic sample", site.Traffic, func(sample *TrafficSample) (time.Duration, error) { return sample.Time, nil }),
 		validateRecords("usage sample", site.Usage, func(sample *UsageSample) (time.Duration, error) { return sample.Time, nil }),
+		validateRecords("endpoint sample", site.Endpoints, func(sample *EndpointSample) (time.Duration, error) {
+			return sample.Time, validateIndex("flow", int(sample.Number), len(site.Flows))
+		}),
 		// Package groundtruth sorts the delivery periods, so their order is not checked.
 		validateRecords("delivery period", site.Deliveries, func(period *DeliveryPeriod) (time.Duration, error) {
 			return 0, v.validatePath(id, mesh.Path{Site: period.FromSite, Local: period.ToUplink, Remote: period.FromUplink})

@@ -29,16 +29,21 @@ const maxSocketPathLength = 107
 
 // settingsFile is the part of a gateway's settings that the lab sets. It is written as JSON, which is valid YAML.
 type settingsFile struct {
-	KeyFile           string           `json:"key_file"`
-	GenesisFile       string           `json:"genesis_file"`
-	DataDirectory     string           `json:"data_directory"`
-	RuntimeDirectory  string           `json:"runtime_directory"`
-	HTTPListen        string           `json:"http_listen"`
-	Strategy          string           `json:"strategy,omitzero"`
-	TickInterval      units.Duration   `json:"tick_interval,omitzero"`
-	IdleProbeInterval units.Duration   `json:"idle_probe_interval,omitzero"`
-	LogLevel          string           `json:"log_level,omitzero"`
-	Uplinks           []uplinkSettings `json:"uplinks"`
+	KeyFile           string            `json:"key_file"`
+	GenesisFile       string            `json:"genesis_file"`
+	DataDirectory     string            `json:"data_directory"`
+	RuntimeDirectory  string            `json:"runtime_directory"`
+	HTTPListen        string            `json:"http_listen"`
+	Strategy          string            `json:"strategy,omitzero"`
+	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
+	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
+	LogLevel          string            `json:"log_level,omitzero"`
+	Uplinks           []uplinkSettings  `json:"uplinks"`
+	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
+}
+
+type forwarderSettings struct {
+	Enabled bool `json:"enabled"`
 }
 
 type uplinkSettings struct {
@@ -69,7 +74,7 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		KeyFile: keyFileName, GenesisFile: filepath.Join(l.Directory(), genesisFileName),
 		DataDirectory: dataDirectoryName, RuntimeDirectory: runtimeDirectoryName,
 		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
-		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel,
+		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
 	}
 	for index, uplink := range site.Uplinks {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/lab/affinity"
+	"pathmesh.example/pathmesh/internal/lab/netns"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
@@ -28,6 +29,8 @@ type Gateway struct {
 	Nice int32
 	// CPUs restricts the process. It must be set before Start, for all gateways of a Launcher or for none.
 	CPUs affinity.CPUs
+	// Namespace, if not nil, is the network namespace of the process. It must be set before Start.
+	Namespace *netns.Namespace
 
 	launcher  *Launcher
 	name      string
@@ -46,6 +49,9 @@ type Gateway struct {
 
 // Start starts the gateway, which must not be running. If reboot is true, it clears the runtime directory first.
 func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
+	if g.launcher.options.Forwarder && g.Namespace == nil {
+		return fmt.Errorf("gateway %s has no network namespace, so its forwarder would change this machine's routes", g.name)
+	}
 	g.diskMutex.Lock()
 	defer g.diskMutex.Unlock()
 	if err := g.reapKilledProcess(); err != nil {
@@ -55,7 +61,7 @@ func (g *Gateway) Start(disk scenario.Disk, reboot bool) error {
 		return fmt.Errorf("restore the disk of gateway %s: %w", g.name, err)
 	}
 	result := make(chan error)
-	g.launcher.forkRequests <- func() { result <- g.forkProcess() }
+	g.launcher.forkRequests <- func() { result <- g.Namespace.Run(g.forkProcess) }
 	if err := <-result; err != nil {
 		return fmt.Errorf("start gateway %s: %w", g.name, err)
 	}

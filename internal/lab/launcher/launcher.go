@@ -1,8 +1,8 @@
 // Package launcher runs unmodified "pathmesh run" processes for the lab: it
 // writes their files, starts, signals and measures them, and rolls their disks back.
 //
-// It needs no privilege. The kernel kills every gateway when the lab's process
-// ends, however it ends, so no gateway is ever left behind.
+// It needs no privilege, except to enter a network namespace. The kernel kills every gateway
+// when the lab's process ends, however it ends, and a watchdog then removes a temporary directory.
 package launcher
 
 import (
@@ -38,14 +38,17 @@ type Options struct {
 	LogLevel          string
 	// HTTPAddresses enables the web page and metrics of some gateways, by site name.
 	HTTPAddresses map[string]string
+	// Forwarder enables the gateways' data plane. Each gateway then needs its own Gateway.Namespace.
+	Forwarder bool
 }
 
 // Launcher owns the gateway processes of one host.
 type Launcher struct {
-	options     Options
-	isTemporary bool
-	lock        *os.File
-	gateways    []*Gateway
+	options Options
+	lock    *os.File
+	// removeDirectory is nil unless the directory is temporary.
+	removeDirectory func() error
+	gateways        []*Gateway
 	// forkRequests run on the parent thread of all gateways. PR_SET_PDEATHSIG fires when that thread ends.
 	forkRequests      chan func()
 	snapshotSemaphore chan struct{}
@@ -54,7 +57,7 @@ type Launcher struct {
 // New finds the binary and acquires an empty directory.
 func New(options Options) (*Launcher, error) {
 	l := &Launcher{
-		options: options, isTemporary: options.Directory == "",
+		options:      options,
 		forkRequests: make(chan func()), snapshotSemaphore: make(chan struct{}, maxConcurrentSnapshots),
 	}
 	var err error
@@ -68,6 +71,11 @@ func New(options Options) (*Launcher, error) {
 	}
 	if l.options.Directory, l.lock, err = acquireDirectory(options.Directory); err != nil {
 		return nil, err
+	}
+	if options.Directory == "" {
+		if l.removeDirectory, err = startWatchdog(l.Directory()); err != nil {
+			return nil, errors.Join(err, os.RemoveAll(l.Directory()), l.lock.Close())
+		}
 	}
 	go func() {
 		runtime.LockOSThread()
@@ -105,8 +113,8 @@ func (l *Launcher) Close() error {
 		err = errors.Join(err, gateway.reapKilledProcess())
 	}
 	close(l.forkRequests)
-	if l.isTemporary {
-		err = errors.Join(err, os.RemoveAll(l.Directory()))
+	if l.removeDirectory != nil {
+		err = errors.Join(err, l.removeDirectory())
 	}
 	return errors.Join(err, l.lock.Close())
 }

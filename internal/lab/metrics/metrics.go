@@ -24,6 +24,8 @@ type Metrics struct {
 	Edits     Edits                  `json:"edits"`
 	Branch    Resources              `json:"branch"`
 	Hub       Resources              `json:"hub"`
+	// Endpoints is nil unless the run had real packets.
+	Endpoints *ByPriority[Endpoints] `json:"endpoints,omitempty"`
 }
 
 // analysis holds what all figures of one run share.
@@ -50,6 +52,7 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })
 	tasks.Go(func() { metrics.Branch, metrics.Hub = a.computeResources() })
 	tasks.Go(func() { series.TimeSeries = a.computeTimeSeries() })
+	tasks.Go(func() { metrics.Endpoints = a.computeEndpoints() })
 	tasks.Wait()
 	return metrics, series
 }

@@ -145,6 +145,9 @@ func (s *Site) recordOwnEvent(now time.Duration, flow *liveFlow, kind history.Fl
 func (s *Site) setFlowPath(flow *liveFlow, path mesh.Path) {
 	s.reportLoad(flow, -flow.rate)
 	flow.path = path
+	if s.options.OnFlowPath != nil {
+		s.options.OnFlowPath(flow.number, path)
+	}
 	s.reportLoad(flow, flow.rate)
 }
 

@@ -46,7 +46,7 @@ type FlowLoad struct {
 	Elastic bool
 }
 
-// SiteOptions are the dependencies of a Site. All are required.
+// SiteOptions are the dependencies of a Site. All but OnFlowPath are required.
 type SiteOptions struct {
 	Scenario *scenario.Scenario
 	Genesis  *config.Config
@@ -55,6 +55,8 @@ type SiteOptions struct {
 	Recorder *history.Recorder
 	// OnFlowLoad receives the load of the site's own flows. Both directions follow the owner's path.
 	OnFlowLoad func(FlowLoad)
+	// OnFlowPath receives each path of the site's own flows, and the zero Path when a flow has none any more.
+	OnFlowPath func(number uint32, path mesh.Path)
 }
 
 // Site plays one site's flows and edits. Times are run times. It is not safe for concurrent use.

@@ -28,7 +28,8 @@ import (
 
 // Options configures a Cluster.
 type Options struct {
-	Gateways launcher.Options
+	Gateways  launcher.Options
+	DataPlane history.DataPlane
 	// Hosts and HostIndex select this host's share of a run on many machines. Hosts is empty on one machine.
 	Hosts     []netip.AddrPort
 	HostIndex int
@@ -50,9 +51,13 @@ type Cluster struct {
 
 	group    *hosts.Group
 	launcher *launcher.Launcher
-	sockets  *emulator.Sockets
+	network  network
+	// gatewayPort is the UDP port that every uplink binds.
+	gatewayPort uint16
+	// The parts of network: either emulator and links, or packets.
 	emulator *emulator.Emulator
 	links    *linkFeedback
+	packets  *packetNetwork
 	faults   *faultDriver
 	sites    map[mesh.SiteID]*site // the sites of this host
 	monitor  monitor
@@ -96,8 +101,8 @@ func (c *Cluster) Close() (err error) {
 		err = c.launcher.Close()
 	}
 	c.group.Close()
-	if c.sockets != nil {
-		c.sockets.Close()
+	if c.network != nil {
+		err = errors.Join(err, c.network.Close())
 	}
 	return err
 }

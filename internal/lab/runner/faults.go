@@ -82,12 +82,12 @@ func (f *faultDriver) FindLeader() mesh.SiteID {
 }
 
 func (f *faultDriver) SetLinkFault(event *scenario.Event, active bool) error {
-	f.cluster.links.setFault(event, active)
+	f.cluster.network.SetFault(event, active)
 	return nil
 }
 
 func (f *faultDriver) RebindUplink(uplink scenario.UplinkID) error {
-	f.cluster.emulator.RebindUplink(uplink)
+	f.cluster.network.RebindUplink(uplink)
 	return nil
 }
 

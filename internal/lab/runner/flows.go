@@ -33,6 +33,9 @@ type playerClient struct{ site *site }
 
 func (p playerClient) OpenFlow(request player.OpenRequest) {
 	tuple := request.Tuple
+	if p.site.cluster.packets != nil {
+		tuple = p.site.addPacketFlow(request)
+	}
 	open := &pathmeshv1.OpenFlowRequest{
 		Tuple:   &pathmeshv1.FiveTuple{Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String()},
 		Policy:  request.Policy,
@@ -85,7 +88,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 
 // handleFlowEventLocked ignores the flows of other clients.
 func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
-	id, isLabFlow := decodeFlowID(event.GetFlow().GetTuple())
+	id, isLabFlow := s.decodeFlowID(event.GetFlow())
 	if !isLabFlow {
 		return nil
 	}
@@ -113,11 +116,15 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 	return nil
 }
 
-func decodeFlowID(tuple *pathmeshv1.FiveTuple) (history.FlowID, bool) {
+func (s *site) decodeFlowID(flow *pathmeshv1.Flow) (history.FlowID, bool) {
+	tuple := flow.GetTuple()
 	source, sourceErr := netip.ParseAddrPort(tuple.GetSource())
 	destination, destinationErr := netip.ParseAddrPort(tuple.GetDestination())
 	if sourceErr != nil || destinationErr != nil {
 		return history.FlowID{}, false
+	}
+	if s.cluster.packets != nil {
+		return s.decodePacketFlowID(source, destination, flow.Inbound)
 	}
 	return player.DecodeTuple(policy.FiveTuple{Source: source, Destination: destination})
 }

@@ -23,7 +23,7 @@ func TestFlowLoadReachesTheEmulatorAndTheStatus(t *testing.T) {
 		if err := c.createNetwork(); err != nil {
 			t.Fatal(err)
 		}
-		defer c.sockets.Close()
+		defer c.network.Close()
 		c.links.addFlowLoad(player.FlowLoad{Source: underlaytest.East, Path: mesh.Path{Site: underlaytest.West}, Rate: 200e6})
 		time.Sleep(time.Second)
 		c.links.stepDynamics(c.links.drainLoad())

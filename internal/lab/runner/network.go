@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,17 +11,60 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// createNetwork creates this host's sites, its emulator and the feedback from load to link states.
-func (c *Cluster) createNetwork() (err error) {
+// network carries the gateways' packets. Its methods are those of emulator.Emulator and packets.Network.
+type network interface {
+	AddressPlan() underlay.AddressPlan
+	Run(ctx context.Context) error
+	SetFault(event *scenario.Event, active bool)
+	RebindUplink(id scenario.UplinkID)
+	MarkSiteStopped(site mesh.SiteID)
+	MarkSiteStarting(site mesh.SiteID)
+	ReadUplinkBytes(site mesh.SiteID) [mesh.MaxUplinks]int64
+	DrainStatistics() (emulator.Statistics, error)
+	ListLinkSamples() []history.LinkSample
+	Close() error
+}
+
+// emulatedNetwork is the network of the runs in which flows are load and not packets.
+type emulatedNetwork struct {
+	*emulator.Emulator
+	sockets *emulator.Sockets
+	links   *linkFeedback
+}
+
+func (n emulatedNetwork) SetFault(event *scenario.Event, active bool) {
+	n.links.setFault(event, active)
+}
+
+func (n emulatedNetwork) ListLinkSamples() []history.LinkSample { return n.links.samples }
+
+func (n emulatedNetwork) Close() error {
+	n.sockets.Close()
+	return nil
+}
+
+// createNetwork creates this host's sites and the network between them.
+func (c *Cluster) createNetwork() error {
 	recorders := make([]history.Recorder, len(c.scenario.Topology.Sites)+1) // by site ID
 	for index := range c.scenario.Topology.Sites {
 		if spec := &c.scenario.Topology.Sites[index]; c.hostIndexes[spec.ID] == c.group.Index() {
 			c.sites[spec.ID] = &site{cluster: c, spec: spec, recorder: &recorders[spec.ID]}
 		}
 	}
+	recordDelivery := func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
+	if c.options.DataPlane == history.DataPlanePackets {
+		return c.createPacketNetwork(recordDelivery)
+	}
+	return c.createEmulatedNetwork(recordDelivery)
+}
+
+// createEmulatedNetwork creates this host's emulator and the feedback from load to link states.
+func (c *Cluster) createEmulatedNetwork(recordDelivery func(mesh.SiteID, history.Delivery)) error {
 	// The genesis file contains the public port, so all hosts need the same one.
 	var ports emulator.Ports
 	if c.group.HostCount() > 1 {
@@ -31,11 +75,12 @@ func (c *Cluster) createNetwork() (err error) {
 	if err != nil {
 		return err
 	}
-	if c.sockets, err = emulator.Listen(ports, sharding); err != nil {
+	sockets, err := emulator.Listen(ports, sharding)
+	if err != nil {
 		return fmt.Errorf("start the emulator: %w", err)
 	}
 	options := emulator.Options{
-		Topology: c.scenario.Topology, Sockets: c.sockets, ShardCPUs: c.cpus.shards,
+		Topology: c.scenario.Topology, Sockets: sockets, ShardCPUs: c.cpus.shards,
 		LocalSites: slices.Collect(maps.Keys(c.sites)), Now: c.group.Now,
 		NewRandom: func(shardIndex int) *rand.Rand {
 			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
@@ -45,10 +90,11 @@ func (c *Cluster) createNetwork() (err error) {
 		},
 	}
 	if !c.options.Interactive {
-		options.RecordDelivery = func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
+		options.RecordDelivery = recordDelivery
 	}
 	c.emulator = emulator.New(options)
 	c.links = newLinkFeedback(c)
+	c.network, c.gatewayPort = emulatedNetwork{Emulator: c.emulator, sockets: sockets, links: c.links}, sockets.Ports.Gateway
 	return nil
 }
 
@@ -60,8 +106,10 @@ func (c *Cluster) joinHosts() error {
 	if err := c.group.Join(c.handleFrame); err != nil {
 		return err
 	}
-	c.startWorker(func() error { return c.emulator.Run(c.ctx) })
-	c.startWorker(c.links.run)
+	c.startWorker(func() error { return c.network.Run(c.ctx) })
+	if c.links != nil {
+		c.startWorker(c.links.run)
+	}
 	return nil
 }
 

@@ -120,7 +120,7 @@ func (c *Cluster) buildHistory() *history.History {
 	h := &history.History{
 		Scenario: c.scenario,
 		Faults:   c.faults.timeline.Faults(),
-		Links:    c.links.samples,
+		Links:    c.network.ListLinkSamples(),
 		Leaders:  c.leaders,
 		Sites:    make([]history.Site, len(c.scenario.Topology.Sites)),
 	}
@@ -133,6 +133,7 @@ func (c *Cluster) buildHistory() *history.History {
 	h.Run = history.Run{
 		Mode:             history.ModeProcess,
 		Strategy:         c.options.Gateways.Strategy,
+		DataPlane:        c.getDataPlane(),
 		HostCount:        c.group.HostCount(),
 		InvalidReasons:   health.ListInvalidReasons(),
 		StartupTime:      c.startupTime,
@@ -165,4 +166,11 @@ func (r *resultCollector) mergeInto(h *history.History, hostCount int) (health H
 		}
 	}
 	return health
+}
+
+func (c *Cluster) getDataPlane() history.DataPlane {
+	if c.packets != nil {
+		return history.DataPlanePackets
+	}
+	return history.DataPlaneNone
 }

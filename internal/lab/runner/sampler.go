@@ -32,7 +32,7 @@ func (c *Cluster) runSampler() error {
 	var recentPackets emulator.Statistics // since the last progress line
 	return c.sampleEverySecond(func(sampleTime time.Duration) error {
 		for id, site := range c.sites {
-			site.recorder.RecordTraffic(history.TrafficSample{Time: sampleTime, UplinkBytes: c.emulator.ReadUplinkBytes(id)})
+			site.recorder.RecordTraffic(history.TrafficSample{Time: sampleTime, UplinkBytes: c.network.ReadUplinkBytes(id)})
 		}
 		packets, err := c.sampleHealth()
 		if err != nil {
@@ -71,7 +71,7 @@ func (c *Cluster) runInteractiveSampler() error {
 
 // sampleHealth updates the monitor and returns the emulator's statistics since the previous call.
 func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
-	packets, err := c.emulator.DrainStatistics()
+	packets, err := c.network.DrainStatistics()
 	c.monitor.addHealth(Health{Packets: packets, ClockError: c.group.ClockError()})
 	for _, loss := range c.group.ListLostHosts() {
 		c.monitor.addFailure(loss)

@@ -39,7 +39,7 @@ type siteStatus struct {
 func (s *site) createGateway() (err error) {
 	c, id := s.cluster, s.spec.ID
 	s.state, s.deadlineChanged = history.ProcessRunning, make(chan struct{}, 1)
-	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.sockets.Ports.Gateway); err != nil {
+	if s.gateway, err = c.launcher.AddGateway(c.genesis.Site(id), c.scenario.SiteKey(id), c.gatewayPort); err != nil {
 		return err
 	}
 	if s.spec.Named || c.genesis.IsReplica(id) {
@@ -50,9 +50,14 @@ func (s *site) createGateway() (err error) {
 			s.gateway.Nice = computeBranchNice(len(s.spec.Peers))
 		}
 	}
-	s.player, err = player.NewSite(player.SiteOptions{
+	options := player.SiteOptions{
 		Scenario: c.scenario, Genesis: c.genesis, Site: id, Client: playerClient{s}, Recorder: s.recorder, OnFlowLoad: c.links.addFlowLoad,
-	})
+	}
+	if c.packets != nil {
+		s.gateway.Namespace, options.OnFlowPath = c.packets.Namespace(id), s.setPacketFlowPath
+		options.OnFlowLoad = func(player.FlowLoad) {} // The packets are the load.
+	}
+	s.player, err = player.NewSite(options)
 	return err
 }
 
@@ -100,13 +105,13 @@ func (s *site) killGateway() error {
 	<-s.getSession().launched
 	s.recordUsage(false)
 	s.setProcessState(history.ProcessStopped)
-	s.cluster.emulator.MarkSiteStopped(s.spec.ID)
+	s.cluster.network.MarkSiteStopped(s.spec.ID)
 	return s.gateway.Kill()
 }
 
 // restartGateway does not wait for the process, so that many restarts do not delay the next fault.
 func (s *site) restartGateway(disk scenario.Disk, reboot bool) {
-	s.cluster.emulator.MarkSiteStarting(s.spec.ID)
+	s.cluster.network.MarkSiteStarting(s.spec.ID)
 	s.startSession(disk, reboot)
 	s.setProcessState(history.ProcessRunning)
 }
@@ -144,6 +149,9 @@ func (s *site) hasPendingEdits() bool {
 func (s *site) finishRecords() history.Site {
 	s.player.Finish(s.cluster.Now())
 	records, origin := s.recorder.Finish(), s.cluster.origin
+	if s.cluster.packets != nil {
+		records.Endpoints = s.cluster.packets.endpoints.ListSamples(s.spec.ID)
+	}
 	// These two types are recorded in lab time, because they begin before the origin is known.
 	for index := range records.Versions {
 		records.Versions[index].Time -= origin

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathmesh.example/pathmesh/internal/lab/launcher"
+	"pathmesh.example/pathmesh/internal/lab/packets"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
@@ -30,7 +31,11 @@ const (
 
 // createGateways writes the gateways' files and creates their players.
 func (c *Cluster) createGateways() (err error) {
-	if c.genesis, err = c.scenario.BuildGenesis(c.emulator.AddressPlan().GetInventoryEndpoint); err != nil {
+	inventory := c.scenario.BuildInventory(c.network.AddressPlan().GetInventoryEndpoint)
+	if c.packets != nil {
+		packets.AddPrefixes(&inventory)
+	}
+	if c.genesis, err = c.scenario.BuildGenesisFrom(inventory); err != nil {
 		return err
 	}
 	if c.launcher, err = launcher.New(c.options.Gateways); err != nil {
@@ -93,11 +98,11 @@ func (c *Cluster) saveAllDisks() error {
 // waitForEmulators waits until every host has caught up with the cold start, or for at most maxSettleRounds seconds.
 func (c *Cluster) waitForEmulators() error {
 	for range maxSettleRounds {
-		packets, err := c.emulator.DrainStatistics()
+		statistics, err := c.network.DrainStatistics()
 		if err != nil {
 			return err
 		}
-		reasonCount, err := c.group.ReduceMax(int64(len((&Health{Packets: packets}).ListInvalidReasons())))
+		reasonCount, err := c.group.ReduceMax(int64(len((&Health{Packets: statistics}).ListInvalidReasons())))
 		if err != nil || reasonCount == 0 {
 			return err
 		}
@@ -116,9 +121,9 @@ func (c *Cluster) logStartupProgress(ctx context.Context) {
 				readyCount++
 			}
 		}
-		packets, err := c.emulator.DrainStatistics()
+		statistics, err := c.network.DrainStatistics()
 		c.stopOnError(err)
-		c.options.Logf("%d of %d gateways are ready; %s", readyCount, len(c.sites), describePackets(packets))
+		c.options.Logf("%d of %d gateways are ready; %s", readyCount, len(c.sites), describePackets(statistics))
 	}
 }
 
@@ -173,7 +178,7 @@ func (c *Cluster) startPlayback() error {
 		return err
 	}
 	// Lag during the cold start does not invalidate the run.
-	if _, err := c.emulator.DrainStatistics(); err != nil {
+	if _, err := c.network.DrainStatistics(); err != nil {
 		return err
 	}
 	c.monitor.resetHealth()
@@ -184,6 +189,9 @@ func (c *Cluster) startPlayback() error {
 	}
 	for _, task := range tasks {
 		c.playback.Go(func() { c.stopOnError(task()) })
+	}
+	if c.packets != nil {
+		c.startWorker(func() error { return c.packets.endpoints.Run(c.ctx) })
 	}
 	for _, site := range c.sites {
 		c.startWorker(site.runPlayer)

@@ -23,6 +23,11 @@ func (s *Scenario) OperatorKey() config.PrivateKey { return s.DeriveSeed("operat
 // those of the topology. getEndpoint returns the endpoint that the inventory lists
 // for an uplink, which is invalid if it lists none.
 func (s *Scenario) BuildGenesis(getEndpoint func(UplinkID) netip.AddrPort) (*config.Config, error) {
+	return s.BuildGenesisFrom(s.BuildInventory(getEndpoint))
+}
+
+// BuildInventory returns the inventory of BuildGenesis, with the sites and services in order of ID.
+func (s *Scenario) BuildInventory(getEndpoint func(UplinkID) netip.AddrPort) config.InventorySpec {
 	inventory := config.InventorySpec{
 		Replicas:  s.file.Replicas,
 		Operators: []config.OperatorSpec{{Name: operatorName, PublicKey: s.OperatorKey().Public()}},
@@ -36,6 +41,11 @@ func (s *Scenario) BuildGenesis(getEndpoint func(UplinkID) netip.AddrPort) (*con
 	for _, service := range s.file.Services {
 		inventory.Services = append(inventory.Services, service.toInventorySpec())
 	}
+	return inventory
+}
+
+// BuildGenesisFrom is BuildGenesis for a result of BuildInventory that the caller has extended.
+func (s *Scenario) BuildGenesisFrom(inventory config.InventorySpec) (*config.Config, error) {
 	genesis, err := config.NewGenesis(inventory, s.Policies)
 	if err != nil {
 		return nil, fmt.Errorf("build the genesis configuration of scenario %q: %w", s.Name, err)

@@ -1,0 +1,126 @@
+package metrics
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// inFlightTime is the end of a run that the endpoints' figures omit, because its packets may still have been in a queue.
+const inFlightTime = 2 * time.Second
+
+// Endpoints is what the applications of a run with real packets measured. The fields with the prefix Path
+// are what the ground truth of the flows' paths predicts, so a difference arose in the gateways or in the lab.
+type Endpoints struct {
+	// GoodputPercent is the received share of the bytes that the flows offered during their lifetimes.
+	GoodputPercent float64 `json:"goodput_percent"`
+	// The other figures describe UDP flows. The distributions are over flow-seconds.
+	SentPackets     int          `json:"sent_packets"`
+	LossPercent     float64      `json:"loss_percent"`
+	PathLossPercent float64      `json:"path_loss_percent"`
+	RoundTripMs     Distribution `json:"round_trip_ms"`
+	PathRoundTripMs Distribution `json:"path_round_trip_ms"`
+	JitterMs        Distribution `json:"jitter_ms"`
+	PathJitterMs    Distribution `json:"path_jitter_ms"`
+}
+
+// endpointTotals accumulates an Endpoints.
+type endpointTotals struct {
+	offeredBytes, receivedBytes                      float64
+	sentCount, receivedCount                         int
+	pathLossCount                                    float64
+	roundTrips, pathRoundTrips, jitters, pathJitters []float64
+}
+
+// computeEndpoints returns nil unless the run had real packets.
+func (a *analysis) computeEndpoints() *ByPriority[Endpoints] {
+	if a.History.Run.DataPlane != history.DataPlanePackets {
+		return nil
+	}
+	window := history.Interval{
+		Start: (a.window.Start + history.EndpointInterval - 1).Truncate(history.EndpointInterval),
+		End:   (a.window.End - inFlightTime).Truncate(history.EndpointInterval),
+	}
+	samples := map[history.FlowID][]history.EndpointSample{}
+	for _, site := range a.History.ListSiteIDs() {
+		for _, sample := range a.History.Site(site).Endpoints {
+			if id := (history.FlowID{Source: site, Number: sample.Number}); window.Contains(sample.Time) {
+				samples[id] = append(samples[id], sample)
+			}
+		}
+	}
+	var totals ByPriority[endpointTotals]
+	for index := range a.flows {
+		flow := &a.flows[index]
+		flowSamples := samples[history.FlowID{Source: flow.Source, Number: flow.Number}]
+		totals.All.addFlow(a.Model, flow, window, flowSamples)
+		if flow.isCritical {
+			totals.Critical.addFlow(a.Model, flow, window, flowSamples)
+		}
+	}
+	return &ByPriority[Endpoints]{Critical: totals.Critical.summarize(), All: totals.All.summarize()}
+}
+
+func (t *endpointTotals) addFlow(model *groundtruth.Model, flow *evaluatedFlow, window history.Interval, samples []history.EndpointSample) {
+	offeredBytes, receivedBytes := 2*float64(flow.Rate)/8*flow.counted.Intersect(window).Length().Seconds(), 0.0
+	for _, sample := range samples {
+		receivedBytes += float64(sample.Forward.ReceivedBytes + sample.Reverse.ReceivedBytes)
+		if !flow.Elastic {
+			t.addSample(model, flow, sample)
+		}
+	}
+	t.offeredBytes += offeredBytes
+	t.receivedBytes += min(receivedBytes, offeredBytes)
+}
+
+func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow, sample history.EndpointSample) {
+	forward, reverse := sample.Forward, sample.Reverse
+	t.sentCount += forward.SentPackets + reverse.SentPackets
+	t.receivedCount += forward.ReceivedPackets + reverse.ReceivedPackets
+	interval := flow.Lifetime.Intersect(history.Interval{Start: sample.Time, End: sample.Time + history.EndpointInterval})
+	losses := computeMeanPathLosses(model, flow, interval)
+	t.pathLossCount += losses[0]*float64(forward.SentPackets) + losses[1]*float64(reverse.SentPackets)
+
+	midpoint := interval.Start + interval.Length()/2
+	if state := flow.GetState(midpoint); state.Phase == history.PhaseRouted && forward.ReceivedPackets > 0 && reverse.ReceivedPackets > 0 {
+		quality := model.MeasureRoute(getRoute(flow.Source, state), midpoint)
+		t.roundTrips = append(t.roundTrips, units.ToMilliseconds(forward.MeanDelay+reverse.MeanDelay))
+		t.pathRoundTrips = append(t.pathRoundTrips, units.ToMilliseconds(quality.Latency()))
+		t.jitters = append(t.jitters, units.ToMilliseconds(max(forward.Jitter, reverse.Jitter)))
+		t.pathJitters = append(t.pathJitters, units.ToMilliseconds(quality.Jitter()))
+	}
+}
+
+// computeMeanPathLosses returns the mean loss of the flow's forward and return paths, over the parts of interval in which it has them.
+func computeMeanPathLosses(model *groundtruth.Model, flow *evaluatedFlow, interval history.Interval) (losses [2]float64) {
+	getLosses := func(quality underlay.Quality) [2]float64 {
+		return [2]float64{1 - quality.Forward.Delivery, 1 - quality.Reverse.Delivery}
+	}
+	routedSeconds := math.SmallestNonzeroFloat64
+	for period, state := range flow.States() {
+		if state.Phase != history.PhaseRouted {
+			continue
+		}
+		for _, span := range groundtruth.Trace(model, getRoute(flow.Source, state), period.Intersect(interval), getLosses) {
+			seconds := span.Length().Seconds()
+			losses[0], losses[1] = losses[0]+span.Class[0]*seconds, losses[1]+span.Class[1]*seconds
+			routedSeconds += seconds
+		}
+	}
+	return [2]float64{losses[0] / routedSeconds, losses[1] / routedSeconds}
+}
+
+func (t *endpointTotals) summarize() Endpoints {
+	return Endpoints{
+		GoodputPercent:  computePercent(t.receivedBytes, t.offeredBytes),
+		SentPackets:     t.sentCount,
+		LossPercent:     computePercent(t.sentCount-t.receivedCount, t.sentCount),
+		PathLossPercent: computePercent(t.pathLossCount, float64(t.sentCount)),
+		RoundTripMs:     NewDistribution(t.roundTrips), PathRoundTripMs: NewDistribution(t.pathRoundTrips),
+		JitterMs: NewDistribution(t.jitters), PathJitterMs: NewDistribution(t.pathJitters),
+	}
+}

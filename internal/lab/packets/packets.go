@@ -1,0 +1,142 @@
+// Package packets is the lab's network for runs with real packets (docs/lab-packets.md).
+//
+// Each site is a network namespace that holds the site's gateway, with its forwarder, and the site's
+// applications. The namespaces are connected to nothing; this process carries every packet between them:
+//
+//	application → TUN → gateway → [ NAT → queues, loss and delay → NAT ] → gateway → TUN → application
+//
+// A [Network] is the part in brackets. [Endpoints] are the applications, which send the scenario's
+// flows and measure what arrives.
+package packets
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+
+	"pathmesh.example/pathmesh/internal/lab/emulator"
+	"pathmesh.example/pathmesh/internal/lab/netns"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+)
+
+const (
+	// underlayMTU is that of Ethernet.
+	underlayMTU = 1500
+	// socketBufferSize holds a hub's packets for longer than a valid run may lag.
+	socketBufferSize = 16 << 20
+	batchSize        = 64
+	// coresPerWorker leaves most cores to the gateways, which spend more time on a packet than the lab does.
+	coresPerWorker = 6
+)
+
+// CheckPrivileges returns an error that names the cause unless this process can run gateways in network namespaces.
+func CheckPrivileges() error {
+	namespace, err := netns.New()
+	if errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("--data-plane packets requires root (CAP_SYS_ADMIN and CAP_NET_ADMIN); use sudo, or --data-plane model: %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err = os.Stat("/dev/net/tun"); err != nil {
+		err = fmt.Errorf("--data-plane packets requires the kernel's TUN driver: %w", err)
+	}
+	return errors.Join(err, namespace.Close())
+}
+
+// configureLoopback brings up the loopback interface of the calling thread's namespace, with the addresses of a site's applications.
+func configureLoopback(topology *scenario.Topology, site mesh.SiteID) error {
+	loopback, err := netlink.LinkByName("lo")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(netlink.LinkSetMTU(loopback, underlayMTU), netlink.LinkSetUp(loopback))
+	for _, prefix := range listLocalAddresses(topology, site) {
+		address := &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
+		err = errors.Join(err, netlink.AddrAdd(loopback, &netlink.Addr{IPNet: address}))
+	}
+	return err
+}
+
+// port is a UDP port on every address of one namespace. Only one goroutine uses it.
+type port struct {
+	socket    *udp.Socket
+	reader    *udp.Reader
+	writer    *udp.Writer
+	dropCount uint32 // as of the last drainDropCount
+}
+
+// listenPort binds number in the calling thread's namespace.
+func listenPort(number uint16) (*port, error) {
+	address := netip.AddrPortFrom(netip.IPv4Unspecified(), number)
+	socket, err := udp.ListenShared(udp.Options{Address: address, BufferSize: socketBufferSize, Timestamps: true}, false)
+	if err != nil {
+		return nil, err
+	}
+	return &port{socket: socket, reader: socket.NewReader(batchSize, underlayMTU), writer: socket.NewWriter(batchSize)}, nil
+}
+
+// readMessages calls handleMessage for each queued message, with the time at which the kernel received it.
+func (p *port) readMessages(readClock func() time.Duration, handleMessage func(arrivalTime time.Duration, message *udp.Message)) error {
+	for {
+		messages, err := p.reader.ReadQueued()
+		if err != nil || len(messages) == 0 {
+			return err
+		}
+		now, wallTime := readClock(), time.Now().UnixNano()
+		for index := range messages {
+			handleMessage(now-max(time.Duration(wallTime-messages[index].Timestamp), 0), &messages[index])
+		}
+		if p.reader.IsDrained() {
+			return nil
+		}
+	}
+}
+
+// drainDropCount returns the number of messages that overflowed the receive buffer since the previous call.
+// It may run concurrently with the port's goroutine, but calls must be serialized.
+func (p *port) drainDropCount() (uint64, error) {
+	total, err := p.socket.ReadDropCount()
+	increase := total - p.dropCount
+	p.dropCount = total
+	return uint64(increase), err
+}
+
+func (p *port) close() {
+	if p != nil {
+		_ = p.socket.Close() // closing a UDP socket cannot lose data
+	}
+}
+
+// pollSites divides sites among worker goroutines, and calls poll for each site once per interval until ctx is canceled.
+func pollSites[Site any](ctx context.Context, sites []Site, interval time.Duration, poll func(Site) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	workerCount := min(max(runtime.GOMAXPROCS(0)/coresPerWorker, 1), len(sites))
+	for workerIndex := range workerCount {
+		group.Go(func() error {
+			// The workers' phases differ, so that their sites do not all send at one instant.
+			startTime := time.Now().Add(-interval * time.Duration(workerIndex) / time.Duration(workerCount))
+			for ctx.Err() == nil {
+				tickTime := time.Since(startTime).Truncate(interval)
+				for index := workerIndex; index < len(sites); index += workerCount {
+					if err := poll(sites[index]); err != nil {
+						return err
+					}
+				}
+				emulator.SleepThread(tickTime + interval - time.Since(startTime))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

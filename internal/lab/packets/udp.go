@@ -1,0 +1,105 @@
+package packets
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/traffic"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// tunnelOverhead is what a gateway adds to an IP packet on a direct path.
+	tunnelOverhead = underlay.HeaderSize + wire.SessionHeaderSize + wire.TagSize
+	// datagramOverhead is the difference between a UDP flow's packet on the underlay and its payload.
+	datagramOverhead = tunnelOverhead + underlay.HeaderSize
+	// A payload is its send time, as a big-endian run time, and padding.
+	timestampSize = 8
+)
+
+// stream sends one direction of a UDP flow at a constant rate.
+type stream struct {
+	*session
+	host         *host
+	direction    direction
+	nextSendTime time.Duration
+}
+
+func (h *host) addStream(s *session, direction direction, startTime time.Duration) {
+	added := &stream{session: s, host: h, direction: direction, nextSendTime: startTime}
+	if direction == reverse {
+		s.replyStream.Store(added)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streams = append(h.streams, added)
+}
+
+func (s *stream) hasEnded() bool {
+	return !s.isActive() || s.direction == reverse && s.replyStream.Load() != s
+}
+
+// sendDatagrams sends the due packets of a host's streams.
+func (e *Endpoints) sendDatagrams(h *host) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streams = slices.DeleteFunc(h.streams, (*stream).hasEnded)
+	var payload [underlayMTU]byte
+	now := e.now()
+	for _, s := range h.streams {
+		for s.nextSendTime <= now {
+			wireSize := traffic.GetPacketSize(s.Rate, false)
+			tuple, sendTime := s.Tuple(), e.now()
+			if s.direction == reverse {
+				tuple = tuple.Reverse()
+			}
+			binary.BigEndian.PutUint64(payload[:], uint64(sendTime))
+			h.ports[s.direction].writer.WriteCopy(udp.Message{
+				Payload: payload[:max(wireSize-datagramOverhead, timestampSize)], Local: tuple.Source.Addr(), Remote: tuple.Destination,
+			})
+			s.recordSend(s.direction, sendTime)
+			h.statistics.AddPacket(sendTime - s.nextSendTime)
+			s.nextSendTime += computeSerializationDelay(wireSize, s.Rate)
+		}
+	}
+	for _, port := range h.ports {
+		_ = port.writer.Flush() // While the gateway is stopped there is no route, and the packets count as lost.
+	}
+}
+
+// receiveDatagrams measures the packets that have reached a host. A server replies to a flow from its first packet on.
+func (e *Endpoints) receiveDatagrams(h *host) error {
+	err := h.ports[forward].readMessages(e.now, func(arrivalTime time.Duration, message *udp.Message) {
+		e.measureDatagram(reverse, netip.AddrPortFrom(message.Local, clientPort), arrivalTime, message.Payload)
+	})
+	if err != nil {
+		return err
+	}
+	return h.ports[reverse].readMessages(e.now, func(arrivalTime time.Duration, message *udp.Message) {
+		if f := e.measureDatagram(forward, message.Remote, arrivalTime, message.Payload); f != nil {
+			if s := f.session.Load(); s.isActive() && !s.isRepliedFrom(h) {
+				h.addStream(s, reverse, e.now())
+			}
+		}
+	})
+}
+
+func (s *session) isRepliedFrom(h *host) bool {
+	current := s.replyStream.Load()
+	return current != nil && current.host == h
+}
+
+// measureDatagram returns the flow of a packet, or nil if it belongs to none.
+func (e *Endpoints) measureDatagram(direction direction, client netip.AddrPort, arrivalTime time.Duration, payload []byte) *flow {
+	id, isClient := DecodeClient(client)
+	f := e.findFlow(id)
+	if !isClient || f == nil || len(payload) < timestampSize {
+		return nil
+	}
+	f.recordDatagram(direction, time.Duration(binary.BigEndian.Uint64(payload)), arrivalTime, len(payload)+datagramOverhead)
+	return f
+}

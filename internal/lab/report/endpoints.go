@@ -1,0 +1,26 @@
+package report
+
+import "strconv"
+
+// buildEndpointTable has no rows unless the run had real packets.
+func (r *Report) buildEndpointTable() table {
+	result := table{
+		Title:   "Measured by the endpoints (in parentheses: predicted from the flows' paths)",
+		Columns: []string{"flows", "goodput", "UDP packets", "loss", "round trip p50 (ms)", "p99", "jitter p50 (ms)", "p99"},
+	}
+	if r.Endpoints == nil {
+		return result
+	}
+	formatPair := func(format func(float64) string, measured, predicted float64) string {
+		return format(measured) + " (" + format(predicted) + ")"
+	}
+	for class, figures := range r.Endpoints.Classes() {
+		result.addRow(class, formatPercent(figures.GoodputPercent), strconv.Itoa(figures.SentPackets),
+			formatPair(formatPercent, figures.LossPercent, figures.PathLossPercent),
+			formatPair(formatNumber, figures.RoundTripMs.P50, figures.PathRoundTripMs.P50),
+			formatPair(formatNumber, figures.RoundTripMs.P99, figures.PathRoundTripMs.P99),
+			formatPair(formatNumber, figures.JitterMs.P50, figures.PathJitterMs.P50),
+			formatPair(formatNumber, figures.JitterMs.P99, figures.PathJitterMs.P99))
+	}
+	return result
+}

@@ -1,0 +1,78 @@
+package runner
+
+import (
+	"errors"
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/emulator"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/packets"
+	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// packetNetwork is the network of history.DataPlanePackets, and the applications that load it.
+type packetNetwork struct {
+	*packets.Network
+	endpoints *packets.Endpoints
+}
+
+func (c *Cluster) createPacketNetwork(recordDelivery func(mesh.SiteID, history.Delivery)) error {
+	if c.group.HostCount() > 1 || c.options.Interactive {
+		return errors.New("--data-plane packets plays a scenario on one machine, so it excludes --hosts and interactive clusters")
+	}
+	network, err := packets.NewNetwork(packets.NetworkOptions{Scenario: c.scenario, Now: c.group.Now, RecordDelivery: recordDelivery})
+	if err != nil {
+		return err
+	}
+	endpoints, err := packets.NewEndpoints(network, c.Now)
+	if err != nil {
+		return errors.Join(err, network.Close())
+	}
+	c.packets = &packetNetwork{Network: network, endpoints: endpoints}
+	c.network, c.gatewayPort = c.packets, packets.GatewayPort
+	c.options.Gateways.Forwarder = true
+	return nil
+}
+
+func (n *packetNetwork) DrainStatistics() (emulator.Statistics, error) {
+	total, networkErr := n.Network.DrainStatistics()
+	sent, endpointErr := n.endpoints.DrainStatistics()
+	total.Add(emulator.Statistics{DropCount: sent.DropCount, MaxLag: sent.MaxLag}) // The network counts the same packets.
+	return total, errors.Join(networkErr, endpointErr)
+}
+
+// A site's own kernel discards what arrives while no process has bound the port.
+func (n *packetNetwork) MarkSiteStopped(mesh.SiteID)  {}
+func (n *packetNetwork) MarkSiteStarting(mesh.SiteID) {}
+
+func (n *packetNetwork) Close() error {
+	n.endpoints.Close()
+	return n.Network.Close()
+}
+
+// addPacketFlow prepares the traffic of a flow, and returns the tuple of its packets.
+func (s *site) addPacketFlow(request player.OpenRequest) policy.FiveTuple {
+	spec := packets.FlowSpec{
+		ID:          history.FlowID{Source: s.spec.ID, Number: request.Number},
+		Destination: request.Destination, Rate: request.Rate, Elastic: player.IsElastic(request.Tuple),
+	}
+	s.cluster.packets.endpoints.AddFlow(spec)
+	return spec.Tuple()
+}
+
+// setPacketFlowPath makes a flow send while it has a path.
+func (s *site) setPacketFlowPath(number uint32, path mesh.Path) {
+	s.cluster.packets.endpoints.SetFlowSite(history.FlowID{Source: s.spec.ID, Number: number}, path.Site)
+}
+
+// decodePacketFlowID rejects a flow that the server's gateway owns. That
+// gateway's forwarder opens one when it has lost the binding and the server sends.
+func (s *site) decodePacketFlowID(source, destination netip.AddrPort, isInbound bool) (history.FlowID, bool) {
+	id, isClient := packets.DecodeClient(source)
+	if !isClient {
+		id, isClient = packets.DecodeClient(destination)
+	}
+	return id, isClient && isInbound == (id.Source != s.spec.ID)
+}
