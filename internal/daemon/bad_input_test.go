@@ -68,7 +68,7 @@ func newInvalidPacket(source *rand.ChaCha8) []byte {
 	}
 	types := []wire.PacketType{wire.PacketInitiation, wire.PacketResponse, wire.PacketEnvelope, wire.PacketControl}
 	header := wire.NewPacketHeader(types[random.IntN(len(types))], mesh.SiteID(random.IntN(8)), mesh.Path{}, mesh.Urgency(random.IntN(2)))
-	packet := wire.AppendSetupPacket(nil, header, body)
+	packet := wire.AppendSetupPacket(nil, header, wire.VersionRange{Lowest: wire.MinVersion, Highest: wire.MaxVersion}, body)
 	if random.IntN(4) == 0 {
 		return packet[:random.IntN(min(len(packet), 32))]
 	}

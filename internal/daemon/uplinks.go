@@ -107,8 +107,12 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 			continue
 		}
 		wasAbsent := m.bindErrors[index] != nil
-		err := m.bindUplink(index, entry)
-		if err != nil {
+		binding, isFormer := m.selectBinding(index, entry, g.ConfigPlane().ListFormerEndpoints(m.siteID, index))
+		if isFormer && binding != m.bindings[index] {
+			m.logger.Warn("the inventory's endpoint cannot be bound, so a former one stays in use", "uplink", entry.Name, "endpoint", entry.Endpoint)
+		}
+		err := m.bindUplink(index, entry, binding)
+		if err != nil || isFormer {
 			m.retryTime = now.Add(bindRetryInterval)
 		}
 		if err != nil || wasAbsent {
@@ -118,8 +122,7 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	}
 }
 
-func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink) error {
-	binding := resolveBinding(m.settings.FindUplink(entry.Name), entry.Endpoint)
+func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink, binding uplink.Binding) error {
 	if binding.DependsOnLinks() {
 		m.startWatcher()
 	}

@@ -36,7 +36,7 @@ type Options struct {
 	Strategy          selector.Strategy
 	TickInterval      time.Duration // 0 selects DefaultTickInterval
 	IdleProbeInterval time.Duration // see probe.Options
-	// Seed determines all randomness, session keys included. It must be secret and differ at every start.
+	// Seed determines all randomness but the session keys. It must differ at every start.
 	Seed [32]byte
 
 	Storage  replication.Storage
@@ -112,6 +112,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g.transport, err = transport.New(now, transport.Options{
 		Site: options.Site, Key: options.Key, Config: active, Random: source,
 		Sender: options.Sender, Handler: links, Router: g.prober,
+		Logger: options.Logger, FormerEndpoints: g.plane.ListFormerEndpoints,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start transport: %w", err)

@@ -44,7 +44,8 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 		update.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1 + uint64(kind), Decision: decision, Policy: 1, Service: 1, Rate: 1, Tuple: wire.FlowTuple{Protocol: 6}})
 	}
 	relayed := wire.RelayedPacket{OtherLeg: mesh.Path{Site: 6}}
-	relayed.Packet = wire.AppendSetupPacket(nil, wire.NewPacketHeader(wire.PacketInitiation, toTarget.Site, relayed.OtherLeg, mesh.Urgent), make([]byte, 64))
+	initiationHeader := wire.NewPacketHeader(wire.PacketInitiation, toTarget.Site, relayed.OtherLeg, mesh.Urgent)
+	relayed.Packet = wire.AppendSetupPacket(nil, initiationHeader, wire.VersionRange{Lowest: wire.MinVersion, Highest: wire.MaxVersion}, make([]byte, 64))
 	endpoint := base.Site(toTarget.Site).Uplinks[0].Endpoint
 	messages := [][]byte{
 		{byte(wire.MessagePing)}, {byte(wire.MessagePong)},

@@ -16,6 +16,7 @@ const (
 // the call that passes the datagram, and the callee may modify it in place.
 type Datagram struct {
 	Uplink      UplinkIndex
+	HopLimit    uint8          // the IP hop limit of a sent datagram; 0 selects the default
 	Remote      netip.AddrPort // the source of a received datagram, the destination of a sent one
 	Payload     []byte
 	ArrivalTime Time // when the kernel received the datagram; 0 on a sent datagram

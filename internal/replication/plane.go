@@ -5,6 +5,7 @@ package replication
 
 import (
 	"log/slog"
+	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -72,6 +73,11 @@ func (p *Plane) DescribeWait() string { return p.gossip.DescribeWait() }
 // AcceptLocalVersion calls gossip.Gossip.AcceptLocalVersion.
 func (p *Plane) AcceptLocalVersion(now mesh.Time, onResult func(now mesh.Time, err error)) {
 	p.gossip.AcceptLocalVersion(now, onResult)
+}
+
+// ListFormerEndpoints calls gossip.Gossip.ListFormerEndpoints.
+func (p *Plane) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+	return p.gossip.ListFormerEndpoints(site, uplink)
 }
 
 // Survey returns the survey of the versions that the sites run.

@@ -54,7 +54,7 @@ func (t *Transport) sendEarlyMessage(now mesh.Time, p *peer, path mesh.Path, mes
 	if path.IsRelayed() {
 		t.sendThroughRelay(neighbor, p.unconfirmed, path, mesh.Urgent, message)
 	} else {
-		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.unconfirmed, path, mesh.Urgent, message))
+		t.sendDatagram(p, path, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.unconfirmed, path, mesh.Urgent, message))
 	}
 	return true
 }

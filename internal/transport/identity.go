@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -24,7 +22,6 @@ var errLowOrderPoint = errors.New("X25519 public key is a point of low order")
 type identity struct {
 	key    noise.DHKey
 	meshID config.Digest
-	random io.Reader
 }
 
 // staticSecret is what two sites can derive from their static keys without exchanging a packet.
@@ -34,8 +31,8 @@ type staticSecret struct {
 	setupKey     []byte // authenticates setup packets
 }
 
-func newIdentity(key config.PrivateKey, meshID config.Digest, random io.Reader) *identity {
-	return &identity{key: deriveKeyPair(key.ExchangeKey()), meshID: meshID, random: random}
+func newIdentity(key config.PrivateKey, meshID config.Digest) *identity {
+	return &identity{key: deriveKeyPair(key.ExchangeKey()), meshID: meshID}
 }
 
 // deriveStaticSecret fails if peerKey is a point of low order.
@@ -59,12 +56,12 @@ func (s *staticSecret) computeTag(authenticated []byte) []byte {
 }
 
 // newNoiseState starts one side of a Noise_IK_25519_AESGCM_SHA256 handshake.
-// The prologue binds the session to the wire version, the mesh and id.
+// The prologue binds the session to the handshake layout, the mesh and id.
 func (i *identity) newNoiseState(secret *staticSecret, id wire.HandshakeID, isInitiator bool) (*noise.HandshakeState, error) {
-	prologue := append(append([]byte("pathmesh"), wire.Version), i.meshID[:]...)
+	prologue := append(append([]byte("pathmesh"), wire.FirstNegotiatedVersion), i.meshID[:]...)
 	noiseConfig := noise.Config{
 		CipherSuite:   noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, staticKey: i.key.Private, secret: secret}, noise.CipherAESGCM, noise.HashSHA256),
-		Random:        i.random,
+		Random:        rand.Reader, // a seeded generator would keep the past keys recoverable from memory
 		Pattern:       noise.HandshakeIK,
 		Initiator:     isInitiator,
 		Prologue:      wire.AppendHandshakeID(prologue, id),
@@ -114,17 +111,4 @@ func computeSharedSecret(privateKey, publicKey []byte) ([]byte, error) {
 		return nil, errLowOrderPoint
 	}
 	return secret[:], nil
-}
-
-// newAEAD returns AES-256-GCM. Unlike a noise.Cipher, it takes whole nonces and does not allocate.
-func newAEAD(key [32]byte) cipher.AEAD {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(fmt.Sprintf("AES rejected a %d-byte key: %v", len(key), err))
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(fmt.Sprintf("GCM rejected AES: %v", err))
-	}
-	return aead
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -146,7 +147,10 @@ func (t *Transport) createInitiation(now mesh.Time, p *peer) (*initiation, error
 }
 
 func (t *Transport) encodeSessionParameters(keyID uint8) []byte {
-	return wire.AppendSessionParameters(nil, wire.SessionParameters{BootNonce: t.lastHandshakeID.BootNonce, KeyID: keyID})
+	return wire.AppendSessionParameters(nil, wire.SessionParameters{
+		BootNonce: t.lastHandshakeID.BootNonce, KeyID: keyID,
+		MaxVersion: t.versions.Highest, MaxFeatureLevel: uint8(config.MaxFeatureLevel), HasAESInstructions: t.hasAESInstructions,
+	})
 }
 
 // sendInitiation sends the outstanding initiation on path, and also as a signal if a NAT may block it.
@@ -157,7 +161,12 @@ func (t *Transport) sendInitiation(now mesh.Time, p *peer, path mesh.Path) {
 		return
 	}
 	tunnel := p.getTunnel(path)
-	t.sendDatagram(path.Local, tunnel.endpoint, packet)
+	t.updateHopLimit(now, p, path)
+	t.sendDatagram(p, path, tunnel.endpoint, packet)
+	t.sendToCandidates(now, p, path, packet)
+	if attemptCount := p.setup.handshake.backoff.attemptCount; p.bootNonce == 0 && attemptCount > 0 && attemptCount%versionProbeInterval == 0 {
+		t.sendVersionProbe(p, path)
+	}
 	// With a session, maintainMapping signals when necessary.
 	if tunnel.isDynamic() && p.current == nil {
 		t.sendSignal(now, p, path, packet)
@@ -209,8 +218,11 @@ func (t *Transport) handleResponse(now mesh.Time, p *peer, from *arrival, body [
 		return err
 	}
 	t.durations.recordDuration(now, now.Sub(outstanding.creationTime))
-	hasRestarted := t.activateSession(now, p, newSession(now, response.ID, outstanding.keyID, parameters, sendState, receiveState))
+	hasRestarted := t.activateSession(now, p, t.newSession(now, response.ID, outstanding.keyID, parameters, sendState, receiveState))
 	t.recordArrival(now, p, from)
+	if from.isSignalled {
+		t.liftHopLimit(now, p, from.path)
+	}
 	// The responder uses the session only after it has received a packet in it.
 	t.answerPing(now, p, from)
 	if !from.isSignalled {

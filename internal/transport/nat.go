@@ -104,7 +104,8 @@ func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 		t.setEndpoint(p, path, sibling.endpoint)
 	}
 	urgency := p.getTunnel(path).mapping.signalBackoff.getUrgency(now)
-	t.sendDirect(p, path, urgency, pingMessage)
+	t.updateHopLimit(now, p, path)
+	t.sendWithCandidates(now, p, path, urgency, pingMessage)
 	t.signalMessage(now, p, path, urgency, pingMessage)
 }
 
@@ -122,10 +123,19 @@ func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
 	}
 }
 
+// handleSignalledPong sends on the tunnel, because the signal may have revealed an endpoint that the local NAT does not admit yet.
+func (t *Transport) handleSignalledPong(now mesh.Time, p *peer, from *arrival) {
+	wasLimited := t.liftHopLimit(now, p, from.path)
+	t.sendToSource(p, from, pongMessage)
+	if wasLimited && p.current != nil { // The peer's limited packets may have expired before its NAT.
+		t.signalMessage(now, p, from.path, mesh.Urgent, pongMessage)
+	}
+}
+
 // sendToSource sends message on the tunnel of a signal, to the endpoint that the signal states if it does.
 func (t *Transport) sendToSource(p *peer, from *arrival, message []byte) {
 	if p.current != nil {
-		t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), t.sealMessage(t.datagramBuffer[:0], p.current, from.path, mesh.Urgent, message))
+		t.sendDatagram(p, from.path, p.getReplyEndpoint(from), t.sealMessage(t.datagramBuffer[:0], p.current, from.path, mesh.Urgent, message))
 	}
 }
 

@@ -61,13 +61,17 @@ type testPacket struct {
 }
 
 type testUplink struct {
-	node        *testNode
-	index       mesh.UplinkIndex
-	endpoint    netip.AddrPort
-	delay       time.Duration
-	isDown      bool
-	natMappings map[netip.AddrPort]mesh.Time // nil without a NAT
-	packetCount int                          // sent and received
+	node            *testNode
+	index           mesh.UplinkIndex
+	endpoint        netip.AddrPort
+	delay           time.Duration
+	isDown          bool
+	natMappings     map[netip.AddrPort]mesh.Time // nil without a NAT
+	formerEndpoints []netip.AddrPort
+	// punchHopLimit does not pass a NAT that is distant. A NAT that tracks inbound packets blocks their source for natTimeout.
+	isNATDistant, tracksInbound bool
+	conflicts                   map[netip.AddrPort]mesh.Time
+	packetCount                 int // sent and received
 }
 
 type receivedMessage struct {
@@ -197,8 +201,13 @@ func (n *testNetwork) enqueuePacket(packet *testPacket) {
 
 func (n *testNetwork) deliverPacket(packet *testPacket) {
 	link := n.uplinks[packet.destination]
-	if link == nil || link.isDown || link.node.Transport == nil ||
-		(link.natMappings != nil && !isRecent(n.now, link.natMappings[packet.source], natTimeout)) {
+	if link == nil || link.isDown || link.node.Transport == nil {
+		return
+	}
+	if link.natMappings != nil && !isRecent(n.now, link.natMappings[packet.source], natTimeout) {
+		if link.tracksInbound {
+			link.conflicts[packet.source] = n.now
+		}
 		return
 	}
 	link.packetCount++
@@ -267,6 +276,7 @@ func (u *testUplink) rebindNAT() {
 	value := n.random.Uint64()
 	u.endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 200, byte(value), byte(value >> 8)}), uint16(value>>16)|1)
 	u.natMappings, n.uplinks[u.endpoint] = map[netip.AddrPort]mesh.Time{}, u
+	u.conflicts = map[netip.AddrPort]mesh.Time{}
 }
 
 // startProcess replaces the node's Transport with one that has no state.
@@ -274,7 +284,15 @@ func (node *testNode) startProcess() {
 	n := node.network
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(n.random.Uint64()))
-	created, err := New(n.now, Options{Site: node.site, Key: node.key, Config: n.config, Random: rand.NewChaCha8(seed), Sender: node, Handler: node, Router: node})
+	created, err := New(n.now, Options{
+		Site: node.site, Key: node.key, Config: n.config, Random: rand.NewChaCha8(seed), Sender: node, Handler: node, Router: node,
+		FormerEndpoints: func(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+			if link := n.getNode(site).links; int(uplink) < len(link) {
+				return link[uplink].formerEndpoints
+			}
+			return nil
+		},
+	})
 	if err != nil {
 		n.tb.Fatal(err)
 	}
@@ -294,11 +312,15 @@ func (node *testNode) SendDatagram(datagram mesh.Datagram) {
 		n.tb.Fatalf("site %d sent %d bytes, expected at most %d", node.site, len(datagram.Payload), wire.MaxPacketSize)
 	}
 	link.packetCount++
-	if link.isDown {
+	isHopLimited := datagram.HopLimit != 0
+	if link.isDown || isHopLimited && link.isNATDistant || isRecent(n.now, link.conflicts[datagram.Remote], natTimeout) {
 		return
 	}
 	if link.natMappings != nil {
 		link.natMappings[datagram.Remote] = n.now
+	}
+	if isHopLimited {
+		return
 	}
 	packet := &testPacket{sender: link, source: link.endpoint, destination: datagram.Remote, payload: bytes.Clone(datagram.Payload), arrivalTime: n.now.Add(link.delay)}
 	if target := n.uplinks[datagram.Remote]; target != nil {

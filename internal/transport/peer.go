@@ -14,12 +14,14 @@ import (
 // A packet on an established tunnel reads the first group of fields, its tunnel, the current session and
 // one cipher, and nothing of the configuration. Each further object would be a cache and TLB miss.
 type peer struct {
-	current          *session  // sends and receives; nil before the first handshake
-	useTime          mesh.Time // of the last attempt to send or the last authenticated packet
-	validTunnels     tunnelSet // those that the configuration permits
-	meteredTunnels   tunnelSet // those with a metered end
-	hasMovedEndpoint bool      // a tunnel to a public uplink has at some time left its inventory endpoint
-	route            learnedRoute
+	current            *session  // sends and receives; nil before the first handshake
+	useTime            mesh.Time // of the last attempt to send or the last authenticated packet
+	validTunnels       tunnelSet // those that the configuration permits
+	meteredTunnels     tunnelSet // those with a metered end
+	hasMovedEndpoint   bool      // a tunnel to a public uplink has at some time left its inventory endpoint
+	hasVersionMismatch bool      // has been logged
+	route              learnedRoute
+	candidateTimes     *[maxTunnelCount]mesh.Time // of the last sendWithCandidates; nil unless an endpoint was edited
 
 	tunnels [maxTunnelCount]tunnel // by getTunnelIndex; zero unless valid
 
@@ -45,6 +47,7 @@ func (t *Transport) ensurePeer(now mesh.Time, site mesh.SiteID) *peer {
 	if p == nil {
 		p = &peer{site: t.config.Site(site), useTime: now}
 		p.configureTunnels(t.local)
+		t.trackCandidates(p)
 		t.peers.Set(site, p)
 	}
 	return p

@@ -93,6 +93,9 @@ func (t *Transport) recordPacket(now mesh.Time, p *peer, s *session, from *arriv
 	// Once the peer sends in the current session, a packet of a replaced one has been overtaken too.
 	isNewest = isNewest && (s == p.current || !p.isSessionLive(now))
 	hasOpened := isNewest && t.recordArrival(now, p, from)
+	if from.isSignalled && messageType == wire.MessagePong {
+		t.handleSignalledPong(now, p, from)
+	}
 	if isConfirmation {
 		t.Send(now, from.path, mesh.Routine, pongMessage) // within the initiator's firstPacketTimeout
 	}
@@ -105,16 +108,11 @@ func (t *Transport) recordPacket(now mesh.Time, p *peer, s *session, from *arriv
 	}
 }
 
-// handleTransportMessage ignores unknown message types, which a later release may define.
+// handleTransportMessage ignores a pong, which recordPacket has handled, and the types that a later release may define.
 func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival, message []byte) error {
 	switch wire.MessageType(message[0]) {
 	case wire.MessagePing:
 		t.answerPing(now, p, from)
-	case wire.MessagePong:
-		// The signal may have revealed an endpoint that the local NAT does not admit yet.
-		if from.isSignalled {
-			t.sendToSource(p, from, pongMessage)
-		}
 	case wire.MessageRelayRequest, wire.MessageRelayDelivery, wire.MessageSignalRequest:
 		return t.handleRelayMessage(now, from, message, false)
 	case wire.MessageSignalDelivery:
@@ -137,15 +135,14 @@ func (t *Transport) receiveSetupPacket(now mesh.Time, p *peer, from *arrival, pa
 		t.counters.Malformed++
 		return
 	}
-	if setupPacket.Version != wire.Version {
-		t.counters.UnknownVersion++
-		return
-	}
 	if !t.ensureSecret(p) || !hmac.Equal(setupPacket.Tag, p.secret.computeTag(setupPacket.Authenticated)) {
 		t.counters.Unauthenticated++
 		return
 	}
 	p.useTime = now
+	if !t.acceptVersions(now, p, setupPacket.Versions) {
+		return
+	}
 	var err error
 	switch setupPacket.Type {
 	case wire.PacketInitiation:

@@ -62,7 +62,7 @@ func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, urg
 	if p.isSessionLive(now) {
 		t.sendDirect(p, path, urgency, message)
 	} else if t.ensureSecret(p) {
-		t.sendDatagram(path.Local, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, urgency, message))
+		t.sendDatagram(p, path, p.getEndpoint(path), t.sealSetupPacket(t.datagramBuffer[:0], p, path, wire.PacketEnvelope, urgency, message))
 	}
 }
 

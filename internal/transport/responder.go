@@ -102,7 +102,7 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 	if err != nil {
 		return nil, nil, err
 	}
-	return newSession(now, received.ID, keyID, parameters, sendState, receiveState), response, nil
+	return t.newSession(now, received.ID, keyID, parameters, sendState, receiveState), response, nil
 }
 
 // sendHandshakeReply sends a handshake packet back the way that from came, and reports whether it did.
@@ -120,7 +120,12 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 		t.relayHandshakePacket(now, from.path, packet)
 		return true
 	}
-	t.sendDatagram(from.path.Local, p.getReplyEndpoint(from), packet)
+	if from.isSignalled { // a packet that arrived directly has passed both NATs
+		t.updateHopLimit(now, p, from.path)
+	} else {
+		t.liftHopLimit(now, p, from.path)
+	}
+	t.sendDatagram(p, from.path, p.getReplyEndpoint(from), packet)
 	if from.isSignalled && p.getTunnel(from.path).isDynamic() {
 		t.sendSignal(now, p, from.path, packet)
 	}

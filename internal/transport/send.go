@@ -31,7 +31,7 @@ func (t *Transport) sendMessage(now mesh.Time, path mesh.Path, urgency mesh.Urge
 	if !t.prepareTunnel(now, p, path) {
 		return false
 	}
-	t.sendDirect(p, path, urgency, message)
+	t.sendWithCandidates(now, p, path, urgency, message)
 	return true
 }
 
@@ -57,6 +57,7 @@ func (t *Transport) prepareTunnel(now mesh.Time, p *peer, path mesh.Path) bool {
 	}
 	tunnel := p.getTunnel(path)
 	if tunnel.isDynamic() {
+		t.updateHopLimit(now, p, path)
 		t.maintainMapping(now, p, path, tunnel)
 	}
 	return tunnel.isOpen(now)
@@ -64,20 +65,20 @@ func (t *Transport) prepareTunnel(now mesh.Time, p *peer, path mesh.Path) bool {
 
 // sendDirect sends message to the endpoint of the direct path. p must have a session.
 func (t *Transport) sendDirect(p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
-	t.sendDatagram(path.Local, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.current, path, urgency, message))
+	t.sendDatagram(p, path, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.current, path, urgency, message))
 }
 
-// sendDatagram drops a packet that could not be sealed or has no known endpoint.
-func (t *Transport) sendDatagram(uplink mesh.UplinkIndex, endpoint netip.AddrPort, packet []byte) {
+// sendDatagram sends a packet of the direct path to p. It drops a packet that could not be sealed or has no known endpoint.
+func (t *Transport) sendDatagram(p *peer, path mesh.Path, endpoint netip.AddrPort, packet []byte) {
 	if packet == nil || !endpoint.IsValid() {
 		return
 	}
 	t.counters.SentPackets++
-	t.sender.SendDatagram(mesh.Datagram{Uplink: uplink, Remote: endpoint, Payload: packet})
+	t.sender.SendDatagram(mesh.Datagram{Uplink: path.Local, HopLimit: p.getHopLimit(path), Remote: endpoint, Payload: packet})
 }
 
 // sealSetupPacket appends a setup packet for path to buffer. p must have its static secret.
 func (t *Transport) sealSetupPacket(buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, urgency mesh.Urgency, body []byte) []byte {
-	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, urgency), body)
+	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, urgency), t.versions, body)
 	return append(packet, p.secret.computeTag(packet)...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -31,12 +32,14 @@ const (
 type SessionKeys struct {
 	SendCipher, ReceiveCipher cipher.AEAD
 	SendKeyID, ReceiveKeyID   uint8
-	PeerBootNonce             uint64 // identifies the peer's process
+	WireVersion               uint8               // the highest that both ends speak
+	PeerFeatureLevel          config.FeatureLevel // the highest that the peer supports
+	PeerBootNonce             uint64              // identifies the peer's process
 }
 
-// NewSessionKeys returns the ciphers for the keys of the two directions.
+// NewSessionKeys returns the AES-GCM ciphers for the keys of the two directions.
 func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
-	return SessionKeys{SendCipher: newAEAD(sendKey), ReceiveCipher: newAEAD(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
+	return SessionKeys{SendCipher: newAESGCM(sendKey), ReceiveCipher: newAESGCM(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
 // session is the result of one handshake. The fields that every packet reads come first.
@@ -51,9 +54,19 @@ type session struct {
 	creationTime  mesh.Time
 }
 
-func newSession(now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState) *session {
-	keys := NewSessionKeys(sendState.UnsafeKey(), receiveState.UnsafeKey(), remote.KeyID, keyID)
-	keys.PeerBootNonce = remote.BootNonce
+func (t *Transport) newSession(
+	now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState,
+) *session {
+	newAEAD := newChaChaPoly
+	if t.hasAESInstructions && remote.HasAESInstructions {
+		newAEAD = newAESGCM
+	}
+	keys := SessionKeys{
+		SendCipher: newAEAD(sendState.UnsafeKey()), ReceiveCipher: newAEAD(receiveState.UnsafeKey()),
+		SendKeyID: remote.KeyID, ReceiveKeyID: keyID,
+		PeerBootNonce: remote.BootNonce, WireVersion: min(t.versions.Highest, remote.MaxVersion),
+		PeerFeatureLevel: config.FeatureLevel(remote.MaxFeatureLevel),
+	}
 	return &session{
 		keys:         keys,
 		handshakeID:  id,
@@ -183,7 +196,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 			tunnel.mapping.signalBackoff.attemptCount = 0 // The peer is reachable, so a signal may now succeed.
 		}
 	}
-	p.current, p.bootNonce = s, s.keys.PeerBootNonce
+	p.current, p.bootNonce, p.hasVersionMismatch = s, s.keys.PeerBootNonce, false
 	t.counters.Handshakes++
 	t.publishPeer(p)
 	return hasRestarted

@@ -248,19 +248,6 @@ func TestPacketIsValidOnlyOnItsOwnPath(t *testing.T) {
 	}
 }
 
-func TestOtherWireVersionIsRejected(t *testing.T) {
-	network := newTestNetwork(t)
-	network.filter = func(packet *testPacket) bool {
-		packet.payload[4] = wire.Version + 1
-		return true
-	}
-	network.getNode(branchA).requestEcho(pathToBranchB)
-	network.runFor(roundTrip)
-	if counters := network.getNode(branchB).Counters(); counters.UnknownVersion != 1 || counters.SentPackets != 0 {
-		t.Errorf("counters %+v, expected 1 unknown version and no answer", counters)
-	}
-}
-
 func TestAnswersToUnknownSessionsAreBounded(t *testing.T) {
 	network := newTestNetwork(t)
 	receiver := network.getNode(branchB)

@@ -6,13 +6,16 @@
 // on its path, and one that a NAT would block signals the peer (nat.go, backup.go).
 // Apart from MaintainReachability, an idle Transport sends nothing.
 //
-// A Transport does no I/O, reads no clock and is deterministic for a given Options.Random.
+// A Transport does no I/O, reads no clock and, apart from its keys, is deterministic for a given Options.Random.
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -55,16 +58,18 @@ type Router interface {
 	CarriesFlows(path mesh.Path) bool
 }
 
-// Options configures a Transport. Every field is required.
+// Options configures a Transport. Logger and FormerEndpoints are optional.
 type Options struct {
 	Site   mesh.SiteID
 	Key    config.PrivateKey
 	Config *config.Config
-	// Random supplies the boot nonce and the ephemeral keys. Its seed must be secret and differ at every start.
-	Random  *rand.ChaCha8
-	Sender  mesh.DatagramSender
-	Handler Handler
-	Router  Router
+	// Random supplies the boot nonce, and no key. Its seed must differ at every start.
+	Random          *rand.ChaCha8
+	Sender          mesh.DatagramSender
+	Handler         Handler
+	Router          Router
+	Logger          *slog.Logger
+	FormerEndpoints FormerEndpoints
 }
 
 // Counters holds cumulative event counts.
@@ -110,6 +115,12 @@ type Transport struct {
 	router     Router
 	observer   PeerObserver // nil without a data plane
 
+	logger              *slog.Logger
+	listFormerEndpoints FormerEndpoints
+	versions            wire.VersionRange
+	mismatch            versionMismatch
+	hasAESInstructions  bool
+
 	lastHandshakeID wire.HandshakeID
 	durations       handshakeDurations
 	handshakeBudget tokenBucket
@@ -132,12 +143,15 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 	if options.Site > wire.MaxPacketSiteID {
 		return nil, fmt.Errorf("site ID %d exceeds the wire protocol's maximum of %d", options.Site, wire.MaxPacketSiteID)
 	}
+	if options.FormerEndpoints == nil {
+		options.FormerEndpoints = func(mesh.SiteID, mesh.UplinkIndex) []netip.AddrPort { return nil }
+	}
 	return &Transport{
 		site:            local.ID,
 		local:           local,
 		config:          options.Config,
 		homeRelays:      options.Config.HomeRelays(local.ID),
-		identity:        newIdentity(options.Key, options.Config.MeshID, options.Random),
+		identity:        newIdentity(options.Key, options.Config.MeshID),
 		random:          rand.New(options.Random),
 		sender:          options.Sender,
 		handler:         options.Handler,
@@ -145,6 +159,11 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		reliable:        reliableState{deadline: mesh.Never},
 		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
 		nextExpiryTime:  now.Add(expiryInterval),
+
+		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		listFormerEndpoints: options.FormerEndpoints,
+		versions:            wire.VersionRange{Lowest: wire.MinVersion, Highest: wire.MaxVersion},
+		hasAESInstructions:  hasAESInstructions,
 	}, nil
 }
 
@@ -168,6 +187,7 @@ func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
 			t.ensurePeer(useTime, site.ID).bootNonce = bootNonce
 		case site != p.site || t.local != previousLocal:
 			p.reconfigure(previousLocal, t.local, site)
+			t.trackCandidates(p)
 			t.publishPeer(p)
 		}
 	}

@@ -32,6 +32,10 @@ type mapping struct {
 	firstSignalTime     mesh.Time
 	backupRound         int // counts the signals that used backup relays
 	signalBackoff       backoff
+
+	answerTime   mesh.Time // when the peer last showed that it has opened its NAT
+	hopLimitTime mesh.Time // when the first hop-limited packet was sent
+	isHopLimited bool
 }
 
 const maxTunnelCount = mesh.MaxUplinks * mesh.MaxUplinks
@@ -87,6 +91,7 @@ func (p *peer) configureTunnels(local *config.Site) {
 
 // reconfigure applies a new version of the local site's and the peer's inventory entries.
 func (p *peer) reconfigure(previousLocal, local, site *config.Site) {
+	previousSite, previousTunnels := p.site, p.tunnels
 	for path, state := range p.allTunnels() {
 		if !isSameAttachment(previousLocal.Uplink(path.Local), local.Uplink(path.Local)) ||
 			!isSameAttachment(p.site.Uplink(path.Remote), site.Uplink(path.Remote)) {
@@ -95,6 +100,14 @@ func (p *peer) reconfigure(previousLocal, local, site *config.Site) {
 	}
 	p.site = site
 	p.configureTunnels(local)
+	// An endpoint that has authenticated stays until another does (former.go).
+	for path, state := range p.allTunnels() {
+		previous := &previousTunnels[getTunnelIndex(path)]
+		if previous.receiveTime > state.receiveTime && canJoin(previousSite.Uplink(path.Remote), site.Uplink(path.Remote)) {
+			state.endpoint, state.receiveTime = previous.endpoint, previous.receiveTime
+			p.enableCandidates()
+		}
+	}
 }
 
 // hasTunnel reports whether path, which leads to p, is direct and valid.
@@ -145,7 +158,11 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 			hasOpened = tunnel.endpoint != from.source || !isRecent(now, tunnel.mapping.punchTime, maxSilence)
 			t.setEndpoint(p, from.path, from.source)
 		}
+		if !isRecent(now, tunnel.mapping.punchTime, mappingLifetime) {
+			tunnel.mapping.hopLimitTime = 0 // a relay now works, so an answer can be expected
+		}
 		tunnel.mapping.punchTime = from.time
+		t.updateHopLimit(now, p, from.path)
 		return hasOpened
 	}
 	wasOpen := tunnel.isOpen(now)
@@ -173,8 +190,9 @@ func (t *Transport) setEndpoint(p *peer, path mesh.Path, endpoint netip.AddrPort
 }
 
 // expireEndpoints returns silent tunnels to public uplinks to their inventory endpoints.
+// Those of a peer with candidates try the inventory's endpoint anyway.
 func (t *Transport) expireEndpoints(now mesh.Time, p *peer) {
-	if !p.hasMovedEndpoint {
+	if !p.hasMovedEndpoint || p.candidateTimes != nil {
 		return
 	}
 	for path, tunnel := range p.allTunnels() {

@@ -32,20 +32,32 @@ func ParseHandshake(body []byte) (Handshake, error) {
 
 // SessionParameters is the encrypted payload of both Noise messages.
 //
-//	boot nonce (8), key ID (1)
+//	boot nonce (8), key ID (1), highest wire version (1), highest feature level (1), flags (1)
 type SessionParameters struct {
 	BootNonce uint64 // of the message's sender
 	KeyID     uint8  // that the message's sender expects in the session's packets
+	// The sender's release and processor.
+	MaxVersion, MaxFeatureLevel uint8
+	HasAESInstructions          bool
 }
+
+const sessionFlagAESInstructions = 1 << 0
 
 // AppendSessionParameters appends the encoding of parameters to payload.
 func AppendSessionParameters(payload []byte, parameters SessionParameters) []byte {
-	return append(binary.BigEndian.AppendUint64(payload, parameters.BootNonce), parameters.KeyID)
+	var flags byte
+	if parameters.HasAESInstructions {
+		flags |= sessionFlagAESInstructions
+	}
+	payload = binary.BigEndian.AppendUint64(payload, parameters.BootNonce)
+	return append(payload, parameters.KeyID, parameters.MaxVersion, parameters.MaxFeatureLevel, flags)
 }
 
 // ParseSessionParameters decodes payload. It ignores trailing bytes, which are reserved for extensions.
 func ParseSessionParameters(payload []byte) (SessionParameters, error) {
 	reader := NewReader(payload)
 	parameters := SessionParameters{BootNonce: reader.ReadUint64(), KeyID: reader.ReadUint8()}
+	parameters.MaxVersion, parameters.MaxFeatureLevel = reader.ReadUint8(), reader.ReadUint8()
+	parameters.HasAESInstructions = reader.ReadUint8()&sessionFlagAESInstructions != 0
 	return parameters, reader.Err()
 }

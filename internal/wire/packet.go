@@ -10,8 +10,6 @@ import (
 // a boolean, so that rejecting a packet allocates nothing.
 
 const (
-	// Version is the version of the wire protocol. Setup packets state it, and a session inherits it.
-	Version = 1
 	// MaxPacketSize is the maximum UDP payload of a packet that is not a data
 	// packet. With IPv6 and UDP headers it fills the minimum IPv6 MTU of 1,280 bytes.
 	MaxPacketSize = 1232
@@ -28,7 +26,7 @@ const (
 
 	packetSiteIDSize = 3
 	packetHeaderSize = 1 + packetSiteIDSize
-	setupHeaderSize  = packetHeaderSize + 1
+	setupHeaderSize  = packetHeaderSize + 2
 )
 
 // PacketType identifies the layout of a packet after its PacketHeader.
@@ -146,18 +144,18 @@ func NewNonce(packetType PacketType, path mesh.Path, counter uint32) Nonce {
 
 // SetupPacket is a packet that a key derived from the two sites' static keys authenticates.
 //
-//	PacketHeader (4), version (1), body, tag (16)
+//	PacketHeader (4), lowest version (1), highest version (1), body, tag (16)
 type SetupPacket struct {
 	PacketHeader
-	Version       uint8
+	Versions      VersionRange // of the sender
 	Body          []byte
 	Authenticated []byte // everything before the tag
 	Tag           []byte
 }
 
 // AppendSetupPacket appends a setup packet without its tag to packet.
-func AppendSetupPacket(packet []byte, header PacketHeader, body []byte) []byte {
-	return append(append(appendPacketHeader(packet, header), Version), body...)
+func AppendSetupPacket(packet []byte, header PacketHeader, versions VersionRange, body []byte) []byte {
+	return append(append(appendPacketHeader(packet, header), versions.Lowest, versions.Highest), body...)
 }
 
 // ParseSetupPacket splits packet into its parts, which alias it.
@@ -166,7 +164,10 @@ func ParseSetupPacket(packet []byte) (setup SetupPacket, ok bool) {
 		return SetupPacket{}, false
 	}
 	setup.PacketHeader, _ = ParsePacketHeader(packet)
-	setup.Version = packet[packetHeaderSize]
+	setup.Versions = VersionRange{Lowest: packet[packetHeaderSize], Highest: packet[packetHeaderSize+1]}
+	if setup.Versions.Lowest < FirstNegotiatedVersion {
+		setup.Versions.Highest = setup.Versions.Lowest
+	}
 	setup.Authenticated, setup.Tag = packet[:len(packet)-TagSize], packet[len(packet)-TagSize:]
 	setup.Body = setup.Authenticated[setupHeaderSize:]
 	return setup, true

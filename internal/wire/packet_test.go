@@ -70,8 +70,8 @@ func FuzzParseTransportMessages(f *testing.F) {
 		if header, ok := ParseSessionHeader(input); ok && !bytes.HasPrefix(input, AppendSessionHeader(nil, header)) {
 			t.Errorf("%x parses as %+v", input, header)
 		}
-		if setup, ok := ParseSetupPacket(input); ok && setup.Version == Version &&
-			!bytes.Equal(input, append(AppendSetupPacket(nil, setup.PacketHeader, setup.Body), setup.Tag...)) {
+		if setup, ok := ParseSetupPacket(input); ok && setup.Versions.Lowest >= FirstNegotiatedVersion &&
+			!bytes.Equal(input, append(AppendSetupPacket(nil, setup.PacketHeader, setup.Versions, setup.Body), setup.Tag...)) {
 			t.Errorf("%x parses as %+v", input, setup)
 		}
 	})

@@ -81,7 +81,17 @@ func (l *versionLog) writeVersion(current, next *certifiedVersion) error {
 	delta := next.encodeDelta(current.config.Version)
 	isWithinLimits := delta != nil && next.config.Version-l.baseVersion <= maxLoggedEditCount && l.deltaBytes+len(delta) <= maxLoggedBytes
 	if !isWithinLimits || !l.canAppend() {
-		return l.rewrite(next)
+		// The log keeps the version before a change of the inventory, whose endpoints may be the ones that work.
+		if next.config.SharesInventory(current.config) {
+			return l.rewrite(next)
+		}
+		if err := l.rewrite(current); err != nil {
+			return err
+		}
+	}
+	if delta == nil {
+		l.baseVersion = next.config.Version
+		return l.log.Append(next.encodeSnapshot())
 	}
 	l.deltaBytes += len(delta)
 	return l.log.Append(delta)

@@ -21,6 +21,7 @@ type certifiedVersion struct {
 	keyChanges      []wire.Certificate // oldest first
 	recentEdits     [][]byte           // oldest first; the last one produced config. Later versions append to the same array.
 	recentEditBytes int
+	formerEndpoints endpointHistory
 }
 
 // isApplicable reports whether update leads from version to a later one.
@@ -51,6 +52,7 @@ func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, 
 	if next.config.MeshID != v.config.MeshID || next.config.Version != target || next.config.Digest() != update.Certificate.Digest {
 		return nil, fmt.Errorf("contents of version %d do not match its certificate", target)
 	}
+	next.formerEndpoints = v.formerEndpoints.extend(v.config, next.config)
 	return next, nil
 }
 

@@ -1,0 +1,48 @@
+package gossip
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// maxFormerEndpoints lets an endpoint outlast a wrong edit and two wrong corrections.
+const maxFormerEndpoints = 3
+
+type uplinkKey struct {
+	site   mesh.SiteID
+	uplink mesh.UplinkIndex
+}
+
+// endpointHistory holds the endpoints that the uplinks had in this gateway's earlier versions, newest first. It is
+// immutable, and is not stored: a start rebuilds it from the genesis configuration and the versions in the log.
+type endpointHistory map[uplinkKey][]netip.AddrPort
+
+// extend returns the history after the step from previous to next.
+func (h endpointHistory) extend(previous, next *config.Config) endpointHistory {
+	if next.SharesInventory(previous) {
+		return h
+	}
+	extended := endpointHistory{}
+	maps.Copy(extended, h)
+	for site := range previous.Sites() {
+		for index := range mesh.UplinkIndex(len(site.Uplinks)) {
+			key, former, uplink := uplinkKey{site.ID, index}, site.Uplinks[index].Endpoint, next.Site(site.ID).Uplink(index)
+			if uplink == nil {
+				delete(extended, key)
+			} else if former.IsValid() && former != uplink.Endpoint {
+				older := slices.DeleteFunc(slices.Clone(h[key]), func(other netip.AddrPort) bool { return other == former || other == uplink.Endpoint })
+				extended[key] = slices.Insert(older[:min(len(older), maxFormerEndpoints-1)], 0, former)
+			}
+		}
+	}
+	return extended
+}
+
+// ListFormerEndpoints returns the endpoints that earlier versions gave an uplink, newest first. The caller must not modify them.
+func (g *Gossip) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+	return g.current.formerEndpoints[uplinkKey{site, uplink}]
+}
