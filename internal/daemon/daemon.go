@@ -144,7 +144,8 @@ func (d *daemon) createLoop() (err error) {
 }
 
 func (d *daemon) createPorts() (err error) {
-	if d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor, SetDataSocket: d.setDataSocket}); err != nil {
+	d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor, Wake: d.wakeLoop, SetDataSocket: d.setDataSocket})
+	if err != nil {
 		return err
 	}
 	d.addCleanup(d.ports.Close)

@@ -26,7 +26,7 @@ func (d *daemon) startForwarder() error {
 	codec, routes := datapath.NewCodec(d.site), forwarder.NewRouteInstaller(d.site, settings.Device, d.logger)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		Wake: func() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) },
+		Wake: d.wakeLoop,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.setDataSocket = dataPlane.SetUplinkSocket
@@ -58,3 +58,5 @@ func (d *daemon) startForwarder() error {
 	})
 	return nil
 }
+
+func (d *daemon) wakeLoop() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) }

@@ -12,8 +12,8 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
-// maxEventCount is the number of descriptors that can wake the loop: one per uplink, the timer and the signal.
-const maxEventCount = mesh.MaxUplinks + 2
+// maxEventCount is the number of descriptors that can wake the loop: two per uplink, the timer and the signal.
+const maxEventCount = 2*mesh.MaxUplinks + 2
 
 // poller waits for a deadline, a signal or a readable socket, and wakes exactly one
 // thread to do so. It is an epoll instance nested in the Go runtime's poller, with a

@@ -16,7 +16,8 @@ const (
 	socketBufferSize = 8 << 20
 	receiveBatchSize = 16
 	sendBatchSize    = 32
-	// controlPriority (TC_PRIO_INTERACTIVE) lets probes pass data packets in the interface's queue.
+	// controlPriority (TC_PRIO_INTERACTIVE) lets probes pass data packets in an interface queue that has bands.
+	// In any other they wait for the data ahead of them, which the forwarder keeps short.
 	controlPriority = 6
 )
 
@@ -27,10 +28,16 @@ const (
 	dataSocketIndex           // read by the forwarder, so probes never queue behind data
 )
 
+// hopLimits differ from each other and from the forwarder's, because a receiver's kernel coalesces only
+// datagrams with equal IP headers, and delivers them to one socket.
+var hopLimits = [...]uint8{mesh.Routine: 63, mesh.Urgent: 62}
+
 // Options configures Ports.
 type Options struct {
 	// WatchDescriptor is called with each socket whose datagrams must wake the loop.
 	WatchDescriptor func(descriptor int) error
+	// Wake asks for a call to ReceiveDatagrams. It must not block. Only a gateway with a forwarder needs it.
+	Wake func()
 	// SetDataSocket is called with an uplink's socket for data packets when it is
 	// bound, and with nil before it is closed. It is nil if there is no forwarder.
 	SetDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
@@ -94,9 +101,14 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 		return err
 	}
 	p.ports[uplink] = &port{binding: binding, linkIndex: linkIndex, sockets: sockets, writer: sockets[routineSocketIndex].NewWriter(sendBatchSize)}
+	messageSize := maxDatagramSize
+	if p.options.SetDataSocket != nil {
+		messageSize = udp.MaxCoalescedSize
+	}
 	for index, socket := range sockets[:dataSocketIndex] {
 		p.queues = append(p.queues, &receiveQueue{
-			uplink: uplink, isWatched: index == urgentSocketIndex, reader: socket.NewReader(receiveBatchSize, maxDatagramSize), emptyTime: emptyTime,
+			uplink: uplink, isWatched: index == urgentSocketIndex, emptyTime: emptyTime,
+			socket: socket, reader: socket.NewReader(receiveBatchSize, messageSize),
 		})
 	}
 	if p.options.SetDataSocket != nil {
@@ -110,12 +122,17 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 }
 
 func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
-	queues := []udp.Queue{routineSocketIndex: {Priority: controlPriority}, urgentSocketIndex: {}, dataSocketIndex: {Blocking: true, Coalesce: true}}
+	queues := []udp.Queue{
+		routineSocketIndex: {Priority: controlPriority},
+		urgentSocketIndex:  {OnRedirect: p.options.Wake},
+		dataSocketIndex:    {Blocking: true, ProbesMTU: true},
+	}
 	hasForwarder := p.options.SetDataSocket != nil
 	if !hasForwarder {
 		queues = queues[:dataSocketIndex]
 	}
 	options := udp.Options{Address: binding.Address, Interface: binding.Interface, BufferSize: socketBufferSize, Timestamps: true, StickySource: true}
+	options.Coalesce = hasForwarder
 	return udp.ListenGroup(options, queues, func(firstByte byte) int {
 		switch packet := []byte{firstByte}; {
 		case hasForwarder && wire.IsData(packet):
@@ -153,7 +170,8 @@ func (p *Ports) SendDatagram(datagram mesh.Datagram) {
 	}
 	counters.SentPackets++
 	counters.SentBytes += uint64(len(datagram.Payload))
-	current.writer.WriteCopy(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote})
+	hopLimit := hopLimits[wire.GetUrgency(datagram.Payload)]
+	current.writer.WriteCopy(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, HopLimit: hopLimit})
 }
 
 // Flush transmits the queued datagrams.

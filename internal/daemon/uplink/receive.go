@@ -14,6 +14,7 @@ type receiveQueue struct {
 	uplink    mesh.UplinkIndex
 	isWatched bool // see Options.WatchDescriptor
 	hasMore   bool // the last read did not empty the socket
+	socket    *udp.Socket
 	reader    *udp.Reader
 	pending   []udp.Message // read from the socket but not yet delivered
 	emptyTime mesh.Time     // no queued datagram arrived before this time
@@ -23,6 +24,18 @@ type receiveQueue struct {
 func (q *receiveQueue) readBatch() {
 	q.pending, _ = q.reader.ReadQueued()
 	q.hasMore = !q.reader.IsDrained()
+}
+
+// takeDatagram removes the first pending datagram. One that exceeds maxDatagramSize has an empty payload.
+func (q *receiveQueue) takeDatagram() udp.Message {
+	datagram := q.pending[0].TakeDatagram()
+	if len(q.pending[0].Payload) == 0 {
+		q.pending = q.pending[1:]
+	}
+	if len(datagram.Payload) > maxDatagramSize {
+		datagram.Payload = nil
+	}
+	return datagram
 }
 
 // ReceiveDatagrams implements loop.Network. It merges the sockets in order of arrival,
@@ -35,14 +48,13 @@ func (p *Ports) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now me
 		startTime = clock.Read()
 	}
 	for _, queue := range p.queues {
-		if quietTime == 0 || !queue.isWatched || queue.hasMore {
+		if quietTime == 0 || !queue.isWatched || queue.hasMore || queue.socket.HasRedirected() {
 			queue.readBatch()
 		}
 	}
 	now := p.converter.Synchronize()
 	for queue := p.findEarliestQueue(); queue != nil; queue = p.findEarliestQueue() {
-		message := &queue.pending[0]
-		queue.pending = queue.pending[1:]
+		message := queue.takeDatagram()
 		counters := &p.counters[queue.uplink]
 		counters.ReceivedPackets++
 		counters.ReceivedBytes += uint64(len(message.Payload))
@@ -56,6 +68,10 @@ func (p *Ports) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now me
 	for _, queue := range p.queues {
 		if !queue.hasMore {
 			queue.emptyTime = startTime
+		}
+		// Where urgent or data packets can arrive inside a routine message, every message must wake the loop.
+		if !queue.isWatched && queue.reader.HasReceivedOtherClass() {
+			queue.isWatched = queue.socket.Control(p.options.WatchDescriptor) == nil
 		}
 	}
 	return now

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -44,9 +45,15 @@ type peer struct {
 
 // session holds the streams of one set of keys for as long as the transport publishes those keys, so no nonce is used twice.
 type session struct {
-	keys     *transport.SessionKeys
-	streams  map[streamKey]*stream
-	counters map[mesh.Path]*pathCounters // shared by the sessions with one process of the peer
+	keys    *transport.SessionKeys
+	streams map[streamKey]*stream
+	paths   map[mesh.Path]*pathState // shared by the sessions with one process of the peer
+}
+
+// pathState is what outlasts a key rotation.
+type pathState struct {
+	counters pathCounters
+	mtu      pmtu.Path
 }
 
 // NewCodec returns a Codec for the local site, with no sessions.
@@ -71,19 +78,20 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !slices.Contains(state.Sessions, s.keys) })
 	for _, keys := range state.Sessions {
 		if p.findSession(keys.ReceiveKeyID) == nil {
-			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream), counters: p.selectCounters(keys.PeerBootNonce)})
+			paths := p.selectPaths(keys.PeerBootNonce)
+			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream), paths: paths})
 		}
 	}
 }
 
-// selectCounters returns the counters for a new session. They start from 0 if the peer has restarted, as its own do.
-func (p *peer) selectCounters(bootNonce uint64) map[mesh.Path]*pathCounters {
+// selectPaths returns the paths for a new session. Their counters start from 0 if the peer has restarted, as its own do.
+func (p *peer) selectPaths(bootNonce uint64) map[mesh.Path]*pathState {
 	for _, s := range p.sessions {
 		if s.keys.PeerBootNonce == bootNonce {
-			return s.counters
+			return s.paths
 		}
 	}
-	return make(map[mesh.Path]*pathCounters)
+	return make(map[mesh.Path]*pathState)
 }
 
 // ReadCounters returns the packet counts and delay sums of path. They exclude packets that the local site relays.
@@ -91,11 +99,27 @@ func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if p := c.peers[path.Site]; p != nil && p.state.Current != nil {
-		if counters := p.findSession(p.state.Current.ReceiveKeyID).counters[path]; counters != nil {
-			return counters.read()
+		if state := p.findSession(p.state.Current.ReceiveKeyID).paths[path]; state != nil {
+			return state.counters.read()
 		}
 	}
 	return mesh.DataCounters{}
+}
+
+// GetPathMTU returns the discovery state of path, or nil if there is no session with its site.
+func (c *Codec) GetPathMTU(path mesh.Path) *pmtu.Path {
+	if found := c.getSendStream(path, wire.PacketData); found != nil {
+		return found.mtu
+	}
+	return nil
+}
+
+// getSendStream returns a stream of the session for sending, or nil if there is none.
+func (c *Codec) getSendStream(path mesh.Path, packetType wire.PacketType) *stream {
+	if state := c.getPeerState(path.Site); state != nil && state.Current != nil {
+		return c.ensureStream(streamKey{path: path, packetType: packetType}, state.Current)
+	}
+	return nil
 }
 
 // TakeRekeyRequests returns, once, the sites whose sessions have used half of a stream's counters.
@@ -158,18 +182,14 @@ func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream
 		return nil
 	}
 	if s.streams[key] == nil {
-		s.streams[key] = newStream(key, keys, s.ensureCounters(key))
+		s.streams[key] = s.newStream(key)
 	}
 	return s.streams[key]
 }
 
-// ensureCounters returns the counters of a stream. Those of a relay leg are not reported.
-func (s *session) ensureCounters(key streamKey) *pathCounters {
-	if key.packetType != wire.PacketData {
-		return new(pathCounters)
+func (s *session) ensurePath(path mesh.Path) *pathState {
+	if s.paths[path] == nil {
+		s.paths[path] = new(pathState)
 	}
-	if s.counters[key.path] == nil {
-		s.counters[key.path] = new(pathCounters)
-	}
-	return s.counters[key.path]
+	return s.paths[path]
 }

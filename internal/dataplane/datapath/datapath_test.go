@@ -144,6 +144,22 @@ func TestDelayIsSampledEndToEndOncePerMillisecond(t *testing.T) {
 	}
 }
 
+func TestPathProbesAreNoSamples(t *testing.T) {
+	m := newTestMesh(t)
+	m.clocks[target] = mesh.Time(time.Hour)
+	route := Route{Path: directPath, IsProbe: true}
+	m.sealPayload(source, route, testPayload) // lost
+	datagram := m.sealPayload(source, route, testPayload)
+	_, returnRoute, ok := m.openers[target].Open(nil, directPath.Remote, m.clocks[target], datagram)
+	if size := m.codecs[target].GetPathMTU(returnRoute.Path).TakeReceivedSize(); !ok || !returnRoute.IsProbe || size != len(datagram) {
+		t.Fatalf("route %+v and received size %d, expected a probe of %d bytes", returnRoute, size, len(datagram))
+	}
+	sent, received := m.codecs[source].ReadCounters(directPath), m.codecs[target].ReadCounters(returnRoute.Path)
+	if (sent != mesh.DataCounters{}) || (received != mesh.DataCounters{}) {
+		t.Errorf("counters %+v and %+v, expected zero", sent, received)
+	}
+}
+
 func TestRestartOfPeerResetsCounters(t *testing.T) {
 	m := newTestMesh(t)
 	m.transferPayload(directPath)
@@ -169,7 +185,7 @@ func TestEndedSessionCarriesNothing(t *testing.T) {
 
 func TestCounterIsNeverReused(t *testing.T) {
 	m := newTestMesh(t)
-	counter := &m.sealers[source].getStream(relayedPath, wire.PacketData).sendCounter
+	counter := &m.codecs[source].getSendStream(relayedPath, wire.PacketData).sendCounter
 	for _, value := range []uint64{rekeyCounter, math.MaxUint32} {
 		counter.Store(value)
 		m.transferPayload(relayedPath)

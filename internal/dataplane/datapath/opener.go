@@ -20,19 +20,22 @@ func (c *Codec) NewOpener() *Opener { return &Opener{codec: c} }
 // ok is false if it is malformed, forged or replayed.
 //
 // If route.IsTransit, payload is the part of datagram to pass to a Sealer with that route.
-// Otherwise payload is buffer with the decrypted IP packet appended, and route.Path leads back to its sender.
+// Otherwise payload is buffer with the plaintext appended, and route.Path leads back to its sender.
 // buffer must not overlap datagram.
-func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, arrivalTime mesh.Time, datagram []byte) (payload []byte, route Route, ok bool) {
+func (o *Opener) Open(
+	buffer []byte, uplink mesh.UplinkIndex, arrivalTime mesh.Time, datagram []byte,
+) (payload []byte, route Route, ok bool) {
 	header, ok := wire.ParseSessionHeader(datagram)
 	if !ok || header.ReceiverUplink != uplink {
 		return nil, Route{}, false
 	}
-	path := header.Tunnel()
-	if header.Type != wire.PacketData {
+	path, size := header.Tunnel(), len(datagram)
+	if !isEndToEnd(header.Type) {
 		legType := header.Type
 		var otherLeg mesh.Path
 		datagram, otherLeg = o.openLeg(header, datagram)
-		if header, ok = wire.ParseSessionHeader(datagram); !ok || header.Type != wire.PacketData {
+		header, ok = wire.ParseSessionHeader(datagram)
+		if !ok || !isEndToEnd(header.Type) {
 			return nil, Route{}, false
 		}
 		if legType == wire.PacketDataToRelay {
@@ -45,7 +48,11 @@ func (o *Opener) Open(buffer []byte, uplink mesh.UplinkIndex, arrivalTime mesh.T
 	}
 	payload, stream := o.openPacket(buffer, path, header, datagram, directHeaderSize)
 	sendTime := timestamp(binary.BigEndian.Uint32(datagram[wire.SessionHeaderSize:]))
-	return payload, Route{Path: path}, stream != nil && stream.acceptPacket(header.Counter, sendTime, arrivalTime)
+	if stream == nil || !stream.acceptPacket(header.Counter, sendTime, arrivalTime) {
+		return nil, Route{}, false
+	}
+	stream.mtu.RecordReceived(size)
+	return payload, Route{Path: path, IsProbe: header.Type == wire.PacketPathProbe}, true
 }
 
 // openLeg returns the packet inside a datagram to or from a relay, or nil.

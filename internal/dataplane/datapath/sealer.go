@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 
+	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -14,6 +15,8 @@ type Route struct {
 	Path mesh.Path
 	// InboundLeg is set only for a packet that the local site relays. Path is then the outbound leg.
 	InboundLeg mesh.Path
+	// IsProbe marks a packet of path MTU discovery. Those are numbered apart, so that losing one is no loss sample.
+	IsProbe bool
 }
 
 // IsTransit reports whether the local site relays the payload for two other sites.
@@ -23,7 +26,16 @@ func (r Route) IsTransit() bool { return r.InboundLeg.Site != 0 }
 type Hop struct {
 	Uplink   mesh.UplinkIndex
 	Endpoint netip.AddrPort
-	Overhead int // bytes that Seal adds to a payload
+	Overhead int        // bytes that Seal adds to a payload
+	MTU      *pmtu.Path // nil for a transit route
+}
+
+// GetOverhead returns the bytes that encapsulation adds to a payload on path.
+func GetOverhead(path mesh.Path) int {
+	if path.IsRelayed() {
+		return directOverhead + legOverhead
+	}
+	return directOverhead
 }
 
 // Sealer encapsulates payloads for one route at a time. It is not safe for concurrent use.
@@ -49,27 +61,27 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 		return Hop{}, false
 	}
 	hop := Hop{Uplink: tunnel.Local, Endpoint: state.Endpoints[tunnel.Local][tunnel.Remote]}
+	packetType := wire.PacketData
+	if route.IsProbe {
+		packetType = wire.PacketPathProbe
+	}
 	var ok bool
 	switch {
 	case route.IsTransit():
-		s.endToEnd, s.leg, s.otherLeg = nil, s.getStream(tunnel, wire.PacketDataFromRelay), route.InboundLeg
+		s.endToEnd, s.leg, s.otherLeg = nil, s.codec.getSendStream(tunnel, wire.PacketDataFromRelay), route.InboundLeg
 		hop.Overhead, ok = legOverhead, s.leg != nil
 	case route.Path.IsRelayed():
-		s.endToEnd, s.leg, s.otherLeg = s.getStream(route.Path, wire.PacketData), s.getStream(tunnel, wire.PacketDataToRelay), route.Path.SecondLeg()
-		hop.Overhead, ok = directOverhead+legOverhead, s.endToEnd != nil && s.leg != nil
+		s.endToEnd = s.codec.getSendStream(route.Path, packetType)
+		s.leg, s.otherLeg = s.codec.getSendStream(tunnel, wire.PacketDataToRelay), route.Path.SecondLeg()
+		hop.Overhead, ok = GetOverhead(route.Path), s.endToEnd != nil && s.leg != nil
 	default:
-		s.endToEnd, s.leg = s.getStream(tunnel, wire.PacketData), nil
-		hop.Overhead, ok = directOverhead, s.endToEnd != nil
+		s.endToEnd, s.leg = s.codec.getSendStream(tunnel, packetType), nil
+		hop.Overhead, ok = GetOverhead(route.Path), s.endToEnd != nil
+	}
+	if s.endToEnd != nil {
+		hop.MTU = s.endToEnd.mtu
 	}
 	return hop, ok && hop.Endpoint.IsValid()
-}
-
-// getStream returns a stream of the session for sending, or nil if there is none.
-func (s *Sealer) getStream(path mesh.Path, packetType wire.PacketType) *stream {
-	if state := s.codec.getPeerState(path.Site); state != nil && state.Current != nil {
-		return s.codec.ensureStream(streamKey{path: path, packetType: packetType}, state.Current)
-	}
-	return nil
 }
 
 // Seal appends the datagram for payload to buffer, which must not overlap it. The last SetRoute must have succeeded.
@@ -100,7 +112,7 @@ func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
 	}
 	s.endToEnd.counters.sent.Store(counter + 1)
 	packet = binary.BigEndian.AppendUint32(packet, uint32(s.sendTime))
-	s.nonce = wire.NewNonce(wire.PacketData, s.endToEnd.path, counter)
+	s.nonce = wire.NewNonce(s.endToEnd.packetType, s.endToEnd.path, counter)
 	return s.endToEnd.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/replay"
 
+	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -16,11 +17,17 @@ type streamKey struct {
 	packetType wire.PacketType
 }
 
+// isEndToEnd distinguishes a packet between the two ends of a path from the envelope of a relay leg.
+func isEndToEnd(packetType wire.PacketType) bool {
+	return packetType == wire.PacketData || packetType == wire.PacketPathProbe
+}
+
 // stream numbers a session's packets of one type on one path.
 type stream struct {
 	streamKey
 	keys        *transport.SessionKeys
-	counters    *pathCounters
+	counters    *pathCounters // reported only for wire.PacketData
+	mtu         *pmtu.Path    // nil for a relay leg
 	sendCounter atomic.Uint64
 
 	// counters.mutex guards these fields.
@@ -30,9 +37,15 @@ type stream struct {
 
 // newStream continues the numbering of the path's previous session, so that the
 // receiver can count the packets that were lost at the end of that session.
-func newStream(key streamKey, keys *transport.SessionKeys, counters *pathCounters) *stream {
-	created := &stream{streamKey: key, keys: keys, counters: counters}
-	if sentCount := counters.sent.Load(); sentCount < rekeyCounter {
+func (s *session) newStream(key streamKey) *stream {
+	created := &stream{streamKey: key, keys: s.keys, counters: new(pathCounters)}
+	if isEndToEnd(key.packetType) {
+		created.mtu = &s.ensurePath(key.path).mtu
+	}
+	if key.packetType == wire.PacketData {
+		created.counters = &s.ensurePath(key.path).counters
+	}
+	if sentCount := created.counters.sent.Load(); sentCount < rekeyCounter {
 		created.sendCounter.Store(uint64(sentCount))
 	}
 	return created

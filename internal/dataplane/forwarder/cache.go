@@ -1,8 +1,8 @@
 package forwarder
 
 import (
+	"net/netip"
 	"sync"
-	"sync/atomic"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -13,17 +13,17 @@ import (
 
 // flowCache maps tuples, with the local address as source, to paths. It is safe for concurrent use.
 type flowCache struct {
-	mutex    sync.RWMutex
-	entries  map[flow.TupleKey]*entry
-	heldSize atomic.Int64 // the bytes in all entries' heldPackets
+	mutex   sync.RWMutex
+	entries map[flow.TupleKey]*entry
+	hosts   map[netip.Addr]*host // those with entries
+	quotas  quotas
 }
 
 // entry is the data plane's state of one flow.
 type entry struct {
-	key flow.TupleKey
-	// What the classifier needs of the first packet.
-	dscp        policy.DSCP
-	isMidstream bool // it was TCP, and not a SYN
+	key   flow.TupleKey
+	owner *host // sent the first packet
+	firstPacket
 
 	mutex sync.Mutex
 	// path is the flow table's decision. Until a remote site's binding arrives, it is the
@@ -34,6 +34,13 @@ type entry struct {
 	activity    activity
 
 	control entryControl // used only by the core's goroutine
+}
+
+// firstPacket is what the classifier needs of a flow's first packet, and its verdict.
+type firstPacket struct {
+	dscp        policy.DSCP
+	isMidstream bool // it was TCP, and not a SYN
+	isCritical  bool
 }
 
 // activity summarizes the packets of a flow.
@@ -48,6 +55,14 @@ func (a *activity) recordFlags(flags ippacket.TCPFlags) {
 	}
 }
 
+func newFlowCache(maxEntryCount int) *flowCache {
+	cache := &flowCache{entries: make(map[flow.TupleKey]*entry), hosts: make(map[netip.Addr]*host)}
+	cache.quotas.limits = [resourceCount]int64{
+		resourceEntries: int64(maxEntryCount), resourceNewEntries: maxNewEntryCount, resourceHeldBytes: maxHeldSize,
+	}
+	return cache
+}
+
 func (c *flowCache) findEntry(tuple policy.FiveTuple) *entry {
 	return c.findKey(flow.NewTupleKey(tuple))
 }
@@ -58,82 +73,74 @@ func (c *flowCache) findKey(key flow.TupleKey) *entry {
 	return c.entries[key]
 }
 
-// addEntry returns the entry with the key of candidate. If there is none, that is candidate, or nil if the cache has maxCount entries.
-func (c *flowCache) addEntry(candidate *entry, maxCount int) *entry {
+// checkAdmissionLocked returns why the host at address may not open a flow now, if it may not.
+func (c *flowCache) checkAdmissionLocked(address netip.Addr, isCritical bool) (cause DropCause, isAdmitted bool) {
+	owner := c.hosts[address]
+	if !c.quotas.hasRoom(resourceEntries, owner, isCritical) {
+		return DropTableFull, false
+	}
+	return DropQueueFull, c.quotas.hasRoom(resourceNewEntries, owner, isCritical)
+}
+
+// addEntry returns the entry with key, and creates it if there is none and the host at address is
+// within its quotas. Otherwise it returns nil and the cause, and allocates nothing, so a flood is cheap to refuse.
+func (c *flowCache) addEntry(
+	key flow.TupleKey, address netip.Addr, first firstPacket, path mesh.Path,
+) (e *entry, isNew bool, cause DropCause) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if existing := c.entries[candidate.key]; existing != nil || len(c.entries) >= maxCount {
-		return existing
+	if existing := c.entries[key]; existing != nil {
+		return existing, false, 0
 	}
-	if c.entries == nil {
-		c.entries = make(map[flow.TupleKey]*entry)
+	if cause, isAdmitted := c.checkAdmissionLocked(address, first.isCritical); !isAdmitted {
+		return nil, false, cause
 	}
-	c.entries[candidate.key] = candidate
-	return candidate
+	if c.hosts[address] == nil {
+		c.hosts[address] = &host{address: address}
+	}
+	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, path: path}
+	c.entries[key] = e
+	c.quotas.addUsage(resourceEntries, e.owner, 1)
+	c.quotas.addUsage(resourceNewEntries, e.owner, 1)
+	return e, true, 0
 }
 
 func (c *flowCache) deleteEntry(e *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.entries, e.key)
+	c.quotas.addUsage(resourceEntries, e.owner, -1)
+	if e.owner.usage[resourceEntries].Load() == 0 {
+		delete(c.hosts, e.owner.address)
+	}
 }
 
-func (c *flowCache) countEntries() int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return len(c.entries)
-}
+func (c *flowCache) countEntries() int { return int(c.quotas.usage[resourceEntries].Load()) }
 
-// ensureEntry returns the entry for tuple, or nil if the cache is full. A new entry starts with path and is passed to Advance.
+// ensureEntry returns the entry for tuple. A new entry starts with path and is passed to Advance.
+// If the sender of the packet with header may not open one, it counts a drop and returns nil.
 func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, header *ippacket.Header, path mesh.Path) *entry {
-	if existing := f.cache.findEntry(tuple); existing != nil {
+	key := flow.NewTupleKey(tuple)
+	if existing := f.cache.findKey(key); existing != nil {
 		return existing
 	}
-	isMidstream := tuple.Protocol == policy.ProtocolTCP && header.TCPFlags&ippacket.FlagSYN == 0
-	candidate := &entry{key: flow.NewTupleKey(tuple), dscp: header.DSCP, isMidstream: isMidstream, path: path}
-	// The last eighth is reserved, so that a port scan cannot lock out critical flows.
-	maxCount := f.options.MaxFlows
-	if !candidate.selectPolicy(active, header.Tuple).IsCritical() {
-		maxCount -= maxCount / 8
+	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && header.TCPFlags&ippacket.FlagSYN == 0}
+	first.isCritical = first.selectPolicy(active, header.Tuple).IsCritical()
+	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, path)
+	if e == nil {
+		f.countDrop(cause)
 	}
-	e := f.cache.addEntry(candidate, maxCount)
-	if e == candidate && f.newEntries.pushEntry(e) {
+	if isNew && f.newEntries.pushItem(e, e.isCritical) {
 		f.options.Wake()
 	}
 	return e
 }
 
 // selectPolicy classifies tuple. When an idle connection resumes, its server may send first, so then the reverse tuple is tried too.
-func (e *entry) selectPolicy(active *config.Config, tuple policy.FiveTuple) *policy.Policy {
-	selected := active.Policies.Classify(tuple, e.dscp)
-	if e.isMidstream && selected == active.Policies.Default() {
-		return active.Policies.Classify(tuple.Reverse(), e.dscp)
+func (p firstPacket) selectPolicy(active *config.Config, tuple policy.FiveTuple) *policy.Policy {
+	selected := active.Policies.Classify(tuple, p.dscp)
+	if p.isMidstream && selected == active.Policies.Default() {
+		return active.Policies.Classify(tuple.Reverse(), p.dscp)
 	}
 	return selected
-}
-
-// entryQueue passes entries between goroutines without blocking the sender.
-type entryQueue struct {
-	mutex   sync.Mutex
-	entries []*entry
-}
-
-// pushEntry reports whether the queue was empty, in which case the receiver must be woken.
-func (q *entryQueue) pushEntry(e *entry) (wasEmpty bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.entries = append(q.entries, e)
-	return len(q.entries) == 1
-}
-
-// takeEntries removes up to maxCount of the oldest entries. The receiver is not woken for those that remain.
-func (q *entryQueue) takeEntries(maxCount int) (entries []*entry, hasMore bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.entries) > maxCount {
-		entries, q.entries = q.entries[:maxCount], q.entries[maxCount:]
-		return entries, true
-	}
-	entries, q.entries = q.entries, nil
-	return entries, false
 }

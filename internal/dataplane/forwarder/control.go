@@ -18,7 +18,7 @@ const (
 	// serviceIdleTimeout applies to an established TCP connection to a service, where
 	// a new flow could select another site. It exceeds the default TCP keepalive interval.
 	serviceIdleTimeout = 130 * time.Minute
-	// pressureIdleTimeout replaces idleTimeout while the cache is three quarters full.
+	// pressureIdleTimeout replaces those timeouts while the cache is short of room. See pressure.
 	pressureIdleTimeout = 2 * time.Second
 	// bindingTimeout is how long replies follow a remote site's packets without its binding.
 	bindingTimeout = 5 * time.Second
@@ -66,8 +66,9 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	}
 	f.control.changedEntries = nil
 
-	entries, hasMore := f.newEntries.takeEntries(maxOpensPerStep)
+	entries, hasMore := f.newEntries.takeItems(maxOpensPerStep)
 	for _, e := range entries {
+		f.cache.quotas.addUsage(resourceNewEntries, e.owner, -1)
 		f.trackEntry(now, table, active, e)
 	}
 	if hasMore {
@@ -118,19 +119,21 @@ func (f *Forwarder) setPath(e *entry, path mesh.Path) {
 	e.path, e.isRefused = path, path == mesh.Path{}
 	hasHeldPackets := len(e.heldPackets) > 0
 	e.mutex.Unlock()
-	if hasHeldPackets && f.decidedEntries.pushEntry(e) {
+	if hasHeldPackets && f.decidedEntries.pushItem(e, e.isCritical) {
 		sendSignal(f.releaseSignal)
 	}
 }
 
 func (f *Forwarder) deleteEntry(e *entry) {
+	if e.path == (mesh.Path{}) {
+		f.setPath(e, mesh.Path{}) // releases the packets that still wait
+	}
 	e.control.isDeleted = true
 	f.cache.deleteEntry(e)
 }
 
 func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 	queue := &f.control.sweepQueue
-	isUnderPressure := f.cache.countEntries() >= f.options.MaxFlows*3/4
 	for range maxVisitsPerStep {
 		if len(*queue) == 0 || now.Sub((*queue)[0].control.visitTime) < sweepInterval {
 			return
@@ -138,7 +141,7 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 		e := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if !e.control.isDeleted {
-			f.visitEntry(now, table, e, isUnderPressure)
+			f.visitEntry(now, table, e)
 			e.control.visitTime = now
 			*queue = append(*queue, e)
 		}
@@ -146,7 +149,7 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 }
 
 // visitEntry reports the rate of an owned flow and renews its lease if it had packets. The table expires it otherwise.
-func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry, isUnderPressure bool) {
+func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current := table.FindByTuple(e.key.FiveTuple())
 	if current == nil {
 		if e.isRefused || now.Sub(e.control.creationTime) >= bindingTimeout {
@@ -162,7 +165,11 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry, isUnd
 	}
 	info := current.Info()
 	timeout := selectIdleTimeout(info, latest)
-	isEvictable := isUnderPressure && now.Sub(e.control.activityTime) >= pressureIdleTimeout
+	requiredPressure := pressureHigh
+	if timeout == serviceIdleTimeout && !info.Inbound {
+		requiredPressure = pressureSevere
+	}
+	isEvictable := now.Sub(e.control.activityTime) >= pressureIdleTimeout && f.cache.quotas.getPressure(e.owner) >= requiredPressure
 	// The flow exists and the rate is within range, so the table's methods cannot fail.
 	switch {
 	case info.Decision.Reason == mesh.ReasonPending:
@@ -171,8 +178,9 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry, isUnd
 		if isEvictable {
 			f.deleteEntry(e)
 		}
-	case isEvictable && timeout == idleTimeout:
+	case isEvictable:
 		_ = table.Close(now, info.ID)
+		f.deleteEntry(e) // at once, so that the next visit sees the lower pressure
 	default:
 		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
 		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))
@@ -188,12 +196,4 @@ func selectIdleTimeout(info flow.Info, latest activity) time.Duration {
 		return serviceIdleTimeout
 	}
 	return idleTimeout
-}
-
-// sendSignal wakes the receiver of signal, a channel of capacity 1, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

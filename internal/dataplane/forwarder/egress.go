@@ -62,6 +62,7 @@ func (w *egress) forwardPacket(packet []byte) {
 		return
 	}
 	header.ClampMSS(packet, w.options.MTU)
+	header.RepairZeroChecksum(packet)
 
 	e.mutex.Lock()
 	e.activity.sentBytes += uint64(len(packet))
@@ -104,9 +105,6 @@ func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
 		}
 	}
 	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, mesh.Path{})
-	if w.lastEntry == nil {
-		w.countDrop(DropTableFull)
-	}
 	return w.lastEntry
 }
 

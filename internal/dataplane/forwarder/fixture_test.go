@@ -94,8 +94,8 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 	s.Forwarder = Start(Options{Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {}})
 	m.t.Cleanup(func() { _ = s.Close() })
 	for uplink := range mesh.UplinkIndex(2) {
-		options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 1 << 20}
-		sockets, err := udp.ListenGroup(options, []udp.Queue{{Blocking: true, Coalesce: true}}, nil)
+		options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 1 << 20, Coalesce: true}
+		sockets, err := udp.ListenGroup(options, []udp.Queue{{Blocking: true, ProbesMTU: true}}, nil)
 		if err != nil {
 			m.t.Fatal(err)
 		}

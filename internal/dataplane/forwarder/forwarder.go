@@ -7,12 +7,15 @@
 //	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
+//	discovery.go one goroutine: send the probes that find each path's MTU
 //
-// They share a cache of the flow table (cache.go), which the core's goroutine keeps current (control.go).
+// None of them waits for an uplink: a full one drops (port.go). They share a cache of the flow
+// table (cache.go), which the core's goroutine keeps current (control.go) and hosts divide (quota.go).
 package forwarder
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -48,30 +51,42 @@ type Options struct {
 
 // Forwarder moves packets between a Device and the mesh.
 type Forwarder struct {
-	options  Options
-	config   atomic.Pointer[config.Config]
-	sockets  [mesh.MaxUplinks]atomic.Pointer[udp.Socket]
-	cache    flowCache
-	control  controlState
-	counters counters
+	options      Options
+	config       atomic.Pointer[config.Config]
+	ports        [mesh.MaxUplinks]atomic.Pointer[port]
+	cache        *flowCache
+	control      controlState
+	counters     counters
+	kernelDrops  kernelDrops
+	deviceOutput deviceOutput
 
-	newEntries     entryQueue // for Advance
-	decidedEntries entryQueue // for the release goroutine
-	releaseSignal  chan struct{}
-	deviceFailure  chan error
-	paddingPaths   chan mesh.Path
-	workers        sync.WaitGroup
+	newEntries      workQueue[*entry]     // for Advance
+	decidedEntries  workQueue[*entry]     // for the release goroutine
+	activatedPaths  workQueue[activePath] // for the discovery goroutine
+	discoverySignal chan struct{}
+	releaseSignal   chan struct{}
+	deviceFailure   chan error
+	paddingPaths    chan mesh.Path
+	workers         sync.WaitGroup
+	stopWorkers     context.CancelFunc
 }
 
 // Start returns a running Forwarder, which owns options.Device.
 func Start(options Options) *Forwarder {
 	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	f := &Forwarder{options: options, releaseSignal: make(chan struct{}, 1), deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding)}
+	ctx, stopWorkers := context.WithCancel(context.Background())
+	f := &Forwarder{
+		options: options, cache: newFlowCache(options.MaxFlows), stopWorkers: stopWorkers,
+		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1),
+		deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding),
+	}
+	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.config.Store(options.Config)
 	f.workers.Go(f.runEgress)
-	f.workers.Go(f.runRelease)
-	f.workers.Go(f.runPadding)
+	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery} {
+		f.workers.Go(func() { run(ctx) })
+	}
 	return f
 }
 
@@ -80,8 +95,9 @@ func (f *Forwarder) DeviceFailure() <-chan error { return f.deviceFailure }
 
 // SetUplinkSocket sets the socket for an uplink's data packets, or nil. The Forwarder reads it until its owner closes it.
 func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {
-	f.sockets[uplink].Store(socket)
+	f.collectSocketDrops(f.ports[uplink].Swap(nil))
 	if socket != nil {
+		f.ports[uplink].Store(newPort(socket))
 		f.workers.Go(func() { f.runIngress(uplink, socket) })
 	}
 }
@@ -90,8 +106,7 @@ func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket)
 // be closed before, and no other method but ReadStatistics may be called afterwards.
 func (f *Forwarder) Close() error {
 	err := f.options.Device.Close()
-	close(f.releaseSignal)
-	close(f.paddingPaths)
+	f.stopWorkers()
 	f.workers.Wait()
 	return err
 }

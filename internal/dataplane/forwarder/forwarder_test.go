@@ -62,7 +62,7 @@ func TestPacketsWaitInOrderForTheDecision(t *testing.T) {
 	m.client.expectDrops(DropQueueFull, 3)
 	m.client.decision = mesh.Decision{Path: secondPath, Reason: mesh.ReasonWithinSLA}
 	m.server.expectPackets(packets[:maxHeldPacketCount]...)
-	if size := m.client.cache.heldSize.Load(); size != 0 {
+	if size := m.client.cache.quotas.usage[resourceHeldBytes].Load(); size != 0 {
 		t.Errorf("%d bytes are still held", size)
 	}
 }
@@ -198,28 +198,5 @@ func TestServerResumesConnectionUnderItsPolicy(t *testing.T) {
 	m.server.transferPackets(m.client, newPacket(tuple, 0))
 	if selected := m.server.table.FindByTuple(tuple).Group().Policy.Name; selected != "payment" {
 		t.Errorf("policy %q, expected payment", selected)
-	}
-}
-
-func TestFullTableAdmitsCriticalFlowsAndEvictsIdleOnes(t *testing.T) {
-	m := newTestMesh(t)
-	var scan [][]byte
-	for port := range uint16(testMaxFlows) {
-		scan = append(scan, newPacket(replacePort(serverTuple, port+1), ippacket.FlagSYN))
-	}
-	const admittedCount = testMaxFlows * 7 / 8
-	m.client.injectPackets(scan...)
-	m.server.expectPackets(scan[:admittedCount]...)
-	m.client.expectDrops(DropTableFull, testMaxFlows-admittedCount)
-	payment := replacePort(serverTuple, paymentPort)
-	m.client.transferPackets(m.server, newPacket(payment, ippacket.FlagSYN))
-	activeFlow := m.client.table.FindByTuple(payment)
-	for range 5 {
-		m.advanceTime(sweepInterval)
-		m.client.transferPackets(m.server, newPacket(payment, 0))
-	}
-	m.client.transferPackets(m.server, scan[admittedCount:]...)
-	if m.client.table.FindByTuple(payment) != activeFlow {
-		t.Error("the active flow was evicted")
 	}
 }

@@ -1,10 +1,8 @@
 package forwarder
 
 import (
-	"cmp"
 	"errors"
 	"os"
-	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
@@ -19,10 +17,13 @@ const socketBatchSize = 16
 // ingress is the state of the goroutine that reads one uplink's socket.
 type ingress struct {
 	*Forwarder
-	uplink  mesh.UplinkIndex
-	opener  *datapath.Opener
-	transit *transmitter
+	uplink      mesh.UplinkIndex
+	opener      *datapath.Opener
+	transit     *transmitter
+	answers     *transmitter
+	reassembler reassembler
 
+	now      mesh.Time // when the current batch was read
 	buffers  [][]byte
 	packets  [][]byte // the filled prefixes of buffers, for the next write to the device
 	received Traffic
@@ -30,13 +31,14 @@ type ingress struct {
 	// The previous accepted packet of this batch.
 	lastSite  mesh.SiteID
 	lastTuple policy.FiveTuple
-	lastEntry *entry // nil if the cache is full
+	lastEntry *entry // nil for a packet that has no flow of its own
 }
 
 func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	worker := &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
-		transit: f.newTransmitter(&f.counters.relayed), buffers: newDeviceBuffers(udp.MaxSegmentCount),
+		transit: f.newTransmitter(&f.counters.relayed), answers: f.newTransmitter(nil),
+		buffers: newDeviceBuffers(udp.MaxSegmentCount),
 	}
 	arrivals, err := newArrivalClock()
 	if err != nil {
@@ -50,11 +52,11 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 			return
 		}
 		arrivals.startBatch(reader.IsDrained())
-		worker.lastSite = 0
+		worker.lastSite, worker.now = 0, arrivals.readTime
 		for _, message := range messages {
 			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
-			for datagram := range slices.Chunk(message.Payload, cmp.Or(message.SegmentSize, udp.MaxCoalescedSize)) {
-				worker.receiveDatagram(arrivalTime, datagram)
+			for len(message.Payload) > 0 {
+				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
 			}
 			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
 			if len(worker.packets) >= len(worker.buffers)/2 {
@@ -63,6 +65,10 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		}
 		worker.flushPackets()
 		worker.transit.flush()
+		worker.answers.flush()
+		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
+			f.countDrops(DropIncomplete, lostCount)
+		}
 	}
 }
 
@@ -76,9 +82,33 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 		w.countDrop(DropUnauthenticated)
 	case route.IsTransit():
 		w.relayPayload(route, payload)
-	case isPadding(payload[deviceOffset:]):
-	case w.acceptPacket(route.Path, payload[deviceOffset:]):
-		w.packets = append(w.packets, payload)
+	case route.IsProbe:
+		w.handleProbe(w.now, route, payload[deviceOffset:])
+	case hasKind(payload[deviceOffset:], kindFragment):
+		w.receiveFragment(route.Path, payload)
+	case !hasKind(payload[deviceOffset:], kindPadding):
+		w.receivePacket(route.Path, payload)
+	}
+}
+
+// receiveFragment takes a device buffer that holds a fragment, and reuses it for the complete packet.
+func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
+	packet, ok := w.reassembler.addFragment(w.now, path, buffer[deviceOffset:])
+	if !ok {
+		w.countDrop(DropMalformed)
+	} else if packet != nil {
+		w.receivePacket(path, append(buffer[:deviceOffset], packet...))
+	}
+}
+
+// receivePacket takes a device buffer that holds an IP packet.
+func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
+	if !w.acceptPacket(path, buffer[deviceOffset:]) {
+		return
+	}
+	w.packets = append(w.packets, buffer)
+	if !mayCoalesce(w.lastTuple) {
+		w.flushPackets()
 	}
 }
 
@@ -106,7 +136,10 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 		e.activity.recordFlags(header.TCPFlags)
 		e.mutex.Unlock()
 	}
-	header.ClampMSS(packet, w.options.MTU)
+	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
+	if header.TCPFlags&ippacket.FlagSYN != 0 {
+		header.ClampMSS(packet, w.selectConnectionMTU(path))
+	}
 	w.received.addPacket(packet)
 	return true
 }
@@ -122,11 +155,15 @@ func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header) bool {
 		w.countDrop(DropNoRoute)
 		return false
 	}
-	w.lastSite, w.lastTuple, w.lastEntry = path.Site, header.Tuple, nil
+	var e *entry
 	// The first packet can overtake its binding. The entry keeps the reply from opening a second flow.
 	if !header.IsLaterFragment && !header.IsICMPError {
-		w.lastEntry = w.ensureEntry(active, header.Tuple.Reverse(), header, path)
+		e = w.ensureEntry(active, header.Tuple.Reverse(), header, path)
+		if e == nil {
+			return false
+		}
 	}
+	w.lastSite, w.lastTuple, w.lastEntry = path.Site, header.Tuple, e
 	return true
 }
 

@@ -1,12 +1,24 @@
 package forwarder
 
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+)
+
 const (
 	// deviceOffset is the space that the device needs before each packet, for its offload header.
 	deviceOffset = 16
 	// deviceBufferSize lets the device coalesce packets in place. The kernel backs only the pages that are used.
 	deviceBufferSize = deviceOffset + 1<<16 - 1
 	// deviceBufferStride is not a multiple of the page size, so that the packets of a batch use different cache sets.
-	deviceBufferStride = 1<<16 + 23*64
+	deviceBufferStride     = 1<<16 + 23*64
+	deviceErrorLogInterval = time.Minute
 )
 
 func newDeviceBuffers(count int) [][]byte {
@@ -17,8 +29,40 @@ func newDeviceBuffers(count int) [][]byte {
 	return buffers
 }
 
+// deviceOutput works around kernels that mishandle coalesced writes. It is safe for concurrent use.
+type deviceOutput struct {
+	isCoalescingRefused atomic.Bool
+	errorLog            rate.Sometimes
+}
+
+// writeDevice delivers packets to the local site. The device coalesces those of one call, and may reorder buffers.
 func (f *Forwarder) writeDevice(buffers [][]byte) {
-	if _, err := f.options.Device.Write(buffers, deviceOffset); err != nil {
+	if len(buffers) > 1 && f.deviceOutput.isCoalescingRefused.Load() {
+		for index := range buffers {
+			f.writeDevice(buffers[index : index+1])
+		}
+		return
+	}
+	writtenSize, err := f.options.Device.Write(buffers, deviceOffset)
+	if err == nil {
+		return
+	}
+	// The device does not say how many packets a failed write held, so a partial failure counts as one.
+	if writtenSize == 0 {
+		f.countDrops(DropOutputError, uint64(len(buffers)))
+	} else {
 		f.countDrop(DropOutputError)
 	}
+	// Some stable kernels of August 2024 reject every coalesced write.
+	if len(buffers) > 1 && errors.Is(err, unix.EINVAL) && !f.deviceOutput.isCoalescingRefused.Swap(true) {
+		f.options.Logger.Warn("the kernel refuses coalesced packets, so the forwarder writes them singly, which is slower", "error", err)
+	}
+	f.deviceOutput.errorLog.Do(func() { f.options.Logger.Warn("writing to the TUN device failed", "error", err) })
+}
+
+// mayCoalesce is false for VXLAN and Geneve, which kernels up to 6.8.4 drop when they are coalesced.
+func mayCoalesce(tuple policy.FiveTuple) bool {
+	const vxlanPort, linuxVXLANPort, genevePort = 4789, 8472, 6081
+	port := tuple.Destination.Port()
+	return tuple.Protocol != policy.ProtocolUDP || (port != vxlanPort && port != linuxVXLANPort && port != genevePort)
 }

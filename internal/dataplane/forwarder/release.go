@@ -2,41 +2,63 @@ package forwarder
 
 import (
 	"bytes"
-	"math"
+	"context"
+
+	"golang.org/x/time/rate"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 )
 
-// These limit the packets that wait for a decision, for one flow and in total.
 const (
+	// maxHeldPacketCount limits the packets of one flow that wait for its decision. See also maxHeldSize.
 	maxHeldPacketCount = 64
-	maxHeldSize        = 4 << 20
+	// releaseBatchSize is the number of flows behind which a critical one can wait.
+	releaseBatchSize = 32
+
+	// ICMP errors are limited per second for each host and in total (RFC 4443, section 2.4). The bursts are a second's worth.
+	hostErrorRate  = 20
+	totalErrorRate = 200
 )
 
 // holdPacket queues a copy of packet until e is decided. The caller holds e.mutex.
 func (f *Forwarder) holdPacket(e *entry, packet []byte) {
-	if len(e.heldPackets) >= maxHeldPacketCount || f.cache.heldSize.Load() >= maxHeldSize {
+	if len(e.heldPackets) >= maxHeldPacketCount || !f.cache.quotas.hasRoom(resourceHeldBytes, e.owner, e.isCritical) {
 		f.countDrop(DropQueueFull)
 		return
 	}
-	f.cache.heldSize.Add(int64(len(packet)))
+	f.cache.quotas.addUsage(resourceHeldBytes, e.owner, len(packet)+heldPacketOverhead)
 	e.heldPackets = append(e.heldPackets, bytes.Clone(packet))
 }
 
-// runRelease sends or refuses held packets. It has its own goroutine, because sending may block and the core must not.
-func (f *Forwarder) runRelease() {
-	output := f.newTransmitter(&f.counters.sent)
-	for range f.releaseSignal {
-		entries, _ := f.decidedEntries.takeEntries(math.MaxInt)
+// releaser is the state of the goroutine that sends or refuses held packets, so that the core does not encrypt them.
+type releaser struct {
+	*Forwarder
+	output       *transmitter
+	errorLimiter *rate.Limiter
+}
+
+func (f *Forwarder) runRelease(ctx context.Context) {
+	worker := &releaser{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
+	worker.errorLimiter = rate.NewLimiter(totalErrorRate, totalErrorRate)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.releaseSignal:
+		}
+		entries, hasMore := f.decidedEntries.takeItems(releaseBatchSize)
+		if hasMore {
+			sendSignal(f.releaseSignal)
+		}
 		for _, e := range entries {
-			f.releasePackets(output, e)
+			worker.releasePackets(e)
 		}
 	}
 }
 
 // releasePackets removes packets from the queue only after they are sent, so that later packets do not overtake them.
-func (f *Forwarder) releasePackets(output *transmitter, e *entry) {
+func (w *releaser) releasePackets(e *entry) {
 	for sentCount := 0; ; {
 		e.mutex.Lock()
 		if e.heldPackets = e.heldPackets[sentCount:]; len(e.heldPackets) == 0 {
@@ -48,22 +70,31 @@ func (f *Forwarder) releasePackets(output *transmitter, e *entry) {
 			return
 		}
 		for _, packet := range packets {
-			f.cache.heldSize.Add(-int64(len(packet)))
+			w.cache.quotas.addUsage(resourceHeldBytes, e.owner, -len(packet)-heldPacketOverhead)
 			if isRefused {
-				f.countDrop(DropUnreachable)
+				w.countDrop(DropUnreachable)
 			} else {
-				output.sendPayload(datapath.Route{Path: path}, packet)
+				w.output.sendPayload(datapath.Route{Path: path}, packet)
 			}
 		}
-		output.flush()
-		if isRefused {
-			f.reportUnreachable(packets[0])
+		w.output.flush()
+		if isRefused && w.allowError(e.owner) {
+			w.reportUnreachable(packets[0])
 		}
 	}
 }
 
+// allowError applies the rate limits. Only the release goroutine accesses owner.errorLimiter.
+func (w *releaser) allowError(owner *host) bool {
+	if owner.errorLimiter == nil {
+		owner.errorLimiter = rate.NewLimiter(hostErrorRate, hostErrorRate)
+	}
+	return owner.errorLimiter.Allow() && w.errorLimiter.Allow()
+}
+
 func (f *Forwarder) reportUnreachable(packet []byte) {
 	if reply := ippacket.NewUnreachableError(packet); reply != nil {
-		f.writeDevice([][]byte{append(make([]byte, deviceOffset), reply...)})
+		// An error that the device refuses is the forwarder's own, so it is no dropped packet.
+		_, _ = f.options.Device.Write([][]byte{append(make([]byte, deviceOffset), reply...)}, deviceOffset)
 	}
 }

@@ -1,7 +1,10 @@
 package forwarder
 
 import (
+	"context"
+
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -13,7 +16,8 @@ func (f *Forwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
 	return f.options.Codec.ReadCounters(path)
 }
 
-// SendPadding implements mesh.DataPlane.
+// SendPadding implements mesh.DataPlane. The packets are no larger than pmtu.BaseSize, so
+// that a path which only has a smaller MTU than it had does not fail before discovery adapts.
 func (f *Forwarder) SendPadding(path mesh.Path, packetCount int) {
 	for range packetCount {
 		select {
@@ -23,13 +27,21 @@ func (f *Forwarder) SendPadding(path mesh.Path, packetCount int) {
 	}
 }
 
-func (f *Forwarder) runPadding() {
-	output, padding := f.newTransmitter(new(trafficCounter)), make([]byte, f.options.MTU)
-	for path := range f.paddingPaths {
-		output.sendPayload(datapath.Route{Path: path}, padding)
-		output.flush()
+func (f *Forwarder) runPadding(ctx context.Context) {
+	for output := f.newTransmitter(nil); ; output.flush() {
+		select {
+		case <-ctx.Done():
+			return
+		case path := <-f.paddingPaths:
+			if output.selectRoute(datapath.Route{Path: path}) {
+				output.appendPadding(min(output.maxDatagramSize, pmtu.BaseSize))
+			}
+		}
 	}
 }
 
-// isPadding distinguishes padding from an IP packet, whose first byte is never 0.
-func isPadding(payload []byte) bool { return len(payload) > 0 && payload[0] == 0 }
+// appendPadding adds a datagram of datagramSize, which the receiver discards, on the current route.
+func (t *transmitter) appendPadding(datagramSize int) {
+	t.scratch = append(t.scratch[:0], make([]byte, datagramSize-t.hop.Overhead)...)
+	t.appendDatagram(t.scratch)
+}

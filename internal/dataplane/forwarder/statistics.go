@@ -11,16 +11,21 @@ const (
 	DropUnauthenticated                  // forged, replayed or of an unknown session
 	DropForeignSource                    // the source is outside the sending site's prefixes
 	DropNoRoute                          // no other site has the destination, or the receiving site does not
-	DropTableFull                        // the flow limit is reached
-	DropQueueFull                        // too many packets wait for a decision
+	DropTableFull                        // the host's share of the flow limit is reached
+	DropQueueFull                        // too many of the host's flows or packets wait for a decision
 	DropUnreachable                      // the flow was refused
 	DropNoTunnel                         // the path has no session, endpoint or socket
-	DropOutputError                      // the kernel refused a write, which may have held several packets
+	DropOutputError                      // the kernel refused a write
+	DropUplinkQueue                      // the uplink sends slower than packets arrive for it
+	DropIncomplete                       // a fragment was lost
+	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
+	DropSocketQueue                      // an uplink's receive buffer overflowed, likewise
 	dropCauseCount
 )
 
 var dropCauseNames = [dropCauseCount]string{
 	"malformed", "unauthenticated", "foreign_source", "no_route", "table_full", "queue_full", "unreachable", "no_tunnel", "output_error",
+	"uplink_queue", "incomplete", "device_queue", "socket_queue",
 }
 
 // String returns the name that metrics use.
@@ -59,12 +64,18 @@ func (c *trafficCounter) loadTraffic() Traffic {
 	return Traffic{Packets: c.packets.Load(), Bytes: c.bytes.Load()}
 }
 
-func (f *Forwarder) countDrop(cause DropCause) { f.counters.drops[cause].Add(1) }
+func (f *Forwarder) countDrop(cause DropCause) { f.countDrops(cause, 1) }
+
+func (f *Forwarder) countDrops(cause DropCause, count uint64) { f.counters.drops[cause].Add(count) }
 
 // ReadStatistics is safe for concurrent use.
 func (f *Forwarder) ReadStatistics() Statistics {
+	f.collectKernelDrops()
 	c := &f.counters
-	statistics := Statistics{Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(), FlowCount: f.cache.countEntries()}
+	statistics := Statistics{
+		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
+		FlowCount: f.cache.countEntries(),
+	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}

@@ -1,10 +1,7 @@
 package forwarder
 
 import (
-	"errors"
-	"slices"
-
-	"golang.org/x/sys/unix"
+	"math/rand/v2"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -12,88 +9,142 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
-// transmitter encrypts consecutive payloads of one route into one buffer, which
-// the kernel splits into datagrams (UDP_SEGMENT). It is not safe for concurrent use.
+// transmitter encrypts consecutive payloads of one route into one buffer, which the kernel
+// splits into datagrams (UDP_SEGMENT). It never blocks, and is not safe for concurrent use.
 type transmitter struct {
 	forwarder *Forwarder
 	sealer    *datapath.Sealer
-	outputs   [mesh.MaxUplinks]uplinkOutput
-	total     *trafficCounter
+	writers   [mesh.MaxUplinks]portWriter
+	total     *trafficCounter // nil if the payloads are the forwarder's own, which count as neither traffic nor drops
 
-	// The current message. route is zero if there is none.
-	route       datapath.Route
-	hop         datapath.Hop
-	writer      *udp.Writer // nil if route is unusable
-	buffer      []byte
-	segmentSize int
-	queued      Traffic
-}
+	fragmentID uint32
+	scratch    []byte // for a fragment or padding
 
-type uplinkOutput struct {
-	socket *udp.Socket
-	writer *udp.Writer
+	// The current route, which is zero if there is none.
+	route           datapath.Route
+	routeTime       mesh.Time
+	hop             datapath.Hop
+	writer          *portWriter // nil if route is unusable
+	maxDatagramSize int
+	maxMessageSize  int
+
+	// The current message.
+	buffer       []byte
+	segmentSize  int
+	segmentCount int
+	queued       Traffic
 }
 
 func (f *Forwarder) newTransmitter(total *trafficCounter) *transmitter {
-	return &transmitter{forwarder: f, sealer: f.options.Codec.NewSealer(), total: total, buffer: make([]byte, 0, udp.MaxSegmentedSize)}
+	return &transmitter{
+		forwarder: f, sealer: f.options.Codec.NewSealer(), total: total,
+		fragmentID: rand.Uint32(), buffer: make([]byte, 0, udp.MaxSegmentedSize),
+	}
 }
 
 // sendPayload queues payload, which it does not retain, until the next flush at the latest.
 func (t *transmitter) sendPayload(route datapath.Route, payload []byte) {
-	if route != t.route || !t.canAppend(len(payload)+t.hop.Overhead) {
-		t.flush()
-		t.startMessage(route, len(payload))
+	isQueued := t.selectRoute(route)
+	if isQueued && len(payload)+t.hop.Overhead > t.maxDatagramSize {
+		isQueued = t.appendFragments(payload)
+	} else if isQueued {
+		isQueued = t.appendDatagram(payload)
+	}
+	if isQueued {
+		t.queued.addPacket(payload)
+	} else if t.total != nil {
+		t.forwarder.countDrop(DropNoTunnel)
+	}
+}
+
+// selectRoute makes route current, and reports whether it is usable.
+func (t *transmitter) selectRoute(route datapath.Route) bool {
+	if route == t.route {
+		return t.writer != nil
+	}
+	t.flush()
+	t.route, t.routeTime, t.writer = route, clock.Read(), nil
+	hop, ok := t.sealer.SetRoute(t.routeTime, route)
+	port := t.forwarder.ports[hop.Uplink].Load()
+	if !ok || port == nil {
+		return false
+	}
+	t.hop, t.writer = hop, &t.writers[hop.Uplink]
+	t.writer.setPort(port)
+	t.maxMessageSize, t.maxDatagramSize = port.queue.getMaxMessageSize(), udp.MaxSegmentedSize
+	if t.isLimitedByMTU() {
+		t.maxDatagramSize = hop.MTU.GetSize(t.routeTime)
+	}
+	return true
+}
+
+// isLimitedByMTU is false for transit packets, whose size their sender chose for the whole path.
+func (t *transmitter) isLimitedByMTU() bool { return !t.route.IsTransit() && !t.route.IsProbe }
+
+func (t *transmitter) appendFragments(packet []byte) bool {
+	t.fragmentID++
+	header := newFragmentHeader(t.fragmentID, len(packet), t.maxDatagramSize-t.hop.Overhead)
+	for index := range header.count {
+		t.scratch = appendFragment(t.scratch[:0], header, index, packet)
+		if !t.appendDatagram(t.scratch) {
+			return false
+		}
+	}
+	return true
+}
+
+// appendDatagram returns false if the session has no unused counter.
+func (t *transmitter) appendDatagram(payload []byte) bool {
+	size := len(payload) + t.hop.Overhead
+	if !t.canAppend(size) {
+		t.sendMessage()
+		t.segmentSize = size
 	}
 	previousLength := len(t.buffer)
-	if t.writer != nil {
-		t.buffer = t.sealer.Seal(t.buffer, payload)
-	}
+	t.buffer = t.sealer.Seal(t.buffer, payload)
 	if len(t.buffer) == previousLength {
-		t.forwarder.countDrop(DropNoTunnel)
-		return
+		return false
 	}
-	t.queued.addPacket(payload)
+	t.segmentCount++
+	return true
 }
 
 // canAppend reports whether a datagram of size can join the current message, in which only the last may be shorter.
 func (t *transmitter) canAppend(size int) bool {
-	return size <= t.segmentSize && len(t.buffer) == int(t.queued.Packets)*t.segmentSize &&
-		t.queued.Packets < udp.MaxSegmentCount && len(t.buffer)+size <= udp.MaxSegmentedSize
+	return t.segmentCount > 0 && t.segmentCount < udp.MaxSegmentCount && size <= t.segmentSize &&
+		len(t.buffer) == t.segmentCount*t.segmentSize && len(t.buffer)+size <= t.maxMessageSize
 }
 
-func (t *transmitter) startMessage(route datapath.Route, payloadSize int) {
-	hop, ok := t.sealer.SetRoute(clock.Read(), route)
-	t.route, t.hop, t.segmentSize, t.writer = route, hop, payloadSize+hop.Overhead, nil
-	socket := t.forwarder.sockets[hop.Uplink].Load()
-	if !ok || socket == nil {
-		return
-	}
-	output := &t.outputs[hop.Uplink]
-	if output.socket != socket {
-		*output = uplinkOutput{socket: socket, writer: socket.NewWriter(socketBatchSize)}
-	}
-	t.writer = output.writer
-}
-
-// flush sends the current message. It blocks while the socket's buffer is full.
+// flush sends the current message and forgets the route, so that the next payload sees key rotations and rebinds.
 func (t *transmitter) flush() {
+	t.sendMessage()
 	t.route = datapath.Route{}
-	if len(t.buffer) == 0 {
+}
+
+func (t *transmitter) sendMessage() {
+	if t.segmentCount == 0 {
 		return
 	}
-	t.queued.flushTo(t.total)
-	t.writer.Write(udp.Message{Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize})
-	err := t.writer.Flush()
-	// The kernel refuses to segment above the path MTU, and on some devices without checksum offload.
-	// It accepts single datagrams, and fragments them if necessary.
-	if len(t.buffer) > t.segmentSize && (errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EIO)) {
-		for datagram := range slices.Chunk(t.buffer, t.segmentSize) {
-			t.writer.Write(udp.Message{Payload: datagram, Remote: t.hop.Endpoint})
-		}
-		err = t.writer.Flush()
+	message := udp.Message{Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize}
+	// The datagrams are already numbered, so the remote site measures a drop here as loss on the path.
+	isAdmitted := t.route.IsProbe || t.writer.admitMessage(t.routeTime, &message)
+	isSent := isAdmitted && t.writer.writeMessage(message)
+	if isAdmitted && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
+		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
 	}
-	if err != nil {
-		t.forwarder.countDrop(DropOutputError)
+	if t.total != nil {
+		t.countMessage(isAdmitted, isSent)
 	}
-	t.buffer = t.buffer[:0]
+	t.buffer, t.segmentCount, t.queued = t.buffer[:0], 0, Traffic{}
+}
+
+func (t *transmitter) countMessage(isAdmitted, isSent bool) {
+	switch {
+	case isSent:
+		t.queued.flushTo(t.total)
+	case isAdmitted:
+		t.forwarder.countDrops(DropOutputError, t.queued.Packets)
+	default:
+		t.forwarder.countDrops(DropUplinkQueue, t.queued.Packets)
+	}
 }

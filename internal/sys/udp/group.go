@@ -13,6 +13,7 @@ import (
 // ListenGroup binds one socket per queue to the same address and port. The kernel
 // delivers each datagram to the socket whose index classify returns for the first
 // payload byte. classify must be pure; it may be nil if there is one queue.
+// The kernel classifies a coalesced message as a whole, and Reader corrects that (redirect.go).
 // The sockets must be closed together, because closing one renumbers the others.
 func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) int) (_ []*Socket, err error) {
 	var sockets []*Socket
@@ -51,6 +52,9 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		if err := sockets[0].AttachSelector(compileClassifier(classify)); err != nil {
 			return nil, err
 		}
+	}
+	if len(sockets) > 1 && options.Coalesce {
+		linkSockets(sockets, classify)
 	}
 	return sockets, nil
 }

@@ -30,6 +30,18 @@ type Message struct {
 	Timestamp int64
 	// SegmentSize, if not 0, divides Payload into datagrams of that size. The last may be shorter.
 	SegmentSize int
+	// HopLimit, if not 0, is the TTL or hop limit of a sent message.
+	HopLimit uint8
+}
+
+// TakeDatagram removes the first datagram from m and returns it.
+func (m *Message) TakeDatagram() Message {
+	datagram, size := *m, len(m.Payload)
+	if m.SegmentSize > 0 {
+		size = min(size, m.SegmentSize)
+	}
+	datagram.Payload, datagram.SegmentSize, m.Payload = m.Payload[:size:size], 0, m.Payload[size:]
+	return datagram
 }
 
 // messageHeader is struct mmsghdr.
@@ -38,7 +50,7 @@ type messageHeader struct {
 	length uint32
 }
 
-// controlSize has room for a timestamp (32 bytes), IPv6 packet information (40) and a segment size (24).
+// controlSize has room for a timestamp (32 bytes) or a hop limit (24), IPv6 packet information (40) and a segment size (24).
 const controlSize = 96
 
 // messageStorage is the memory that one messageHeader points to, except for the payload.
@@ -87,13 +99,21 @@ func (m *Message) encodeControl(control *[controlSize]byte) int {
 	case m.Local.Is6():
 		length = putControlMessage(control[:], unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: m.Local.As16()})
 	}
+	switch {
+	case m.HopLimit != 0 && m.Remote.Addr().Is4():
+		length += putControlMessage(control[length:], unix.SOL_IP, unix.IP_TTL, int32(m.HopLimit))
+	case m.HopLimit != 0:
+		length += putControlMessage(control[length:], unix.SOL_IPV6, unix.IPV6_HOPLIMIT, int32(m.HopLimit))
+	}
 	if m.SegmentSize > 0 && m.SegmentSize < len(m.Payload) {
 		length += putControlMessage(control[length:], unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.SegmentSize))
 	}
 	return length
 }
 
-func putControlMessage[T uint16 | unix.Inet4Pktinfo | unix.Inet6Pktinfo](control []byte, level, messageType int32, value T) int {
+func putControlMessage[T uint16 | int32 | unix.Inet4Pktinfo | unix.Inet6Pktinfo](
+	control []byte, level, messageType int32, value T,
+) int {
 	size := int(unsafe.Sizeof(value))
 	control = control[:unix.CmsgSpace(size)]
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))

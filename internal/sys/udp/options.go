@@ -23,17 +23,22 @@ type Options struct {
 	// StickySource makes a wildcard socket send to each remote endpoint from the
 	// local address at which that endpoint last reached it.
 	StickySource bool
+	// Coalesce enables UDP_GRO: one received Message may hold several datagrams. Every Reader's message
+	// size must then be MaxCoalescedSize. It applies to a whole group, because the kernel consults
+	// a socket of its own choice, not the classifier's, when it decides whether to coalesce.
+	Coalesce bool
 }
 
 // Queue configures one socket of a group.
 type Queue struct {
-	// Blocking registers the socket with the Go runtime's poller. Reader.Read
-	// requires it, and Writer.Flush then waits for buffer space instead of dropping.
-	// Without it, the arrival of a datagram does not wake the process.
+	// Blocking registers the socket with the Go runtime's poller, which Reader.Read
+	// requires. Without it, the arrival of a datagram does not wake the process.
 	Blocking bool
-	// Coalesce enables UDP_GRO: one received Message may hold several datagrams.
-	// The Reader's message size must then be MaxCoalescedSize.
-	Coalesce bool
+	// ProbesMTU leaves path MTU discovery to the caller (RFC 8899). The kernel then ignores
+	// ICMP errors, fragments nothing, and refuses a datagram above the interface's MTU.
+	ProbesMTU bool
+	// OnRedirect, if not nil, is called when another socket's Reader has passed datagrams to this one. It must not block.
+	OnRedirect func()
 	// Priority is the SO_PRIORITY of sent packets, from 0 to 6. It selects the band of the interface's queue.
 	Priority int
 }
@@ -49,10 +54,12 @@ func setSocketOptions(descriptor int, options Options, queue Queue) error {
 		{address == netip.IPv6Unspecified(), "IPV6_RECVPKTINFO", unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1},
 		{address == netip.IPv4Unspecified(), "IP_PKTINFO", unix.SOL_IP, unix.IP_PKTINFO, 1},
 		{options.Timestamps, "SO_TIMESTAMPNS", unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1},
-		{queue.Coalesce, "UDP_GRO", unix.SOL_UDP, unix.UDP_GRO, 1},
+		{options.Coalesce, "UDP_GRO", unix.SOL_UDP, unix.UDP_GRO, 1},
 		// For a datagram that may be fragmented, the kernel draws an IPv4 ID from an array that all CPUs
 		// share. Writer restores the default mode when the first datagram exceeds a path's MTU.
-		{!queue.Coalesce, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
+		{!queue.ProbesMTU, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
+		{queue.ProbesMTU, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE},
+		{queue.ProbesMTU && address.Is6(), "IPV6_MTU_DISCOVER", unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE},
 		{queue.Priority != 0, "SO_PRIORITY", unix.SOL_SOCKET, unix.SO_PRIORITY, queue.Priority},
 	} {
 		if !option.isRequired {

@@ -1,6 +1,9 @@
 package udp
 
 import (
+	"errors"
+	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +17,8 @@ type Reader struct {
 	payloads    []byte
 	messageSize int
 	messages    []Message
+
+	hasReceivedOtherClass bool
 
 	// The results of the last recvmmsg call.
 	receivedCount int
@@ -31,7 +36,7 @@ func (s *Socket) NewReader(batchSize, messageSize int) *Reader {
 		socket:      s,
 		payloads:    make([]byte, batchSize*messageSize),
 		messageSize: messageSize,
-		messages:    make([]Message, batchSize),
+		messages:    make([]Message, 0, batchSize),
 	}
 	r.headers, r.storage = newMessageHeaders(batchSize)
 	for index := range r.headers {
@@ -47,9 +52,14 @@ func (s *Socket) NewReader(batchSize, messageSize int) *Reader {
 	return r
 }
 
-// Read waits until a message is queued, then acts as ReadQueued. The socket's Queue must be Blocking.
+// Read waits until a message is queued or redirected, then acts as ReadQueued. The socket's Queue must be Blocking.
 func (r *Reader) Read() ([]Message, error) {
-	return r.decodeBatch(r.socket.rawConn.Read(r.receiveOrWait))
+	err := r.socket.rawConn.Read(r.receiveOrWait)
+	if errors.Is(err, os.ErrDeadlineExceeded) { // see queueRedirected
+		_ = r.socket.file.SetReadDeadline(time.Time{}) // If this fails, so does the read.
+		return r.ReadQueued()
+	}
+	return r.decodeBatch(err)
 }
 
 // ReadQueued returns up to one batch of messages, possibly none, without waiting.
@@ -75,21 +85,22 @@ func (r *Reader) decodeBatch(err error) ([]Message, error) {
 		r.receivedCount = 0
 		return nil, r.socket.wrapError("recvmmsg", err)
 	}
-	messages := r.messages[:r.receivedCount]
-	for index := range messages {
+	r.messages = append(r.messages[:0], r.socket.takeRedirected()...)
+	for index := range r.receivedCount {
 		header, storage := &r.headers[index], &r.storage[index]
 		if header.Flags&unix.MSG_TRUNC != 0 {
 			header.length = 0
 		}
 		payload := r.payloads[index*r.messageSize:][:header.length:r.messageSize]
-		messages[index] = Message{Payload: payload, Remote: storage.address.decode()}
-		messages[index].parseControl(storage.control[:header.Controllen])
+		message := Message{Payload: payload, Remote: storage.address.decode()}
+		message.parseControl(storage.control[:header.Controllen])
+		r.messages = r.appendOwnDatagrams(r.messages, message)
 		r.resetHeader(index)
 	}
 	if r.socket.sources != nil {
-		r.socket.sources.recordSources(messages)
+		r.socket.sources.recordSources(r.messages)
 	}
-	return messages, nil
+	return r.messages, nil
 }
 
 // resetHeader restores the lengths that the kernel overwrites.

@@ -21,12 +21,14 @@ import (
 // Socket is a bound, unconnected UDP socket. It is safe for concurrent use if
 // each goroutine has its own Reader or Writer.
 type Socket struct {
-	file      *os.File
-	rawConn   syscall.RawConn
-	isPolled  bool // registered with the Go runtime's poller
-	isClosed  atomic.Bool
-	localAddr netip.AddrPort
-	sources   *sourceTable // nil unless the source address is sticky
+	file       *os.File
+	rawConn    syscall.RawConn
+	queue      Queue
+	isClosed   atomic.Bool
+	localAddr  netip.AddrPort
+	sources    *sourceTable // nil unless the source address is sticky
+	group      *group       // nil unless the socket's datagrams can be coalesced with those of another class
+	redirected redirectQueue
 }
 
 func openSocket(options Options, queue Queue) (*Socket, error) {
@@ -42,15 +44,15 @@ func openSocket(options Options, queue Queue) (*Socket, error) {
 		_ = unix.Close(descriptor)
 		return nil, err
 	}
-	return newSocket(descriptor, queue.Blocking)
+	return newSocket(descriptor, queue)
 }
 
 // newSocket takes ownership of descriptor, which must be in blocking mode.
-func newSocket(descriptor int, isPolled bool) (*Socket, error) {
+func newSocket(descriptor int, queue Queue) (*Socket, error) {
 	// os.NewFile registers exactly the non-blocking descriptors with the runtime's
 	// poller. All I/O passes MSG_DONTWAIT, so the mode has no other effect.
-	err := unix.SetNonblock(descriptor, isPolled)
-	socket := &Socket{file: os.NewFile(uintptr(descriptor), "udp"), isPolled: isPolled}
+	err := unix.SetNonblock(descriptor, queue.Blocking)
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), "udp"), queue: queue}
 	if err == nil {
 		socket.rawConn, err = socket.file.SyscallConn()
 	}
@@ -79,7 +81,7 @@ func (s *Socket) Control(operation func(descriptor int) error) error {
 	return operationErr
 }
 
-// ReadDropCount returns the number of datagrams that the kernel dropped, mainly because the receive buffer was full.
+// ReadDropCount returns the number of received messages that were dropped, mainly because the receive buffer was full.
 func (s *Socket) ReadDropCount() (uint32, error) {
 	var memoryInfo [unix.SK_MEMINFO_VARS]uint32
 	err := s.Control(func(descriptor int) error {
@@ -91,7 +93,16 @@ func (s *Socket) ReadDropCount() (uint32, error) {
 		}
 		return nil
 	})
-	return memoryInfo[unix.SK_MEMINFO_DROPS], err
+	return memoryInfo[unix.SK_MEMINFO_DROPS] + s.redirected.dropCount.Load(), err
+}
+
+// ReadInterfaceIndex returns the index of the interface to which the socket is bound, or 0.
+func (s *Socket) ReadInterfaceIndex() (index int, err error) {
+	err = s.Control(func(descriptor int) error {
+		index, err = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX)
+		return os.NewSyscallError("read SO_BINDTOIFINDEX", err)
+	})
+	return index, err
 }
 
 func (s *Socket) wrapError(operation string, err error) error {

@@ -134,7 +134,7 @@ func TestReaderDiscardsOversizedPayload(t *testing.T) {
 
 func TestSegmentationOffload(t *testing.T) {
 	sender := listenSocket(t, loopbackOptions)
-	coalescing := listenGroup(t, loopbackOptions, nil, Queue{Blocking: true, Coalesce: true})[0]
+	coalescing := listenSocket(t, Options{Address: loopbackOptions.Address, Coalesce: true})
 	sendMessages(t, sender,
 		Message{Payload: make([]byte, 250), SegmentSize: 100, Remote: sender.LocalAddr()},
 		Message{Payload: make([]byte, 250), SegmentSize: 100, Remote: coalescing.LocalAddr()})

@@ -8,8 +8,8 @@ import (
 
 // Writer sends batches of messages on one socket. It is not safe for concurrent use.
 //
-// A message that the kernel refuses is dropped and counted, and the rest of its
-// batch is still sent: one unroutable destination does not affect the others.
+// It never waits for buffer space. A message that the kernel refuses is dropped and counted,
+// and the rest of its batch is still sent: one unroutable destination does not affect the others.
 type Writer struct {
 	socket  *Socket
 	headers []messageHeader
@@ -23,8 +23,9 @@ type Writer struct {
 	err         error // the last error since the previous Flush
 
 	// Callbacks for syscall.RawConn, allocated once.
-	sendOrWait func(descriptor uintptr) bool
-	sendOnce   func(descriptor uintptr)
+	sendOnce        func(descriptor uintptr)
+	queryUnsentSize func(descriptor uintptr)
+	unsentSize      int32 // the result of queryUnsentSize
 }
 
 // NewWriter returns a Writer that sends up to batchSize messages per system call.
@@ -32,9 +33,8 @@ func (s *Socket) NewWriter(batchSize int) *Writer {
 	w := &Writer{socket: s}
 	w.headers, w.storage = newMessageHeaders(batchSize)
 	w.sendOnce = w.sendMessages
-	w.sendOrWait = func(descriptor uintptr) bool {
-		w.sendMessages(descriptor)
-		return w.nextIndex == w.queuedCount
+	w.queryUnsentSize = func(descriptor uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&w.unsentSize)))
 	}
 	return w
 }
@@ -82,19 +82,23 @@ func (w *Writer) Flush() error {
 // DropCount returns the total number of messages that could not be sent.
 func (w *Writer) DropCount() uint64 { return w.dropCount }
 
+// ReadUnsentSize returns the kernel memory, in bytes, of the socket's datagrams that have not yet
+// left the machine. It returns 0 if the socket is closed.
+func (w *Writer) ReadUnsentSize() int {
+	w.unsentSize = 0
+	_ = w.socket.rawConn.Control(w.queryUnsentSize)
+	return int(w.unsentSize)
+}
+
 func (w *Writer) sendBatch() {
 	// Unlike RawConn.Write, Control takes no lock, so Writers of one socket send in parallel.
 	err := w.socket.rawConn.Control(w.sendOnce)
-	if err == nil && w.nextIndex < w.queuedCount {
-		err = w.socket.rawConn.Write(w.sendOrWait)
-	}
 	if err != nil {
 		w.dropMessages(w.queuedCount-w.nextIndex, err)
 	}
 	w.nextIndex, w.queuedCount, w.copies = 0, 0, w.copies[:0]
 }
 
-// sendMessages leaves messages unsent only if the buffer of a blocking socket is full.
 func (w *Writer) sendMessages(descriptor uintptr) {
 	for w.nextIndex < w.queuedCount {
 		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor,
@@ -102,9 +106,7 @@ func (w *Writer) sendMessages(descriptor uintptr) {
 		switch {
 		case errno == 0:
 			w.nextIndex += int(count)
-		case errno == unix.EAGAIN && w.socket.isPolled:
-			return
-		case errno == unix.EMSGSIZE && !w.mayFragment:
+		case errno == unix.EMSGSIZE && !w.mayFragment && !w.socket.queue.ProbesMTU:
 			// If this call fails, the next attempt drops the message.
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT)
 			w.mayFragment = true

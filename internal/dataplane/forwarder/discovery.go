@@ -1,0 +1,148 @@
+package forwarder
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+)
+
+const (
+	// discoveryInterval separates the rounds of a path, so that one burst of loss does not take several probes.
+	discoveryInterval = 50 * time.Millisecond
+	// maxProbesPerInterval holds all probes together to about 15 Mbit/s, as when a hub starts.
+	maxProbesPerInterval = 64
+	// ethernetMTU is the largest MTU that a search tries, unless the device's MTU needs more.
+	ethernetMTU = 1500
+
+	// The sizes of the IP and UDP headers.
+	ipv4HeadersSize = 28
+	ipv6HeadersSize = 48
+)
+
+// activePath is a path whose discovery needs periodic calls to Advance.
+type activePath struct {
+	path mesh.Path
+	mtu  *pmtu.Path
+}
+
+func (f *Forwarder) activateDiscovery(path mesh.Path, mtu *pmtu.Path) {
+	if f.activatedPaths.pushItem(activePath{path: path, mtu: mtu}, false) {
+		sendSignal(f.discoverySignal)
+	}
+}
+
+// runDiscovery sends the rounds of all paths. It sleeps while no path carries large packets.
+func (f *Forwarder) runDiscovery(ctx context.Context) {
+	output := f.newTransmitter(nil)
+	var paths []activePath
+	for {
+		var signal <-chan struct{}
+		var timer <-chan time.Time
+		if len(paths) == 0 {
+			signal = f.discoverySignal
+		} else {
+			timer = time.After(discoveryInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-signal:
+		case <-timer:
+		}
+		paths = output.advancePaths(append(paths, f.activatedPaths.takeAll()...))
+	}
+}
+
+// advancePaths returns the paths that remain active, first those for which no probe was left.
+func (t *transmitter) advancePaths(paths []activePath) []activePath {
+	probeCount, visitedCount := 0, 0
+	for ; visitedCount < len(paths) && probeCount < maxProbesPerInterval; visitedCount++ {
+		round, isActive := t.advancePath(paths[visitedCount])
+		if round.ProbeSize != 0 {
+			probeCount++
+		}
+		if !isActive {
+			paths[visitedCount] = activePath{}
+		}
+	}
+	if visitedCount < len(paths) {
+		paths = slices.Concat(paths[visitedCount:], paths[:visitedCount])
+	}
+	return slices.DeleteFunc(paths, func(active activePath) bool { return active.mtu == nil })
+}
+
+// advancePath sends the round that is due, if any. On an unusable route the round times out, as on a dead path.
+func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive bool) {
+	defer t.flush()
+	route := datapath.Route{Path: active.path, IsProbe: true}
+	isUsable := t.selectRoute(route)
+	maxSize := ethernetMTU - ipv6HeadersSize
+	if isUsable {
+		maxSize = max(ethernetMTU-getHeadersSize(t.hop), t.forwarder.options.MTU+t.hop.Overhead)
+	}
+	round, isActive = active.mtu.Advance(t.routeTime, maxSize)
+	if isUsable && round.ProbeSize != 0 {
+		t.appendPadding(round.ProbeSize)
+		t.sendMessage() // In one message, the query would be refused with a probe that exceeds an interface's MTU.
+	}
+	if round != (pmtu.Round{}) {
+		t.sendPayload(route, appendQuery(nil, round.ID))
+	}
+	return round, isActive
+}
+
+func getHeadersSize(hop datapath.Hop) int {
+	if hop.Endpoint.Addr().Is4() {
+		return ipv4HeadersSize
+	}
+	return ipv6HeadersSize
+}
+
+// handleProbe processes a payload of path MTU discovery. The codec has already noted its size.
+func (w *ingress) handleProbe(now mesh.Time, route datapath.Route, payload []byte) {
+	mtu := w.options.Codec.GetPathMTU(route.Path)
+	if mtu == nil {
+		return
+	}
+	if roundID, ok := parseQuery(payload); ok {
+		var answer [answerSize]byte
+		w.answers.sendPayload(route, appendAnswer(answer[:0], roundID, mtu.TakeReceivedSize()))
+	}
+	if roundID, arrivedSize, ok := parseAnswer(payload); ok {
+		mtu.HandleAnswer(now, roundID, arrivedSize)
+	}
+}
+
+// selectConnectionMTU returns the size of the largest packet that a new TCP connection should send on path.
+func (f *Forwarder) selectConnectionMTU(path mesh.Path) int {
+	if mtu := f.options.Codec.GetPathMTU(path); mtu != nil {
+		if size, _ := mtu.GetResult(); size != 0 {
+			return min(f.options.MTU, size-datapath.GetOverhead(path))
+		}
+	}
+	return f.options.MTU
+}
+
+// ReadPathMTU returns the size of the largest IP packet that path delivers to its remote site, or 0 if
+// that is unknown. If the result is older than maxAge, it starts a search, and isPending is true
+// until that ends or the path does not answer. It is safe for concurrent use.
+func (f *Forwarder) ReadPathMTU(path mesh.Path, maxAge time.Duration) (mtu int, isPending bool) {
+	now := clock.Read()
+	hop, ok := f.options.Codec.NewSealer().SetRoute(now, datapath.Route{Path: path})
+	if !ok {
+		return 0, false
+	}
+	if hop.MTU.RequestSearch(now, maxAge) {
+		f.activateDiscovery(path, hop.MTU)
+	}
+	size, isPending := hop.MTU.GetResult()
+	if size == 0 {
+		return 0, isPending
+	}
+	return size + getHeadersSize(hop), isPending
+}

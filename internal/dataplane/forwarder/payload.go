@@ -1,0 +1,84 @@
+package forwarder
+
+import "encoding/binary"
+
+// payloadKind is the first byte of a decrypted payload. An IP packet starts with 0x4 or 0x6 in the upper four bits.
+//
+//	padding:  kind, zeros
+//	fragment: kind, packet ID (4), packet size (2), fragment count (1), fragment index (1), data
+//	query:    kind, round ID (4)
+//	answer:   kind, round ID (4), size of the largest datagram since the previous query (2)
+//
+// Queries, answers and the padding that probes a size travel on a datapath.Route with IsProbe.
+type payloadKind byte
+
+const (
+	kindPadding payloadKind = iota
+	kindFragment
+	kindQuery
+	kindAnswer
+
+	fragmentHeaderSize = 9
+	querySize          = 5
+	answerSize         = 7
+)
+
+func hasKind(payload []byte, kind payloadKind) bool {
+	return len(payload) > 0 && payloadKind(payload[0]) == kind
+}
+
+// fragmentHeader is what all fragments of one packet have in common.
+type fragmentHeader struct {
+	id         uint32
+	packetSize int
+	count      int
+}
+
+// newFragmentHeader divides a packet into the fewest fragments that have at most maxPayloadSize bytes each.
+func newFragmentHeader(id uint32, packetSize, maxPayloadSize int) fragmentHeader {
+	maxDataSize := maxPayloadSize - fragmentHeaderSize
+	return fragmentHeader{id: id, packetSize: packetSize, count: (packetSize + maxDataSize - 1) / maxDataSize}
+}
+
+// getDataSize applies to every fragment: the last is padded, because the kernel segments only datagrams of equal size.
+func (h fragmentHeader) getDataSize() int { return (h.packetSize + h.count - 1) / h.count }
+
+func appendFragment(buffer []byte, header fragmentHeader, index int, packet []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(kindFragment)), header.id)
+	buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(header.packetSize)), byte(header.count), byte(index))
+	dataSize := header.getDataSize()
+	data := packet[min(index*dataSize, len(packet)):min((index+1)*dataSize, len(packet))]
+	return append(append(buffer, data...), make([]byte, dataSize-len(data))...)
+}
+
+func parseFragment(payload []byte) (header fragmentHeader, index int, data []byte, ok bool) {
+	if len(payload) <= fragmentHeaderSize {
+		return fragmentHeader{}, 0, nil, false
+	}
+	header = fragmentHeader{id: binary.BigEndian.Uint32(payload[1:]), packetSize: int(binary.BigEndian.Uint16(payload[5:]))}
+	header.count, index, data = int(payload[7]), int(payload[8]), payload[fragmentHeaderSize:]
+	ok = index < header.count && header.count <= maxFragmentCount && header.packetSize <= maxFragmentedSize
+	return header, index, data, ok && len(data) == header.getDataSize()
+}
+
+func appendQuery(buffer []byte, roundID uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, byte(kindQuery)), roundID)
+}
+
+func appendAnswer(buffer []byte, roundID uint32, arrivedSize int) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(append(buffer, byte(kindAnswer)), roundID), uint16(arrivedSize))
+}
+
+func parseQuery(payload []byte) (roundID uint32, ok bool) {
+	if len(payload) != querySize || !hasKind(payload, kindQuery) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32(payload[1:]), true
+}
+
+func parseAnswer(payload []byte) (roundID uint32, arrivedSize int, ok bool) {
+	if len(payload) != answerSize || !hasKind(payload, kindAnswer) {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint32(payload[1:]), int(binary.BigEndian.Uint16(payload[querySize:])), true
+}

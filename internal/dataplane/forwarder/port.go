@@ -1,0 +1,106 @@
+package forwarder
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+)
+
+const (
+	// dataHopLimit differs from those of control packets, so that a receiver's kernel does not coalesce the two.
+	dataHopLimit = 64
+	// neighborQueueSize exceeds what the kernel holds for one next hop that does not answer (unres_qlen_bytes).
+	neighborQueueSize = 256 << 10
+	// neighborCountLifetime is how long a count of such next hops justifies a drop.
+	neighborCountLifetime = time.Second
+)
+
+// port is the sending side of one uplink's data socket. It is safe for concurrent use.
+type port struct {
+	socket       *udp.Socket
+	queue        queueLimit
+	countedDrops uint32 // see kernelDrops
+
+	// The socket's unsent datagrams include those for unresolved neighbors, which delay no others.
+	unresolvedCount     atomic.Int64
+	unresolvedTime      atomic.Int64 // mesh.Time of unresolvedCount
+	isCountingNeighbors atomic.Bool
+}
+
+func newPort(socket *udp.Socket) *port {
+	created := &port{socket: socket}
+	created.queue.limit.Store(initialQueueLimit)
+	return created
+}
+
+// getUnresolvedSize returns an upper bound of the bytes that wait for address resolution, and refreshes it in the background.
+func (p *port) getUnresolvedSize(now mesh.Time) (size int, isKnown bool) {
+	age := now.Sub(mesh.Time(p.unresolvedTime.Load()))
+	if age >= maxQueueDelay && p.isCountingNeighbors.CompareAndSwap(false, true) {
+		go func() {
+			p.unresolvedCount.Store(p.countUnresolvedNeighbors())
+			p.unresolvedTime.Store(int64(now))
+			p.isCountingNeighbors.Store(false)
+		}()
+	}
+	return int(p.unresolvedCount.Load()) * neighborQueueSize, age < neighborCountLifetime
+}
+
+// countUnresolvedNeighbors counts on all interfaces if the socket is bound to none, and counts none after an error.
+func (p *port) countUnresolvedNeighbors() (count int64) {
+	interfaceIndex, _ := p.socket.ReadInterfaceIndex()
+	neighbors, _ := netlink.NeighList(interfaceIndex, netlink.FAMILY_ALL)
+	for _, neighbor := range neighbors {
+		if neighbor.State&netlink.NUD_INCOMPLETE != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// portWriter is one goroutine's access to a port.
+type portWriter struct {
+	port   *port
+	writer *udp.Writer
+}
+
+func (w *portWriter) setPort(current *port) {
+	if w.port != current {
+		*w = portWriter{port: current, writer: current.socket.NewWriter(socketBatchSize)}
+	}
+}
+
+// admitMessage reports whether the uplink's queue is short enough for message.
+func (w *portWriter) admitMessage(now mesh.Time, message *udp.Message) bool {
+	queuedSize := w.writer.ReadUnsentSize()
+	if queuedSize > minQueueLimit {
+		unresolvedSize, isKnown := w.port.getUnresolvedSize(now)
+		if !isKnown {
+			return true
+		}
+		queuedSize = max(0, queuedSize-unresolvedSize)
+	}
+	return w.port.queue.admitMessage(now, queuedSize, len(message.Payload))
+}
+
+// writeMessage reports whether the kernel accepted every datagram of message.
+func (w *portWriter) writeMessage(message udp.Message) bool {
+	message.HopLimit = dataHopLimit
+	w.writer.Write(message)
+	err := w.writer.Flush()
+	// The kernel refuses to segment above the interface's MTU, and on some devices without checksum offload.
+	isSegmented := len(message.Payload) > message.SegmentSize
+	if isSegmented && (errors.Is(err, unix.EMSGSIZE) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EIO)) {
+		for len(message.Payload) > 0 {
+			w.writer.Write(message.TakeDatagram())
+		}
+		err = w.writer.Flush()
+	}
+	return err == nil
+}

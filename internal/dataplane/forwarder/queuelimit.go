@@ -1,0 +1,80 @@
+package forwarder
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+)
+
+const (
+	// maxQueueDelay is the target for a full queue: small beside a voice SLA, and enough for TCP to fill the link.
+	maxQueueDelay = 25 * time.Millisecond
+
+	// The limit's range, in bytes of kernel memory: from seven full packets to about 10 ms at 3 Gbit/s.
+	minQueueLimit     = 16 << 10
+	initialQueueLimit = 512 << 10
+	maxQueueLimit     = 4 << 20
+	// messageOverhead is about what the kernel charges to a socket for a message besides its payload.
+	messageOverhead = 768
+	// messagesPerQueue bounds the share of the queue that one message, and so one drop, can take.
+	messagesPerQueue = 8
+	// Messages up to smallMessageSize, such as voice and acknowledgements, may exceed the limit by a quarter.
+	smallMessageSize = 512
+)
+
+// queueLimit bounds the bytes that one socket has in its interface's queue to what the interface sends in
+// maxQueueDelay. It measures that rate, because a shaper or a modem is often slower than the inventory's capacity.
+// It is safe for concurrent use.
+type queueLimit struct {
+	limit atomic.Int64 // written under mutex
+
+	// The current measurement interval.
+	mutex        sync.Mutex
+	startTime    mesh.Time
+	startSize    int // queued at startTime
+	admittedSize int
+	hasDropped   bool
+}
+
+func (q *queueLimit) getMaxMessageSize() int {
+	return min(int(q.limit.Load())/messagesPerQueue, udp.MaxSegmentedSize)
+}
+
+// admitMessage reports whether a message may join a queue of queuedSize.
+func (q *queueLimit) admitMessage(now mesh.Time, queuedSize, messageSize int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now.Sub(q.startTime) >= maxQueueDelay {
+		q.limit.Store(int64(min(max(q.computeLimitLocked(now, queuedSize), minQueueLimit), maxQueueLimit)))
+		q.startTime, q.startSize, q.admittedSize, q.hasDropped = now, queuedSize, 0, false
+	}
+	limit := int(q.limit.Load())
+	if messageSize <= smallMessageSize {
+		limit += limit / 4
+	}
+	if queuedSize >= limit {
+		q.hasDropped = true
+		return false
+	}
+	q.admittedSize += messageSize + messageOverhead
+	return true
+}
+
+func (q *queueLimit) computeLimitLocked(now mesh.Time, queuedSize int) int {
+	limit, drainedSize := int(q.limit.Load()), max(0, q.startSize+q.admittedSize-queuedSize)
+	targetSize := int(float64(drainedSize) * maxQueueDelay.Seconds() / now.Sub(q.startTime).Seconds())
+	switch {
+	case drainedSize < q.startSize:
+		// Some bytes waited for the whole interval. Admitting half of what leaves shortens the queue without a blackout.
+		return max(targetSize, min(limit, queuedSize)-targetSize/2)
+	case q.hasDropped && queuedSize < limit/2:
+		// A burst overflowed a queue that then drained, so the interface is faster than its average rate shows.
+		return 2 * limit
+	case q.hasDropped:
+		return max(limit, targetSize)
+	}
+	return limit
+}

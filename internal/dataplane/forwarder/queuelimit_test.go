@@ -1,0 +1,43 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// fluidQueue is an interface's queue behind a queueLimit.
+type fluidQueue struct {
+	limit      *queueLimit
+	now        mesh.Time
+	queuedSize float64
+}
+
+// runLoad offers twice linkRate, and returns the longest delay and the share of linkRate that was used.
+func (q *fluidQueue) runLoad(linkRate units.Rate, duration time.Duration) (maxDelay time.Duration, utilization float64) {
+	bytesPerSecond, sentSize := float64(linkRate)/8, 0.0
+	for endTime := q.now.Add(duration); q.now < endTime; {
+		size := q.limit.getMaxMessageSize()
+		if q.limit.admitMessage(q.now, int(q.queuedSize), size) {
+			q.queuedSize += float64(size + messageOverhead)
+		}
+		maxDelay = max(maxDelay, time.Duration(q.queuedSize/bytesPerSecond*float64(time.Second)))
+		drainedSize := min(q.queuedSize, float64(size)/2)
+		q.queuedSize, sentSize = q.queuedSize-drainedSize, sentSize+drainedSize
+		q.now = q.now.Add(time.Duration(float64(size) / 2 / bytesPerSecond * float64(time.Second)))
+	}
+	return maxDelay, sentSize / duration.Seconds() / bytesPerSecond
+}
+
+func TestQueueFollowsTheInterfaceRate(t *testing.T) {
+	queue := fluidQueue{limit: &newPort(nil).queue, now: mesh.Time(time.Hour)}
+	for _, rate := range []units.Rate{20 * units.Mbit, 1000 * units.Mbit, 100 * units.Mbit, 5 * units.Mbit, 300 * units.Mbit} {
+		queue.runLoad(rate, 2*time.Second)
+		maxDelay, utilization := queue.runLoad(rate, 2*time.Second)
+		if maxDelay < maxQueueDelay/2 || maxDelay > 2*maxQueueDelay || utilization < 0.99 {
+			t.Errorf("at %v: delay %v and utilization %.3f, expected about %v and 1", rate, maxDelay, utilization, maxQueueDelay)
+		}
+	}
+}
