@@ -20,6 +20,7 @@ const (
 type decoder struct {
 	source           *Source
 	fieldsByType     map[reflect.Type]map[string][]int
+	bareTags         map[position]bool
 	aliasDepth       int
 	aliasedNodeCount int
 }
@@ -37,6 +38,9 @@ func (d *decoder) resolveAlias(node *yaml.Node, path string, visit func(*yaml.No
 	if d.aliasDepth > maxAliasDepth || d.aliasedNodeCount > maxAliasedNodes {
 		return Errorf(path, "aliases exceed the maximum of %d levels or %d values", maxAliasDepth, maxAliasedNodes)
 	}
+	if err := d.checkTag(node, path); err != nil {
+		return err
+	}
 	return visit(node)
 }
 
@@ -44,6 +48,10 @@ func (d *decoder) decodeNode(node *yaml.Node, target reflect.Value, path string)
 	return d.resolveAlias(node, path, func(node *yaml.Node) error {
 		if isNull(node) && target.Kind() == reflect.Slice {
 			return d.decodeSequence(node, target, path) // a key whose elements are all commented out is an empty list, not an absent one
+		}
+		if isNull(node) && node.Value == "" && target.Kind() != reflect.Map {
+			// It may be a forgotten value, or one that starts with "#". Taking the default would drop a limit or a rule silently.
+			return Errorf(path, "value is blank; give a value, or omit the field for its default")
 		}
 		if isNull(node) {
 			return nil
@@ -106,6 +114,9 @@ func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, path stri
 		if keyNode.Kind != yaml.ScalarNode {
 			return Errorf(path, "the key at line %d is not text", keyNode.Line)
 		}
+		if err := d.checkTag(keyNode, path); err != nil {
+			return err
+		}
 		if keyNode.ShortTag() == "!!merge" {
 			mergedNodes = append(mergedNodes, valueNode)
 			continue
@@ -162,6 +173,9 @@ func (d *decoder) decodeEntry(key string, node *yaml.Node, target reflect.Value,
 	mapKey, mapValue := reflect.New(target.Type().Key()).Elem(), reflect.New(target.Type().Elem()).Elem()
 	if err := ParseScalar(key, mapKey); err != nil {
 		return PrefixPath(path, err)
+	}
+	if isNull(node) && node.Value != "" {
+		return Errorf(path, "value is null; omit the key, or quote the text %q", node.Value)
 	}
 	if err := d.decodeNode(node, mapValue, path); err != nil {
 		return err

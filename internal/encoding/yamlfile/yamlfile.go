@@ -14,7 +14,6 @@ import (
 	"io"
 	"os"
 	"reflect"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -50,9 +49,13 @@ func ReadFile(path string, maxSize int) ([]byte, error) {
 // the other fields keep their values.
 func Decode[T any](name string, data []byte, target *T) (*Source, error) {
 	source := &Source{name: name, lines: map[string]int{}}
-	root, err := parseDocument(data)
+	text, err := prepareText(data)
+	if err != nil {
+		return nil, source.Locate(err)
+	}
+	root, err := parseDocument(text)
 	if err == nil {
-		err = (&decoder{source: source}).decodeNode(root, reflect.ValueOf(target).Elem(), "")
+		err = (&decoder{source: source, bareTags: findBareTags(text)}).decodeNode(root, reflect.ValueOf(target).Elem(), "")
 	}
 	if err != nil {
 		return nil, source.Locate(err)
@@ -70,10 +73,8 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 			return nil, errors.New("file is empty")
 		case errors.Is(err, io.EOF):
 			return root, nil
-		case err != nil && strings.HasSuffix(err.Error(), "cannot start any token"):
-			return nil, fmt.Errorf("%w; indent with spaces, not tabs, and quote a value that starts with @, %% or `", err)
 		case err != nil:
-			return nil, err
+			return nil, addSyntaxHint(err, data)
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("a second YAML document starts at line %d, expected one", document.Line)
