@@ -62,6 +62,7 @@ linters:
             - pathmesh.example/pathmesh/internal/wire
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/sys/durable
         transport:
           list-mode: lax
           files:

@@ -3,10 +3,12 @@ package client
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/fields"
 )
 
 // Operator signs edits with an operator's private key, which it never sends to a gateway.
@@ -26,21 +28,49 @@ func LoadOperator(keyPath string) (*Operator, error) {
 // PublicKey returns the value for PlanEditRequest.OperatorPublicKey.
 func (o *Operator) PublicKey() string { return o.key.Public().String() }
 
-// SignPlan returns the submission of plan, which a gateway returned for request. So that a compromised
-// gateway cannot obtain a signature that adds a key, it refuses a payload whose operations differ from
-// the requested list, or that changes anything but policies for a policy file or a rollback.
+// ProvePossession returns the value for PlanEditRequest.Successor with which signer may give up its own key in favor of o's.
+func (o *Operator) ProvePossession(signer *Operator) *pathmeshv1.PossessionProof {
+	proof := config.ProvePossession(o.key, signer.key.Public())
+	return &pathmeshv1.PossessionProof{PublicKey: proof.PublicKey.String(), Signature: proof.Signature}
+}
+
+// SignPlan returns the submission of plan, which a gateway returned for request. So that a compromised gateway cannot
+// obtain a signature that adds or revokes a key, it refuses a payload whose operations differ from the requested
+// list, that changes anything but policies for a policy file, or that touches a key for a rollback or a revert.
+// It also refuses one that allows other hazards or has another timeout than request.
 func (o *Operator) SignPlan(request *pathmeshv1.PlanEditRequest, plan *pathmeshv1.PlanEditResponse) (*pathmeshv1.SubmitEditRequest, error) {
+	requested, err := editplan.DecodeDraft(request)
+	if err != nil {
+		return nil, err
+	}
 	edit, err := config.SignPayload(o.key, plan.GetPayload())
 	if err != nil {
 		return nil, err
 	}
-	isRequested := !slices.ContainsFunc(edit.Operations, func(operation config.Operation) bool { return operation.Kind != config.KindPolicy })
+	isRequested := !slices.ContainsFunc(edit.Operations, func(operation config.Operation) bool { return !canDerive(request, operation) })
 	if list := request.GetOperationList(); list != nil {
-		requested := config.Edit{IfVersion: request.GetIfVersion(), Operations: editplan.DecodeOperations(list.GetOperations())}
+		requested.Operations = editplan.DecodeOperations(list.GetOperations())
 		isRequested = edit.ContentDigest() == requested.ContentDigest()
 	}
-	if !isRequested {
+	if !isRequested || !slices.Equal(edit.Allow, requested.Allow) || edit.ConfirmWithin != requested.ConfirmWithin {
 		return nil, errors.New("the gateway's plan contains operations that were not requested, so it was not signed")
 	}
 	return &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()}, nil
+}
+
+// canDerive reports whether operation can result from the policy file, the rollback or the revert in request.
+func canDerive(request *pathmeshv1.PlanEditRequest, operation config.Operation) bool {
+	restoresInventory := request.GetRevertVersion() != 0 || request.GetRollbackVersion() != 0 && !request.GetPoliciesOnly()
+	switch operation.Kind {
+	case config.KindPolicy:
+		return true
+	case config.KindService:
+		return restoresInventory
+	case config.KindSite:
+		isKey := func(change fields.Field) bool { return strings.EqualFold(change.Path, "public_key") }
+		return restoresInventory && operation.Action != config.ActionDelete && !slices.ContainsFunc(operation.Changes, isKey)
+	case config.KindOperator:
+		return request.GetRevertVersion() != 0 && operation.Action == config.ActionRemove
+	}
+	return false
 }

@@ -49,6 +49,8 @@ func checkInit(s operatorSession) {
 	s.writeFile("sites.csv", sites+"a,,dsl,1Mbit\n")
 	s.expectResult(command, exitFailure, `sites.csv:7: carrier: carrier "dsl" does not exist`)
 	s.writeFile("sites.csv", sites)
+	s.expectResult(command, exitFailure, "a, b, c, d, e would have no path to any replica") // none has an endpoint
+	s.writeFile("sites.csv", strings.Replace(strings.Replace(sites, "public_key", "public_key,endpoint", 1), "\nb,", ",192.0.2.1:7470\nb,", 1))
 	s.expectResult(command, exitSuccess, "version 1 .* 5 sites and 2 policies")
 	s.expectResult(command, exitFailure, "genesis.bin already exists")
 }

@@ -27,7 +27,8 @@ func newEditCommand(options *globalOptions) *cobra.Command {
 			return reportEditResult(command, options, retryEdit(command, options, arguments[0]), nil)
 		},
 	}
-	return newParentCommand("edit", "Look up or retry an edit by its ID", groupConfigure, status, retry)
+	return newParentCommand("edit", "Look up, retry, confirm or revert an edit", groupConfigure,
+		status, retry, newEditConfirmCommand(options), newEditUnconfirmedCommand(options), newEditRevertCommand(options))
 }
 
 func newUnknownResult(id string, err error) *pathmeshv1.EditResult {

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // The exit codes of a command that edits. 0 means acknowledged or nothing to change, and 1 an error before any submission.
@@ -21,7 +22,10 @@ const (
 	exitUnknown = 3
 )
 
-const operatorKeyVariable = "PATHMESH_OPERATOR_KEY"
+const (
+	operatorKeyVariable = "PATHMESH_OPERATOR_KEY"
+	successorKeyFlag    = "successor-key"
+)
 
 // planRefusalCodes are the errors of PlanEdit that reject the edit itself, as opposed to a failure to reach the gateway.
 var planRefusalCodes = []connect.Code{
@@ -30,12 +34,15 @@ var planRefusalCodes = []connect.Code{
 
 // editor plans, signs and submits the edits of one command.
 type editor struct {
-	options   *globalOptions
-	command   *cobra.Command
-	keyPath   string
-	message   string
-	ifVersion uint64
-	dryRun    bool
+	options          *globalOptions
+	command          *cobra.Command
+	keyPath          string
+	message          string
+	ifVersion        uint64
+	dryRun           bool
+	allowed          hazardList
+	confirmWithin    string
+	successorKeyPath string
 	// maxRetryCount is the number of automatic retries after an unknown outcome.
 	maxRetryCount int
 }
@@ -53,6 +60,8 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 	flags.StringVarP(&e.message, "message", "m", "", "reason for the edit, kept in the history")
 	flags.Uint64Var(&e.ifVersion, "if-version", 0, "refuse the edit unless this `version` is the newest")
 	flags.BoolVar(&e.dryRun, "dry-run", false, "change nothing; show the changes and their effect on this gateway's live flows")
+	flags.StringVar(&e.confirmWithin, "confirm-within", "", "have the replicas revert the edit unless 'pathmesh edit confirm' follows within this `duration`")
+	addAllowFlag(command, &e.allowed)
 	if command.Long == "" {
 		command.Long = command.Short + "."
 	}
@@ -61,6 +70,12 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 		if flags.Changed("if-version") && e.ifVersion == 0 {
 			return errors.New("--if-version is 0, expected a version of at least 1")
 		}
+		if flags.Changed("confirm-within") && e.confirmWithin == "" {
+			return errors.New("--confirm-within is empty, expected a duration such as 5m")
+		}
+		if successorFlag := flags.Lookup(successorKeyFlag); successorFlag != nil {
+			e.successorKeyPath = successorFlag.Value.String()
+		}
 		return run(e, arguments)
 	}
 	return command
@@ -68,7 +83,32 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 
 const exitCodeHelp = "Exit status: 0 acknowledged, 1 error before submission, 2 refused, 3 outcome unknown."
 
+// addSuccessorKeyFlag returns command, which must have an editor, with the flag that lets its edit give up the signing key.
+func addSuccessorKeyFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().String(successorKeyFlag, "", "private key `file` of an operator who remains; required to give up the key that signs the edit")
+	return command
+}
+
+// respellOperations gives the names in operations the Unicode normal form that they have in the configuration.
+func (e *editor) respellOperations(operations []config.Operation) error {
+	if policy.IsASCII(fmt.Sprint(operations)) {
+		return nil
+	}
+	current, err := e.options.fetchConfig(e.command)
+	if err != nil {
+		return err
+	}
+	speller := config.NewSpeller(current)
+	for index, operation := range operations {
+		operations[index] = speller.RespellOperation(operation)
+	}
+	return nil
+}
+
 func (e *editor) submitOperations(operations ...config.Operation) error {
+	if err := e.respellOperations(operations); err != nil {
+		return err
+	}
 	list := &pathmeshv1.OperationList{Operations: editplan.EncodeOperations(operations)}
 	return e.submitChange(&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_OperationList{OperationList: list}})
 }
@@ -76,6 +116,10 @@ func (e *editor) submitOperations(operations ...config.Operation) error {
 // submitChange completes request from the flags, and prints its plan and then, unless it is a dry run, its outcome.
 func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	request.IfVersion, request.Message, request.PreviewFlows = e.ifVersion, e.message, e.dryRun
+	request.Allow, request.ConfirmWithin = e.allowed.listNames(), e.confirmWithin
+	if e.dryRun {
+		request.Allow = []string{string(config.HazardAll)} // a hazardous edit gets its preview too, and then its refusal
+	}
 	if e.keyPath == "" && !e.dryRun {
 		return fmt.Errorf("an edit must be signed: give the operator's private key file with --key or $%s", operatorKeyVariable)
 	}
@@ -87,12 +131,7 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 		return err
 	}
 	if e.dryRun || len(plan.Operations) == 0 {
-		return e.options.printResult(e.command, plan, func(output *textOutput) {
-			writePlan(output, plan)
-			if len(plan.Operations) > 0 {
-				writeFlowImpacts(output, plan.FlowImpacts)
-			}
-		})
+		return e.reportPreview(plan)
 	}
 	submission, err := operator.SignPlan(request, plan)
 	if err != nil {
@@ -103,7 +142,30 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	for retryCount := 0; retryCount < e.maxRetryCount && result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_UNKNOWN; retryCount++ {
 		result = submitEdit(e.command, e.options, plan.Id, submission)
 	}
-	return reportEditResult(e.command, e.options, result, plan)
+	if err := reportEditResult(e.command, e.options, result, plan); err != nil {
+		return err
+	}
+	if e.confirmWithin != "" {
+		e.command.PrintErrf("the replicas revert it in %s unless you run 'pathmesh edit confirm %d'\n", e.confirmWithin, result.Version)
+	}
+	return nil
+}
+
+func (e *editor) reportPreview(plan *pathmeshv1.PlanEditResponse) error {
+	refusal := rejectHazards(plan, e.allowed)
+	err := e.options.printResult(e.command, plan, func(output *textOutput) {
+		writePlan(output, plan)
+		if refusal == nil {
+			writeHazards(output, plan.Hazards)
+		}
+		if len(plan.Operations) > 0 {
+			writeFlowImpacts(output, plan.FlowImpacts)
+		}
+	})
+	if err == nil && refusal != nil {
+		return &exitError{code: exitRefused, err: fmt.Errorf("would be refused: %w", refusal)}
+	}
+	return err
 }
 
 // planChange returns a nil operator if no key is given.
@@ -113,6 +175,13 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 			return nil, nil, err
 		}
 		request.OperatorPublicKey = operator.PublicKey()
+	}
+	if operator != nil && e.successorKeyPath != "" {
+		successor, err := client.LoadOperator(e.successorKeyPath)
+		if err != nil {
+			return nil, nil, err
+		}
+		request.Successor = successor.ProvePossession(operator)
 	}
 	plan, err = e.options.newClient().Config.PlanEdit(e.command.Context(), request)
 	return plan, operator, err
@@ -128,6 +197,7 @@ func reportEditResult(command *cobra.Command, options *globalOptions, result *pa
 	err := options.printResult(command, result, func(output *textOutput) {
 		if isAcknowledged && plan != nil {
 			writePlan(output, plan)
+			writeHazards(output, plan.Hazards)
 		}
 		if isAcknowledged {
 			output.writeLinef("acknowledged: edit %s is version %d", result.Id, result.Version)

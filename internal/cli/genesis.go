@@ -10,6 +10,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/config/sitecsv"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
@@ -23,6 +24,7 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&inputs.inventoryPath, "inventory", "", "YAML `file` of carriers, sites, services, replicas and operators")
 	command.Flags().StringVar(&inputs.sitesPath, "sites", "", "CSV `file` of further sites")
 	command.Flags().StringVar(&inputs.policiesPath, "policies", "", "YAML policy `file` (default: only the built-in policy)")
+	addAllowFlag(command, &inputs.allowed)
 	cobra.CheckErr(command.MarkFlagRequired("inventory"))
 	return command
 }
@@ -76,7 +78,10 @@ type genesisSummary struct {
 	PolicyCount int    `json:"policy_count"`
 }
 
-type genesisInputs struct{ inventoryPath, sitesPath, policiesPath string }
+type genesisInputs struct {
+	inventoryPath, sitesPath, policiesPath string
+	allowed                                hazardList
+}
 
 func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, error) {
 	var inventory config.InventorySpec
@@ -102,6 +107,7 @@ func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, er
 	for _, site := range importedSites {
 		inventory.Sites = append(inventory.Sites, site.SiteSpec)
 	}
+	config.NewSpeller(nil).RespellInventory(&inventory)
 	genesis, err := config.NewGenesis(inventory, policies)
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		for index, site := range importedSites {
@@ -110,5 +116,8 @@ func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, er
 			}
 		}
 	}
-	return genesis, source.Locate(err)
+	if err != nil {
+		return nil, source.Locate(err)
+	}
+	return genesis, hazard.RejectUnallowed(hazard.Detect(config.NewEmpty(), genesis), i.allowed)
 }

@@ -101,8 +101,8 @@ func newOperatorCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("operator", "Add, change and revoke the keys that may sign edits", groupConfigure,
 		operators.newListCommand("List the operators"),
 		operators.newAddCommand("Add an operator", "  pathmesh operator add bob public_key=pmpub1_..."),
-		operators.newSetCommand("  pathmesh operator set bob public_key=pmpub1_..."),
-		operators.newDeleteCommand("revoke", "delete", "Remove operators and revoke their keys permanently"),
+		addSuccessorKeyFlag(operators.newSetCommand("  pathmesh operator set bob public_key=pmpub1_... --successor-key new.key")),
+		addSuccessorKeyFlag(operators.newDeleteCommand("revoke", "delete", "Remove operators and revoke their keys permanently")),
 	)
 }
 

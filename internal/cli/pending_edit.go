@@ -7,11 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // getPendingEditPath returns the file, in the user's XDG state directory, that holds the edit with id.
@@ -33,10 +32,10 @@ func savePendingEdit(id string, request *pathmeshv1.SubmitEditRequest) error {
 	if err := errors.Join(pathErr, parseErr); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDirectories(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, edit.Encode(), 0o600)
+	return durable.ReplaceFile(path, edit.Encode(), 0o600)
 }
 
 func loadPendingEdit(id string) (*config.Edit, error) {

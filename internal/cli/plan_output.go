@@ -7,7 +7,10 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-var actionSymbols = map[config.Action]string{config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-"}
+var actionSymbols = map[config.Action]string{
+	config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-", config.ActionRemove: "-",
+	config.ActionConfirm: "confirm",
+}
 
 func writeOperations(output *textOutput, indent string, operations []*pathmeshv1.Operation) {
 	for _, operation := range operations {
@@ -53,12 +56,21 @@ func writePlan(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
 	if len(plan.Operations) == 0 {
 		output.writeLinef("no changes to version %d", plan.Version)
 	}
+	for _, omission := range plan.Omissions {
+		output.writeLinef("not restored: %s", omission)
+	}
 	if len(plan.RetainedOperations) > 0 {
 		output.writeLinef("kept these edits, which were made after the file was exported:")
 		writeOperations(output, "  ", plan.RetainedOperations)
 	}
 	if names := plan.RetainedPolicies; len(names) > 0 {
 		output.writeLinef("kept %s that the file omits (see --prune): %s", formatQuantity(len(names), "policy", "policies"), formatNameList(names))
+	}
+}
+
+func writeHazards(output *textOutput, findings []*pathmeshv1.HazardFinding) {
+	for _, finding := range findings {
+		output.writeLinef("hazard %s: %s", finding.Hazard, finding.Description)
 	}
 }
 

@@ -29,7 +29,7 @@ func newPolicyCommand(options *globalOptions) *cobra.Command {
 	get.ValidArgsFunction, move.ValidArgsFunction = policies.completeNames, policies.completeNames
 	return newParentCommand("policy", "Read and edit the traffic policies", groupConfigure,
 		policies.newListCommand("List the policies in match order"),
-		policies.newAddCommand("Add a policy after the existing ones", "  pathmesh policy add video priority=2 match.dscp=af41,af42 sla.latency=150ms"),
+		newPolicyAddCommand(options),
 		policies.newSetCommand("  pathmesh policy set payment sla.latency=70ms labels.owner=finance --unset sla.jitter"),
 		policies.newDeleteCommand("delete", "remove", "Delete policies"),
 		get, move, newPolicyApplyCommand(options), newPolicyDiffCommand(options), newPolicyValidateCommand(options),
@@ -47,20 +47,49 @@ func formatFields[T any](value *T) string {
 	return "any"
 }
 
+func newPolicyAddCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use: "add NAME [FIELD=VALUE...]", Short: "Add a policy", Args: requireArguments(1, unlimitedArguments),
+		Example: "  pathmesh policy add video priority=2 match.dscp=af41,af42 sla.latency=150ms",
+	}
+	successorName := command.Flags().String("before", policy.DefaultName, "the `policy` that is to follow it in the match order")
+	return attachEditor(options, command, func(e *editor, arguments []string) error {
+		changes, err := parseChanges(nil, arguments[1:])
+		if err != nil {
+			return err
+		}
+		creation := config.Operation{Action: config.ActionCreate, Kind: config.KindPolicy, Name: arguments[0], Changes: changes}
+		if policy.IsSameName(*successorName, policy.DefaultName) {
+			return e.submitOperations(creation)
+		}
+		return e.submitMove(arguments[0], *successorName, creation)
+	})
+}
+
+// submitMove submits operations, followed by the move of the policy with name.
+func (e *editor) submitMove(name, successorName string, operations ...config.Operation) error {
+	current, err := e.options.fetchConfig(e.command)
+	if err != nil {
+		return err
+	}
+	set, err := config.ApplyToPolicies(current.Policies, operations)
+	if err != nil {
+		return e.reportRefusal(err.Error())
+	}
+	speller := config.NewSpeller(current)
+	reordered, err := movePolicy(set, speller.RespellName(config.KindPolicy, name), speller.RespellName(config.KindPolicy, successorName))
+	if err != nil {
+		return e.reportRefusal(err.Error())
+	}
+	return e.submitOperations(append(operations, config.DiffPolicies(set, reordered)...)...)
+}
+
 func newPolicyMoveCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "move NAME --before OTHER", Short: "Change a policy's position in the match order", Args: requireArguments(1, 1)}
 	successorName := command.Flags().String("before", "", "the `policy` that is to follow it; 'default' moves it to the end")
 	cobra.CheckErr(command.MarkFlagRequired("before"))
 	return attachEditor(options, command, func(e *editor, arguments []string) error {
-		current, err := options.fetchConfig(command)
-		if err != nil {
-			return err
-		}
-		reordered, err := movePolicy(current.Policies, arguments[0], *successorName)
-		if err != nil {
-			return e.reportRefusal(err.Error())
-		}
-		return e.submitOperations(config.DiffPolicies(current.Policies, reordered)...)
+		return e.submitMove(arguments[0], *successorName)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 )
 
 func addPolicyFileFlag(command *cobra.Command) *string {
@@ -80,11 +81,16 @@ func newPolicyGetCommand(options *globalOptions) *cobra.Command {
 func newPolicyValidateCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "validate -f FILE", Short: "Check a policy file without a gateway", Args: requireArguments(0, 0)}
 	path := addPolicyFileFlag(command)
+	var allowed hazardList
+	addAllowFlag(command, &allowed)
 	cobra.CheckErr(command.MarkFlagRequired("file"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		file, err := loadPolicyFile(command, *path)
 		if err != nil {
 			return err
+		}
+		if err := hazard.RejectUnallowed(hazard.DetectInPolicies(file.Set()), allowed); err != nil {
+			return fmt.Errorf("%s: %w", *path, err)
 		}
 		return printValue(command, options, file.Document, func(output *textOutput) {
 			output.writeLinef("valid: %s", formatQuantity(len(file.Policies), "policy", "policies"))
@@ -155,11 +161,15 @@ func newPolicyDiffCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		request.Allow = []string{string(config.HazardAll)}
 		plan, _, err := e.planChange(request)
 		if err != nil {
 			return err
 		}
-		return options.printResult(command, plan, func(output *textOutput) { writePlan(output, plan) })
+		return options.printResult(command, plan, func(output *textOutput) {
+			writePlan(output, plan)
+			writeHazards(output, plan.Hazards)
+		})
 	}
 	return command
 }

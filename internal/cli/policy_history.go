@@ -49,7 +49,17 @@ func writeHistory(output *textOutput, entries []*pathmeshv1.HistoryEntry) {
 		output.writeLinef("no edits")
 	}
 	for _, entry := range entries {
-		output.writeLinef("version %d  %s  by %s  edit %s", entry.Version, entry.Time, entry.Operator, entry.Id)
+		if entry.Operator == "" {
+			output.writeLinef("version %d  by the replicas", entry.Version)
+		} else {
+			output.writeLinef("version %d  %s  by %s  edit %s", entry.Version, entry.Time, entry.Operator, entry.Id)
+		}
+		if len(entry.Allow) > 0 {
+			output.writeLinef("  allowed: %s", escapeControlCharacters(strings.Join(entry.Allow, ", ")))
+		}
+		if entry.ConfirmWithin != "" {
+			output.writeLinef("  confirm within: %s", entry.ConfirmWithin)
+		}
 		if entry.Message != "" {
 			output.writeLinef("  message: %s", escapeControlCharacters(entry.Message))
 		}
@@ -66,16 +76,20 @@ func writeHistory(output *textOutput, entries []*pathmeshv1.HistoryEntry) {
 func newPolicyRollbackCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rollback VERSION",
-		Short: "Restore the policies of an earlier version",
-		Long:  "Commit a new version that has the policies of an earlier version. The inventory does not change.",
-		Args:  requireArguments(1, 1),
+		Short: "Restore the policies, sites and services of an earlier version",
+		Long: "Commit a new version that has the policies, sites and services of an earlier version.\n" +
+			"Operators and public keys stay as they are, and a revoked site stays revoked.",
+		Args: requireArguments(1, 1),
 	}
+	policiesOnly := command.Flags().Bool("policies-only", false, "leave the inventory as it is")
 	return attachEditor(options, command, func(e *editor, arguments []string) error {
 		version, err := parseVersion(arguments[0])
 		if err != nil {
 			return err
 		}
-		return e.submitChange(&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_RollbackVersion{RollbackVersion: version}})
+		return e.submitChange(&pathmeshv1.PlanEditRequest{
+			Change: &pathmeshv1.PlanEditRequest_RollbackVersion{RollbackVersion: version}, PoliciesOnly: *policiesOnly,
+		})
 	})
 }
 

@@ -32,7 +32,7 @@ them fails, run the command again: it skips the sites that are already in the in
 		if err != nil {
 			return err
 		}
-		batches, err := sitecsv.PlanImport(current, arguments[0], sites, *update)
+		batches, err := sitecsv.PlanImport(current, arguments[0], sites, *update, e.allowed...)
 		if err != nil {
 			return e.reportRefusal(err.Error())
 		}
@@ -42,6 +42,9 @@ them fails, run the command again: it skips the sites that are already in the in
 
 // submitBatches commits one edit per batch, and stops at the first that is not acknowledged.
 func (e *editor) submitBatches(batches [][]config.Operation) error {
+	if e.confirmWithin != "" && len(batches) > 1 {
+		return fmt.Errorf("--confirm-within applies to one edit, and the file takes %d; import a smaller file", len(batches))
+	}
 	e.maxRetryCount = min(len(batches)-1, maxBatchRetryCount)
 	for index, batch := range batches {
 		err := e.submitOperations(batch...)

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -15,8 +16,14 @@ var ErrConflict = errors.New("conflict")
 // Apply verifies edit and returns the next version. It is a pure function of c and
 // edit, so every replica and gateway reaches the same result or the same error.
 // It does not detect a repeated edit ID.
+//
+// Its rules are part of the protocol: a committed edit must have the same result in every release.
+// Package hazard holds the checks that precede a commit, and that may therefore change.
 func (c *Config) Apply(edit *Edit) (*Config, error) {
-	if err := c.VerifyEdit(edit); err != nil {
+	if edit.IsExpiry() {
+		return c.applyExpiry(edit.expiredVersion)
+	}
+	if err := cmp.Or(c.VerifyEdit(edit), edit.refusal); err != nil {
 		return nil, err
 	}
 	return c.ApplyUnverified(edit)
@@ -27,13 +34,7 @@ func (c *Config) ApplyUnverified(edit *Edit) (*Config, error) {
 	if edit.IfVersion != 0 && edit.IfVersion != c.Version {
 		return nil, fmt.Errorf("%w: the edit requires version %d, and the current version is %d", ErrConflict, edit.IfVersion, c.Version)
 	}
-	transaction := newTransaction(c)
-	for _, operation := range edit.Operations {
-		if err := transaction.applyOperation(operation); err != nil {
-			return nil, &OperationError{Operation: operation, Err: err}
-		}
-	}
-	return transaction.commit()
+	return newTransaction(c).run(edit)
 }
 
 // OperationError is the error of one operation of an edit.
@@ -58,29 +59,45 @@ type transaction struct {
 	policies  *policyBuilder
 	inventory *inventoryBuilder // nil until an operation changes the inventory
 	// changedEntries limits an edit to one operation per entry, which bounds the time to apply it.
-	changedEntries map[entryKey]bool
+	changedEntries map[EntryKey]bool
+	unconfirmed    []*UnconfirmedEdit // those of base that no operation has settled
 }
 
 func newTransaction(base *Config) *transaction {
-	return &transaction{base: base, policies: newPolicyBuilder(base), changedEntries: map[entryKey]bool{}}
+	return &transaction{base: base, policies: newPolicyBuilder(base), changedEntries: map[EntryKey]bool{}, unconfirmed: base.unconfirmed}
 }
 
-type entryKey struct {
-	kind Kind
-	name string
+func (t *transaction) run(edit *Edit) (*Config, error) {
+	for _, operation := range edit.Operations {
+		if err := t.applyOperation(operation); err != nil {
+			return nil, &OperationError{Operation: operation, Err: err}
+		}
+	}
+	return t.commit(edit)
 }
 
 func (t *transaction) applyOperation(operation Operation) error {
-	key := entryKey{operation.Kind, policy.FoldName(operation.Name)}
+	key := operation.Key()
 	if t.changedEntries[key] {
 		return errors.New("the edit has more than one operation for it")
 	}
 	t.changedEntries[key] = true
+	if operation.Kind == KindEdit {
+		return t.settleEdit(operation)
+	}
 	table := t.getTable(operation.Kind)
 	if table == nil {
 		return errors.New("unknown kind, expected policy, site, service, operator or carrier")
 	}
 	return table.applyOperation(operation)
+}
+
+// listFields returns the fields of the entry that operation changes, or nil if and only if it does not exist.
+func (t *transaction) listFields(operation Operation) []fields.Field {
+	if table := t.getTable(operation.Kind); table != nil {
+		return table.listFields(operation.Name)
+	}
+	return nil
 }
 
 // operationTarget holds the entries of one Kind.
@@ -109,7 +126,7 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 	return nil
 }
 
-func (t *transaction) commit() (_ *Config, err error) {
+func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 	next := &Config{Version: t.base.Version + 1, MeshID: t.base.MeshID, inventory: t.base.inventory, lastPolicyID: t.policies.lastID}
 	if next.Policies, err = policy.AssembleSet(t.policies.policies, t.base.Policies); err != nil {
 		return nil, err
@@ -121,6 +138,9 @@ func (t *transaction) commit() (_ *Config, err error) {
 		err = fieldError.Err // the path refers to an inventory file, and the message names the entry
 	}
 	if err != nil {
+		return nil, err
+	}
+	if next.unconfirmed, err = t.trackUnconfirmed(edit, next); err != nil {
 		return nil, err
 	}
 	next.updateDigest()

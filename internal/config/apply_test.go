@@ -213,7 +213,8 @@ func FuzzApply(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if restored, err := config.ApplyToPolicies(next.Policies, undo); err != nil || len(config.DiffPolicies(restored, base.Policies)) > 0 {
+		isInventory := func(operation config.Operation) bool { return operation.Kind != config.KindPolicy }
+		if restored, err := config.ApplyToPolicies(next.Policies, slices.DeleteFunc(undo.Operations, isInventory)); err != nil || len(config.DiffPolicies(restored, base.Policies)) > 0 {
 			t.Errorf("undo record %v does not restore the policies, error %v", undo, err)
 		}
 	})

@@ -185,8 +185,13 @@ func GetDefaultUplinkName(carrierName string) string {
 	return strings.ReplaceAll(carrierName, ".", "-")
 }
 
-// deleteSite revokes a site's key and removes the site from its services.
-func (b *inventoryBuilder) deleteSite(name string) error {
+func (b *inventoryBuilder) revokeSite(name string) error {
+	b.revokedKeys = append(b.revokedKeys, b.resolveSite(name).PublicKey)
+	return b.removeSite(name)
+}
+
+// removeSite also removes the site from its services.
+func (b *inventoryBuilder) removeSite(name string) error {
 	site := b.resolveSite(name)
 	if b.IsReplica(site.ID) {
 		return errors.New("a replica cannot be revoked, because the replica group is fixed; pathmesh replica replace changes its key")
@@ -198,7 +203,7 @@ func (b *inventoryBuilder) deleteSite(name string) error {
 			b.services[service.ID-1] = &reduced
 		}
 	}
-	b.sites[site.ID-1], b.revokedKeys = nil, append(b.revokedKeys, site.PublicKey)
+	b.sites[site.ID-1] = nil
 	return nil
 }
 
@@ -240,9 +245,13 @@ func (b *inventoryBuilder) putOperator(spec OperatorSpec) error {
 	return putByID(&b.operators, cmp.Or(b.findOperator(spec.Name)+1, len(b.operators)+1), spec, maxTableSize)
 }
 
-func (b *inventoryBuilder) deleteOperator(name string) error {
+func (b *inventoryBuilder) revokeOperator(name string) error {
+	b.revokedKeys = append(b.revokedKeys, b.operators[b.findOperator(name)].PublicKey)
+	return b.removeOperator(name)
+}
+
+func (b *inventoryBuilder) removeOperator(name string) error {
 	index := b.findOperator(name)
-	b.revokedKeys = append(b.revokedKeys, b.operators[index].PublicKey)
 	b.operators = slices.Delete(b.operators, index, index+1)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
@@ -20,6 +21,7 @@ type Config struct {
 	*inventory
 
 	lastPolicyID policy.ID
+	unconfirmed  []*UnconfirmedEdit
 	digest       Digest
 }
 
@@ -34,7 +36,7 @@ func (c *Config) Digest() Digest { return c.digest }
 // updateDigest combines the digests of the parts, so a policy edit does not hash the inventory again.
 func (c *Config) updateDigest() {
 	policyDigest := c.Policies.Digest()
-	c.digest = sha256.Sum256(append(append(c.appendHeader(nil), policyDigest[:]...), c.inventoryDigest[:]...))
+	c.digest = sha256.Sum256(c.appendUnconfirmed(slices.Concat(c.appendHeader(nil), policyDigest[:], c.inventoryDigest[:])))
 }
 
 func (c *Config) appendHeader(data []byte) []byte {

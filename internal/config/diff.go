@@ -1,8 +1,6 @@
 package config
 
 import (
-	"encoding/json"
-	"fmt"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
@@ -16,7 +14,7 @@ func DiffPolicies(previous, next *policy.Set) []Operation {
 	var unorderedNames, orderedNames []string
 	for _, entry := range previous.All() {
 		if next.ByName(entry.Name) == nil {
-			operations = append(operations, Operation{Action: ActionDelete, Kind: KindPolicy, Name: entry.Name, Preconditions: append([]fields.Field{}, fields.Flatten(entry.Spec())...)})
+			operations = append(operations, newDeletion(KindPolicy, entry.Name, entry.Spec()))
 		} else if entry.ID != policy.DefaultID {
 			unorderedNames = append(unorderedNames, entry.Name)
 		}
@@ -43,19 +41,39 @@ func NewCreation[Spec any](kind Kind, name string, spec Spec) Operation {
 	return Operation{Action: ActionCreate, Kind: kind, Name: name, Changes: fields.Flatten(spec)}
 }
 
+// newDeletion returns the operation that deletes an entry if it has exactly the fields of spec.
+func newDeletion[Spec any](kind Kind, name string, spec Spec) Operation {
+	return Operation{Action: ActionDelete, Kind: kind, Name: name, Preconditions: listSpecFields(spec)}
+}
+
+// listSpecFields is fields.Flatten with a result that is never nil, which would stand for an entry that does not exist.
+func listSpecFields[Spec any](spec Spec) []fields.Field {
+	return append([]fields.Field{}, fields.Flatten(spec)...)
+}
+
 // AppendUpdate appends the operation that turns previous into next, if they differ.
 // Its precondition at each index is the previous state of the change at that index.
 func AppendUpdate[Spec any](operations []Operation, kind Kind, name string, previous, next Spec) []Operation {
-	previousFields := fields.Flatten(previous)
-	update := Operation{Action: ActionUpdate, Kind: kind, Name: name, Changes: fields.Diff(previousFields, fields.Flatten(next))}
-	if len(update.Changes) == 0 {
+	return appendDifference(operations, kind, name, listSpecFields(previous), listSpecFields(next))
+}
+
+// appendDifference appends the operation that turns one list of fields into another, if they differ. nil is an absent entry.
+func appendDifference(operations []Operation, kind Kind, name string, previous, next []fields.Field) []Operation {
+	operation := Operation{Action: ActionUpdate, Kind: kind, Name: name, Changes: fields.Diff(previous, next)}
+	switch {
+	case previous == nil && next != nil:
+		operation.Action = ActionCreate
+	case previous != nil && next == nil:
+		operation.Action, operation.Changes, operation.Preconditions = ActionDelete, nil, previous
+	case len(operation.Changes) == 0:
 		return operations
+	default:
+		previousIndex := fields.NewIndex(previous)
+		for _, change := range operation.Changes {
+			operation.Preconditions = append(operation.Preconditions, previousIndex.Get(change.Path))
+		}
 	}
-	previousIndex := fields.NewIndex(previousFields)
-	for _, change := range update.Changes {
-		update.Preconditions = append(update.Preconditions, previousIndex.Get(change.Path))
-	}
-	return append(operations, update)
+	return append(operations, operation)
 }
 
 // AddPreviousValues returns operations for display, with the state in c of each changed entry as their preconditions.
@@ -64,9 +82,7 @@ func (c *Config) AddPreviousValues(operations []Operation) []Operation {
 	pending := newTransaction(c)
 	for index := range operations {
 		operation := &operations[index]
-		if table := pending.getTable(operation.Kind); table != nil {
-			operation.Preconditions = table.listFields(operation.Name)
-		}
+		operation.Preconditions = pending.listFields(*operation)
 		if operation.Action == ActionReorder && operation.PreviousOrder == nil {
 			for _, entry := range c.Policies.All() {
 				if slices.Contains(operation.Order, entry.Name) {
@@ -76,26 +92,4 @@ func (c *Config) AddPreviousValues(operations []Operation) []Operation {
 		}
 	}
 	return operations
-}
-
-// EncodeUndo returns the record, kept in the history, from which the policies of previous are rebuilt given those of next.
-func EncodeUndo(previous, next *Config) []byte {
-	operations := DiffPolicies(next.Policies, previous.Policies)
-	for index := range operations {
-		operations[index].Preconditions, operations[index].PreviousOrder = nil, nil
-	}
-	encoded, err := json.Marshal(operations)
-	if err != nil {
-		panic(fmt.Sprintf("encode undo record of version %d: %v", next.Version, err)) // no field type of Operation returns a marshaling error
-	}
-	return encoded
-}
-
-// DecodeUndo returns the operations of a record that EncodeUndo returned.
-func DecodeUndo(encoded []byte) ([]Operation, error) {
-	var operations []Operation
-	if err := json.Unmarshal(encoded, &operations); err != nil {
-		return nil, fmt.Errorf("decode undo record: %w", err)
-	}
-	return operations, nil
 }

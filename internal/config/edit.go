@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/jsonscan"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -64,8 +65,17 @@ type Edit struct {
 	Source     string      `json:"source,omitempty"`     // the file or the rollback from which the operations were derived
 	IfVersion  uint64      `json:"if_version,omitempty"` // if not 0, the only version to which the edit applies
 	Operations []Operation `json:"operations"`
+	// Allow lists the hazards that the operator accepts.
+	Allow []Hazard `json:"allow,omitempty"`
+	// ConfirmWithin, if not 0, is the time after its commit at which the replicas revert the edit unless it was confirmed.
+	ConfirmWithin units.Duration `json:"confirm_within,omitempty"`
+	// Successor is required if the edit revokes or replaces the key that signs it.
+	Successor *PossessionProof `json:"successor,omitempty"`
 
-	encoded []byte
+	signed         []byte // the format, the signature and the payload; nil for an expiry
+	encoded        []byte // equal to signed, except for a refusal or an expiry
+	refusal        error
+	expiredVersion uint64
 }
 
 // FindOperatorName returns the name of the operator with key, or an error that wraps ErrUnauthorized.
@@ -107,16 +117,17 @@ func SignPayload(key PrivateKey, payload []byte) (*Edit, error) {
 }
 
 // NewPolicyEdit returns a signed edit that sets the fields present in spec, and creates the policy if necessary.
+// It allows every hazard.
 func NewPolicyEdit(base *Config, key PrivateKey, id EditID, editTime time.Time, spec policy.Spec) (*Edit, error) {
 	operation := Operation{Action: ActionSet, Kind: KindPolicy, Name: spec.Name, Changes: fields.Flatten(spec)}
-	return base.SignEdit(key, Edit{ID: id, Time: editTime, Operations: []Operation{operation}})
+	return base.SignEdit(key, Edit{ID: id, Time: editTime, Operations: []Operation{operation}, Allow: []Hazard{HazardAll}})
 }
 
 // VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c signed edit for this mesh.
 func (c *Config) VerifyEdit(edit *Edit) error {
 	index := c.findOperator(edit.Operator)
 	switch {
-	case edit.encoded == nil:
+	case edit.signed == nil:
 		return fmt.Errorf("%w: it has no signature", ErrUnauthorized)
 	case edit.MeshID != c.MeshID.String():
 		return fmt.Errorf("%w: mesh_id is %.64q, expected %q", ErrUnauthorized, edit.MeshID, c.MeshID)
@@ -128,19 +139,23 @@ func (c *Config) VerifyEdit(edit *Edit) error {
 	return nil
 }
 
-// Encode returns the signed encoding of e, or nil if e is not signed. The caller must not modify it.
+// Encode returns the encoding of e, or nil if e is a draft. The caller must not modify it.
 func (e *Edit) Encode() []byte { return e.encoded }
 
 // Payload returns the JSON text that the signature covers. e must be signed.
-func (e *Edit) Payload() []byte { return e.encoded[editHeaderSize:] }
+func (e *Edit) Payload() []byte { return e.signed[editHeaderSize:] }
 
 // Signature returns the operator's Ed25519 signature. e must be signed.
-func (e *Edit) Signature() []byte { return e.encoded[1:editHeaderSize:editHeaderSize] }
+func (e *Edit) Signature() []byte { return e.signed[1:editHeaderSize:editHeaderSize] }
 
-// ContentDigest returns a hash of IfVersion and Operations. It distinguishes a
+// ContentDigest returns a hash of IfVersion, Operations and ConfirmWithin. It distinguishes a
 // retry, which may be signed again at another time, from the reuse of an ID for another change.
 func (e *Edit) ContentDigest() Digest {
-	return sha256.Sum256(fmt.Appendf(nil, "%d %+q", e.IfVersion, e.Operations))
+	content := fmt.Appendf(nil, "%d %+q", e.IfVersion, e.Operations)
+	if e.ConfirmWithin != 0 {
+		content = fmt.Appendf(content, " %d", e.ConfirmWithin)
+	}
+	return sha256.Sum256(content)
 }
 
 // ParseEdit returns the edit with a JSON payload and its signature. It does not verify the signature.
@@ -162,7 +177,8 @@ func DecodeEdit(encoded []byte) (*Edit, error) {
 	if err := checkListLengths(encoded[editHeaderSize:]); err != nil {
 		return nil, err
 	}
-	edit := &Edit{encoded: slices.Clip(bytes.Clone(encoded))}
+	encoded = slices.Clip(bytes.Clone(encoded))
+	edit := &Edit{signed: encoded, encoded: encoded}
 	decoder := json.NewDecoder(bytes.NewReader(edit.Payload()))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(edit); {

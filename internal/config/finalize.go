@@ -144,14 +144,15 @@ func (v *inventory) addRoutes(prefixes []netip.Prefix, destination mesh.Destinat
 	for index, prefix := range prefixes {
 		if owner, exists := v.routes.Get(prefix); exists {
 			return yamlfile.Errorf(yamlfile.IndexPath("prefixes", index), "prefix %v is assigned to both %s and %s",
-				prefix, v.describeDestination(owner), v.describeDestination(destination))
+				prefix, v.DescribeDestination(owner), v.DescribeDestination(destination))
 		}
 		v.routes.Insert(prefix, destination)
 	}
 	return nil
 }
 
-func (v *inventory) describeDestination(destination mesh.Destination) string {
+// DescribeDestination returns the kind and the name of an existing destination, for messages.
+func (v *inventory) DescribeDestination(destination mesh.Destination) string {
 	if destination.Service != 0 {
 		return fmt.Sprintf("service %q", v.Service(destination.Service).Name)
 	}

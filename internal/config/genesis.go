@@ -5,10 +5,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/google/renameio/v2"
-
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of
@@ -30,16 +29,16 @@ func NewGenesis(spec InventorySpec, policies []policy.Spec) (*Config, error) {
 
 func buildInventory(spec InventorySpec) (_ *inventory, err error) {
 	builder := newInventoryBuilder(&inventory{})
-	if err := builder.carrierTable().createAll("carriers", spec.Carriers, func(s CarrierSpec) string { return s.Name }); err != nil {
+	if err := createAll(builder.carrierTable(), "carriers", spec.Carriers); err != nil {
 		return nil, err
 	}
-	if err := builder.siteTable().createAll("sites", spec.Sites, func(s SiteSpec) string { return s.Name }); err != nil {
+	if err := createAll(builder.siteTable(), "sites", spec.Sites); err != nil {
 		return nil, err
 	}
-	if err := builder.serviceTable().createAll("services", spec.Services, func(s ServiceSpec) string { return s.Name }); err != nil {
+	if err := createAll(builder.serviceTable(), "services", spec.Services); err != nil {
 		return nil, err
 	}
-	if err := builder.operatorTable().createAll("operators", spec.Operators, func(s OperatorSpec) string { return s.Name }); err != nil {
+	if err := createAll(builder.operatorTable(), "operators", spec.Operators); err != nil {
 		return nil, err
 	}
 	if builder.replicas, err = builder.resolveSites("replicas", spec.Replicas); err != nil {
@@ -48,12 +47,12 @@ func buildInventory(spec InventorySpec) (_ *inventory, err error) {
 	return builder.build()
 }
 
-func (t entryTable[Spec]) createAll(path string, specs []Spec, getName func(Spec) string) error {
+func createAll[Spec namedSpec](table entryTable[Spec], path string, specs []Spec) error {
 	for index, spec := range specs {
-		if _, exists := t.get(getName(spec)); exists {
-			return yamlfile.Errorf(yamlfile.IndexPath(path, index)+".name", "%q is defined twice", getName(spec))
+		if _, exists := table.get(spec.getName()); exists {
+			return yamlfile.Errorf(yamlfile.IndexPath(path, index)+".name", "%q is defined twice", spec.getName())
 		}
-		if err := t.put(spec); err != nil {
+		if err := table.put(spec); err != nil {
 			return yamlfile.PrefixPath(yamlfile.IndexPath(path, index), err)
 		}
 	}
@@ -65,7 +64,7 @@ func (t entryTable[Spec]) createAll(path string, specs []Spec, getName func(Spec
 func WriteGenesisFile(path string, genesis *Config) error {
 	snapshot := genesis.EncodeSnapshot()
 	checksum := sha256.Sum256(snapshot)
-	if err := renameio.WriteFile(path, append(snapshot, checksum[:]...), 0o644); err != nil {
+	if err := durable.ReplaceFile(path, append(snapshot, checksum[:]...), 0o644); err != nil {
 		return fmt.Errorf("write genesis file %s: %w", path, err)
 	}
 	return nil
@@ -86,4 +85,12 @@ func ReadGenesisFile(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
+}
+
+// NewEmpty returns the configuration that precedes version 1. It has no inventory and only the built-in policy.
+func NewEmpty() *Config {
+	set, _ := policy.NewSet(nil) // the built-in policy is valid
+	empty := &Config{Policies: set, inventory: &inventory{}}
+	_ = empty.buildRoutes() // fails only for a duplicate prefix
+	return empty
 }

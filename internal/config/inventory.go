@@ -39,6 +39,8 @@ type routeTable interface {
 	Insert(netip.Prefix, mesh.Destination)
 	Get(netip.Prefix) (mesh.Destination, bool)
 	Lookup(netip.Addr) (mesh.Destination, bool)
+	LookupPrefixLPM(netip.Prefix) (netip.Prefix, mesh.Destination, bool)
+	Subnets(netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination]
 	AllSorted() iter.Seq2[netip.Prefix, mesh.Destination]
 }
 
@@ -115,6 +117,9 @@ func (v *inventory) findOperator(name string) int {
 	return slices.IndexFunc(v.operators, func(operator OperatorSpec) bool { return policy.IsSameName(operator.Name, name) })
 }
 
+// IsRevoked reports whether key was revoked.
+func (v *inventory) IsRevoked(key PublicKey) bool { return slices.Contains(v.revokedKeys, key) }
+
 // Carriers returns the carriers in ID order.
 func (v *inventory) Carriers() []CarrierSpec {
 	specs := make([]CarrierSpec, len(v.carriers))
@@ -163,3 +168,13 @@ func (v *inventory) OwnsAddress(site mesh.SiteID, address netip.Addr) bool {
 
 // Routes iterates over the prefixes of all sites and services in ascending order.
 func (v *inventory) Routes() iter.Seq2[netip.Prefix, mesh.Destination] { return v.routes.AllSorted() }
+
+// LookupRoute returns the longest prefix of a site or a service that contains all of prefix, which it may equal.
+func (v *inventory) LookupRoute(prefix netip.Prefix) (netip.Prefix, mesh.Destination, bool) {
+	return v.routes.LookupPrefixLPM(prefix)
+}
+
+// RoutesWithin iterates over the routes that prefix contains.
+func (v *inventory) RoutesWithin(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {
+	return v.routes.Subnets(prefix)
+}

@@ -11,11 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"slices"
 	"strings"
 
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // The text form of a key is a prefix, then the key and its CRC-32 in unpadded URL-safe
@@ -76,13 +76,8 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 
 // WriteKeyFile writes key to a new file that only its owner can read. It never overwrites a file.
 func WriteKeyFile(path string, key PrivateKey) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := durable.CreateFile(path, []byte(encodeKey(privateKeyPrefix, key[:])+"\n"), 0o600); err != nil {
 		return fmt.Errorf("write private key: %w", err)
-	}
-	_, err = fmt.Fprintln(file, encodeKey(privateKeyPrefix, key[:]))
-	if err = errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("write private key: %w", errors.Join(err, os.Remove(path)))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // Kind is the type of entry that an Operation changes.
@@ -14,6 +15,7 @@ const (
 	KindService  Kind = "service"
 	KindOperator Kind = "operator"
 	KindCarrier  Kind = "carrier"
+	KindEdit     Kind = "edit" // an UnconfirmedEdit, named by its version or its ID
 )
 
 // Action is what an Operation does to its entry.
@@ -26,6 +28,8 @@ const (
 	ActionSet     Action = "set"     // creates or updates the entry
 	ActionDelete  Action = "delete"  // the entry must exist; the key of a site or an operator is revoked
 	ActionReorder Action = "reorder" // policies only
+	ActionRemove  Action = "remove"  // as ActionDelete, but the key is not revoked and may be added again
+	ActionConfirm Action = "confirm" // KindEdit only
 )
 
 // Operation changes one entry field by field, so that concurrent edits of different fields both take effect.
@@ -43,3 +47,15 @@ type Operation struct {
 	// PreviousOrder, if not nil, refuses the edit unless those policies are in this order beforehand.
 	PreviousOrder []string `json:"previous_order,omitempty"`
 }
+
+// EntryKey identifies the entry that an Operation changes. It is comparable.
+type EntryKey struct {
+	kind Kind
+	name string // folded; empty for the order of the policies
+}
+
+// Key returns the key of the entry that o changes.
+func (o Operation) Key() EntryKey { return EntryKey{o.Kind, policy.FoldName(o.Name)} }
+
+// IsDeletion reports whether o takes its entry out of the configuration.
+func (o Operation) IsDeletion() bool { return o.Action == ActionDelete || o.Action == ActionRemove }

@@ -42,7 +42,7 @@ func (b *policyBuilder) applyOperation(operation Operation) error {
 func (b *policyBuilder) listFields(name string) []fields.Field { return b.table().listFields(name) }
 
 func (b *policyBuilder) table() entryTable[policy.Spec] {
-	return entryTable[policy.Spec]{b.getPolicy, b.putPolicy, b.deletePolicy}
+	return entryTable[policy.Spec]{b.getPolicy, b.putPolicy, b.deletePolicy, nil}
 }
 
 func (b *policyBuilder) findPolicy(name string) int {

@@ -28,8 +28,9 @@ func DecodeSnapshot(data []byte) (*Config, error) {
 // snapshotDecoder retains its first error, as wire.Reader does. After an error, every list ends.
 type snapshotDecoder struct {
 	wire.Reader
-	builder *inventoryBuilder
-	err     error
+	builder     *inventoryBuilder
+	unconfirmed []*UnconfirmedEdit
+	err         error
 }
 
 func (d *snapshotDecoder) recordError(err error) { d.err = cmp.Or(d.err, d.Err(), err) }
@@ -58,6 +59,7 @@ func (d *snapshotDecoder) readConfig() (_ *Config, err error) {
 	if decoded.inventory, err = d.builder.build(); err != nil {
 		return nil, err
 	}
+	decoded.unconfirmed = d.unconfirmed
 	decoded.updateDigest()
 	return decoded, nil
 }

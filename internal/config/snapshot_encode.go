@@ -37,7 +37,7 @@ func (c *Config) EncodeSnapshot() []byte {
 	data := appendList(c.appendHeader(nil), c.Policies.All(), func(data []byte, entry *policy.Policy) []byte {
 		return appendString(data, entry.Encode())
 	})
-	return c.appendEncoding(data)
+	return c.appendUnconfirmed(c.appendEncoding(data))
 }
 
 func (v *inventory) appendEncoding(data []byte) []byte {

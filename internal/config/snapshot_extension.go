@@ -1,7 +1,9 @@
 package config
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math"
 	"time"
@@ -15,6 +17,8 @@ import (
 const (
 	// extensionFailoverDelays is a list of: service ID, delay in nanoseconds.
 	extensionFailoverDelays = 1
+	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
+	extensionUnconfirmedEdits = 255
 )
 
 func (v *inventory) appendExtensions(data []byte) []byte {
@@ -41,6 +45,8 @@ func (d *snapshotDecoder) readExtensions() {
 		switch tag {
 		case extensionFailoverDelays:
 			readList(d, maxTableSize, d.readFailoverDelay)
+		case extensionUnconfirmedEdits:
+			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:
 			d.recordError(fmt.Errorf("extension tag %d is unknown to this release", tag))
 		}
@@ -56,4 +62,19 @@ func (d *snapshotDecoder) readFailoverDelay(int) struct{} {
 		d.recordError(fmt.Errorf("failover delay of unknown service ID %d", id))
 	}
 	return struct{}{}
+}
+
+func (c *Config) appendUnconfirmed(data []byte) []byte {
+	if len(c.unconfirmed) == 0 {
+		return data
+	}
+	return appendList(append(data, extensionUnconfirmedEdits), c.unconfirmed, func(data []byte, edit *UnconfirmedEdit) []byte {
+		return appendString(data, edit.encoded)
+	})
+}
+
+func (d *snapshotDecoder) readUnconfirmedEdit(int) *UnconfirmedEdit {
+	edit := &UnconfirmedEdit{encoded: bytes.Clone(d.ReadBytes(d.readCount(maxUnconfirmedSize)))}
+	d.recordError(json.Unmarshal(edit.encoded, edit))
+	return edit
 }

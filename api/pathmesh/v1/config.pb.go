@@ -355,8 +355,9 @@ func (x *FieldChange) GetPreviousValue() string {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "create", "update", "set" (create or update), "delete", or "reorder" (policies only).
+	// "remove" deletes a site or an operator without revoking its key. "confirm" keeps an unconfirmed edit.
 	Action string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
-	// "policy", "site", "service", "operator" or "carrier".
+	// "policy", "site", "service", "operator" or "carrier"; for "confirm", "edit", whose name is its version or its ID.
 	Kind    string         `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Name    string         `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Changes []*FieldChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -563,6 +564,7 @@ type PlanEditRequest struct {
 	//	*PlanEditRequest_OperationList
 	//	*PlanEditRequest_PolicyFile
 	//	*PlanEditRequest_RollbackVersion
+	//	*PlanEditRequest_RevertVersion
 	Change isPlanEditRequest_Change `protobuf_oneof:"change"`
 	// The public key of the operator who will sign. Without it the response has no payload.
 	OperatorPublicKey string `protobuf:"bytes,4,opt,name=operator_public_key,json=operatorPublicKey,proto3" json:"operator_public_key,omitempty"`
@@ -573,7 +575,15 @@ type PlanEditRequest struct {
 	// The reason for the edit, kept in the history.
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	// Fills flow_impacts.
-	PreviewFlows  bool `protobuf:"varint,8,opt,name=preview_flows,json=previewFlows,proto3" json:"preview_flows,omitempty"`
+	PreviewFlows bool `protobuf:"varint,8,opt,name=preview_flows,json=previewFlows,proto3" json:"preview_flows,omitempty"`
+	// Limits rollback_version to the policies.
+	PoliciesOnly bool `protobuf:"varint,10,opt,name=policies_only,json=policiesOnly,proto3" json:"policies_only,omitempty"`
+	// The hazards that the operator accepts, such as "stranded-sites" or "all". The replicas refuse an edit that causes another.
+	Allow []string `protobuf:"bytes,11,rep,name=allow,proto3" json:"allow,omitempty"`
+	// A duration such as "5m". The replicas revert the edit unless a "confirm" operation commits within that time.
+	ConfirmWithin string `protobuf:"bytes,12,opt,name=confirm_within,json=confirmWithin,proto3" json:"confirm_within,omitempty"`
+	// Required if the edit revokes or replaces the key that signs it.
+	Successor     *PossessionProof `protobuf:"bytes,13,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +652,15 @@ func (x *PlanEditRequest) GetRollbackVersion() uint64 {
 	return 0
 }
 
+func (x *PlanEditRequest) GetRevertVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*PlanEditRequest_RevertVersion); ok {
+			return x.RevertVersion
+		}
+	}
+	return 0
+}
+
 func (x *PlanEditRequest) GetOperatorPublicKey() string {
 	if x != nil {
 		return x.OperatorPublicKey
@@ -677,6 +696,34 @@ func (x *PlanEditRequest) GetPreviewFlows() bool {
 	return false
 }
 
+func (x *PlanEditRequest) GetPoliciesOnly() bool {
+	if x != nil {
+		return x.PoliciesOnly
+	}
+	return false
+}
+
+func (x *PlanEditRequest) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
+}
+
+func (x *PlanEditRequest) GetConfirmWithin() string {
+	if x != nil {
+		return x.ConfirmWithin
+	}
+	return ""
+}
+
+func (x *PlanEditRequest) GetSuccessor() *PossessionProof {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
 type isPlanEditRequest_Change interface {
 	isPlanEditRequest_Change()
 }
@@ -690,8 +737,13 @@ type PlanEditRequest_PolicyFile struct {
 }
 
 type PlanEditRequest_RollbackVersion struct {
-	// Restores the policies, not the inventory, of this version.
+	// Restores the policies, sites and services of this version, but no key.
 	RollbackVersion uint64 `protobuf:"varint,3,opt,name=rollback_version,json=rollbackVersion,proto3,oneof"`
+}
+
+type PlanEditRequest_RevertVersion struct {
+	// Undoes the edit that created this version, in the fields that still have the values that it wrote.
+	RevertVersion uint64 `protobuf:"varint,9,opt,name=revert_version,json=revertVersion,proto3,oneof"`
 }
 
 func (*PlanEditRequest_OperationList) isPlanEditRequest_Change() {}
@@ -699,6 +751,116 @@ func (*PlanEditRequest_OperationList) isPlanEditRequest_Change() {}
 func (*PlanEditRequest_PolicyFile) isPlanEditRequest_Change() {}
 
 func (*PlanEditRequest_RollbackVersion) isPlanEditRequest_Change() {}
+
+func (*PlanEditRequest_RevertVersion) isPlanEditRequest_Change() {}
+
+// Shows that the key of an operator who remains after the edit works.
+type PossessionProof struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Ed25519, by that key, over "pathmesh successor v1\n" followed by operator_public_key.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PossessionProof) Reset() {
+	*x = PossessionProof{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PossessionProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PossessionProof) ProtoMessage() {}
+
+func (x *PossessionProof) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PossessionProof.ProtoReflect.Descriptor instead.
+func (*PossessionProof) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PossessionProof) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *PossessionProof) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Harm that an edit would do to the mesh.
+type HazardFinding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value for PlanEditRequest.allow.
+	Hazard        string `protobuf:"bytes,1,opt,name=hazard,proto3" json:"hazard,omitempty"`
+	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HazardFinding) Reset() {
+	*x = HazardFinding{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HazardFinding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HazardFinding) ProtoMessage() {}
+
+func (x *HazardFinding) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HazardFinding.ProtoReflect.Descriptor instead.
+func (*HazardFinding) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HazardFinding) GetHazard() string {
+	if x != nil {
+		return x.Hazard
+	}
+	return ""
+}
+
+func (x *HazardFinding) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
 
 type PlanEditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -714,13 +876,17 @@ type PlanEditResponse struct {
 	// Policies that the file omits and the edit does not delete.
 	RetainedPolicies []string      `protobuf:"bytes,6,rep,name=retained_policies,json=retainedPolicies,proto3" json:"retained_policies,omitempty"`
 	FlowImpacts      []*FlowImpact `protobuf:"bytes,7,rep,name=flow_impacts,json=flowImpacts,proto3" json:"flow_impacts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The allowed hazards that the edit causes.
+	Hazards []*HazardFinding `protobuf:"bytes,8,rep,name=hazards,proto3" json:"hazards,omitempty"`
+	// What a rollback or a revert leaves as it is, and why.
+	Omissions     []string `protobuf:"bytes,9,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanEditResponse) Reset() {
 	*x = PlanEditResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +898,7 @@ func (x *PlanEditResponse) String() string {
 func (*PlanEditResponse) ProtoMessage() {}
 
 func (x *PlanEditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +911,7 @@ func (x *PlanEditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEditResponse.ProtoReflect.Descriptor instead.
 func (*PlanEditResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanEditResponse) GetVersion() uint64 {
@@ -797,6 +963,20 @@ func (x *PlanEditResponse) GetFlowImpacts() []*FlowImpact {
 	return nil
 }
 
+func (x *PlanEditResponse) GetHazards() []*HazardFinding {
+	if x != nil {
+		return x.Hazards
+	}
+	return nil
+}
+
+func (x *PlanEditResponse) GetOmissions() []string {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
 // Live flows of this gateway that an edit would move or leave without a path.
 type FlowImpact struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -813,7 +993,7 @@ type FlowImpact struct {
 
 func (x *FlowImpact) Reset() {
 	*x = FlowImpact{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1005,7 @@ func (x *FlowImpact) String() string {
 func (*FlowImpact) ProtoMessage() {}
 
 func (x *FlowImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1018,7 @@ func (x *FlowImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowImpact.ProtoReflect.Descriptor instead.
 func (*FlowImpact) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FlowImpact) GetPolicy() string {
@@ -890,7 +1070,7 @@ type EditResult struct {
 
 func (x *EditResult) Reset() {
 	*x = EditResult{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1082,7 @@ func (x *EditResult) String() string {
 func (*EditResult) ProtoMessage() {}
 
 func (x *EditResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1095,7 @@ func (x *EditResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditResult.ProtoReflect.Descriptor instead.
 func (*EditResult) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EditResult) GetId() string {
@@ -960,7 +1140,7 @@ type SubmitEditRequest struct {
 
 func (x *SubmitEditRequest) Reset() {
 	*x = SubmitEditRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1152,7 @@ func (x *SubmitEditRequest) String() string {
 func (*SubmitEditRequest) ProtoMessage() {}
 
 func (x *SubmitEditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1165,7 @@ func (x *SubmitEditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEditRequest.ProtoReflect.Descriptor instead.
 func (*SubmitEditRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitEditRequest) GetPayload() []byte {
@@ -1025,7 +1205,7 @@ type SubmitEditResponse struct {
 
 func (x *SubmitEditResponse) Reset() {
 	*x = SubmitEditResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1217,7 @@ func (x *SubmitEditResponse) String() string {
 func (*SubmitEditResponse) ProtoMessage() {}
 
 func (x *SubmitEditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1230,7 @@ func (x *SubmitEditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEditResponse.ProtoReflect.Descriptor instead.
 func (*SubmitEditResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitEditResponse) GetResult() *EditResult {
@@ -1069,7 +1249,7 @@ type LookUpEditRequest struct {
 
 func (x *LookUpEditRequest) Reset() {
 	*x = LookUpEditRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1261,7 @@ func (x *LookUpEditRequest) String() string {
 func (*LookUpEditRequest) ProtoMessage() {}
 
 func (x *LookUpEditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1274,7 @@ func (x *LookUpEditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpEditRequest.ProtoReflect.Descriptor instead.
 func (*LookUpEditRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookUpEditRequest) GetId() string {
@@ -1113,7 +1293,7 @@ type LookUpEditResponse struct {
 
 func (x *LookUpEditResponse) Reset() {
 	*x = LookUpEditResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1305,7 @@ func (x *LookUpEditResponse) String() string {
 func (*LookUpEditResponse) ProtoMessage() {}
 
 func (x *LookUpEditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1318,7 @@ func (x *LookUpEditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpEditResponse.ProtoReflect.Descriptor instead.
 func (*LookUpEditResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookUpEditResponse) GetResult() *EditResult {
@@ -1160,7 +1340,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1352,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1365,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListHistoryRequest) GetLastVersion() uint64 {
@@ -1212,7 +1392,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1404,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1417,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
@@ -1248,23 +1428,27 @@ func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
 }
 
 type HistoryEntry struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Id       string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Operator string                 `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
-	// RFC 3339, by the clock of the machine that created the edit.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for the automatic revert of an unconfirmed edit.
+	Operator string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	// RFC 3339, by the clock of the machine that created the edit. Empty for an automatic revert.
 	Time    string `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	Message string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	// The file or the rollback from which the operations were derived.
-	Source        string       `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
+	Source     string       `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
+	Operations []*Operation `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
+	// As in PlanEditRequest.
+	Allow         []string `protobuf:"bytes,8,rep,name=allow,proto3" json:"allow,omitempty"`
+	ConfirmWithin string   `protobuf:"bytes,9,opt,name=confirm_within,json=confirmWithin,proto3" json:"confirm_within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1460,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1473,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryEntry) GetVersion() uint64 {
@@ -1341,6 +1525,20 @@ func (x *HistoryEntry) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *HistoryEntry) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetConfirmWithin() string {
+	if x != nil {
+		return x.ConfirmWithin
+	}
+	return ""
+}
+
 type GetLocalStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1349,7 +1547,7 @@ type GetLocalStateRequest struct {
 
 func (x *GetLocalStateRequest) Reset() {
 	*x = GetLocalStateRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1559,7 @@ func (x *GetLocalStateRequest) String() string {
 func (*GetLocalStateRequest) ProtoMessage() {}
 
 func (x *GetLocalStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1572,7 @@ func (x *GetLocalStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalStateRequest.ProtoReflect.Descriptor instead.
 func (*GetLocalStateRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 type GetLocalStateResponse struct {
@@ -1393,7 +1591,7 @@ type GetLocalStateResponse struct {
 
 func (x *GetLocalStateResponse) Reset() {
 	*x = GetLocalStateResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1603,7 @@ func (x *GetLocalStateResponse) String() string {
 func (*GetLocalStateResponse) ProtoMessage() {}
 
 func (x *GetLocalStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1616,7 @@ func (x *GetLocalStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalStateResponse.ProtoReflect.Descriptor instead.
 func (*GetLocalStateResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetLocalStateResponse) GetSite() string {
@@ -1478,7 +1676,7 @@ type GetReplicationStatusRequest struct {
 
 func (x *GetReplicationStatusRequest) Reset() {
 	*x = GetReplicationStatusRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1688,7 @@ func (x *GetReplicationStatusRequest) String() string {
 func (*GetReplicationStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicationStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1701,7 @@ func (x *GetReplicationStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicationStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicationStatusRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 type GetReplicationStatusResponse struct {
@@ -1518,7 +1716,7 @@ type GetReplicationStatusResponse struct {
 
 func (x *GetReplicationStatusResponse) Reset() {
 	*x = GetReplicationStatusResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1728,7 @@ func (x *GetReplicationStatusResponse) String() string {
 func (*GetReplicationStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicationStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1741,7 @@ func (x *GetReplicationStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicationStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicationStatusResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetReplicationStatusResponse) GetLocal() *GetLocalStateResponse {
@@ -1584,7 +1782,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1794,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1807,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetSite() string {
@@ -1664,7 +1862,7 @@ type VersionSpread struct {
 
 func (x *VersionSpread) Reset() {
 	*x = VersionSpread{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1874,7 @@ func (x *VersionSpread) String() string {
 func (*VersionSpread) ProtoMessage() {}
 
 func (x *VersionSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1887,7 @@ func (x *VersionSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSpread.ProtoReflect.Descriptor instead.
 func (*VersionSpread) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VersionSpread) GetVersion() uint64 {
@@ -1714,7 +1912,7 @@ type VouchForReplicaRequest struct {
 
 func (x *VouchForReplicaRequest) Reset() {
 	*x = VouchForReplicaRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1924,7 @@ func (x *VouchForReplicaRequest) String() string {
 func (*VouchForReplicaRequest) ProtoMessage() {}
 
 func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1937,7 @@ func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaRequest.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 type VouchForReplicaResponse struct {
@@ -1750,7 +1948,7 @@ type VouchForReplicaResponse struct {
 
 func (x *VouchForReplicaResponse) Reset() {
 	*x = VouchForReplicaResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1960,7 @@ func (x *VouchForReplicaResponse) String() string {
 func (*VouchForReplicaResponse) ProtoMessage() {}
 
 func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1973,7 @@ func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaResponse.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 type RestoreReplicasRequest struct {
@@ -1788,7 +1986,7 @@ type RestoreReplicasRequest struct {
 
 func (x *RestoreReplicasRequest) Reset() {
 	*x = RestoreReplicasRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1998,7 @@ func (x *RestoreReplicasRequest) String() string {
 func (*RestoreReplicasRequest) ProtoMessage() {}
 
 func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2011,7 @@ func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasRequest.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreReplicasRequest) GetAllowMissing() bool {
@@ -1831,7 +2029,7 @@ type RestoreReplicasResponse struct {
 
 func (x *RestoreReplicasResponse) Reset() {
 	*x = RestoreReplicasResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2041,7 @@ func (x *RestoreReplicasResponse) String() string {
 func (*RestoreReplicasResponse) ProtoMessage() {}
 
 func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2054,7 @@ func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasResponse.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 type AcceptLocalVersionRequest struct {
@@ -1867,7 +2065,7 @@ type AcceptLocalVersionRequest struct {
 
 func (x *AcceptLocalVersionRequest) Reset() {
 	*x = AcceptLocalVersionRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2077,7 @@ func (x *AcceptLocalVersionRequest) String() string {
 func (*AcceptLocalVersionRequest) ProtoMessage() {}
 
 func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2090,7 @@ func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 type AcceptLocalVersionResponse struct {
@@ -1904,7 +2102,7 @@ type AcceptLocalVersionResponse struct {
 
 func (x *AcceptLocalVersionResponse) Reset() {
 	*x = AcceptLocalVersionResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2114,7 @@ func (x *AcceptLocalVersionResponse) String() string {
 func (*AcceptLocalVersionResponse) ProtoMessage() {}
 
 func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2127,7 @@ func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptLocalVersionResponse) GetVersion() uint64 {
@@ -1979,19 +2177,32 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x14\n" +
 	"\x05prune\x18\x03 \x01(\bR\x05prune\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"\xe7\x02\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\xae\x04\n" +
 	"\x0fPlanEditRequest\x12C\n" +
 	"\x0eoperation_list\x18\x01 \x01(\v2\x1a.pathmesh.v1.OperationListH\x00R\roperationList\x12:\n" +
 	"\vpolicy_file\x18\x02 \x01(\v2\x17.pathmesh.v1.PolicyFileH\x00R\n" +
 	"policyFile\x12+\n" +
-	"\x10rollback_version\x18\x03 \x01(\x04H\x00R\x0frollbackVersion\x12.\n" +
+	"\x10rollback_version\x18\x03 \x01(\x04H\x00R\x0frollbackVersion\x12'\n" +
+	"\x0erevert_version\x18\t \x01(\x04H\x00R\rrevertVersion\x12.\n" +
 	"\x13operator_public_key\x18\x04 \x01(\tR\x11operatorPublicKey\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x06 \x01(\x04R\tifVersion\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12#\n" +
-	"\rpreview_flows\x18\b \x01(\bR\fpreviewFlowsB\b\n" +
-	"\x06change\"\xc0\x02\n" +
+	"\rpreview_flows\x18\b \x01(\bR\fpreviewFlows\x12#\n" +
+	"\rpolicies_only\x18\n" +
+	" \x01(\bR\fpoliciesOnly\x12\x14\n" +
+	"\x05allow\x18\v \x03(\tR\x05allow\x12%\n" +
+	"\x0econfirm_within\x18\f \x01(\tR\rconfirmWithin\x12:\n" +
+	"\tsuccessor\x18\r \x01(\v2\x1c.pathmesh.v1.PossessionProofR\tsuccessorB\b\n" +
+	"\x06change\"N\n" +
+	"\x0fPossessionProof\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"I\n" +
+	"\rHazardFinding\x12\x16\n" +
+	"\x06hazard\x18\x01 \x01(\tR\x06hazard\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x94\x03\n" +
 	"\x10PlanEditResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x126\n" +
@@ -2001,7 +2212,9 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12G\n" +
 	"\x13retained_operations\x18\x05 \x03(\v2\x16.pathmesh.v1.OperationR\x12retainedOperations\x12+\n" +
 	"\x11retained_policies\x18\x06 \x03(\tR\x10retainedPolicies\x12:\n" +
-	"\fflow_impacts\x18\a \x03(\v2\x17.pathmesh.v1.FlowImpactR\vflowImpacts\"\xcb\x01\n" +
+	"\fflow_impacts\x18\a \x03(\v2\x17.pathmesh.v1.FlowImpactR\vflowImpacts\x124\n" +
+	"\ahazards\x18\b \x03(\v2\x1a.pathmesh.v1.HazardFindingR\ahazards\x12\x1c\n" +
+	"\tomissions\x18\t \x03(\tR\tomissions\"\xcb\x01\n" +
 	"\n" +
 	"FlowImpact\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12 \n" +
@@ -2031,7 +2244,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"J\n" +
 	"\x13ListHistoryResponse\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.pathmesh.v1.HistoryEntryR\aentries\"\xd2\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.pathmesh.v1.HistoryEntryR\aentries\"\x8f\x02\n" +
 	"\fHistoryEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -2041,7 +2254,9 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\x06 \x01(\tR\x06source\x126\n" +
 	"\n" +
 	"operations\x18\a \x03(\v2\x16.pathmesh.v1.OperationR\n" +
-	"operations\"\x16\n" +
+	"operations\x12\x14\n" +
+	"\x05allow\x18\b \x03(\tR\x05allow\x12%\n" +
+	"\x0econfirm_within\x18\t \x01(\tR\rconfirmWithin\"\x16\n" +
 	"\x14GetLocalStateRequest\"\xc8\x01\n" +
 	"\x15GetLocalStateResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
@@ -2108,7 +2323,7 @@ func file_pathmesh_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_pathmesh_v1_config_proto_goTypes = []any{
 	(EditOutcome)(0),                     // 0: pathmesh.v1.EditOutcome
 	(*GetSnapshotRequest)(nil),           // 1: pathmesh.v1.GetSnapshotRequest
@@ -2120,75 +2335,79 @@ var file_pathmesh_v1_config_proto_goTypes = []any{
 	(*OperationList)(nil),                // 7: pathmesh.v1.OperationList
 	(*PolicyFile)(nil),                   // 8: pathmesh.v1.PolicyFile
 	(*PlanEditRequest)(nil),              // 9: pathmesh.v1.PlanEditRequest
-	(*PlanEditResponse)(nil),             // 10: pathmesh.v1.PlanEditResponse
-	(*FlowImpact)(nil),                   // 11: pathmesh.v1.FlowImpact
-	(*EditResult)(nil),                   // 12: pathmesh.v1.EditResult
-	(*SubmitEditRequest)(nil),            // 13: pathmesh.v1.SubmitEditRequest
-	(*SubmitEditResponse)(nil),           // 14: pathmesh.v1.SubmitEditResponse
-	(*LookUpEditRequest)(nil),            // 15: pathmesh.v1.LookUpEditRequest
-	(*LookUpEditResponse)(nil),           // 16: pathmesh.v1.LookUpEditResponse
-	(*ListHistoryRequest)(nil),           // 17: pathmesh.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),          // 18: pathmesh.v1.ListHistoryResponse
-	(*HistoryEntry)(nil),                 // 19: pathmesh.v1.HistoryEntry
-	(*GetLocalStateRequest)(nil),         // 20: pathmesh.v1.GetLocalStateRequest
-	(*GetLocalStateResponse)(nil),        // 21: pathmesh.v1.GetLocalStateResponse
-	(*GetReplicationStatusRequest)(nil),  // 22: pathmesh.v1.GetReplicationStatusRequest
-	(*GetReplicationStatusResponse)(nil), // 23: pathmesh.v1.GetReplicationStatusResponse
-	(*ReplicaStatus)(nil),                // 24: pathmesh.v1.ReplicaStatus
-	(*VersionSpread)(nil),                // 25: pathmesh.v1.VersionSpread
-	(*VouchForReplicaRequest)(nil),       // 26: pathmesh.v1.VouchForReplicaRequest
-	(*VouchForReplicaResponse)(nil),      // 27: pathmesh.v1.VouchForReplicaResponse
-	(*RestoreReplicasRequest)(nil),       // 28: pathmesh.v1.RestoreReplicasRequest
-	(*RestoreReplicasResponse)(nil),      // 29: pathmesh.v1.RestoreReplicasResponse
-	(*AcceptLocalVersionRequest)(nil),    // 30: pathmesh.v1.AcceptLocalVersionRequest
-	(*AcceptLocalVersionResponse)(nil),   // 31: pathmesh.v1.AcceptLocalVersionResponse
-	(*Path)(nil),                         // 32: pathmesh.v1.Path
+	(*PossessionProof)(nil),              // 10: pathmesh.v1.PossessionProof
+	(*HazardFinding)(nil),                // 11: pathmesh.v1.HazardFinding
+	(*PlanEditResponse)(nil),             // 12: pathmesh.v1.PlanEditResponse
+	(*FlowImpact)(nil),                   // 13: pathmesh.v1.FlowImpact
+	(*EditResult)(nil),                   // 14: pathmesh.v1.EditResult
+	(*SubmitEditRequest)(nil),            // 15: pathmesh.v1.SubmitEditRequest
+	(*SubmitEditResponse)(nil),           // 16: pathmesh.v1.SubmitEditResponse
+	(*LookUpEditRequest)(nil),            // 17: pathmesh.v1.LookUpEditRequest
+	(*LookUpEditResponse)(nil),           // 18: pathmesh.v1.LookUpEditResponse
+	(*ListHistoryRequest)(nil),           // 19: pathmesh.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),          // 20: pathmesh.v1.ListHistoryResponse
+	(*HistoryEntry)(nil),                 // 21: pathmesh.v1.HistoryEntry
+	(*GetLocalStateRequest)(nil),         // 22: pathmesh.v1.GetLocalStateRequest
+	(*GetLocalStateResponse)(nil),        // 23: pathmesh.v1.GetLocalStateResponse
+	(*GetReplicationStatusRequest)(nil),  // 24: pathmesh.v1.GetReplicationStatusRequest
+	(*GetReplicationStatusResponse)(nil), // 25: pathmesh.v1.GetReplicationStatusResponse
+	(*ReplicaStatus)(nil),                // 26: pathmesh.v1.ReplicaStatus
+	(*VersionSpread)(nil),                // 27: pathmesh.v1.VersionSpread
+	(*VouchForReplicaRequest)(nil),       // 28: pathmesh.v1.VouchForReplicaRequest
+	(*VouchForReplicaResponse)(nil),      // 29: pathmesh.v1.VouchForReplicaResponse
+	(*RestoreReplicasRequest)(nil),       // 30: pathmesh.v1.RestoreReplicasRequest
+	(*RestoreReplicasResponse)(nil),      // 31: pathmesh.v1.RestoreReplicasResponse
+	(*AcceptLocalVersionRequest)(nil),    // 32: pathmesh.v1.AcceptLocalVersionRequest
+	(*AcceptLocalVersionResponse)(nil),   // 33: pathmesh.v1.AcceptLocalVersionResponse
+	(*Path)(nil),                         // 34: pathmesh.v1.Path
 }
 var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.Operation.changes:type_name -> pathmesh.v1.FieldChange
 	6,  // 1: pathmesh.v1.OperationList.operations:type_name -> pathmesh.v1.Operation
 	7,  // 2: pathmesh.v1.PlanEditRequest.operation_list:type_name -> pathmesh.v1.OperationList
 	8,  // 3: pathmesh.v1.PlanEditRequest.policy_file:type_name -> pathmesh.v1.PolicyFile
-	6,  // 4: pathmesh.v1.PlanEditResponse.operations:type_name -> pathmesh.v1.Operation
-	6,  // 5: pathmesh.v1.PlanEditResponse.retained_operations:type_name -> pathmesh.v1.Operation
-	11, // 6: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
-	32, // 7: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
-	32, // 8: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
-	0,  // 9: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
-	12, // 10: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
-	12, // 11: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
-	19, // 12: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
-	6,  // 13: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
-	21, // 14: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
-	24, // 15: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
-	25, // 16: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
-	1,  // 17: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
-	3,  // 18: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
-	9,  // 19: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
-	13, // 20: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
-	15, // 21: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
-	17, // 22: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
-	22, // 23: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
-	20, // 24: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
-	26, // 25: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
-	28, // 26: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
-	30, // 27: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
-	2,  // 28: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
-	4,  // 29: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
-	10, // 30: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
-	14, // 31: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
-	16, // 32: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
-	18, // 33: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
-	23, // 34: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
-	21, // 35: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
-	27, // 36: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
-	29, // 37: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
-	31, // 38: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 4: pathmesh.v1.PlanEditRequest.successor:type_name -> pathmesh.v1.PossessionProof
+	6,  // 5: pathmesh.v1.PlanEditResponse.operations:type_name -> pathmesh.v1.Operation
+	6,  // 6: pathmesh.v1.PlanEditResponse.retained_operations:type_name -> pathmesh.v1.Operation
+	13, // 7: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
+	11, // 8: pathmesh.v1.PlanEditResponse.hazards:type_name -> pathmesh.v1.HazardFinding
+	34, // 9: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
+	34, // 10: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
+	0,  // 11: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
+	14, // 12: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
+	14, // 13: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
+	21, // 14: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
+	6,  // 15: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
+	23, // 16: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
+	26, // 17: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
+	27, // 18: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
+	1,  // 19: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
+	3,  // 20: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
+	9,  // 21: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
+	15, // 22: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
+	17, // 23: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
+	19, // 24: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
+	24, // 25: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
+	22, // 26: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
+	28, // 27: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
+	30, // 28: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
+	32, // 29: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
+	2,  // 30: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
+	4,  // 31: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
+	12, // 32: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
+	16, // 33: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
+	18, // 34: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
+	20, // 35: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
+	25, // 36: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
+	23, // 37: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
+	29, // 38: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
+	31, // 39: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
+	33, // 40: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_config_proto_init() }
@@ -2202,6 +2421,7 @@ func file_pathmesh_v1_config_proto_init() {
 		(*PlanEditRequest_OperationList)(nil),
 		(*PlanEditRequest_PolicyFile)(nil),
 		(*PlanEditRequest_RollbackVersion)(nil),
+		(*PlanEditRequest_RevertVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2209,7 +2429,7 @@ func file_pathmesh_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_config_proto_rawDesc), len(file_pathmesh_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,9 +1,13 @@
 package editplan
 
 import (
+	"fmt"
+	"time"
+
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // EncodeOperations returns the API form of operations. Their preconditions supply the previous values.
@@ -43,4 +47,43 @@ func DecodeOperations(messages []*pathmeshv1.Operation) []config.Operation {
 		operations[index] = operation
 	}
 	return operations
+}
+
+// EncodeEntry returns the API form of entry.
+func EncodeEntry(entry Entry) *pathmeshv1.HistoryEntry {
+	edit := entry.Edit
+	message := &pathmeshv1.HistoryEntry{
+		Version: entry.Version, Id: string(edit.ID), Operator: edit.Operator,
+		Message: edit.Message, Source: edit.Source, Operations: EncodeOperations(entry.ListOperations()),
+	}
+	if !edit.IsExpiry() {
+		message.Time = edit.Time.Format(time.RFC3339)
+	}
+	if edit.ConfirmWithin != 0 {
+		message.ConfirmWithin = edit.ConfirmWithin.String()
+	}
+	for _, hazard := range edit.Allow {
+		message.Allow = append(message.Allow, string(hazard))
+	}
+	return message
+}
+
+// DecodeDraft returns an edit, without operations, with the conditions and options that request states.
+func DecodeDraft(request *pathmeshv1.PlanEditRequest) (draft config.Edit, err error) {
+	draft.IfVersion, draft.Message = request.GetIfVersion(), request.GetMessage()
+	if draft.Allow, err = config.ParseHazards(request.GetAllow()); err != nil {
+		return config.Edit{}, err
+	}
+	if text := request.GetConfirmWithin(); text != "" {
+		if draft.ConfirmWithin, err = units.ParseDuration(text); err != nil || draft.ConfirmWithin == 0 {
+			return config.Edit{}, fmt.Errorf("confirm_within is %.32q, expected a positive duration such as 5m", text)
+		}
+	}
+	if proof := request.GetSuccessor(); proof != nil {
+		draft.Successor = &config.PossessionProof{Signature: proof.Signature}
+		if err := draft.Successor.PublicKey.UnmarshalText([]byte(proof.PublicKey)); err != nil {
+			return config.Edit{}, fmt.Errorf("successor: %w", err)
+		}
+	}
+	return draft, nil
 }

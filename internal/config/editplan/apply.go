@@ -28,6 +28,10 @@ type ApplyOptions struct {
 // A file without a base version is compared with version 1. Its author may or may not have seen
 // later edits, so every later edit that the file contradicts is a conflict.
 func (h *History) PlanApply(file *File, options ApplyOptions) (Plan, error) {
+	file, err := file.respell(h.Current)
+	if err != nil {
+		return Plan{}, err
+	}
 	statedVersion := file.BaseVersion
 	if file.MeshID != "" && !strings.EqualFold(file.MeshID, h.Current.MeshID.String()) {
 		statedVersion = 0
@@ -84,7 +88,7 @@ func describeConflicts(fileName string, conflicts []conflict, entries []Entry) e
 	for _, conflict := range conflicts[:min(len(conflicts), maxReportedConflicts)] {
 		fmt.Fprintf(&text, "\n  %s", conflict.description)
 		for _, entry := range slices.Backward(entries) {
-			if slices.ContainsFunc(entry.Undo, conflict.isAffectedBy) {
+			if slices.ContainsFunc(entry.listPolicyUndo(), conflict.isAffectedBy) {
 				fmt.Fprintf(&text, " (version %d, by %s)", entry.Version, entry.Edit.Operator)
 				break
 			}

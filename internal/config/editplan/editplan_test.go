@@ -191,7 +191,7 @@ func TestRollbackAndExportReproduceEveryVersion(t *testing.T) {
 			log.commitOtherEdit(versions[len(versions)-1])
 		}
 		rollbackVersion, exportVersion := rapid.Uint64Range(1, 6).Draw(t, "rollback"), rapid.Uint64Range(1, 6).Draw(t, "export")
-		plan, err := log.PlanRollback(rollbackVersion)
+		plan, err := log.PlanRollback(rollbackVersion, false)
 		if err != nil {
 			t.Fatal(err)
 		}

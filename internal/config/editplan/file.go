@@ -42,13 +42,36 @@ func ParseFile(name string, content []byte) (*File, error) {
 	if file.Policies == nil {
 		return nil, source.Locate(yamlfile.Errorf("policies", "a list is required; write [] for no policies"))
 	}
-	if file.set, err = policy.NewSet(file.Policies); err != nil {
+	if err := file.compile(); err != nil {
 		return nil, source.Locate(err)
 	}
-	for index, spec := range file.Policies {
-		file.Policies[index] = file.set.ByName(spec.Name).Spec()
-	}
 	return file, nil
+}
+
+func (f *File) compile() (err error) {
+	if f.set, err = policy.NewSet(f.Policies); err != nil {
+		return err
+	}
+	for index, spec := range f.Policies {
+		f.Policies[index] = f.set.ByName(spec.Name).Spec()
+	}
+	return nil
+}
+
+// respell returns f with each policy name in the Unicode normal form that it has in current.
+func (f *File) respell(current *config.Config) (*File, error) {
+	if !slices.ContainsFunc(f.Policies, func(spec policy.Spec) bool { return !policy.IsASCII(spec.Name) }) {
+		return f, nil
+	}
+	respelled, speller := *f, config.NewSpeller(current)
+	respelled.Policies = slices.Clone(f.Policies)
+	for index, spec := range f.Policies {
+		respelled.Policies[index].Name = speller.RespellName(config.KindPolicy, spec.Name)
+	}
+	if err := respelled.compile(); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.name, err)
+	}
+	return &respelled, nil
 }
 
 // Set returns the compiled policies of f.

@@ -3,9 +3,11 @@ package editplan
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
@@ -16,19 +18,43 @@ var ErrHistoryUnavailable = errors.New("history is unavailable")
 type Entry struct {
 	Version uint64 // that the edit created
 	Edit    *config.Edit
-	Undo    []config.Operation // restores the policies of the previous version
+	Undo    config.Undo
 }
 
-// ListOperations returns the operations of e for display, with the policy values that they overwrote as their preconditions.
+// ListOperations returns the operations of e for display, with the values that they overwrote as their preconditions.
 func (e Entry) ListOperations() []config.Operation {
-	undoByName := map[string]config.Operation{}
-	for _, undo := range e.Undo {
-		undoByName[policy.FoldName(undo.Name)] = undo
+	undoByKey := map[config.EntryKey]config.Operation{}
+	for _, undo := range e.Undo.Operations {
+		undoByKey[undo.Key()] = undo
 	}
 	operations := slices.Clone(e.Edit.Operations)
-	for index, operation := range operations {
-		if undo, ok := undoByName[policy.FoldName(operation.Name)]; ok && operation.Kind == config.KindPolicy {
-			operations[index].Preconditions, operations[index].PreviousOrder = undo.Changes, undo.Order
+	for index := range operations {
+		operation := &operations[index]
+		undo := undoByKey[operation.Key()]
+		delete(undoByKey, operation.Key())
+		operation.Preconditions, operation.PreviousOrder = undo.Changes, undo.Order
+		if undo.Action == config.ActionCreate {
+			operation.Changes = fields.Diff(undo.Changes, nil)
+		} else if slices.ContainsFunc(operation.Changes, func(change fields.Field) bool { return change.Absent }) && len(undo.Preconditions) > 0 {
+			operation.Changes = undo.Preconditions // the removal of a group, such as an uplink, field by field
+		}
+	}
+	for _, undo := range e.Undo.Operations {
+		// An expiry has no operations of its own, and revoking a site also changes its services.
+		if _, isImplied := undoByKey[undo.Key()]; isImplied && (e.Edit.IsExpiry() || undo.Kind == config.KindService) {
+			operations = append(operations, undo.Invert())
+		}
+	}
+	return operations
+}
+
+// listPolicyUndo returns the unconditional operations that restore the policies of the version before e.
+func (e Entry) listPolicyUndo() []config.Operation {
+	var operations []config.Operation
+	for _, operation := range e.Undo.Operations {
+		if operation.Kind == config.KindPolicy {
+			operation.Preconditions, operation.PreviousOrder = nil, nil
+			operations = append(operations, operation)
 		}
 	}
 	return operations
@@ -50,40 +76,59 @@ type Plan struct {
 	RetainedOperations []config.Operation
 	// RetainedPolicies are the policies that a file omits and Operations does not delete.
 	RetainedPolicies []string
+	// Omissions describe what a rollback or a revert leaves as it is.
+	Omissions []string
 }
 
-// PlanRollback returns the edit that restores the policies of version. It leaves
-// the inventory unchanged, so that a rollback never reinstates a revoked key.
-func (h *History) PlanRollback(version uint64) (Plan, error) {
-	target, _, err := h.rebuildPolicies(version)
-	if err != nil {
-		return Plan{}, err
+// iterateEntries iterates over the edits that led from version to the current one, newest first. An error is its last element.
+func (h *History) iterateEntries(version uint64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		if version == 0 || version > h.Current.Version {
+			yield(Entry{}, fmt.Errorf("version %d does not exist on this gateway, expected 1 to %d", version, h.Current.Version))
+			return
+		}
+		var page []Entry
+		for next := h.Current.Version; next > version; next, page = next-1, page[1:] {
+			var err error
+			if len(page) == 0 {
+				page, err = h.FetchPage(next, next-version)
+			}
+			if err == nil && (len(page) == 0 || page[0].Version != next) {
+				err = fmt.Errorf("%w: version %d is needed, and the replicas keep no version before %d", ErrHistoryUnavailable, version, next)
+			}
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			if !yield(page[0], nil) {
+				return
+			}
+		}
 	}
-	return Plan{Operations: config.DiffPolicies(h.Current.Policies, target), Source: fmt.Sprintf("rollback to version %d", version)}, nil
+}
+
+// undoPolicies returns the policies of the version before entry, with arbitrary IDs, given those of its version.
+func undoPolicies(set *policy.Set, entry Entry) (*policy.Set, error) {
+	set, err := config.ApplyToPolicies(set, entry.listPolicyUndo())
+	if err != nil {
+		return nil, fmt.Errorf("%w: undo version %d: %w", ErrHistoryUnavailable, entry.Version, err)
+	}
+	return set, nil
 }
 
 // rebuildPolicies returns the policies of version, with arbitrary IDs, and the later edits that changed a policy, oldest first.
 func (h *History) rebuildPolicies(version uint64) (*policy.Set, []Entry, error) {
-	set, setVersion := h.Current.Policies, h.Current.Version
-	if version == 0 || version > setVersion {
-		return nil, nil, fmt.Errorf("version %d does not exist on this gateway, expected 1 to %d", version, setVersion)
-	}
-	var page, laterEntries []Entry
-	for ; setVersion > version; setVersion, page = setVersion-1, page[1:] {
-		var err error
-		if len(page) == 0 {
-			if page, err = h.FetchPage(setVersion, setVersion-version); err != nil {
-				return nil, nil, err
-			}
+	set := h.Current.Policies
+	var laterEntries []Entry
+	for entry, err := range h.iterateEntries(version) {
+		if err == nil {
+			set, err = undoPolicies(set, entry)
 		}
-		if len(page) == 0 || page[0].Version != setVersion {
-			return nil, nil, fmt.Errorf("%w: version %d is needed, and the replicas keep no version before %d", ErrHistoryUnavailable, version, setVersion)
+		if err != nil {
+			return nil, nil, err
 		}
-		if set, err = config.ApplyToPolicies(set, page[0].Undo); err != nil {
-			return nil, nil, fmt.Errorf("%w: undo version %d: %w", ErrHistoryUnavailable, setVersion, err)
-		}
-		if len(page[0].Undo) > 0 {
-			laterEntries = append(laterEntries, page[0])
+		if len(entry.listPolicyUndo()) > 0 {
+			laterEntries = append(laterEntries, entry)
 		}
 	}
 	slices.Reverse(laterEntries)

@@ -121,22 +121,9 @@ func (m *merger) mergeOrder(fileNames []string) []string {
 		if !hasSameOrder(order, baseNames) {
 			m.addOrderConflict()
 		}
-		order = insertMissingNames(selectCommonNames(fileNames, order), order)
+		order = policy.InsertMissingNames(selectCommonNames(fileNames, order), order)
 	}
-	return insertMissingNames(order, fileNames)
-}
-
-// insertMissingNames inserts each name of source that order lacks directly before its successor in source, or at the end.
-func insertMissingNames(order, source []string) []string {
-	successorIndex := len(order)
-	for _, name := range slices.Backward(source) {
-		if index := slices.Index(order, name); index >= 0 {
-			successorIndex = index
-		} else {
-			order = slices.Insert(order, successorIndex, name)
-		}
-	}
-	return order
+	return policy.InsertMissingNames(order, fileNames)
 }
 
 func (m *merger) addFieldConflict(policyName string, fileField, currentField fields.Field) {

@@ -83,3 +83,20 @@ func Diff(previous, next []Field) []Field {
 	}
 	return changes
 }
+
+// Merge returns list after changes, which Diff returned. The result is not nil.
+func Merge(list, changes []Field) []Field {
+	changed := NewIndex(changes)
+	merged := make([]Field, 0, len(list)+len(changes))
+	for _, field := range list {
+		if _, isChanged := changed[field.Path]; !isChanged {
+			merged = append(merged, field)
+		}
+	}
+	for _, change := range changes {
+		if !change.Absent {
+			merged = append(merged, change)
+		}
+	}
+	return merged
+}

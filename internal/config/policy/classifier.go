@@ -27,17 +27,23 @@ func newClassifier(policies []*Policy) *classifier {
 			rules, c.policyIndexes = append(rules, policy.spec.Match), append(c.policyIndexes, index)
 		}
 	}
-	c.byProtocol = newCodeTable(rules, 255, func(rule *MatchSpec, protocol Protocol) bool {
-		return (rule.Protocols == nil || slices.Contains(rule.Protocols, protocol)) && (protocol.HasPorts() || !rule.hasPorts())
-	})
-	c.byDSCP = newCodeTable(rules, MaxDSCP, func(rule *MatchSpec, dscp DSCP) bool {
-		return rule.DSCP == nil || slices.Contains(rule.DSCP, dscp)
-	})
+	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).acceptsProtocol)
+	c.byDSCP = newCodeTable(rules, MaxDSCP, (*MatchSpec).acceptsDSCP)
 	c.bySourcePort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.SourcePorts })
 	c.byDestinationPort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.DestinationPorts })
 	c.bySourceAddress = newPrefixIndex(rules, func(rule *MatchSpec) []netip.Prefix { return rule.SourcePrefixes })
 	c.byDestinationAddress = newPrefixIndex(rules, func(rule *MatchSpec) []netip.Prefix { return rule.DestinationPrefixes })
 	return c
+}
+
+const maxProtocol Protocol = 255
+
+func (m *MatchSpec) acceptsProtocol(protocol Protocol) bool {
+	return (m.Protocols == nil || slices.Contains(m.Protocols, protocol)) && (protocol.HasPorts() || !m.hasPorts())
+}
+
+func (m *MatchSpec) acceptsDSCP(dscp DSCP) bool {
+	return m.DSCP == nil || slices.Contains(m.DSCP, dscp)
 }
 
 func (c *classifier) findFirstMatch(tuple *FiveTuple, dscp DSCP) (policyIndex int, ok bool) {

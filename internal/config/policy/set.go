@@ -163,3 +163,16 @@ func (s *Set) Classify(tuple FiveTuple, dscp DSCP) *Policy {
 
 // Digest returns a SHA-256 hash over the policies and their order.
 func (s *Set) Digest() [sha256.Size]byte { return s.digest }
+
+// InsertMissingNames inserts each name of source that order lacks directly before its successor in source, or at the end.
+func InsertMissingNames(order, source []string) []string {
+	successorIndex := len(order)
+	for _, name := range slices.Backward(source) {
+		if index := slices.Index(order, name); index >= 0 {
+			successorIndex = index
+		} else {
+			order = slices.Insert(order, successorIndex, name)
+		}
+	}
+	return order
+}

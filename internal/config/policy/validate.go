@@ -43,6 +43,11 @@ func FoldName(name string) string { return strings.Map(foldRune, name) }
 // IsSameName reports whether a and b have the same FoldName.
 func IsSameName(a, b string) bool { return strings.EqualFold(a, b) }
 
+// IsASCII reports whether text has only ASCII characters, and therefore one Unicode normal form.
+func IsASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
 // foldRune maps all runes that strings.EqualFold equates, and no others, to one of them. unicode.ToLower
 // does not (for example "ſ" and "s"), and an index that disagreed with a comparison could admit a duplicate.
 func foldRune(r rune) rune {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 )
 
 // maxBatchTextSize bounds the names, paths and values in one edit, in bytes. With its JSON syntax
@@ -14,7 +15,9 @@ const maxBatchTextSize = 64 << 10
 
 // PlanImport validates sites against current and returns the operations that import them, as the
 // batches of one or more edits. An existing site that differs is an error unless update is true.
-func PlanImport(current *config.Config, fileName string, sites []Site, update bool) ([][]config.Operation, error) {
+// So is a hazard of the whole file that is not allowed, so that an import does not stop halfway.
+func PlanImport(current *config.Config, fileName string, sites []Site, update bool, allowed ...config.Hazard) ([][]config.Operation, error) {
+	sites = respellSites(current, sites)
 	imported, err := applySites(current, fileName, sites)
 	if err != nil {
 		return nil, err
@@ -33,8 +36,21 @@ func PlanImport(current *config.Config, fileName string, sites []Site, update bo
 				spec.Name, change.Path, previous.FormatValue(), change.FormatValue()))
 		}
 	}
+	if err := hazard.RejectUnallowed(hazard.Detect(current, imported), allowed); err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
 	// Updates precede creations, because they may release a prefix that a new site takes.
 	return splitIntoBatches(append(updates, creations...)), nil
+}
+
+func respellSites(current *config.Config, sites []Site) []Site {
+	speller := config.NewSpeller(current)
+	sites = slices.Clone(sites)
+	for index, site := range sites {
+		respelled := speller.RespellOperation(config.Operation{Kind: config.KindSite, Name: site.Name, Changes: site.Changes})
+		sites[index].Name, sites[index].Changes = respelled.Name, respelled.Changes
+	}
+	return sites
 }
 
 func applySites(current *config.Config, fileName string, sites []Site) (*config.Config, error) {

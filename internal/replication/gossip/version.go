@@ -69,7 +69,7 @@ func (v *certifiedVersion) mergeKeyChanges(update *wire.Update) []wire.Certifica
 // applyEdits verifies each edit, although the certified digest covers the result, because the edits are passed on to other sites.
 func applyEdits(current *config.Config, edits [][]byte) (*config.Config, error) {
 	for _, data := range edits {
-		edit, err := config.DecodeEdit(data)
+		edit, err := config.DecodeLoggedEdit(data)
 		if err != nil {
 			return nil, err
 		}

@@ -122,6 +122,7 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 	if !file.IsMarked() {
 		log.finalState = log.state.clone()
 		for _, entry := range log.entries {
+			log.finalState.applyElapsedTimes(entry)
 			if edit := decodeEntryEdit(entry); edit != nil {
 				log.finalState.applyEdit(edit)
 			}
@@ -130,11 +131,11 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 	return log, nil
 }
 
-// decodeEntryEdit returns the edit in entry, or nil for a membership change or a new leader's empty entry.
+// decodeEntryEdit returns the edit in entry, or nil for a membership change, elapsed times or a new leader's empty entry.
 func decodeEntryEdit(entry *raftpb.Entry) *config.Edit {
 	if entry.GetType() != raftpb.EntryNormal {
 		return nil
 	}
-	edit, _ := config.DecodeEdit(entry.GetData()) // the leader decodes every edit before it proposes it
+	edit, _ := config.DecodeLoggedEdit(entry.GetData()) // the leader decodes every edit before it proposes it
 	return edit
 }

@@ -48,8 +48,9 @@ type member struct {
 	roundTripTimes        [wire.ReplicaCount]mesh.Time // the local time that each leader last echoed
 	followerTimestamps    [wire.ReplicaCount]mesh.Time // for a leader to echo
 	proposals             []proposal
-	lastRead              *readBatch // the last read that a quorum confirmed
-	lostVersionDetail     string     // set once the log is known to lack a certified version
+	reviews               []*editSubmission // the executor is reviewing the first
+	lastRead              *readBatch        // the last read that a quorum confirmed
+	lostVersionDetail     string            // set once the log is known to lack a certified version
 }
 
 // raftStorage offers the applied state as the snapshot. sendSnapshot adds its data.
@@ -151,6 +152,7 @@ func (m *member) applyEntries(now mesh.Time, message *raftpb.Message) {
 		}
 		m.applied = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: confState}
 		m.state.isTentative = false
+		m.state.applyElapsedTimes(entry)
 		if edit := decodeEntryEdit(entry); edit != nil {
 			m.applyEdit(now, edit)
 		}

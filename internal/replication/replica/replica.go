@@ -54,6 +54,7 @@ type Replica struct {
 	firstLedTerm     uint64 // the first term that this process led, or 0
 	reads            []*readBatch
 	signatures       signatureCollector
+	confirmations    confirmationTimers
 	restore          *restoreRequest
 }
 
@@ -65,6 +66,7 @@ func New(options gossip.Options, versions Versions) *Replica {
 		options: options, versions: versions, signingKey: options.Key.SigningKey(), publicKey: options.Key.Public(),
 		sites: sites, index: slices.Index(sites, options.Site),
 	}
+	r.confirmations.startTimes = map[uint64]mesh.Time{}
 	r.signatures.byVersion = map[uint64]*signatureSet{}
 	r.reloadLog(func() error { return nil }, nil)
 	return r
@@ -116,6 +118,7 @@ func (r *Replica) Advance(now mesh.Time) {
 	if r.storageError != nil && now >= r.storageRetryTime {
 		r.retryStorage()
 	}
+	r.advanceConfirmations(now)
 	r.advanceReads(now)
 	if r.member != nil {
 		r.member.advance(now)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -34,6 +35,7 @@ type requester struct {
 type proposal struct {
 	requester requester
 	edit      *config.Edit
+	term      uint64
 	expiry    mesh.Time
 }
 
@@ -98,16 +100,33 @@ type editSubmission struct {
 }
 
 func (s *editSubmission) propose(now mesh.Time, m *member) {
-	r := m.replica
-	if reply, ok := m.state.findReply(s.edit); ok {
-		r.sendReply(now, s.requester, reply)
+	if s.answerWithoutProposal(now, m) {
 		return
 	}
-	if !m.isLeader() || m.getTerm() != s.request.Term {
-		r.sendUnavailable(now, s.requester, reasonNoQuorum)
+	if hazard.NeedsReview(s.edit) {
+		m.queueReview(now, s)
 		return
 	}
 	next, err := m.state.config.Apply(s.edit)
+	s.proposeOrRefuse(now, m, next, err)
+}
+
+// answerWithoutProposal replies and returns true if the edit already has an outcome, or if m may not propose it.
+func (s *editSubmission) answerWithoutProposal(now mesh.Time, m *member) bool {
+	if reply, ok := m.state.findReply(s.edit); ok {
+		m.replica.sendReply(now, s.requester, reply)
+		return true
+	}
+	if !m.isActive() || !m.isLeader() || m.getTerm() != s.request.Term {
+		m.replica.sendUnavailable(now, s.requester, reasonNoQuorum)
+		return true
+	}
+	return false
+}
+
+// proposeOrRefuse takes the expected result of the edit.
+func (s *editSubmission) proposeOrRefuse(now mesh.Time, m *member, next *config.Config, err error) {
+	r := m.replica
 	if err != nil && s.canRefuseUncommitted(err) {
 		s.refuse(now, r, err)
 		return
@@ -148,7 +167,9 @@ func (m *member) proposeEdit(now mesh.Time, submission *editSubmission, next *co
 		return fmt.Errorf("more than %d bytes of edits are waiting to commit: %w", maxUncommittedBytes, err)
 	}
 	m.proposals = slices.DeleteFunc(m.proposals, func(entry proposal) bool { return now >= entry.expiry })
-	m.proposals = append(m.proposals, proposal{requester: submission.requester, edit: submission.edit, expiry: now.Add(proposalLifetime)})
+	m.proposals = append(m.proposals, proposal{
+		requester: submission.requester, edit: submission.edit, term: m.getTerm(), expiry: now.Add(proposalLifetime),
+	})
 	return nil
 }
 

@@ -36,9 +36,10 @@ func (o *editOutcome) size() int { return len(o.ID) + len(o.ContentDigest) + len
 
 // stateSnapshot is the replicated state. Elements are never modified, so a copy of the struct is a consistent snapshot.
 type stateSnapshot struct {
-	config   *config.Config
-	history  history
-	outcomes []*editOutcome // in commit order
+	config       *config.Config
+	history      history
+	outcomes     []*editOutcome // in commit order
+	elapsedTimes elapsedTimes
 	// isTentative means that the state includes entries that a re-formed group adopted, and that
 	// may be on fewer than three disks. Nothing is signed or answered until the next entry commits.
 	isTentative bool
@@ -50,13 +51,14 @@ type encodedState struct {
 	Outcomes      []*editOutcome      `cbor:"3,keyasint"`
 	IsTentative   bool                `cbor:"4,keyasint"`
 	HistoryBlocks []historyBlock      `cbor:"5,keyasint"`
+	ElapsedTimes  elapsedTimes        `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *stateSnapshot) encode() ([]byte, error) {
 	buffer := bytes.NewBuffer([]byte{stateFormat})
 	err := cbor.MarshalToBuffer(encodedState{
 		Config: s.config.EncodeSnapshot(), HistoryBlocks: s.history.blocks, RecentHistory: s.history.recent,
-		Outcomes: s.outcomes, IsTentative: s.isTentative,
+		Outcomes: s.outcomes, IsTentative: s.isTentative, ElapsedTimes: s.elapsedTimes,
 	}, buffer)
 	return buffer.Bytes(), err
 }
@@ -85,7 +87,7 @@ func decodeState(data []byte) (*stateMachine, error) {
 		return nil, fmt.Errorf("decode replica state: %w", err)
 	}
 	state := newStateMachine(initial)
-	state.isTentative = encoded.IsTentative
+	state.isTentative, state.elapsedTimes = encoded.IsTentative, encoded.ElapsedTimes
 	state.history = newHistory(encoded.HistoryBlocks, encoded.RecentHistory)
 	for _, outcome := range encoded.Outcomes {
 		state.appendOutcome(outcome)

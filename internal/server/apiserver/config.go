@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -85,7 +86,7 @@ func convertConfigError(err error) error {
 		return connect.NewError(connect.CodePermissionDenied, err)
 	case errors.Is(err, config.ErrConflict):
 		return connect.NewError(connect.CodeAborted, err)
-	case errors.Is(err, editplan.ErrHistoryUnavailable):
+	case errors.Is(err, editplan.ErrHistoryUnavailable) || errors.Is(err, hazard.ErrHazardous):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewError(connect.CodeInvalidArgument, err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
@@ -32,7 +31,7 @@ func (s *configService) fetchHistoryPage(ctx context.Context, lastVersion, limit
 	}
 	entries := make([]editplan.Entry, len(records))
 	for index, record := range records {
-		edit, editErr := config.DecodeEdit(record.Edit)
+		edit, editErr := config.DecodeLoggedEdit(record.Edit)
 		undo, undoErr := config.DecodeUndo(record.Undo)
 		if err := errors.Join(editErr, undoErr); err != nil {
 			return nil, fmt.Errorf("%w: version %d: %w", editplan.ErrHistoryUnavailable, record.Version, err)
@@ -71,11 +70,7 @@ func (s *configService) ListHistory(ctx context.Context, request *pathmeshv1.Lis
 	}
 	response := &pathmeshv1.ListHistoryResponse{}
 	for _, entry := range entries {
-		edit := entry.Edit
-		response.Entries = append(response.Entries, &pathmeshv1.HistoryEntry{
-			Version: entry.Version, Id: string(edit.ID), Operator: edit.Operator, Time: edit.Time.Format(time.RFC3339),
-			Message: edit.Message, Source: edit.Source, Operations: editplan.EncodeOperations(entry.ListOperations()),
-		})
+		response.Entries = append(response.Entries, editplan.EncodeEntry(entry))
 	}
 	return response, nil
 }

@@ -12,6 +12,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 )
 
 // recheckTimeout bounds the query for a newer version before a plan is reported as invalid or empty.
@@ -22,7 +23,7 @@ const recheckTimeout = time.Second
 // or one that must overwrite every later edit, so for those it first catches up with the replicas.
 func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
 	getBase := s.getConfig
-	if request.GetRollbackVersion() != 0 || request.GetPolicyFile().GetForce() {
+	if request.GetRollbackVersion() != 0 || request.GetRevertVersion() != 0 || request.GetPolicyFile().GetForce() {
 		getBase = s.getNewestConfig
 	}
 	current, err := getBase(ctx)
@@ -52,12 +53,15 @@ func (s *configService) planAgainst(ctx context.Context, current *config.Config,
 	if err != nil {
 		return nil, err
 	}
-	draft := config.Edit{
-		ID: cmp.Or(config.EditID(request.Id), config.NewEditID()), Operator: operator, Time: time.Now().Truncate(time.Second),
-		Message: request.Message, Source: plan.Source, IfVersion: request.IfVersion, Operations: plan.Operations,
+	draft, err := editplan.DecodeDraft(request)
+	if err != nil {
+		return nil, err
 	}
+	draft.ID, draft.Operator, draft.Time = cmp.Or(config.EditID(request.Id), config.NewEditID()), operator, time.Now().Truncate(time.Second)
+	draft.Source, draft.Operations = plan.Source, plan.Operations
 	response := &pathmeshv1.PlanEditResponse{
 		Version: current.Version, RetainedOperations: editplan.EncodeOperations(plan.RetainedOperations), RetainedPolicies: plan.RetainedPolicies,
+		Omissions: plan.Omissions,
 	}
 	if len(plan.Operations) > 0 {
 		payload, err := current.EncodePayload(draft) // Its size limit also bounds the work of ApplyUnverified.
@@ -71,6 +75,13 @@ func (s *configService) planAgainst(ctx context.Context, current *config.Config,
 	next, err := current.ApplyUnverified(&draft)
 	if err != nil {
 		return nil, err
+	}
+	findings, err := hazard.Review(current, next, &draft)
+	if err != nil {
+		return nil, err
+	}
+	for _, finding := range findings {
+		response.Hazards = append(response.Hazards, &pathmeshv1.HazardFinding{Hazard: string(finding.Hazard), Description: finding.Description})
 	}
 	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
 	if request.PreviewFlows {
@@ -102,7 +113,9 @@ func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, 
 		}
 		return editplan.Plan{Operations: editplan.DecodeOperations(change.OperationList.GetOperations())}, nil
 	case *pathmeshv1.PlanEditRequest_RollbackVersion:
-		return history.PlanRollback(change.RollbackVersion)
+		return history.PlanRollback(change.RollbackVersion, request.PoliciesOnly)
+	case *pathmeshv1.PlanEditRequest_RevertVersion:
+		return history.PlanRevert(change.RevertVersion)
 	case *pathmeshv1.PlanEditRequest_PolicyFile:
 		file, err := editplan.ParseUploadedFile(cmp.Or(change.PolicyFile.GetName(), editplan.UnnamedFile), change.PolicyFile.GetContent())
 		if err != nil {
@@ -112,5 +125,5 @@ func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, 
 			Operator: operator, IfVersion: request.IfVersion, Prune: change.PolicyFile.GetPrune(), Force: change.PolicyFile.GetForce(),
 		})
 	}
-	return editplan.Plan{}, errors.New("one of operation_list, policy_file and rollback_version is required")
+	return editplan.Plan{}, errors.New("one of operation_list, policy_file, rollback_version and revert_version is required")
 }

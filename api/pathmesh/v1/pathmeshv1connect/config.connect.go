@@ -75,7 +75,7 @@ type ConfigServiceClient interface {
 	GetPolicies(context.Context, *v1.GetPoliciesRequest) (*v1.GetPoliciesResponse, error)
 	// Validates a change against this gateway's version and returns the edit that makes it. It changes nothing.
 	// Errors: invalid_argument for an invalid change, aborted for a conflict with another edit,
-	// failed_precondition if the history that the change needs is not available.
+	// failed_precondition for a hazard that is not allowed, or if the history that the change needs is not available.
 	PlanEdit(context.Context, *v1.PlanEditRequest) (*v1.PlanEditResponse, error)
 	// Commits a signed edit and returns its outcome within 5 s. If the call fails, the outcome is unknown.
 	SubmitEdit(context.Context, *v1.SubmitEditRequest) (*v1.SubmitEditResponse, error)
@@ -298,7 +298,7 @@ type ConfigServiceHandler interface {
 	GetPolicies(context.Context, *v1.GetPoliciesRequest) (*v1.GetPoliciesResponse, error)
 	// Validates a change against this gateway's version and returns the edit that makes it. It changes nothing.
 	// Errors: invalid_argument for an invalid change, aborted for a conflict with another edit,
-	// failed_precondition if the history that the change needs is not available.
+	// failed_precondition for a hazard that is not allowed, or if the history that the change needs is not available.
 	PlanEdit(context.Context, *v1.PlanEditRequest) (*v1.PlanEditResponse, error)
 	// Commits a signed edit and returns its outcome within 5 s. If the call fails, the outcome is unknown.
 	SubmitEdit(context.Context, *v1.SubmitEditRequest) (*v1.SubmitEditResponse, error)

@@ -1,0 +1,104 @@
+package editplan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+// PlanRollback returns the edit that restores the policies of version and, unless policiesOnly is set, its sites and services.
+// It leaves the operators and every public key as they are, so that it never reinstates a key or locks an operator out.
+func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) {
+	policies := h.Current.Policies
+	var undos []config.Undo
+	for entry, err := range h.iterateEntries(version) {
+		if err == nil {
+			policies, err = undoPolicies(policies, entry)
+		}
+		if err != nil {
+			return Plan{}, err
+		}
+		if policiesOnly || !entry.changesInventory() {
+			continue
+		}
+		if entry.Undo.IsPartial {
+			return Plan{}, fmt.Errorf("%w; --policies-only restores the policies", newPartialUndoError(entry))
+		}
+		undos = append(undos, entry.Undo)
+	}
+	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprintf("rollback to version %d", version)}
+	var undo []config.Operation
+	for _, operation := range h.Current.ComposeInventoryUndos(undos) {
+		if operation.Kind == config.KindOperator {
+			plan.Omissions = append(plan.Omissions, fmt.Sprintf("operator %q: a rollback never changes an operator", operation.Name))
+		} else {
+			undo = append(undo, operation)
+		}
+	}
+	return plan.addRevert(h.Current.PlanRevert(undo))
+}
+
+// PlanRevert returns the edit that undoes the one that created version, in the fields that still have the values that it wrote.
+func (h *History) PlanRevert(version uint64) (Plan, error) {
+	if version < 2 || version > h.Current.Version {
+		return Plan{}, fmt.Errorf("version %d was not created by an edit, expected 2 to %d", version, h.Current.Version)
+	}
+	page, err := h.FetchPage(version, 1)
+	if err != nil {
+		return Plan{}, err
+	}
+	if len(page) == 0 || page[0].Version != version {
+		return Plan{}, fmt.Errorf("%w: the replicas no longer keep version %d", ErrHistoryUnavailable, version)
+	}
+	undo, err := h.getCompleteUndo(page[0])
+	if err != nil {
+		return Plan{}, err
+	}
+	return Plan{Source: fmt.Sprintf("revert of version %d", version)}.addRevert(h.Current.PlanRevert(undo))
+}
+
+// getCompleteUndo returns the undo operations of entry with their preconditions, which a partial record lacks.
+func (h *History) getCompleteUndo(entry Entry) ([]config.Operation, error) {
+	if !entry.Undo.IsPartial {
+		return entry.Undo.Operations, nil
+	}
+	if entry.changesInventory() {
+		return nil, newPartialUndoError(entry)
+	}
+	after, _, err := h.rebuildPolicies(entry.Version)
+	if err != nil {
+		return nil, err
+	}
+	before, err := undoPolicies(after, entry)
+	if err != nil {
+		return nil, err
+	}
+	return config.DiffPolicies(after, before), nil
+}
+
+// addRevert fails if there is something to restore and none of it can be, which must not pass for "no changes".
+func (p Plan) addRevert(revert config.Revert) (Plan, error) {
+	p.Operations, p.Omissions = append(p.Operations, revert.Operations...), append(p.Omissions, revert.Omissions...)
+	if len(p.Operations) == 0 && len(p.Omissions) > 0 {
+		listed := p.Omissions[:min(len(p.Omissions), maxReportedConflicts)]
+		return Plan{}, fmt.Errorf("%w: the %s would restore nothing:\n  %s", config.ErrConflict, p.Source, strings.Join(listed, "\n  "))
+	}
+	return p, nil
+}
+
+// changesInventory reports whether e changed an entry that a rollback covers. A carrier is never changed or deleted.
+func (e Entry) changesInventory() bool {
+	operations := e.Undo.Operations
+	if e.Undo.IsPartial {
+		operations = e.Edit.Operations
+	}
+	return slices.ContainsFunc(operations, func(operation config.Operation) bool {
+		return operation.Kind != config.KindPolicy && operation.Kind != config.KindCarrier
+	})
+}
+
+func newPartialUndoError(entry Entry) error {
+	return fmt.Errorf("%w: version %d changed the inventory under an earlier release, which recorded no old values", ErrHistoryUnavailable, entry.Version)
+}

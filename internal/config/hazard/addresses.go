@@ -1,0 +1,106 @@
+package hazard
+
+import (
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// minSummarizedCount is the number of other sites' prefixes from which a hub's prefix counts as a summary route, not as its LAN.
+const minSummarizedCount = 2
+
+// detectAddressTakeovers reports each new route that lies within the prefix of another destination, whose hosts it would cut off.
+// A prefix that moves whole is no takeover, because the edit must also remove it from its owner.
+func (d *detector) detectAddressTakeovers() {
+	for _, site := range d.changedSites {
+		d.checkNewRoutes(site.Prefixes, mesh.Destination{Site: site.ID})
+	}
+	for service := range d.next.Services() {
+		if service != d.previous.Service(service.ID) {
+			d.checkNewRoutes(service.Prefixes, mesh.Destination{Service: service.ID})
+		}
+	}
+}
+
+func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Destination) {
+	for _, prefix := range prefixes {
+		if hasRoute(d.previous, prefix) || prefix.Bits() == 0 {
+			continue
+		}
+		enclosing, owner, isEnclosed := d.next.LookupRoute(netip.PrefixFrom(prefix.Addr(), prefix.Bits()-1).Masked())
+		if isEnclosed && owner != destination && !d.isSummaryRoute(enclosing, owner) && !d.isServedBy(destination, owner) {
+			d.report(config.HazardAddressTakeover, "%v of %s would take addresses from %v of %s",
+				prefix, d.next.DescribeDestination(destination), enclosing, d.next.DescribeDestination(owner))
+		}
+	}
+}
+
+func hasRoute(version *config.Config, prefix netip.Prefix) bool {
+	found, _, _ := version.LookupRoute(prefix)
+	return found == prefix
+}
+
+// isServedBy reports whether destination is a service of the site owner, which then still receives the service's addresses.
+func (d *detector) isServedBy(destination, owner mesh.Destination) bool {
+	service := d.next.Service(destination.Service)
+	return service != nil && slices.Contains(service.Sites, owner.Site)
+}
+
+// isSummaryRoute reports whether prefix exists to catch the addresses that nobody else has: it is a default route,
+// or a hub's prefix around those of other sites. One that existed before the edit must have been so then.
+func (d *detector) isSummaryRoute(prefix netip.Prefix, owner mesh.Destination) bool {
+	if prefix.Bits() == 0 {
+		return true
+	}
+	version := d.next
+	if hasRoute(d.previous, prefix) {
+		version = d.previous
+	}
+	if owner.Service == 0 && !d.next.IsHub(owner.Site) {
+		return false
+	}
+	sites := map[mesh.SiteID]bool{}
+	for _, destination := range version.RoutesWithin(prefix) {
+		if destination.Site != 0 && destination != owner {
+			sites[destination.Site] = true
+		}
+		if len(sites) >= minSummarizedCount {
+			return true
+		}
+	}
+	return false
+}
+
+// detectCoveredEndpoints reports each prefix that newly contains the endpoint of a tunnel.
+func (d *detector) detectCoveredEndpoints() {
+	prefixes, sitesByPrefix := findCoveredEndpoints(d.next)
+	if len(prefixes) == 0 {
+		return
+	}
+	_, previouslyCovered := findCoveredEndpoints(d.previous)
+	for _, prefix := range prefixes {
+		if previouslyCovered[prefix] == nil {
+			_, owner, _ := d.next.LookupRoute(prefix)
+			d.report(config.HazardCoveredEndpoints, "%v of %s would contain tunnel endpoints of %s",
+				prefix, d.next.DescribeDestination(owner), d.formatSites(slices.Compact(sitesByPrefix[prefix])))
+		}
+	}
+}
+
+func findCoveredEndpoints(version *config.Config) (prefixes []netip.Prefix, sitesByPrefix map[netip.Prefix][]mesh.SiteID) {
+	sitesByPrefix = map[netip.Prefix][]mesh.SiteID{}
+	for site, uplink := range iterateEndpoints(version.Sites()) {
+		address := uplink.Endpoint.Addr()
+		prefix, _, isCovered := version.LookupRoute(netip.PrefixFrom(address, address.BitLen()))
+		if !isCovered {
+			continue
+		}
+		if sitesByPrefix[prefix] == nil {
+			prefixes = append(prefixes, prefix)
+		}
+		sitesByPrefix[prefix] = append(sitesByPrefix[prefix], site.ID)
+	}
+	return prefixes, sitesByPrefix
+}

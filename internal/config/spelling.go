@@ -1,0 +1,155 @@
+package config
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+)
+
+// Names are compared byte by byte, apart from their case, because the result of a committed edit must not depend on a
+// release's Unicode tables. Input is therefore respelled to match the existing names before it becomes an edit.
+
+// Name is a name within its namespace, which is a Kind, "region", "network" or "uplink".
+type Name struct {
+	Namespace Kind
+	Text      string
+}
+
+const (
+	namespaceRegion  Kind = "region"
+	namespaceNetwork Kind = "network"
+	namespaceUplink  Kind = "uplink"
+)
+
+// Canonical returns a value that is equal for names that differ only in case or in their Unicode normal form.
+func (n Name) Canonical() Name { return Name{n.Namespace, policy.FoldName(norm.NFC.String(n.Text))} }
+
+// NonASCIINames iterates over the names in c that may have more than one normal form.
+func (c *Config) NonASCIINames() iter.Seq[Name] {
+	var names []Name
+	addNames := func(namespace Kind, texts ...string) {
+		for _, text := range texts {
+			if !policy.IsASCII(text) {
+				names = append(names, Name{namespace, text})
+			}
+		}
+	}
+	addNames(namespaceRegion, c.regions...)
+	addNames(namespaceNetwork, c.networks...)
+	for _, entry := range c.carriers {
+		addNames(KindCarrier, entry.Name)
+	}
+	for site := range c.Sites() {
+		addNames(KindSite, site.Name)
+		for index := range site.Uplinks {
+			addNames(namespaceUplink, site.Uplinks[index].Name)
+		}
+	}
+	for service := range c.Services() {
+		addNames(KindService, service.Name)
+	}
+	for _, operator := range c.operators {
+		addNames(KindOperator, operator.Name)
+	}
+	for _, entry := range c.Policies.All() {
+		addNames(KindPolicy, entry.Name)
+	}
+	return slices.Values(names)
+}
+
+// Speller gives each name the Unicode normal form in which it first saw that name.
+type Speller struct {
+	spellings map[Name][]string // by canonical name
+}
+
+// NewSpeller returns a Speller that knows the names in c, which may be nil.
+func NewSpeller(c *Config) *Speller {
+	speller := &Speller{spellings: map[Name][]string{}}
+	if c != nil {
+		for name := range c.NonASCIINames() {
+			if key := name.Canonical(); !slices.Contains(speller.spellings[key], name.Text) {
+				speller.spellings[key] = append(speller.spellings[key], name.Text)
+			}
+		}
+	}
+	return speller
+}
+
+// RespellName returns the known spelling of text. One that exists as it is stays, so that both of two older duplicates can be edited.
+func (s *Speller) RespellName(namespace Kind, text string) string {
+	if policy.IsASCII(text) {
+		return text
+	}
+	key := Name{namespace, text}.Canonical()
+	if len(s.spellings[key]) == 0 {
+		s.spellings[key] = []string{text}
+	}
+	if slices.ContainsFunc(s.spellings[key], func(known string) bool { return policy.IsSameName(known, text) }) {
+		return text
+	}
+	return s.spellings[key][0]
+}
+
+func (s *Speller) respellNames(namespace Kind, texts []string) []string {
+	texts = slices.Clone(texts)
+	for index, text := range texts {
+		texts[index] = s.RespellName(namespace, strings.TrimSpace(text))
+	}
+	return texts
+}
+
+// RespellOperation returns operation with every name respelled.
+func (s *Speller) RespellOperation(operation Operation) Operation {
+	operation.Name, operation.Order = s.RespellName(operation.Kind, operation.Name), s.respellNames(KindPolicy, operation.Order)
+	if operation.Kind == KindPolicy {
+		return operation
+	}
+	operation.Changes = slices.Clone(operation.Changes)
+	for index := range operation.Changes {
+		change := &operation.Changes[index]
+		segments := strings.Split(change.Path, ".")
+		if len(segments) > 1 {
+			segments[1] = s.RespellName(namespaceUplink, segments[1])
+			change.Path = strings.Join(segments, ".")
+		}
+		switch field := Kind(strings.ToLower(segments[len(segments)-1])); field {
+		case namespaceRegion, namespaceNetwork, KindCarrier:
+			change.Value = s.RespellName(field, change.Value)
+		case serviceSitesPath:
+			if !policy.IsASCII(change.Value) {
+				change.Value = strings.Join(s.respellNames(KindSite, strings.Split(strings.Trim(change.Value, "[]"), ",")), ",")
+			}
+		}
+	}
+	return operation
+}
+
+// RespellInventory respells every name of spec in place.
+func (s *Speller) RespellInventory(spec *InventorySpec) {
+	respell := func(namespace Kind, text *string) { *text = s.RespellName(namespace, *text) }
+	for index := range spec.Carriers {
+		respell(KindCarrier, &spec.Carriers[index].Name)
+		respell(namespaceNetwork, &spec.Carriers[index].Network)
+	}
+	for index := range spec.Sites {
+		site := &spec.Sites[index]
+		respell(KindSite, &site.Name)
+		respell(namespaceRegion, &site.Region)
+		for uplinkIndex := range site.Uplinks {
+			respell(namespaceUplink, &site.Uplinks[uplinkIndex].Name)
+			respell(KindCarrier, &site.Uplinks[uplinkIndex].Carrier)
+		}
+	}
+	for index := range spec.Services {
+		respell(KindService, &spec.Services[index].Name)
+		spec.Services[index].Sites = s.respellNames(KindSite, spec.Services[index].Sites)
+	}
+	for index := range spec.Operators {
+		respell(KindOperator, &spec.Operators[index].Name)
+	}
+	spec.Replicas = s.respellNames(KindSite, spec.Replicas)
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/hazard"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// The leader reviews an edit for hazards before it proposes it, so that no client can skip the review, and no committed
+// entry depends on it. Reviews run on the executor, one at a time. Each sees the edits that are proposed and not yet
+// applied, so two edits that do harm only together cannot both pass.
+
+// review is the work of one executor job.
+type review struct {
+	edit     *config.Edit
+	applied  *config.Config
+	proposed []*config.Edit // in log order
+
+	next *config.Config // the expected result of edit; nil if it is invalid
+	err  error          // why edit must be refused
+}
+
+func (r *review) run() error {
+	r.next, r.err = r.applied.Apply(r.edit)
+	if errors.Is(r.err, config.ErrUnauthorized) {
+		return nil
+	}
+	previous, next := r.applied, r.next
+	for _, edit := range r.proposed {
+		if result, err := previous.Apply(edit); err == nil {
+			previous = result
+		}
+	}
+	if previous != r.applied {
+		next, r.err = previous.Apply(r.edit)
+	}
+	r.next = cmp.Or(r.next, next)
+	if errors.Is(r.err, config.ErrUnauthorized) {
+		r.err = errors.New(r.err.Error()) // not final, because the revocation has not committed
+	}
+	if r.err == nil {
+		_, r.err = hazard.Review(previous, next, r.edit)
+	}
+	return nil
+}
+
+func (m *member) queueReview(now mesh.Time, submission *editSubmission) {
+	m.reviews = append(m.reviews, submission)
+	if len(m.reviews) == 1 {
+		m.startReview(now)
+	}
+}
+
+func (m *member) startReview(now mesh.Time) {
+	for len(m.reviews) > 0 && m.reviews[0].answerWithoutProposal(now, m) {
+		m.reviews = slices.Delete(m.reviews, 0, 1)
+	}
+	if len(m.reviews) == 0 {
+		return
+	}
+	submission := m.reviews[0]
+	job := &review{edit: submission.edit, applied: m.state.config}
+	for _, entry := range m.proposals {
+		if entry.edit.ID == submission.edit.ID && entry.term == m.getTerm() {
+			break // this copy will get the outcome of that one
+		}
+		if entry.term == m.getTerm() {
+			job.proposed = append(job.proposed, entry.edit)
+		}
+	}
+	m.replica.options.Executor.Submit(job.run, func(now mesh.Time, _ error) {
+		if !submission.answerWithoutProposal(now, m) {
+			if job.err != nil && !submission.canRefuseUncommitted(job.err) {
+				submission.edit, job.next = submission.edit.WithRefusal(job.err), nil
+			}
+			submission.proposeOrRefuse(now, m, job.next, job.err)
+		}
+		m.reviews = slices.Delete(m.reviews, 0, 1)
+		m.startReview(now)
+	})
+}
