@@ -34,6 +34,7 @@ type Model struct {
 	policies   map[string]timeline[*policy.Policy]
 	deliveries [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
 	rebinds    map[scenario.UplinkID][]time.Duration // ascending
+	lostDisks  map[mesh.SiteID][]history.Interval    // see buildLostDisks
 	epochs     timeline[Epoch]                       // see SplitByEpoch
 	pathEpochs timeline[Epoch]                       // see GetPathEpoch
 }
@@ -66,6 +67,7 @@ func NewModel(h *history.History) (*Model, error) {
 	m.buildNetworks()
 	m.buildRebinds()
 	m.buildEpochs()
+	m.buildLostDisks()
 	return m, nil
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -9,12 +10,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// FlowLog is one flow with the events of all its ends.
+// FlowLog is one attempt at a flow, with the events of all its ends.
 type FlowLog struct {
 	*Flow
 	Source mesh.SiteID
-	// Lifetime runs from the request to the planned end or the end of the run.
+	// Lifetime runs from the request to the next attempt, the planned end or the end of the run.
 	Lifetime Interval
+	Next     *FlowLog        // the next attempt, or nil
 	Events   []SiteFlowEvent // in time order
 }
 
@@ -60,6 +62,10 @@ func (h *History) JoinFlows() []FlowLog {
 			lifetime := Interval{Start: flow.RequestTime, End: min(flow.EndTime, h.Scenario.EndTime())}
 			logs[firstIndexes[source-1]+number] = FlowLog{Flow: flow, Source: source, Lifetime: lifetime, Events: events[:eventCount]}
 			events = events[eventCount:]
+			if flow.IsRetry {
+				previous := &logs[firstIndexes[source-1]+int(flow.PreviousNumber)]
+				previous.Next, previous.Lifetime.End = &logs[firstIndexes[source-1]+number], min(previous.Lifetime.End, flow.RequestTime)
+			}
 		}
 		return struct{}{}
 	})
@@ -90,6 +96,16 @@ func (s *Site) findNextStop(start time.Duration) (time.Duration, bool) {
 		}
 	}
 	return 0, false
+}
+
+// Attempts yields l and the later attempts at the same flow.
+func (l *FlowLog) Attempts() iter.Seq[*FlowLog] {
+	return func(yield func(*FlowLog) bool) {
+		attempt := l
+		for attempt != nil && yield(attempt) {
+			attempt = attempt.Next
+		}
+	}
 }
 
 // FindPlacement returns the flow's FlowPlaced event, or nil if it has none.

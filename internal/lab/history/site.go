@@ -37,6 +37,9 @@ type Flow struct {
 	Elastic     bool             `json:"elastic,omitempty"`
 	RequestTime time.Duration    `json:"request_ns"` // read before the request is sent
 	EndTime     time.Duration    `json:"end_ns"`     // planned; the client does not close the flow earlier
+	// IsRetry means that the request replaces that with PreviousNumber, which was refused, shed or lost.
+	IsRetry        bool   `json:"retry,omitempty"`
+	PreviousNumber uint32 `json:"previous_number,omitempty"`
 }
 
 // FlowEventKind states what happened to a flow at one of its ends.
@@ -54,7 +57,7 @@ const (
 	FlowBound FlowEventKind = "bound"
 	// FlowRemoved means that the gateway no longer holds the flow. It need not be recorded after the flow's EndTime.
 	FlowRemoved FlowEventKind = "removed"
-	// FlowAborted means that the client abandoned the flow, because the source gateway was stopped.
+	// FlowAborted means that the client abandoned the request, because the source gateway was stopped.
 	FlowAborted FlowEventKind = "aborted"
 )
 

@@ -122,6 +122,8 @@ func (v validator) validateFlow(flow *Flow, expectedNumber uint32) error {
 	switch {
 	case flow.Number != expectedNumber:
 		return fmt.Errorf("number is %d, expected %d", flow.Number, expectedNumber)
+	case flow.IsRetry && flow.PreviousNumber >= flow.Number:
+		return fmt.Errorf("previous number is %d, expected less than the number %d", flow.PreviousNumber, flow.Number)
 	case !v.policyNames[flow.Policy]:
 		return fmt.Errorf("policy %q does not exist", flow.Policy)
 	case flow.Destination.Service == 0:

@@ -44,6 +44,9 @@ type FlowSeconds struct {
 	Avoidable        float64           `json:"avoidable"`
 	AvoidablePercent float64           `json:"avoidable_percent"` // of Total
 	AvoidableByCause map[Cause]float64 `json:"avoidable_by_cause"`
+	// The waits are parts of OutOfSLA that would be avoidable if no promise demanded them.
+	FailoverWait float64 `json:"failover_wait"`
+	QuorumWait   float64 `json:"quorum_wait"`
 }
 
 // Moves counts path changes at the flows' sources.
@@ -100,14 +103,15 @@ func (a *analysis) summarizeFlows(flows []*evaluatedFlow) FlowMetrics {
 }
 
 func sumFlowSeconds(flows []*evaluatedFlow) FlowSeconds {
-	var total, outOfSLA, avoidable time.Duration
+	var total, outOfSLA time.Duration
+	var byAvoidability [quorumWait + 1]time.Duration
 	byCause := map[Cause]time.Duration{}
 	for _, flow := range flows {
 		total += flow.counted.Length()
 		for _, breach := range flow.breaches {
 			outOfSLA += breach.Length()
-			if breach.isAvoidable {
-				avoidable += breach.Length()
+			byAvoidability[breach.avoidability] += breach.Length()
+			if breach.avoidability == avoidable {
 				byCause[breach.cause] += breach.Length()
 			}
 		}
@@ -115,8 +119,10 @@ func sumFlowSeconds(flows []*evaluatedFlow) FlowSeconds {
 	seconds := FlowSeconds{
 		Total:            roundToThousandths(total.Seconds()),
 		OutOfSLA:         roundToThousandths(outOfSLA.Seconds()),
-		Avoidable:        roundToThousandths(avoidable.Seconds()),
-		AvoidablePercent: computePercent(avoidable, total),
+		Avoidable:        roundToThousandths(byAvoidability[avoidable].Seconds()),
+		AvoidablePercent: computePercent(byAvoidability[avoidable], total),
+		FailoverWait:     roundToThousandths(byAvoidability[failoverWait].Seconds()),
+		QuorumWait:       roundToThousandths(byAvoidability[quorumWait].Seconds()),
 		AvoidableByCause: map[Cause]float64{},
 	}
 	for _, cause := range AvoidableCauses {
@@ -129,19 +135,26 @@ func (a *analysis) countMoves(flows []*evaluatedFlow) Moves {
 	moves, movedFlowCount := Moves{ByReason: map[mesh.Reason]int{}}, 0
 	for _, flow := range flows {
 		previousTotal := moves.Total
-		for _, change := range flow.ListPathChanges() {
-			if change.Kind != history.FlowMoved || !flow.counted.Contains(change.Time) {
-				continue
-			}
-			moves.Total++
-			moves.ByReason[change.Reason]++
-			if change.Reason == mesh.ReasonPathFailed && !checker.HadPathFailed(a.Model, flow.FlowLog, change) {
-				moves.FalseFailures++
-			}
+		for attempt := range flow.Attempts() {
+			a.addMoves(&moves, attempt, flow.counted)
 		}
 		movedFlowCount += min(moves.Total-previousTotal, 1)
 	}
 	moves.OnFailure = moves.ByReason[mesh.ReasonPathFailed]
 	moves.MovedFlowsPercent = roundToThousandths(computePercent(movedFlowCount, len(flows)))
 	return moves
+}
+
+// addMoves adds the moves of one attempt during counted.
+func (a *analysis) addMoves(moves *Moves, attempt *history.FlowLog, counted history.Interval) {
+	for _, change := range attempt.ListPathChanges() {
+		if change.Kind != history.FlowMoved || !counted.Contains(change.Time) {
+			continue
+		}
+		moves.Total++
+		moves.ByReason[change.Reason]++
+		if change.Reason == mesh.ReasonPathFailed && !checker.HadPathFailed(a.Model, attempt, change) {
+			moves.FalseFailures++
+		}
+	}
 }

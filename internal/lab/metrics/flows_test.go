@@ -39,21 +39,23 @@ func TestFlowSeconds(t *testing.T) {
 		expectedOutOfSLA  float64
 		expectedAvoidable causes
 	}{
-		"healthy":                   {"", openPayment, 0, nil},
-		"one-way failure":           {formatMPLSFault("for: 5s, action: fail, direction: in"), openPayment, 5, causes{CauseDeadPath: 5}},
-		"loss at the limit":         {formatMPLSFault("for: 5s, action: degrade, loss: 0.5%"), openPayment, 0, nil},
-		"loss":                      {formatMPLSFault("for: 5s, action: degrade, loss: 0.6%"), openPayment, 5, causes{CauseLoss: 5}},
-		"latency at the limit":      {formatMPLSFault("for: 5s, action: degrade, delay: 29ms"), openPayment, 0, nil},
-		"latency":                   {formatMPLSFault("for: 5s, action: degrade, delay: 30ms"), openPayment, 5, causes{CauseLatency: 5}},
-		"jitter":                    {formatMPLSFault("for: 5s, action: degrade, jitter: 9ms"), openPayment, 5, causes{CauseJitter: 5}},
-		"no permitted transport":    {formatMPLSFault("for: 5s, action: fail"), openBackup, 5, nil},
-		"only a relay survives":     {failCore, openPayment, 5, causes{CauseDeadPath: 5}},
-		"relay not permitted":       {failCore, openBackup, 5, nil},
-		"stopped destination":       {killWest, openPayment, 5, nil},
-		"paused source":             {"{at: 10s, for: 5s, action: pause, sites: {name: east-1}}", openPayment, 5, nil},
-		"site beyond the SLA":       {"", openFlow(mesh.Destination{Site: fixture.DCFar}, "payment", farPath), 50, nil},
-		"service, wrong site":       {"", openFlow(paymentService, "payment", farPath), 50, causes{CauseLatency: 50}},
-		"service, site stopped":     {killWest, openServiceFlow, 5, causes{CauseDeadPath: 5}},
+		"healthy":                {"", openPayment, 0, nil},
+		"one-way failure":        {formatMPLSFault("for: 5s, action: fail, direction: in"), openPayment, 5, causes{CauseDeadPath: 5}},
+		"loss at the limit":      {formatMPLSFault("for: 5s, action: degrade, loss: 0.5%"), openPayment, 0, nil},
+		"loss":                   {formatMPLSFault("for: 5s, action: degrade, loss: 0.6%"), openPayment, 5, causes{CauseLoss: 5}},
+		"latency at the limit":   {formatMPLSFault("for: 5s, action: degrade, delay: 29ms"), openPayment, 0, nil},
+		"latency":                {formatMPLSFault("for: 5s, action: degrade, delay: 30ms"), openPayment, 5, causes{CauseLatency: 5}},
+		"jitter":                 {formatMPLSFault("for: 5s, action: degrade, jitter: 9ms"), openPayment, 5, causes{CauseJitter: 5}},
+		"no permitted transport": {formatMPLSFault("for: 5s, action: fail"), openBackup, 5, nil},
+		"only a relay survives":  {failCore, openPayment, 5, causes{CauseDeadPath: 5}},
+		"relay not permitted":    {failCore, openBackup, 5, nil},
+		"stopped destination":    {killWest, openPayment, 5, nil},
+		"paused source":          {"{at: 10s, for: 5s, action: pause, sites: {name: east-1}}", openPayment, 5, nil},
+		"site beyond the SLA":    {"", openFlow(mesh.Destination{Site: fixture.DCFar}, "payment", farPath), 50, nil},
+		"service, wrong site":    {"", openFlow(paymentService, "payment", farPath), 50, causes{CauseLatency: 50}},
+		"retried": {"", func(b *fixture.Builder) {
+			b.OpenFlow(0, 50).Refuse(0.25).Retry(1).Refuse(1.25).Retry(2).Place(2.25, fixture.MPLSPath)
+		}, 2.25, causes{CauseWaiting: 0.75, CauseRefused: 1.5}},
 		"service, site merely slow": {"{at: 10s, for: 5s, action: degrade, uplinks: {name: dc-west}, delay: 90ms}", openServiceFlow, 5, nil},
 		"waiting":                   {"", func(b *fixture.Builder) { b.OpenFlow(0, 50).Place(0.25, fixture.MPLSPath) }, 0.25, causes{CauseWaiting: 0.25}},
 		"refused": {killWest, func(b *fixture.Builder) {
@@ -90,6 +92,45 @@ func TestFlowSeconds(t *testing.T) {
 				Avoidable: expectedSum, AvoidablePercent: 2 * expectedSum, AvoidableByCause: testCase.expectedAvoidable,
 			})
 		})
+	}
+}
+
+func TestPromisedWaitsAreReportedApart(t *testing.T) {
+	const (
+		killWest = "{at: 10s, for: 5s, action: kill, sites: {name: dc-west}}"
+		loseDisk = "{at: 10s, for: 5s, action: kill, sites: {name: east-1}, disk: empty}"
+	)
+	openServiceFlow := func(b *fixture.Builder) { openBoundFlow(b, paymentService, "payment", fixture.MPLSPath) }
+	openAfterRestart := func(b *fixture.Builder) {
+		b.AddVersion(fixture.EastBranch, 24, 1, "11")
+		b.OpenFlow(15, 50).Refuse(16).Retry(24).Place(25, fixture.MPLSPath)
+	}
+	killReplicas := func(names, disk string) string {
+		return "{at: 1s, for: 19s, action: kill, sites: {names: [" + names + "]}, disk: " + disk + "}"
+	}
+	for name, testCase := range map[string]struct {
+		events   []string
+		record   func(*fixture.Builder)
+		expected [3]float64 // avoidable, failover wait, quorum wait
+	}{
+		"site stopped":                {[]string{killWest}, openServiceFlow, [3]float64{2, 3, 0}},
+		"site flaps":                  {[]string{"{at: 10s, for: 9s, action: fail, uplinks: {name: dc-west}, flap: {down: 2s, up: 1s}}"}, openServiceFlow, [3]float64{0, 6, 0}},
+		"other event during the wait": {[]string{killWest, "{at: 11s, action: kill, sites: {name: west-1}}"}, openServiceFlow, [3]float64{2, 3, 0}},
+		"placed on a stopped site": {[]string{killWest}, func(b *fixture.Builder) {
+			b.OpenFlowTo(paymentService, "payment", 11, 50).Place(11, fixture.MPLSPath)
+		}, [3]float64{4, 0, 0}},
+		"quorum reachable":          {[]string{loseDisk, killReplicas("dc-east, dc-far", "intact")}, openAfterRestart, [3]float64{10, 0, 0}},
+		"quorum unreachable":        {[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "intact")}, openAfterRestart, [3]float64{5, 0, 5}},
+		"quorum lost its disks too": {[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "old")}, openAfterRestart, [3]float64{1, 0, 9}},
+		"disk intact": {[]string{"{at: 10s, for: 5s, action: kill, sites: {name: east-1}}", killReplicas("dc-east, dc-far, dc-south", "intact")},
+			openAfterRestart, [3]float64{10, 0, 0}},
+	} {
+		b := fixture.NewBuilder(t, testCase.events...)
+		testCase.record(b)
+		metrics, _ := computeMetrics(t, b)
+		seconds := metrics.FlowSeconds.Critical
+		assertEqual(t, name, [3]float64{seconds.Avoidable, seconds.FailoverWait, seconds.QuorumWait}, testCase.expected)
+		assertEqual(t, name+": flow count", metrics.FlowCount, 1)
 	}
 }
 

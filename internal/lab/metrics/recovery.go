@@ -122,7 +122,7 @@ func (f *evaluatedFlow) measureRecovery(onsetIndex int, fault *groundtruth.Activ
 		if breach.Start-result.End >= stableTime || breach.cause == causeSourceDown {
 			break
 		}
-		if breach.isAvoidable || breach.cause == CauseDeadPath || breach.cause == CauseRefused {
+		if breach.avoidability != unavoidable || breach.cause == CauseDeadPath || breach.cause == CauseRefused {
 			result.End = breach.End
 		}
 	}

@@ -83,8 +83,10 @@ func (a *analysis) computeTimeSeries() TimeSeries {
 			All:      countFlows(func(*evaluatedFlow, *breach) bool { return true }),
 		},
 		AvoidableFlows: ByPriority[[]float64]{
-			Critical: countFlows(func(flow *evaluatedFlow, breach *breach) bool { return flow.isCritical && breach.isAvoidable }),
-			All:      countFlows(func(_ *evaluatedFlow, breach *breach) bool { return breach.isAvoidable }),
+			Critical: countFlows(func(flow *evaluatedFlow, breach *breach) bool {
+				return flow.isCritical && breach.avoidability == avoidable
+			}),
+			All: countFlows(func(_ *evaluatedFlow, breach *breach) bool { return breach.avoidability == avoidable }),
 		},
 		Trunks: a.computeTrunkSeries(grid),
 	}

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -53,30 +54,42 @@ func getLossPercent(quality underlay.Quality) float64 { return math.Round(qualit
 
 // evaluatedFlow is a counted flow and its out-of-SLA periods.
 type evaluatedFlow struct {
-	*history.FlowLog
-	counted    history.Interval // the part of the lifetime after warmup
-	isCritical bool             // at counted.Start
-	breaches   []breach         // in time order
+	*history.FlowLog                  // the first attempt
+	counted          history.Interval // the part of the planned life after warmup
+	isCritical       bool             // at counted.Start
+	breaches         []breach         // in time order
+}
+
+// States is history.FlowLog.States over all attempts.
+func (f *evaluatedFlow) States() iter.Seq2[history.Interval, history.FlowState] {
+	return func(yield func(history.Interval, history.FlowState) bool) {
+		for attempt := range f.Attempts() {
+			for interval, state := range attempt.States() {
+				if !yield(interval, state) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetState is history.FlowLog.GetState over all attempts.
+func (f *evaluatedFlow) GetState(instant time.Duration) history.FlowState {
+	for attempt := range f.Attempts() {
+		if attempt.Lifetime.Contains(instant) {
+			return attempt.GetState(instant)
+		}
+	}
+	return history.FlowState{}
 }
 
 // breach is a period in which a flow is out of SLA for one cause.
 type breach struct {
 	history.Interval
-	cause       Cause
-	isAvoidable bool
-	isReachable bool              // some permitted path delivers
-	route       groundtruth.Route // zero unless the cause is a path's quality
-}
-
-// availability describes the permitted paths to one or more sites, with empty queues.
-type availability struct {
-	delivers, meetsSLA bool
-}
-
-type availabilityKey struct {
-	source, destination mesh.SiteID
-	policy              *policy.Policy
-	pathEpoch           groundtruth.Epoch
+	cause        Cause
+	avoidability avoidability
+	isReachable  bool              // some permitted path delivers
+	route        groundtruth.Route // zero unless the cause is a path's quality
 }
 
 // flowEvaluator finds the breaches of flows. It is not safe for concurrent use.
@@ -93,8 +106,9 @@ func (a *analysis) evaluateFlows(logs []history.FlowLog) []evaluatedFlow {
 		return slices.Contains(class.Policies, policy.DefaultName)
 	})
 	for index := range logs {
-		flow := evaluatedFlow{FlowLog: &logs[index], counted: logs[index].Lifetime.Intersect(a.window)}
-		if flow.Policy == policy.DefaultName && !hasDefaultTraffic || flow.counted.IsEmpty() {
+		flow := evaluatedFlow{FlowLog: &logs[index]}
+		flow.counted = a.window.Intersect(history.Interval{Start: flow.RequestTime, End: flow.EndTime})
+		if flow.IsRetry || flow.Policy == policy.DefaultName && !hasDefaultTraffic || flow.counted.IsEmpty() {
 			continue
 		}
 		initialPolicy, _ := a.GetPolicy(flow.Policy, flow.counted.Start)
@@ -135,68 +149,4 @@ func (e flowEvaluator) evaluateState(flow *evaluatedFlow, state history.FlowStat
 
 func getRoute(source mesh.SiteID, state history.FlowState) groundtruth.Route {
 	return groundtruth.Route{Source: source, Forward: state.Owner.Path, Return: state.ReturnPath}
-}
-
-// addBreach appends next, split where its avoidability changes.
-func (e flowEvaluator) addBreach(flow *evaluatedFlow, state history.FlowState, next breach) {
-	firstIndex := len(flow.breaches)
-	for part := range e.SplitByEpoch(next.Interval) {
-		available := e.findAlternatives(flow, state, part.Start)
-		next.Interval, next.isAvoidable, next.isReachable = part, available.meetsSLA, available.delivers
-		if last := len(flow.breaches) - 1; last >= firstIndex &&
-			flow.breaches[last].isAvoidable == next.isAvoidable && flow.breaches[last].isReachable == next.isReachable {
-			flow.breaches[last].End = part.End
-		} else {
-			flow.breaches = append(flow.breaches, next)
-		}
-	}
-}
-
-// findAlternatives describes the paths that the flow could have used at instant. A service's other sites
-// count while the flow has no site, while no path to its site delivers, and if they could meet the SLA
-// when the source chose a site that could not.
-func (e flowEvaluator) findAlternatives(flow *evaluatedFlow, state history.FlowState, instant time.Duration) availability {
-	var result availability
-	chosenSite := state.Owner.Path.Site
-	isPinnedToSite := state.Phase == history.PhaseRouted && e.getAvailability(flow, chosenSite, instant).delivers
-	for _, site := range e.listDestinationSites(flow.Destination) {
-		if isPinnedToSite && site != chosenSite &&
-			(e.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA || !e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA) {
-			continue
-		}
-		available := e.getAvailability(flow, site, instant)
-		result = availability{delivers: result.delivers || available.delivers, meetsSLA: available.meetsSLA}
-		if result.meetsSLA {
-			break
-		}
-	}
-	return result
-}
-
-func (a *analysis) listDestinationSites(destination mesh.Destination) []mesh.SiteID {
-	if destination.Service != 0 {
-		return a.Topology.Service(destination.Service).Sites
-	}
-	return []mesh.SiteID{destination.Site}
-}
-
-func (e flowEvaluator) getAvailability(flow *evaluatedFlow, site mesh.SiteID, instant time.Duration) availability {
-	if !e.IsRunning(site, instant) {
-		return availability{}
-	}
-	flowPolicy, _ := e.GetPolicy(flow.Policy, instant)
-	key := availabilityKey{source: flow.Source, destination: site, policy: flowPolicy, pathEpoch: e.GetPathEpoch(instant)}
-	result, isCached := e.availabilities[key]
-	if isCached {
-		return result
-	}
-	for _, quality := range e.GetUnloadedSnapshot(instant).Paths(flow.Source, site, flowPolicy) {
-		result.meetsSLA = classifyQuality(flowPolicy.SLA, quality) == causeNone
-		result.delivers = result.delivers || result.meetsSLA || groundtruth.Delivers(quality)
-		if result.meetsSLA {
-			break
-		}
-	}
-	e.availabilities[key] = result
-	return result
 }

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -45,7 +47,12 @@ func (a *analysis) describeSlowFlows(recoveries []recovery) []SlowFlow {
 func (a *analysis) listFlowSteps(recovery recovery) []FlowStep {
 	flow := recovery.flow
 	var steps []FlowStep
-	for _, event := range flow.Events {
+	var events []history.SiteFlowEvent
+	for attempt := range flow.Attempts() {
+		events = append(events, attempt.Events...)
+	}
+	slices.SortStableFunc(events, func(a, b history.SiteFlowEvent) int { return cmp.Compare(a.Time, b.Time) })
+	for _, event := range events {
 		if event.Time > recovery.End || event.Time < recovery.Start && event.Site != flow.Source {
 			continue
 		}

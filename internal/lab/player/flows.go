@@ -13,9 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// restoreTimeout is how long after a restart the client waits for the gateway to get a flow back from its peer.
-const restoreTimeout = 5 * time.Second
-
 type flowState uint8
 
 const (
@@ -24,24 +21,28 @@ const (
 	flowLost // was placed when the gateway was killed, and may be restored
 )
 
-// liveFlow is a flow that the site opened and has not closed.
+// liveFlow is one attempt at a flow, which the site has requested and not closed.
 type liveFlow struct {
 	number        uint32
 	state         flowState
-	elastic       bool
 	path          mesh.Path // zero unless state is flowPlaced
 	gatewayFlowID uint64
-	rate          units.Rate
-	end           time.Duration
-	hasEnded      bool // Advance has passed end
+	planned       traffic.Flow
+	requestTime   time.Duration
+	hasEnded      bool // Advance has passed planned.End
 }
 
-func (s *Site) openFlow(now time.Duration, planned traffic.Flow) {
-	number := s.options.Recorder.RecordFlow(history.Flow{
+// openFlow makes an attempt at planned. previous is the attempt before it, or nil.
+func (s *Site) openFlow(now time.Duration, planned traffic.Flow, previous *liveFlow) {
+	record := history.Flow{
 		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate, Elastic: planned.Elastic,
 		RequestTime: now, EndTime: max(planned.End, now),
-	})
-	flow := &liveFlow{number: number, rate: planned.Rate, elastic: planned.Elastic, end: planned.End}
+	}
+	if previous != nil {
+		record.IsRetry, record.PreviousNumber = true, previous.number
+	}
+	number := s.options.Recorder.RecordFlow(record)
+	flow := &liveFlow{number: number, planned: planned, requestTime: now}
 	if s.isStopped {
 		s.abortFlow(now, flow)
 		return
@@ -56,6 +57,7 @@ func (s *Site) openFlow(now time.Duration, planned traffic.Flow) {
 
 // HandleFlowEvent records a reply or notification of the gateway, about an own
 // or an inbound flow. gatewayFlowID is the ID that the gateway uses for the flow.
+// An event without a path can make NextDeadline earlier.
 func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 	if event.Source != s.options.Site {
 		s.options.Recorder.RecordFlowEvent(event)
@@ -63,7 +65,7 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 	}
 	flow := s.flows[event.Number]
 	if flow == nil {
-		if event.Kind == history.FlowBound { // restored after its end, or after restoreTimeout
+		if event.Kind == history.FlowBound { // restored after its end, or after the next attempt
 			s.options.Client.CloseFlow(gatewayFlowID)
 		}
 		return
@@ -71,6 +73,7 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 	s.options.Recorder.RecordFlowEvent(event)
 	if event.Kind == history.FlowRefused || event.Kind == history.FlowRemoved {
 		s.deleteFlow(flow)
+		s.scheduleRetry(event.Time, flow)
 		return
 	}
 	flow.state, flow.gatewayFlowID = flowPlaced, gatewayFlowID
@@ -79,7 +82,7 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 		return
 	}
 	if event.Kind == history.FlowBound {
-		s.options.Client.ClaimFlow(gatewayFlowID, flow.rate)
+		s.options.Client.ClaimFlow(gatewayFlowID, flow.planned.Rate)
 	}
 	s.setFlowPath(flow, event.Path)
 }
@@ -106,6 +109,7 @@ func (s *Site) closeFlow(flow *liveFlow) {
 func (s *Site) abortFlow(now time.Duration, flow *liveFlow) {
 	s.recordOwnEvent(now, flow, history.FlowAborted)
 	s.deleteFlow(flow)
+	s.scheduleRetry(now, flow)
 }
 
 func (s *Site) deleteFlow(flow *liveFlow) {
@@ -128,10 +132,13 @@ func (s *Site) markFlowsLost(now time.Duration) {
 	}
 }
 
-func (s *Site) abortLostFlows(now time.Duration) {
+// reopenLostFlows gives up the restoration of the lost flows. Those that have ended were deleted then.
+func (s *Site) reopenLostFlows(now time.Duration) {
 	for _, number := range slices.Sorted(maps.Keys(s.flows)) {
 		if flow := s.flows[number]; flow.state == flowLost {
-			s.abortFlow(now, flow)
+			s.recordOwnEvent(now, flow, history.FlowAborted)
+			s.deleteFlow(flow)
+			s.openFlow(now, flow.planned, flow)
 		}
 	}
 }
@@ -143,12 +150,12 @@ func (s *Site) recordOwnEvent(now time.Duration, flow *liveFlow, kind history.Fl
 
 // setFlowPath moves the load of flow to path, which is zero for no path.
 func (s *Site) setFlowPath(flow *liveFlow, path mesh.Path) {
-	s.reportLoad(flow, -flow.rate)
+	s.reportLoad(flow, -flow.planned.Rate)
 	flow.path = path
 	if s.options.OnFlowPath != nil {
 		s.options.OnFlowPath(flow.number, path)
 	}
-	s.reportLoad(flow, flow.rate)
+	s.reportLoad(flow, flow.planned.Rate)
 }
 
 func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
@@ -156,8 +163,8 @@ func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
 		return
 	}
 	site := s.options.Site
-	s.options.OnFlowLoad(FlowLoad{Source: site, Path: flow.path, Rate: rate, Elastic: flow.elastic})
-	s.options.OnFlowLoad(FlowLoad{Source: flow.path.Site, Path: flow.path.Reverse(site), Rate: rate, Elastic: flow.elastic})
+	s.options.OnFlowLoad(FlowLoad{Source: site, Path: flow.path, Rate: rate, Elastic: flow.planned.Elastic})
+	s.options.OnFlowLoad(FlowLoad{Source: flow.path.Site, Path: flow.path.Reverse(site), Rate: rate, Elastic: flow.planned.Elastic})
 }
 
 // flowEndHeap implements heap.Interface, ordered by planned end. It keeps deleted flows until their end.
@@ -167,11 +174,11 @@ func (h *flowEndHeap) getFirstEnd() time.Duration {
 	if len(*h) == 0 {
 		return scenario.Forever
 	}
-	return (*h)[0].end
+	return (*h)[0].planned.End
 }
 
 func (h *flowEndHeap) Len() int           { return len(*h) }
-func (h *flowEndHeap) Less(i, j int) bool { return (*h)[i].end < (*h)[j].end }
+func (h *flowEndHeap) Less(i, j int) bool { return (*h)[i].planned.End < (*h)[j].planned.End }
 func (h *flowEndHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *flowEndHeap) Push(flow any)      { *h = append(*h, flow.(*liveFlow)) }
 

@@ -67,7 +67,8 @@ type Site struct {
 	generator *traffic.Generator
 	flows     map[uint32]*liveFlow // by number
 	flowEnds  flowEndHeap
-	// restoreDeadline is when the flows that the restarted gateway has not got back are abandoned.
+	retries   []retry // sorted by time
+	// restoreDeadline is when the flows that the restarted gateway has not got back are opened again.
 	restoreDeadline time.Duration
 
 	plannedEdits []plannedEdit  // sorted by time
@@ -87,7 +88,7 @@ func NewSite(options SiteOptions) (*Site, error) {
 
 // NextDeadline returns when Advance is next due, or scenario.Forever.
 func (s *Site) NextDeadline() time.Duration {
-	return min(s.generator.NextStart(), s.flowEnds.getFirstEnd(), s.restoreDeadline, s.getNextEditTime())
+	return min(s.generator.NextStart(), s.flowEnds.getFirstEnd(), s.restoreDeadline, s.getNextRetryTime(), s.getNextEditTime())
 }
 
 // Advance closes and opens the flows, and submits the edits, that are due at now.
@@ -95,10 +96,11 @@ func (s *Site) Advance(now time.Duration) {
 	s.endDueFlows(now)
 	if s.restoreDeadline <= now {
 		s.restoreDeadline = scenario.Forever
-		s.abortLostFlows(now)
+		s.reopenLostFlows(now)
 	}
+	s.retryDueFlows(now)
 	for s.generator.NextStart() <= now {
-		s.openFlow(now, s.generator.NextFlow())
+		s.openFlow(now, s.generator.NextFlow(), nil)
 	}
 	s.submitDueEdits(now)
 }
@@ -113,7 +115,7 @@ func (s *Site) HandleProcessChange(now time.Duration, state history.ProcessState
 		s.markFlowsLost(now)
 		s.abandonPendingEdits(now, "the gateway was killed")
 	case s.isStopped:
-		s.isStopped, s.restoreDeadline = false, now+restoreTimeout
+		s.isStopped, s.restoreDeadline = false, now+retryInterval
 	}
 }
 

@@ -69,12 +69,16 @@ func newSiteFixture(t *testing.T, events string) *siteFixture {
 func newFlowFixture(t *testing.T) *siteFixture {
 	t.Helper()
 	f := newSiteFixture(t, "")
-	f.site.openFlow(0, traffic.Flow{Policy: "voice", Destination: mesh.Destination{Site: 2}, Rate: testFlowRate, End: testFlowEnd})
+	f.site.openFlow(0, traffic.Flow{Policy: "voice", Destination: mesh.Destination{Site: 2}, Rate: testFlowRate, End: testFlowEnd}, nil)
 	return f
 }
 
 func (f *siteFixture) sendEvent(now time.Duration, kind history.FlowEventKind, path mesh.Path) {
-	id, _ := DecodeTuple(f.opens[0].Tuple)
+	f.sendAttemptEvent(0, now, kind, path)
+}
+
+func (f *siteFixture) sendAttemptEvent(attemptIndex int, now time.Duration, kind history.FlowEventKind, path mesh.Path) {
+	id, _ := DecodeTuple(f.opens[attemptIndex].Tuple)
 	f.site.HandleFlowEvent(history.FlowEvent{Time: now, FlowID: id, Kind: kind, Path: path}, gatewayFlowID)
 }
 
@@ -131,7 +135,7 @@ func TestRefusedFlowIsNotClosed(t *testing.T) {
 func TestKillAbortsPendingAndNewFlows(t *testing.T) {
 	f := newFlowFixture(t)
 	f.site.HandleProcessChange(time.Second, history.ProcessStopped)
-	f.site.openFlow(2*time.Second, traffic.Flow{End: testFlowEnd})
+	f.site.openFlow(2*time.Second, traffic.Flow{End: testFlowEnd}, nil)
 	f.checkFlowEnded(0, history.FlowAborted, history.FlowAborted)
 	if len(f.opens) != 1 {
 		t.Errorf("%d open requests, expected none after the first", len(f.opens))
@@ -151,8 +155,8 @@ func newRestartFixture(t *testing.T) *siteFixture {
 
 func TestRestoredFlowIsClaimed(t *testing.T) {
 	f := newRestartFixture(t)
-	f.sendEvent(3*time.Second, history.FlowBound, firstPath)
-	f.site.Advance(2*time.Second + restoreTimeout)
+	f.sendEvent(2500*time.Millisecond, history.FlowBound, firstPath)
+	f.site.Advance(2*time.Second + retryInterval)
 	f.checkLoad(firstPath)
 	if !slices.Equal(f.claimedIDs, []uint64{gatewayFlowID}) {
 		t.Errorf("claimed IDs %v, expected [%d]", f.claimedIDs, gatewayFlowID)
@@ -161,11 +165,46 @@ func TestRestoredFlowIsClaimed(t *testing.T) {
 	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowBound)
 }
 
-func TestFlowThatIsRestoredAfterTheTimeoutIsClosed(t *testing.T) {
+func TestFlowThatIsRestoredAfterItsRetryIsClosed(t *testing.T) {
 	f := newRestartFixture(t)
-	f.site.Advance(2*time.Second + restoreTimeout)
-	f.sendEvent(3*time.Second+restoreTimeout, history.FlowBound, firstPath)
-	f.checkFlowEnded(1, history.FlowPlaced, history.FlowRemoved, history.FlowAborted)
+	f.site.Advance(2*time.Second + retryInterval)
+	f.sendAttemptEvent(1, 4*time.Second, history.FlowPlaced, secondPath)
+	f.sendEvent(5*time.Second, history.FlowBound, firstPath)
+	f.checkLoad(secondPath)
+	f.site.Advance(testFlowEnd)
+	f.checkFlowEnded(2, history.FlowPlaced, history.FlowRemoved, history.FlowAborted, history.FlowPlaced)
+}
+
+func TestRefusedFlowIsRetriedEachSecondUntilItsEnd(t *testing.T) {
+	f := newFlowFixture(t)
+	for now := time.Duration(0); now < testFlowEnd; now = f.site.NextDeadline() {
+		f.site.Advance(now)
+		f.sendAttemptEvent(len(f.opens)-1, now+300*time.Millisecond, history.FlowRefused, mesh.Path{})
+	}
+	f.site.Advance(2 * testFlowEnd)
+	flows := f.recorder.Finish().Flows
+	if len(flows) != int(testFlowEnd/time.Second) {
+		t.Fatalf("%d attempts, expected one for each second of %v", len(flows), testFlowEnd)
+	}
+	for index, flow := range flows[1:] {
+		expected := flows[index]
+		expected.Number, expected.RequestTime, expected.IsRetry, expected.PreviousNumber = uint32(index+1), time.Duration(index+1)*time.Second, true, uint32(index)
+		if flow != expected {
+			t.Errorf("attempt %+v, expected %+v", flow, expected)
+		}
+	}
+}
+
+func TestFlowThatFindsTheGatewayStoppedIsRetriedAfterTheRestart(t *testing.T) {
+	f := newSiteFixture(t, "")
+	f.site.HandleProcessChange(0, history.ProcessStopped)
+	f.site.openFlow(200*time.Millisecond, traffic.Flow{End: testFlowEnd}, nil)
+	f.site.Advance(1200 * time.Millisecond)
+	f.site.HandleProcessChange(1500*time.Millisecond, history.ProcessRunning)
+	f.site.Advance(f.site.NextDeadline())
+	if flows := f.recorder.Finish().Flows; len(f.opens) != 1 || len(flows) != 2 || flows[1].RequestTime != 2200*time.Millisecond {
+		t.Errorf("%d requests and the records %+v, expected one request at 2.2s", len(f.opens), flows)
+	}
 }
 
 func TestEachRepeatIsALabelledEditWithOneOutcome(t *testing.T) {

@@ -20,16 +20,17 @@ func (r *Report) buildFigureTables(maxPolicyCount int) []table {
 }
 
 func (r *Report) buildSLATable() table {
-	result := table{Title: "Flow-seconds, and the causes of avoidable time", Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"}}
+	result := table{Title: "Flow-seconds, the causes of avoidable time, and the promised waits", Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"}}
 	for _, cause := range metrics.AvoidableCauses {
 		result.Columns = append(result.Columns, strings.ReplaceAll(string(cause), "_", " "))
 	}
+	result.Columns = append(result.Columns, "failover wait", "quorum wait")
 	for class, seconds := range r.FlowSeconds.Classes() {
 		row := []string{class, formatNumber(seconds.Total), formatNumber(seconds.OutOfSLA), formatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
 		for _, cause := range metrics.AvoidableCauses {
 			row = append(row, formatNumber(seconds.AvoidableByCause[cause]))
 		}
-		result.addRow(row...)
+		result.addRow(append(row, formatNumber(seconds.FailoverWait), formatNumber(seconds.QuorumWait))...)
 	}
 	return result
 }

@@ -81,6 +81,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 			site.flows.Refused++
 			id := history.FlowID{Source: site.spec.ID, Number: uint32(failure.RequestId - 1)}
 			site.player.HandleFlowEvent(history.FlowEvent{Time: c.Now(), FlowID: id, Kind: history.FlowRefused}, 0)
+			notify(site.deadlineChanged)
 		}
 	}
 	return nil
@@ -112,7 +113,11 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 			onFlowMove(record.Time, s.spec, event)
 		}
 	}
+	deadline := s.player.NextDeadline()
 	s.player.HandleFlowEvent(record, event.Flow.Id)
+	if id.Source == s.spec.ID && s.player.NextDeadline() < deadline {
+		notify(s.deadlineChanged)
+	}
 	return nil
 }
 

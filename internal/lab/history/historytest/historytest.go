@@ -173,6 +173,20 @@ func (b *Builder) OpenFlowTo(destination mesh.Destination, policyName string, re
 	return Flow{builder: b, id: history.FlowID{Source: EastBranch, Number: number}}
 }
 
+// Retry records the next attempt at f, and returns it.
+func (f Flow) Retry(instant float64) Flow {
+	site := f.builder.Site(EastBranch)
+	next := site.Flows[f.id.Number]
+	next.Number, next.RequestTime, next.IsRetry, next.PreviousNumber = uint32(len(site.Flows)), At(instant), true, f.id.Number
+	site.Flows, f.id.Number = append(site.Flows, next), next.Number
+	return f
+}
+
+// Refuse records that the source found no path.
+func (f Flow) Refuse(instant float64) Flow {
+	return f.AddEvent(EastBranch, instant, history.FlowEvent{Kind: history.FlowRefused, Reason: mesh.ReasonUnreachable})
+}
+
 // AddEvent records event at site. The version defaults to 1.
 func (f Flow) AddEvent(site mesh.SiteID, instant float64, event history.FlowEvent) Flow {
 	event.Time, event.FlowID, event.Version = At(instant), f.id, max(event.Version, 1)
