@@ -17,7 +17,7 @@ const (
 	bytesPerGigabyte = 1e9
 )
 
-// Resources holds distributions over a set of sites. A simulation measures no CPU time and no memory.
+// Resources holds distributions over a set of sites. A simulation models CPU time, and measures no memory.
 type Resources struct {
 	ControlKbit           Distribution `json:"control_kbit"`
 	ControlKbitPeak       Distribution `json:"control_kbit_peak"`

@@ -66,6 +66,7 @@ func (c apiClient) SubmitEdit(edit *config.Edit) {
 
 // handleFlowEvent passes an event of the flow table to the player.
 func (n *node) handleFlowEvent(event flow.Event) {
+	n.process.cpu.charge(flowEventCost)
 	id, isLabFlow := player.DecodeTuple(event.Tuple.FiveTuple())
 	if !isLabFlow {
 		return

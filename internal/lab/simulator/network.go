@@ -13,9 +13,12 @@ import (
 // packetCountBits is the width of the sender's packet count in packet.sequenceNumber. The sender's site ID is above it.
 const packetCountBits = 44
 
-// SendDatagram implements mesh.DatagramSender. The links' state at the time of sending decides loss and delay.
+// SendDatagram implements mesh.DatagramSender. The packet leaves when the CPU has done the work before it.
+// The links' state in the current window decides loss and delay.
 func (n *node) SendDatagram(datagram mesh.Datagram) {
 	sim := n.simulation
+	n.process.cpu.charge(sendCost)
+	sendTime := n.process.cpu.idleTime
 	source := n.interfaces[datagram.Uplink].SendPacket(n.now, datagram.Remote, len(datagram.Payload))
 	to, exists := sim.plan.LookupUplink(datagram.Remote.Addr())
 	if !exists {
@@ -29,11 +32,11 @@ func (n *node) SendDatagram(datagram mesh.Datagram) {
 	}
 	for _, delay := range transmission.Delays[:transmission.CopyCount] {
 		n.sentPacketCount++
-		readableTime := max(n.now+delay, sim.windowEnd)
+		readableTime := max(sendTime+delay, sim.windowEnd)
 		p := packetPool.Get().(*packet)
 		p.readableTime, p.sequenceNumber = readableTime, uint64(n.site.ID)<<packetCountBits|n.sentPacketCount
 		p.urgency, p.from, p.toUplink = urgency, from, to.Index
-		p.sendTime, p.arrivalTime = n.now, n.now+delay
+		p.sendTime, p.arrivalTime = sendTime, sendTime+delay
 		p.source, p.destination, p.payload = source, datagram.Remote, append(p.payload[:0], datagram.Payload...)
 		sim.arrivals[to.Site-1].pushPacket(p)
 		if urgency == mesh.Urgent {

@@ -142,7 +142,7 @@ func (n *node) processEvents() error {
 	}
 	// An urgent packet that the NAT dropped does not wake the gateway.
 	if n.isRunning() && n.process.getWakeTime(scenario.Forever) <= n.now {
-		n.process.handleWakeUp()
+		n.process.runStep()
 	}
 	return nil
 }

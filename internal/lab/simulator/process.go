@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -13,8 +14,11 @@ import (
 )
 
 const (
-	// minWakeInterval is the time that one wake-up takes. Events within it are handled together by the next one.
-	minWakeInterval = 100 * time.Microsecond
+	// readBatchSize is the number of packets after which the daemon reads its clock again.
+	readBatchSize = 16
+	// maxClockLag and maxCatchUpCount are those of the daemon's loop.
+	maxClockLag     = 500 * time.Microsecond
+	maxCatchUpCount = 2
 
 	// socketBufferSize is the capacity in bytes of each socket: one for each uplink and urgency.
 	// It is what Linux grants for the size that the daemon requests.
@@ -30,8 +34,12 @@ type process struct {
 	executor executor
 	isPaused bool
 
-	wakeTime time.Duration // of the latest wake-up
-	deadline time.Duration // when the next wake-up is due, unless a packet or the executor causes an earlier one
+	cpu            processor
+	handshakeCount uint64        // that cpu was charged for
+	readTime       time.Duration // when the latest read of the sockets began
+	unreadCount    int           // of the packets that were buffered then
+	catchUpCount   int           // the additional reads of the current wake-up
+	deadline       time.Duration // when the next step is due, unless a packet or the executor causes an earlier one
 
 	bufferedPackets []*packet // of all sockets, in order of arrival
 	bufferedBytes   [mesh.MaxUplinks][2]int
@@ -41,8 +49,9 @@ type process struct {
 
 func (n *node) startProcess() error {
 	sim := n.simulation
-	p := &process{node: n, wakeTime: n.now, deadline: n.now}
+	p := &process{node: n, cpu: processor{idleTime: n.now}, readTime: n.now, deadline: n.now}
 	p.executor = executor{node: n, storage: timedStorage{Storage: n.disk}, completionTime: scenario.Forever}
+	n.process = p
 	var err error
 	p.gateway, err = gateway.New(n.convertTime(n.now), gateway.Options{
 		Site:              n.site.ID,
@@ -64,13 +73,12 @@ func (n *node) startProcess() error {
 	if n.dataPlane != nil {
 		p.gateway.SetDataPlane(modelledForwarder{n})
 	}
-	n.process = p
 	return nil
 }
 
 // getWakeTime returns when the process next wakes, if an urgent packet becomes readable at urgentPacketTime.
 func (p *process) getWakeTime(urgentPacketTime time.Duration) time.Duration {
-	return max(min(p.deadline, p.executor.completionTime, urgentPacketTime), p.wakeTime+minWakeInterval)
+	return max(min(p.deadline, p.executor.completionTime, urgentPacketTime), p.cpu.idleTime)
 }
 
 // bufferPacket queues a packet for the next wake-up. It returns false if the socket buffer is full.
@@ -92,11 +100,33 @@ func (p *process) queueCall(call apiCall) {
 	p.deadline = p.node.now
 }
 
-func (p *process) handleWakeUp() {
+// runStep runs a wake-up, or one batch of a wake-up that finds many packets. As in the daemon's loop, a wake-up reads
+// the packets that arrived before it, reads again if that took long, and then executes requests and advances the core.
+func (p *process) runStep() {
 	n := p.node
-	now := n.convertTime(n.now)
-	p.wakeTime = n.now
-	p.readPackets(now)
+	p.cpu.wakeUp(n.now)
+	p.cpu.charge(stepCost)
+	p.deadline = n.now
+	if p.unreadCount == 0 {
+		p.readTime, p.unreadCount = n.now, len(p.bufferedPackets)
+	}
+	p.readPackets(min(p.unreadCount, readBatchSize))
+	if p.unreadCount == 0 {
+		p.finishRead()
+	}
+	handshakeCount := p.gateway.Transport().Counters().Handshakes
+	p.cpu.charge(time.Duration(handshakeCount-p.handshakeCount) * handshakeCost)
+	p.handshakeCount = handshakeCount
+}
+
+// finishRead ends the wake-up, unless it must read again.
+func (p *process) finishRead() {
+	if p.cpu.idleTime-p.readTime > maxClockLag && p.catchUpCount < maxCatchUpCount {
+		p.catchUpCount++
+		return
+	}
+	p.catchUpCount = 0
+	now := p.node.convertTime(p.node.now)
 	p.executor.completeJob()
 	calls := p.apiCalls
 	p.apiCalls = nil
@@ -106,23 +136,33 @@ func (p *process) handleWakeUp() {
 	p.gateway.Advance(now)
 	p.executor.startJob()
 	p.recordAppliedVersion()
-	p.deadline = n.now
-	if len(p.apiCalls) == 0 {
+	if len(p.apiCalls) == 0 && !p.hasUrgentPacket() {
 		p.deadline += min(p.gateway.NextDeadline().Sub(now), scenario.Forever)
 	}
 }
 
-func (p *process) readPackets(now mesh.Time) {
-	for _, received := range p.bufferedPackets {
+func (p *process) hasUrgentPacket() bool {
+	return slices.ContainsFunc(p.bufferedPackets, func(buffered *packet) bool { return buffered.urgency == mesh.Urgent })
+}
+
+func (p *process) readPackets(packetCount int) {
+	now := p.node.convertTime(p.node.now)
+	for _, received := range p.bufferedPackets[:packetCount] {
+		p.cpu.charge(receiveCost)
 		p.gateway.Receive(now, mesh.Datagram{
 			Uplink: received.toUplink, Remote: received.source, Payload: received.payload,
 			ArrivalTime: p.node.convertTime(received.arrivalTime),
 		})
+		p.bufferedBytes[received.toUplink][received.urgency] -= len(received.payload) + packetOverhead
 		packetPool.Put(received)
 	}
-	clear(p.bufferedPackets)
-	p.bufferedPackets = p.bufferedPackets[:0]
-	clear(p.bufferedBytes[:])
+	clear(p.bufferedPackets[:packetCount])
+	if packetCount == len(p.bufferedPackets) {
+		p.bufferedPackets = p.bufferedPackets[:0] // keeps the capacity
+	} else {
+		p.bufferedPackets = p.bufferedPackets[packetCount:]
+	}
+	p.unreadCount -= packetCount
 }
 
 // recordAppliedVersion records the version that the Flow API would report as applied, if it changed.

@@ -181,6 +181,7 @@ func (s *simulation) runWindow() error {
 func (s *simulation) recordSamples() {
 	for _, node := range s.nodes {
 		node.recordTraffic(s.now)
+		node.recordUsage(s.now)
 	}
 	if s.scenario.HasEdits() {
 		s.history.Leaders = append(s.history.Leaders, history.LeaderSample{Time: s.now, Leader: s.FindLeader()})

@@ -87,7 +87,7 @@ func TestOnlyAnUrgentPacketWakesAGateway(t *testing.T) {
 		injectPacket(sim, urgency, []byte{0})
 		advanceTo(t, sim, arrivalTime+time.Millisecond)
 		sim.synchronizeNode(1)
-		if hasWoken := process.wakeTime >= arrivalTime; hasWoken != isWakeUpExpected || hasWoken == (len(process.bufferedPackets) > 0) {
+		if hasWoken := process.readTime >= arrivalTime; hasWoken != isWakeUpExpected || hasWoken == (len(process.bufferedPackets) > 0) {
 			t.Errorf("urgency %d: woken %t with %d buffered packets, expected woken %t", urgency, hasWoken, len(process.bufferedPackets), isWakeUpExpected)
 		}
 		advanceTo(t, sim, sim.now+gateway.DefaultTickInterval)
@@ -106,12 +106,12 @@ func TestPausedGatewayKeepsABoundedSocketBuffer(t *testing.T) {
 	for range 2 * socketBufferSize / payloadSize {
 		process.bufferPacket(&packet{payload: make([]byte, payloadSize)})
 	}
-	if len(process.bufferedPackets) != expectedCount || process.wakeTime >= 0 {
-		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause", len(process.bufferedPackets), process.wakeTime, expectedCount)
+	if len(process.bufferedPackets) != expectedCount || process.readTime >= 0 {
+		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause", len(process.bufferedPackets), process.readTime, expectedCount)
 	}
-	advanceTo(t, sim, time.Second+minWakeInterval)
-	if len(process.bufferedPackets) >= expectedCount || process.wakeTime != time.Second {
-		t.Errorf("%d buffered packets and a wake-up at %v, expected the backlog to be read at 1s", len(process.bufferedPackets), process.wakeTime)
+	advanceTo(t, sim, time.Second+wakeUpCost)
+	if len(process.bufferedPackets) >= expectedCount || process.readTime != time.Second {
+		t.Errorf("%d buffered packets and a wake-up at %v, expected the backlog to be read at 1s", len(process.bufferedPackets), process.readTime)
 	}
 }
 
@@ -161,7 +161,7 @@ func TestExecutorRunsJobsInOrderWithSyncLatency(t *testing.T) {
 		t.Fatalf("times %v, expected one of the submission and two of completions", times)
 	}
 	for index := range 2 {
-		if duration := times[index+1].Sub(times[index]); duration < minSyncLatency || duration > maxSyncLatency+jobOverhead+minWakeInterval {
+		if duration := times[index+1].Sub(times[index]); duration < minSyncLatency || duration > maxSyncLatency+jobOverhead+wakeUpCost {
 			t.Errorf("job %d took %v, expected one fsync of %v to %v", index, duration, minSyncLatency, maxSyncLatency)
 		}
 	}
