@@ -115,6 +115,36 @@ func TestPausedGatewayKeepsABoundedSocketBuffer(t *testing.T) {
 	}
 }
 
+func TestPacketFloodDelaysTheLoopByItsCPUTime(t *testing.T) {
+	sim := startSimulation(t, "")
+	process := sim.getNode(1).process
+	const packetCount = 15_000
+	for range packetCount {
+		injectPacket(sim, mesh.Urgent, []byte{0})
+	}
+	var callTime time.Duration
+	process.queueCall(func(mesh.Time, *gateway.Gateway) { callTime = process.node.now })
+	initialCPUTime := process.cpu.totalTime
+	advanceTo(t, sim, 100*time.Millisecond)
+	const minTime, maxTime = packetCount * receiveCost, packetCount * receiveCost * 11 / 10
+	if cpuTime := process.cpu.totalTime - initialCPUTime; min(callTime, cpuTime) < minTime || max(callTime, cpuTime) > maxTime {
+		t.Errorf("a request waited %v and the CPU time grew by %v, expected %v to %v", callTime, cpuTime, minTime, maxTime)
+	}
+}
+
+func TestBothEndsOfAFlowCountItsPackets(t *testing.T) {
+	sim := startSimulation(t, "traffic: [{policy: default, from: {name: b}, to: {site: c}, flows_per_second: 5, flow_duration: 2s, flow_rate: 64kbit}]")
+	advanceTo(t, sim, 2*time.Second)
+	for local, remote := range map[mesh.SiteID]mesh.SiteID{2: 3, 3: 2} {
+		if counters := (modelledForwarder{sim.getNode(local)}).ReadCounters(mesh.Path{Site: remote}); counters.Sent < 100 || counters.Received < 100 {
+			t.Errorf("site %d has the counters %+v, expected at least 100 packets in each direction", local, counters)
+		}
+	}
+	if _, err := Run(t.Context(), sim.scenario, Options{DataPlane: history.DataPlanePackets}); err == nil {
+		t.Error("a simulation accepted real packets, expected an error")
+	}
+}
+
 func TestRestartRestoresTheRequestedDisk(t *testing.T) {
 	const fileName = "test"
 	for fields, expected := range map[string]struct{ contents, marker string }{
