@@ -55,7 +55,7 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 
 func (f *runFlags) runScenario(command *cobra.Command, nameOrPath string) error {
 	if !f.simulate && *f.simulation != defaultSimulationFlags {
-		return errors.New("--window, --workers and --event-log require --simulate")
+		return errors.New("--cpu-speed, --window, --workers and --event-log require --simulate")
 	}
 	expanded, err := f.loadScenario(command, nameOrPath)
 	if err != nil {

@@ -20,15 +20,18 @@ const simulationProgressInterval = 5 * time.Second
 type simulationFlags struct {
 	window       time.Duration
 	workerCount  int
+	cpuSpeed     float64
 	eventLogPath string
 }
 
-var defaultSimulationFlags = simulationFlags{window: simulator.DefaultWindow}
+var defaultSimulationFlags = simulationFlags{window: simulator.DefaultWindow, cpuSpeed: 1}
 
 func addSimulationFlags(command *cobra.Command) *simulationFlags {
 	flags := &simulationFlags{}
 	command.Flags().DurationVar(&flags.window, "window", defaultSimulationFlags.window, "with --simulate: the `period` for which sites run independently")
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
+	command.Flags().Float64Var(&flags.cpuSpeed, "cpu-speed", defaultSimulationFlags.cpuSpeed,
+		"with --simulate: the speed of the gateways' cores, as a `factor` of a virtual AMD EPYC core")
 	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")
 	return flags
 }
@@ -42,6 +45,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		IdleProbeInterval: f.settings.idleProbeInterval,
 		DataPlane:         f.dataPlane,
 		Window:            f.simulation.window,
+		CPUSpeed:          f.simulation.cpuSpeed,
 		WorkerCount:       f.simulation.workerCount,
 		OnProgress: func(now time.Duration) {
 			if time.Since(progressTime) >= simulationProgressInterval || s.EndTime()-now < time.Second {

@@ -24,6 +24,7 @@ const (
 // processor is the core that runs a gateway's loop. The loop works in steps. All of a step takes effect at its
 // start, except that a packet leaves after the work before it. The next step waits for the step's cost.
 type processor struct {
+	speed     float64       // Options.CPUSpeed
 	idleTime  time.Duration // when the work that was charged so far ends
 	totalTime time.Duration // since the process started
 }
@@ -38,6 +39,7 @@ func (c *processor) wakeUp(now time.Duration) {
 }
 
 func (c *processor) charge(cost time.Duration) {
+	cost = time.Duration(float64(cost) / c.speed)
 	c.idleTime += cost
 	c.totalTime += cost
 }

@@ -17,6 +17,10 @@ const (
 	DefaultWindow = 5 * time.Millisecond
 	minWindow     = 10 * time.Microsecond
 
+	// MaxCPUSpeed makes computation negligible.
+	MaxCPUSpeed = 100
+	minCPUSpeed = 0.01
+
 	maxWorkerCount = 1024
 	// minSitesPerWorker keeps the default worker count low where a window holds too little work to share.
 	minSitesPerWorker = 50
@@ -28,6 +32,8 @@ type Options struct {
 	TickInterval, IdleProbeInterval time.Duration // of every gateway
 	// DataPlane is history.DataPlaneModel, the default, or history.DataPlaneNone.
 	DataPlane history.DataPlane
+	// CPUSpeed is the speed of every gateway's core, relative to the one on which the costs were measured. The default is 1.
+	CPUSpeed float64
 	// Window is the period for which sites run independently. A packet whose delay is shorter
 	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
 	Window time.Duration
@@ -43,6 +49,10 @@ func (o *Options) applyDefaults(siteCount int) error {
 	o.DataPlane = cmp.Or(o.DataPlane, history.DataPlaneModel)
 	if o.DataPlane != history.DataPlaneModel && o.DataPlane != history.DataPlaneNone {
 		return fmt.Errorf("data plane %q cannot be simulated, expected %q or %q", o.DataPlane, history.DataPlaneModel, history.DataPlaneNone)
+	}
+	o.CPUSpeed = cmp.Or(o.CPUSpeed, 1)
+	if isInRange := o.CPUSpeed >= minCPUSpeed && o.CPUSpeed <= MaxCPUSpeed; !isInRange {
+		return fmt.Errorf("CPU speed %v is out of range, expected %v to %v", o.CPUSpeed, minCPUSpeed, MaxCPUSpeed)
 	}
 	o.Window = cmp.Or(o.Window, DefaultWindow)
 	if o.Window < minWindow || o.Window > underlay.StepInterval {

@@ -49,7 +49,7 @@ type process struct {
 
 func (n *node) startProcess() error {
 	sim := n.simulation
-	p := &process{node: n, cpu: processor{idleTime: n.now}, readTime: n.now, deadline: n.now}
+	p := &process{node: n, cpu: processor{speed: sim.options.CPUSpeed, idleTime: n.now}, readTime: n.now, deadline: n.now}
 	p.executor = executor{node: n, storage: timedStorage{Storage: n.disk}, completionTime: scenario.Forever}
 	n.process = p
 	var err error

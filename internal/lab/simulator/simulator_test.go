@@ -50,7 +50,7 @@ func parseTestScenario(t *testing.T, extraKeys string) *scenario.Scenario {
 // startSimulation returns a simulation of testScenario at run time 0.
 func startSimulation(t *testing.T, extraKeys string) *simulation {
 	t.Helper()
-	sim, err := newSimulation(parseTestScenario(t, extraKeys), Options{Window: time.Millisecond, WorkerCount: 1, DataPlane: history.DataPlaneModel})
+	sim, err := newSimulation(parseTestScenario(t, extraKeys), Options{Window: time.Millisecond, WorkerCount: 1, DataPlane: history.DataPlaneModel, CPUSpeed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
