@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"testing"
 
-	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
 )
 
 // The limits are the targets in docs/performance.md for overload and for a brownout, applied to 160 gateways in its first 15 s.
-// With a data plane or a real CPU, the selector moves flows during the start, whose dwell time then breaks the limit on recovery.
 func TestFlowsLeaveDegradedTrunkWithoutHerding(t *testing.T) {
 	const maxOverloadMs, maxCriticalRecoveryMs = 5000, 1500
 	for seed := uint64(1); seed <= 3; seed++ {
@@ -23,8 +21,7 @@ func TestFlowsLeaveDegradedTrunkWithoutHerding(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			options := simulator.Options{WorkerCount: 1, DataPlane: history.DataPlaneNone, CPUSpeed: simulator.MaxCPUSpeed}
-			record, err := simulator.Run(t.Context(), s, options)
+			record, err := simulator.Run(t.Context(), s, simulator.Options{WorkerCount: 1})
 			if err != nil {
 				t.Fatal(err)
 			}
