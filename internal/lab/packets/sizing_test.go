@@ -1,0 +1,74 @@
+package packets
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
+)
+
+func loadScenario(t *testing.T, scale float64) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Load("cellular-rush", scenario.Options{Scale: scale})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestSelectScaleGivesAboutFiftySites(t *testing.T) {
+	small := loadScenario(t, SelectScale(loadScenario(t, 1)))
+	if siteCount := len(small.Topology.Sites); siteCount < 45 || siteCount > 55 {
+		t.Errorf("%d sites at scale %v, expected 45 to 55", siteCount, small.Scale)
+	}
+	if scale := SelectScale(underlaytest.NewScenario(t, 1)); scale != 1 {
+		t.Errorf("scale %v for 6 sites, expected 1", scale)
+	}
+}
+
+func TestRateScaleLimitsPacketsAndPreservesUtilization(t *testing.T) {
+	const maxPacketRate = 8000
+	original := loadScenario(t, 0.013)
+	rateScale, _, err := SelectRateScale(original, maxPacketRate)
+	if err != nil || rateScale >= 1 {
+		t.Fatalf("rate scale %v, error %v; expected less than 1", rateScale, err)
+	}
+	scaled, err := original.ScaleRates(rateScale)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A history stores the source, so the source must have the scaled rates.
+	if scaled, err = scenario.Parse("scaled.yaml", scaled.Source(), scenario.Options{Scale: scaled.Scale}); err != nil {
+		t.Fatal(err)
+	}
+	if nextScale, packetRate, _ := SelectRateScale(scaled, maxPacketRate); nextScale != 1 || packetRate < rateScaleStep*rateScaleStep*maxPacketRate {
+		t.Errorf("the scaled scenario has %.0f packets/s at rate scale %v, expected almost %d at 1", packetRate, nextScale, maxPacketRate)
+	}
+	listRates := func(s *scenario.Scenario) map[string]float64 {
+		branch := s.Topology.Sites[len(s.Topology.Sites)-1]
+		return map[string]float64{
+			"flow": float64(s.Traffic[0].FlowRate), "trunk": float64(s.Topology.Trunks[0].Capacity),
+			"uplink": float64(branch.Uplinks[0].Capacity), "event": float64(s.Events[0].Degradation.Capacity),
+		}
+	}
+	originalRates := listRates(original)
+	for name, rate := range listRates(scaled) {
+		if ratio := rate / originalRates[name]; math.Abs(ratio/rateScale-1) > 0.001 {
+			t.Errorf("the %s rate changed by the factor %v, expected %v", name, ratio, rateScale)
+		}
+	}
+}
+
+func TestScenariosBeyondTheAddressPlanAreRefused(t *testing.T) {
+	const manyFlows = "traffic: [{policy: default, to: {any: true}, flows_per_second: 70000, flow_duration: 1ms, flow_rate: 1kbit}]"
+	for expectedError, s := range map[string]*scenario.Scenario{
+		"runs at most 255":          loadScenario(t, 0.1),
+		"more than the 65536 flows": underlaytest.NewExtendedScenario(t, manyFlows),
+	} {
+		if err := checkLimits(s); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("error %v, expected %q", err, expectedError)
+		}
+	}
+}
