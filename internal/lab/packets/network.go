@@ -84,7 +84,7 @@ func (n *Network) attachSite(site mesh.SiteID) error {
 	a := &attachment{site: site, namespace: namespace, uplinks: n.plan.NewInterfaces(site)}
 	n.sites = append(n.sites, a)
 	return namespace.Run(func() error {
-		err := configureLoopback(n.plan.Topology, site)
+		err := configureNamespace(n.plan.Topology, site)
 		for index, number := range n.plan.Ports {
 			if err == nil {
 				a.ports[index], err = listenPort(number)

@@ -54,8 +54,17 @@ func CheckPrivileges() error {
 	return errors.Join(err, namespace.Close())
 }
 
-// configureLoopback brings up the loopback interface of the calling thread's namespace, with the addresses of a site's applications.
-func configureLoopback(topology *scenario.Topology, site mesh.SiteID) error {
+// kernelSettings are the files under /proc/sys/net, and their values, that docs/forwarder.md requires of a gateway's host.
+var kernelSettings = map[string]string{"ipv4/ip_forward": "1", "ipv4/conf/all/rp_filter": "2"}
+
+// configureNamespace applies kernelSettings to the calling thread's namespace, which must
+// be the site's, and brings up its loopback interface with the addresses of the site's applications.
+func configureNamespace(topology *scenario.Topology, site mesh.SiteID) error {
+	for name, value := range kernelSettings {
+		if err := os.WriteFile("/proc/sys/net/"+name, []byte(value), 0); err != nil {
+			return err
+		}
+	}
 	loopback, err := netlink.LinkByName("lo")
 	if err != nil {
 		return err
