@@ -16,7 +16,8 @@ func newPathsCommand(options *globalOptions) *cobra.Command {
 		Long: `List the measured paths to one peer or to all.
 
 The figures cover the last 10 s. Latency is the round-trip time, jitter and loss
-are those of the worse direction, and AGE is that of the oldest sample.`,
+are those of the worse direction, and AGE is that of the oldest sample. MTU is the
+largest packet that reaches the peer. It needs the forwarder at both sites.`,
 		GroupID:           groupInspect,
 		Args:              requireArguments(0, 1),
 		ValidArgsFunction: options.completePeerName,
@@ -26,13 +27,20 @@ are those of the worse direction, and AGE is that of the oldest sample.`,
 				return err
 			}
 			return options.printResult(command, response, func(output *textOutput) {
-				output.writeRow(pathStatusHeadings...)
+				output.writeRow(slices.Concat(pathStatusHeadings, []string{"MTU"})...)
 				for _, status := range response.Paths {
-					output.writeRow(formatPathStatus(status)...)
+					output.writeRow(append(formatPathStatus(status), formatMTU(status.Mtu))...)
 				}
 			})
 		},
 	}
+}
+
+func formatMTU(mtu uint32) string {
+	if mtu == 0 {
+		return ""
+	}
+	return fmt.Sprint(mtu)
 }
 
 var pathStatusHeadings = []string{"PATH", "STATE", "LATENCY", "STDDEV", "JITTER", "LOSS", "SAMPLES", "AGE"}

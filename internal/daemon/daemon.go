@@ -21,6 +21,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/hugepage"
@@ -49,6 +50,7 @@ type daemon struct {
 	collectors []prometheus.Collector
 	// setDataSocket is nil without a forwarder.
 	setDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
+	pathMTUs      apiserver.PathMTUs // nil without a forwarder
 
 	key     config.PrivateKey
 	genesis *config.Config

@@ -29,7 +29,7 @@ func (d *daemon) startForwarder() error {
 		Wake: d.wakeLoop,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
-	d.setDataSocket = dataPlane.SetUplinkSocket
+	d.setDataSocket, d.pathMTUs = dataPlane.SetUplinkSocket, dataPlane
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {

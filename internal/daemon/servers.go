@@ -20,6 +20,7 @@ const maxHTTPConnectionCount = 128
 
 func (d *daemon) startServers() error {
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), d.uplinks, d.logger)
+	statusService.SetPathMTUs(d.pathMTUs)
 	apiListener, err := listenOnAPISocket(d.settings.APISocket)
 	if err != nil {
 		return fmt.Errorf("api_socket: %w", err)
@@ -36,7 +37,7 @@ func (d *daemon) startServers() error {
 	if err != nil {
 		return fmt.Errorf("http_listen: %w", err)
 	}
-	metrics := exporter.NewHandler(statusService.GetStatus, d.collectors...)
+	metrics := exporter.NewHandler(statusService.GetStatus, append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))...)
 	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), web.NewServer(d.settings.HTTPListen.Addr(), statusService, metrics))
 	d.logger.Info("serving the web page and metrics", "url", "http://"+httpListener.Addr().String())
 	return nil

@@ -638,7 +638,10 @@ type PathStatus struct {
 	// no new flows) or failed (confirmed, so its flows leave despite their dwell time).
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Absent if no measurement is fresh.
-	Measurements  *PathMeasurements `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
+	Measurements *PathMeasurements `protobuf:"bytes,3,opt,name=measurements,proto3" json:"measurements,omitempty"`
+	// The size in bytes of the largest underlay IP packet that the path delivers to the remote site,
+	// or 0 if that is unknown. Only ListPaths sets it, on a gateway with the forwarder.
+	Mtu           uint32 `protobuf:"varint,4,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +695,13 @@ func (x *PathStatus) GetMeasurements() *PathMeasurements {
 		return x.Measurements
 	}
 	return nil
+}
+
+func (x *PathStatus) GetMtu() uint32 {
+	if x != nil {
+		return x.Mtu
+	}
+	return 0
 }
 
 type ListPeersRequest struct {
@@ -1830,12 +1840,13 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\floss_percent\x18\x05 \x01(\x01R\vlossPercent\x12.\n" +
 	"\x13loss_stddev_percent\x18\x06 \x01(\x01R\x11lossStddevPercent\x12!\n" +
 	"\fsample_count\x18\a \x01(\rR\vsampleCount\x12\x15\n" +
-	"\x06age_ms\x18\b \x01(\x01R\x05ageMs\"\x8c\x01\n" +
+	"\x06age_ms\x18\b \x01(\x01R\x05ageMs\"\x9e\x01\n" +
 	"\n" +
 	"PathStatus\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12A\n" +
-	"\fmeasurements\x18\x03 \x01(\v2\x1d.pathmesh.v1.PathMeasurementsR\fmeasurements\"\x12\n" +
+	"\fmeasurements\x18\x03 \x01(\v2\x1d.pathmesh.v1.PathMeasurementsR\fmeasurements\x12\x10\n" +
+	"\x03mtu\x18\x04 \x01(\rR\x03mtu\"\x12\n" +
 	"\x10ListPeersRequest\"B\n" +
 	"\x11ListPeersResponse\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.pathmesh.v1.PeerStatusR\x05peers\"\xc6\x02\n" +

@@ -183,6 +183,14 @@ func (p *Ports) Flush() {
 	}
 }
 
+// GetLinkIndex returns the index of the uplink's network interface, or 0 if it is unbound or has none.
+func (p *Ports) GetLinkIndex(uplink mesh.UplinkIndex) int {
+	if current := p.ports[uplink]; current != nil {
+		return current.linkIndex
+	}
+	return 0
+}
+
 // ReadCounters returns the uplink's totals since NewPorts.
 func (p *Ports) ReadCounters(uplink mesh.UplinkIndex) Counters {
 	counters := p.counters[uplink]

@@ -128,17 +128,19 @@ func (f *Forwarder) selectConnectionMTU(path mesh.Path) int {
 	return f.options.MTU
 }
 
-// ReadPathMTU returns the size of the largest IP packet that path delivers to its remote site, or 0 if
-// that is unknown. If the result is older than maxAge, it starts a search, and isPending is true
-// until that ends or the path does not answer. It is safe for concurrent use.
-func (f *Forwarder) ReadPathMTU(path mesh.Path, maxAge time.Duration) (mtu int, isPending bool) {
-	now := clock.Read()
-	hop, ok := f.options.Codec.NewSealer().SetRoute(now, datapath.Route{Path: path})
+// RefreshPathMTU starts a search on path unless the result is younger than maxAge. It is safe for concurrent use.
+func (f *Forwarder) RefreshPathMTU(path mesh.Path, maxAge time.Duration) {
+	if mtu := f.options.Codec.GetPathMTU(path); mtu != nil && mtu.RequestSearch(clock.Read(), maxAge) {
+		f.activateDiscovery(path, mtu)
+	}
+}
+
+// ReadPathMTU returns the size of the largest IP packet that path delivers to its remote site, or 0 if that
+// is unknown. isPending is true while a search runs on a path that answers. It is safe for concurrent use.
+func (f *Forwarder) ReadPathMTU(path mesh.Path) (mtu int, isPending bool) {
+	hop, ok := f.options.Codec.NewSealer().SetRoute(0, datapath.Route{Path: path})
 	if !ok {
 		return 0, false
-	}
-	if hop.MTU.RequestSearch(now, maxAge) {
-		f.activateDiscovery(path, hop.MTU)
 	}
 	size, isPending := hop.MTU.GetResult()
 	if size == 0 {

@@ -76,7 +76,7 @@ func TestPacketsOfTheDeviceMTUCrossEveryPathBeforeDiscovery(t *testing.T) {
 		m.client.decision.Path = path
 		m.client.transferPackets(m.server, newPacket(serverTuple, 0, bytes.Repeat([]byte{7}, DefaultMTU-40)...))
 		m.waitUntil("the path's MTU", func() bool {
-			mtu, _ := m.client.ReadPathMTU(path, pmtu.RaiseInterval)
+			mtu, _ := m.client.ReadPathMTU(path)
 			return mtu == ethernetMTU
 		})
 		m.client.transferPackets(m.server, newPacket(serverTuple, 0, bytes.Repeat([]byte{8}, DefaultMTU-40)...))

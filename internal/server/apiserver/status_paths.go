@@ -41,25 +41,37 @@ func (s *StatusService) ListPeers(ctx context.Context, _ *pathmeshv1.ListPeersRe
 // ListPaths implements the status API.
 func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListPathsRequest) (*pathmeshv1.ListPathsResponse, error) {
 	response := &pathmeshv1.ListPathsResponse{}
+	var livePaths []listedPath
 	appendPaths := func(now mesh.Time, g *gateway.Gateway, site mesh.SiteID) {
 		paths := g.ListPaths(now, site)
 		slices.SortStableFunc(paths, func(a, b selector.PathStatus) int {
 			return cmp.Or(cmp.Compare(a.Path.Relay, b.Path.Relay), cmp.Compare(a.Path.Local, b.Path.Local), cmp.Compare(a.Path.Remote, b.Path.Remote))
 		})
-		for index := range paths {
-			response.Paths = append(response.Paths, encoder{g.Config(), s.localSite}.encodePathStatus(&paths[index]))
+		for _, status := range paths {
+			message := encoder{g.Config(), s.localSite}.encodePathStatus(&status)
+			response.Paths = append(response.Paths, message)
+			if status.State == probe.StateAlive {
+				livePaths = append(livePaths, listedPath{path: status.Path, message: message, isMetered: s.isMetered(g.Config(), status.Path)})
+			}
 		}
 	}
+	var err error
 	if request.Site == "" {
-		return response, s.visitPeers(ctx, func(now mesh.Time, g *gateway.Gateway, peer gateway.Peer) { appendPaths(now, g, peer.Site) })
+		err = s.visitPeers(ctx, func(now mesh.Time, g *gateway.Gateway, peer gateway.Peer) { appendPaths(now, g, peer.Site) })
+	} else {
+		err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+			site, err := findSiteID(g.Config(), request.Site)
+			if err == nil {
+				appendPaths(now, g, site)
+			}
+			return err
+		})
 	}
-	return response, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		site, err := findSiteID(g.Config(), request.Site)
-		if err == nil {
-			appendPaths(now, g, site)
-		}
-		return err
-	})
+	if err != nil {
+		return nil, err
+	}
+	s.fillMTUs(ctx, livePaths)
+	return response, nil
 }
 
 // visitPeers calls visit on the loop's goroutine for each peer that is still in the configuration.

@@ -45,6 +45,7 @@ type StatusService struct {
 	loop       *loop.Loop
 	localSite  mesh.SiteID
 	uplinks    Uplinks
+	mtus       PathMTUs // nil without a forwarder
 	recorder   *eventRecorder
 	drainMutex sync.Mutex
 }
