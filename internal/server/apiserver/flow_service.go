@@ -31,8 +31,10 @@ type flowService struct {
 	localSite mesh.SiteID
 
 	// Only the loop's goroutine accesses these fields.
-	subscribers []*flowSubscriber
-	waiters     map[flow.ID][]func(flow.Event) // called with the event that ends a pending open
+	subscribers   []*flowSubscriber
+	flowCount     int // at the end of the last wake-up
+	dispatchCount uint64
+	waiters       map[flow.ID][]func(flow.Event) // called with the event that ends a pending open
 }
 
 // NewFlowService returns the Flow API of the gateway that coreLoop runs.
@@ -42,7 +44,7 @@ func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
 	coreLoop.SubscribeFlush(service.flushSubscribers)
 	return func(options ...connect.HandlerOption) (string, http.Handler) {
 		route, handler := pathmeshv1connect.NewFlowServiceHandler(service, options...)
-		return route, service.handleUpgrades(handler)
+		return route, service.handleUpgrades(watchBlockedWrites(handler))
 	}
 }
 

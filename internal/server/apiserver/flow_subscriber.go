@@ -21,9 +21,6 @@ const (
 	maxFlowSubscribers = 256
 	eventsPerResponse  = 1024
 	smallBatchLength   = 64 // a batch that outgrows this takes its full capacity in one step
-	// A subscriber is disconnected when its unsent events exceed minBacklogLimit plus twice the largest
-	// size of the table since it last caught up. So moving and then closing every flow never exceeds the limit.
-	minBacklogLimit = 1 << 16
 )
 
 // flowBatch is the content of one response.
@@ -46,11 +43,15 @@ type flowSubscriber struct {
 	backlog  atomic.Int64            // the weight of the batches that are ready or being sent
 
 	// Only the loop's goroutine accesses these fields.
-	client          flow.ClientID // 0 for a watcher, which receives every event
-	openBatches     []*flowBatch  // those of the current wake-up
-	reportedVersion uint64
-	peakFlowCount   int
-	closingFlow     flow.ID // the flow that the subscriber's own command is closing
+	client           flow.ClientID // 0 for a watcher, which receives every event
+	openBatches      []*flowBatch  // those of the current wake-up
+	reportedVersion  uint64
+	peakFlowCount    int       // the largest size of the table since caughtUpTime
+	caughtUpTime     mesh.Time // when backlog was last 0
+	progressTime     mesh.Time // when backlog was last 0 or had shrunk
+	publishedBacklog int64     // what backlog would be if nothing had been sent since recordProgress
+	isEvicted        bool
+	closingFlow      flow.ID // the flow that the subscriber's own command is closing
 
 	mutex        sync.Mutex
 	readyBatches []*flowBatch
@@ -59,8 +60,10 @@ type flowSubscriber struct {
 // subscribe registers a subscriber until the returned context ends. The caller must call its cancel function.
 func (s *flowService) subscribe(ctx context.Context, holdsFlows bool) (context.Context, *flowSubscriber, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	abortWriteAfter(ctx)
 	subscriber := &flowSubscriber{cancel: cancel, readable: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
-	return ctx, subscriber, callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
+	return ctx, subscriber, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+		subscriber.recordProgress(now, s.flowCount)
 		if len(s.subscribers) >= maxFlowSubscribers {
 			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the gateway already serves the maximum of %d flow streams", maxFlowSubscribers))
 		}
@@ -79,10 +82,14 @@ func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
 	s.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
 		g.Flows().RemoveClient(subscriber.client)
 		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
-		subscriber.mutex.Lock()
-		defer subscriber.mutex.Unlock()
-		subscriber.readyBatches = nil
+		subscriber.discardBatches()
 	})
+}
+
+func (s *flowSubscriber) discardBatches() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.openBatches, s.readyBatches = nil, nil
 }
 
 func (s *flowService) dispatchEvent(event flow.Event) {
@@ -102,9 +109,16 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 			subscriber.addNotification(flowNotification{Event: event})
 		}
 	}
+	// One wake-up can move every flow, so its end is too late for the shared limits.
+	s.dispatchCount++
+	if s.dispatchCount%backlogCheckInterval == 0 {
+		limitBacklogs(event.Time, s.subscribers, s.flowCount)
+	}
 }
 
 func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
+	table := g.Flows()
+	s.flowCount = table.OwnedCount() + table.PendingCount() + table.InboundCount()
 	for _, subscriber := range s.subscribers {
 		active := g.Config()
 		if subscriber.client != 0 && active.Version != subscriber.reportedVersion && g.ConfigPlane().State() == replication.StateConfirmed {
@@ -112,9 +126,10 @@ func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
 			batch.versions = append(batch.versions, &pathmeshv1.AppliedVersion{Version: active.Version, Digest: digest[:], BoottimeNs: int64(now)})
 			subscriber.reportedVersion = active.Version
 		}
-		table := g.Flows()
-		subscriber.publishBatches(active, table.OwnedCount()+table.PendingCount()+table.InboundCount())
+		subscriber.recordProgress(now, s.flowCount)
+		subscriber.publishBatches(active)
 	}
+	limitBacklogs(now, s.subscribers, s.flowCount)
 }
 
 func (s *flowSubscriber) getOpenBatch() *flowBatch {
@@ -125,6 +140,9 @@ func (s *flowSubscriber) getOpenBatch() *flowBatch {
 }
 
 func (s *flowSubscriber) addNotification(notification flowNotification) {
+	if s.isEvicted {
+		return
+	}
 	batch := s.getOpenBatch()
 	if len(batch.notifications) == smallBatchLength {
 		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
@@ -132,22 +150,19 @@ func (s *flowSubscriber) addNotification(notification flowNotification) {
 	batch.notifications = append(batch.notifications, notification)
 }
 
-// publishBatches makes the open batches ready, or ends the call if its client reads too slowly.
-func (s *flowSubscriber) publishBatches(active *config.Config, flowCount int) {
-	backlog := s.backlog.Load()
-	s.peakFlowCount = max(s.peakFlowCount, flowCount)
-	if len(s.openBatches) == 0 {
-		if backlog == 0 {
-			s.peakFlowCount = flowCount
-		}
+// publishBatches makes the open batches ready.
+func (s *flowSubscriber) publishBatches(active *config.Config) {
+	if len(s.openBatches) == 0 || s.isEvicted {
 		return
 	}
-	if limit := int64(minBacklogLimit + 2*s.peakFlowCount); backlog > limit {
-		s.cancel(connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the client has left more than %d events unread; reconnect with include_existing", limit)))
-	}
 	for _, batch := range s.openBatches {
+		// A batch that must wait gives up its spare capacity, which the backlog does not count.
+		if s.publishedBacklog > backpressureBacklog && len(batch.notifications) < cap(batch.notifications)/2 {
+			batch.notifications = slices.Clone(batch.notifications)
+		}
 		batch.config = active
 		s.backlog.Add(batch.getWeight())
+		s.publishedBacklog += batch.getWeight()
 	}
 	s.mutex.Lock()
 	s.readyBatches = append(s.readyBatches, s.openBatches...)

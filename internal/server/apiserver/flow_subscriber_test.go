@@ -11,7 +11,7 @@ func TestUnsentWakeupsOfOneVersionShareAResponse(t *testing.T) {
 	first, second := &config.Config{Version: 1}, &config.Config{Version: 2}
 	for index, active := range []*config.Config{first, first, first, second} {
 		subscriber.addNotification(flowNotification{requestID: uint64(index)})
-		subscriber.publishBatches(active, 0)
+		subscriber.publishBatches(active)
 	}
 	for _, expected := range []struct{ count, lastID int }{{3, 2}, {1, 3}} {
 		batch := subscriber.takeBatch()

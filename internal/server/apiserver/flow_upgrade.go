@@ -46,12 +46,14 @@ func (s *flowService) serveUpgradedStream(ctx context.Context, response http.Res
 		}
 		socket.Close()
 	}()
+	streamCtx, stopWatching := withWriteAborter(ctx, socket.Close)
+	defer stopWatching()
 	if _, err := io.WriteString(socket, upgradeResponse); err != nil {
 		return
 	}
 	source := io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), socket)
 	stream := upgradedStream{flowstream.NewReader(bufio.NewReader(source), maxRequestSize), flowstream.NewWriter(socket)}
-	err = s.runStream(ctx, stream)
+	err = s.runStream(streamCtx, stream)
 	_ = stream.writer.WriteError(connect.CodeOf(err), getErrorMessage(err)) // The client may be gone.
 }
 
