@@ -37,6 +37,8 @@ type Model struct {
 	lostDisks  map[mesh.SiteID][]history.Interval    // see buildLostDisks
 	epochs     timeline[Epoch]                       // see SplitByEpoch
 	pathEpochs timeline[Epoch]                       // see GetPathEpoch
+
+	elasticBackoffs map[underlay.LinkID]*timeline[float64]
 }
 
 // NewModel indexes h, which must not change afterwards.
@@ -63,6 +65,7 @@ func NewModel(h *history.History) (*Model, error) {
 		}
 	}
 	m.links = buildLinkTimelines(h.Links, m.HealthyNetwork.LinkCount())
+	m.elasticBackoffs = buildElasticBackoffs(h.Links)
 	m.buildActivations()
 	m.buildNetworks()
 	m.buildRebinds()

@@ -45,18 +45,11 @@ func (a *analysis) computeEndpoints() *ByPriority[Endpoints] {
 		Start: (a.window.Start + history.EndpointInterval - 1).Truncate(history.EndpointInterval),
 		End:   (a.window.End - inFlightTime).Truncate(history.EndpointInterval),
 	}
-	samples := map[history.FlowID][]history.EndpointSample{}
-	for _, site := range a.History.ListSiteIDs() {
-		for _, sample := range a.History.Site(site).Endpoints {
-			if id := (history.FlowID{Source: site, Number: sample.Number}); window.Contains(sample.Time) {
-				samples[id] = append(samples[id], sample)
-			}
-		}
-	}
+	samples := a.groupEndpointSamples(window)
 	var totals ByPriority[endpointTotals]
 	for index := range a.flows {
 		flow := &a.flows[index]
-		flowSamples := samples[history.FlowID{Source: flow.Source, Number: flow.Number}]
+		flowSamples := flow.collectEndpointSamples(samples)
 		totals.All.addFlow(a.Model, flow, window, flowSamples)
 		if flow.isCritical {
 			totals.Critical.addFlow(a.Model, flow, window, flowSamples)
@@ -65,23 +58,51 @@ func (a *analysis) computeEndpoints() *ByPriority[Endpoints] {
 	return &ByPriority[Endpoints]{Critical: totals.Critical.summarize(), All: totals.All.summarize()}
 }
 
-func (t *endpointTotals) addFlow(model *groundtruth.Model, flow *evaluatedFlow, window history.Interval, samples []history.EndpointSample) {
-	offeredBytes, receivedBytes := 2*float64(flow.Rate)/8*flow.counted.Intersect(window).Length().Seconds(), 0.0
+// groupEndpointSamples returns the samples that begin in window, by attempt.
+func (a *analysis) groupEndpointSamples(window history.Interval) map[history.FlowID][]history.EndpointSample {
+	samples := map[history.FlowID][]history.EndpointSample{}
+	for _, site := range a.History.ListSiteIDs() {
+		for _, sample := range a.History.Site(site).Endpoints {
+			if id := (history.FlowID{Source: site, Number: sample.Number}); window.Contains(sample.Time) {
+				samples[id] = append(samples[id], sample)
+			}
+		}
+	}
+	return samples
+}
+
+// collectEndpointSamples returns the samples of all attempts at f.
+func (f *evaluatedFlow) collectEndpointSamples(byAttempt map[history.FlowID][]history.EndpointSample) []history.EndpointSample {
+	var samples []history.EndpointSample
+	for attempt := range f.Attempts() {
+		samples = append(samples, byAttempt[history.FlowID{Source: f.Source, Number: attempt.Number}]...)
+	}
+	return samples
+}
+
+func sumReceivedBytes(samples []history.EndpointSample) (byteCount float64) {
 	for _, sample := range samples {
-		receivedBytes += float64(sample.Forward.ReceivedBytes + sample.Reverse.ReceivedBytes)
+		byteCount += float64(sample.Forward.ReceivedBytes + sample.Reverse.ReceivedBytes)
+	}
+	return byteCount
+}
+
+func (t *endpointTotals) addFlow(model *groundtruth.Model, flow *evaluatedFlow, window history.Interval, samples []history.EndpointSample) {
+	offeredBytes := 2 * getByteRate(flow) * flow.counted.Intersect(window).Length().Seconds()
+	for _, sample := range samples {
 		if !flow.Elastic {
 			t.addSample(model, flow, sample)
 		}
 	}
 	t.offeredBytes += offeredBytes
-	t.receivedBytes += min(receivedBytes, offeredBytes)
+	t.receivedBytes += min(sumReceivedBytes(samples), offeredBytes)
 }
 
 func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow, sample history.EndpointSample) {
 	forward, reverse := sample.Forward, sample.Reverse
 	t.sentCount += forward.SentPackets + reverse.SentPackets
 	t.receivedCount += forward.ReceivedPackets + reverse.ReceivedPackets
-	interval := flow.Lifetime.Intersect(history.Interval{Start: sample.Time, End: sample.Time + history.EndpointInterval})
+	interval := flow.counted.Intersect(history.Interval{Start: sample.Time, End: sample.Time + history.EndpointInterval})
 	losses := computeMeanPathLosses(model, flow, interval)
 	t.pathLossCount += losses[0]*float64(forward.SentPackets) + losses[1]*float64(reverse.SentPackets)
 

@@ -18,12 +18,14 @@ type Metrics struct {
 	MeanPeerCount float64 `json:"mean_peer_count"`
 	AllRoutingMs  float64 `json:"all_routing_ms"`
 	FlowMetrics
-	Policies  map[string]FlowMetrics `json:"policies"`
-	Decisions Decisions              `json:"decisions"`
-	Events    []Event                `json:"events"`
-	Edits     Edits                  `json:"edits"`
-	Branch    Resources              `json:"branch"`
-	Hub       Resources              `json:"hub"`
+	GoodputPercent Goodput                `json:"goodput_percent"`
+	MeteredDataGB  float64                `json:"metered_data_gb"`
+	Policies       map[string]FlowMetrics `json:"policies"`
+	Decisions      Decisions              `json:"decisions"`
+	Events         []Event                `json:"events"`
+	Edits          Edits                  `json:"edits"`
+	Branch         Resources              `json:"branch"`
+	Hub            Resources              `json:"hub"`
 	// Endpoints is nil unless the run had real packets.
 	Endpoints *ByPriority[Endpoints] `json:"endpoints,omitempty"`
 }
@@ -47,6 +49,7 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 		metrics.MeanPeerCount, metrics.AllRoutingMs = a.computeMeanPeerCount(), a.computeAllRoutingTime()
 	})
 	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
+	tasks.Go(func() { metrics.GoodputPercent, metrics.MeteredDataGB = a.computeGoodput() })
 	tasks.Go(func() { metrics.Decisions = a.computeDecisions() })
 	tasks.Go(func() { metrics.Events, series.Recoveries = a.computeEvents() })
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })

@@ -96,7 +96,9 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 }
 
 func (r *Report) buildCountTable() table {
-	result := table{Title: "Moves, edits and startup", Columns: []string{"figure", "value"}}
+	result := table{Title: "Data, moves, edits and startup", Columns: []string{"figure", "value"}}
+	result.addRow("goodput", fmt.Sprintf("%.3f%%", r.GoodputPercent.All))
+	result.addRow("data on metered uplinks (GB)", formatNumber(r.MeteredDataGB))
 	for _, reason := range slices.Sorted(maps.Keys(r.Moves.ByReason)) {
 		result.addRow("moves for "+reason.String(), strconv.Itoa(r.Moves.ByReason[reason]))
 	}

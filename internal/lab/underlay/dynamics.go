@@ -20,8 +20,9 @@ const (
 
 	// A link's state is published again when it has changed by this much. Packets
 	// and the checker both use the published state, so they never disagree.
-	delayResolution = 50 * time.Microsecond
-	lossResolution  = 0.0001
+	delayResolution   = 50 * time.Microsecond
+	lossResolution    = 0.0001
+	backoffResolution = 0.005
 )
 
 // Dynamics computes the queues and loss bursts of a Network's links. It only
@@ -49,6 +50,7 @@ type queue struct {
 	controlBytes      int64      // since Dynamics.sampleTime
 	elasticDemand     units.Rate // what elastic flows would send without congestion
 	elasticLoad       units.Rate // what they send
+	elasticBackoff    float64    // see LinkState
 	backlog           time.Duration
 	capacityReduction float64       // the current fraction of scenario.CapacityVariation
 	addedDelay        time.Duration // the current delay of scenario.DelayVariation
@@ -166,6 +168,7 @@ func (d *Dynamics) getInelasticLoad(id LinkID) units.Rate {
 func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState {
 	queue, capacity, buffer := &d.queues[id], d.Capacity(id), d.network.Queue(id).Buffer
 	state := LinkState{Link: id, Load: d.getInelasticLoad(id) + queue.elasticLoad, QueueDelay: queue.addedDelay}
+	state.ElasticBackoff = queue.elasticBackoff
 	if capacity == 0 {
 		queue.backlog = 0
 		return state
@@ -220,5 +223,6 @@ func (d *Dynamics) advanceLossBursts(id LinkID, now time.Duration) bool {
 func (s LinkState) differsFrom(published LinkState) bool {
 	return s.Overloaded != published.Overloaded || s.Outage != published.Outage ||
 		(s.QueueDelay-published.QueueDelay).Abs() >= delayResolution ||
-		math.Abs(s.OverflowLoss-published.OverflowLoss) >= lossResolution
+		math.Abs(s.OverflowLoss-published.OverflowLoss) >= lossResolution ||
+		math.Abs(s.ElasticBackoff-published.ElasticBackoff) >= backoffResolution || (s.ElasticBackoff == 0) != (published.ElasticBackoff == 0)
 }

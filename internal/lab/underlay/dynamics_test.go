@@ -84,6 +84,9 @@ func TestElasticFlowsKeepOnlyTheirBottleneckFull(t *testing.T) {
 	_, northTrunkIn := f.TrunkLinks(f.topology.TrunkIndex(2, 0))
 	assertNear(t, "trunk loss", f.states[eastTrunkOut].OverflowLoss, 0.01, lossResolution)
 	assertNear(t, "rate of the second flow", f.states[northTrunkIn].Load, 61.01e6, 1000)
+	assertNear(t, "backoff at the uplink", f.states[uplink].ElasticBackoff, 0.98, backoffResolution)
+	assertNear(t, "backoff at the trunk", f.states[eastTrunkOut].ElasticBackoff, 1-61.01/500, backoffResolution)
+	assertNear(t, "backoff after the bottleneck", f.states[northTrunkIn].ElasticBackoff, 0, 0)
 
 	f.dynamics.AddFlowLoad(branch, path, -500e6, true)
 	f.advanceTime(time.Second)

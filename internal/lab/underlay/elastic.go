@@ -38,7 +38,7 @@ type elasticLink struct {
 // Rates are integers, so the iteration order of maps cannot change the result.
 func (d *Dynamics) allocateElasticLoad() {
 	for _, id := range d.elasticLinks {
-		d.queues[id].elasticDemand, d.queues[id].elasticLoad = 0, 0
+		d.queues[id].elasticDemand, d.queues[id].elasticLoad, d.queues[id].elasticBackoff = 0, 0, 0
 		d.activateLink(id)
 	}
 	d.elasticLinks = d.elasticLinks[:0]
@@ -106,6 +106,9 @@ func (g *elasticGroup) assignRate() bool {
 	for _, link := range g.links {
 		link.pendingDemand -= g.demand
 		link.queue.elasticLoad += units.Rate(g.share * float64(g.demand))
+		if link.isBottleneck {
+			link.queue.elasticBackoff = 1 - g.share
+		}
 	}
 	return true
 }

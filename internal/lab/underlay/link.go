@@ -37,6 +37,8 @@ type LinkState struct {
 	OverflowLoss float64       `json:"overflow_loss,omitempty"`  // the fraction that a full queue drops
 	Overloaded   bool          `json:"overloaded,omitempty"`     // Load exceeds the capacity
 	Outage       bool          `json:"outage,omitempty"`         // a loss burst is in progress
+	// ElasticBackoff is the fraction of their demand that elastic flows withhold because this link is their bottleneck.
+	ElasticBackoff float64 `json:"elastic_backoff,omitempty"`
 }
 
 // link is one direction of a link, with its active faults applied.

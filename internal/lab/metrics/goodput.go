@@ -1,0 +1,108 @@
+package metrics
+
+import (
+	"math"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/parallel"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// deliverySteps is the number of delivery probabilities that goodput distinguishes. The links' loss has the same resolution.
+const deliverySteps = 10_000
+
+// Goodput is the delivered share of the bytes that flows offered, in percent.
+type Goodput struct {
+	All float64 `json:"all"`
+	// ByPriority has nil for a priority that offered nothing.
+	ByPriority [policy.LowestPriority + 1]*float64 `json:"by_priority"`
+}
+
+// dataVolume holds byte counts of both directions of flows.
+type dataVolume struct {
+	offered, delivered float64
+	metered            float64 // counted once for each metered uplink
+}
+
+func (v *dataVolume) add(other dataVolume) {
+	v.offered, v.delivered, v.metered = v.offered+other.offered, v.delivered+other.delivered, v.metered+other.metered
+}
+
+func (a *analysis) computeGoodput() (goodput Goodput, meteredDataGB float64) {
+	endpointSamples := a.groupEndpointSamples(a.window)
+	volumes := slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, func(flows []evaluatedFlow) []dataVolume {
+		volumes := make([]dataVolume, len(flows))
+		for index := range flows {
+			volumes[index] = a.measureVolume(&flows[index], endpointSamples)
+		}
+		return volumes
+	})...)
+	var total dataVolume
+	var byPriority [len(goodput.ByPriority)]dataVolume
+	for index, volume := range volumes {
+		flowPolicy, _ := a.GetPolicy(a.flows[index].Policy, a.flows[index].counted.Start)
+		total.add(volume)
+		byPriority[flowPolicy.Priority].add(volume)
+	}
+	goodput.All = roundToThousandths(computePercent(total.delivered, total.offered))
+	for priority, volume := range byPriority {
+		if volume.offered > 0 {
+			goodput.ByPriority[priority] = new(roundToThousandths(computePercent(volume.delivered, volume.offered)))
+		}
+	}
+	const bytesPerKilobyte = 1000
+	return goodput, math.Round(total.metered/bytesPerKilobyte) * bytesPerKilobyte / bytesPerGigabyte
+}
+
+func (a *analysis) measureVolume(flow *evaluatedFlow, endpointSamples map[history.FlowID][]history.EndpointSample) dataVolume {
+	volume := dataVolume{offered: 2 * getByteRate(flow) * flow.counted.Length().Seconds()}
+	for interval, state := range flow.States() {
+		for remainder := interval.Intersect(a.window); state.Phase == history.PhaseRouted && !remainder.IsEmpty(); {
+			sourceState, period := a.GetProcessState(flow.Source, remainder.Start)
+			if sourceState == history.ProcessRunning {
+				volume.add(a.measureRouteVolume(flow, getRoute(flow.Source, state), remainder.Intersect(period)))
+			}
+			remainder.Start = period.End
+		}
+	}
+	// Only its endpoints show how far a real TCP connection backed off.
+	if flow.Elastic && a.History.Run.DataPlane == history.DataPlanePackets && volume.delivered > 0 {
+		share := min(1, sumReceivedBytes(flow.collectEndpointSamples(endpointSamples))/volume.delivered)
+		volume.delivered, volume.metered = share*volume.delivered, share*volume.metered
+	}
+	return volume
+}
+
+// getByteRate returns the bytes per second that flow offers in each direction.
+func getByteRate(flow *evaluatedFlow) float64 { return float64(flow.Rate) / 8 }
+
+// measureRouteVolume returns what flow delivered on route during interval. A metered
+// uplink counts all that its own site sends, and otherwise what is delivered.
+func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) (volume dataVolume) {
+	getDeliveries := func(quality underlay.Quality) [2]float64 {
+		return [2]float64{math.Round(quality.Forward.MeanDelivery * deliverySteps), math.Round(quality.Reverse.MeanDelivery * deliverySteps)}
+	}
+	senders := [2]mesh.SiteID{route.Source, route.Return.Site}
+	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}
+	for _, span := range groundtruth.Trace(a.Model, route, interval, getDeliveries) {
+		for direction, sender := range senders {
+			path, sendingTime := paths[direction], span.Length()
+			if flow.Elastic {
+				sendingTime = a.IntegrateElasticShare(sender, path, span.Interval)
+			}
+			sent := getByteRate(flow) * sendingTime.Seconds()
+			delivered := sent * span.Class[direction] / deliverySteps
+			volume.delivered += delivered
+			volume.metered += delivered * float64(a.countMeteredUplinks(sender, path))
+			if a.Topology.Uplink(scenario.UplinkID{Site: sender, Index: path.Local}).Metered && a.IsRunning(sender, span.Start) {
+				volume.metered += sent - delivered
+			}
+		}
+	}
+	return volume
+}
