@@ -3,6 +3,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -170,7 +171,7 @@ func (p *Ports) SendDatagram(datagram mesh.Datagram) {
 	}
 	counters.SentPackets++
 	counters.SentBytes += uint64(len(datagram.Payload))
-	hopLimit := hopLimits[wire.GetUrgency(datagram.Payload)]
+	hopLimit := cmp.Or(datagram.HopLimit, hopLimits[wire.GetUrgency(datagram.Payload)])
 	current.writer.WriteCopy(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, HopLimit: hopLimit})
 }
 
