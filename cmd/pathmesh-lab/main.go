@@ -34,6 +34,7 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 	root.AddCommand(
 		newDemoCommand(),
 		newRunCommand(),
+		newSuiteCommand(),
 		newUpCommand(),
 		newFaultCommand(),
 		newScenarioCommand(),

@@ -47,6 +47,15 @@ func Load(nameOrPath string, options Options) (*Scenario, error) {
 	return expandDocument(document, options)
 }
 
+// LoadBuiltin expands the built-in scenario file with the given name, even if a file has that path.
+func LoadBuiltin(name string, options Options) (*Scenario, error) {
+	document, err := findBuiltinDocument(name)
+	if err != nil {
+		return nil, err
+	}
+	return expandDocument(document, options)
+}
+
 // Parse expands the scenario in data. path labels errors and is the base of a relative "extends".
 func Parse(path string, data []byte, options Options) (*Scenario, error) {
 	return expandDocument(document{path: path, data: data}, options)
