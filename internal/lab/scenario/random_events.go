@@ -8,7 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// addEvents adds one event of each action, and up to as many again of random actions.
+// addEvents adds one event of each action, up to as many again of random actions, and some combinations.
 func (g *fileGenerator) addEvents() {
 	drawFunctions := []func() eventSpec{g.drawFail, g.drawDegrade, g.drawPartition, g.drawKill, g.drawPause, g.drawRebind, g.drawEdit}
 	for range drawInteger(g.random, 0, len(drawFunctions)) {
@@ -18,6 +18,7 @@ func (g *fileGenerator) addEvents() {
 		g.file.Events = append(g.file.Events, drawEvent())
 	}
 	slices.SortStableFunc(g.file.Events, func(a, b eventSpec) int { return cmp.Compare(a.At, b.At) })
+	g.addCombinations()
 }
 
 // drawFault returns an event that lasts under 4 s, up to 40 s or, rarely, to the end of the run.
@@ -108,16 +109,14 @@ func (g *fileGenerator) drawPartition() eventSpec {
 func (g *fileGenerator) drawKill() eventSpec {
 	event := g.drawFault(ActionKill)
 	event.Sites, event.Reboot = g.drawSiteSelector(), g.drawBool(0.3)
-	hasDiskLoss := slices.ContainsFunc(g.file.Events, func(other eventSpec) bool { return other.Disk != "" })
-	if hasDiskLoss || g.drawBool(0.4) {
+	if g.hasDiskLoss() || g.drawBool(0.4) {
 		return event
 	}
-	otherSites := slices.DeleteFunc(slices.Clone(g.siteNames), func(name string) bool { return slices.Contains(g.file.Replicas, name) })
 	event.Disk = drawElement(g, DiskOld, DiskEmpty)
 	event.Sites = new(drawElement(g,
 		siteSelector{Role: roleLeader},
 		siteSelector{Role: roleReplica, Count: new(2)},
-		siteSelector{Names: otherSites, Fraction: new(units.Percent(drawInteger(g.random, 10, 100)))},
+		siteSelector{Names: g.listNonReplicas(), Fraction: new(units.Percent(drawInteger(g.random, 10, 100)))},
 	))
 	return event
 }
