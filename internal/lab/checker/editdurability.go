@@ -13,6 +13,8 @@ import (
 const (
 	// maxEditTime is the time within which an edit ends (P1).
 	maxEditTime = 5 * time.Second
+	// maxSplitDetectionTime is the time after a split from which its minority side refuses every edit (P1).
+	maxSplitDetectionTime = time.Second
 	// QuorumSize is the number of replicas that must store an edit.
 	QuorumSize = 3
 )
@@ -33,14 +35,22 @@ func (c *checker) findEditProblem(edit history.SiteEdit) string {
 	if problem := c.findContentProblem(edit); problem != "" {
 		return problem
 	}
+	window := c.addClockUncertainty(history.NewClosedInterval(edit.RequestTime, edit.ReplyTime))
 	deadline := edit.RequestTime + maxEditTime + c.model.History.Run.ObservationDelay
-	if state, period := c.model.GetProcessState(edit.Site, edit.RequestTime); state == history.ProcessRunning && min(period.End, edit.ReplyTime) > deadline {
+	state, period := c.model.GetProcessState(edit.Site, edit.RequestTime)
+	if state == history.ProcessRunning && min(period.End, edit.ReplyTime) > deadline {
 		return fmt.Sprintf("it took %v, expected at most %v", edit.ReplyTime-edit.RequestTime, maxEditTime)
+	}
+	isAnswered := state == history.ProcessRunning && edit.ReplyTime < min(period.End, c.model.History.Scenario.EndTime())
+	if edit.Outcome == history.EditUnknown && isAnswered {
+		window.Start -= maxSplitDetectionTime
+		if count := c.countReachableReplicas(edit.Site, window); count < QuorumSize {
+			return fmt.Sprintf("only %d replicas had been reachable since %v before it, expected a refusal", count, maxSplitDetectionTime)
+		}
 	}
 	if edit.Outcome != history.EditAcknowledged {
 		return ""
 	}
-	window := c.addClockUncertainty(history.NewClosedInterval(edit.RequestTime, edit.ReplyTime))
 	if count := c.countReachableReplicas(edit.Site, window); count < QuorumSize {
 		return fmt.Sprintf("only %d replicas were reachable, expected at least %d", count, QuorumSize)
 	}
@@ -85,20 +95,34 @@ func (c *checker) hasFinalQuorum(window history.Interval) bool {
 	return provenCount >= QuorumSize || runningCount == len(c.model.Topology.Replicas)
 }
 
-// countReachableReplicas returns the number of replicas that a message from site could have
-// reached during interval, over any chain of relays and replicas.
+// countReachableReplicas returns the number of replicas that, during interval, a message from site
+// could have reached and whose answer could have reached site.
 func (c *checker) countReachableReplicas(site mesh.SiteID, interval history.Interval) int {
-	reached := []mesh.SiteID{site}
+	receivers := c.listConnectedSites(site, interval, groundtruth.Snapshot.CanSend)
+	senders := c.listConnectedSites(site, interval, func(snapshot groundtruth.Snapshot, near, far mesh.SiteID) bool {
+		return snapshot.CanSend(far, near)
+	})
+	return len(slices.DeleteFunc(receivers, func(other mesh.SiteID) bool {
+		return !slices.Contains(c.model.Topology.Replicas, other) || !slices.Contains(senders, other)
+	}))
+}
+
+// hopPredicate reports whether a chain that has reached the site near extends to the site far.
+type hopPredicate func(snapshot groundtruth.Snapshot, near, far mesh.SiteID) bool
+
+// listConnectedSites returns site, and the relays and replicas on any chain from it whose hops each exist at some time in interval.
+func (c *checker) listConnectedSites(site mesh.SiteID, interval history.Interval, hasHop hopPredicate) []mesh.SiteID {
+	connected := []mesh.SiteID{site}
 	forwarders := slices.Concat(c.model.Topology.Replicas, c.model.Relays)
-	for part := range c.model.SplitByEpoch(interval) {
-		snapshot := c.model.GetUnloadedSnapshot(part.Start)
-		for index := 0; index < len(reached); index++ {
+	for index := 0; index < len(connected); index++ {
+		for part := range c.model.SplitByEpoch(interval) {
 			for _, next := range forwarders {
-				if !slices.Contains(reached, next) && snapshot.CanSend(reached[index], next) {
-					reached = append(reached, next)
+				if !slices.Contains(connected, next) && c.model.IsRunning(next, part.Start) &&
+					hasHop(c.model.GetUnloadedSnapshot(part.Start), connected[index], next) {
+					connected = append(connected, next)
 				}
 			}
 		}
 	}
-	return len(slices.DeleteFunc(reached, func(site mesh.SiteID) bool { return !slices.Contains(c.model.Topology.Replicas, site) }))
+	return connected
 }

@@ -25,27 +25,28 @@ func (c *checker) checkFailedLink(flow *history.FlowLog) {
 	if onset+maxDetectionTime > window.Start {
 		return
 	}
-	hubs := slices.Concat(c.model.Relays, c.model.Topology.Replicas)
-	if placement.Reason == mesh.ReasonDefaultPath {
-		// A gateway that hears nobody takes the default path unchecked (P4). It probes
-		// relays but not replicas, and needs as long to detect a repair as a failure.
-		hubs, window.Start = c.model.Relays, window.Start-maxDetectionTime
-	}
-	if contact, isConnected := c.findContact(flow.Source, hubs, window); isConnected {
+	if contact, isConnected := c.findContact(flow.Source, window); isConnected {
 		c.addFlowViolation(&c.FailedLink, placement.Time, flow.Source, flow, fmt.Sprintf(
 			"placed with reason %v on [%s], which has delivered no round trip since %v, although the gateway could reach %s",
 			placement.Reason, c.model.FormatPath(flow.Source, placement.Path), max(onset, 0), c.model.Topology.Site(contact).Name))
+		return
+	}
+	// Only the unchecked default path of P4 may start a flow on a failed link.
+	c.MeasurementAge.Checked++
+	if problem := c.findUncheckedDefaultProblem(flow.Source, placement.Reason, window); problem != "" {
+		c.addFlowViolation(&c.MeasurementAge, placement.Time, flow.Source, flow,
+			fmt.Sprintf("placed unchecked on [%s], but %s", c.model.FormatPath(flow.Source, placement.Path), problem))
 	}
 }
 
-// findContact reports whether, at every time in interval, site could reach one of hubs or
+// findContact reports whether, at every time in interval, site could reach a relay, a replica or
 // a site that it had heard within mesh.MaxMeasurementAge. contact is one of those at the end of interval.
-func (c *checker) findContact(site mesh.SiteID, hubs []mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
+func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (contact mesh.SiteID, isConnected bool) {
 	for part := range c.model.SplitByEpoch(interval) {
 		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.Start})
-		candidates, snapshot := slices.Concat(hubs, senders), c.model.GetUnloadedSnapshot(part.Start)
+		candidates, snapshot := slices.Concat(c.model.Relays, c.model.Topology.Replicas, senders), c.model.GetUnloadedSnapshot(part.Start)
 		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool {
-			return candidate != site && canConfirmPath(snapshot, site, candidate)
+			return candidate != site && c.canConfirmPath(snapshot, site, candidate, part.Start)
 		})
 		if index < 0 {
 			return 0, false
@@ -56,9 +57,9 @@ func (c *checker) findContact(site mesh.SiteID, hubs []mesh.SiteID, interval his
 }
 
 // canConfirmPath reports whether some path from site to peer delivers a round trip within maxDetectionTime.
-func canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID) bool {
-	for _, quality := range snapshot.Paths(site, peer, nil) {
-		if groundtruth.Delivers(quality) && quality.Latency() <= maxDetectionTime {
+func (c *checker) canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID, instant time.Duration) bool {
+	for path, quality := range snapshot.Paths(site, peer, nil) {
+		if deliversInTime(quality) && c.isOpen(site, path, instant) {
 			return true
 		}
 	}

@@ -42,19 +42,20 @@ func TestFailedLink(t *testing.T) {
 			b.AddDeliveries(fixture.LTEPath, 0, 90, 0)
 			placeFlow(13, 13, fixture.LTEPath)(b)
 		}, ""},
-		"99% loss":                   {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
-		"remote uplink, one way":     {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
-		"trunk":                      {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},
-		"core":                       {[]string{"{at: 10s, action: fail, core: {between: [east, west], network: private}}"}, placeAtDeadline, violation},
-		"minority side of a split":   {[]string{"{at: 10s, action: partition, side: {region: east}}"}, placeAtDeadline, violation},
-		"stopped relay":              {[]string{"{at: 10s, action: kill, sites: {name: dc-north}}"}, placeFlow(13, 13, fixture.RelayedPath), violation},
-		"paused destination":         {[]string{"{at: 10s, action: pause, sites: {name: dc-west}}"}, placeAtDeadline, violation},
-		"source that just resumed":   {[]string{failUplink, "{at: 5s, for: 8s, action: pause, sites: {name: east-1}}"}, placeAtDeadline, violation},
-		"default path":               {[]string{failUplink}, placeOnDefault(25), violation},
-		"isolated gateway":           {isolation, placeOnDefault(25), ""},
-		"2 s after isolation ends":   {isolation, placeOnDefault(32), ""},
-		"3 s after isolation ends":   {isolation, placeOnDefault(33), violation},
-		"NAT mapping never restored": {[]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, placeFlow(13, 13, fixture.LTEPath), violation},
+		"99% loss":                    {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
+		"remote uplink, one way":      {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
+		"trunk":                       {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},
+		"core":                        {[]string{"{at: 10s, action: fail, core: {between: [east, west], network: private}}"}, placeAtDeadline, violation},
+		"minority side of a split":    {[]string{"{at: 10s, action: partition, side: {region: east}}"}, placeAtDeadline, violation},
+		"stopped relay":               {[]string{"{at: 10s, action: kill, sites: {name: dc-north}}"}, placeFlow(13, 13, fixture.RelayedPath), violation},
+		"paused destination":          {[]string{"{at: 10s, action: pause, sites: {name: dc-west}}"}, placeAtDeadline, violation},
+		"source that just resumed":    {[]string{failUplink, "{at: 5s, for: 8s, action: pause, sites: {name: east-1}}"}, placeAtDeadline, violation},
+		"default path":                {[]string{failUplink}, placeOnDefault(25), violation},
+		"isolated gateway":            {isolation, placeOnDefault(25), ""},
+		"just before isolation ends":  {isolation, placeOnDefault(29.999), ""},
+		"as isolation ends":           {isolation, placeOnDefault(30), violation},
+		"only a replica is reachable": {[]string{failUplink, "{at: 10s, action: partition, side: {region: east}}"}, placeOnDefault(25), violation},
+		"NAT mapping never restored":  {[]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, placeFlow(13, 13, fixture.LTEPath), violation},
 		"within clock uncertainty": {[]string{failUplink}, func(b *fixture.Builder) {
 			b.Run.ClockUncertainty = time.Millisecond
 			placeAtDeadline(b)

@@ -45,6 +45,11 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 		}
 		return ""
 	}
+	maxArrivalAge := event.MeasurementAge + c.model.History.Run.ObservationDelay
+	if event.Kind == history.FlowMoved {
+		// A move states the age at its decision, and is reported once the binding has been in flight.
+		maxArrivalAge += maxDetectionTime
+	}
 	tunnels, tunnelCount := underlay.SplitPath(event.Path.Site, event.Path.Reverse(flow.Source))
 	for _, tunnel := range tunnels[:tunnelCount] {
 		sendTime, arrivalTime := c.model.FindLastDelivery(tunnel, window.End-1)
@@ -54,9 +59,24 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 			return fmt.Sprintf("but the path never delivered a packet to %s", receiver)
 		case window.Start-sendTime > mesh.MaxMeasurementAge:
 			return fmt.Sprintf("but the newest packet that the path delivered to %s was sent %v earlier", receiver, window.Start-sendTime)
-		case window.Start-arrivalTime > event.MeasurementAge+c.model.History.Run.ObservationDelay:
+		case window.Start-arrivalTime > maxArrivalAge:
 			return fmt.Sprintf("but the path last delivered a packet to %s %v earlier", receiver, window.Start-arrivalTime)
 		}
+	}
+	return ""
+}
+
+// findUncheckedDefaultProblem returns why site must not start a flow on an unchecked path during window, or "" if it may.
+func (c *checker) findUncheckedDefaultProblem(site mesh.SiteID, reason mesh.Reason, window history.Interval) string {
+	silence := history.Interval{Start: window.End - mesh.MaxMeasurementAge, End: window.Start - c.model.History.Run.ObservationDelay}
+	_, uptime := c.model.GetProcessState(site, c.getEarliestTime(site, window.End)-1)
+	switch senders := c.model.ListSenders(site, silence); {
+	case reason != mesh.ReasonDefaultPath:
+		return fmt.Sprintf("with reason %v", reason)
+	case uptime.Start > silence.Start && c.model.IsRunning(site, uptime.Start):
+		return fmt.Sprintf("the gateway had run for only %v", window.End-1-uptime.Start)
+	case len(senders) > 0:
+		return fmt.Sprintf("the gateway had heard %s within %v", c.model.Topology.Site(senders[0]).Name, mesh.MaxMeasurementAge)
 	}
 	return ""
 }

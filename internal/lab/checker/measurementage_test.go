@@ -25,6 +25,13 @@ func TestMeasurementAge(t *testing.T) {
 			placeFlow(fixture.MPLSPath, mesh.ReasonWithinSLA, statedAge)(b)
 		}
 	}
+	const isolation = "{at: 10s, action: fail, uplinks: {name: east-1}}"
+	placeUnchecked := func(lastArrival float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.ISPPath, 0, lastArrival, 0)
+			placeFlow(fixture.MPLSPath, mesh.ReasonDefaultPath, 0)(b)
+		}
+	}
 	removeFlow := func(b *fixture.Builder) {
 		b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)
 		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).AddEvent(fixture.EastBranch, 20, history.FlowEvent{Kind: history.FlowRemoved})
@@ -39,6 +46,9 @@ func TestMeasurementAge(t *testing.T) {
 		"default path":                 {nil, placeFlow(fixture.MPLSPath, mesh.ReasonDefaultPath, 0), ""},
 		"default path out of order":    {nil, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), "prefers [east-1/mpls > dc-west/mpls]"},
 		"first default path is dead":   {[]string{failUplink}, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), ""},
+		"unchecked after 10 s":         {[]string{isolation}, placeUnchecked(20), ""},
+		"unchecked after 9 s":          {[]string{isolation}, placeUnchecked(21), "had heard dc-west"},
+		"unchecked after a pause":      {[]string{isolation, "{at: 20s, for: 1s, action: pause, sites: {name: east-1}}"}, placeUnchecked(10), "run for only 9s"},
 		"flow dropped":                 {nil, removeFlow, "dropped by its gateway"},
 		"flow lost in a source's kill": {[]string{"{at: 20s, action: kill, sites: {name: east-1}}"}, removeFlow, ""},
 		"no delivery on the second leg": {nil, func(b *fixture.Builder) {

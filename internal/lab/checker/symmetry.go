@@ -13,6 +13,8 @@ import (
 const (
 	// maxBindingDelay, plus a round trip, is how long the ends of a flow may differ (P6).
 	maxBindingDelay = time.Second
+	// maxStartTime is the time within which a restarted gateway routes (P2).
+	maxStartTime = 2 * time.Second
 	// heavyLossDelivery is the highest one-way delivery probability that counts as heavy loss.
 	heavyLossDelivery = 0.9
 )
@@ -66,7 +68,8 @@ func (c *checker) findBindingDeadline(route groundtruth.Route, interval history.
 }
 
 // findServiceStart returns the first time, from instant on, at which every gateway on route has finished starting.
-// A restarted process delivers nothing until it has opened its sockets, which its first packet shows.
+// A restarted process delivers nothing until it has opened its sockets, which its first packet shows. It has
+// maxStartTime for that. A tunnel with a NAT opens only with the help of other tunnels, so it has no such limit.
 func (c *checker) findServiceStart(route groundtruth.Route, instant time.Duration) time.Duration {
 	start := instant
 	tunnels, _ := route.AppendTunnels(nil)
@@ -75,9 +78,14 @@ func (c *checker) findServiceStart(route groundtruth.Route, instant time.Duratio
 		if period.Start == -scenario.Forever {
 			continue
 		}
-		if previous, _ := c.model.GetProcessState(tunnel.From.Site, period.Start-1); previous == history.ProcessStopped {
-			start = max(start, c.model.FindNextDelivery(tunnel, period.Start))
+		if previous, _ := c.model.GetProcessState(tunnel.From.Site, period.Start-1); previous != history.ProcessStopped {
+			continue
 		}
+		firstDelivery := c.model.FindNextDelivery(tunnel, period.Start)
+		if !c.model.Topology.Uplink(tunnel.From).NAT && !c.model.Topology.Uplink(tunnel.To).NAT {
+			firstDelivery = min(firstDelivery, period.Start+maxStartTime)
+		}
+		start = max(start, firstDelivery)
 	}
 	return start
 }

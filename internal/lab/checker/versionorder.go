@@ -16,6 +16,7 @@ func (c *checker) checkVersionOrder() {
 	for _, site := range c.model.History.ListSiteIDs() {
 		c.checkDecisionVersions(site)
 	}
+	c.checkLostDisks()
 }
 
 // checkAppliedVersions checks that no gateway's applied version decreases and that a version has one content everywhere.
@@ -70,13 +71,13 @@ func (c *checker) checkCommitOrder() {
 }
 
 // checkDecisionVersions checks that no decision of site uses a version below one that site had already
-// reported, by applying it or by deciding under it. Provisional decisions make no claim to an applied version.
+// reported, by applying it or by deciding under it. That holds for provisional decisions too.
 func (c *checker) checkDecisionVersions(site mesh.SiteID) {
 	records := c.model.History.Site(site)
 	var observed versionObservations
 	versions := records.Versions
 	for _, event := range records.FlowEvents {
-		if event.Kind != history.FlowPlaced && event.Kind != history.FlowMoved || event.Provisional {
+		if !isDecision(&event) {
 			continue
 		}
 		for ; len(versions) > 0 && versions[0].Time <= event.Time; versions = versions[1:] {
@@ -91,6 +92,10 @@ func (c *checker) checkDecisionVersions(site mesh.SiteID) {
 		}
 		observed.add(versionObservation{time: event.Time, version: event.Version})
 	}
+}
+
+func isDecision(event *history.FlowEvent) bool {
+	return event.Kind == history.FlowPlaced || event.Kind == history.FlowMoved
 }
 
 type versionObservation struct {

@@ -40,7 +40,7 @@ func TestVersionOrder(t *testing.T) {
 		"two contents":                   {nil, applyAfterVersion3(5, "ff"), "version 5 has digest ff, but digest 55 at dc-east"},
 		"decision under an old version":  {nil, placeUnderOldVersion(11, false), "placed under version 2, but the gateway reported version 3"},
 		"decision concurrent with apply": {nil, placeUnderOldVersion(9, false), ""},
-		"provisional decision":           {nil, placeUnderOldVersion(11, true), ""},
+		"provisional decision":           {nil, placeUnderOldVersion(11, true), "placed under version 2, but the gateway reported version 3"},
 		"concurrent edits in any order":  {listEditEvents(), commitAfterVersion3(10.5, 2), ""},
 		"sequential edits reordered":     {listEditEvents(), commitAfterVersion3(12, 2), "became version 2, but version 3 was acknowledged"},
 		"two edits with one version":     {listEditEvents(), commitAfterVersion3(10.5, 3), "both acknowledged as version 3"},
@@ -48,5 +48,27 @@ func TestVersionOrder(t *testing.T) {
 			placeUnderVersion(b, 1, 1, 3, false)
 			placeUnderVersion(b, 2, 2, 2, false)
 		}, "placed under version 2"},
+	})
+}
+
+func TestLostDisk(t *testing.T) {
+	// Version 2 is acknowledged at 11 s. The gateway, which never applied it, restarts at 20 s and decides at 25 s.
+	placeUnderVersion := func(version uint64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddEdit("a", 10, 11, history.EditAcknowledged, 2)
+			b.OpenFlow(25, 90).AddEvent(fixture.EastBranch, 25,
+				history.FlowEvent{Kind: history.FlowPlaced, Path: fixture.MPLSPath, Version: version})
+		}
+	}
+	restart := func(fields string, faults ...string) []string {
+		return listEditEvents(append(faults, "{at: 15s, for: 5s, action: kill, sites: {name: east-1}, "+fields+"}")...)
+	}
+	const split = "{at: 12s, action: partition, side: {regions: [east, west]}}"
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"caught up":               {restart("disk: old"), placeUnderVersion(2), ""},
+		"old disk":                {restart("disk: old"), placeUnderVersion(1), "version 2 was acknowledged before"},
+		"empty disk":              {restart("disk: empty"), placeUnderVersion(1), "version 2 was acknowledged before"},
+		"confirmed by a minority": {restart("disk: empty", split), placeUnderVersion(2), "only 2 replicas were reachable"},
+		"reboot in a minority":    {restart("reboot: true", split), placeUnderVersion(1), ""},
 	})
 }
