@@ -17,20 +17,11 @@ import (
 
 var unusedKeyField = "public_key=" + configtest.SiteKey(1000).Public().String()
 
-// parseOperations parses "ACTION KIND NAME [CHANGE...]; ...".
-func parseOperations(tb testing.TB, text string) (operations []config.Operation) {
-	for operation := range strings.SplitSeq(text, ";") {
-		words := strings.Fields(operation)
-		operations = append(operations, configtest.NewOperation(tb, config.Action(words[0]), config.Kind(words[1]), words[2], words[3:]...))
-	}
-	return operations
-}
-
 // applyText applies operations, and checks that base is unchanged and that the result survives a snapshot.
 func applyText(tb testing.TB, base *config.Config, operations string) *config.Config {
 	tb.Helper()
 	baseSnapshot := base.EncodeSnapshot()
-	next := configtest.Apply(tb, base, parseOperations(tb, operations)...)
+	next := configtest.Apply(tb, base, configtest.ParseOperations(tb, operations)...)
 	if !bytes.Equal(baseSnapshot, base.EncodeSnapshot()) {
 		tb.Fatalf("%s: the edit modified version %d", operations, base.Version)
 	}
@@ -145,7 +136,7 @@ func TestApplyRefusesInvalidEdits(t *testing.T) {
 		"delete operator admin":                                                         "at least one operator",
 		"update carrier lte network=private":                                            "cannot be changed",
 	} {
-		_, err := base.Apply(configtest.SignEdit(t, base, "id", parseOperations(t, operations)...))
+		_, err := base.Apply(configtest.SignEdit(t, base, "id", configtest.ParseOperations(t, operations)...))
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected %q", operations, err, expected)
 		}
@@ -196,7 +187,7 @@ func FuzzApply(f *testing.F) {
 		"create carrier dsl network=internet transport=broadband; create site s region=r uplinks.dsl.capacity=1Mbit uplinks.dsl.endpoint=[::1]:1 " + unusedKeyField,
 		"delete site site-7; update site site-6 !uplinks.isp relay=true; delete service service-1; create operator bob " + unusedKeyField,
 	} {
-		f.Add(configtest.SignEdit(f, base, "id", parseOperations(f, operations)...).Payload())
+		f.Add(configtest.SignEdit(f, base, "id", configtest.ParseOperations(f, operations)...).Payload())
 	}
 	f.Add([]byte(`{"id":"x","operations":[{"action":"reorder","kind":"policy","order":["web","payment"]}]}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -11,7 +11,7 @@ import (
 // preconditions state what they overwrite, so they are refused if a concurrent edit changed that.
 func DiffPolicies(previous, next *policy.Set) []Operation {
 	var operations []Operation
-	var unorderedNames, orderedNames []string
+	var unorderedNames []string
 	for _, entry := range previous.All() {
 		if next.ByName(entry.Name) == nil {
 			operations = append(operations, newDeletion(KindPolicy, entry.Name, entry.Spec()))
@@ -26,14 +26,20 @@ func DiffPolicies(previous, next *policy.Set) []Operation {
 		} else if original != entry {
 			operations = AppendUpdate(operations, KindPolicy, entry.Name, original.Spec(), entry.Spec())
 		}
-		if entry.ID != policy.DefaultID {
-			orderedNames = append(orderedNames, entry.Name)
-		}
 	}
+	orderedNames := listOrderedNames(next)
 	if !slices.EqualFunc(unorderedNames, orderedNames, policy.IsSameName) {
 		operations = append(operations, Operation{Action: ActionReorder, Kind: KindPolicy, Order: orderedNames, PreviousOrder: unorderedNames})
 	}
 	return operations
+}
+
+// listOrderedNames returns the names of the policies that precede the default policy.
+func listOrderedNames(set *policy.Set) (names []string) {
+	for _, entry := range set.All()[:len(set.All())-1] {
+		names = append(names, entry.Name)
+	}
+	return names
 }
 
 // NewCreation returns the operation that creates an entry with the fields of spec.

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
@@ -59,3 +61,8 @@ func (o Operation) Key() EntryKey { return EntryKey{o.Kind, policy.FoldName(o.Na
 
 // IsDeletion reports whether o takes its entry out of the configuration.
 func (o Operation) IsDeletion() bool { return o.Action == ActionDelete || o.Action == ActionRemove }
+
+// IsNoOp reports whether o is a reordering that keeps the order.
+func (o Operation) IsNoOp() bool {
+	return o.Action == ActionReorder && slices.Equal(o.Order, o.PreviousOrder)
+}

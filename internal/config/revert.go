@@ -228,7 +228,11 @@ func (r *reverter) restoreOrder(reorder Operation) {
 		r.Omissions = append(r.Omissions, "policy order: it was changed again")
 	}
 	appended := slices.Concat(remaining, restored)
-	order = policy.InsertMissingNames(policy.InsertMissingNames(order, selectNames(reorder.Order, appended)), restored)
+	tailIndex := len(order) // of the policies that were added since at the end, and so follow every former one
+	for tailIndex > 0 && !slices.Contains(common, order[tailIndex-1]) {
+		tailIndex--
+	}
+	order = policy.InsertMissingNames(order, slices.Concat(selectNames(reorder.Order, appended), order[tailIndex:]))
 	if !slices.Equal(order, appended) {
 		r.Operations = append(r.Operations, Operation{Action: ActionReorder, Kind: KindPolicy, Order: order, PreviousOrder: appended})
 	}
@@ -236,7 +240,7 @@ func (r *reverter) restoreOrder(reorder Operation) {
 
 // listPolicyNames returns the policies, other than the default policy, that r.Operations keep and that they create.
 func (r *reverter) listPolicyNames() (remaining, restored []string) {
-	isDeleted := map[string]bool{policy.DefaultName: true}
+	isDeleted := map[string]bool{}
 	for _, operation := range r.Operations {
 		if operation.Kind == KindPolicy && operation.Action == ActionCreate {
 			restored = append(restored, operation.Name)
@@ -244,12 +248,7 @@ func (r *reverter) listPolicyNames() (remaining, restored []string) {
 			isDeleted[policy.FoldName(operation.Name)] = true
 		}
 	}
-	for _, entry := range r.current.Policies.All() {
-		if !isDeleted[policy.FoldName(entry.Name)] {
-			remaining = append(remaining, entry.Name)
-		}
-	}
-	return remaining, restored
+	return slices.DeleteFunc(listOrderedNames(r.current.Policies), func(name string) bool { return isDeleted[policy.FoldName(name)] }), restored
 }
 
 // selectNames returns the elements of names that are in others.

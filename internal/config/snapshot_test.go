@@ -96,7 +96,7 @@ func BenchmarkConfig(b *testing.B) {
 	for _, siteCount := range []int{3000, 30_000} {
 		base := applyText(b, configtest.New(b, siteCount), strings.Join(creations, ";"))
 		b.Run(fmt.Sprintf("%d_sites/decode", siteCount), func(b *testing.B) { benchmarkDecode(b, base.EncodeSnapshot()) })
-		for _, operation := range parseOperations(b, "update policy p7 sla.latency=70ms; update site site-9 uplinks.lte.nat=true") {
+		for _, operation := range configtest.ParseOperations(b, "update policy p7 sla.latency=70ms; update site site-9 uplinks.lte.nat=true") {
 			edit := configtest.SignEdit(b, base, "id", operation)
 			b.Run(fmt.Sprintf("%d_sites/apply_%s_edit", siteCount, operation.Kind), func(b *testing.B) {
 				for b.Loop() {

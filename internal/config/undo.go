@@ -20,6 +20,14 @@ type Undo struct {
 // NewUndo returns the record for two consecutive versions.
 func NewUndo(previous, next *Config) Undo {
 	operations := DiffPolicies(next.Policies, previous.Policies)
+	hasAction := func(action Action) bool {
+		return slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Action == action })
+	}
+	if hasAction(ActionCreate) && !hasAction(ActionReorder) {
+		// The deleted policies were the last. A revert needs the order all the same, to put them before those added since.
+		order := listOrderedNames(previous.Policies)
+		operations = append(operations, Operation{Action: ActionReorder, Kind: KindPolicy, Order: order, PreviousOrder: order})
+	}
 	if !next.SharesInventory(previous) {
 		operations = append(operations, diffEntries(KindSite, next.sites, previous.sites, next.ExportSite, previous.ExportSite)...)
 		operations = append(operations, diffEntries(KindService, next.services, previous.services, next.ExportService, previous.ExportService)...)

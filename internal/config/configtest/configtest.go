@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,25 @@ func NewOperation(tb testing.TB, action config.Action, kind config.Kind, name st
 		}
 	}
 	return operation
+}
+
+// ParseOperations parses "ACTION KIND NAME [CHANGE...]; ...".
+func ParseOperations(tb testing.TB, text string) (operations []config.Operation) {
+	tb.Helper()
+	for operation := range strings.SplitSeq(text, ";") {
+		words := strings.Fields(operation)
+		operations = append(operations, NewOperation(tb, config.Action(words[0]), config.Kind(words[1]), words[2], words[3:]...))
+	}
+	return operations
+}
+
+// ApplyText returns the version that results from edits, each in the form of ParseOperations.
+func ApplyText(tb testing.TB, base *config.Config, edits ...string) *config.Config {
+	tb.Helper()
+	for _, text := range edits {
+		base = Apply(tb, base, ParseOperations(tb, text)...)
+	}
+	return base
 }
 
 // SignEdit returns an edit of operations that is signed with OperatorKey.

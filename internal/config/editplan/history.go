@@ -41,7 +41,7 @@ func (e Entry) ListOperations() []config.Operation {
 	}
 	for _, undo := range e.Undo.Operations {
 		// An expiry has no operations of its own, and revoking a site also changes its services.
-		if _, isImplied := undoByKey[undo.Key()]; isImplied && (e.Edit.IsExpiry() || undo.Kind == config.KindService) {
+		if _, isImplied := undoByKey[undo.Key()]; isImplied && !undo.IsNoOp() && (e.Edit.IsExpiry() || undo.Kind == config.KindService) {
 			operations = append(operations, undo.Invert())
 		}
 	}
@@ -52,7 +52,7 @@ func (e Entry) ListOperations() []config.Operation {
 func (e Entry) listPolicyUndo() []config.Operation {
 	var operations []config.Operation
 	for _, operation := range e.Undo.Operations {
-		if operation.Kind == config.KindPolicy {
+		if operation.Kind == config.KindPolicy && !operation.IsNoOp() {
 			operation.Preconditions, operation.PreviousOrder = nil, nil
 			operations = append(operations, operation)
 		}

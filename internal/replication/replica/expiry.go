@@ -34,7 +34,7 @@ type elapsedTimes map[uint64]time.Duration
 // confirmationTimers is the local clock's view of the unconfirmed edits.
 type confirmationTimers struct {
 	startTimes       map[uint64]mesh.Time // by version
-	nextProposalTime mesh.Time
+	lastProposalTime mesh.Time
 }
 
 // applyElapsedTimes applies entry if it holds elapsed times.
@@ -61,7 +61,7 @@ func (r *Replica) advanceConfirmations(now mesh.Time) {
 		isListed := slices.ContainsFunc(unconfirmed, func(edit *config.UnconfirmedEdit) bool { return edit.Version == version })
 		return !isListed && version <= state.config.Version
 	})
-	isProposalDue := false
+	isProposalDue, canRepeat := false, now.Sub(timers.lastProposalTime) >= minTimerProposalInterval
 	for _, edit := range unconfirmed {
 		startTime := now.Add(-state.elapsedTimes[edit.Version])
 		if earlier, isKnown := timers.startTimes[edit.Version]; isKnown {
@@ -69,10 +69,12 @@ func (r *Replica) advanceConfirmations(now mesh.Time) {
 		}
 		timers.startTimes[edit.Version] = startTime
 		step := max(edit.Timeout.Duration()/progressStepCount, minTimerProposalInterval)
-		isProposalDue = isProposalDue || now.Sub(startTime) >= min(edit.Timeout.Duration(), state.elapsedTimes[edit.Version]+step)
+		deadline, progressTime := startTime.Add(edit.Timeout.Duration()), startTime.Add(state.elapsedTimes[edit.Version]+step)
+		hasJustExpired := timers.lastProposalTime < deadline && deadline <= now
+		isProposalDue = isProposalDue || hasJustExpired || canRepeat && now >= min(deadline, progressTime)
 	}
-	if isProposalDue && now >= timers.nextProposalTime && r.IsLeader() {
-		timers.nextProposalTime = now.Add(minTimerProposalInterval)
+	if isProposalDue && r.IsLeader() {
+		timers.lastProposalTime = now
 		r.requestRead(now, r.proposeExpiries) // as for any edit, the read shows that the group has lost no version
 	}
 }
