@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -69,14 +70,19 @@ func TestGatewayProcesses(t *testing.T) {
 	})
 }
 
+var gatewayBinary = flag.String("gateway-binary", "", "run the process tests against this `file`, such as an earlier release, instead of a new build")
+
 // runProcessTests builds the gateway binary and runs tests in parallel.
 func runProcessTests(t *testing.T, tests map[string]func(t *testing.T, binary string)) {
 	if testing.Short() {
 		t.Skip("runs gateway processes in real time")
 	}
-	binary := filepath.Join(t.TempDir(), "pathmesh")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../pathmesh").CombinedOutput(); err != nil {
-		t.Fatalf("build the gateway: %v\n%s", err, output)
+	binary := *gatewayBinary
+	if binary == "" {
+		binary = filepath.Join(t.TempDir(), "pathmesh")
+		if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../pathmesh").CombinedOutput(); err != nil {
+			t.Fatalf("build the gateway: %v\n%s", err, output)
+		}
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

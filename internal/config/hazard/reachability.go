@@ -13,7 +13,13 @@ import (
 // siteSet is a bit set of site IDs. The sets of one comparison have the same length, or are nil and empty.
 type siteSet []uint64
 
-func newSiteSet(maxID mesh.SiteID) siteSet { return make(siteSet, maxID/64+1) }
+func newSiteSet(maxID mesh.SiteID, members ...mesh.SiteID) siteSet {
+	set := make(siteSet, maxID/64+1)
+	for _, id := range members {
+		set.add(id)
+	}
+	return set
+}
 
 func (s siteSet) add(id mesh.SiteID)           { s[id/64] |= 1 << (id % 64) }
 func (s siteSet) contains(id mesh.SiteID) bool { return s[id/64]&(1<<(id%64)) != 0 }
@@ -67,14 +73,44 @@ func getConstraint(entry *policy.Policy) constraint {
 	return constraint{entry.Transports, entry.AllowRelay}
 }
 
-// attachment is all that decides which uplinks an uplink can open a tunnel with. The zero value is none.
+// attachment is all that decides which uplinks an uplink can open a tunnel with.
 type attachment struct {
 	network     config.NetworkID
 	hasEndpoint bool
 }
 
-// attachments are those of a site's permitted uplinks. Sites with equal attachments reach the same sites.
-type attachments [mesh.MaxUplinks]attachment
+// uplinkClass is an attachment and the transport by which a constraint may exclude it.
+type uplinkClass struct {
+	attachment
+	transport policy.Transport
+}
+
+// siteClass holds the classes of a site's uplinks. Sites of one class reach the same sites.
+type siteClass [mesh.MaxUplinks]uplinkClass
+
+func getSiteClass(site *config.Site) (class siteClass) {
+	for index := range site.Uplinks {
+		uplink := &site.Uplinks[index]
+		class[index] = uplinkClass{attachment{uplink.NetworkID, uplink.Endpoint.IsValid()}, uplink.Transport}
+	}
+	return class
+}
+
+// indexUplinks returns the sites that have an uplink of each class.
+func indexUplinks(version *config.Config, maxID mesh.SiteID) map[uplinkClass]siteSet {
+	index := map[uplinkClass]siteSet{}
+	for site := range version.Sites() {
+		for _, class := range getSiteClass(site) {
+			sites := index[class]
+			if sites == nil {
+				sites = newSiteSet(maxID)
+				index[class] = sites
+			}
+			sites.add(site.ID)
+		}
+	}
+	return index
+}
 
 // reachability tells which sites of one version have a path to each other under one constraint. It works on attachments,
 // of which a mesh has a few, and not on pairs of sites, of which 30,000 sites have 450 million.
@@ -89,21 +125,20 @@ type reachability struct {
 	reachable     map[attachment]siteSet             // caches findReachable
 }
 
-func newReachability(version *config.Config, constraint constraint, maxID mesh.SiteID) *reachability {
+// newReachability takes the result of indexUplinks for version.
+func newReachability(version *config.Config, uplinks map[uplinkClass]siteSet, constraint constraint, maxID mesh.SiteID) *reachability {
 	r := &reachability{
 		version: version, constraint: constraint, maxID: maxID, members: map[attachment]siteSet{}, reachable: map[attachment]siteSet{},
 		bridges: map[attachment]map[attachment]bool{}, hasRendezvous: map[config.NetworkID]bool{},
 	}
-	for site := range version.Sites() {
-		for _, own := range r.getAttachments(site.ID) {
-			if own.network == 0 {
-				continue
-			}
-			if r.members[own] == nil {
-				r.members[own], r.bridges[own] = newSiteSet(maxID), map[attachment]bool{}
-			}
-			r.members[own].add(site.ID)
+	for class, sites := range uplinks {
+		if !constraint.transports.Contains(class.transport) {
+			continue
 		}
+		if r.members[class.attachment] == nil {
+			r.members[class.attachment], r.bridges[class.attachment] = newSiteSet(maxID), map[attachment]bool{}
+		}
+		r.members[class.attachment].addAll(sites)
 	}
 	for _, id := range version.Relays() {
 		r.addRelay(version.Site(id))
@@ -115,21 +150,22 @@ func (r *reachability) addRelay(relay *config.Site) {
 	for _, uplink := range relay.Uplinks {
 		r.hasRendezvous[uplink.NetworkID] = r.hasRendezvous[uplink.NetworkID] || uplink.Endpoint.IsValid()
 	}
-	own := r.getAttachments(relay.ID)
+	if !r.constraint.allowRelay {
+		return
+	}
+	own := r.listAttachments(relay.ID)
 	for _, entry := range own {
 		for _, exit := range own {
-			if r.constraint.allowRelay && entry.network != 0 && exit.network != 0 {
-				r.bridges[entry][exit] = true
-			}
+			r.bridges[entry][exit] = true
 		}
 	}
 }
 
-func (r *reachability) getAttachments(id mesh.SiteID) (own attachments) {
-	uplinks := r.version.Site(id).Uplinks
-	for index := range uplinks {
-		if r.constraint.transports.Contains(uplinks[index].Transport) {
-			own[index] = attachment{uplinks[index].NetworkID, uplinks[index].Endpoint.IsValid()}
+// listAttachments returns those of the permitted uplinks of the site with id.
+func (r *reachability) listAttachments(id mesh.SiteID) (own []attachment) {
+	for _, class := range getSiteClass(r.version.Site(id)) {
+		if r.constraint.transports.Contains(class.transport) {
+			own = append(own, class.attachment)
 		}
 	}
 	return own
@@ -144,7 +180,7 @@ func (r *reachability) listNeighbors(own attachment) []attachment {
 }
 
 func (r *reachability) findReachable(own attachment) siteSet {
-	if sites, isCached := r.reachable[own]; isCached || own.network == 0 {
+	if sites, isCached := r.reachable[own]; isCached {
 		return sites
 	}
 	sites := newSiteSet(r.maxID)
@@ -164,7 +200,7 @@ func (r *reachability) findReachable(own attachment) siteSet {
 func (r *reachability) findPeers(ids ...mesh.SiteID) siteSet {
 	peers := newSiteSet(r.maxID)
 	for _, id := range ids {
-		for _, own := range r.getAttachments(id) {
+		for _, own := range r.listAttachments(id) {
 			peers.addAll(r.findReachable(own))
 		}
 	}

@@ -22,12 +22,15 @@ type transition struct{ before, after view }
 // strandingDetector reports the sites that lose every path to a site or a service.
 type strandingDetector struct {
 	*detector
-	reachabilities map[view]*reachability
-	reported       map[string]bool // so that a loss that affects every policy is reported once
+	uplinks   map[*config.Config]map[uplinkClass]siteSet // caches indexUplinks
+	groupings map[*config.Config]grouping                // caches groupSites
+	reported  map[string]bool                            // so that a loss that affects every policy is reported once
 }
 
 func (d *detector) detectStrandedSites() {
-	s := strandingDetector{detector: d, reachabilities: map[view]*reachability{}, reported: map[string]bool{}}
+	s := strandingDetector{
+		detector: d, uplinks: map[*config.Config]map[uplinkClass]siteSet{}, groupings: map[*config.Config]grouping{}, reported: map[string]bool{},
+	}
 	if !d.next.SharesInventory(d.previous) {
 		s.compare(transition{view{d.previous, unconstrained}, view{d.next, unconstrained}}, "")
 		s.checkAddedSites()
@@ -73,10 +76,10 @@ func (d *detector) listPolicyTransitions() (transitions []transition, policyName
 }
 
 func (s *strandingDetector) getReachability(subject view) *reachability {
-	if s.reachabilities[subject] == nil {
-		s.reachabilities[subject] = newReachability(subject.version, subject.constraint, s.next.MaxSiteID())
+	if s.uplinks[subject.version] == nil {
+		s.uplinks[subject.version] = indexUplinks(subject.version, s.next.MaxSiteID())
 	}
-	return s.reachabilities[subject]
+	return newReachability(subject.version, s.uplinks[subject.version], subject.constraint, s.next.MaxSiteID())
 }
 
 func (s *strandingDetector) reportOnce(context, description string) {
@@ -86,40 +89,53 @@ func (s *strandingDetector) reportOnce(context, description string) {
 	}
 }
 
-// siteGroup holds the sites that have the same attachments before a transition and the same after it.
+// siteGroup holds the sites that have one class in an earlier version and one in the next.
 type siteGroup struct {
 	sites     []mesh.SiteID
-	lostCount int // of the sites to which they lose every path
+	lostCount int // of the sites to which they lose every path in the transition under comparison
+}
+
+// grouping partitions the sites of an earlier version.
+type grouping struct {
+	groups  []*siteGroup
+	removed siteSet // from the next version
+}
+
+func (s *strandingDetector) groupSites(earlier *config.Config) grouping {
+	if cached, isCached := s.groupings[earlier]; isCached {
+		return cached
+	}
+	result, groupsByKey := grouping{removed: newSiteSet(s.next.MaxSiteID())}, map[[2]siteClass]*siteGroup{}
+	for site := range earlier.Sites() {
+		if s.next.Site(site.ID) == nil {
+			result.removed.add(site.ID)
+			continue
+		}
+		key := [2]siteClass{getSiteClass(site), getSiteClass(s.next.Site(site.ID))}
+		group := groupsByKey[key]
+		if group == nil {
+			group = &siteGroup{}
+			groupsByKey[key], result.groups = group, append(result.groups, group)
+		}
+		group.sites = append(group.sites, site.ID)
+	}
+	s.groupings[earlier] = result
+	return result
 }
 
 func (s *strandingDetector) compare(change transition, context string) {
-	before, after := s.getReachability(change.before), s.getReachability(change.after)
-	removed := newSiteSet(s.next.MaxSiteID())
-	groupsByKey := map[[2]attachments]*siteGroup{}
-	var groups []*siteGroup
-	for site := range change.before.version.Sites() {
-		if s.next.Site(site.ID) == nil {
-			removed.add(site.ID)
-			continue
-		}
-		key := [2]attachments{before.getAttachments(site.ID), after.getAttachments(site.ID)}
-		if groupsByKey[key] == nil {
-			groupsByKey[key] = &siteGroup{}
-			groups = append(groups, groupsByKey[key])
-		}
-		groupsByKey[key].sites = append(groupsByKey[key].sites, site.ID)
-	}
+	before, after, sites := s.getReachability(change.before), s.getReachability(change.after), s.groupSites(change.before.version)
 	findLostPeers := func(group *siteGroup) siteSet {
 		first, own := group.sites[0], newSiteSet(s.next.MaxSiteID())
 		if len(group.sites) == 1 {
 			own.add(first)
 		}
-		return before.findPeers(first).subtract(after.findPeers(first), removed, own)
+		return before.findPeers(first).subtract(after.findPeers(first), sites.removed, own)
 	}
-	s.reportLostPeers(groups, findLostPeers, context)
+	s.reportLostPeers(slices.Clone(sites.groups), findLostPeers, context)
 	for service := range s.next.Services() {
 		if earlier := change.before.version.Service(service.ID); earlier != nil && !slices.Equal(earlier.Sites, service.Sites) {
-			lost := before.findPeers(earlier.Sites...).subtract(after.findPeers(service.Sites...), removed)
+			lost := before.findPeers(earlier.Sites...).subtract(after.findPeers(service.Sites...), sites.removed)
 			s.reportLostService(service, lost, context)
 		}
 	}
@@ -160,20 +176,13 @@ func (s *strandingDetector) reportLostService(service *config.Service, lost site
 
 // checkAddedSites reports the new sites that the default policy would connect to no replica.
 func (s *strandingDetector) checkAddedSites() {
+	paths, connected := s.getReachability(view{s.next, getConstraint(s.next.Policies.Default())}), newSiteSet(s.next.MaxSiteID())
+	for _, replica := range s.next.Replicas() {
+		connected.addAll(paths.findPeers(replica).subtract(newSiteSet(s.next.MaxSiteID(), replica)))
+	}
 	var stranded []mesh.SiteID
-	var replicaPeers []siteSet
 	for _, site := range s.changedSites {
-		if s.previous.Site(site.ID) != nil {
-			continue
-		}
-		for _, replica := range s.next.Replicas()[len(replicaPeers):] {
-			replicaPeers = append(replicaPeers, s.getReachability(view{s.next, getConstraint(s.next.Policies.Default())}).findPeers(replica))
-		}
-		isConnected := false
-		for index, replica := range s.next.Replicas() {
-			isConnected = isConnected || replica != site.ID && replicaPeers[index].contains(site.ID)
-		}
-		if !isConnected {
+		if s.previous.Site(site.ID) == nil && !connected.contains(site.ID) {
 			stranded = append(stranded, site.ID)
 		}
 	}
