@@ -2,6 +2,7 @@ package packets
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -26,11 +27,16 @@ type stream struct {
 	*session
 	host         *host
 	direction    direction
+	wireSize     int
+	interval     time.Duration
 	nextSendTime time.Duration
 }
 
-func (h *host) addStream(s *session, direction direction, startTime time.Duration) {
-	added := &stream{session: s, host: h, direction: direction, nextSendTime: startTime}
+// addStream starts a stream at a random phase. The lab opens flows on a common tick, which would otherwise synchronize their packets.
+func (h *host) addStream(s *session, direction direction, now time.Duration) {
+	added := &stream{session: s, host: h, direction: direction, wireSize: traffic.GetPacketSize(s.Rate, false)}
+	added.interval = max(computeSerializationDelay(added.wireSize, s.Rate), 1)
+	added.nextSendTime = now + rand.N(added.interval)
 	if direction == reverse {
 		s.replyStream.Store(added)
 	}
@@ -52,18 +58,17 @@ func (e *Endpoints) sendDatagrams(h *host) {
 	now := e.now()
 	for _, s := range h.streams {
 		for s.nextSendTime <= now {
-			wireSize := traffic.GetPacketSize(s.Rate, false)
 			tuple, sendTime := s.Tuple(), e.now()
 			if s.direction == reverse {
 				tuple = tuple.Reverse()
 			}
 			binary.BigEndian.PutUint64(payload[:], uint64(sendTime))
 			h.ports[s.direction].writer.WriteCopy(udp.Message{
-				Payload: payload[:max(wireSize-datagramOverhead, timestampSize)], Local: tuple.Source.Addr(), Remote: tuple.Destination,
+				Payload: payload[:max(s.wireSize-datagramOverhead, timestampSize)], Local: tuple.Source.Addr(), Remote: tuple.Destination,
 			})
 			s.recordSend(s.direction, sendTime)
 			h.statistics.AddPacket(sendTime - s.nextSendTime)
-			s.nextSendTime += computeSerializationDelay(wireSize, s.Rate)
+			s.nextSendTime += s.interval
 		}
 	}
 	for _, port := range h.ports {
