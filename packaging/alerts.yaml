@@ -3,10 +3,20 @@ groups:
   - name: pathmesh
     rules:
       - alert: PathmeshGatewayDown
-        expr: up{job="pathmesh"} == 0 or pathmesh_ready == 0
+        expr: up{job="pathmesh"} == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Gateway {{ $labels.instance }} is down or cannot route."}
+        annotations: {summary: "Gateway {{ $labels.instance }} is down."}
+      - alert: PathmeshGatewayNotReady
+        expr: pathmesh_not_ready == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.instance }} is not ready: {{ $labels.cause }}."}
+      - alert: PathmeshServiceWithdrawn
+        expr: pathmesh_service_state{state=~"unhealthy|unroutable"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Service {{ $labels.service }} is {{ $labels.state }} at {{ $labels.instance }}."}
       - alert: PathmeshFlowsRefused
         expr: rate(pathmesh_flow_decisions_total{reason=~"unreachable|shed"}[2m]) > 0
         for: 5m

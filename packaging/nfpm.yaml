@@ -13,11 +13,15 @@ description: |-
   a path that meets its policy, with no central or regional controller.
   This package holds the gateway, its CLI and the lab.
 depends:
+  - init-system-helpers
   - passwd
 contents:
   - {src: "${BINARY_DIRECTORY}/pathmesh", dst: /usr/bin/pathmesh, expand: true}
   - {src: "${BINARY_DIRECTORY}/pathmesh-lab", dst: /usr/bin/pathmesh-lab, expand: true}
   - {src: packaging/pathmesh.service, dst: /usr/lib/systemd/system/pathmesh.service}
+  - {src: packaging/pathmesh-guard.service, dst: /usr/lib/systemd/system/pathmesh-guard.service}
+  - {src: ../pathmesh-guard.service, dst: /usr/lib/systemd/system/multi-user.target.wants/pathmesh-guard.service, type: symlink}
+  - {src: packaging/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/pathmesh.conf}
   - {dst: /etc/pathmesh, type: dir}
   - {src: "${COMPLETION_DIRECTORY}/bash", dst: /usr/share/bash-completion/completions/pathmesh, expand: true}
   - {src: "${COMPLETION_DIRECTORY}/zsh", dst: /usr/share/zsh/vendor-completions/_pathmesh, expand: true}
@@ -28,3 +32,4 @@ contents:
 scripts:
   postinstall: packaging/postinst
   preremove: packaging/prerm
+  postremove: packaging/postrm

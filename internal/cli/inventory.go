@@ -87,6 +87,7 @@ func newServiceCommand(options *globalOptions) *cobra.Command {
 		services.newAddCommand("Add a service", "  pathmesh service add payments sites=dc-east,dc-west prefixes=10.200.0.0/24"),
 		services.newSetCommand("  pathmesh service set payments sites=dc-east,dc-south failover_delay=10s"),
 		services.newDeleteCommand("delete", "revoke", "Delete services"),
+		newServiceDrainCommand(options), newServiceUndrainCommand(options),
 	)
 }
 

@@ -105,7 +105,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket, "`path` of the gateway's API socket; overrides $"+socketVariable)
 	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
-		newKeygenCommand, newPubkeyCommand, newInitCommand, newExportGenesisCommand, newRunCommand,
+		newKeygenCommand, newPubkeyCommand, newInitCommand, newExportGenesisCommand, newRunCommand, newGuardCommand,
 		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,

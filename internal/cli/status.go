@@ -19,7 +19,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:               "status",
-		Short:             "Show the gateway's state and its uplinks",
+		Short:             "Show the gateway's state, its uplinks and its services",
 		GroupID:           groupInspect,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -68,6 +68,13 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 		output.writeRow(uplink.Name, appendQualifier(uplink.State, "drained", uplink.Drained), appendQualifier(uplink.Transport, "metered", uplink.Metered),
 			fmt.Sprint(uplink.FlowCount), formatRoundedRate(uplink.FlowRateBps), formatRoundedRate(uplink.CapacityBps),
 			uplink.Interface, cmp.Or(uplink.Error, uplink.Listen))
+	}
+	if len(status.Services) > 0 {
+		output.writeLinef("")
+		output.writeRow("SERVICE", "STATE", "REASON")
+	}
+	for _, service := range status.Services {
+		output.writeRow(service.Name, describeServiceState(service), service.Reason)
 	}
 }
 

@@ -9,13 +9,16 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -52,14 +55,18 @@ type daemon struct {
 	setDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
 	pathMTUs      apiserver.PathMTUs // nil without a forwarder
 
-	key     config.PrivateKey
-	genesis *config.Config
-	site    mesh.SiteID
-	storage *store.Disk
-	loop    *loop.Loop
-	ports   *uplink.Ports
-	gateway *gateway.Gateway
-	uplinks *uplinkManager
+	key      config.PrivateKey
+	genesis  *config.Config
+	site     mesh.SiteID
+	storage  *monitoredDisk
+	loop     *loop.Loop
+	ports    *uplink.Ports
+	gateway  *gateway.Gateway
+	uplinks  *uplinkManager
+	services *serviceManager
+
+	problems *readiness.Tracker
+	delivery atomic.Pointer[kernelroute.Delivery] // nil without a forwarder
 
 	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }
@@ -68,13 +75,16 @@ type daemon struct {
 func Run(ctx context.Context, options Options) error {
 	logger, stopLogger := newLogger(options.LogOutput, options.Settings)
 	defer stopLogger()
-	d := &daemon{settings: options.Settings, logger: logger}
+	d := &daemon{settings: options.Settings, logger: logger, problems: readiness.NewTracker(logger)}
 	defer d.runCleanups()
 
 	if options.OwnsProcess {
 		d.tuneHeap()
 	}
-	for _, start := range []func() error{d.loadIdentity, d.openStorage, d.createLoop, d.startForwarder, d.createPorts, d.createGateway, d.bindUplinks, d.startServers} {
+	for _, start := range []func() error{
+		d.loadIdentity, d.openStorage, d.createLoop, d.startForwarder, d.createPorts, d.createGateway,
+		d.bindUplinks, d.manageServices, d.monitorReadiness, d.startServers,
+	} {
 		if err := start(); err != nil {
 			return err
 		}
@@ -118,10 +128,12 @@ func (d *daemon) loadIdentity() (err error) {
 	return nil
 }
 
-func (d *daemon) openStorage() (err error) {
-	if d.storage, err = store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory); err != nil {
+func (d *daemon) openStorage() error {
+	disk, err := store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory)
+	if err != nil {
 		return err
 	}
+	d.storage = &monitoredDisk{Disk: disk, writeErrors: make(map[string]error)}
 	d.addCleanup(d.storage.Close)
 	for _, path := range []string{d.settings.DataDirectory, d.settings.RuntimeDirectory} {
 		lock, err := lockDirectory(path)

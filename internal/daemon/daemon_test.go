@@ -110,7 +110,7 @@ func fetchText(t *testing.T, address netip.AddrPort, path string) string {
 }
 
 func TestMetricsCountFlowsAndCoverAlertRules(t *testing.T) {
-	gateway := daemontest.StartMesh(t, 6)[5]
+	gateway := daemontest.StartMesh(t, 6)[1] // serves a service
 	gateway.Stop()
 	gateway.Settings.HTTPListen = gateway.Site.Uplinks[0].Endpoint
 	gateway.Start()

@@ -10,26 +10,43 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 const drainFileFormat = 1
 
+// drainKind selects a drain file, and the list within it.
+type drainKind string
+
+const (
+	drainedUplinks  drainKind = "uplinks"
+	drainedServices drainKind = "services"
+)
+
 type drainRecord struct {
-	Format  int      `json:"format"`
-	Uplinks []string `json:"uplinks"`
+	Format   int      `json:"format"`
+	Uplinks  []string `json:"uplinks,omitempty"`
+	Services []string `json:"services,omitempty"`
 }
 
-// drainFile holds the names of the drained uplinks, so that a restart during maintenance does not undrain them.
+func (r *drainRecord) selectNames(kind drainKind) *[]string {
+	if kind == drainedServices {
+		return &r.Services
+	}
+	return &r.Uplinks
+}
+
+// drainFile holds the names of the drained uplinks or services, so that a restart during maintenance does not undrain them.
 type drainFile struct {
-	path   string
-	record atomic.Pointer[drainRecord]
+	path  string
+	kind  drainKind
+	names atomic.Pointer[[]string]
 }
 
 // loadDrainFile returns a usable, empty drainFile together with an error for a damaged file, which must not stop routing.
-func loadDrainFile(dataDirectory string) (*drainFile, error) {
-	file := &drainFile{path: filepath.Join(dataDirectory, "drained-uplinks.json")}
-	file.record.Store(&drainRecord{})
+func loadDrainFile(dataDirectory string, kind drainKind) (*drainFile, error) {
+	file := &drainFile{path: filepath.Join(dataDirectory, "drained-"+string(kind)+".json"), kind: kind}
+	file.names.Store(new([]string))
 	data, err := os.ReadFile(file.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
@@ -43,28 +60,27 @@ func loadDrainFile(dataDirectory string) (*drainFile, error) {
 	if record.Format != drainFileFormat {
 		return file, fmt.Errorf("%s: format %d, expected %d", file.path, record.Format, drainFileFormat)
 	}
-	file.record.Store(&record)
+	file.names.Store(record.selectNames(kind))
 	return file, nil
 }
 
-func (f *drainFile) isDrained(name string) bool {
-	return slices.Contains(f.record.Load().Uplinks, name)
-}
+func (f *drainFile) isDrained(name string) bool { return slices.Contains(*f.names.Load(), name) }
 
-// SaveDrain implements apiserver.Uplinks.
+// SaveDrain implements apiserver.Drains.
 func (f *drainFile) SaveDrain(name string, isDrained bool) error {
 	record := &drainRecord{Format: drainFileFormat}
-	record.Uplinks = slices.DeleteFunc(slices.Clone(f.record.Load().Uplinks), func(other string) bool { return other == name })
+	names := record.selectNames(f.kind)
+	*names = slices.DeleteFunc(slices.Clone(*f.names.Load()), func(other string) bool { return other == name })
 	if isDrained {
-		record.Uplinks = append(record.Uplinks, name)
+		*names = append(*names, name)
 	}
 	data, err := json.Marshal(record)
 	if err == nil {
-		err = renameio.WriteFile(f.path, data, 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
+		err = durable.ReplaceFile(f.path, data, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("save %s: %w", f.path, err)
 	}
-	f.record.Store(record)
+	f.names.Store(names)
 	return nil
 }

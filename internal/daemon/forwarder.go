@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
@@ -10,12 +9,14 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/server/exporter"
+	"pathmesh.example/pathmesh/internal/transport"
 )
 
 // startForwarder creates the TUN device and connects the data plane to the loop, if the settings enable it.
 func (d *daemon) startForwarder() error {
 	settings := d.settings.Forwarder
 	if !settings.Enabled {
+		d.removeUnusedGuard()
 		return nil
 	}
 	mtu := cmp.Or(settings.MTU, forwarder.DefaultMTU)
@@ -23,7 +24,7 @@ func (d *daemon) startForwarder() error {
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
-	codec, routes := datapath.NewCodec(d.site), forwarder.NewRouteInstaller(d.site, settings.Device, d.logger)
+	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		Wake: d.wakeLoop,
@@ -33,27 +34,17 @@ func (d *daemon) startForwarder() error {
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
-		g.Transport().SetPeerObserver(codec.SetPeerState)
+		g.Transport().SetPeerObserver(func(site mesh.SiteID, state *transport.PeerState) {
+			codec.SetPeerState(site, state)
+			observePeer(site, state)
+		})
 		g.SetDataPlane(dataPlane)
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		dataPlane.Advance(now, g.Flows(), g.Config())
-		routes.SetConfig(g.Config())
 		for _, site := range codec.TakeRekeyRequests() {
 			g.Transport().RequestRekey(site)
-		}
-	})
-	d.addTask(func(ctx context.Context) error {
-		routes.Run(ctx)
-		return nil
-	})
-	d.addTask(func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-dataPlane.DeviceFailure():
-			return fmt.Errorf("forwarder: device %q failed: %w", settings.Device, err)
 		}
 	})
 	return nil

@@ -19,7 +19,8 @@ import (
 const maxHTTPConnectionCount = 128
 
 func (d *daemon) startServers() error {
-	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), d.uplinks, d.logger)
+	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems}
+	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
 	statusService.SetPathMTUs(d.pathMTUs)
 	apiListener, err := listenOnAPISocket(d.settings.APISocket)
 	if err != nil {

@@ -40,10 +40,13 @@ type uplinkManager struct {
 	bindings   [mesh.MaxUplinks]uplink.Binding
 	bindErrors [mesh.MaxUplinks]error
 	retryTime  mesh.Time
+
+	sourceSearches  [mesh.MaxUplinks]uplink.SourceSearch
+	sourceTrialTime mesh.Time
 }
 
 func (d *daemon) bindUplinks() error {
-	drains, err := loadDrainFile(d.settings.DataDirectory)
+	drains, err := loadDrainFile(d.settings.DataDirectory, drainedUplinks)
 	if err != nil {
 		d.logger.Warn("all uplinks are undrained", "error", err)
 	}
@@ -73,6 +76,9 @@ func (d *daemon) bindUplinks() error {
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		if now >= m.retryTime || g.Config().Site(m.siteID) != m.site {
 			m.Reconcile(now, g)
+		}
+		if now >= m.sourceTrialTime {
+			m.searchSources(now, g)
 		}
 	})
 	m.Reconcile(clock.Read(), d.gateway)
@@ -131,6 +137,7 @@ func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink,
 	case err != nil && (previousErr == nil || previousErr.Error() != err.Error()):
 		m.logger.Warn("uplink is absent", "uplink", entry.Name, "error", err)
 	case err == nil && (previousErr != nil || binding != m.bindings[index]):
+		m.sourceSearches[index] = uplink.SourceSearch{}
 		m.logger.Info("uplink is bound", "uplink", entry.Name, "listen", binding.Address, "interface", binding.Interface)
 	}
 	m.bindings[index], m.bindErrors[index] = binding, err

@@ -234,7 +234,11 @@ func (t *Transport) handleEndpointChange(now mesh.Time, from *arrival, message [
 		return err
 	}
 	uplink := &t.uplinks[from.path.Local]
-	if isPublic(t.local.Uplink(from.path.Local)) || endpoint == uplink.publicEndpoint || isRecent(now, uplink.rebindTime, minRebindInterval) {
+	if isPublic(t.local.Uplink(from.path.Local)) {
+		t.reports.recordEndpoint(now, from.path, endpoint)
+		return nil
+	}
+	if endpoint == uplink.publicEndpoint || isRecent(now, uplink.rebindTime, minRebindInterval) {
 		return nil
 	}
 	uplink.publicEndpoint, uplink.rebindTime = endpoint, now

@@ -37,6 +37,7 @@ type peer struct {
 	envelopeBudget   tokenBucket      // for handleEnvelope
 	earlyBudget      tokenBucket      // for sendEarlyMessage
 	forwarded        forwardedSet     // empty unless the local site is a relay
+	predecessor      *predecessor     // nil unless the peer has restarted recently
 	setup            *setup           // nil unless a session, a tunnel or a route is being set up
 	transfers        *peerTransfers   // nil until a reliable message is exchanged
 }
@@ -92,6 +93,7 @@ func (t *Transport) expirePeers(now mesh.Time) {
 		}
 		t.expireSessions(now, p)
 		t.expireEndpoints(now, p)
+		t.reportMovedEndpoints(now, p)
 		t.expireReassemblies(now, p)
 		p.forwarded.expireMessages(now)
 	}

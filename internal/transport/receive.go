@@ -58,6 +58,7 @@ func (t *Transport) receiveControlPacket(now mesh.Time, p *peer, from *arrival, 
 	if s == nil {
 		t.counters.UnknownSession++
 		t.holdEarlyPacket(p, from, header.KeyID, packet)
+		t.detectDuplicateKey(now, p, from, header, packet)
 		t.recoverSession(now, p, from)
 		return
 	}
@@ -119,6 +120,8 @@ func (t *Transport) handleTransportMessage(now mesh.Time, p *peer, from *arrival
 		return t.handleSignalDelivery(now, p, from, message)
 	case wire.MessageEndpointChange:
 		return t.handleEndpointChange(now, from, message)
+	case wire.MessageDuplicateKey:
+		t.reports.duplicateReporter, t.reports.duplicateTime = p.site.ID, now
 	case wire.MessageFragment:
 		return t.handleFragment(now, p, from, message)
 	case wire.MessageFragmentAck:

@@ -179,6 +179,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	hasRestarted = p.isRestartedIn(s)
 	if hasRestarted {
 		p.replaced = nil
+		p.supersedeProcess(now)
 		t.restartTransfers(now, p)
 	} else if p.current != nil {
 		p.retireSession(now, p.current)
@@ -243,6 +244,9 @@ func (t *Transport) expireSessions(now mesh.Time, p *peer) {
 	}
 	if isExpired(p.unconfirmed, standbyTimeout) {
 		p.unconfirmed = nil
+	}
+	if p.predecessor != nil && isExpired(p.predecessor.session, standbyTimeout) {
+		p.predecessor = nil
 	}
 	p.replaced = slices.DeleteFunc(p.replaced, func(s *session) bool { return isExpired(s, standbyTimeout) })
 	if hasChanged {

@@ -126,6 +126,7 @@ type Transport struct {
 	handshakeBudget tokenBucket
 	recoveryBudget  tokenBucket
 	earlyPackets    []earlyPacket
+	reports         peerReports
 
 	// Scratch space, one buffer for each level of encapsulation.
 	datagramBuffer [wire.MaxPacketSize]byte // a packet to a neighbor

@@ -21,6 +21,9 @@ const (
 	MessageFragmentAck                                            // FragmentAck
 )
 
+// MessageDuplicateKey has no body. It reports that two running processes use the receiver's key.
+const MessageDuplicateKey = MessageType(ProtocolTransport) + 0x0f
+
 const (
 	// RelayLegSize is the length of an encoded relay leg.
 	RelayLegSize = packetSiteIDSize + 1

@@ -74,7 +74,7 @@ type GetStatusResponse struct {
 	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// catching_up, provisional or confirmed.
 	ConfigState string `protobuf:"bytes,11,opt,name=config_state,json=configState,proto3" json:"config_state,omitempty"`
-	// Why the gateway cannot route. Empty if it is ready.
+	// Every fault that keeps the gateway from doing its job. Empty if it is ready.
 	NotReadyReason string          `protobuf:"bytes,12,opt,name=not_ready_reason,json=notReadyReason,proto3" json:"not_ready_reason,omitempty"`
 	Uplinks        []*UplinkStatus `protobuf:"bytes,13,rep,name=uplinks,proto3" json:"uplinks,omitempty"`
 	PeerCount      uint32          `protobuf:"varint,14,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
@@ -83,8 +83,12 @@ type GetStatusResponse struct {
 	OwnedFlowCount     uint32         `protobuf:"varint,16,opt,name=owned_flow_count,json=ownedFlowCount,proto3" json:"owned_flow_count,omitempty"`
 	InboundFlowCount   uint32         `protobuf:"varint,17,opt,name=inbound_flow_count,json=inboundFlowCount,proto3" json:"inbound_flow_count,omitempty"`
 	Counters           *EventCounters `protobuf:"bytes,18,opt,name=counters,proto3" json:"counters,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The kinds of those faults, such as forwarding_disabled or disk.
+	NotReadyCauses []string `protobuf:"bytes,30,rep,name=not_ready_causes,json=notReadyCauses,proto3" json:"not_ready_causes,omitempty"`
+	// The services that this site serves.
+	Services      []*ServiceStatus `protobuf:"bytes,31,rep,name=services,proto3" json:"services,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -243,6 +247,99 @@ func (x *GetStatusResponse) GetCounters() *EventCounters {
 	return nil
 }
 
+func (x *GetStatusResponse) GetNotReadyCauses() []string {
+	if x != nil {
+		return x.NotReadyCauses
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetServices() []*ServiceStatus {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+type ServiceStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// available, draining, unhealthy or unroutable.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Why the state is not available.
+	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Drained bool   `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The number of sites that serve the service, this one included.
+	SiteCount     uint32 `protobuf:"varint,5,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceStatus) Reset() {
+	*x = ServiceStatus{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceStatus) ProtoMessage() {}
+
+func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
+func (*ServiceStatus) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServiceStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *ServiceStatus) GetSiteCount() uint32 {
+	if x != nil {
+		return x.SiteCount
+	}
+	return 0
+}
+
 // Totals since the process started.
 type EventCounters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +354,7 @@ type EventCounters struct {
 
 func (x *EventCounters) Reset() {
 	*x = EventCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +366,7 @@ func (x *EventCounters) String() string {
 func (*EventCounters) ProtoMessage() {}
 
 func (x *EventCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +379,7 @@ func (x *EventCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounters.ProtoReflect.Descriptor instead.
 func (*EventCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EventCounters) GetFlowDecisions() map[string]uint64 {
@@ -340,7 +437,7 @@ type UplinkStatus struct {
 
 func (x *UplinkStatus) Reset() {
 	*x = UplinkStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +449,7 @@ func (x *UplinkStatus) String() string {
 func (*UplinkStatus) ProtoMessage() {}
 
 func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +462,7 @@ func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStatus.ProtoReflect.Descriptor instead.
 func (*UplinkStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UplinkStatus) GetName() string {
@@ -479,7 +576,7 @@ type PacketCounters struct {
 
 func (x *PacketCounters) Reset() {
 	*x = PacketCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +588,7 @@ func (x *PacketCounters) String() string {
 func (*PacketCounters) ProtoMessage() {}
 
 func (x *PacketCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +601,7 @@ func (x *PacketCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketCounters.ProtoReflect.Descriptor instead.
 func (*PacketCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PacketCounters) GetPackets() uint64 {
@@ -547,7 +644,7 @@ type PathMeasurements struct {
 
 func (x *PathMeasurements) Reset() {
 	*x = PathMeasurements{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +656,7 @@ func (x *PathMeasurements) String() string {
 func (*PathMeasurements) ProtoMessage() {}
 
 func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +669,7 @@ func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMeasurements.ProtoReflect.Descriptor instead.
 func (*PathMeasurements) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PathMeasurements) GetLatencyMs() float64 {
@@ -648,7 +745,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +757,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +770,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PathStatus) GetPath() *Path {
@@ -712,7 +809,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +821,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +834,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 type ListPeersResponse struct {
@@ -749,7 +846,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +858,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +871,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListPeersResponse) GetPeers() []*PeerStatus {
@@ -803,7 +900,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +912,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +925,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerStatus) GetSite() string {
@@ -904,7 +1001,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1013,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1026,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPathsRequest) GetSite() string {
@@ -948,7 +1045,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1057,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1070,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPathsResponse) GetPaths() []*PathStatus {
@@ -996,7 +1093,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1105,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1118,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1092,7 +1189,7 @@ type ExplainFlowResponse struct {
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1201,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1214,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1214,7 +1311,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1323,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1336,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1289,7 +1386,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1398,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1411,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1340,7 +1437,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1449,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1462,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1402,7 +1499,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1511,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1524,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1575,7 +1672,7 @@ type FlowMove struct {
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1684,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1697,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -1678,7 +1775,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1787,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1800,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -1736,7 +1833,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1845,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1858,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -1771,12 +1868,117 @@ func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
 	return nil
 }
 
+type SetServiceDrainedRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Drained bool                   `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Drain even if no other site serves the service.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetServiceDrainedRequest) Reset() {
+	*x = SetServiceDrainedRequest{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetServiceDrainedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetServiceDrainedRequest) ProtoMessage() {}
+
+func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetServiceDrainedRequest.ProtoReflect.Descriptor instead.
+func (*SetServiceDrainedRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SetServiceDrainedRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *SetServiceDrainedRequest) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *SetServiceDrainedRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type SetServiceDrainedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       *ServiceStatus         `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetServiceDrainedResponse) Reset() {
+	*x = SetServiceDrainedResponse{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetServiceDrainedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetServiceDrainedResponse) ProtoMessage() {}
+
+func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetServiceDrainedResponse.ProtoReflect.Descriptor instead.
+func (*SetServiceDrainedResponse) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetServiceDrainedResponse) GetService() *ServiceStatus {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
 var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x8b\x05\n" +
+	"\x10GetStatusRequest\"\xed\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -1797,7 +1999,16 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x14reachable_peer_count\x18\x0f \x01(\rR\x12reachablePeerCount\x12(\n" +
 	"\x10owned_flow_count\x18\x10 \x01(\rR\x0eownedFlowCount\x12,\n" +
 	"\x12inbound_flow_count\x18\x11 \x01(\rR\x10inboundFlowCount\x126\n" +
-	"\bcounters\x18\x12 \x01(\v2\x1a.pathmesh.v1.EventCountersR\bcounters\"\xec\x02\n" +
+	"\bcounters\x18\x12 \x01(\v2\x1a.pathmesh.v1.EventCountersR\bcounters\x12(\n" +
+	"\x10not_ready_causes\x18\x1e \x03(\tR\x0enotReadyCauses\x126\n" +
+	"\bservices\x18\x1f \x03(\v2\x1a.pathmesh.v1.ServiceStatusR\bservices\"\x8a\x01\n" +
+	"\rServiceStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\x12\x1d\n" +
+	"\n" +
+	"site_count\x18\x05 \x01(\rR\tsiteCount\"\xec\x02\n" +
 	"\rEventCounters\x12T\n" +
 	"\x0eflow_decisions\x18\x01 \x03(\v2-.pathmesh.v1.EventCounters.FlowDecisionsEntryR\rflowDecisions\x12H\n" +
 	"\n" +
@@ -1931,7 +2142,13 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"M\n" +
 	"\x18SetUplinkDrainedResponse\x121\n" +
-	"\x06uplink\x18\x01 \x01(\v2\x19.pathmesh.v1.UplinkStatusR\x06uplink2\xf5\x03\n" +
+	"\x06uplink\x18\x01 \x01(\v2\x19.pathmesh.v1.UplinkStatusR\x06uplink\"d\n" +
+	"\x18SetServiceDrainedRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"Q\n" +
+	"\x19SetServiceDrainedResponse\x124\n" +
+	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\xd9\x04\n" +
 	"\rStatusService\x12J\n" +
 	"\tGetStatus\x12\x1d.pathmesh.v1.GetStatusRequest\x1a\x1e.pathmesh.v1.GetStatusResponse\x12J\n" +
 	"\tListPeers\x12\x1d.pathmesh.v1.ListPeersRequest\x1a\x1e.pathmesh.v1.ListPeersResponse\x12J\n" +
@@ -1939,7 +2156,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\vExplainFlow\x12\x1f.pathmesh.v1.ExplainFlowRequest\x1a .pathmesh.v1.ExplainFlowResponse\x12M\n" +
 	"\n" +
 	"ListEvents\x12\x1e.pathmesh.v1.ListEventsRequest\x1a\x1f.pathmesh.v1.ListEventsResponse\x12_\n" +
-	"\x10SetUplinkDrained\x12$.pathmesh.v1.SetUplinkDrainedRequest\x1a%.pathmesh.v1.SetUplinkDrainedResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
+	"\x10SetUplinkDrained\x12$.pathmesh.v1.SetUplinkDrainedRequest\x1a%.pathmesh.v1.SetUplinkDrainedResponse\x12b\n" +
+	"\x11SetServiceDrained\x12%.pathmesh.v1.SetServiceDrainedRequest\x1a&.pathmesh.v1.SetServiceDrainedResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
 var (
 	file_pathmesh_v1_status_proto_rawDescOnce sync.Once
@@ -1953,79 +2171,86 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_pathmesh_v1_status_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: pathmesh.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 1: pathmesh.v1.GetStatusResponse
-	(*EventCounters)(nil),            // 2: pathmesh.v1.EventCounters
-	(*UplinkStatus)(nil),             // 3: pathmesh.v1.UplinkStatus
-	(*PacketCounters)(nil),           // 4: pathmesh.v1.PacketCounters
-	(*PathMeasurements)(nil),         // 5: pathmesh.v1.PathMeasurements
-	(*PathStatus)(nil),               // 6: pathmesh.v1.PathStatus
-	(*ListPeersRequest)(nil),         // 7: pathmesh.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),        // 8: pathmesh.v1.ListPeersResponse
-	(*PeerStatus)(nil),               // 9: pathmesh.v1.PeerStatus
-	(*ListPathsRequest)(nil),         // 10: pathmesh.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),        // 11: pathmesh.v1.ListPathsResponse
-	(*ExplainFlowRequest)(nil),       // 12: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),      // 13: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                // 14: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),        // 15: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 16: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                    // 17: pathmesh.v1.Event
-	(*FlowMove)(nil),                 // 18: pathmesh.v1.FlowMove
-	(*SetUplinkDrainedRequest)(nil),  // 19: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil), // 20: pathmesh.v1.SetUplinkDrainedResponse
-	nil,                              // 21: pathmesh.v1.EventCounters.FlowDecisionsEntry
-	nil,                              // 22: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*Path)(nil),                     // 23: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),          // 24: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                     // 25: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),    // 26: google.protobuf.Timestamp
-	(*FiveTuple)(nil),                // 27: pathmesh.v1.FiveTuple
+	(*GetStatusRequest)(nil),          // 0: pathmesh.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 1: pathmesh.v1.GetStatusResponse
+	(*ServiceStatus)(nil),             // 2: pathmesh.v1.ServiceStatus
+	(*EventCounters)(nil),             // 3: pathmesh.v1.EventCounters
+	(*UplinkStatus)(nil),              // 4: pathmesh.v1.UplinkStatus
+	(*PacketCounters)(nil),            // 5: pathmesh.v1.PacketCounters
+	(*PathMeasurements)(nil),          // 6: pathmesh.v1.PathMeasurements
+	(*PathStatus)(nil),                // 7: pathmesh.v1.PathStatus
+	(*ListPeersRequest)(nil),          // 8: pathmesh.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),         // 9: pathmesh.v1.ListPeersResponse
+	(*PeerStatus)(nil),                // 10: pathmesh.v1.PeerStatus
+	(*ListPathsRequest)(nil),          // 11: pathmesh.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),         // 12: pathmesh.v1.ListPathsResponse
+	(*ExplainFlowRequest)(nil),        // 13: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),       // 14: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                 // 15: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),         // 16: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 17: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                     // 18: pathmesh.v1.Event
+	(*FlowMove)(nil),                  // 19: pathmesh.v1.FlowMove
+	(*SetUplinkDrainedRequest)(nil),   // 20: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil),  // 21: pathmesh.v1.SetUplinkDrainedResponse
+	(*SetServiceDrainedRequest)(nil),  // 22: pathmesh.v1.SetServiceDrainedRequest
+	(*SetServiceDrainedResponse)(nil), // 23: pathmesh.v1.SetServiceDrainedResponse
+	nil,                               // 24: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                               // 25: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*Path)(nil),                      // 26: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 27: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 28: pathmesh.v1.Flow
+	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
+	(*FiveTuple)(nil),                 // 30: pathmesh.v1.FiveTuple
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
-	3,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
-	2,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
-	21, // 2: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	22, // 3: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	4,  // 4: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	4,  // 5: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	23, // 6: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	5,  // 7: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	9,  // 8: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	6,  // 9: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	6,  // 10: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	24, // 11: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	25, // 12: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	18, // 13: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	14, // 14: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	6,  // 15: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	17, // 16: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	26, // 17: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	23, // 18: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	18, // 19: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	6,  // 20: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	6,  // 21: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	27, // 22: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	3,  // 23: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	0,  // 24: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	7,  // 25: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	10, // 26: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	12, // 27: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	15, // 28: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	19, // 29: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	1,  // 30: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	8,  // 31: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	11, // 32: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	13, // 33: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	16, // 34: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	20, // 35: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	30, // [30:36] is the sub-list for method output_type
-	24, // [24:30] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	4,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
+	3,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
+	2,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
+	24, // 3: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	25, // 4: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	5,  // 5: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	5,  // 6: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	26, // 7: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	6,  // 8: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	10, // 9: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	7,  // 10: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	7,  // 11: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	27, // 12: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	28, // 13: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	19, // 14: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	15, // 15: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	7,  // 16: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	18, // 17: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	29, // 18: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	26, // 19: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	19, // 20: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	7,  // 21: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	7,  // 22: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	30, // 23: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	4,  // 24: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	2,  // 25: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 26: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	8,  // 27: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	11, // 28: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	13, // 29: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	16, // 30: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	20, // 31: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	22, // 32: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 33: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	9,  // 34: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	12, // 35: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	14, // 36: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	17, // 37: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	21, // 38: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	23, // 39: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	33, // [33:40] is the sub-list for method output_type
+	26, // [26:33] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2035,13 +2260,13 @@ func file_pathmesh_v1_status_proto_init() {
 	}
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_path_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[12].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[13].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[13].OneofWrappers = []any{}
 	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[17].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[18].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
@@ -2054,7 +2279,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ type fileSpec struct {
 	LogLevel          slog.Level        `yaml:"log_level"`
 	LogFormat         string            `yaml:"log_format"`
 	Uplinks           []uplinkSpec      `yaml:"uplinks"`
+	Services          []serviceSpec     `yaml:"services"`
 	Forwarder         Forwarder         `yaml:"forwarder"`
 }
 
@@ -61,7 +62,7 @@ func Load(path string) (*Settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel}
+	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
 	err = cmp.Or(
 		s.setPaths(&spec, baseDirectory),
 		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),
@@ -69,6 +70,7 @@ func Load(path string) (*Settings, error) {
 		setInterval(&s.IdleProbeInterval, "idle_probe_interval", spec.IdleProbeInterval, CheckIdleProbeInterval),
 		s.setLogFormat(cmp.Or(spec.LogFormat, "text")),
 		s.setUplinks(spec.Uplinks),
+		s.setServices(spec.Services),
 		s.setForwarder(spec.Forwarder),
 	)
 	if err != nil {
@@ -86,16 +88,25 @@ func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 	}
 	s.KeyFile = resolvePath(spec.KeyFile, "site.key")
 	s.GenesisFile = resolvePath(spec.GenesisFile, "genesis.bin")
-	s.DataDirectory = resolvePath(spec.DataDirectory, "/var/lib/pathmesh")
+	s.DataDirectory = resolvePath(spec.DataDirectory, DefaultDataDirectory)
 	s.RuntimeDirectory = resolvePath(spec.RuntimeDirectory, DefaultRuntimeDirectory)
 	s.APISocket = resolvePath(spec.APISocket, GetAPISocket(s.RuntimeDirectory))
-	if relativePath, err := filepath.Rel(s.DataDirectory, s.RuntimeDirectory); err == nil && filepath.IsLocal(relativePath) {
+	s.Forwarder.GuardFile = resolvePath(spec.Forwarder.GuardFile, GetGuardFile(s.DataDirectory))
+	if isInsideDirectory(s.Forwarder.GuardFile, s.DataDirectory) {
+		return yamlfile.Errorf("forwarder.guard_file", "%q is inside data_directory, but must survive the loss of that", s.Forwarder.GuardFile)
+	}
+	if isInsideDirectory(s.RuntimeDirectory, s.DataDirectory) {
 		return yamlfile.Errorf("runtime_directory", "%q is inside data_directory, so a restored backup would pass as current; use a tmpfs such as /run", s.RuntimeDirectory)
 	}
 	if len(s.APISocket) > maxSocketPathLength {
 		return yamlfile.Errorf("api_socket", "path %q has %d bytes, but a Unix socket's limit is %d", s.APISocket, len(s.APISocket), maxSocketPathLength)
 	}
 	return nil
+}
+
+func isInsideDirectory(path, directory string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
 }
 
 func (s *Settings) setHTTPListen(text string) (err error) {
@@ -156,8 +167,7 @@ func (s *Settings) addUplink(spec uplinkSpec) (err error) {
 }
 
 func (s *Settings) setForwarder(forwarder Forwarder) error {
-	s.Forwarder = forwarder
-	s.Forwarder.Device = cmp.Or(forwarder.Device, "pathmesh0")
+	s.Forwarder.Device = cmp.Or(forwarder.Device, DefaultDevice)
 	if forwarder.MTU != 0 && (forwarder.MTU < minMTU || forwarder.MTU > maxMTU) {
 		return yamlfile.Errorf("forwarder.mtu", "%d is out of range, expected %d to %d", forwarder.MTU, minMTU, maxMTU)
 	}

@@ -24,7 +24,7 @@ func TestLoadAppliesDefaultsHoweverTheFileIsTyped(t *testing.T) {
 	expected := &Settings{
 		KeyFile: directory + "/site.key", GenesisFile: directory + "/genesis.bin", DataDirectory: directory + "/data",
 		RuntimeDirectory: "/run/pathmesh", APISocket: "/run/pathmesh/api.sock", HTTPListen: netip.MustParseAddrPort("127.0.0.1:7471"),
-		TickInterval: 20 * time.Millisecond, LogJSON: true, Forwarder: Forwarder{Device: "pathmesh0"},
+		TickInterval: 20 * time.Millisecond, LogJSON: true, Forwarder: Forwarder{Device: "pathmesh0", GuardFile: directory + "/data-guard/guard.json"},
 		Uplinks: []Uplink{{Name: "isp", Listen: netip.MustParseAddrPort("192.0.2.1:7470")}},
 	}
 	for name, text := range map[string]string{
@@ -50,6 +50,11 @@ var expectedErrorsByText = map[string]string{
 	"uplinks:\n- name: a":                  ":2: uplinks[0]: uplink \"a\" needs listen",
 	"uplinks: [{name: a, interface: a/b}]": ":1: uplinks[0].interface",
 
+	"services:\n- health_check: tcp://a:1":                                 ":2: services[0].name: required",
+	"services:\n- name: a":                                                 ":2: services[0].health_check: invalid health check",
+	"services: [{name: a, health_check: 'tcp://a'}]":                       ":1: services[0].health_check: invalid health check",
+	"services: [{name: a, health_check: 'http://a', interval: 1h}]":        ":1: services[0].interval: 1h0m0s is out of range",
+	"data_directory: /a\nforwarder: {guard_file: /a/guard}":                ":2: forwarder.guard_file",
 	"data_directory: /a\nruntime_directory: /a/run":                        ":2: runtime_directory",
 	"api_socket: /" + strings.Repeat("a", maxSocketPathLength):             ":1: api_socket",
 	"uplinks:\n- {name: a, interface: eth0}\n- {name: A, interface: eth1}": ":3: uplinks[1].name: duplicate",

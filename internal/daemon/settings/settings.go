@@ -15,6 +15,8 @@ import (
 // Defaults that other packages also refer to.
 const (
 	DefaultFile             = "/etc/pathmesh/gateway.yaml"
+	DefaultDataDirectory    = "/var/lib/pathmesh"
+	DefaultDevice           = "pathmesh0"
 	DefaultRuntimeDirectory = "/run/pathmesh"
 	// DefaultPort is the UDP port of an uplink for which neither the settings nor the inventory give one.
 	DefaultPort = 7470
@@ -35,6 +37,7 @@ type Settings struct {
 	LogLevel          slog.Level
 	LogJSON           bool
 	Uplinks           []Uplink
+	Services          []Service
 	Forwarder         Forwarder
 }
 
@@ -50,6 +53,13 @@ type Forwarder struct {
 	Enabled bool   `yaml:"enabled"`
 	Device  string `yaml:"device"` // name of the TUN device
 	MTU     int    `yaml:"mtu"`    // of the TUN device; 0 for the forwarder's default
+	// GuardFile holds the prefixes that must not reach an uplink, for the time before the gateway has a current configuration.
+	GuardFile string `yaml:"guard_file"`
+}
+
+// GetGuardFile returns the default Forwarder.GuardFile. It is outside dataDirectory, so that it survives emptying that.
+func GetGuardFile(dataDirectory string) string {
+	return filepath.Join(dataDirectory+"-guard", "guard.json")
 }
 
 // GetAPISocket returns the default path of the API socket of a gateway that uses runtimeDirectory.

@@ -6,18 +6,26 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
 // Link is the state of one network interface.
 type Link struct {
-	Name      string
-	Index     int
-	IsUp      bool // administratively up, with a carrier
-	Addresses []netip.Addr
+	Name       string
+	Index      int
+	IsUp       bool // administratively up, with a carrier
+	IsLoopback bool
+	Addresses  []netip.Prefix // each with the length of its subnet
+}
+
+// HasAddress reports whether address is assigned to l.
+func (l Link) HasAddress(address netip.Addr) bool {
+	return slices.ContainsFunc(l.Addresses, func(assigned netip.Prefix) bool { return assigned.Addr() == address })
 }
 
 // Binding is the local address of an uplink and, optionally, its network interface.
@@ -35,8 +43,24 @@ func (b Binding) requiresAddress() bool {
 	return address.IsValid() && !address.IsUnspecified() && !address.IsLoopback()
 }
 
-func (b Binding) canSendFrom(address netip.Addr) bool {
-	return address.Is4() || b.Address.Addr().Is6() && !address.IsLinkLocalUnicast()
+// ListSources returns the addresses of link from which a wildcard port with binding b can send.
+func (b Binding) ListSources(link Link) (sources []netip.Addr) {
+	for _, assigned := range link.Addresses {
+		if address := assigned.Addr(); address.Is4() || b.Address.Addr().Is6() && !address.IsLinkLocalUnicast() {
+			sources = append(sources, address)
+		}
+	}
+	return sources
+}
+
+// SelectLink returns the interface that b names, or else the one that has its address.
+func (b Binding) SelectLink(links []Link) (Link, bool) {
+	for _, link := range links {
+		if link.Name == b.Interface || b.Interface == "" && link.HasAddress(b.Address.Addr()) {
+			return link, true
+		}
+	}
+	return Link{}, false
 }
 
 // findLink returns the index of the interface that b uses, 0 if it depends on
@@ -48,75 +72,71 @@ func (b Binding) findLink(links []Link) (int, error) {
 	if !b.DependsOnLinks() {
 		return 0, nil
 	}
-	hasAddress := func(link Link) bool { return slices.Contains(link.Addresses, b.Address.Addr()) }
-	index := slices.IndexFunc(links, func(link Link) bool {
-		return link.Name == b.Interface || b.Interface == "" && hasAddress(link)
-	})
+	link, isFound := b.SelectLink(links)
 	switch {
-	case index < 0 && b.Interface == "":
+	case !isFound && b.Interface == "":
 		return 0, fmt.Errorf("no interface has address %s", b.Address.Addr())
-	case index < 0:
+	case !isFound:
 		return 0, fmt.Errorf("interface %s does not exist", b.Interface)
-	case !links[index].IsUp:
-		return 0, fmt.Errorf("interface %s is down", links[index].Name)
-	case b.requiresAddress() && !hasAddress(links[index]):
+	case !link.IsUp:
+		return 0, fmt.Errorf("interface %s is down", link.Name)
+	case b.requiresAddress() && !link.HasAddress(b.Address.Addr()):
 		return 0, fmt.Errorf("interface %s does not have address %s", b.Interface, b.Address.Addr())
-	case !slices.ContainsFunc(links[index].Addresses, b.canSendFrom):
+	case len(b.ListSources(link)) == 0:
 		// The kernel would take the source address from another interface.
-		return 0, fmt.Errorf("interface %s has no address for %s", links[index].Name, b.Address)
+		return 0, fmt.Errorf("interface %s has no address for %s", link.Name, b.Address)
 	}
-	return links[index].Index, nil
+	return link.Index, nil
 }
 
 // ReadLinks returns the current state of all network interfaces.
 func ReadLinks() ([]Link, error) {
-	interfaces, err := net.Interfaces()
+	devices, err := rtnl.RepeatDump(netlink.LinkList)
 	if err != nil {
 		return nil, fmt.Errorf("list network interfaces: %w", err)
 	}
-	const upFlags = net.FlagUp | net.FlagRunning
-	links := make([]Link, len(interfaces))
-	for index, device := range interfaces {
-		addresses, err := device.Addrs()
-		if err != nil {
-			return nil, fmt.Errorf("list addresses of interface %s: %w", device.Name, err)
+	addresses, err := rtnl.RepeatDump(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) })
+	if err != nil {
+		return nil, fmt.Errorf("list network addresses: %w", err)
+	}
+	addressesByLink := make(map[int][]netip.Prefix)
+	for _, address := range addresses {
+		prefix, err := netip.ParsePrefix(address.IPNet.String())
+		// The kernel refuses to send from an address until duplicate address detection has passed.
+		if err == nil && address.Flags&unix.IFA_F_TENTATIVE == 0 {
+			addressesByLink[address.LinkIndex] = append(addressesByLink[address.LinkIndex], prefix)
 		}
-		links[index] = Link{Name: device.Name, Index: device.Index, IsUp: device.Flags&upFlags == upFlags}
-		for _, address := range addresses {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-				links[index].Addresses = append(links[index].Addresses, prefix.Addr())
-			}
+	}
+	const upFlags = net.FlagUp | net.FlagRunning
+	links := make([]Link, len(devices))
+	for index, device := range devices {
+		attributes := device.Attrs()
+		links[index] = Link{
+			Name: attributes.Name, Index: attributes.Index, Addresses: addressesByLink[attributes.Index],
+			IsUp: attributes.Flags&upFlags == upFlags, IsLoopback: attributes.Flags&net.FlagLoopback != 0,
 		}
 	}
 	return links, nil
 }
 
 // WatchLinks calls onChange with the state of all interfaces at once and after
-// each change of a link or an address, until ctx is done. Notifications only
-// trigger a full read, so one that the kernel drops loses no information.
+// each change of a link or an address, until ctx is done.
 func WatchLinks(ctx context.Context, onChange func(links []Link)) error {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	changes, err := rtnl.WatchChanges(ctx)
 	if err != nil {
-		return fmt.Errorf("open netlink socket: %w", err)
+		return err
 	}
-	notifications := os.NewFile(uintptr(descriptor), "netlink")
-	defer notifications.Close()
-	if err := unix.Bind(descriptor, &unix.SockaddrNetlink{Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}); err != nil {
-		return fmt.Errorf("subscribe to link notifications: %w", err)
-	}
-	defer context.AfterFunc(ctx, func() { _ = notifications.Close() })()
-	header := make([]byte, unix.NLMSG_HDRLEN)
-	for {
+	for isOpen := true; isOpen; _, isOpen = <-changes {
 		links, err := ReadLinks()
-		if err != nil {
+		if errors.Is(err, netlink.ErrDumpInterrupted) {
+			continue // The change that interrupted the dump causes another.
+		} else if err != nil {
 			return err
 		}
 		onChange(links)
-		if _, err = notifications.Read(header); ctx.Err() != nil {
-			return nil
-		}
-		if err != nil && !errors.Is(err, unix.ENOBUFS) {
-			return fmt.Errorf("read link notification: %w", err)
-		}
 	}
+	if ctx.Err() == nil {
+		return errors.New("the netlink socket for link notifications failed")
+	}
+	return nil
 }

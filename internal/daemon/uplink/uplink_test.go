@@ -17,9 +17,9 @@ import (
 
 func TestFindLinkExplainsUnusableBinding(t *testing.T) {
 	links := []Link{
-		{Name: "eth0", Index: 2, IsUp: true, Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1")}},
-		{Name: "eth1", Index: 3, Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.2")}},
-		{Name: "eth2", Index: 4, IsUp: true, Addresses: []netip.Addr{netip.MustParseAddr("fe80::1")}},
+		{Name: "eth0", Index: 2, IsUp: true, Addresses: []netip.Prefix{netip.MustParsePrefix("192.0.2.1/24")}},
+		{Name: "eth1", Index: 3, Addresses: []netip.Prefix{netip.MustParsePrefix("192.0.2.2/24")}},
+		{Name: "eth2", Index: 4, IsUp: true, Addresses: []netip.Prefix{netip.MustParsePrefix("fe80::1/64")}},
 	}
 	for name, testCase := range map[string]struct{ address, interfaceName, expected string }{
 		"loopback":                     {"127.1.2.3:1", "", "0 <nil>"},

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 
 	"github.com/vishvananda/netlink"
@@ -10,9 +11,7 @@ import (
 	"golang.zx2c4.com/wireguard/tun"
 )
 
-const (
-	cloneDevicePath = "/dev/net/tun"
-)
+const cloneDevicePath = "/dev/net/tun"
 
 // Device is the part of a TUN device that carries packets. See tun.Device.
 type Device interface {
@@ -21,9 +20,7 @@ type Device interface {
 	Close() error
 }
 
-// OpenDevice creates a TUN device with segmentation offloads and brings it up.
-// The kernel removes it, with its routes, when it is closed or the process ends.
-func OpenDevice(name string, mtu int) (Device, error) {
+func createInterface(name string, mtu int) (*tunInterface, error) {
 	device, err := createDevice(name)
 	switch {
 	case errors.Is(err, os.ErrPermission):
@@ -35,12 +32,28 @@ func OpenDevice(name string, mtu int) (Device, error) {
 	}
 	link, err := netlink.LinkByName(name)
 	if err == nil {
+		_, err = configureInterface(name, link.Attrs().Index, mtu)
+	}
+	if err != nil {
+		return nil, errors.Join(err, device.Close())
+	}
+	return &tunInterface{Device: device, index: link.Attrs().Index}, nil
+}
+
+// configureInterface changes only what differs, because each change is a notification that leads to another call.
+// isPresent is false if the interface with index has gone or has another name.
+func configureInterface(name string, index, mtu int) (isPresent bool, err error) {
+	link, err := netlink.LinkByIndex(index)
+	if _, isMissing := errors.AsType[netlink.LinkNotFoundError](err); isMissing || err == nil && link.Attrs().Name != name {
+		return false, nil
+	}
+	if err == nil && (link.Attrs().MTU != mtu || link.Attrs().Flags&net.FlagUp == 0) {
 		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, deviceBatchSize), netlink.LinkSetUp(link))
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err), device.Close())
+		return true, fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err)
 	}
-	return device, nil
+	return true, nil
 }
 
 // createDevice is tun.CreateTUN without its monitoring goroutines, which wake the process every second.

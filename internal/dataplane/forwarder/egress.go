@@ -43,7 +43,6 @@ func (f *Forwarder) runEgress() {
 		}
 		worker.output.flush()
 		if isDeviceFailure(err) {
-			f.deviceFailure <- err
 			return
 		} else if err != nil {
 			f.countDrop(DropMalformed)

@@ -65,7 +65,6 @@ type Forwarder struct {
 	activatedPaths  workQueue[activePath] // for the discovery goroutine
 	discoverySignal chan struct{}
 	releaseSignal   chan struct{}
-	deviceFailure   chan error
 	paddingPaths    chan mesh.Path
 	workers         sync.WaitGroup
 	stopWorkers     context.CancelFunc
@@ -79,7 +78,7 @@ func Start(options Options) *Forwarder {
 	f := &Forwarder{
 		options: options, cache: newFlowCache(options.MaxFlows), stopWorkers: stopWorkers,
 		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1),
-		deviceFailure: make(chan error, 1), paddingPaths: make(chan mesh.Path, maxQueuedPadding),
+		paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.config.Store(options.Config)
@@ -89,9 +88,6 @@ func Start(options Options) *Forwarder {
 	}
 	return f
 }
-
-// DeviceFailure receives the error that ends reading from the device, for example because it was deleted.
-func (f *Forwarder) DeviceFailure() <-chan error { return f.deviceFailure }
 
 // SetUplinkSocket sets the socket for an uplink's data packets, or nil. The Forwarder reads it until its owner closes it.
 func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {

@@ -17,20 +17,33 @@ import (
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
+	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
+// Host is the daemon's state outside the core.
+type Host struct {
+	Uplinks  Uplinks
+	Services Services
+	Problems *readiness.Tracker
+}
+
+// Drains stores and applies an operator's drains.
+type Drains interface {
+	// SaveDrain stores whether name is drained. It blocks, and calls must be serialized.
+	SaveDrain(name string, isDrained bool) error
+	// Reconcile is a loop.Task that applies the saved drains.
+	Reconcile(now mesh.Time, g *gateway.Gateway)
+}
+
 // Uplinks is the daemon's side of the local uplinks.
 type Uplinks interface {
+	Drains
 	// ReadSocketState must be called on the loop's goroutine.
 	ReadSocketState(index mesh.UplinkIndex) SocketState
-	// SaveDrain stores whether an uplink is drained. It blocks, and calls must be serialized.
-	SaveDrain(name string, isDrained bool) error
-	// Reconcile is a loop.Task that applies the saved drains and binds the ports.
-	Reconcile(now mesh.Time, g *gateway.Gateway)
 }
 
 // SocketState is the state of one uplink's UDP port.
@@ -44,15 +57,15 @@ type SocketState struct {
 type StatusService struct {
 	loop       *loop.Loop
 	localSite  mesh.SiteID
-	uplinks    Uplinks
+	host       Host
 	mtus       PathMTUs // nil without a forwarder
 	recorder   *eventRecorder
 	drainMutex sync.Mutex
 }
 
 // NewStatusService returns a service that records the events of coreLoop and writes them to logger.
-func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, uplinks Uplinks, logger *slog.Logger) *StatusService {
-	return &StatusService{loop: coreLoop, localSite: localSite, uplinks: uplinks, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
+func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, host Host, logger *slog.Logger) *StatusService {
+	return &StatusService{loop: coreLoop, localSite: localSite, host: host, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
 }
 
 // NewHandler is the Service function of s.
@@ -77,27 +90,43 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		SoftwareVersion: buildinfo.Version(), UptimeSeconds: status.Uptime.Seconds(), Strategy: status.Strategy.String(),
 		PeerCount: uint32(status.PeerCount), ReachablePeerCount: uint32(status.ReachablePeerCount),
 		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
-		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(),
+		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(), Services: s.encodeServices(active),
 	}
 	if plane.State() == replication.StateConfirmed {
 		response.Version = active.Version
 	}
 	for index := range mesh.UplinkIndex(len(status.Uplinks)) {
 		if entry := status.Site.Uplink(index); entry != nil {
-			message := encodeUplink(entry, status.Uplinks[index], s.uplinks.ReadSocketState(index))
+			message := encodeUplink(entry, status.Uplinks[index], s.host.Uplinks.ReadSocketState(index))
 			message.FlowCount = uint32(g.Flows().UplinkFlowCount(index))
 			response.Uplinks = append(response.Uplinks, message)
 		}
 	}
-	switch {
-	case active.Site(s.localSite) == nil:
-		response.NotReadyReason = "the site has been revoked"
-	case plane.State() == replication.StateCatchingUp:
-		response.NotReadyReason = plane.DescribeWait()
-	case status.PeerCount > 0 && status.ReachablePeerCount == 0:
-		response.NotReadyReason = "no peer is reachable"
+	var messages []string
+	for _, problem := range s.listProblems(now, g, status) {
+		messages = append(messages, problem.Message)
+		response.NotReadyCauses = append(response.NotReadyCauses, string(problem.Cause))
 	}
+	response.NotReadyReason = strings.Join(messages, ". Also: ")
 	return response
+}
+
+// listProblems adds the core's present state to the problems that the daemon tracks.
+func (s *StatusService) listProblems(now mesh.Time, g *gateway.Gateway, status gateway.Status) []readiness.Problem {
+	problems := s.host.Problems.ListProblems()
+	switch {
+	case g.Config().Site(s.localSite) == nil:
+		return []readiness.Problem{{Cause: readiness.CauseRevoked, Message: "the site has been revoked"}}
+	case g.ConfigPlane().State() == replication.StateCatchingUp:
+		return append(problems, readiness.Problem{Cause: readiness.CauseCatchingUp, Message: g.ConfigPlane().DescribeWait()})
+	case status.PeerCount > 0 && status.ReachablePeerCount == 0:
+		message := "no peer is reachable"
+		if mismatch := g.Transport().DescribeVersionMismatch(now); mismatch != "" {
+			message += ": " + mismatch
+		}
+		return append(problems, readiness.Problem{Cause: readiness.CauseNoPeer, Message: message})
+	}
+	return problems
 }
 
 func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket SocketState) *pathmeshv1.UplinkStatus {
@@ -141,14 +170,14 @@ func (s *StatusService) SetUplinkDrained(ctx context.Context, request *pathmeshv
 	if err != nil || target.Drained == request.Drained {
 		return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err
 	}
-	if err := s.uplinks.SaveDrain(target.Name, request.Drained); err != nil {
+	if err := s.host.Uplinks.SaveDrain(target.Name, request.Drained); err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	target.Drained = request.Drained
 	// What was saved must take effect even if the client has gone.
 	err = callLoop(context.WithoutCancel(ctx), s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		s.recorder.recordDrain(target.Name, request.Drained)
-		s.uplinks.Reconcile(now, g)
+		s.host.Uplinks.Reconcile(now, g)
 		return nil
 	})
 	return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err

@@ -1,10 +1,11 @@
 // Package exporter serves a gateway's Prometheus metrics. No label names a peer,
-// a policy or a flow, so a hub has as few series as a branch.
+// a policy or a flow, so the number of series does not grow with the mesh.
 package exporter
 
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/daemon/readiness"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const statusTimeout = 3 * time.Second
@@ -42,6 +45,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sink := metricSink(metrics)
 	sink.addGateway(status)
+	sink.addReadiness(status)
 	sink.addCounters(status.Counters)
 	for _, uplink := range status.Uplinks {
 		sink.addUplink(uplink)
@@ -52,7 +56,6 @@ type metricSink chan<- prometheus.Metric
 
 func (s metricSink) addGateway(status *pathmeshv1.GetStatusResponse) {
 	s.addGauge("info", "The gateway's identity.", 1, prometheus.Labels{"site": status.Site, "region": status.Region, "version": status.SoftwareVersion})
-	s.addFlag("ready", "Whether the gateway can route.", status.NotReadyReason == "", nil)
 	s.addGauge("config_version", "The applied configuration version, or 0 while it is unconfirmed.", status.Version, nil)
 	s.addGauge("peers", "Sites that the gateway probes.", uint64(status.PeerCount), nil)
 	s.addGauge("reachable_peers", "Peers with at least one live path.", uint64(status.ReachablePeerCount), nil)
@@ -60,6 +63,20 @@ func (s metricSink) addGateway(status *pathmeshv1.GetStatusResponse) {
 	s.addGauge("inbound_flows", "Flows for which a peer decides.", uint64(status.InboundFlowCount), nil)
 	if status.Replica {
 		s.addFlag("replica_leader", "Whether this replica leads the group.", status.Leader, nil)
+	}
+}
+
+func (s metricSink) addReadiness(status *pathmeshv1.GetStatusResponse) {
+	s.addFlag("ready", "Whether no fault keeps the gateway from doing its job.", status.NotReadyReason == "", nil)
+	for _, cause := range readiness.Causes {
+		isPresent := slices.Contains(status.NotReadyCauses, string(cause))
+		s.addFlag("not_ready", "Whether this cause makes the gateway not ready.", isPresent, prometheus.Labels{"cause": string(cause)})
+	}
+	for _, service := range status.Services {
+		for state := range mesh.ServiceUnroutable + 1 {
+			labels := prometheus.Labels{"service": service.Name, "state": state.String()}
+			s.addFlag("service_state", "Whether a service that this site serves is in this state.", service.State == state.String(), labels)
+		}
 	}
 }
 

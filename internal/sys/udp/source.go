@@ -15,10 +15,21 @@ const maxSourceCount = 1 << 16
 type sourceTable struct {
 	mutex             sync.RWMutex
 	current, previous map[netip.AddrPort]netip.Addr
+	override          netip.Addr // if valid, the source for every remote endpoint of its family
 }
 
 func newSourceTable() *sourceTable {
 	return &sourceTable{current: map[netip.AddrPort]netip.Addr{}}
+}
+
+// SetSource makes the sockets of a group with a sticky source send from source, wherever a remote endpoint
+// reached them. An invalid source ends that. In both cases the group forgets the recorded addresses.
+func (s *Socket) SetSource(source netip.Addr) {
+	if t := s.sources; t != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.current, t.previous, t.override = map[netip.AddrPort]netip.Addr{}, nil, source
+	}
 }
 
 func (t *sourceTable) recordSources(messages []Message) {
@@ -33,6 +44,9 @@ func (t *sourceTable) recordSources(messages []Message) {
 func (t *sourceTable) lookupSource(remote netip.AddrPort) netip.Addr {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	if t.override.IsValid() && t.override.Is4() == remote.Addr().Is4() {
+		return t.override
+	}
 	if local, ok := t.current[remote]; ok {
 		return local
 	}

@@ -48,6 +48,9 @@ const (
 	// StatusServiceSetUplinkDrainedProcedure is the fully-qualified name of the StatusService's
 	// SetUplinkDrained RPC.
 	StatusServiceSetUplinkDrainedProcedure = "/pathmesh.v1.StatusService/SetUplinkDrained"
+	// StatusServiceSetServiceDrainedProcedure is the fully-qualified name of the StatusService's
+	// SetServiceDrained RPC.
+	StatusServiceSetServiceDrainedProcedure = "/pathmesh.v1.StatusService/SetServiceDrained"
 )
 
 // StatusServiceClient is a client for the pathmesh.v1.StatusService service.
@@ -64,6 +67,8 @@ type StatusServiceClient interface {
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Starts or ends the drain of an uplink. The setting survives a restart.
 	SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error)
+	// Starts or ends the drain of a service at this site. The setting survives a restart.
+	SetServiceDrained(context.Context, *v1.SetServiceDrainedRequest) (*v1.SetServiceDrainedResponse, error)
 }
 
 // NewStatusServiceClient constructs a client for the pathmesh.v1.StatusService service. By default,
@@ -113,17 +118,24 @@ func NewStatusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(statusServiceMethods.ByName("SetUplinkDrained")),
 			connect.WithClientOptions(opts...),
 		),
+		setServiceDrained: connect.NewClient[v1.SetServiceDrainedRequest, v1.SetServiceDrainedResponse](
+			httpClient,
+			baseURL+StatusServiceSetServiceDrainedProcedure,
+			connect.WithSchema(statusServiceMethods.ByName("SetServiceDrained")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // statusServiceClient implements StatusServiceClient.
 type statusServiceClient struct {
-	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listPeers        *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
-	listPaths        *connect.Client[v1.ListPathsRequest, v1.ListPathsResponse]
-	explainFlow      *connect.Client[v1.ExplainFlowRequest, v1.ExplainFlowResponse]
-	listEvents       *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	setUplinkDrained *connect.Client[v1.SetUplinkDrainedRequest, v1.SetUplinkDrainedResponse]
+	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listPeers         *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
+	listPaths         *connect.Client[v1.ListPathsRequest, v1.ListPathsResponse]
+	explainFlow       *connect.Client[v1.ExplainFlowRequest, v1.ExplainFlowResponse]
+	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	setUplinkDrained  *connect.Client[v1.SetUplinkDrainedRequest, v1.SetUplinkDrainedResponse]
+	setServiceDrained *connect.Client[v1.SetServiceDrainedRequest, v1.SetServiceDrainedResponse]
 }
 
 // GetStatus calls pathmesh.v1.StatusService.GetStatus.
@@ -180,6 +192,15 @@ func (c *statusServiceClient) SetUplinkDrained(ctx context.Context, req *v1.SetU
 	return nil, err
 }
 
+// SetServiceDrained calls pathmesh.v1.StatusService.SetServiceDrained.
+func (c *statusServiceClient) SetServiceDrained(ctx context.Context, req *v1.SetServiceDrainedRequest) (*v1.SetServiceDrainedResponse, error) {
+	response, err := c.setServiceDrained.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StatusServiceHandler is an implementation of the pathmesh.v1.StatusService service.
 type StatusServiceHandler interface {
 	// Returns the gateway's identity, configuration version, uplinks and totals.
@@ -194,6 +215,8 @@ type StatusServiceHandler interface {
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Starts or ends the drain of an uplink. The setting survives a restart.
 	SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error)
+	// Starts or ends the drain of a service at this site. The setting survives a restart.
+	SetServiceDrained(context.Context, *v1.SetServiceDrainedRequest) (*v1.SetServiceDrainedResponse, error)
 }
 
 // NewStatusServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -239,6 +262,12 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(statusServiceMethods.ByName("SetUplinkDrained")),
 		connect.WithHandlerOptions(opts...),
 	)
+	statusServiceSetServiceDrainedHandler := connect.NewUnaryHandlerSimple(
+		StatusServiceSetServiceDrainedProcedure,
+		svc.SetServiceDrained,
+		connect.WithSchema(statusServiceMethods.ByName("SetServiceDrained")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pathmesh.v1.StatusService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StatusServiceGetStatusProcedure:
@@ -253,6 +282,8 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 			statusServiceListEventsHandler.ServeHTTP(w, r)
 		case StatusServiceSetUplinkDrainedProcedure:
 			statusServiceSetUplinkDrainedHandler.ServeHTTP(w, r)
+		case StatusServiceSetServiceDrainedProcedure:
+			statusServiceSetServiceDrainedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -284,4 +315,8 @@ func (UnimplementedStatusServiceHandler) ListEvents(context.Context, *v1.ListEve
 
 func (UnimplementedStatusServiceHandler) SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.SetUplinkDrained is not implemented"))
+}
+
+func (UnimplementedStatusServiceHandler) SetServiceDrained(context.Context, *v1.SetServiceDrainedRequest) (*v1.SetServiceDrainedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.SetServiceDrained is not implemented"))
 }

@@ -14,9 +14,11 @@ import (
 
 // serveText answers HTTP requests to every address of host with text.
 func serveText(host *namespace, text string) {
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, text)
-	})}
+	serveHTTP(host, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, text) })
+}
+
+func serveHTTP(host *namespace, handler http.HandlerFunc) {
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: handler}
 	host.tb.Cleanup(func() { _ = server.Close() })
 	host.runInside(func() error {
 		listener, err := net.Listen("tcp", ":80")

@@ -38,7 +38,7 @@ const (
 
 // meshOptions varies the mesh. The zero value is the default mesh.
 type meshOptions struct {
-	// hasIPv6Underlay gives the uplinks IPv6 endpoints, except those behind a NAT.
+	// hasIPv6Underlay gives the uplinks IPv6 endpoints. No site is then behind a NAT.
 	hasIPv6Underlay bool
 	// editInventory changes the inventory before the network is built. Every uplink with NAT set gets a kernel NAT.
 	editInventory func(inventory *config.InventorySpec)
@@ -131,7 +131,9 @@ func newInventory(hasIPv6Underlay bool) config.InventorySpec {
 		switch id {
 		case internetOnlySite:
 			site.Uplinks = site.Uplinks[1:]
-			site.Uplinks[0].NAT, site.Uplinks[0].Endpoint = true, netip.AddrPort{}
+			if !hasIPv6Underlay {
+				site.Uplinks[0].NAT, site.Uplinks[0].Endpoint = true, netip.AddrPort{}
+			}
 		case privateOnlySite:
 			site.Uplinks = site.Uplinks[:1]
 		}

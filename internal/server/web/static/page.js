@@ -48,12 +48,20 @@ function getSelectedSite() {
   return (peers.find((peer) => peer.site === requestedSite) ?? peers[0])?.site;
 }
 
+function describeHealth(status) {
+  if (status.notReadyReason) return createState(`Not ready: ${status.notReadyReason}`, "bad");
+  const withdrawn = status.services.filter((service) => service.state !== "available");
+  if (withdrawn.length === 0) return createState("Ready", "good");
+  const others = withdrawn.length > 1 ? `, and ${withdrawn.length - 1} more` : "";
+  return createState(`Ready, but withdrawn from ${withdrawn[0].name} (${withdrawn[0].reason})${others}`);
+}
+
 function renderStatus(status) {
   const roles = ["relay", "replica", "leader"].filter((role) => status[role]);
   document.title = `${status.site} · Pathmesh`;
   getElement("site").textContent = status.site;
   getElement("identity").textContent = [`Region ${status.region}`, ...roles, `Pathmesh ${status.softwareVersion}`].join(" · ");
-  getElement("health").replaceChildren(status.notReadyReason ? createState(`Not ready: ${status.notReadyReason}`, "bad") : createState("Ready", "good"));
+  getElement("health").replaceChildren(describeHealth(status));
   getElement("version").textContent = status.configState === "confirmed" ? `Version ${status.version}` : status.configState;
   getElement("peer-count").textContent = `${status.reachablePeerCount} of ${status.peerCount}`;
   getElement("flow-count").textContent = `${status.ownedFlowCount} + ${status.inboundFlowCount}`;

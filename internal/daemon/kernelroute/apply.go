@@ -1,0 +1,143 @@
+package kernelroute
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// routeKey identifies a route within the kernel.
+type routeKey struct {
+	table, metric uint32
+	prefix        netip.Prefix
+}
+
+func getRouteKey(route rtnl.Route) routeKey {
+	return routeKey{table: route.Table, metric: route.Metric, prefix: route.Prefix}
+}
+
+// kernelState is a set of rules and routes with routeProtocol.
+type kernelState struct {
+	rules  []rtnl.Rule
+	routes []rtnl.Route
+}
+
+func readKernelState(conn *rtnl.Conn, host *hostState) (kernelState, error) {
+	rules, err := conn.ListRules(routeProtocol)
+	if err != nil {
+		return kernelState{}, err
+	}
+	state := kernelState{rules: rules, routes: slices.Clone(host.installedRoutes)}
+	for _, table := range ownTables {
+		routes, err := conn.ListRoutes(table)
+		if err != nil {
+			return kernelState{}, err
+		}
+		state.routes = append(state.routes, slices.DeleteFunc(routes, func(route rtnl.Route) bool { return route.Protocol != routeProtocol })...)
+	}
+	return state, nil
+}
+
+// listRemotePrefixes returns the prefixes that s treats as remote. An earlier release has them only in the main table.
+func (s kernelState) listRemotePrefixes() (prefixes []netip.Prefix) {
+	for _, route := range s.routes {
+		if route.Type == rtnl.RouteBlackhole || route.Table == rtnl.MainTable {
+			prefixes = append(prefixes, route.Prefix)
+		}
+	}
+	return sortPrefixes(prefixes)
+}
+
+// applyState changes the kernel from installed to expected. It continues after a failure and returns the first error.
+//
+// What discards packets is added first and deleted last, and a throw route exists only while the rules for its local prefix do.
+func applyState(conn *rtnl.Conn, installed, expected kernelState) error {
+	change := &kernelChange{conn: conn, obsoleteRoutes: make(map[routeKey]rtnl.Route, len(installed.routes))}
+	for _, route := range installed.routes {
+		change.obsoleteRoutes[getRouteKey(route)] = route
+	}
+	change.addRoutes(expected.routes, rtnl.RouteBlackhole, rtnl.RouteUnreachable)
+	obsoleteRules := change.addRules(installed.rules, expected.rules)
+	change.addRoutes(expected.routes, rtnl.RouteThrow, rtnl.RouteUnicast)
+	change.deleteRoutes(rtnl.RouteThrow, rtnl.RouteUnicast)
+	change.deleteRoutes(rtnl.RouteBlackhole, rtnl.RouteUnreachable)
+	for _, rule := range obsoleteRules {
+		change.recordError(conn.DeleteRule(rule), unix.ENOENT)
+	}
+	return change.firstErr
+}
+
+type kernelChange struct {
+	conn           *rtnl.Conn
+	obsoleteRoutes map[routeKey]rtnl.Route // installed, and not yet found among the expected routes
+	firstErr       error
+}
+
+func (c *kernelChange) recordError(err error, harmlessErrors ...error) {
+	if !slices.ContainsFunc(harmlessErrors, func(harmless error) bool { return errors.Is(err, harmless) }) {
+		c.firstErr = cmp.Or(c.firstErr, err)
+	}
+}
+
+// A host without IPv6 cannot leak or forward it. The kernel reports one of these errors for its IPv6 rules and routes.
+var missingIPv6Errors = []error{unix.EAFNOSUPPORT, unix.EOPNOTSUPP, unix.EACCES}
+
+func (c *kernelChange) recordAddition(family rtnl.Family, err error) {
+	if family == rtnl.IPv6 {
+		c.recordError(err, missingIPv6Errors...)
+	} else {
+		c.recordError(err)
+	}
+}
+
+func (c *kernelChange) addRoutes(routes []rtnl.Route, types ...rtnl.RouteType) {
+	for _, route := range routes {
+		if !slices.Contains(types, route.Type) {
+			continue
+		}
+		installed, isInstalled := c.obsoleteRoutes[getRouteKey(route)]
+		delete(c.obsoleteRoutes, getRouteKey(route))
+		if route.Table == rtnl.MainTable && !isInstalled {
+			// Another program's route with the same prefix and metric stays. Packets follow the other tables in any case.
+			if err := c.conn.AddRoute(route); !errors.Is(err, unix.EEXIST) {
+				c.recordAddition(rtnl.GetFamily(route.Prefix), err)
+			}
+		} else if !installed.Equal(route) {
+			c.recordAddition(rtnl.GetFamily(route.Prefix), c.conn.ReplaceRoute(route))
+		}
+	}
+}
+
+func (c *kernelChange) deleteRoutes(types ...rtnl.RouteType) {
+	for _, route := range c.obsoleteRoutes {
+		if slices.Contains(types, route.Type) {
+			c.recordError(c.conn.DeleteRoute(route), unix.ESRCH)
+		}
+	}
+}
+
+// addRules adds the missing rules and returns the obsolete ones.
+func (c *kernelChange) addRules(installed, expected []rtnl.Rule) (obsolete []rtnl.Rule) {
+	surplusCounts := make(map[rtnl.Rule]int, len(installed))
+	for _, rule := range installed {
+		surplusCounts[rule]++
+	}
+	for _, rule := range expected {
+		if surplusCounts[rule] == 0 {
+			c.recordAddition(rule.Family, c.conn.AddRule(rule))
+		}
+		surplusCounts[rule]--
+	}
+	for _, rule := range installed {
+		if surplusCounts[rule] > 0 {
+			surplusCounts[rule]--
+			obsolete = append(obsolete, rule)
+		}
+	}
+	return obsolete
+}

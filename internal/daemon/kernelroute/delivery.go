@@ -1,0 +1,91 @@
+package kernelroute
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// Delivery describes how the host reaches the site's own prefixes and those of its services. It is immutable.
+type Delivery struct {
+	inventory Inventory
+	// isRoutable tells for each of those prefixes whether a part of it is local, or has a permitted route on an interface with a carrier.
+	isRoutable map[netip.Prefix]bool
+	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
+	ForwardingInterfaces map[rtnl.Family][]string
+	// UplinksWithoutIPv6Router lists the interfaces of IPv6 uplinks that have no route through a router.
+	UplinksWithoutIPv6Router []string
+}
+
+// IsUnroutable reports whether prefix is known to have no working route. It is false if d is nil.
+func (d *Delivery) IsUnroutable(prefix netip.Prefix) bool {
+	if d == nil {
+		return false
+	}
+	isRoutable, isKnown := d.isRoutable[prefix]
+	return isKnown && !isRoutable
+}
+
+// CheckSitePrefixes returns an error if the site has prefixes and none is routable. One alone may be a reserve or a summary.
+func (d *Delivery) CheckSitePrefixes() error {
+	prefixes := d.inventory.Site
+	if len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return d.isRoutable[prefix] }) {
+		return nil
+	}
+	return fmt.Errorf("no working route to the site's prefix %v; the LAN is down, or needs a route for that prefix", prefixes[0])
+}
+
+func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
+	delivery := &Delivery{inventory: inventory, isRoutable: make(map[netip.Prefix]bool), ForwardingInterfaces: make(map[rtnl.Family][]string)}
+	own := newPrefixSet(inventory.listOwnPrefixes())
+	for _, prefix := range inventory.listOwnPrefixes() {
+		delivery.isRoutable[prefix] = false
+		if route, ok := h.findCoveringRoute(prefix, own); ok {
+			delivery.addRoute(h, prefix, route)
+		}
+	}
+	for _, route := range h.bestRoutes {
+		// Neither a subnet of the underlay nor a LAN within a default route shows that the shorter prefix is reachable.
+		prefix := own.findCovering(route.Prefix)
+		if !isDefaultRoute(prefix) && (!h.usesUplink(route) || route.NextHops[0].Gateway.IsValid()) {
+			delivery.addRoute(h, prefix, route)
+		}
+	}
+	for _, link := range h.links {
+		for _, address := range link.Addresses {
+			if prefix := own.findCovering(newHostPrefix(address.Addr())); !isDefaultRoute(prefix) && link.IsUp {
+				delivery.isRoutable[prefix] = true
+			}
+		}
+	}
+	for family, names := range delivery.ForwardingInterfaces {
+		slices.Sort(names)
+		delivery.ForwardingInterfaces[family] = append(names, h.deviceName)
+	}
+	delivery.UplinksWithoutIPv6Router = h.listUplinksWithoutIPv6Router()
+	return delivery
+}
+
+func (d *Delivery) addRoute(host *hostState, prefix netip.Prefix, route rtnl.Route) {
+	if host.isWorking(route) {
+		d.isRoutable[prefix] = true
+	}
+	family := rtnl.GetFamily(prefix)
+	for _, nextHop := range route.NextHops {
+		if link := host.linkByIndex[nextHop.LinkIndex]; !link.IsLoopback && !slices.Contains(d.ForwardingInterfaces[family], link.Name) {
+			d.ForwardingInterfaces[family] = append(d.ForwardingInterfaces[family], link.Name)
+		}
+	}
+}
+
+func (h *hostState) listUplinksWithoutIPv6Router() (names []string) {
+	for _, binding := range h.bindings {
+		link, ok := binding.SelectLink(h.links)
+		if ok && link.IsUp && binding.Address.Addr().Is6() && !h.hasIPv6Router[link.Index] {
+			names = append(names, link.Name)
+		}
+	}
+	return names
+}

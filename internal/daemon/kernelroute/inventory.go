@@ -1,0 +1,58 @@
+package kernelroute
+
+import (
+	"encoding/hex"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Inventory is the prefixes of one configuration, as one site sees them.
+type Inventory struct {
+	MeshID string      `json:"mesh_id"`
+	SiteID mesh.SiteID `json:"site_id"`
+	// Version is that of the configuration. The file keeps the first version with the same prefixes.
+	Version uint64         `json:"version"`
+	Site    []netip.Prefix `json:"site"`
+	Served  []netip.Prefix `json:"served"` // of the services that the site serves
+	Remote  []netip.Prefix `json:"remote"`
+}
+
+func newInventory(active *config.Config, site mesh.SiteID) Inventory {
+	inventory := Inventory{MeshID: hex.EncodeToString(active.MeshID[:]), SiteID: site, Version: active.Version}
+	for prefix, destination := range active.Routes() {
+		switch {
+		case destination.Site == site:
+			inventory.Site = append(inventory.Site, prefix)
+		case destination.Service != 0 && slices.Contains(active.Service(destination.Service).Sites, site):
+			inventory.Served = append(inventory.Served, prefix)
+		default:
+			inventory.Remote = append(inventory.Remote, prefix)
+		}
+	}
+	return inventory
+}
+
+func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }
+
+func (v Inventory) isSameSite(other Inventory) bool {
+	return v.MeshID == other.MeshID && v.SiteID == other.SiteID
+}
+
+func (v Inventory) hasSamePrefixes(other Inventory) bool {
+	return v.isSameSite(other) &&
+		slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) && slices.Equal(v.Remote, other.Remote)
+}
+
+func listEndpoints(active *config.Config) (endpoints []netip.Addr) {
+	for site := range active.Sites() {
+		for index := range site.Uplinks {
+			if endpoint := site.Uplinks[index].Endpoint; endpoint.IsValid() {
+				endpoints = append(endpoints, endpoint.Addr().Unmap())
+			}
+		}
+	}
+	return endpoints
+}

@@ -1,0 +1,73 @@
+package kernelroute
+
+import (
+	"errors"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// kernel is a netlink connection with one reading of the kernel's state.
+type kernel struct {
+	conn      *rtnl.Conn
+	host      *hostState
+	installed kernelState
+}
+
+// openKernel reads the state. The caller must close the connection.
+func openKernel(deviceName string, bindings []uplink.Binding) (*kernel, error) {
+	conn, err := rtnl.Dial()
+	if err != nil {
+		return nil, err
+	}
+	k := &kernel{conn: conn}
+	k.host, err = readHostState(conn, deviceName, bindings)
+	if err == nil {
+		k.installed, err = readKernelState(conn, k.host)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return k, nil
+}
+
+func (k *kernel) applyGuard(guard *Guard) error {
+	return applyState(k.conn, k.installed, kernelState{rules: guard.listRules(), routes: guard.listRoutes(k.host)})
+}
+
+// InstallGuard installs the guard once, without a gateway process, and writes no file. It uses the guard file unless genesis
+// is newer, because at boot only the file knows the uplinks' subnets. genesis is nil if it could not be read.
+func InstallGuard(options Options, genesis *config.Config) error {
+	guard, loadErr := loadGuard(options.GuardFile)
+	if guard == nil && genesis == nil {
+		return loadErr
+	}
+	var bindings []uplink.Binding
+	if genesis != nil {
+		bindings = options.ListBindings(genesis)
+	}
+	k, err := openKernel(options.DeviceName, bindings)
+	if err != nil {
+		return errors.Join(loadErr, err)
+	}
+	defer k.conn.Close()
+	if genesis != nil {
+		inventory := selectInventory(&installerInput{config: genesis, isCatchingUp: true}, options.Site, guard, k.installed)
+		if guard == nil || !guard.Inventory.hasSamePrefixes(inventory) {
+			guard = newGuard(inventory, listEndpoints(genesis), k.host)
+		}
+	}
+	return errors.Join(loadErr, k.applyGuard(guard))
+}
+
+// RemoveGuard deletes every rule and route that this package installs.
+func RemoveGuard() error {
+	k, err := openKernel("", nil)
+	if err != nil {
+		return err
+	}
+	defer k.conn.Close()
+	return applyState(k.conn, k.installed, kernelState{})
+}

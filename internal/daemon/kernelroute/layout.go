@@ -1,0 +1,185 @@
+package kernelroute
+
+import (
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// routeProtocol marks the installed rules and routes.
+const routeProtocol = 74
+
+// Each remote prefix is in one of the first three tables. A prefix is never in an earlier table
+// than a longer one that it contains, so consulting them in order preserves the longest match.
+const (
+	exclusiveTable = 7470 + iota // no packet for these prefixes may use an uplink
+	sharedTable                  // prefixes that contain underlay addresses; the host's underlay traffic skips them
+	defaultTable                 // default routes; the host's traffic skips them unless its source belongs to the site
+	localTable                   // rejects packets for a local prefix that has no permitted route
+)
+
+var ownTables = []uint32{exclusiveTable, sharedTable, defaultTable, localTable}
+
+const (
+	throwMetric = 1
+	// deviceMetric loses to a static IPv4 route for the same prefix.
+	deviceMetric  = 50
+	discardMetric = 100
+)
+
+// The priorities of the rules precede those that operators and VPN clients commonly use, so that none of theirs diverts
+// the mesh's traffic. Each kind of rule has its own, because the kernel deletes a rule by a partial match.
+const (
+	priorityExclusive = 70 + iota
+	priorityTunnelPort
+	priorityUplinkInterface
+	priorityFromUplink
+	priorityToUplink
+	priorityShared
+	priorityFromSiteUplink
+	priorityLocalRoute
+	priorityLocalFallback
+	priorityFromSite
+	priorityHost
+	priorityDefault
+	priorityEnd // the target of the rules that exempt a packet
+)
+
+// hostInterface is the input interface of the host's own packets.
+const hostInterface = "lo"
+
+// listRules returns the rules with the exemptions first, so that adding them in order never blocks the underlay.
+func (g *Guard) listRules() (rules []rtnl.Rule) {
+	prefixes := slices.Concat(g.Inventory.Remote, g.Inventory.listOwnPrefixes())
+	for _, family := range []rtnl.Family{rtnl.IPv4, rtnl.IPv6} {
+		if !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family }) {
+			continue
+		}
+		for _, rule := range slices.Concat([]rtnl.Rule{{Priority: priorityEnd}}, g.listExemptions(), g.listLookups(family)) {
+			selector := rule.From
+			if rule.To.IsValid() {
+				selector = rule.To
+			}
+			if !selector.IsValid() || rtnl.GetFamily(selector) == family {
+				rule.Family, rule.Protocol = family, routeProtocol
+				rules = append(rules, rule)
+			}
+		}
+	}
+	return rules
+}
+
+// listExemptions returns the rules that pass the host's underlay traffic to the host's own rules and tables.
+func (g *Guard) listExemptions() (rules []rtnl.Rule) {
+	for _, port := range g.Underlay.TunnelPorts {
+		rules = append(rules, rtnl.Rule{Priority: priorityTunnelPort, UDPSourcePort: port})
+	}
+	for _, name := range g.Underlay.Interfaces {
+		rules = append(rules, rtnl.Rule{Priority: priorityUplinkInterface, OutputInterface: name})
+	}
+	for _, subnet := range g.Underlay.Subnets {
+		fromRule := rtnl.Rule{Priority: priorityFromUplink, From: subnet}
+		// If the uplink is the LAN too, its address is also the source of the host's traffic to other sites.
+		if slices.ContainsFunc(g.Inventory.Site, func(own netip.Prefix) bool { return !isDefaultRoute(own) && own.Overlaps(subnet) }) {
+			fromRule.Priority = priorityFromSiteUplink
+		}
+		rules = append(rules, fromRule, rtnl.Rule{Priority: priorityToUplink, To: subnet})
+	}
+	for index := range rules {
+		rules[index].InputInterface, rules[index].Goto = hostInterface, priorityEnd
+	}
+	return rules
+}
+
+func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
+	for _, local := range g.Local {
+		rules = append(rules, rtnl.Rule{Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength})
+	}
+	rules = append(rules,
+		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
+		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},
+		rtnl.Rule{Priority: priorityShared, Table: sharedTable})
+	if !slices.ContainsFunc(g.Inventory.Remote, func(prefix netip.Prefix) bool { return isDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family }) {
+		return rules
+	}
+	for _, prefix := range g.Inventory.listOwnPrefixes() {
+		if !isDefaultRoute(prefix) {
+			rules = append(rules, rtnl.Rule{Priority: priorityFromSite, InputInterface: hostInterface, From: prefix, Table: defaultTable})
+		}
+	}
+	return append(rules,
+		rtnl.Rule{Priority: priorityHost, InputInterface: hostInterface, Goto: priorityEnd},
+		rtnl.Rule{Priority: priorityDefault, Table: defaultTable})
+}
+
+// groupRemotePrefixes returns the remote prefixes by table.
+func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
+	groups, shared := make(map[uint32][]netip.Prefix), newPrefixSet(g.Shared)
+	for _, prefix := range g.Inventory.Remote {
+		table := uint32(exclusiveTable)
+		if isDefaultRoute(prefix) {
+			table = defaultTable
+		} else if shared.members[prefix] {
+			table = sharedTable
+		}
+		groups[table] = append(groups[table], prefix)
+	}
+	return groups
+}
+
+// listRoutes returns the routes of g, and the routes to the device if host has one that is up.
+func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
+	own, localPrefixes := newPrefixSet(g.Inventory.listOwnPrefixes()), g.Inventory.listOwnPrefixes()
+	for _, local := range g.Local {
+		localPrefixes = append(localPrefixes, local.Prefix)
+		routes = append(routes, rtnl.Route{Table: localTable, Prefix: local.Prefix, Metric: discardMetric, Type: rtnl.RouteUnreachable})
+		// No prefix length tells a LAN's default route from an uplink's. A copy does, and the kernel deletes it with its interface.
+		if route, ok := host.findCoveringRoute(local.Prefix, own); ok && isDefaultRoute(route.Prefix) {
+			routes = append(routes, rtnl.Route{
+				Table: localTable, Prefix: local.Prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast, NextHops: route.NextHops[:1],
+			})
+		}
+	}
+	localPrefixes = sortPrefixes(localPrefixes)
+	groups := g.groupRemotePrefixes()
+	for table, prefixes := range groups {
+		// Unlike an unreachable route, a blackhole lets a connection attempt during a restart succeed on its retry.
+		for _, prefix := range prefixes {
+			routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: discardMetric, Type: rtnl.RouteBlackhole})
+		}
+		remote := newPrefixSet(prefixes)
+		for _, prefix := range localPrefixes {
+			if remote.findCovering(prefix).IsValid() {
+				routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: throwMetric, Type: rtnl.RouteThrow})
+			}
+		}
+	}
+	if host.device.IsUp {
+		routes = append(routes, g.listDeviceRoutes(host, groups)...)
+	}
+	for index := range routes {
+		routes[index].Protocol = routeProtocol
+	}
+	return routes
+}
+
+func (g *Guard) listDeviceRoutes(host *hostState, groups map[uint32][]netip.Prefix) (routes []rtnl.Route) {
+	site, remote := newPrefixSet(g.Inventory.Site), newPrefixSet(g.Inventory.Remote)
+	sources := map[rtnl.Family]netip.Addr{rtnl.IPv4: host.selectSource(rtnl.IPv4, site, remote), rtnl.IPv6: host.selectSource(rtnl.IPv6, site, remote)}
+	nextHops := []rtnl.NextHop{{LinkIndex: host.device.Index}}
+	for table, prefixes := range groups {
+		for _, prefix := range prefixes {
+			route := rtnl.Route{
+				Table: table, Prefix: prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast, Source: sources[rtnl.GetFamily(prefix)], NextHops: nextHops,
+			}
+			routes = append(routes, route)
+			// A routing daemon announces the main table to the LAN. The other prefixes would capture the underlay there.
+			if table == exclusiveTable {
+				route.Table = rtnl.MainTable
+				routes = append(routes, route)
+			}
+		}
+	}
+	return routes
+}

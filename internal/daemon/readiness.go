@@ -1,0 +1,140 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"time"
+
+	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
+	"pathmesh.example/pathmesh/internal/daemon/readiness"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
+)
+
+// readinessInterval is how often the conditions that send no notification are read.
+const readinessInterval = 2 * time.Second
+
+// readinessMonitor finds the faults that keep a running gateway from doing its job.
+type readinessMonitor struct {
+	*daemon
+	nextCheckTime mesh.Time
+	// hostChecks passes the uplinks to checkHost, which may block on the disk and so cannot run on the loop's goroutine.
+	hostChecks chan uplinkInterfaces
+}
+
+// uplinkInterfaces names the interfaces of the bound uplinks.
+type uplinkInterfaces struct{ all, down []string }
+
+func (d *daemon) monitorReadiness() error {
+	m := &readinessMonitor{daemon: d, hostChecks: make(chan uplinkInterfaces, 1)}
+	m.checkCore(clock.Read(), d.gateway)
+	m.checkHost(<-m.hostChecks)
+	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
+		if now >= m.nextCheckTime {
+			m.checkCore(now, g)
+		}
+	})
+	d.addTask(func(ctx context.Context) error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case interfaces := <-m.hostChecks:
+				m.checkHost(interfaces)
+			}
+		}
+	})
+	return nil
+}
+
+func (m *readinessMonitor) checkCore(now mesh.Time, g *gateway.Gateway) {
+	m.nextCheckTime = now.Add(readinessInterval)
+	m.problems.SetProblem(readiness.CauseEndpointMismatch, m.checkEndpoints(now, g))
+	m.problems.SetProblem(readiness.CauseDuplicateKey, checkKeyUse(now, g))
+	if len(m.hostChecks) == 0 {
+		m.hostChecks <- m.uplinks.listInterfaces(now, g)
+	}
+}
+
+func (m *readinessMonitor) checkEndpoints(now mesh.Time, g *gateway.Gateway) error {
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		entry := g.Config().Site(m.site).Uplink(index)
+		if observed, ok := g.Transport().FindEndpointMismatch(now, index); ok && entry != nil {
+			return fmt.Errorf("uplink %s has the endpoint %v in the inventory, but peers see %v; correct the endpoint, or set nat: true",
+				entry.Name, entry.Endpoint, observed)
+		}
+	}
+	return nil
+}
+
+func checkKeyUse(now mesh.Time, g *gateway.Gateway) error {
+	if reporter, ok := g.Transport().FindDuplicateKeyReporter(now); ok {
+		return fmt.Errorf("a second machine uses this site's key, as %s reports; stop the duplicate, or give it its own site", reporter.Name)
+	}
+	return nil
+}
+
+func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
+	sysctls := readiness.Sysctls{FS: os.DirFS("/proc/sys")}
+	m.problems.SetProblem(readiness.CauseStrictRPFilter, sysctls.CheckRPFilter(interfaces.all))
+	if delivery := m.delivery.Load(); delivery != nil {
+		m.checkDelivery(sysctls, delivery, interfaces.down)
+	}
+	m.problems.SetProblem(readiness.CauseDisk, cmp.Or(
+		readiness.CheckDirectory("data_directory", m.settings.DataDirectory),
+		readiness.CheckDirectory("runtime_directory", m.settings.RuntimeDirectory),
+		m.storage.getWriteError()))
+}
+
+func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *kernelroute.Delivery, downInterfaces []string) {
+	m.problems.SetProblem(readiness.CauseForwardingDisabled, cmp.Or(
+		sysctls.CheckIPv4Forwarding(delivery.ForwardingInterfaces[rtnl.IPv4]),
+		sysctls.CheckIPv6Forwarding(delivery.ForwardingInterfaces[rtnl.IPv6])))
+	m.problems.SetProblem(readiness.CauseLANUnreachable, delivery.CheckSitePrefixes())
+	// An IPv6 uplink that works without a router has its peers on its link.
+	m.problems.SetProblem(readiness.CauseAcceptRA, sysctls.CheckAcceptRA(slices.DeleteFunc(downInterfaces, func(name string) bool {
+		return !slices.Contains(delivery.UplinksWithoutIPv6Router, name)
+	})))
+}
+
+// monitoredDisk remembers failed writes. They reveal what a file system's statistics do not: a quota, or an I/O error.
+type monitoredDisk struct {
+	*store.Disk
+	mutex       sync.Mutex
+	writeErrors map[string]error // of the last write, by file name
+}
+
+func (d *monitoredDisk) ReplaceFile(name string, data []byte) error {
+	return d.recordWrite(name, d.Disk.ReplaceFile(name, data))
+}
+
+func (d *monitoredDisk) AppendFile(name string, offset int, data []byte) error {
+	return d.recordWrite(name, d.Disk.AppendFile(name, offset, data))
+}
+
+func (d *monitoredDisk) recordWrite(name string, err error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writeErrors[name] = err
+	return err
+}
+
+func (d *monitoredDisk) getWriteError() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(d.writeErrors)) {
+		if err := d.writeErrors[name]; err != nil {
+			return fmt.Errorf("the last write to the disk failed: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/transport"
+)
+
+// startRouteInstaller installs the kernel's routes, and maintains them once the tasks run.
+// It returns an observer that must receive the state of every peer.
+func (d *daemon) startRouteInstaller(repairDevice func() error) transport.PeerObserver {
+	installer := kernelroute.NewInstaller(d.getRouteOptions(), kernelroute.Handlers{
+		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store,
+	}, d.genesis)
+	installer.Reconcile()
+	d.addTask(installer.Run)
+	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
+		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)
+	})
+	return func(site mesh.SiteID, state *transport.PeerState) {
+		var addresses []netip.Addr
+		for _, endpoints := range state.Endpoints {
+			for _, endpoint := range endpoints {
+				if endpoint.IsValid() {
+					addresses = append(addresses, endpoint.Addr().Unmap())
+				}
+			}
+		}
+		installer.SetPeerAddresses(site, addresses)
+	}
+}

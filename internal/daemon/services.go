@@ -1,0 +1,120 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/server/apiserver"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+)
+
+// serviceManager decides whether the site can serve each of its services, and tells the core.
+// It implements apiserver.Services. Except for SaveDrain, its methods run on the loop's goroutine.
+type serviceManager struct {
+	*drainFile
+	daemon *daemon
+
+	// The inputs of the last Reconcile.
+	config       *config.Config
+	delivery     *kernelroute.Delivery // nil without a forwarder
+	healthErrors map[string]error      // by the service's name in the settings
+
+	states map[mesh.ServiceID]apiserver.ServiceStatus
+}
+
+func (d *daemon) manageServices() error {
+	drains, err := loadDrainFile(d.settings.DataDirectory, drainedServices)
+	if err != nil {
+		d.logger.Warn("all services are undrained", "error", err)
+	}
+	m := &serviceManager{drainFile: drains, daemon: d, healthErrors: make(map[string]error)}
+	d.services = m
+	m.Reconcile(clock.Read(), d.gateway)
+	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
+		if g.Config() != m.config || d.delivery.Load() != m.delivery {
+			m.Reconcile(now, g)
+		}
+	})
+	for _, service := range d.settings.Services {
+		if entry := m.config.ServiceByName(service.Name); entry == nil || !slices.Contains(entry.Sites, d.site) {
+			d.logger.Warn("the settings name a service that the inventory does not give this site", "service", service.Name)
+		}
+		d.addTask(func(ctx context.Context) error {
+			service.HealthCheck.Run(ctx, func(err error) {
+				d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+					m.healthErrors[service.Name] = err
+					m.Reconcile(now, g)
+				})
+			})
+			return nil
+		})
+	}
+	return nil
+}
+
+// Reconcile implements apiserver.Services.
+func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
+	m.config, m.delivery = g.Config(), m.daemon.delivery.Load()
+	previousStates := m.states
+	m.states = make(map[mesh.ServiceID]apiserver.ServiceStatus)
+	for service := range m.config.Services() {
+		if !slices.Contains(service.Sites, m.daemon.site) {
+			continue
+		}
+		status := decideServiceStatus(service, m.delivery, m.findHealthError(service.Name), m.isDrained(service.Name))
+		m.states[service.ID] = status
+		if status.State != previousStates[service.ID].State {
+			m.daemon.logger.Info("service state changed", "service", service.Name, "state", status.State.String(), "reason", status.Reason)
+			g.SetServiceState(now, service.ID, status.State)
+		}
+		delete(previousStates, service.ID)
+	}
+	for id := range previousStates {
+		g.SetServiceState(now, id, mesh.ServiceAvailable) // The site no longer serves it, so there is nothing to announce.
+	}
+}
+
+func (m *serviceManager) findHealthError(serviceName string) error {
+	for name, err := range m.healthErrors {
+		if policy.IsSameName(name, serviceName) {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetServiceStatus implements apiserver.Services.
+func (m *serviceManager) GetServiceStatus(service mesh.ServiceID) (apiserver.ServiceStatus, bool) {
+	status, isServed := m.states[service]
+	return status, isServed
+}
+
+// decideServiceStatus returns the strongest withdrawal that applies. A drain precedes a failed check, which peers may ignore.
+func decideServiceStatus(service *config.Service, delivery *kernelroute.Delivery, healthErr error, isDrained bool) apiserver.ServiceStatus {
+	var unroutable []netip.Prefix
+	for _, prefix := range service.Prefixes {
+		if delivery.IsUnroutable(prefix) {
+			unroutable = append(unroutable, prefix)
+		}
+	}
+	status := apiserver.ServiceStatus{IsDrained: isDrained}
+	switch {
+	case len(unroutable) > 0 && len(unroutable) == len(service.Prefixes):
+		status.State, status.Reason = mesh.ServiceUnroutable, fmt.Sprintf("no working route to %v", unroutable[0])
+	case isDrained:
+		status.State, status.Reason = mesh.ServiceDraining, "drained by an operator"
+	case len(unroutable) > 0:
+		// If every site lacks a route to the same prefix, the others must keep working.
+		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("no working route to %v", unroutable[0])
+	case healthErr != nil:
+		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("health check failed: %v", healthErr)
+	}
+	return status
+}

@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+)
+
+// recoveryTimeout is the promised time from a change of the host until its traffic flows again.
+const recoveryTimeout = 10 * time.Second
+
+// checkRecovery runs script on the gateway of site, and requires new flows in both families within recoveryTimeout.
+func (m *testMesh) checkRecovery(site *testSite, script string) {
+	m.tb.Helper()
+	site.gateway.runScript("%s", script)
+	startTime := time.Now()
+	for !site.host.tryPing(serverIPv4) || !site.host.tryPing(serverIPv6) {
+		if time.Since(startTime) > recoveryTimeout {
+			m.tb.Fatalf("no echo reply %v after %q", recoveryTimeout, script)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	m.tb.Logf("recovered %v after %q", time.Since(startTime).Round(10*time.Millisecond), script)
+}
+
+func TestRecoveryFromChangedDevicesAndRoutes(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	for _, script := range []string{
+		"ip link set dev pathmesh0 down",
+		"ip link set dev pathmesh0 down; ip link set dev pathmesh0 up",
+		"ip link set dev pathmesh0 mtu 600",
+		"ip link delete dev pathmesh0",
+		"ip link set dev pathmesh0 down; ip link set dev pathmesh0 name renamed0",
+		"ip -4 route flush table all proto 74; ip -6 route flush table all proto 74",
+		"for family in -4 -6; do ip $family rule flush; ip $family rule add priority 32766 lookup main; done",
+		"ip route replace 10.0.3.0/24 via 198.19.6.1 metric 50",
+		"ip address flush dev lan; ip address add 10.0.6.1/24 dev lan; ip address add fd00:6::1/64 dev lan; ip address add fe80::1/64 dev lan",
+		`for uplink in mpls isp; do ip link set dev $uplink down; ip link set dev $uplink up; done; sleep 1
+			ip route add default via 198.18.6.1 metric 101; ip route add default via 198.19.6.1 metric 102`,
+	} {
+		m.checkRecovery(m.client, script)
+	}
+	m.waitForPing(m.client.gateway, serverIPv4)
+	m.waitForStatus(m.client, "  ready\n")
+}
+
+func TestRecoveryFromAReplacedUplinkAddress(t *testing.T) {
+	t.Parallel()
+	const dropOldAddress = `nft 'add rule inet faults transit ip saddr 198.18.5.2 drop; add rule inet faults transit ip daddr 198.18.5.2 drop'`
+	for name, testCase := range map[string]struct{ underlayScript, gatewayScript string }{
+		"removed": {"true", "ip address flush dev mpls; ip address add 198.18.5.9/24 dev mpls; ip route add default via 198.18.5.1"},
+		"lingers in another subnet": {
+			"ip address flush dev mpls5; ip address add 198.18.55.1/24 dev mpls5",
+			"ip address add 198.18.55.2/24 dev mpls; ip route replace default via 198.18.55.1 metric 101",
+		},
+		"lingers as the primary address": {dropOldAddress, "ip address add 198.18.5.9/24 dev mpls"},
+		"lingers and still receives": {
+			"nft 'add rule inet faults transit ip saddr 198.18.5.2 drop'", "ip address add 198.18.5.9/24 dev mpls",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMesh(t)
+			site := m.sites[privateOnlySite] // has no other uplink
+			m.waitForPing(site.host, serverIPv4)
+			m.waitForStatus(site, "  ready\n")
+			time.Sleep(2 * time.Second)
+			m.underlay.runScript("%s", testCase.underlayScript)
+			m.checkRecovery(site, testCase.gatewayScript)
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package rtnl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	linkGroups    = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR
+	routingGroups = unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
+
+	// notificationBufferSize holds any route message. The content of longer messages is not needed.
+	notificationBufferSize = 8 << 10
+)
+
+// WatchChanges returns a channel that receives a value after any change of a link or an address. If tables
+// is not empty, changes of rules and of routes in those tables count too. Changes are merged while the receiver is busy.
+// The receiver is expected to read the whole state, so a notification that the kernel drops loses no information.
+// The channel is closed when ctx is done or the socket fails.
+func WatchChanges(ctx context.Context, tables ...uint32) (<-chan struct{}, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, fmt.Errorf("open netlink socket: %w", err)
+	}
+	socket, address := os.NewFile(uintptr(descriptor), "netlink"), &unix.SockaddrNetlink{Groups: linkGroups}
+	if len(tables) > 0 {
+		address.Groups |= routingGroups
+	}
+	if err := unix.Bind(descriptor, address); err != nil {
+		return nil, errors.Join(fmt.Errorf("subscribe to netlink notifications: %w", err), socket.Close())
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	changes := make(chan struct{}, 1)
+	go func() {
+		defer close(changes)
+		buffer := make([]byte, notificationBufferSize)
+		for {
+			size, err := socket.Read(buffer)
+			if err != nil && !errors.Is(err, unix.ENOBUFS) {
+				return
+			}
+			if len(changes) == 0 && !isRouteOfOtherTable(buffer[:size], tables) {
+				changes <- struct{}{}
+			}
+		}
+	}()
+	return changes, nil
+}
+
+func isRouteOfOtherTable(notification []byte, tables []uint32) bool {
+	messages, _ := syscall.ParseNetlinkMessage(notification) // none if it is truncated
+	if len(messages) != 1 || messages[0].Header.Type != unix.RTM_NEWROUTE && messages[0].Header.Type != unix.RTM_DELROUTE {
+		return false
+	}
+	route, _ := parseRoute(messages[0].Data)
+	return !slices.Contains(tables, route.Table)
+}
