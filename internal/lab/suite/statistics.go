@@ -12,9 +12,11 @@ const (
 	floorPercent = 0.005
 	// resampleCount leaves 50 resamples beyond each end of a 95% interval.
 	resampleCount = 2000
+	// minIntervalSeedCount is the number of seeds below which a bootstrap interval is only the range of the sample.
+	minIntervalSeedCount = 4
 )
 
-// estimate is a statistic and its 95% confidence interval, which is missing if a family has only one seed.
+// estimate is a statistic and its 95% confidence interval, which is missing if a family has too few seeds.
 type estimate struct {
 	value, low, high float64
 	hasInterval      bool
@@ -73,7 +75,7 @@ func estimateStatistic(families [][]observation, compute statistic) estimate {
 		means[index] = averageObservations(observations)
 	}
 	result := estimate{value: compute(means)}
-	if slices.ContainsFunc(families, func(observations []observation) bool { return len(observations) < 2 }) {
+	if slices.ContainsFunc(families, func(observations []observation) bool { return len(observations) < minIntervalSeedCount }) {
 		return result
 	}
 	random := rand.New(rand.NewPCG(0, 0)) // one result always prints the same table
@@ -82,7 +84,8 @@ func estimateStatistic(families [][]observation, compute statistic) estimate {
 	for valueIndex := range values {
 		for index, observations := range families {
 			resample = resample[:0]
-			for range observations {
+			// Resamples of the full size would understate the variance by one part in len(observations).
+			for range len(observations) - 1 {
 				resample = append(resample, observations[random.IntN(len(observations))])
 			}
 			means[index] = averageObservations(resample)

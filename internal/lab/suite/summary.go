@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 )
 
 // Summary is a result's runs by family, each paired with the same run of a baseline if there is one.
@@ -61,9 +60,11 @@ func NewSummary(result, baseline *Result) (*Summary, error) {
 func (r *Result) listMeasuredRuns() []*Run {
 	var runs []*Run
 	for index := range r.Runs {
-		runs = append(runs, &r.Runs[index])
+		if r.Runs[index].Error == "" {
+			runs = append(runs, &r.Runs[index])
+		}
 	}
-	return slices.DeleteFunc(runs, func(run *Run) bool { return run.Error != "" })
+	return runs
 }
 
 // runFigure reads one figure of a run.
@@ -89,7 +90,7 @@ func estimateFigure(families []familyRuns, getFigure runFigure, compute statisti
 }
 
 // CheckRegression returns an error if the score of critical flows or of all flows is more than maxRatio times the
-// baseline's, or if a single family's figure is more than maxRatio to the fourth power times. s must have a baseline.
+// baseline's, or if one family's ratio exceeds the fourth power of maxRatio. s must have a baseline.
 func (s *Summary) CheckRegression(maxRatio float64) error {
 	var regressions []error
 	checkRatios := func(name string, families []familyRuns, limit float64) {

@@ -51,8 +51,8 @@ func (s *Summary) WriteTable(output io.Writer) error {
 	}
 	writeRow(append(s.formatAvoidableTime("mean", s.families, computeArithmeticMean, computeMeanRatio), formatColumns(all.runs)...))
 	if s.baseline != nil {
-		cells := []string{"baseline mean", strconv.Itoa(len(all.runs)), "", "", "", ""}
-		cells[2], cells[4] = s.formatBaselineMean(getCriticalPercent), s.formatBaselineMean(getAllPercent)
+		critical, allFlows := s.formatBaselineMean(getCriticalPercent), s.formatBaselineMean(getAllPercent)
+		cells := []string{"baseline mean", strconv.Itoa(len(all.runs)), critical, "", allFlows, ""}
 		writeRow(append(cells, formatColumns(all.baselineRuns)...))
 	}
 	writeRow(append(s.formatAvoidableTime("SCORE", s.families, computeScore, computeScoreRatio), ""))

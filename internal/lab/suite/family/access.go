@@ -50,7 +50,7 @@ func (g *generator) drawCarriers() {
 	addInternetCarrier(satelliteCarrier, policy.TransportBroadband, 1.2, 1.6)
 }
 
-// drawProfiles draws a mix of kinds of branches. The first has the main carrier, a second wired line, and the most weight.
+// drawProfiles draws a mix of kinds of branches. The first is the most common, and has the main carrier and a second wired line.
 func (g *generator) drawProfiles() {
 	main, second, third := g.wired[0], g.wired[1], g.wired[2]
 	mixes := [][]string{

@@ -45,7 +45,7 @@ func (g *generator) drawCost() string {
 		g.drawLogUniform(5, 200), g.drawLogUniform(20, 500), drawElement(g, 0, 0, 10))
 }
 
-// drawTraffic adds 1 to 4 Mbit/s for each site, in flows of drawn sizes.
+// drawTraffic adds about 1 to 3 Mbit/s for each site, in flows of drawn sizes.
 func (g *generator) drawTraffic() {
 	g.peers = fmt.Sprintf("count: %d, same_region: %v, zipf: %v",
 		min(int(g.drawLogUniform(6, 41)), g.gatewayCount/5), g.drawPercent(40, 90), g.drawUniform(0.2, 0.9))

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func executeSuite(t *testing.T, arguments ...string) (string, error) {
+	var output strings.Builder
+	err := executeCommand(t.Context(), append([]string{"suite"}, arguments...), &output, &strings.Builder{})
+	return strings.Join(strings.Fields(output.String()), " "), err
+}
+
+func TestSuiteShardsMergeAndCompare(t *testing.T) {
+	directory := t.TempDir()
+	first, second, whole := filepath.Join(directory, "0.json"), filepath.Join(directory, "1.json"), filepath.Join(directory, "new", "all.json")
+	common := []string{"--builtin", "--families", "Two-Peers", "--seeds", "2", "--gateways", "30", "--data-plane", "none"}
+	for _, step := range []struct {
+		arguments      []string
+		expectedOutput string
+	}{
+		{append([]string{"--shard", "0/2", "-o", first}, common...), "INCOMPLETE: the table has 1 of 2"},
+		{append([]string{"--shard", "1/2", "-o", second}, common...), "data plane none"},
+		{[]string{"show", first, second, "-o", whole}, "two-peers 2"},
+		{[]string{"show", whole, "--compare", first, "--max-ratio", "1"}, "baseline mean 1"},
+		{[]string{"scenario"}, "noisy-day"},
+		{[]string{"scenario", "herd", "--seed", "4"}, "name: herd seed: 4"},
+	} {
+		if output, err := executeSuite(t, step.arguments...); err != nil || !strings.Contains(output, step.expectedOutput) {
+			t.Fatalf("suite %v: output %q and error %v, expected %q", step.arguments, output, err, step.expectedOutput)
+		}
+	}
+}
+
+func TestSuiteRefusesInvalidFlagsBeforeAnyRun(t *testing.T) {
+	for arguments, expectedError := range map[string]string{
+		"--families absent":     `unknown family "absent", expected one of hard-failure`,
+		"--families herd,herd":  `family "herd" is listed twice`,
+		"--seeds 0":             "seed count 0 is out of range",
+		"--seed-set odd":        `unknown seed set "odd"`,
+		"--gateways 5":          "gateway count 5 is out of range",
+		"--parallel 0":          "core count 0 is out of range",
+		"--shard 4/4":           `invalid shard "4/4"`,
+		"--data-plane packets":  "cannot be simulated",
+		"--max-ratio 2":         "together with --compare",
+		"--compare absent.json": "absent.json",
+		"--output .":            "is a directory",
+	} {
+		if _, err := executeSuite(t, strings.Fields(arguments)...); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("suite %s: error %v, expected %q", arguments, err, expectedError)
+		}
+	}
+}
