@@ -4,7 +4,7 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 # These packages test the single-threaded core in virtual time, where the race detector only costs time.
 # The simulator's tests run the same core on many threads, with the race detector.
-SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway
+SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway ./internal/lab/suite/...
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
 # elections, so they run one at a time, after everything else.
 REAL_TIME_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
@@ -12,7 +12,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(RE
 GO_TEST := go test -timeout 30m
 
 .NOTPARALLEL:
-.PHONY: build demo test test-unit test-simulation test-real-time lint package generate clean
+.PHONY: build demo test test-unit test-simulation test-real-time suite-check suite-baseline lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -31,6 +31,16 @@ test-simulation:
 # The test cache does not see the sources of the programs that these tests build, hence -count 1.
 test-real-time:
 	$(GO_TEST) -race -p 1 -count 1 $(REAL_TIME_PACKAGES)
+
+# The short form of the suite; see docs/suite.md.
+SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
+SHORT_SUITE_BASELINE := internal/lab/suite/testdata/short.json
+
+suite-check: build
+	$(SHORT_SUITE) --compare $(SHORT_SUITE_BASELINE) --max-ratio 1.25
+
+suite-baseline: build
+	$(SHORT_SUITE) --output $(SHORT_SUITE_BASELINE)
 
 lint:
 	go vet ./...

@@ -19,9 +19,12 @@ import (
 // The cost of a flow's best path depends on several hundred paths and changes with
 // every queue on them, so the cost ratio is sampled instead of integrated.
 const (
-	costSampleBudget   = 100_000
-	minCostSampleCount = 8 // of one population
-	costSamplesPerTask = 2048
+	// The budget follows the size of the run, so that sampling stays a small part of its cost.
+	costSamplesPerSite  = 32
+	minCostSampleBudget = 10_000
+	maxCostSampleBudget = 100_000
+	minCostSampleCount  = 8 // of one population
+	costSamplesPerTask  = 2048
 
 	// latencyMaxDeviations is the expected maximum of ten normal samples, one window of probes, in standard deviations.
 	latencyMaxDeviations = 1.54
@@ -73,10 +76,11 @@ func (a *analysis) estimateCostRatios(populations []population) []costEstimate {
 	for _, population := range populations {
 		shareSum += math.Sqrt(population.flowTime.Seconds())
 	}
+	budget := float64(min(max(costSamplesPerSite*len(a.Topology.Sites), minCostSampleBudget), maxCostSampleBudget))
 	var samples []costSample
 	for index, population := range populations {
 		if seconds := population.flowTime.Seconds(); seconds > 0 {
-			sampleCount := max(min(costSampleBudget*math.Sqrt(seconds)/shareSum, seconds), minCostSampleCount)
+			sampleCount := max(min(budget*math.Sqrt(seconds)/shareSum, seconds), minCostSampleCount)
 			samples = population.appendSamples(samples, index, int(sampleCount))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/buildinfo"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
 )
 
@@ -83,14 +84,18 @@ func describeSubject(options simulator.Options) Subject {
 	}
 }
 
+func computeDigest(s *scenario.Scenario) string {
+	digest := sha256.Sum256(fmt.Appendf(s.Source(), "%d", len(s.Topology.Sites)))
+	return hex.EncodeToString(digest[:8])
+}
+
 func executeRun(ctx context.Context, plan Plan, id RunID, options simulator.Options) (Run, error) {
 	run := Run{RunID: id}
 	s, err := plan.LoadScenario(id)
 	if err != nil {
 		return run, err
 	}
-	digest := sha256.Sum256(fmt.Appendf(s.Source(), "%d", len(s.Topology.Sites)))
-	run.ScenarioDigest = hex.EncodeToString(digest[:8])
+	run.ScenarioDigest = computeDigest(s)
 	record, err := simulator.Run(ctx, s, options)
 	if err != nil {
 		return run, err

@@ -55,6 +55,8 @@ type Run struct {
 	FalseFailovers int                                     `json:"false_failover_count"`
 	ControlKbit    float64                                 `json:"control_kbit"` // the mean over branches
 	CostRatio      float64                                 `json:"cost_ratio"`
+	MeteredDataGB  float64                                 `json:"metered_data_gb"`
+	GoodputPercent float64                                 `json:"goodput_percent"`
 }
 
 func (r *Run) copyFigures(figures *report.Report) {
@@ -72,6 +74,7 @@ func (r *Run) copyFigures(figures *report.Report) {
 	r.FlowSeconds, r.FlowCount = figures.FlowSeconds, figures.FlowCount
 	r.MoveCount, r.FalseFailovers = figures.Moves.Total, figures.Moves.FalseFailures
 	r.ControlKbit, r.CostRatio = figures.Branch.ControlKbit.Mean, figures.CostRatio
+	r.MeteredDataGB, r.GoodputPercent = figures.MeteredDataGB, figures.GoodputPercent.All
 }
 
 // Err returns why the run did not pass, or nil if it did.

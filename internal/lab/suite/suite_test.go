@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
 )
 
 // newResult returns a result whose families a, b and so on have the given avoidable percentages, one for each seed.
@@ -141,6 +143,7 @@ func TestShardsPartitionThePlan(t *testing.T) {
 
 func TestLoadMergesOnlyDifferentShardsOfOneSuite(t *testing.T) {
 	whole := newResult([]float64{1, 2}, []float64{3, 4})
+	whole.Subject.DataPlane = history.DataPlaneModel
 	savePart := func(strategy string, runs ...Run) string {
 		part, path := *whole, filepath.Join(t.TempDir(), "part.json")
 		part.Runs, part.Subject.Strategy = runs, strategy

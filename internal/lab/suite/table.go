@@ -21,11 +21,13 @@ var columns = []column{
 	{"FALSE", formatSum(func(run *Run) float64 { return float64(run.FalseFailovers) })},
 	{"KBIT/S", formatMean(func(run *Run) float64 { return run.ControlKbit })},
 	{"COST", formatMean(func(run *Run) float64 { return run.CostRatio })},
+	{"METERED MB", formatMean(func(run *Run) float64 { return 1000 * run.MeteredDataGB })},
+	{"GOODPUT %", formatMean(func(run *Run) float64 { return run.GoodputPercent })},
 }
 
 const legend = `CRITICAL %, ALL %: avoidable share of flow time, mean over seeds [95% interval]. RATIO: over the baseline, paired by seed.
 P99 MS: recovery of critical flows. MOVES/1K: per 1,000 flows. FALSE: failovers from a path that had not failed.
-KBIT/S: control traffic of a branch. COST: cost_ratio.`
+KBIT/S: control traffic of a branch. COST: cost_ratio. METERED MB: data on metered uplinks in a run.`
 
 // WriteTable writes one row for each family, then the score and the arithmetic mean.
 func (s *Summary) WriteTable(output io.Writer) error {
