@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
@@ -18,7 +19,7 @@ func writeOperations(output *textOutput, indent string, operations []*pathmeshv1
 			output.writeLinef("%s~ policy order: %s", indent, formatOrder(operation.PreviousOrder, operation.Order))
 			continue
 		}
-		output.writeLinef("%s%s %s %s", indent, actionSymbols[config.Action(operation.Action)], operation.Kind, operation.Name)
+		output.writeLinef("%s%s %s", indent, actionSymbols[config.Action(operation.Action)], strings.TrimSpace(operation.Kind+" "+operation.Name))
 		for _, change := range operation.Changes {
 			value := formatFieldValue(change.Value)
 			if change.PreviousValue != nil {
@@ -56,6 +57,7 @@ func writePlan(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
 	if len(plan.Operations) == 0 {
 		output.writeLinef("no changes to version %d", plan.Version)
 	}
+	writeLaggingSites(output, plan.LaggingSites)
 	for _, omission := range plan.Omissions {
 		output.writeLinef("not restored: %s", omission)
 	}

@@ -109,6 +109,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
+		newFeatureLevelCommand, newRepairCommand,
 	} {
 		root.AddCommand(newCommand(options))
 	}

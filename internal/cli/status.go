@@ -59,6 +59,9 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	output.writeRow("Site:", fmt.Sprintf("%s (%s)", status.Site, strings.Join(listSiteAttributes(status), ", ")))
 	output.writeRow("State:", state)
 	output.writeRow("Configuration:", configuration)
+	if status.ReleaseWarning != "" {
+		output.writeRow("Warning:", status.ReleaseWarning)
+	}
 	output.writeRow("Peers:", fmt.Sprintf("%d of %d reachable", status.ReachablePeerCount, status.PeerCount))
 	output.writeRow("Flows:", fmt.Sprintf("%d owned, %d inbound", status.OwnedFlowCount, status.InboundFlowCount))
 	output.writeRow("Process:", fmt.Sprintf("pathmesh %s, strategy %s, up %s", status.SoftwareVersion, status.Strategy, formatSeconds(status.UptimeSeconds)))

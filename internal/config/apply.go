@@ -34,6 +34,9 @@ func (c *Config) ApplyUnverified(edit *Edit) (*Config, error) {
 	if edit.IfVersion != 0 && edit.IfVersion != c.Version {
 		return nil, fmt.Errorf("%w: the edit requires version %d, and the current version is %d", ErrConflict, edit.IfVersion, c.Version)
 	}
+	if err := c.CheckFieldLevels(edit); err != nil {
+		return nil, err
+	}
 	return newTransaction(c).run(edit)
 }
 
@@ -61,10 +64,14 @@ type transaction struct {
 	// changedEntries limits an edit to one operation per entry, which bounds the time to apply it.
 	changedEntries map[EntryKey]bool
 	unconfirmed    []*UnconfirmedEdit // those of base that no operation has settled
+	featureLevel   FeatureLevel
 }
 
 func newTransaction(base *Config) *transaction {
-	return &transaction{base: base, policies: newPolicyBuilder(base), changedEntries: map[EntryKey]bool{}, unconfirmed: base.unconfirmed}
+	return &transaction{
+		base: base, policies: newPolicyBuilder(base), changedEntries: map[EntryKey]bool{},
+		unconfirmed: base.unconfirmed, featureLevel: base.FeatureLevel,
+	}
 }
 
 func (t *transaction) run(edit *Edit) (*Config, error) {
@@ -108,6 +115,9 @@ type operationTarget interface {
 
 // getTable returns nil for an unknown kind.
 func (t *transaction) getTable(kind Kind) operationTarget {
+	if kind == KindMesh {
+		return t.meshTable()
+	}
 	if kind != KindPolicy && t.inventory == nil {
 		t.inventory = newInventoryBuilder(t.base.inventory)
 	}
@@ -127,7 +137,13 @@ func (t *transaction) getTable(kind Kind) operationTarget {
 }
 
 func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
-	next := &Config{Version: t.base.Version + 1, MeshID: t.base.MeshID, inventory: t.base.inventory, lastPolicyID: t.policies.lastID}
+	if err := t.checkLevelChange(edit); err != nil {
+		return nil, err
+	}
+	next := &Config{
+		Version: t.base.Version + 1, FeatureLevel: t.featureLevel, MeshID: t.base.MeshID,
+		inventory: t.base.inventory, lastPolicyID: t.policies.lastID,
+	}
 	if next.Policies, err = policy.AssembleSet(t.policies.policies, t.base.Policies); err != nil {
 		return nil, err
 	}

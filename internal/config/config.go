@@ -14,7 +14,8 @@ import (
 // Config is one version of the configuration. It is immutable and safe for concurrent use,
 // as is everything that its methods return. Consecutive versions share their unchanged parts.
 type Config struct {
-	Version uint64
+	Version      uint64
+	FeatureLevel FeatureLevel
 	// MeshID is a hash of version 1. Signatures cover it, so that they are valid in one mesh only.
 	MeshID   Digest
 	Policies *policy.Set
@@ -40,7 +41,7 @@ func (c *Config) updateDigest() {
 }
 
 func (c *Config) appendHeader(data []byte) []byte {
-	data = append(append(data, snapshotMagic...), snapshotFormat)
+	data = append(append(data, snapshotMagic...), byte(c.FeatureLevel))
 	data = binary.BigEndian.AppendUint64(data, c.Version)
 	return binary.BigEndian.AppendUint32(append(data, c.MeshID[:]...), uint32(c.lastPolicyID))
 }

@@ -17,7 +17,7 @@ func NewGenesis(spec InventorySpec, policies []policy.Spec) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis := &Config{Version: 1, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
+	genesis := &Config{Version: 1, FeatureLevel: MaxFeatureLevel, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
 	if genesis.inventory, err = buildInventory(spec); err != nil {
 		return nil, err
 	}

@@ -39,10 +39,13 @@ func (d *snapshotDecoder) readConfig() (_ *Config, err error) {
 	if string(d.ReadBytes(len(snapshotMagic))) != snapshotMagic {
 		return nil, fmt.Errorf("data does not start with %q", snapshotMagic)
 	}
-	if format := d.ReadUint8(); format != snapshotFormat {
-		return nil, fmt.Errorf("format is %d, and this release reads format %d", format, snapshotFormat)
+	decoded := &Config{FeatureLevel: FeatureLevel(d.ReadUint8()), Version: d.ReadUint64()}
+	if decoded.FeatureLevel == 0 {
+		return nil, errors.New("feature level is 0, expected at least 1")
 	}
-	decoded := &Config{Version: d.ReadUint64()}
+	if err := decoded.FeatureLevel.CheckSupported(); err != nil {
+		return nil, err
+	}
 	copy(decoded.MeshID[:], d.ReadBytes(len(decoded.MeshID)))
 	decoded.lastPolicyID = policy.ID(d.ReadUint32())
 	policies := readList(d, policy.MaxPolicyCount, func(int) *policy.Policy { return d.readPolicy(decoded.lastPolicyID) })

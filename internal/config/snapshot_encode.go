@@ -11,7 +11,7 @@ import (
 // A snapshot is the canonical encoding of a Config. A list is a varint count and its
 // elements, a string is a list of bytes, and integers without a size are varints.
 //
-//	snapshot: "PMCF", format (1), version (8), mesh ID (32), last policy ID (4), list of policy JSON strings,
+//	snapshot: "PMCF", feature level (1), version (8), mesh ID (32), last policy ID (4), list of policy JSON strings,
 //	          lists of: region name, carrier, site, service, replica site ID, operator, revoked public key; extensions
 //	carrier:  name, network name, transport (1)
 //	site:     name, and unless it is empty (revoked): region ID, flags (1), public key (64), list of uplink, list of prefix
@@ -21,8 +21,7 @@ import (
 //	prefix:   address, length in bits (1)
 //	address:  string of 0, 4 or 16 bytes
 const (
-	snapshotMagic  = "PMCF"
-	snapshotFormat = 1
+	snapshotMagic = "PMCF"
 
 	// MaxSnapshotSize is the maximum size of a snapshot in bytes. Apply refuses an edit that would exceed it.
 	MaxSnapshotSize = 15 << 20

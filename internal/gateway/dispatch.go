@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -79,4 +80,8 @@ func (d *dispatcher) AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.
 // SelectControlPath gives the configuration plane, which is created before the prober, the measured paths.
 func (d *dispatcher) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
 	return d.prober.SelectControlPath(now, site, attempt)
+}
+
+func (d *dispatcher) GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel {
+	return d.transport.GetMaxFeatureLevel(site)
 }

@@ -224,6 +224,8 @@ func (p *process) SelectControlPath(now mesh.Time, site mesh.SiteID, _ int) (mes
 	return mesh.Path{Site: site}, 2 * c.delay, hasRoundTrip
 }
 
+func (*process) GetMaxFeatureLevel(mesh.SiteID) config.FeatureLevel { return config.MaxFeatureLevel }
+
 // hasKeyOf reports whether n's version has the key that peer uses, without which the transport has no session.
 func (n *node) hasKeyOf(peer *node) bool {
 	return n.plane.Config().Site(peer.site).PublicKey == peer.genesis.Site(peer.site).PublicKey

@@ -80,6 +80,9 @@ func (p *Plane) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) [
 	return p.gossip.ListFormerEndpoints(site, uplink)
 }
 
+// CheckUpgrade calls gossip.Gossip.CheckUpgrade.
+func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
+
 // Survey returns the survey of the versions that the sites run.
 func (p *Plane) Survey() *Survey { return p.survey }
 

@@ -11,7 +11,7 @@ import (
 
 const surveyTimeout = time.Second
 
-// Survey finds the version that each site of the mesh runs. Every site probes its home relays, and
+// Survey finds each site's version and highest feature level. Every site probes its home relays, and
 // probes carry versions, so one query to each relay and replica covers the mesh at no standing cost.
 // The result is for display only: no decision depends on it.
 type Survey struct {
@@ -21,23 +21,30 @@ type Survey struct {
 	round        *surveyRound           // nil if no survey is in progress
 }
 
+// SiteState is what a survey finds about one site. The zero value is a site that nobody hears.
+type SiteState struct {
+	Version         uint64
+	MaxFeatureLevel config.FeatureLevel
+}
+
 type surveyRound struct {
 	startTime    mesh.Time // also the request ID
 	pendingSites map[mesh.SiteID]bool
-	versions     map[mesh.SiteID]uint64
-	callbacks    []func(versions map[mesh.SiteID]uint64)
+	states       map[mesh.SiteID]SiteState
+	callbacks    []func(states map[mesh.SiteID]SiteState)
 }
 
 func newSurvey(options Options, getConfig func() *config.Config) *Survey {
 	return &Survey{options: options, getConfig: getConfig, peerVersions: map[mesh.SiteID]uint64{}}
 }
 
-// CollectVersions calls onResult, within about a second, with the version of each site that a
+// CollectStates calls onResult, within about a second, with the state of each site that a
 // reachable relay or replica hears. Concurrent callers share one result, and must not modify it.
-func (s *Survey) CollectVersions(now mesh.Time, onResult func(versions map[mesh.SiteID]uint64)) {
+func (s *Survey) CollectStates(now mesh.Time, onResult func(states map[mesh.SiteID]SiteState)) {
 	if s.round == nil {
 		active := s.getConfig()
-		s.round = &surveyRound{startTime: now, pendingSites: map[mesh.SiteID]bool{}, versions: map[mesh.SiteID]uint64{s.options.Site: active.Version}}
+		s.round = &surveyRound{startTime: now, pendingSites: map[mesh.SiteID]bool{}, states: map[mesh.SiteID]SiteState{}}
+		s.round.states[s.options.Site] = SiteState{Version: active.Version, MaxFeatureLevel: config.MaxFeatureLevel}
 		for _, site := range slices.Concat(active.Relays(), active.Replicas()) {
 			if !s.round.pendingSites[site] {
 				s.round.pendingSites[site] = true
@@ -75,9 +82,14 @@ func (s *Survey) groupLivePeers(now mesh.Time) []wire.VersionGroup {
 	s.peerVersions[s.options.Site] = active.Version
 	var groups []wire.VersionGroup
 	for _, site := range s.options.Peers.AppendLivePeers(now, []mesh.SiteID{s.options.Site}) {
-		index := slices.IndexFunc(groups, func(group wire.VersionGroup) bool { return group.Version == s.peerVersions[site] })
+		version, level := s.peerVersions[site], uint8(s.options.Peers.GetMaxFeatureLevel(site))
+		if site == s.options.Site {
+			level = uint8(config.MaxFeatureLevel)
+		}
+		index := slices.IndexFunc(groups, func(group wire.VersionGroup) bool { return group.Version == version && group.MaxFeatureLevel == level })
 		if index < 0 {
-			index, groups = len(groups), append(groups, wire.VersionGroup{Version: s.peerVersions[site], Sites: make([]byte, active.MaxSiteID()/8+1)})
+			index = len(groups)
+			groups = append(groups, wire.VersionGroup{Version: version, MaxFeatureLevel: level, Sites: make([]byte, active.MaxSiteID()/8+1)})
 		}
 		if active.Site(site) != nil {
 			groups[index].Sites[site/8] |= 1 << (site % 8)
@@ -90,7 +102,10 @@ func (r *surveyRound) addGroups(groups []wire.VersionGroup, maxSiteID mesh.SiteI
 	for _, group := range groups {
 		for site := range mesh.SiteID(min(int(maxSiteID)+1, 8*len(group.Sites))) {
 			if group.Sites[site/8]&(1<<(site%8)) != 0 {
-				r.versions[site] = max(r.versions[site], group.Version)
+				r.states[site] = SiteState{
+					Version:         max(r.states[site].Version, group.Version),
+					MaxFeatureLevel: max(r.states[site].MaxFeatureLevel, config.FeatureLevel(group.MaxFeatureLevel)),
+				}
 			}
 		}
 	}
@@ -103,6 +118,6 @@ func (s *Survey) advance(now mesh.Time) {
 	}
 	s.round = nil
 	for _, onResult := range round.callbacks {
-		onResult(round.versions)
+		onResult(round.states)
 	}
 }

@@ -61,7 +61,7 @@ func TestSameSeedSendsSamePackets(t *testing.T) {
 	hashTraffic := func() []byte {
 		network, hash := newSizedTestNetwork(t, 10, 7), sha256.New()
 		network.filter = func(packet *testPacket) bool {
-			fmt.Fprintln(hash, network.now, packet.destination, len(packet.payload), packet.payload[:4]) // the rest depends on the keys
+			fmt.Fprintln(hash, network.now, packet.destination, len(packet.payload), string(packet.payload[:4])) // the rest depends on the keys
 			return network.impairPacket(packet)
 		}
 		network.runPeriodically(4*time.Second, time.Second, func() {

@@ -51,6 +51,8 @@ type Certificate struct {
 	Keys    ReplicaKeys `cbor:"3,keyasint"` // as of Version
 	// Signatures is indexed like Keys. An absent signature is empty.
 	Signatures [ReplicaCount][]byte `cbor:"4,keyasint"`
+	// FeatureLevel is that of the version, or 0 for level 1. It tells an older release why it cannot apply the version.
+	FeatureLevel uint8 `cbor:"5,keyasint,omitzero"`
 }
 
 // Update carries the version that Certificate names, as either Edits or Snapshot.

@@ -65,6 +65,8 @@ const (
 	ReplicaLoading
 	// ReplicaStorageFailed means that a disk operation failed and will be retried.
 	ReplicaStorageFailed
+	// ReplicaUpgradeRequired means that the log is at a feature level that the replica's release lacks.
+	ReplicaUpgradeRequired
 	// ReplicaRecovering means that the disk is not proven current. The replica neither votes nor acknowledges.
 	ReplicaRecovering
 	// ReplicaLearner means that the replica is catching up under a fresh Raft ID.
@@ -73,7 +75,7 @@ const (
 	ReplicaVoter
 )
 
-var replicaPhaseNames = []string{"unreachable", "loading", "storage_failed", "recovering", "learner", "voter"}
+var replicaPhaseNames = []string{"unreachable", "loading", "storage_failed", "upgrade_required", "recovering", "learner", "voter"}
 
 // String returns the name that the API and the CLI use.
 func (p ReplicaPhase) String() string {

@@ -16,10 +16,11 @@ type SurveyReply struct {
 	Groups    []VersionGroup `cbor:"2,keyasint"`
 }
 
-// VersionGroup lists the sites that run one version.
+// VersionGroup lists the sites that run one version and support one feature level.
 type VersionGroup struct {
-	Version uint64 `cbor:"1,keyasint"`
-	Sites   []byte `cbor:"2,keyasint"` // bit id%8 of byte id/8 is set for each site ID
+	Version         uint64 `cbor:"1,keyasint"`
+	Sites           []byte `cbor:"2,keyasint"` // bit id%8 of byte id/8 is set for each site ID
+	MaxFeatureLevel uint8  `cbor:"3,keyasint"`
 }
 
 func (*SurveyRequest) messageType() MessageType { return typeSurveyRequest }

@@ -358,6 +358,7 @@ type Operation struct {
 	// "remove" deletes a site or an operator without revoking its key. "confirm" keeps an unconfirmed edit.
 	Action string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
 	// "policy", "site", "service", "operator" or "carrier"; for "confirm", "edit", whose name is its version or its ID.
+	// An "update" of "mesh", which has no name, raises its field feature_level.
 	Kind    string         `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Name    string         `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Changes []*FieldChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -879,7 +880,10 @@ type PlanEditResponse struct {
 	// The allowed hazards that the edit causes.
 	Hazards []*HazardFinding `protobuf:"bytes,8,rep,name=hazards,proto3" json:"hazards,omitempty"`
 	// What a rollback or a revert leaves as it is, and why.
-	Omissions     []string `protobuf:"bytes,9,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	Omissions []string `protobuf:"bytes,9,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	// For an edit that raises the feature level: the sites that are not known to support it.
+	// The edit is refused if one is a replica. The others apply no further version until they are upgraded.
+	LaggingSites  []*FeatureLevelSpread `protobuf:"bytes,10,rep,name=lagging_sites,json=laggingSites,proto3" json:"lagging_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +977,13 @@ func (x *PlanEditResponse) GetHazards() []*HazardFinding {
 func (x *PlanEditResponse) GetOmissions() []string {
 	if x != nil {
 		return x.Omissions
+	}
+	return nil
+}
+
+func (x *PlanEditResponse) GetLaggingSites() []*FeatureLevelSpread {
+	if x != nil {
+		return x.LaggingSites
 	}
 	return nil
 }
@@ -1582,11 +1593,14 @@ type GetLocalStateResponse struct {
 	Digest  string                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	MeshId  string                 `protobuf:"bytes,4,opt,name=mesh_id,json=meshId,proto3" json:"mesh_id,omitempty"`
 	// "catching_up", "provisional" or "confirmed".
-	State         string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	IsReplica     bool   `protobuf:"varint,6,opt,name=is_replica,json=isReplica,proto3" json:"is_replica,omitempty"`
-	IsLeader      bool   `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State     string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	IsReplica bool   `protobuf:"varint,6,opt,name=is_replica,json=isReplica,proto3" json:"is_replica,omitempty"`
+	IsLeader  bool   `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// Of the version, and the highest that this gateway's release supports.
+	FeatureLevel    uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	MaxFeatureLevel uint32 `protobuf:"varint,9,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetLocalStateResponse) Reset() {
@@ -1668,6 +1682,20 @@ func (x *GetLocalStateResponse) GetIsLeader() bool {
 	return false
 }
 
+func (x *GetLocalStateResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *GetLocalStateResponse) GetMaxFeatureLevel() uint32 {
+	if x != nil {
+		return x.MaxFeatureLevel
+	}
+	return 0
+}
+
 type GetReplicationStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1709,7 +1737,9 @@ type GetReplicationStatusResponse struct {
 	Local    *GetLocalStateResponse `protobuf:"bytes,1,opt,name=local,proto3" json:"local,omitempty"`
 	Replicas []*ReplicaStatus       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Newest first. Version 0 holds the sites that no reachable relay or replica has heard from.
-	Versions      []*VersionSpread `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*VersionSpread `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Highest first.
+	FeatureLevels []*FeatureLevelSpread `protobuf:"bytes,4,rep,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1791,13 @@ func (x *GetReplicationStatusResponse) GetReplicas() []*ReplicaStatus {
 func (x *GetReplicationStatusResponse) GetVersions() []*VersionSpread {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *GetReplicationStatusResponse) GetFeatureLevels() []*FeatureLevelSpread {
+	if x != nil {
+		return x.FeatureLevels
 	}
 	return nil
 }
@@ -1904,6 +1941,59 @@ func (x *VersionSpread) GetSites() []string {
 	return nil
 }
 
+type FeatureLevelSpread struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest level that the sites support, or 0 if no reachable relay or replica has heard from them.
+	MaxFeatureLevel uint32   `protobuf:"varint,1,opt,name=max_feature_level,json=maxFeatureLevel,proto3" json:"max_feature_level,omitempty"`
+	Sites           []string `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FeatureLevelSpread) Reset() {
+	*x = FeatureLevelSpread{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeatureLevelSpread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeatureLevelSpread) ProtoMessage() {}
+
+func (x *FeatureLevelSpread) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeatureLevelSpread.ProtoReflect.Descriptor instead.
+func (*FeatureLevelSpread) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FeatureLevelSpread) GetMaxFeatureLevel() uint32 {
+	if x != nil {
+		return x.MaxFeatureLevel
+	}
+	return 0
+}
+
+func (x *FeatureLevelSpread) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 type VouchForReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1912,7 +2002,7 @@ type VouchForReplicaRequest struct {
 
 func (x *VouchForReplicaRequest) Reset() {
 	*x = VouchForReplicaRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2014,7 @@ func (x *VouchForReplicaRequest) String() string {
 func (*VouchForReplicaRequest) ProtoMessage() {}
 
 func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2027,7 @@ func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaRequest.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 type VouchForReplicaResponse struct {
@@ -1948,7 +2038,7 @@ type VouchForReplicaResponse struct {
 
 func (x *VouchForReplicaResponse) Reset() {
 	*x = VouchForReplicaResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2050,7 @@ func (x *VouchForReplicaResponse) String() string {
 func (*VouchForReplicaResponse) ProtoMessage() {}
 
 func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2063,7 @@ func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaResponse.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 type RestoreReplicasRequest struct {
@@ -1986,7 +2076,7 @@ type RestoreReplicasRequest struct {
 
 func (x *RestoreReplicasRequest) Reset() {
 	*x = RestoreReplicasRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2088,7 @@ func (x *RestoreReplicasRequest) String() string {
 func (*RestoreReplicasRequest) ProtoMessage() {}
 
 func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2101,7 @@ func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasRequest.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreReplicasRequest) GetAllowMissing() bool {
@@ -2029,7 +2119,7 @@ type RestoreReplicasResponse struct {
 
 func (x *RestoreReplicasResponse) Reset() {
 	*x = RestoreReplicasResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2131,7 @@ func (x *RestoreReplicasResponse) String() string {
 func (*RestoreReplicasResponse) ProtoMessage() {}
 
 func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2144,7 @@ func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasResponse.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 type AcceptLocalVersionRequest struct {
@@ -2065,7 +2155,7 @@ type AcceptLocalVersionRequest struct {
 
 func (x *AcceptLocalVersionRequest) Reset() {
 	*x = AcceptLocalVersionRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2167,7 @@ func (x *AcceptLocalVersionRequest) String() string {
 func (*AcceptLocalVersionRequest) ProtoMessage() {}
 
 func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2180,7 @@ func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 type AcceptLocalVersionResponse struct {
@@ -2102,7 +2192,7 @@ type AcceptLocalVersionResponse struct {
 
 func (x *AcceptLocalVersionResponse) Reset() {
 	*x = AcceptLocalVersionResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2204,7 @@ func (x *AcceptLocalVersionResponse) String() string {
 func (*AcceptLocalVersionResponse) ProtoMessage() {}
 
 func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2217,7 @@ func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptLocalVersionResponse) GetVersion() uint64 {
@@ -2202,7 +2292,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"I\n" +
 	"\rHazardFinding\x12\x16\n" +
 	"\x06hazard\x18\x01 \x01(\tR\x06hazard\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x94\x03\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xda\x03\n" +
 	"\x10PlanEditResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x126\n" +
@@ -2214,7 +2304,9 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x11retained_policies\x18\x06 \x03(\tR\x10retainedPolicies\x12:\n" +
 	"\fflow_impacts\x18\a \x03(\v2\x17.pathmesh.v1.FlowImpactR\vflowImpacts\x124\n" +
 	"\ahazards\x18\b \x03(\v2\x1a.pathmesh.v1.HazardFindingR\ahazards\x12\x1c\n" +
-	"\tomissions\x18\t \x03(\tR\tomissions\"\xcb\x01\n" +
+	"\tomissions\x18\t \x03(\tR\tomissions\x12D\n" +
+	"\rlagging_sites\x18\n" +
+	" \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\flaggingSites\"\xcb\x01\n" +
 	"\n" +
 	"FlowImpact\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12 \n" +
@@ -2257,7 +2349,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"operations\x12\x14\n" +
 	"\x05allow\x18\b \x03(\tR\x05allow\x12%\n" +
 	"\x0econfirm_within\x18\t \x01(\tR\rconfirmWithin\"\x16\n" +
-	"\x14GetLocalStateRequest\"\xc8\x01\n" +
+	"\x14GetLocalStateRequest\"\x99\x02\n" +
 	"\x15GetLocalStateResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -2266,12 +2358,15 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
 	"is_replica\x18\x06 \x01(\bR\tisReplica\x12\x1b\n" +
-	"\tis_leader\x18\a \x01(\bR\bisLeader\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xc8\x01\n" +
+	"\tis_leader\x18\a \x01(\bR\bisLeader\x12#\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\x12*\n" +
+	"\x11max_feature_level\x18\t \x01(\rR\x0fmaxFeatureLevel\"\x1d\n" +
+	"\x1bGetReplicationStatusRequest\"\x90\x02\n" +
 	"\x1cGetReplicationStatusResponse\x128\n" +
 	"\x05local\x18\x01 \x01(\v2\".pathmesh.v1.GetLocalStateResponseR\x05local\x126\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.pathmesh.v1.ReplicaStatusR\breplicas\x126\n" +
-	"\bversions\x18\x03 \x03(\v2\x1a.pathmesh.v1.VersionSpreadR\bversions\"\x97\x01\n" +
+	"\bversions\x18\x03 \x03(\v2\x1a.pathmesh.v1.VersionSpreadR\bversions\x12F\n" +
+	"\x0efeature_levels\x18\x04 \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\rfeatureLevels\"\x97\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2281,6 +2376,9 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\"?\n" +
 	"\rVersionSpread\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"V\n" +
+	"\x12FeatureLevelSpread\x12*\n" +
+	"\x11max_feature_level\x18\x01 \x01(\rR\x0fmaxFeatureLevel\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x18\n" +
 	"\x16VouchForReplicaRequest\"\x19\n" +
 	"\x17VouchForReplicaResponse\"=\n" +
@@ -2323,7 +2421,7 @@ func file_pathmesh_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_pathmesh_v1_config_proto_goTypes = []any{
 	(EditOutcome)(0),                     // 0: pathmesh.v1.EditOutcome
 	(*GetSnapshotRequest)(nil),           // 1: pathmesh.v1.GetSnapshotRequest
@@ -2353,13 +2451,14 @@ var file_pathmesh_v1_config_proto_goTypes = []any{
 	(*GetReplicationStatusResponse)(nil), // 25: pathmesh.v1.GetReplicationStatusResponse
 	(*ReplicaStatus)(nil),                // 26: pathmesh.v1.ReplicaStatus
 	(*VersionSpread)(nil),                // 27: pathmesh.v1.VersionSpread
-	(*VouchForReplicaRequest)(nil),       // 28: pathmesh.v1.VouchForReplicaRequest
-	(*VouchForReplicaResponse)(nil),      // 29: pathmesh.v1.VouchForReplicaResponse
-	(*RestoreReplicasRequest)(nil),       // 30: pathmesh.v1.RestoreReplicasRequest
-	(*RestoreReplicasResponse)(nil),      // 31: pathmesh.v1.RestoreReplicasResponse
-	(*AcceptLocalVersionRequest)(nil),    // 32: pathmesh.v1.AcceptLocalVersionRequest
-	(*AcceptLocalVersionResponse)(nil),   // 33: pathmesh.v1.AcceptLocalVersionResponse
-	(*Path)(nil),                         // 34: pathmesh.v1.Path
+	(*FeatureLevelSpread)(nil),           // 28: pathmesh.v1.FeatureLevelSpread
+	(*VouchForReplicaRequest)(nil),       // 29: pathmesh.v1.VouchForReplicaRequest
+	(*VouchForReplicaResponse)(nil),      // 30: pathmesh.v1.VouchForReplicaResponse
+	(*RestoreReplicasRequest)(nil),       // 31: pathmesh.v1.RestoreReplicasRequest
+	(*RestoreReplicasResponse)(nil),      // 32: pathmesh.v1.RestoreReplicasResponse
+	(*AcceptLocalVersionRequest)(nil),    // 33: pathmesh.v1.AcceptLocalVersionRequest
+	(*AcceptLocalVersionResponse)(nil),   // 34: pathmesh.v1.AcceptLocalVersionResponse
+	(*Path)(nil),                         // 35: pathmesh.v1.Path
 }
 var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.Operation.changes:type_name -> pathmesh.v1.FieldChange
@@ -2371,43 +2470,45 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	6,  // 6: pathmesh.v1.PlanEditResponse.retained_operations:type_name -> pathmesh.v1.Operation
 	13, // 7: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
 	11, // 8: pathmesh.v1.PlanEditResponse.hazards:type_name -> pathmesh.v1.HazardFinding
-	34, // 9: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
-	34, // 10: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
-	0,  // 11: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
-	14, // 12: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
-	14, // 13: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
-	21, // 14: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
-	6,  // 15: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
-	23, // 16: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
-	26, // 17: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
-	27, // 18: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
-	1,  // 19: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
-	3,  // 20: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
-	9,  // 21: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
-	15, // 22: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
-	17, // 23: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
-	19, // 24: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
-	24, // 25: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
-	22, // 26: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
-	28, // 27: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
-	30, // 28: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
-	32, // 29: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
-	2,  // 30: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
-	4,  // 31: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
-	12, // 32: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
-	16, // 33: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
-	18, // 34: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
-	20, // 35: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
-	25, // 36: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
-	23, // 37: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
-	29, // 38: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
-	31, // 39: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
-	33, // 40: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
-	30, // [30:41] is the sub-list for method output_type
-	19, // [19:30] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 9: pathmesh.v1.PlanEditResponse.lagging_sites:type_name -> pathmesh.v1.FeatureLevelSpread
+	35, // 10: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
+	35, // 11: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
+	0,  // 12: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
+	14, // 13: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
+	14, // 14: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
+	21, // 15: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
+	6,  // 16: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
+	23, // 17: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
+	26, // 18: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
+	27, // 19: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
+	28, // 20: pathmesh.v1.GetReplicationStatusResponse.feature_levels:type_name -> pathmesh.v1.FeatureLevelSpread
+	1,  // 21: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
+	3,  // 22: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
+	9,  // 23: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
+	15, // 24: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
+	17, // 25: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
+	19, // 26: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
+	24, // 27: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
+	22, // 28: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
+	29, // 29: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
+	31, // 30: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
+	33, // 31: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
+	2,  // 32: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
+	4,  // 33: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
+	12, // 34: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
+	16, // 35: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
+	18, // 36: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
+	20, // 37: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
+	25, // 38: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
+	23, // 39: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
+	30, // 40: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
+	32, // 41: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
+	34, // 42: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_config_proto_init() }
@@ -2429,7 +2530,7 @@ func file_pathmesh_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_config_proto_rawDesc), len(file_pathmesh_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

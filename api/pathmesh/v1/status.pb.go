@@ -86,9 +86,11 @@ type GetStatusResponse struct {
 	// The kinds of those faults, such as forwarding_disabled or disk.
 	NotReadyCauses []string `protobuf:"bytes,30,rep,name=not_ready_causes,json=notReadyCauses,proto3" json:"not_ready_causes,omitempty"`
 	// The services that this site serves.
-	Services      []*ServiceStatus `protobuf:"bytes,31,rep,name=services,proto3" json:"services,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Services []*ServiceStatus `protobuf:"bytes,31,rep,name=services,proto3" json:"services,omitempty"`
+	// Why this gateway's release keeps it from applying versions or from reaching a peer, or empty.
+	ReleaseWarning string `protobuf:"bytes,19,opt,name=release_warning,json=releaseWarning,proto3" json:"release_warning,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -259,6 +261,13 @@ func (x *GetStatusResponse) GetServices() []*ServiceStatus {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetReleaseWarning() string {
+	if x != nil {
+		return x.ReleaseWarning
+	}
+	return ""
 }
 
 type ServiceStatus struct {
@@ -1978,7 +1987,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xed\x05\n" +
+	"\x10GetStatusRequest\"\x96\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2001,7 +2010,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x12inbound_flow_count\x18\x11 \x01(\rR\x10inboundFlowCount\x126\n" +
 	"\bcounters\x18\x12 \x01(\v2\x1a.pathmesh.v1.EventCountersR\bcounters\x12(\n" +
 	"\x10not_ready_causes\x18\x1e \x03(\tR\x0enotReadyCauses\x126\n" +
-	"\bservices\x18\x1f \x03(\v2\x1a.pathmesh.v1.ServiceStatusR\bservices\"\x8a\x01\n" +
+	"\bservices\x18\x1f \x03(\v2\x1a.pathmesh.v1.ServiceStatusR\bservices\x12'\n" +
+	"\x0frelease_warning\x18\x13 \x01(\tR\x0ereleaseWarning\"\x8a\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +

@@ -14,7 +14,11 @@ const signatureContext = "pathmesh version certificate 1\x00"
 
 // NewCertificate returns the certificate of version, without signatures.
 func NewCertificate(version *config.Config) wire.Certificate {
-	return wire.Certificate{Version: version.Version, Digest: version.Digest(), Keys: GetReplicaKeys(version)}
+	certificate := wire.Certificate{Version: version.Version, Digest: version.Digest(), Keys: GetReplicaKeys(version)}
+	if version.FeatureLevel > 1 {
+		certificate.FeatureLevel = uint8(version.FeatureLevel)
+	}
+	return certificate
 }
 
 // GetReplicaKeys returns the replicas' signing keys as of version.
@@ -38,6 +42,9 @@ func encodeStatement(meshID config.Digest, certificate *wire.Certificate) []byte
 	statement = append(statement, certificate.Digest[:]...)
 	for _, key := range certificate.Keys {
 		statement = append(statement, key[:]...)
+	}
+	if certificate.FeatureLevel != 0 {
+		statement = append(statement, certificate.FeatureLevel)
 	}
 	return statement
 }

@@ -76,6 +76,8 @@ func (g *Gossip) DescribeWait() string {
 		return ""
 	case c.lossReason == "":
 		return "catching up with the configuration after a reboot"
+	case g.upgradeError != nil:
+		return fmt.Sprintf("the configuration data is lost or new (%s): %v", c.lossReason, g.upgradeError)
 	case c.quorumVersion != 0:
 		return fmt.Sprintf("the configuration data is lost or new (%s): catching up with version %d", c.lossReason, c.quorumVersion)
 	}

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"errors"
 	"fmt"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -36,12 +37,25 @@ func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog,
 	disk := &versionLog{storage: storage, log: log, genesis: genesis, baseVersion: genesis.Version}
 	current := &certifiedVersion{config: genesis, certificate: NewCertificate(genesis)}
 	for index, record := range records {
-		if current, err = disk.replayRecord(current, record); err != nil {
+		current, err = disk.replayRecord(current, record)
+		if errors.Is(err, config.ErrUnsupportedLevel) {
+			return nil, nil, fmt.Errorf("a newer release wrote %s: %w", LogName, err)
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("%s, record %d: %w: the data directory does not belong to this genesis file", LogName, index+1, err)
 		}
 	}
 	disk.version = current.config.Version
 	return disk, current, nil
+}
+
+// ReadVersion returns the version in storage without starting a gateway.
+func ReadVersion(storage store.Storage, genesis *config.Config) (*config.Config, error) {
+	_, current, err := openVersionLog(storage, genesis)
+	if err != nil {
+		return nil, err
+	}
+	return current.config, nil
 }
 
 func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*certifiedVersion, error) {

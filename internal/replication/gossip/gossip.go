@@ -11,6 +11,7 @@
 package gossip
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -40,6 +41,8 @@ type Peers interface {
 	AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.SiteID
 	// SelectControlPath returns, for attempt 0, the best measured path to site.
 	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
+	// GetMaxFeatureLevel returns the highest level that the running process of site supports, or 0 if that is unknown.
+	GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel
 }
 
 // Options configures the configuration plane of one gateway.
@@ -67,6 +70,7 @@ type Gossip struct {
 
 	queuedUpdates []*wire.Update
 	isInstalling  bool
+	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
 	pull         pullState
 	snapshot     snapshotCache
@@ -94,6 +98,9 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 
 // Config returns the active version.
 func (g *Gossip) Config() *config.Config { return g.current.config }
+
+// CheckUpgrade returns an error if the gateway has stopped applying versions, because they need a newer release.
+func (g *Gossip) CheckUpgrade() error { return g.upgradeError }
 
 // ObservePeerVersion processes the version that a probe from site carried.
 func (g *Gossip) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
@@ -137,6 +144,9 @@ func (g *Gossip) Advance(now mesh.Time) {
 
 // SubmitUpdate verifies, stores and applies update, unless it is stale. update must not be modified afterwards.
 func (g *Gossip) SubmitUpdate(update *wire.Update) {
+	if g.upgradeError != nil {
+		return
+	}
 	if len(g.queuedUpdates) == maxQueuedUpdates {
 		g.queuedUpdates = slices.Delete(g.queuedUpdates, 0, 1)
 	}
@@ -164,9 +174,14 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 	g.isInstalling = true
 	current, disk := g.current, g.disk
 	var next *certifiedVersion
+	var upgradeError error
 	g.options.Executor.Submit(func() (err error) {
 		if err = verifyUpdate(current.config, update); err != nil {
 			return err
+		}
+		// Only the signed level counts. Any peer could attach contents that claim a higher one.
+		if upgradeError = config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported(); upgradeError != nil {
+			return upgradeError
 		}
 		if next, err = current.applyUpdate(update); err != nil {
 			return err
@@ -174,6 +189,10 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 		return disk.saveVersion(current, next)
 	}, func(now mesh.Time, err error) {
 		g.isInstalling = false
+		if upgradeError != nil {
+			g.upgradeError = fmt.Errorf("version %d is not applied: %w", update.Certificate.Version, upgradeError)
+			g.pull, g.queuedUpdates = pullState{}, nil
+		}
 		if err != nil {
 			g.options.Logger.Error("version not applied", "version", update.Certificate.Version, "error", err)
 		} else {

@@ -37,7 +37,7 @@ type snapshotCache struct {
 
 // recordPeerVersion records that site holds version. The next Advance pulls it if it is newer.
 func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
-	if version <= g.current.config.Version {
+	if version <= g.current.config.Version || g.upgradeError != nil {
 		return
 	}
 	if g.canReplaceCandidate(now, site) {

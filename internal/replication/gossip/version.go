@@ -37,6 +37,9 @@ func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, 
 	if !isApplicable(update, v.config.Version) {
 		return nil, fmt.Errorf("%d edits do not lead from version %d to version %d", len(update.Edits), v.config.Version, target)
 	}
+	if err := config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported(); err != nil {
+		return nil, err
+	}
 	next := &certifiedVersion{certificate: update.Certificate, keyChanges: v.mergeKeyChanges(update)}
 	var err error
 	if len(update.Snapshot) > 0 {

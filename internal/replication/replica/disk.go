@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -123,7 +124,11 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 		log.finalState = log.state.clone()
 		for _, entry := range log.entries {
 			log.finalState.applyElapsedTimes(entry)
-			if edit := decodeEntryEdit(entry); edit != nil {
+			edit, err := decodeEntryEdit(entry)
+			if err != nil {
+				return nil, err
+			}
+			if edit != nil {
 				log.finalState.applyEdit(edit)
 			}
 		}
@@ -131,11 +136,25 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 	return log, nil
 }
 
-// decodeEntryEdit returns the edit in entry, or nil for a membership change, elapsed times or a new leader's empty entry.
-func decodeEntryEdit(entry *raftpb.Entry) *config.Edit {
-	if entry.GetType() != raftpb.EntryNormal {
-		return nil
+// ReadVersion returns the last version in the log of storage, committed or not, without starting a replica.
+func ReadVersion(storage store.Storage, genesis *config.Config) (*config.Config, error) {
+	log, err := loadLog(storage, genesis)
+	if err != nil {
+		return nil, err
 	}
-	edit, _ := config.DecodeLoggedEdit(entry.GetData()) // the leader decodes every edit before it proposes it
-	return edit
+	return cmp.Or(log.finalState, log.state).config, nil
+}
+
+// decodeEntryEdit returns the edit in entry, or nil for a membership change, elapsed times or a new leader's empty entry.
+// An error wraps config.ErrUnsupportedLevel: to skip or refuse that entry would make this replica disagree with the others.
+func decodeEntryEdit(entry *raftpb.Entry) (*config.Edit, error) {
+	data := entry.GetData()
+	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || data[0] == elapsedTimesFormat {
+		return nil, nil
+	}
+	edit, err := config.DecodeLoggedEdit(data)
+	if err != nil { // the leader decodes every edit before it proposes it
+		return nil, fmt.Errorf("%w: this release cannot read log entry %d: %w", config.ErrUnsupportedLevel, entry.GetIndex(), err)
+	}
+	return edit, edit.GetRequestedLevel().CheckSupported()
 }

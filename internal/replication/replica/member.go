@@ -124,6 +124,9 @@ func (m *member) processReady(now mesh.Time) {
 		// A snapshot message refers to the state before this batch is applied.
 		state := m.state.stateSnapshot
 		for _, message := range ready.Messages {
+			if !m.isActive() {
+				return
+			}
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
 				m.queueWrite(message)
@@ -141,6 +144,11 @@ func (m *member) processReady(now mesh.Time) {
 
 func (m *member) applyEntries(now mesh.Time, message *raftpb.Message) {
 	for index, entry := range message.GetEntries() {
+		edit, err := decodeEntryEdit(entry)
+		if err != nil {
+			m.replica.failStorage(now, err)
+			return
+		}
 		confState := m.applied.GetConfState()
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			var change raftpb.ConfChangeV2
@@ -153,7 +161,7 @@ func (m *member) applyEntries(now mesh.Time, message *raftpb.Message) {
 		m.applied = &raftpb.SnapshotMetadata{Index: entry.Index, Term: entry.Term, ConfState: confState}
 		m.state.isTentative = false
 		m.state.applyElapsedTimes(entry)
-		if edit := decodeEntryEdit(entry); edit != nil {
+		if edit != nil {
 			m.applyEdit(now, edit)
 		}
 		if len(message.GetEntries())-index <= maxSignedPerBatch {

@@ -94,7 +94,8 @@ func (r *Replica) advanceRestore(now mesh.Time) {
 	request := r.restore
 	switch {
 	case request == nil:
-	case r.IsProven() && isHealthy(r.getStatus(now)):
+	// The old group may elect a leader meanwhile, and look healthy until its first read finds that it lacks a version.
+	case r.IsProven() && isHealthy(r.getStatus(now)) && r.member.state.config.Version >= r.versions.Config().Version:
 		r.restore = nil
 		request.onResult(now, nil)
 	case now >= request.deadline:

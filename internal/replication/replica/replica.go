@@ -12,6 +12,7 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
@@ -166,10 +167,14 @@ func (r *Replica) reloadLog(modifyLog func() error, onDone func(now mesh.Time, e
 }
 
 // failStorage discards all volatile Raft state, as a crash would, so that a failed write is never acknowledged.
+// A log that needs a newer release stops the replica in the same way, but for good.
 func (r *Replica) failStorage(now mesh.Time, err error) {
-	r.options.Logger.Error("replica storage failed", "error", err)
+	r.options.Logger.Error("replica stopped", "error", err)
 	r.member, r.recovery, r.storageError = nil, nil, err
 	r.storageRetryTime = now.Add(storageRetryInterval)
+	if errors.Is(err, config.ErrUnsupportedLevel) {
+		r.storageRetryTime = mesh.Never
+	}
 }
 
 // retryStorage reloads the log once the disk takes a write, so that a replica with a full disk counts toward no quorum check.

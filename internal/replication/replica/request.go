@@ -103,6 +103,14 @@ func (s *editSubmission) propose(now mesh.Time, m *member) {
 	if s.answerWithoutProposal(now, m) {
 		return
 	}
+	if err := m.checkFeatureLevel(now, s.edit); err != nil {
+		if s.request.IsOnlyCopy {
+			s.refuse(now, m.replica, err)
+		} else {
+			m.replica.sendUnavailable(now, s.requester, formatError(err))
+		}
+		return
+	}
 	if hazard.NeedsReview(s.edit) {
 		m.queueReview(now, s)
 		return

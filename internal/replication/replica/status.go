@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -57,6 +59,9 @@ func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 	case r.storageError != nil:
 		detail := []rune(formatError(r.storageError))
 		status.Phase, status.Detail = wire.ReplicaStorageFailed, string(detail[max(len(detail)-maxDetailLength, 0):])
+		if errors.Is(r.storageError, config.ErrUnsupportedLevel) {
+			status.Phase = wire.ReplicaUpgradeRequired
+		}
 	}
 	for index, peerStatus := range r.listPeerStatuses(now) {
 		status.View[index] = peerStatus.RaftID

@@ -84,6 +84,9 @@ func (s *configService) planAgainst(ctx context.Context, current *config.Config,
 		response.Hazards = append(response.Hazards, &pathmeshv1.HazardFinding{Hazard: string(finding.Hazard), Description: finding.Description})
 	}
 	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
+	if response.LaggingSites, err = s.findLaggingSites(ctx, current, next); err != nil {
+		return nil, err
+	}
 	if request.PreviewFlows {
 		response.FlowImpacts, err = s.previewFlows(ctx, next)
 	}

@@ -2,8 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +19,7 @@ func (s *configService) GetLocalState(ctx context.Context, _ *pathmeshv1.GetLoca
 		state = &pathmeshv1.GetLocalStateResponse{
 			Version: current.Version, Digest: current.Digest().String(), MeshId: current.MeshID.String(),
 			State: plane.State().String(), IsReplica: current.IsReplica(s.localSite), IsLeader: plane.IsLeader(),
+			FeatureLevel: uint32(current.FeatureLevel), MaxFeatureLevel: uint32(config.MaxFeatureLevel),
 		}
 		if site := current.Site(s.localSite); site != nil {
 			state.Site = site.Name
@@ -35,10 +34,12 @@ func (s *configService) GetReplicationStatus(ctx context.Context, _ *pathmeshv1.
 	var queries errgroup.Group
 	queries.Go(func() (err error) { response.Local, err = s.GetLocalState(ctx, nil); return err })
 	queries.Go(func() (err error) { response.Replicas, err = s.queryReplicas(ctx); return err })
-	queries.Go(func() (err error) { response.Versions, err = s.surveyVersions(ctx); return err })
+	var survey siteSurvey
+	queries.Go(func() (err error) { survey, err = s.surveySites(ctx); return err })
 	if err := queries.Wait(); err != nil {
 		return nil, err
 	}
+	response.Versions, response.FeatureLevels = survey.encodeVersions(), survey.encodeFeatureLevels()
 	return response, nil
 }
 
@@ -62,26 +63,6 @@ func encodeReplicaStatuses(current *config.Config, statuses []replication.Replic
 		}
 	}
 	return messages
-}
-
-func (s *configService) surveyVersions(ctx context.Context) ([]*pathmeshv1.VersionSpread, error) {
-	var current *config.Config
-	versions, err := awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(map[mesh.SiteID]uint64, error)) {
-		current = g.Config()
-		g.ConfigPlane().Survey().CollectVersions(now, func(versions map[mesh.SiteID]uint64) { complete(versions, nil) })
-	})
-	if err != nil {
-		return nil, err
-	}
-	sitesByVersion := map[uint64][]string{}
-	for site := range current.Sites() {
-		sitesByVersion[versions[site.ID]] = append(sitesByVersion[versions[site.ID]], site.Name)
-	}
-	var spreads []*pathmeshv1.VersionSpread
-	for _, version := range slices.Backward(slices.Sorted(maps.Keys(sitesByVersion))) {
-		spreads = append(spreads, &pathmeshv1.VersionSpread{Version: version, Sites: sitesByVersion[version]})
-	}
-	return spreads, nil
 }
 
 func (s *configService) VouchForReplica(ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest) (*pathmeshv1.VouchForReplicaResponse, error) {

@@ -92,6 +92,10 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
 		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(), Services: s.encodeServices(active),
 	}
+	response.ReleaseWarning = g.Transport().DescribeVersionMismatch(now)
+	if err := plane.CheckUpgrade(); err != nil {
+		response.ReleaseWarning = err.Error()
+	}
 	if plane.State() == replication.StateConfirmed {
 		response.Version = active.Version
 	}

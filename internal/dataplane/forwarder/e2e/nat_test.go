@@ -22,6 +22,6 @@ func TestHolePunchingPassesTwoKernelNATsWithoutInputFilter(t *testing.T) {
 	}
 	m.startDaemons()
 	m.waitForPing(m.client.host, fmt.Sprintf("10.0.%d.2", internetOnlySite))
-	isDirectPathAlive := regexp.MustCompile(`(?m)^\S*isp *> *site-4/isp +alive`).MatchString
+	isDirectPathAlive := regexp.MustCompile(`(?m)^\S*isp *> *site-4:isp +alive`).MatchString
 	waitUntil(t, "a live direct path between the two NATs", func() bool { return isDirectPathAlive(m.runCommand(m.client, "paths site-4")) })
 }

@@ -1,0 +1,102 @@
+package upgrade
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+)
+
+func restartSites(sites []*site) {
+	for _, s := range sites {
+		s.stopProcess()
+	}
+	for _, s := range sites {
+		checkNoError(s.t, os.RemoveAll(s.getPath("run")))
+		s.startProcess(s.program)
+	}
+}
+
+func TestWrongEndpointsOfAllReplicasAreCorrectedByNextEdit(t *testing.T) {
+	t.Parallel()
+	for name, mustReboot := range map[string]bool{"while running": false, "after a reboot of every site": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sites := startSites(t)
+			branch := sites[siteCount-1]
+			setEndpoints := func(getEndpoint func(*site) netip.AddrPort) {
+				for _, replica := range sites[:config.ReplicaCount] {
+					branch.waitForCommand(fmt.Sprintf("site set %s uplinks.mpls.endpoint=%v --allow all", replica.name, getEndpoint(replica)), 0)
+				}
+				waitUntilConverged(sites)
+			}
+			setEndpoints(func(replica *site) netip.AddrPort {
+				return occupyEndpoint(t, netip.AddrPortFrom(replica.endpoint.Addr(), 0))
+			})
+			if mustReboot {
+				restartSites(sites)
+				waitUntilConverged(sites)
+			}
+			branch.waitForCommand("flow open --policy payment --site site-3", 0)
+			setEndpoints(func(replica *site) netip.AddrPort { return replica.endpoint })
+		})
+	}
+}
+
+func TestOfflineRepairReplacesUnusableInventory(t *testing.T) {
+	t.Parallel()
+	for name, hasLostSiteKeys := range map[string]bool{"endpoints and operator": false, "also the keys of four replicas": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkOfflineRepair(t, hasLostSiteKeys)
+		})
+	}
+}
+
+// checkOfflineRepair moves four replicas to other addresses and loses the only operator's key.
+func checkOfflineRepair(t *testing.T, hasLostSiteKeys bool) {
+	sites := startSites(t)
+	replicas, branch := sites[:config.ReplicaCount], sites[siteCount-1]
+	branch.waitForCommand("policy set payment labels.before=x", 0)
+	waitUntilConverged(sites)
+
+	replaceKey := func(s *site, path string) string {
+		checkNoError(t, os.Remove(s.getPath(path)))
+		s.waitForCommand("keygen "+path, 0)
+		return fmt.Sprint("public_key=", requireValue(config.ReadKeyFile(s.getPath(path)))(t).Public())
+	}
+	repair := []string{"repair --config gateway.yaml --output repaired.bin operator/admin", replaceKey(branch, "../operator.key")}
+	for _, replica := range replicas[1:] {
+		replica.stopProcess()
+		moved := netip.AddrPortFrom(replica.endpoint.Addr().Next(), occupyEndpoint(t, replica.endpoint).Port())
+		repair = append(repair, "site/"+replica.name, fmt.Sprint("uplinks.mpls.endpoint=", moved))
+		if hasLostSiteKeys {
+			repair = append(repair, replaceKey(replica, "site.key"))
+		}
+	}
+	replicas[0].waitForCommand("replica restore --allow-missing", 1, "1 replicas are available")
+
+	replicas[1].waitForCommand(strings.Join(repair, " "), 0, "changes to version 2")
+	repaired := requireValue(config.ReadGenesisFile(replicas[1].getPath("repaired.bin")))(t)
+	targets := replicas
+	if hasLostSiteKeys {
+		targets = sites
+	}
+	for _, target := range targets {
+		target.stopProcess()
+		checkNoError(t, config.WriteGenesisFile(target.getPath("genesis.bin"), repaired))
+		target.startProcess(target.program)
+	}
+	replicas[0].waitForCommand("replica restore", 0)
+	replicas[0].waitForCommand("policy set payment labels.after=x", 0)
+	waitUntilConverged(sites)
+	branch.waitForCommand("policy get payment", 0, "before", "after")
+	branch.waitForCommand("flow open --policy payment --site site-2", 0)
+	if _, err := repaired.FindOperatorName(configtest.OperatorKey().Public()); err == nil {
+		t.Error("the lost operator key is still in the inventory")
+	}
+}

@@ -1,0 +1,172 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/daemon/daemontest"
+)
+
+const workloadInterval = 100 * time.Millisecond
+
+// workload submits edits and opens flows through every site in turn. Each edit adds a label of its own.
+type workload struct {
+	stop func()
+
+	mutex       sync.Mutex
+	exitCodes   map[string]int // by label
+	ackedCount  int
+	placedCount int
+}
+
+func startWorkload(t *testing.T, sites []*site) *workload {
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	w := &workload{exitCodes: map[string]int{}, stop: func() { cancel(); tasks.Wait() }}
+	t.Cleanup(w.stop)
+	for _, runStep := range []func(source, destination *site, step int){w.submitEdit, w.openFlow} {
+		tasks.Go(func() {
+			for step := 0; ctx.Err() == nil; step++ {
+				runStep(sites[step%siteCount], sites[(step+1+step/siteCount%(siteCount-1))%siteCount], step)
+				time.Sleep(workloadInterval)
+			}
+		})
+	}
+	return w
+}
+
+func (w *workload) submitEdit(source, _ *site, step int) {
+	label := fmt.Sprintf("edit-%d-x", step)
+	_, exitCode := source.runCommand("policy", "set", "payment", "labels."+label+"=x")
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.exitCodes[label] = exitCode
+	if exitCode == 0 {
+		w.ackedCount++
+	}
+}
+
+func (w *workload) openFlow(source, destination *site, _ int) {
+	if _, exitCode := source.runCommand("flow", "open", "--policy", "payment", "--site", destination.name, "--rate", "64kbit"); exitCode == 0 {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.placedCount++
+	}
+}
+
+// waitForProgress waits for one more acknowledged edit and one more placed flow.
+func (w *workload) waitForProgress(t *testing.T) {
+	readCounts := func() (int, int) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		return w.ackedCount, w.placedCount
+	}
+	initialAcked, initialPlaced := readCounts()
+	daemontest.WaitUntil(t, "an edit is acknowledged and a flow is placed", func() bool {
+		acked, placed := readCounts()
+		return acked > initialAcked && placed > initialPlaced
+	})
+}
+
+func TestRollingUpgradeUnderTrafficAndEdits(t *testing.T) {
+	t.Parallel()
+	raise := fmt.Sprint("feature-level raise ", nextLevel)
+	for name, order := range map[string][]int{
+		"replicas first": {0, 1, 2, 3, 4, 5, 6},
+		"branches first": {6, 5, 4, 3, 2, 1, 0},
+		"interleaved":    {2, 5, 0, 4, 1, 3, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nextRelease := requireValue(buildNextRelease())(t)
+			sites := startSites(t)
+			load, isRaised := startWorkload(t, sites), false
+			for step, index := range order {
+				upgraded := sites[index]
+				upgraded.stopProcess()
+				upgraded.startProcess(nextRelease)
+				upgraded.waitForCommand("status --wait 1s", 0)
+				var oldReplicas, oldSites []string
+				for _, oldIndex := range slices.Sorted(slices.Values(order[step+1:])) {
+					oldSites = append(oldSites, sites[oldIndex].name)
+					if oldIndex < config.ReplicaCount {
+						oldReplicas = append(oldReplicas, sites[oldIndex].name)
+					}
+					sites[oldIndex].waitForCommand("flow open --policy payment --site "+upgraded.name, 0)
+				}
+				if len(oldReplicas) > 0 {
+					upgraded.waitForCommand(raise, exitRefused, "do not answer: "+strings.Join(oldReplicas, ", ")+"\n")
+					checkGatedFieldIsRefused(upgraded)
+				} else if !isRaised {
+					isRaised = true
+					upgraded.waitForCommand(raise+" --dry-run", 0, oldSites...)
+					upgraded.waitForCommand(raise, 0)
+					upgraded.waitForCommand("policy set payment color=blue", 0)
+					for _, oldIndex := range order[step+1:] {
+						sites[oldIndex].waitForCommand("status", 0, "upgrade required")
+						sites[oldIndex].waitForCommand("flow open --policy payment --site site-1", 0)
+					}
+				}
+				load.waitForProgress(t)
+			}
+			load.stop()
+			checkEditOutcomes(sites, load)
+			checkDowngradedReplicaStops(sites)
+		})
+	}
+}
+
+// checkGatedFieldIsRefused also submits the edit past the gateway's own check, as a first attempt and as a retry.
+func checkGatedFieldIsRefused(upgraded *site) {
+	t := upgraded.t
+	upgraded.waitForCommand("policy set payment color=red", exitRefused, "needs feature level")
+	genesis := requireValue(config.ReadGenesisFile(upgraded.getPath("genesis.bin")))(t)
+	for _, isRetry := range []bool{false, true} {
+		operation := configtest.NewOperation(t, config.ActionUpdate, config.KindPolicy, "payment", "color=red", "labels.gated=x")
+		edit := configtest.SignEdit(t, genesis, config.NewEditID(), operation)
+		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature(), Retry: isRetry}
+		if result := requireValue(upgraded.client.Config.SubmitEdit(t.Context(), request))(t).Result; result.Version != 0 {
+			t.Fatalf("edit of a field above the feature level: %v, expected no acknowledgement", result)
+		}
+	}
+}
+
+func checkEditOutcomes(sites []*site, load *workload) {
+	t := sites[0].t
+	sites[0].waitForCommand("policy set payment labels.last=x", 0)
+	waitUntilConverged(sites)
+	policies, _ := sites[siteCount-1].runCommand("policy", "get", "payment")
+	if !strings.Contains(policies, "color: blue") || strings.Contains(policies, "gated") {
+		t.Errorf("policy %s, expected color blue and no label of a gated edit", policies)
+	}
+	for label, exitCode := range load.exitCodes {
+		if isApplied := strings.Contains(policies, label); exitCode == 0 && !isApplied || exitCode == exitRefused && isApplied {
+			t.Errorf("edit %s: exit code %d, and applied is %t", label, exitCode, isApplied)
+		}
+	}
+	t.Logf("%d of %d edits acknowledged, %d flows placed", load.ackedCount, len(load.exitCodes), load.placedCount)
+}
+
+func checkDowngradedReplicaStops(sites []*site) {
+	t, replica := sites[0].t, sites[2]
+	currentRelease := requireValue(buildCurrentRelease())(t)
+	replica.stopProcess()
+	replica.startProcess(currentRelease)
+	if err := replica.process.Wait(); err == nil || !strings.Contains(replica.readLog(), "a newer release wrote versions.log") {
+		t.Errorf("downgraded process ended with %v, expected a refusal of its data", err)
+	}
+	checkNoError(t, os.RemoveAll(replica.getPath("data")))
+	replica.startProcess(currentRelease)
+	sites[0].waitForCommand("replica status", 0, "upgrade_required")
+	replica.waitForCommand("status", 0, "not ready", "upgrade required")
+	sites[0].waitForCommand("policy set payment color=green", 0)
+}

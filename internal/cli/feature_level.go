@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+func newFeatureLevelCommand(options *globalOptions) *cobra.Command {
+	status := &cobra.Command{
+		Use: "status", Short: "Show the mesh's feature level, and the highest that each site supports", Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := options.newClient().Config.GetReplicationStatus(command.Context(), &pathmeshv1.GetReplicationStatusRequest{})
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, status, func(output *textOutput) { writeFeatureLevels(output, status) })
+		},
+	}
+	raise := &cobra.Command{
+		Use: "raise LEVEL", Short: "Enable the fields of a newer release, once all five replicas run it", Args: requireArguments(1, 1),
+		Long: `Enable the fields of a newer release, once all five replicas run it. The level cannot be lowered.
+A site with an older release keeps routing, but applies no further version until it is upgraded. --dry-run names such sites.`,
+	}
+	attachEditor(options, raise, func(e *editor, arguments []string) error {
+		level, err := strconv.ParseUint(arguments[0], 10, 8)
+		if err != nil || level == 0 {
+			return fmt.Errorf("LEVEL is %q, expected a number from 1 to 255", arguments[0])
+		}
+		return e.submitOperations(config.NewLevelRaise(config.FeatureLevel(level)))
+	})
+	return newParentCommand("feature-level", "Show and raise the level that enables a newer release's fields", groupConfigure, status, raise)
+}
+
+func writeFeatureLevels(output *textOutput, status *pathmeshv1.GetReplicationStatusResponse) {
+	output.writeLinef("version %d is at feature level %d", status.Local.Version, status.Local.FeatureLevel)
+	output.writeLinef("")
+	output.writeRow("SUPPORTS", "COUNT", "SITES")
+	for _, spread := range status.FeatureLevels {
+		output.writeRow(formatSupportedLevel(spread), strconv.Itoa(len(spread.Sites)), formatNameList(spread.Sites))
+	}
+}
+
+func formatSupportedLevel(spread *pathmeshv1.FeatureLevelSpread) string {
+	if spread.MaxFeatureLevel == 0 {
+		return "unknown"
+	}
+	return fmt.Sprint("level ", spread.MaxFeatureLevel)
+}
+
+func writeLaggingSites(output *textOutput, spreads []*pathmeshv1.FeatureLevelSpread) {
+	for _, spread := range spreads {
+		output.writeLinef("lagging, with no further versions until upgraded (supported: %s): %s",
+			formatSupportedLevel(spread), formatNameList(spread.Sites))
+	}
+}

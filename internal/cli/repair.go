@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
+	"pathmesh.example/pathmesh/internal/replication/store"
+)
+
+func newRepairCommand(options *globalOptions) *cobra.Command {
+	var settingsPath string
+	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) {
+		operations, err := parseRepairs(command.Flags().Args())
+		if err != nil {
+			return nil, err
+		}
+		current, err := readStoredVersion(settingsPath)
+		if err != nil {
+			return nil, err
+		}
+		repaired, err := current.Repair(operations)
+		if err != nil || options.jsonOutput {
+			return repaired, err
+		}
+		return repaired, printValue(command, options, operations, func(output *textOutput) {
+			output.writeLinef("changes to version %d:", current.Version)
+			writeOperations(output, "", editplan.EncodeOperations(current.AddPreviousValues(operations)))
+			if gossip.GetReplicaKeys(repaired) != gossip.GetReplicaKeys(current) {
+				output.writeLinef("a replica's key changes, so every site needs this genesis file, and not only the replicas")
+			}
+		})
+	})
+	command.Use, command.Args = "repair KIND/NAME FIELD=VALUE... [KIND/NAME FIELD=VALUE...]", requireArguments(2, unlimitedArguments)
+	command.Short = "Write a corrected genesis file from this machine's data, when no edit can commit"
+	command.Long = command.Short + `.
+
+It needs no running gateway, no quorum and no operator key, and changes nothing but the output file.
+KIND is site, operator, carrier, service or policy. '!FIELD' removes a field. Run it on the replica with
+the highest version. Then install the file as the genesis file of all five replicas, restart them, run
+'pathmesh replica restore' on one, and make any edit, which carries the repair to the other sites.
+If the repair changes a replica's key, every site needs the file.`
+	command.Example = `  pathmesh repair --output repaired.bin operator/alice public_key=pmpub1_... \
+    site/dc-east uplinks.isp.endpoint=192.0.2.1:7470 site/dc-west uplinks.isp.endpoint=192.0.2.2:7470`
+	command.Flags().StringVarP(&settingsPath, "config", "c", settings.DefaultFile, "`path` of the gateway's settings file")
+	return command
+}
+
+// parseRepairs returns one operation for each KIND/NAME, with the changes that follow it.
+func parseRepairs(arguments []string) ([]config.Operation, error) {
+	var operations []config.Operation
+	for _, argument := range arguments {
+		var change fields.Field
+		kind, name, isEntry := strings.Cut(argument, "/")
+		switch err := change.UnmarshalText([]byte(argument)); {
+		case err == nil && len(operations) > 0:
+			operations[len(operations)-1].Changes = append(operations[len(operations)-1].Changes, change)
+		case err != nil && isEntry:
+			operations = append(operations, config.Operation{Action: config.ActionSet, Kind: config.Kind(strings.ToLower(kind)), Name: name})
+		default:
+			return nil, fmt.Errorf("invalid argument %q, expected KIND/NAME and then FIELD=VALUE or !FIELD", argument)
+		}
+	}
+	for _, operation := range operations {
+		if len(operation.Changes) == 0 {
+			return nil, fmt.Errorf("%s/%s has no field to change, expected FIELD=VALUE", operation.Kind, operation.Name)
+		}
+	}
+	return operations, nil
+}
+
+func readStoredVersion(settingsPath string) (_ *config.Config, err error) {
+	local, err := settings.Load(settingsPath)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := config.ReadGenesisFile(local.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(local.DataDirectory, gossip.LogName)); err != nil {
+		return nil, fmt.Errorf("data_directory has no version to repair: %w", err)
+	}
+	emptyDirectory, err := os.MkdirTemp("", "pathmesh") // keeps the gateway's own markers untouched
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(emptyDirectory)) }()
+	disk, err := store.OpenDisk(local.DataDirectory, emptyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	return replication.ReadNewestVersion(disk, genesis)
+}
