@@ -154,10 +154,13 @@ func (t *Table) completeMove(now mesh.Time, flow *Flow) {
 	if move == nil || flow.state != statePlaced {
 		return
 	}
+	waitTime := now.Sub(flow.decisionTime)
 	flow.move, flow.decisionTime = nil, now
 	if flow.path != move.previous.Path {
 		event := Event{Kind: EventMoved, PreviousPath: move.previous.Path}
-		event.Decision.MeasurementAge = move.measurementAge
+		if move.measurementAge > 0 { // The decision itself was made within the limit.
+			event.Decision.MeasurementAge = min(move.measurementAge+waitTime, mesh.MaxMeasurementAge)
+		}
 		t.emitEvent(now, flow, event)
 	}
 }

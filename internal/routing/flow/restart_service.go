@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -31,7 +32,7 @@ func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.F
 	}
 	collection := t.findServiceHandBack(record.Service)
 	if collection == nil {
-		collection = t.startServiceHandBack(now, record.Service, service.Sites)
+		collection = t.startServiceHandBack(now, service)
 	}
 	switch queued := collection.queuedByID[id]; {
 	case queued == nil && len(collection.queue) >= t.maxFlows/len(t.serviceHandBacks):
@@ -59,14 +60,18 @@ func (t *Table) findServiceHandBack(service mesh.ServiceID) *serviceHandBack {
 	return nil
 }
 
-func (t *Table) startServiceHandBack(now mesh.Time, service mesh.ServiceID, sites []mesh.SiteID) *serviceHandBack {
-	collection := &serviceHandBack{service: service, deadline: now.Add(handBackTimeout), queuedByID: make(map[ID]*handBack)}
-	for _, site := range sites {
+// startServiceHandBack asks every site of service for its flows. A silent site may hold the current
+// binding of one, and restoring it elsewhere is a change of site, so the wait is the failover delay.
+func (t *Table) startServiceHandBack(now mesh.Time, service *config.Service) *serviceHandBack {
+	deadline := now.Add(max(handBackTimeout, service.FailoverDelay))
+	collection := &serviceHandBack{service: service.ID, deadline: deadline, queuedByID: make(map[ID]*handBack)}
+	for _, site := range service.Sites {
 		if site == t.site {
 			continue
 		}
 		if peer := t.getPeer(now, site); !peer.hasHandedBack {
 			t.requestHandBack(now, peer)
+			peer.handBackDeadline = deadline
 			collection.awaitedPeers = append(collection.awaitedPeers, peer)
 		}
 	}

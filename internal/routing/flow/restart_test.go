@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -190,11 +191,21 @@ func TestServiceFlowIsRestoredWithoutASilentSite(t *testing.T) {
 	network, previous, current, owner := newTestNetwork(t, 1)
 	owner.restartAfterServiceFailover(previous, current)
 	previous.isPaused = true
-	network.runFor(handBackTimeout + tickInterval)
+	network.runFor(config.DefaultFailoverDelay + tickInterval)
 	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, newPath(current.id, 1))
 	previous.isPaused = false
 	network.runFor(symmetryTimeout)
 	network.checkSymmetry()
+}
+
+func TestServiceFlowWaitsFailoverDelayForItsCurrentSite(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	owner.restartAfterServiceFailover(previous, current)
+	current.isPaused = true
+	network.runFor(config.DefaultFailoverDelay - time.Second)
+	current.isPaused = false
+	network.runFor(time.Second)
+	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, newPath(current.id, 1))
 }
 
 func TestRestartedSiteDoesNotTakeOverEstablishedFlow(t *testing.T) {

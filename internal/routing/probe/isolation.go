@@ -21,8 +21,8 @@ type isolationTest struct {
 
 // IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
 func (p *Prober) IsIsolated(now mesh.Time) bool {
-	isRunning := now.Sub(p.tickTime) < maxBufferedStall // an API call can precede HandleStall
-	return isRunning && p.ProbingDuration(now, p.lastContactTime) > mesh.MaxMeasurementAge
+	isRunning := now.Sub(p.tickTime) <= 2*p.options.TickInterval // an API call can precede HandleStall
+	return isRunning && p.ProbingDuration(now, max(p.lastContactTime, p.stallTime)) > mesh.MaxMeasurementAge
 }
 
 // ConfirmIsolation reports whether the gateway is isolated, and requests that it sent on every

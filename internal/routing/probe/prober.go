@@ -88,6 +88,7 @@ type Prober struct {
 	tickCursor      int       // the index of the next monitor that the tick visits
 	hasRemovals     bool
 	lastContactTime mesh.Time
+	stallTime       mesh.Time      // the end of the latest stall
 	resumeTime      mesh.Time      // the start, or the end of the latest stall beyond maxBufferedStall
 	dataPlane       mesh.DataPlane // nil without a forwarder
 	buffer          []byte
@@ -210,6 +211,7 @@ func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
 // HandleStall keeps verdicts from resting on the duration in which the gateway
 // did not run. Call it before the queued packets are handled.
 func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
+	p.stallTime = now
 	p.budget.falseSuspicions += toleratedSuspicions / 2
 	for index := range p.uplinks {
 		p.uplinks[index].check = uplinkCheck{}

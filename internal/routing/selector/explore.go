@@ -16,7 +16,7 @@ const (
 	minRoundInterval = 50 * time.Millisecond
 	maxRoundInterval = 6400 * time.Millisecond
 	// maxBlockedRoundInterval applies while a flow has no path at all.
-	maxBlockedRoundInterval = 1600 * time.Millisecond
+	maxBlockedRoundInterval = 800 * time.Millisecond
 	// urgentSearchDuration is the age of an exploration after which its queries wake no relay.
 	urgentSearchDuration = time.Second
 	// explorationIdleTimeout is how long an exploration is kept after a flow last needed it.
