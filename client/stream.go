@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
+	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 )
 
-// commandsPerRequest is below the gateway's limit, so that encoding a request overlaps with executing the previous one.
-const commandsPerRequest = 1024
+// CountersInterval is the interval at which an external data plane should report its counters.
+const CountersInterval = 100 * time.Millisecond
+
+// elementsPerRequest bounds the commands and reported paths of one request. It is below the
+// gateway's limits, so that encoding a request overlaps with executing the previous one.
+const elementsPerRequest = 1024
 
 // FlowStream is a batched bidirectional stream of flow commands and events.
 // One goroutine must call Receive continuously: the gateway stops executing
@@ -59,10 +63,15 @@ func (c *Client) OpenFlowStream(ctx context.Context, includeExisting bool) (*Flo
 func (s *FlowStream) Send(commands ...*pathmeshv1.FlowCommand) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
-	for batch := range slices.Chunk(commands, commandsPerRequest) {
-		if err := s.stream.Send(&pathmeshv1.StreamFlowsRequest{Commands: batch}); err != nil {
+	for len(commands) > 0 {
+		commandCount := 0
+		for elementCount := 0; commandCount < len(commands) && elementCount < elementsPerRequest; commandCount++ {
+			elementCount += 1 + len(commands[commandCount].GetReportCounters().GetPaths())
+		}
+		if err := s.stream.Send(&pathmeshv1.StreamFlowsRequest{Commands: commands[:commandCount]}); err != nil {
 			return err
 		}
+		commands = commands[commandCount:]
 	}
 	return nil
 }
@@ -88,4 +97,17 @@ func NewSetRateCommand(requestID, flowID, bitsPerSecond uint64) *pathmeshv1.Flow
 func NewCloseCommand(requestID, flowID uint64) *pathmeshv1.FlowCommand {
 	request := &pathmeshv1.CloseFlowRequest{Id: flowID}
 	return &pathmeshv1.FlowCommand{RequestId: requestID, Command: &pathmeshv1.FlowCommand_Close{Close: request}}
+}
+
+// NewReportCountersCommands returns the commands that report one reading of a data plane's counters, taken
+// at boottimeNs. paths needs only those that changed since the previous reading. Only an error answers a command.
+func NewReportCountersCommands(requestID uint64, boottimeNs int64, paths []*pathmeshv1.PathCounters) []*pathmeshv1.FlowCommand {
+	var commands []*pathmeshv1.FlowCommand
+	for len(commands) == 0 || len(paths) > 0 {
+		pathCount := min(len(paths), elementsPerRequest)
+		request := &pathmeshv1.ReportCountersRequest{BoottimeNs: boottimeNs, Paths: paths[:pathCount], Partial: pathCount < len(paths)}
+		report := &pathmeshv1.FlowCommand_ReportCounters{ReportCounters: request}
+		commands, paths = append(commands, &pathmeshv1.FlowCommand{RequestId: requestID, Command: report}), paths[pathCount:]
+	}
+	return commands
 }

@@ -27,7 +27,7 @@ func (d *daemon) startServers() error {
 		return fmt.Errorf("api_socket: %w", err)
 	}
 	d.addServer(apiListener, apiserver.New(
-		apiserver.NewFlowService(d.loop, d.site),
+		apiserver.NewFlowService(d.loop, d.site, d.settings.Forwarder.Enabled),
 		apiserver.NewConfigService(d.loop, d.site),
 		statusService.NewHandler,
 	))

@@ -1015,6 +1015,7 @@ type FlowCommand struct {
 	//	*FlowCommand_Open
 	//	*FlowCommand_SetRate
 	//	*FlowCommand_Close
+	//	*FlowCommand_ReportCounters
 	Command       isFlowCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1091,6 +1092,15 @@ func (x *FlowCommand) GetClose() *CloseFlowRequest {
 	return nil
 }
 
+func (x *FlowCommand) GetReportCounters() *ReportCountersRequest {
+	if x != nil {
+		if x, ok := x.Command.(*FlowCommand_ReportCounters); ok {
+			return x.ReportCounters
+		}
+	}
+	return nil
+}
+
 type isFlowCommand_Command interface {
 	isFlowCommand_Command()
 }
@@ -1107,11 +1117,240 @@ type FlowCommand_Close struct {
 	Close *CloseFlowRequest `protobuf:"bytes,4,opt,name=close,proto3,oneof"`
 }
 
+type FlowCommand_ReportCounters struct {
+	ReportCounters *ReportCountersRequest `protobuf:"bytes,5,opt,name=report_counters,json=reportCounters,proto3,oneof"`
+}
+
 func (*FlowCommand_Open) isFlowCommand_Command() {}
 
 func (*FlowCommand_SetRate) isFlowCommand_Command() {}
 
 func (*FlowCommand_Close) isFlowCommand_Command() {}
+
+func (*FlowCommand_ReportCounters) isFlowCommand_Command() {}
+
+// One reading of an external data plane's packet counters, from which the gateway learns
+// loss and delay. Report every 100 ms, even if no path changed: the gateway ignores the
+// counters while the latest reading is older than 500 ms. The first stream that reports is
+// the data plane until it ends. It cannot report while the built-in forwarder is enabled.
+type ReportCountersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the counters were read. Required; it must not decrease.
+	BoottimeNs int64 `protobuf:"varint,1,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	// The paths whose counters changed since the stream's previous report. At most 8192.
+	Paths []*PathCounters `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Further reports complete this reading.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportCountersRequest) Reset() {
+	*x = ReportCountersRequest{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportCountersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportCountersRequest) ProtoMessage() {}
+
+func (x *ReportCountersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportCountersRequest.ProtoReflect.Descriptor instead.
+func (*ReportCountersRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReportCountersRequest) GetBoottimeNs() int64 {
+	if x != nil {
+		return x.BoottimeNs
+	}
+	return 0
+}
+
+func (x *ReportCountersRequest) GetPaths() []*PathCounters {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReportCountersRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// The data packets of one path, without those that this site relays. All counters are
+// cumulative and wrap at 2^32. They may restart from 0. All zeros removes the path.
+type PathCounters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the IDs and indexes are read.
+	Path *Path `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The packets sent, which are numbered from 0 on each path.
+	Sent uint32 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The packets received, without duplicates.
+	Received uint32 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	// The highest number of a received packet, plus 1.
+	Expected uint32 `protobuf:"varint,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	// The received packets whose transit time was sampled: at most one a millisecond, or none without
+	// timestamps. A transit time is the receiver's CLOCK_BOOTTIME at arrival minus the sender's at sending.
+	DelayCount uint32 `protobuf:"varint,5,opt,name=delay_count,json=delayCount,proto3" json:"delay_count,omitempty"`
+	// The sum of those transit times.
+	DelaySumUs uint32 `protobuf:"varint,6,opt,name=delay_sum_us,json=delaySumUs,proto3" json:"delay_sum_us,omitempty"`
+	// The sum of the absolute differences between consecutive ones.
+	JitterSumUs   uint32 `protobuf:"varint,7,opt,name=jitter_sum_us,json=jitterSumUs,proto3" json:"jitter_sum_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathCounters) Reset() {
+	*x = PathCounters{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathCounters) ProtoMessage() {}
+
+func (x *PathCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathCounters.ProtoReflect.Descriptor instead.
+func (*PathCounters) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PathCounters) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathCounters) GetSent() uint32 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *PathCounters) GetReceived() uint32 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *PathCounters) GetExpected() uint32 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
+}
+
+func (x *PathCounters) GetDelayCount() uint32 {
+	if x != nil {
+		return x.DelayCount
+	}
+	return 0
+}
+
+func (x *PathCounters) GetDelaySumUs() uint32 {
+	if x != nil {
+		return x.DelaySumUs
+	}
+	return 0
+}
+
+func (x *PathCounters) GetJitterSumUs() uint32 {
+	if x != nil {
+		return x.JitterSumUs
+	}
+	return 0
+}
+
+// Asks the data plane for full-size packets that the remote site counts and discards.
+// They test a path whose own traffic has stalled. A data plane may ignore the request.
+type PaddingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	PacketCount   uint32                 `protobuf:"varint,2,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaddingRequest) Reset() {
+	*x = PaddingRequest{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaddingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaddingRequest) ProtoMessage() {}
+
+func (x *PaddingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaddingRequest.ProtoReflect.Descriptor instead.
+func (*PaddingRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PaddingRequest) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PaddingRequest) GetPacketCount() uint32 {
+	if x != nil {
+		return x.PacketCount
+	}
+	return 0
+}
 
 type StreamFlowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1125,7 +1364,7 @@ type StreamFlowsRequest struct {
 
 func (x *StreamFlowsRequest) Reset() {
 	*x = StreamFlowsRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1376,7 @@ func (x *StreamFlowsRequest) String() string {
 func (*StreamFlowsRequest) ProtoMessage() {}
 
 func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1389,7 @@ func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
@@ -1175,14 +1414,16 @@ type StreamFlowsResponse struct {
 	Errors []*FlowCommandError `protobuf:"bytes,2,rep,name=errors,proto3" json:"errors,omitempty"`
 	// The version in use when the stream started, then every version applied.
 	// A gateway reports none while it is catching up or provisional.
-	Versions      []*AppliedVersion `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*AppliedVersion `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Only for the stream that reports counters.
+	Padding       []*PaddingRequest `protobuf:"bytes,4,rep,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamFlowsResponse) Reset() {
 	*x = StreamFlowsResponse{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1435,7 @@ func (x *StreamFlowsResponse) String() string {
 func (*StreamFlowsResponse) ProtoMessage() {}
 
 func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1448,7 @@ func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamFlowsResponse) GetEvents() []*FlowEvent {
@@ -1231,6 +1472,13 @@ func (x *StreamFlowsResponse) GetVersions() []*AppliedVersion {
 	return nil
 }
 
+func (x *StreamFlowsResponse) GetPadding() []*PaddingRequest {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // A command failed and changed nothing. The stream continues.
 type FlowCommandError struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1244,7 +1492,7 @@ type FlowCommandError struct {
 
 func (x *FlowCommandError) Reset() {
 	*x = FlowCommandError{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1504,7 @@ func (x *FlowCommandError) String() string {
 func (*FlowCommandError) ProtoMessage() {}
 
 func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1517,7 @@ func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCommandError.ProtoReflect.Descriptor instead.
 func (*FlowCommandError) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FlowCommandError) GetRequestId() uint64 {
@@ -1306,7 +1554,7 @@ type AppliedVersion struct {
 
 func (x *AppliedVersion) Reset() {
 	*x = AppliedVersion{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1566,7 @@ func (x *AppliedVersion) String() string {
 func (*AppliedVersion) ProtoMessage() {}
 
 func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1579,7 @@ func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedVersion.ProtoReflect.Descriptor instead.
 func (*AppliedVersion) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AppliedVersion) GetVersion() uint64 {
@@ -1425,21 +1673,41 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x11WatchFlowsRequest\x12)\n" +
 	"\x10include_existing\x18\x01 \x01(\bR\x0fincludeExisting\"D\n" +
 	"\x12WatchFlowsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\"\xe0\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\"\xaf\x02\n" +
 	"\vFlowCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x122\n" +
 	"\x04open\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\x04open\x12<\n" +
 	"\bset_rate\x18\x03 \x01(\v2\x1f.pathmesh.v1.SetFlowRateRequestH\x00R\asetRate\x125\n" +
-	"\x05close\x18\x04 \x01(\v2\x1d.pathmesh.v1.CloseFlowRequestH\x00R\x05closeB\t\n" +
-	"\acommand\"u\n" +
+	"\x05close\x18\x04 \x01(\v2\x1d.pathmesh.v1.CloseFlowRequestH\x00R\x05close\x12M\n" +
+	"\x0freport_counters\x18\x05 \x01(\v2\".pathmesh.v1.ReportCountersRequestH\x00R\x0ereportCountersB\t\n" +
+	"\acommand\"\x83\x01\n" +
+	"\x15ReportCountersRequest\x12\x1f\n" +
+	"\vboottime_ns\x18\x01 \x01(\x03R\n" +
+	"boottimeNs\x12/\n" +
+	"\x05paths\x18\x02 \x03(\v2\x19.pathmesh.v1.PathCountersR\x05paths\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xe8\x01\n" +
+	"\fPathCounters\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x12\n" +
+	"\x04sent\x18\x02 \x01(\rR\x04sent\x12\x1a\n" +
+	"\breceived\x18\x03 \x01(\rR\breceived\x12\x1a\n" +
+	"\bexpected\x18\x04 \x01(\rR\bexpected\x12\x1f\n" +
+	"\vdelay_count\x18\x05 \x01(\rR\n" +
+	"delayCount\x12 \n" +
+	"\fdelay_sum_us\x18\x06 \x01(\rR\n" +
+	"delaySumUs\x12\"\n" +
+	"\rjitter_sum_us\x18\a \x01(\rR\vjitterSumUs\"Z\n" +
+	"\x0ePaddingRequest\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12!\n" +
+	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\"u\n" +
 	"\x12StreamFlowsRequest\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.pathmesh.v1.FlowCommandR\bcommands\x12)\n" +
-	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\"\xb5\x01\n" +
+	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\"\xec\x01\n" +
 	"\x13StreamFlowsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\x125\n" +
 	"\x06errors\x18\x02 \x03(\v2\x1d.pathmesh.v1.FlowCommandErrorR\x06errors\x127\n" +
-	"\bversions\x18\x03 \x03(\v2\x1b.pathmesh.v1.AppliedVersionR\bversions\"_\n" +
+	"\bversions\x18\x03 \x03(\v2\x1b.pathmesh.v1.AppliedVersionR\bversions\x125\n" +
+	"\apadding\x18\x04 \x03(\v2\x1b.pathmesh.v1.PaddingRequestR\apadding\"_\n" +
 	"\x10FlowCommandError\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1482,29 +1750,32 @@ func file_pathmesh_v1_flow_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_flow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_pathmesh_v1_flow_proto_goTypes = []any{
-	(FlowEventKind)(0),          // 0: pathmesh.v1.FlowEventKind
-	(*FiveTuple)(nil),           // 1: pathmesh.v1.FiveTuple
-	(*OpenFlowRequest)(nil),     // 2: pathmesh.v1.OpenFlowRequest
-	(*OpenFlowResponse)(nil),    // 3: pathmesh.v1.OpenFlowResponse
-	(*SetFlowRateRequest)(nil),  // 4: pathmesh.v1.SetFlowRateRequest
-	(*SetFlowRateResponse)(nil), // 5: pathmesh.v1.SetFlowRateResponse
-	(*CloseFlowRequest)(nil),    // 6: pathmesh.v1.CloseFlowRequest
-	(*CloseFlowResponse)(nil),   // 7: pathmesh.v1.CloseFlowResponse
-	(*Flow)(nil),                // 8: pathmesh.v1.Flow
-	(*Decision)(nil),            // 9: pathmesh.v1.Decision
-	(*FlowEvent)(nil),           // 10: pathmesh.v1.FlowEvent
-	(*ListFlowsRequest)(nil),    // 11: pathmesh.v1.ListFlowsRequest
-	(*ListFlowsResponse)(nil),   // 12: pathmesh.v1.ListFlowsResponse
-	(*WatchFlowsRequest)(nil),   // 13: pathmesh.v1.WatchFlowsRequest
-	(*WatchFlowsResponse)(nil),  // 14: pathmesh.v1.WatchFlowsResponse
-	(*FlowCommand)(nil),         // 15: pathmesh.v1.FlowCommand
-	(*StreamFlowsRequest)(nil),  // 16: pathmesh.v1.StreamFlowsRequest
-	(*StreamFlowsResponse)(nil), // 17: pathmesh.v1.StreamFlowsResponse
-	(*FlowCommandError)(nil),    // 18: pathmesh.v1.FlowCommandError
-	(*AppliedVersion)(nil),      // 19: pathmesh.v1.AppliedVersion
-	(*Path)(nil),                // 20: pathmesh.v1.Path
+	(FlowEventKind)(0),            // 0: pathmesh.v1.FlowEventKind
+	(*FiveTuple)(nil),             // 1: pathmesh.v1.FiveTuple
+	(*OpenFlowRequest)(nil),       // 2: pathmesh.v1.OpenFlowRequest
+	(*OpenFlowResponse)(nil),      // 3: pathmesh.v1.OpenFlowResponse
+	(*SetFlowRateRequest)(nil),    // 4: pathmesh.v1.SetFlowRateRequest
+	(*SetFlowRateResponse)(nil),   // 5: pathmesh.v1.SetFlowRateResponse
+	(*CloseFlowRequest)(nil),      // 6: pathmesh.v1.CloseFlowRequest
+	(*CloseFlowResponse)(nil),     // 7: pathmesh.v1.CloseFlowResponse
+	(*Flow)(nil),                  // 8: pathmesh.v1.Flow
+	(*Decision)(nil),              // 9: pathmesh.v1.Decision
+	(*FlowEvent)(nil),             // 10: pathmesh.v1.FlowEvent
+	(*ListFlowsRequest)(nil),      // 11: pathmesh.v1.ListFlowsRequest
+	(*ListFlowsResponse)(nil),     // 12: pathmesh.v1.ListFlowsResponse
+	(*WatchFlowsRequest)(nil),     // 13: pathmesh.v1.WatchFlowsRequest
+	(*WatchFlowsResponse)(nil),    // 14: pathmesh.v1.WatchFlowsResponse
+	(*FlowCommand)(nil),           // 15: pathmesh.v1.FlowCommand
+	(*ReportCountersRequest)(nil), // 16: pathmesh.v1.ReportCountersRequest
+	(*PathCounters)(nil),          // 17: pathmesh.v1.PathCounters
+	(*PaddingRequest)(nil),        // 18: pathmesh.v1.PaddingRequest
+	(*StreamFlowsRequest)(nil),    // 19: pathmesh.v1.StreamFlowsRequest
+	(*StreamFlowsResponse)(nil),   // 20: pathmesh.v1.StreamFlowsResponse
+	(*FlowCommandError)(nil),      // 21: pathmesh.v1.FlowCommandError
+	(*AppliedVersion)(nil),        // 22: pathmesh.v1.AppliedVersion
+	(*Path)(nil),                  // 23: pathmesh.v1.Path
 }
 var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	1,  // 0: pathmesh.v1.OpenFlowRequest.tuple:type_name -> pathmesh.v1.FiveTuple
@@ -1512,36 +1783,41 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	8,  // 2: pathmesh.v1.SetFlowRateResponse.flow:type_name -> pathmesh.v1.Flow
 	1,  // 3: pathmesh.v1.Flow.tuple:type_name -> pathmesh.v1.FiveTuple
 	9,  // 4: pathmesh.v1.Flow.decision:type_name -> pathmesh.v1.Decision
-	20, // 5: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
+	23, // 5: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
 	0,  // 6: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
 	8,  // 7: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
-	20, // 8: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
+	23, // 8: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
 	8,  // 9: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
 	10, // 10: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
 	2,  // 11: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
 	4,  // 12: pathmesh.v1.FlowCommand.set_rate:type_name -> pathmesh.v1.SetFlowRateRequest
 	6,  // 13: pathmesh.v1.FlowCommand.close:type_name -> pathmesh.v1.CloseFlowRequest
-	15, // 14: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
-	10, // 15: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	18, // 16: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
-	19, // 17: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
-	2,  // 18: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
-	4,  // 19: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
-	6,  // 20: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
-	11, // 21: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
-	13, // 22: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
-	16, // 23: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
-	3,  // 24: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
-	5,  // 25: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
-	7,  // 26: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
-	12, // 27: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
-	14, // 28: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
-	17, // 29: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 14: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
+	17, // 15: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
+	23, // 16: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
+	23, // 17: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
+	15, // 18: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
+	10, // 19: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	21, // 20: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
+	22, // 21: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
+	18, // 22: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
+	2,  // 23: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
+	4,  // 24: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
+	6,  // 25: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
+	11, // 26: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
+	13, // 27: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
+	19, // 28: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
+	3,  // 29: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
+	5,  // 30: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
+	7,  // 31: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
+	12, // 32: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
+	14, // 33: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
+	20, // 34: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
+	29, // [29:35] is the sub-list for method output_type
+	23, // [23:29] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_flow_proto_init() }
@@ -1554,6 +1830,7 @@ func file_pathmesh_v1_flow_proto_init() {
 		(*FlowCommand_Open)(nil),
 		(*FlowCommand_SetRate)(nil),
 		(*FlowCommand_Close)(nil),
+		(*FlowCommand_ReportCounters)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1561,7 +1838,7 @@ func file_pathmesh_v1_flow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_flow_proto_rawDesc), len(file_pathmesh_v1_flow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

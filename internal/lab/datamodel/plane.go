@@ -10,6 +10,7 @@
 package datamodel
 
 import (
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -54,7 +55,8 @@ type stream struct {
 	outbound outboundStream
 	inbound  inboundStream
 	// activePosition is the stream's index in receiver.activeStreams plus 1, or 0 if it is not listed.
-	activePosition int
+	activePosition   int
+	reportedCounters mesh.DataCounters // by ReadChangedCounters
 }
 
 // NewPlane returns the plane of a running gateway whose clock is clockOffset ahead of the run time.
@@ -134,11 +136,32 @@ func (p *Plane) ReadCounters(now time.Duration, path mesh.Path) mesh.DataCounter
 	if s == nil {
 		return mesh.DataCounters{}
 	}
+	return s.readCounters(now)
+}
+
+// ReadChangedCounters yields the counts at now of the paths whose counts differ from those that it last yielded.
+func (p *Plane) ReadChangedCounters(now time.Duration) iter.Seq2[mesh.Path, mesh.DataCounters] {
+	return func(yield func(mesh.Path, mesh.DataCounters) bool) {
+		for _, s := range p.orderedStreams {
+			previous := s.reportedCounters
+			s.reportedCounters = s.readCounters(now)
+			if s.reportedCounters != previous && !yield(s.path, s.reportedCounters) {
+				return
+			}
+		}
+	}
+}
+
+func (s *stream) readCounters(now time.Duration) mesh.DataCounters {
 	s.inbound.countArrivals(now)
 	counters := s.inbound.counters
 	counters.Sent = uint32(s.outbound.countSentPackets(now))
 	return counters
 }
 
-// PaddingBytes returns the total size of the padding that an uplink sent and received. It is control traffic.
-func (p *Plane) PaddingBytes(uplink mesh.UplinkIndex) int64 { return p.paddingBytes[uplink] }
+// AddPaddingBytes adds the padding that each uplink has sent and received to sample, because it is control traffic.
+func (p *Plane) AddPaddingBytes(sample *history.TrafficSample) {
+	for uplink, byteCount := range p.paddingBytes {
+		sample.UplinkBytes[uplink] += byteCount
+	}
+}

@@ -244,7 +244,7 @@ func TestElasticFlowStallsOnAFailedPathAndPaddingDoesNot(t *testing.T) {
 	}
 	f.planes[east].SendPadding(f.now, privatePath, 10)
 	count := f.countReceivedPackets(privatePath, 50*time.Millisecond)
-	if sent, received := f.planes[east].PaddingBytes(0), f.planes[west].PaddingBytes(0); count < 10 || sent != 10*PaddingSize || received != sent {
+	if sent, received := f.planes[east].paddingBytes[0], f.planes[west].paddingBytes[0]; count < 10 || sent != 10*paddingSize || received != sent {
 		t.Errorf("received %d packets, and counted %d and %d bytes, expected 10 padding packets", count, sent, received)
 	}
 }

@@ -168,7 +168,7 @@ func (p *Plane) transmitPacket(transmitter *underlay.Transmitter, tunnels []unde
 func (p *Plane) admitGroup(s *stream, group arrival, groupSize int64) {
 	paddingCount := min(s.inbound.paddingCount, groupSize)
 	s.inbound.paddingCount -= paddingCount
-	p.paddingBytes[s.path.Local] += paddingCount * PaddingSize * group.receivedCount / groupSize
+	p.paddingBytes[s.path.Local] += paddingCount * paddingSize * group.receivedCount / groupSize
 	if p.state == history.ProcessPaused {
 		p.bufferedCount += group.receivedCount
 	}

@@ -26,7 +26,7 @@ type Schedule struct {
 }
 
 func (s *Schedule) getPosition(now time.Duration) float64 {
-	return s.Position + s.PacketRate*(now-s.Time).Seconds()
+	return s.Position + s.PacketRate*max(now-s.Time, 0).Seconds()
 }
 
 // countPackets returns the number of packets that were sent before now.

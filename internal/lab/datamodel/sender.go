@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// PaddingSize is the size in bytes of a padding packet, with its headers.
-	PaddingSize = 1500
+	// paddingSize is the size in bytes of a padding packet, with its headers.
+	paddingSize = 1500
 
 	// minRetransmissionTimeout is that of Linux's TCP.
 	minRetransmissionTimeout = 200 * time.Millisecond
@@ -94,10 +94,15 @@ func (p *Plane) addDemand(now time.Duration, flow flowEnd, flowCount int64) {
 	p.updateSchedule(now, s, 0)
 }
 
-// SendPadding adds packetCount packets of PaddingSize to path. The caller adds their load to the links.
-func (p *Plane) SendPadding(now time.Duration, path mesh.Path, packetCount int) {
-	p.paddingBytes[path.Local] += int64(packetCount) * PaddingSize
-	p.updateSchedule(now, p.ensureStream(path), packetCount)
+// SendPadding adds packetCount packets of paddingSize to path. It returns their load, which the caller adds to the links.
+func (p *Plane) SendPadding(now time.Duration, path mesh.Path, packetCount int) (load []underlay.LinkBytes) {
+	byteCount := int64(packetCount) * paddingSize
+	p.paddingBytes[path.Local] += byteCount
+	p.updateSchedule(max(now, 0), p.ensureStream(path), packetCount)
+	for _, link := range p.options.Environment.Network.AppendPathLinks(nil, p.options.Site, path) {
+		load = append(load, underlay.LinkBytes{Link: link, ByteCount: byteCount})
+	}
+	return load
 }
 
 // updateSchedule announces the current packet rate of s, and paddingCount more packets, for the first step after now.
@@ -106,7 +111,8 @@ func (p *Plane) updateSchedule(now time.Duration, s *stream, paddingCount int) {
 	if packetRate == outbound.schedule.PacketRate && paddingCount == 0 {
 		return
 	}
-	startTime := now.Truncate(p.options.StepInterval) + p.options.StepInterval
+	// In real time, a late step may follow a later change of a flow.
+	startTime := max(now.Truncate(p.options.StepInterval)+p.options.StepInterval, outbound.schedule.Time)
 	if outbound.schedule.Time != startTime {
 		outbound.previousSchedule = outbound.schedule
 	}

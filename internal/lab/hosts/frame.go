@@ -13,7 +13,7 @@ import (
 // digest (32). The listener answers with a hello whose payload is empty, or is the reason
 // for a refusal. After that, frames flow only from the dialer to the listener.
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	frameHeaderSize = 5
 	helloSize       = 48
 	maxRefusalSize  = 1 << 10

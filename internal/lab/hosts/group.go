@@ -42,6 +42,7 @@ const (
 	KindPacket Kind = iota
 	KindLoad
 	KindLinkStates
+	KindSchedules
 	KindResult
 
 	kindHello

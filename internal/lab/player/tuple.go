@@ -10,15 +10,17 @@ import (
 
 // A lab flow's tuple only identifies it: the request names the policy and the destination.
 // The source address is 10.0.0.0 plus the source's site ID, and the two ports hold the flow's number.
-// The protocol is TCP if the flow is elastic, and otherwise UDP.
 const sourceNetwork = 10
+
+// ElasticProtocol is the protocol in the tuple of an elastic flow. The other flows have UDP.
+const ElasticProtocol = policy.ProtocolTCP
 
 var destinationAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 
 func encodeTuple(id history.FlowID, elastic bool) policy.FiveTuple {
 	protocol := policy.ProtocolUDP
 	if elastic {
-		protocol = policy.ProtocolTCP
+		protocol = ElasticProtocol
 	}
 	sourceAddress := netip.AddrFrom4([4]byte{sourceNetwork, byte(id.Source >> 16), byte(id.Source >> 8), byte(id.Source)})
 	return policy.FiveTuple{
@@ -29,7 +31,7 @@ func encodeTuple(id history.FlowID, elastic bool) policy.FiveTuple {
 }
 
 // IsElastic reports whether tuple, or its reverse, is that of an elastic flow.
-func IsElastic(tuple policy.FiveTuple) bool { return tuple.Protocol == policy.ProtocolTCP }
+func IsElastic(tuple policy.FiveTuple) bool { return tuple.Protocol == ElasticProtocol }
 
 // DecodeTuple returns the flow whose OpenRequest.Tuple is tuple or its reverse.
 // It returns false for the tuple of a flow that no Site opened.

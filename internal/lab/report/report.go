@@ -30,21 +30,22 @@ const (
 
 // Report is the result of one run.
 type Report struct {
-	FormatVersion      int          `json:"format_version"`
-	Scenario           string       `json:"scenario"`
-	Seed               uint64       `json:"seed"`
-	Scale              float64      `json:"scale"`
-	Strategy           string       `json:"strategy"`
-	Mode               history.Mode `json:"mode"`
-	Valid              bool         `json:"valid"`
-	InvalidReasons     []string     `json:"invalid_reasons"`
-	GatewayCount       int          `json:"gateway_count"`
-	HostCount          int          `json:"host_count"`
-	WarmupSeconds      float64      `json:"warmup_s"`
-	DurationSeconds    float64      `json:"duration_s"`
-	ObservationDelayMs float64      `json:"observation_delay_ms"`
-	ClockUncertaintyMs float64      `json:"clock_uncertainty_ms"`
-	RampMs             float64      `json:"ramp_ms"`
+	FormatVersion      int               `json:"format_version"`
+	Scenario           string            `json:"scenario"`
+	Seed               uint64            `json:"seed"`
+	Scale              float64           `json:"scale"`
+	Strategy           string            `json:"strategy"`
+	Mode               history.Mode      `json:"mode"`
+	DataPlane          history.DataPlane `json:"data_plane"`
+	Valid              bool              `json:"valid"`
+	InvalidReasons     []string          `json:"invalid_reasons"`
+	GatewayCount       int               `json:"gateway_count"`
+	HostCount          int               `json:"host_count"`
+	WarmupSeconds      float64           `json:"warmup_s"`
+	DurationSeconds    float64           `json:"duration_s"`
+	ObservationDelayMs float64           `json:"observation_delay_ms"`
+	ClockUncertaintyMs float64           `json:"clock_uncertainty_ms"`
+	RampMs             float64           `json:"ramp_ms"`
 
 	Promises checker.Promises `json:"promises"`
 	metrics.Metrics
@@ -78,6 +79,7 @@ func Build(h *history.History) (*Report, error) {
 		Scale:              h.Scenario.Scale,
 		Strategy:           h.Run.Strategy,
 		Mode:               h.Run.Mode,
+		DataPlane:          cmp.Or(h.Run.DataPlane, history.DataPlaneNone),
 		Valid:              len(h.Run.InvalidReasons) == 0,
 		InvalidReasons:     append([]string{}, h.Run.InvalidReasons...),
 		GatewayCount:       len(h.Sites),
@@ -146,6 +148,6 @@ func Load(outputDirectory string) (*Report, error) {
 	if len(series.Recoveries) != len(report.Events) {
 		return nil, fmt.Errorf("%s: recovery_ms has %d events, expected the %d of %s", seriesPath, len(series.Recoveries), len(report.Events), JSONFileName)
 	}
-	report.Series = *series
+	report.Series, report.DataPlane = *series, cmp.Or(report.DataPlane, history.DataPlaneNone)
 	return report, nil
 }

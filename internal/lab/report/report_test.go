@@ -149,7 +149,7 @@ func TestComparisonPoolsOnlyPassedRunsOfOneSetup(t *testing.T) {
 	}
 	assertLines(t, func(output io.Writer) error { return WriteComparison(output, reports) },
 		"fixture simulated 7 fixture 2 VIOLATED (1) - - - - - - - -",
-		"Recovery time (ms): fixture, 7 simulated gateways, strategy fixture, seeds [1 4 5]",
+		"Recovery time (ms): fixture, 7 simulated gateways, strategy fixture, data plane none, seeds [1 4 5]",
 		"2. fail trunk east/mpls critical 3 0 200 300 300 under 100 samples: add seeds",
 		"2. fail trunk east/mpls all 1 0 700 700 700 under 100 samples: add seeds")
 }

@@ -30,8 +30,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 }
 
 func (r *Report) describeRun() string {
-	return fmt.Sprintf("%s, %s peers each, strategy %s, seed %d, scale %v, %v s after %v s of warmup",
-		r.describeCluster(), formatNumber(r.MeanPeerCount), r.Strategy, r.Seed, r.Scale, r.DurationSeconds, r.WarmupSeconds)
+	return fmt.Sprintf("%s, %s peers each, strategy %s, data plane %s, seed %d, scale %v, %v s after %v s of warmup",
+		r.describeCluster(), formatNumber(r.MeanPeerCount), r.Strategy, r.DataPlane,
+		r.Seed, r.Scale, r.DurationSeconds, r.WarmupSeconds)
 }
 
 func (r *Report) describeCluster() string {

@@ -29,7 +29,7 @@ import (
 // Options configures a Cluster.
 type Options struct {
 	Gateways  launcher.Options
-	DataPlane history.DataPlane
+	DataPlane history.DataPlane // the zero value means history.DataPlaneNone
 	// Hosts and HostIndex select this host's share of a run on many machines. Hosts is empty on one machine.
 	Hosts     []netip.AddrPort
 	HostIndex int
@@ -55,14 +55,15 @@ type Cluster struct {
 	// gatewayPort is the UDP port that every uplink binds.
 	gatewayPort uint16
 	// The parts of network: either emulator and links, or packets.
-	emulator *emulator.Emulator
-	links    *linkFeedback
-	packets  *packetNetwork
-	faults   *faultDriver
-	sites    map[mesh.SiteID]*site // the sites of this host
-	monitor  monitor
-	results  resultCollector
-	leaders  []history.LeaderSample // owned by runSampler
+	emulator  *emulator.Emulator
+	links     *linkFeedback
+	packets   *packetNetwork
+	dataModel *modelledDataPlane // nil unless options.DataPlane is history.DataPlaneModel
+	faults    *faultDriver
+	sites     map[mesh.SiteID]*site // the sites of this host
+	monitor   monitor
+	results   resultCollector
+	leaders   []history.LeaderSample // owned by runSampler
 
 	// origin is the lab time of run time 0. It is set before anything reads the run time.
 	origin      time.Duration
@@ -118,7 +119,8 @@ func (c *Cluster) Now() time.Duration { return c.group.Now() - c.origin }
 
 func (c *Cluster) computeRunDigest() [sha256.Size]byte {
 	gateways := c.options.Gateways
-	return sha256.Sum256(fmt.Appendln(c.scenario.Source(), c.scenario.Scale, gateways.Strategy, gateways.TickInterval, gateways.IdleProbeInterval, len(c.options.Hosts)))
+	return sha256.Sum256(fmt.Appendln(c.scenario.Source(), c.scenario.Scale, gateways.Strategy, gateways.TickInterval, gateways.IdleProbeInterval,
+		c.options.DataPlane, len(c.options.Hosts)))
 }
 
 // startWorker runs work in a goroutine. An error stops the cluster.

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // recordCountSize is the size of the count that precedes a list of fixed-size big-endian records.
@@ -24,10 +27,7 @@ func (u loadUpdate) encode() []byte {
 
 func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpdate, err error) {
 	update.flowLoads, payload, err = decodeRecords(payload, func(load player.FlowLoad) bool {
-		tunnels, tunnelCount := underlay.SplitPath(load.Source, load.Path)
-		return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
-			return !network.Topology().HasUplink(tunnel.From) || !network.Topology().HasUplink(tunnel.To)
-		})
+		return hasPath(network.Topology(), load.Source, load.Path)
 	})
 	if err == nil {
 		update.controlBytes, _, err = decodeRecords(payload, func(count underlay.LinkBytes) bool { return hasLink(network, count.Link) })
@@ -40,12 +40,19 @@ func decodeLinkStates(payload []byte, network *underlay.Network) ([]underlay.Lin
 	return states, err
 }
 
+func hasPath(topology *scenario.Topology, source mesh.SiteID, path mesh.Path) bool {
+	tunnels, tunnelCount := underlay.SplitPath(source, path)
+	return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
+		return !topology.HasUplink(tunnel.From) || !topology.HasUplink(tunnel.To)
+	})
+}
+
 func hasLink(network *underlay.Network, link underlay.LinkID) bool {
 	return link >= 0 && int(link) < network.LinkCount()
 }
 
 type record interface {
-	player.FlowLoad | underlay.LinkBytes | underlay.LinkState
+	player.FlowLoad | underlay.LinkBytes | underlay.LinkState | datamodel.Schedule
 }
 
 func appendRecords[R record](payload []byte, records []R) []byte {

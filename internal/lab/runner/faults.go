@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -88,6 +89,7 @@ func (f *faultDriver) SetLinkFault(event *scenario.Event, active bool) error {
 
 func (f *faultDriver) RebindUplink(uplink scenario.UplinkID) error {
 	f.cluster.network.RebindUplink(uplink)
+	f.cluster.dataModel.rebindUplink(uplink)
 	return nil
 }
 
@@ -100,6 +102,7 @@ func (f *faultDriver) SaveDisk(id mesh.SiteID) error {
 }
 
 func (f *faultDriver) StartGateway(id mesh.SiteID, disk scenario.Disk, reboot bool) error {
+	f.cluster.dataModel.setProcessState(id, history.ProcessRunning)
 	return f.applyToLocalSite(id, func(s *site) error {
 		s.restartGateway(disk, reboot)
 		return nil
@@ -107,14 +110,17 @@ func (f *faultDriver) StartGateway(id mesh.SiteID, disk scenario.Disk, reboot bo
 }
 
 func (f *faultDriver) KillGateway(id mesh.SiteID) error {
+	f.cluster.dataModel.setProcessState(id, history.ProcessStopped)
 	return f.applyToLocalSite(id, (*site).killGateway)
 }
 
 func (f *faultDriver) PauseGateway(id mesh.SiteID) error {
+	f.cluster.dataModel.setProcessState(id, history.ProcessPaused)
 	return f.applyToLocalSite(id, (*site).pauseGateway)
 }
 
 func (f *faultDriver) ResumeGateway(id mesh.SiteID) error {
+	f.cluster.dataModel.setProcessState(id, history.ProcessRunning)
 	return f.applyToLocalSite(id, (*site).resumeGateway)
 }
 

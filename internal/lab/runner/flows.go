@@ -2,20 +2,26 @@ package runner
 
 import (
 	"encoding/hex"
+	"fmt"
+	"math"
 	"net/netip"
 	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// ignoredRequestID marks commands whose errors do not matter. An open's request ID is its flow number plus 1.
-const ignoredRequestID = 0
+// An open's request ID is its flow number plus 1.
+const (
+	ignoredRequestID  = 0 // of the commands whose errors do not matter
+	countersRequestID = math.MaxUint64
+)
 
 var flowEventKinds = map[pathmeshv1.FlowEventKind]history.FlowEventKind{
 	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_DECIDED:  history.FlowPlaced,
@@ -76,7 +82,13 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 			return err
 		}
 	}
+	for _, request := range response.Padding {
+		c.dataModel.sendPaddingLocked(site, request)
+	}
 	for _, failure := range response.Errors {
+		if failure.RequestId == countersRequestID {
+			return fmt.Errorf("report the data plane's counters (an older gateway needs --data-plane none): %s", failure.Message)
+		}
 		if failure.RequestId != ignoredRequestID {
 			site.flows.Refused++
 			id := history.FlowID{Source: site.spec.ID, Number: uint32(failure.RequestId - 1)}
@@ -113,6 +125,9 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 			onFlowMove(record.Time, s.spec, event)
 		}
 	}
+	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) {
+		plane.HandleFlowEvent(record, units.Rate(event.Flow.RateBps), event.Flow.Tuple.Protocol == player.ElasticProtocol.String())
+	})
 	deadline := s.player.NextDeadline()
 	s.player.HandleFlowEvent(record, event.Flow.Id)
 	if id.Source == s.spec.ID && s.player.NextDeadline() < deadline {
@@ -132,6 +147,14 @@ func (s *site) decodeFlowID(flow *pathmeshv1.Flow) (history.FlowID, bool) {
 		return s.decodePacketFlowID(source, destination, flow.Inbound)
 	}
 	return player.DecodeTuple(policy.FiveTuple{Source: source, Destination: destination})
+}
+
+func encodePath(path mesh.Path) *pathmeshv1.Path {
+	return &pathmeshv1.Path{
+		SiteId: uint32(path.Site), RelayId: uint32(path.Relay),
+		LocalUplinkIndex: uint32(path.Local), RemoteUplinkIndex: uint32(path.Remote),
+		RelayInUplinkIndex: uint32(path.RelayIn), RelayOutUplinkIndex: uint32(path.RelayOut),
+	}
 }
 
 // decodePath returns the zero Path for nil.

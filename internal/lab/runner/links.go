@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts"
 	"pathmesh.example/pathmesh/internal/lab/player"
@@ -118,15 +119,21 @@ func (l *linkFeedback) publishStates(states []underlay.LinkState) {
 	if group := l.cluster.group; group.HostCount() > 1 {
 		group.SendToChildren(hosts.KindLinkStates, appendRecords(nil, states))
 	}
-	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) {
+	l.updateNetworks(func(network *underlay.Network) {
 		for _, state := range states {
 			network.SetLinkState(state)
 		}
 	})
 }
 
+// updateNetworks calls update on the networks that decide the loss and delay of control and data packets.
+func (l *linkFeedback) updateNetworks(update func(*underlay.Network)) {
+	l.cluster.emulator.UpdateNetwork(update)
+	l.cluster.dataModel.updateEnvironment(func(environment *datamodel.Environment) { update(environment.Network) })
+}
+
 func (l *linkFeedback) setFault(event *scenario.Event, active bool) {
-	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { network.SetFault(*event, active) })
+	l.updateNetworks(func(network *underlay.Network) { network.SetFault(*event, active) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.network.SetFault(*event, active)

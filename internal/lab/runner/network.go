@@ -56,7 +56,13 @@ func (c *Cluster) createNetwork() error {
 			c.sites[spec.ID] = &site{cluster: c, spec: spec, recorder: &recorders[spec.ID]}
 		}
 	}
-	recordDelivery := func(site mesh.SiteID, delivery history.Delivery) { recorders[site].RecordDelivery(delivery) }
+	recordDelivery := func(site mesh.SiteID, delivery history.Delivery) {
+		recorders[site].RecordDelivery(delivery)
+		c.dataModel.recordDelivery(site, delivery)
+	}
+	if c.options.DataPlane == history.DataPlaneModel {
+		c.dataModel = newModelledDataPlane(c)
+	}
 	if c.options.DataPlane == history.DataPlanePackets {
 		return c.createPacketNetwork(recordDelivery)
 	}
@@ -121,6 +127,8 @@ func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) 
 		return c.links.handleLoadFrame(payload)
 	case hosts.KindLinkStates:
 		return c.links.handleStateFrame(payload)
+	case hosts.KindSchedules:
+		return c.dataModel.handleScheduleFrame(payload)
 	case hosts.KindResult:
 		return c.handleResultFrame(senderIndex, payload)
 	default:

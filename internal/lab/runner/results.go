@@ -133,7 +133,7 @@ func (c *Cluster) buildHistory() *history.History {
 	h.Run = history.Run{
 		Mode:             history.ModeProcess,
 		Strategy:         c.options.Gateways.Strategy,
-		DataPlane:        c.getDataPlane(),
+		DataPlane:        c.options.DataPlane,
 		HostCount:        c.group.HostCount(),
 		InvalidReasons:   health.ListInvalidReasons(),
 		StartupTime:      c.startupTime,
@@ -166,11 +166,4 @@ func (r *resultCollector) mergeInto(h *history.History, hostCount int) (health H
 		}
 	}
 	return health
-}
-
-func (c *Cluster) getDataPlane() history.DataPlane {
-	if c.packets != nil {
-		return history.DataPlanePackets
-	}
-	return history.DataPlaneNone
 }

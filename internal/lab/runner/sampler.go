@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/history"
 )
@@ -32,7 +33,9 @@ func (c *Cluster) runSampler() error {
 	var recentPackets emulator.Statistics // since the last progress line
 	return c.sampleEverySecond(func(sampleTime time.Duration) error {
 		for id, site := range c.sites {
-			site.recorder.RecordTraffic(history.TrafficSample{Time: sampleTime, UplinkBytes: c.network.ReadUplinkBytes(id)})
+			sample := history.TrafficSample{Time: sampleTime, UplinkBytes: c.network.ReadUplinkBytes(id)}
+			c.dataModel.usePlane(site, func(plane *datamodel.Plane) { plane.AddPaddingBytes(&sample) })
+			site.recorder.RecordTraffic(sample)
 		}
 		packets, err := c.sampleHealth()
 		if err != nil {

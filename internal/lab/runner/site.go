@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/player"
@@ -23,9 +24,10 @@ type site struct {
 	deadlineChanged chan struct{}
 
 	// mutex guards the fields below. The clock is read while it is held, so records are in time order.
-	mutex   sync.Mutex
-	player  *player.Site
-	session *session // of the current or the last process
+	mutex     sync.Mutex
+	player    *player.Site
+	dataPlane *datamodel.Plane // see modelledDataPlane
+	session   *session         // of the current or the last process
 	siteStatus
 }
 
@@ -98,6 +100,7 @@ func (s *site) setProcessState(state history.ProcessState) {
 	s.session.markStateChangeLocked()
 	s.state = state
 	s.player.HandleProcessChange(s.cluster.Now(), state)
+	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) { plane.SetProcessState(s.cluster.Now(), state) })
 	notify(s.deadlineChanged)
 }
 

@@ -182,6 +182,7 @@ func (c *Cluster) startPlayback() error {
 		return err
 	}
 	c.monitor.resetHealth()
+	c.dataModel.start()
 	c.faults = newFaultDriver(c)
 	tasks := []func() error{c.faults.run, c.runSampler, c.runUsageSampler}
 	if c.options.Interactive {

@@ -34,8 +34,5 @@ func (f modelledForwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
 // SendPadding implements mesh.DataPlane. Padding loads the links as control packets do.
 func (f modelledForwarder) SendPadding(path mesh.Path, packetCount int) {
 	n := f.node
-	n.dataPlane.SendPadding(max(n.now, 0), path, packetCount)
-	for _, link := range n.simulation.network.AppendPathLinks(nil, n.site.ID, path) {
-		n.worker.paddingBytes = append(n.worker.paddingBytes, underlay.LinkBytes{Link: link, ByteCount: int64(packetCount) * datamodel.PaddingSize})
-	}
+	n.worker.paddingBytes = append(n.worker.paddingBytes, n.dataPlane.SendPadding(n.now, path, packetCount)...)
 }

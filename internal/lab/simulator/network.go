@@ -69,9 +69,9 @@ func (n *node) recordTraffic(now time.Duration) {
 	sample := history.TrafficSample{Time: now}
 	for index := range n.interfaces {
 		sample.UplinkBytes[index] = n.interfaces[index].SentBytes + n.interfaces[index].ReceivedBytes
-		if n.dataPlane != nil {
-			sample.UplinkBytes[index] += n.dataPlane.PaddingBytes(mesh.UplinkIndex(index))
-		}
+	}
+	if n.dataPlane != nil {
+		n.dataPlane.AddPaddingBytes(&sample)
 	}
 	n.recorder.RecordTraffic(sample)
 }

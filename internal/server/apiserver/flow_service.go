@@ -29,6 +29,7 @@ const (
 type flowService struct {
 	loop      *loop.Loop
 	localSite mesh.SiteID
+	dataPlane externalDataPlane
 
 	// Only the loop's goroutine accesses these fields.
 	subscribers   []*flowSubscriber
@@ -38,8 +39,11 @@ type flowService struct {
 }
 
 // NewFlowService returns the Flow API of the gateway that coreLoop runs.
-func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID) Service {
+// A gateway that has the built-in forwarder accepts no counters of another data plane.
+func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder bool) Service {
 	service := &flowService{loop: coreLoop, localSite: localSite, waiters: make(map[flow.ID][]func(flow.Event))}
+	service.dataPlane.hasForwarder = hasForwarder
+	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
 	coreLoop.SubscribeFlush(service.flushSubscribers)
 	return func(options ...connect.HandlerOption) (string, http.Handler) {

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 const (
@@ -81,6 +82,9 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 		if request.GetIncludeExisting() {
 			s.reportExistingFlows(ctx, subscriber)
 		}
+		if task == nil {
+			continue
+		}
 		if len(commands) >= minPipelinedCommandCount {
 			execution.Go(func() { s.callWithBackpressure(ctx, subscriber, task) })
 		} else {
@@ -91,14 +95,29 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 }
 
 // prepareCommands does the work that needs no access to the core, and returns the task that executes commands.
+// That is nil if there is nothing left to do, as after reports of counters.
 func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pathmeshv1.FlowCommand) loop.Task {
 	tuples := make([]parsedTuple, len(commands))
+	reportErrors := make([]error, len(commands))
+	needsCore := false
 	for index, command := range commands {
-		tuples[index] = parseRequestTuple(command.GetOpen())
+		if report := command.GetReportCounters(); report != nil {
+			reportErrors[index] = s.dataPlane.handleReport(clock.Read(), subscriber, report)
+			needsCore = needsCore || reportErrors[index] != nil
+		} else {
+			tuples[index], needsCore = parseRequestTuple(command.GetOpen()), true
+		}
+	}
+	if !needsCore {
+		return nil
 	}
 	return func(now mesh.Time, g *gateway.Gateway) {
 		for index, command := range commands {
-			if err := s.executeCommand(now, g, subscriber, command, &tuples[index]); err != nil {
+			err := reportErrors[index]
+			if command.GetReportCounters() == nil {
+				err = s.executeCommand(now, g, subscriber, command, &tuples[index])
+			}
+			if err != nil {
 				batch := subscriber.getOpenBatch()
 				batch.errors = append(batch.errors, encodeCommandError(command, err))
 			}
@@ -143,7 +162,7 @@ func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscrib
 		subscriber.closingFlow = 0
 		return convertTableError(err)
 	}
-	return newInvalidArgumentf("the command is empty, expected open, set_rate or close")
+	return newInvalidArgumentf("the command is empty, expected open, set_rate, close or report_counters")
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {

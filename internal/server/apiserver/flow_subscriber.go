@@ -29,10 +29,13 @@ type flowBatch struct {
 	notifications []flowNotification
 	errors        []*pathmeshv1.FlowCommandError
 	versions      []*pathmeshv1.AppliedVersion
+	padding       []paddingRequest
 }
 
 // getWeight returns the batch's contribution to the backlog.
-func (b *flowBatch) getWeight() int64 { return int64(1 + len(b.notifications) + len(b.errors)) }
+func (b *flowBatch) getWeight() int64 {
+	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding))
+}
 
 // flowSubscriber passes batches from the loop's goroutine to the goroutine of one
 // streaming call. It wakes that goroutine at most once per wake-up of the loop.
@@ -52,6 +55,8 @@ type flowSubscriber struct {
 	publishedBacklog int64     // what backlog would be if nothing had been sent since recordProgress
 	isEvicted        bool
 	closingFlow      flow.ID // the flow that the subscriber's own command is closing
+
+	hasEnded bool // guarded by externalDataPlane.mutex
 
 	mutex        sync.Mutex
 	readyBatches []*flowBatch
@@ -79,8 +84,10 @@ func (s *flowService) subscribe(ctx context.Context, holdsFlows bool) (context.C
 
 // unsubscribe releases the subscriber's memory and flows, even while its call is blocked in a write.
 func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
-	s.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
+	s.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
 		g.Flows().RemoveClient(subscriber.client)
+		s.dataPlane.removeSubscriber(subscriber)
+		s.dataPlane.updateAttachment(now, g)
 		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
 		subscriber.discardBatches()
 	})
@@ -186,6 +193,7 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 		}
 		batch.notifications = append(batch.notifications, next.notifications...)
 		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
+		batch.padding = append(batch.padding, next.padding...)
 		takenCount++
 	}
 	s.backlog.Add(int64(1 - takenCount))
@@ -233,8 +241,11 @@ func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFl
 	}
 	storage := pool.Get().(*[]flowEventStorage)
 	defer pool.Put(storage)
-	events := encoder{batch.config, s.localSite}.encodeFlowEvents(*storage, batch.notifications)
-	return send(&pathmeshv1.StreamFlowsResponse{Events: events, Errors: batch.errors, Versions: batch.versions})
+	names := encoder{batch.config, s.localSite}
+	return send(&pathmeshv1.StreamFlowsResponse{
+		Events: names.encodeFlowEvents(*storage, batch.notifications), Errors: batch.errors, Versions: batch.versions,
+		Padding: names.encodePadding(batch.padding),
+	})
 }
 
 // sendSignal makes a channel of capacity 1 readable.

@@ -1,0 +1,188 @@
+package runner
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/hosts"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+)
+
+const (
+	// dataStepInterval is a voice flow's packet interval. A shorter step would mostly find nothing to draw.
+	dataStepInterval = 20 * time.Millisecond
+	// stepsPerReport gives the report interval that the Flow API recommends.
+	stepsPerReport = int(client.CountersInterval / dataStepInterval)
+	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
+	sitesPerDataWorker = 200
+)
+
+// modelledDataPlane is the external data plane of this host's gateways: it
+// steps their datamodel planes and reports the counts through the Flow API.
+// Its methods do nothing on a nil receiver, which stands for a run without the model.
+type modelledDataPlane struct {
+	cluster     *Cluster
+	clockOffset time.Duration // the gateways' clock minus the run time
+	// isInterrupted is set by the first rebind or process fault. Until then, control packets tell the planes nothing.
+	isInterrupted atomic.Bool
+
+	// mutex guards environment, and is locked after site.mutex. A caller of a plane holds both, this one for reading.
+	mutex       sync.RWMutex
+	environment *datamodel.Environment
+}
+
+func newModelledDataPlane(c *Cluster) *modelledDataPlane {
+	d := &modelledDataPlane{cluster: c, environment: datamodel.NewEnvironment(underlay.NewNetwork(c.scenario.Topology))}
+	for id, site := range c.sites {
+		site.dataPlane = datamodel.NewPlane(datamodel.Options{
+			Site: id, Environment: d.environment, StepInterval: dataStepInterval,
+			Random: c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
+		}, 0)
+	}
+	return d
+}
+
+func (d *modelledDataPlane) updateEnvironment(update func(*datamodel.Environment)) {
+	if d == nil {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	update(d.environment)
+}
+
+// usePlaneLocked calls use with the plane of s, whose mutex the caller holds.
+func (d *modelledDataPlane) usePlaneLocked(s *site, use func(*datamodel.Plane)) {
+	if d == nil {
+		return
+	}
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	use(s.dataPlane)
+}
+
+func (d *modelledDataPlane) usePlane(s *site, use func(*datamodel.Plane)) {
+	if d == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d.usePlaneLocked(s, use)
+}
+
+// setProcessState records a change of any host's gateway.
+func (d *modelledDataPlane) setProcessState(id mesh.SiteID, state history.ProcessState) {
+	d.updateEnvironment(func(environment *datamodel.Environment) {
+		d.isInterrupted.Store(true)
+		environment.SetProcessState(d.cluster.Now(), id, state)
+	})
+}
+
+func (d *modelledDataPlane) rebindUplink(uplink scenario.UplinkID) {
+	d.updateEnvironment(func(environment *datamodel.Environment) {
+		d.isInterrupted.Store(true)
+		environment.RebindUplink(d.cluster.Now(), uplink)
+	})
+}
+
+// recordDelivery takes a control packet's delivery in lab time.
+func (d *modelledDataPlane) recordDelivery(id mesh.SiteID, delivery history.Delivery) {
+	if d == nil || !d.isInterrupted.Load() {
+		return
+	}
+	tunnel := underlay.Tunnel{From: delivery.From, To: scenario.UplinkID{Site: id, Index: delivery.To}}
+	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(tunnel, delivery.SendTime-d.cluster.origin) })
+}
+
+func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
+	c := d.cluster
+	if receiver := c.sites[schedule.Path.Site]; receiver != nil {
+		receiver.dataPlane.ReceiveSchedule(schedule)
+	} else {
+		c.group.Send(c.hostIndexes[schedule.Path.Site], hosts.KindSchedules, appendRecords(nil, []datamodel.Schedule{schedule}))
+	}
+}
+
+func (d *modelledDataPlane) handleScheduleFrame(payload []byte) error {
+	c := d.cluster
+	schedules, _, err := decodeRecords(payload, func(schedule datamodel.Schedule) bool {
+		return hasPath(c.scenario.Topology, schedule.Sender, schedule.Path) && c.sites[schedule.Path.Site] != nil
+	})
+	for _, schedule := range schedules {
+		c.sites[schedule.Path.Site].dataPlane.ReceiveSchedule(schedule)
+	}
+	return err
+}
+
+// sendPaddingLocked executes a gateway's request. It ignores a path to a site that an operator added.
+func (d *modelledDataPlane) sendPaddingLocked(s *site, request *pathmeshv1.PaddingRequest) {
+	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+		if c, path := d.cluster, decodePath(request.Path); hasPath(c.scenario.Topology, s.spec.ID, path) {
+			c.links.addLoad(loadUpdate{controlBytes: plane.SendPadding(c.Now(), path, int(request.PacketCount))})
+		}
+	})
+}
+
+// start begins the steps, which continue until the cluster stops. The run time must have its origin.
+func (d *modelledDataPlane) start() {
+	if d == nil {
+		return
+	}
+	c := d.cluster
+	d.clockOffset = time.Duration(clock.Read()) - c.Now()
+	for sites := range slices.Chunk(slices.Collect(maps.Values(c.sites)), sitesPerDataWorker) {
+		for _, site := range sites {
+			d.usePlane(site, func(plane *datamodel.Plane) { plane.SetClockOffset(d.clockOffset) })
+		}
+		c.startWorker(func() error { return d.runSteps(sites) })
+	}
+}
+
+func (d *modelledDataPlane) runSteps(sites []*site) error {
+	c := d.cluster
+	transmitter := underlay.NewTransmitter(d.environment.Network)
+	for stepIndex := 0; ; stepIndex++ {
+		stepTime := time.Duration(stepIndex) * dataStepInterval
+		if err := sleep(c.ctx, stepTime-c.Now()); err != nil {
+			return err
+		}
+		for _, site := range sites {
+			d.usePlane(site, func(plane *datamodel.Plane) {
+				plane.Step(stepTime, transmitter)
+				// The sites take turns, so that their gateways do not all wake together.
+				if (stepIndex+int(site.spec.ID))%stepsPerReport == 0 {
+					d.reportCountersLocked(site, stepTime)
+				}
+			})
+		}
+		c.monitor.observeLag(queueLag, c.Now()-stepTime)
+	}
+}
+
+func (d *modelledDataPlane) reportCountersLocked(s *site, readTime time.Duration) {
+	if s.state != history.ProcessRunning || !s.session.isConnected.Load() {
+		return
+	}
+	var paths []*pathmeshv1.PathCounters
+	for path, counters := range s.dataPlane.ReadChangedCounters(readTime) {
+		paths = append(paths, &pathmeshv1.PathCounters{
+			Path: encodePath(path), Sent: counters.Sent, Received: counters.Received, Expected: counters.Expected,
+			DelayCount: counters.DelayCount, DelaySumUs: counters.DelaySum, JitterSumUs: counters.JitterSum,
+		})
+	}
+	// The run time follows another host's clock, so it may drift ahead.
+	gatewayTime := min(mesh.Time(readTime+d.clockOffset), clock.Read())
+	for _, command := range client.NewReportCountersCommands(countersRequestID, int64(gatewayTime), paths) {
+		s.session.queueCommandLocked(command)
+	}
+}

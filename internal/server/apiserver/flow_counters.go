@@ -1,0 +1,198 @@
+package apiserver
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	maxPathsPerReport = 8192
+	// maxCountedPaths is every tunnel of a hub with 16,000 peers.
+	maxCountedPaths = 1 << 18
+	// maxReadingAge is how long the core uses a reading. Counts that stand still would look like lost packets.
+	maxReadingAge = 500 * time.Millisecond
+)
+
+// paddingRequest is a call of mesh.DataPlane.SendPadding.
+type paddingRequest struct {
+	path        mesh.Path
+	packetCount int
+}
+
+// countersReading is a valid ReportCountersRequest.
+type countersReading struct {
+	readTime  mesh.Time
+	paths     []mesh.Path
+	counters  []mesh.DataCounters // by the index in paths
+	isPartial bool
+}
+
+// externalDataPlane implements mesh.DataPlane with the counts that one stream reports.
+// A report does not wake the loop: the core reads the counts when it needs them.
+type externalDataPlane struct {
+	hasForwarder bool // the core reads the built-in forwarder instead
+	isAttached   bool // to the core; only the loop's goroutine accesses it
+
+	mutex    sync.Mutex
+	reporter *flowSubscriber // nil while no stream reports
+	readTime mesh.Time       // of the latest complete reading
+	counters map[mesh.Path]mesh.DataCounters
+}
+
+// decodeReading validates a report that arrived at now.
+func decodeReading(now mesh.Time, request *pathmeshv1.ReportCountersRequest) (countersReading, error) {
+	reading, pathCount := countersReading{readTime: mesh.Time(request.GetBoottimeNs()), isPartial: request.GetPartial()}, len(request.GetPaths())
+	switch {
+	case reading.readTime <= 0 || reading.readTime > now:
+		return reading, newInvalidArgumentf("boottime_ns is %d, expected a reading of CLOCK_BOOTTIME, which is now %d", reading.readTime, now)
+	case pathCount > maxPathsPerReport:
+		return reading, newInvalidArgumentf("the report has %d paths, expected at most %d; set partial to split it", pathCount, maxPathsPerReport)
+	}
+	reading.paths, reading.counters = make([]mesh.Path, pathCount), make([]mesh.DataCounters, pathCount)
+	for index, entry := range request.GetPaths() {
+		path, err := decodePath(entry.GetPath())
+		if err != nil {
+			return reading, newInvalidArgumentf("paths[%d].path: %v", index, err)
+		}
+		reading.paths[index], reading.counters[index] = path, mesh.DataCounters{
+			Sent: entry.GetSent(), Received: entry.GetReceived(), Expected: entry.GetExpected(),
+			DelayCount: entry.GetDelayCount(), DelaySum: entry.GetDelaySumUs(), JitterSum: entry.GetJitterSumUs(),
+		}
+	}
+	return reading, nil
+}
+
+// decodePath reads the IDs and indexes of message. They need not exist in the active version, which may lag behind a binding.
+func decodePath(message *pathmeshv1.Path) (mesh.Path, error) {
+	relayIndex := max(message.GetRelayInUplinkIndex(), message.GetRelayOutUplinkIndex())
+	highestIndex := max(message.GetLocalUplinkIndex(), message.GetRemoteUplinkIndex(), relayIndex)
+	switch {
+	case message.GetSiteId() == 0:
+		return mesh.Path{}, errors.New("site_id is missing; copy the IDs and indexes of a decision's path")
+	case highestIndex >= mesh.MaxUplinks:
+		return mesh.Path{}, fmt.Errorf("an uplink index is %d, expected less than %d", highestIndex, mesh.MaxUplinks)
+	case message.GetRelayId() == 0 && relayIndex != 0:
+		return mesh.Path{}, fmt.Errorf("a relay's uplink index is %d, but relay_id is missing", relayIndex)
+	}
+	return mesh.Path{
+		Site: mesh.SiteID(message.GetSiteId()), Relay: mesh.SiteID(message.GetRelayId()),
+		Local: mesh.UplinkIndex(message.GetLocalUplinkIndex()), Remote: mesh.UplinkIndex(message.GetRemoteUplinkIndex()),
+		RelayIn: mesh.UplinkIndex(message.GetRelayInUplinkIndex()), RelayOut: mesh.UplinkIndex(message.GetRelayOutUplinkIndex()),
+	}, nil
+}
+
+// handleReport stores a report of subscriber's stream that arrived at now. It changes nothing if it returns an error.
+func (d *externalDataPlane) handleReport(now mesh.Time, subscriber *flowSubscriber, request *pathmeshv1.ReportCountersRequest) error {
+	reading, err := decodeReading(now, request)
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err := d.checkReadingLocked(subscriber, &reading); err != nil {
+		return err
+	}
+	if d.reporter == nil {
+		d.reporter, d.counters = subscriber, make(map[mesh.Path]mesh.DataCounters)
+	}
+	for index, path := range reading.paths {
+		if counters := reading.counters[index]; counters == (mesh.DataCounters{}) {
+			delete(d.counters, path)
+		} else {
+			d.counters[path] = counters
+		}
+	}
+	if !reading.isPartial {
+		d.readTime = reading.readTime
+	}
+	return nil
+}
+
+func (d *externalDataPlane) checkReadingLocked(subscriber *flowSubscriber, reading *countersReading) error {
+	switch {
+	case d.hasForwarder:
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("the built-in forwarder is enabled, and counts the packets itself"))
+	case subscriber.hasEnded:
+		return connect.NewError(connect.CodeCanceled, errors.New("the stream has ended"))
+	case d.reporter != nil && d.reporter != subscriber:
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("another stream reports the counters until it ends"))
+	case reading.readTime < d.readTime:
+		return newInvalidArgumentf("boottime_ns is %d, expected at least the previous report's %d", reading.readTime, d.readTime)
+	}
+	pathCount := len(d.counters)
+	for index, path := range reading.paths {
+		if _, isKnown := d.counters[path]; !isKnown && reading.counters[index] != (mesh.DataCounters{}) {
+			pathCount++
+		}
+	}
+	if pathCount > maxCountedPaths {
+		return connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("%d paths would have counters, expected at most %d; report zeros to remove a path", pathCount, maxCountedPaths))
+	}
+	return nil
+}
+
+// removeSubscriber discards the counts of a stream that has ended, so that another may report.
+func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	subscriber.hasEnded = true
+	if d.reporter == subscriber {
+		d.reporter, d.readTime, d.counters = nil, 0, nil
+	}
+}
+
+// updateAttachment lets the core use the counts only while they are fresh. It runs on the loop's goroutine.
+func (d *externalDataPlane) updateAttachment(now mesh.Time, g *gateway.Gateway) {
+	isFresh := d.isFresh(now)
+	if isFresh == d.isAttached {
+		return
+	}
+	d.isAttached = isFresh
+	if isFresh {
+		g.SetDataPlane(d)
+	} else {
+		g.SetDataPlane(nil)
+	}
+}
+
+func (d *externalDataPlane) isFresh(now mesh.Time) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.readTime != 0 && now.Sub(d.readTime) <= maxReadingAge
+}
+
+// ReadCounters implements mesh.DataPlane.
+func (d *externalDataPlane) ReadCounters(path mesh.Path) mesh.DataCounters {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	counters := d.counters[path]
+	counters.ReadTime = d.readTime
+	return counters
+}
+
+// SendPadding implements mesh.DataPlane.
+func (d *externalDataPlane) SendPadding(path mesh.Path, packetCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.reporter != nil {
+		batch := d.reporter.getOpenBatch()
+		batch.padding = append(batch.padding, paddingRequest{path: path, packetCount: packetCount})
+	}
+}
+
+func (e encoder) encodePadding(requests []paddingRequest) []*pathmeshv1.PaddingRequest {
+	var messages []*pathmeshv1.PaddingRequest
+	for _, request := range requests {
+		messages = append(messages, &pathmeshv1.PaddingRequest{Path: e.encodePath(request.path), PacketCount: uint32(request.packetCount)})
+	}
+	return messages
+}
