@@ -78,3 +78,11 @@ Rejected without a measurement: no signals while the peer's public uplinks are s
 
 Seed 1271 of `TestTunnelsReopenAfterFaults` took 1.65 s: a site that had restarted during its outage reached its peer at once, but
 its handshakes with the relays had backed off to 1.6 s. The first session after 2 s of silence now makes them due. Seeds 0 to 9,999 then passed.
+
+## Linux NATs without an input filter
+
+Conntrack records a packet that precedes the NAT's own mapping, and masquerade then picks another port; each retry refreshes the entry.
+Between two kernel NATs in namespaces, the tunnel was still down after 60 s. With a hop limit of 2 on the opening packets, the whole test takes 6 s.
+
+A hop limit of 2 does not open a carrier's NAT, and a higher one may reach the far NAT. Instead of searching for the right value, the side that
+lifts its limit signals once more, and the other then lifts its own. Lifting it after the waiting message had been sent cost 360 ms instead of 240.

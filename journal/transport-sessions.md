@@ -45,3 +45,14 @@ Tests that dropped each single packet of a first handshake passed. Random schedu
 ## Limit
 
 The budget of 2,000 handshakes a second is about 60% of a core. A hub with 30,000 peers needs 15 s for a simultaneous cold start.
+
+## Processors without AES instructions
+
+Go's AES is then neither fast nor constant-time. Sealing 1,380 bytes on one core of the development machine, one run each:
+
+| | With AES instructions | `GODEBUG=cpu.aes=off` |
+|---|---|---|
+| AES-256-GCM | 1,773 MB/s | 97 MB/s |
+| ChaCha20-Poly1305 | 1,355 MB/s | 1,318 MB/s |
+
+ChaCha20-Poly1305 everywhere would cost most hubs a quarter, so the handshake selects it only if one end lacks the instructions.

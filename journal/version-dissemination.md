@@ -15,6 +15,8 @@ peer. Only one-packet updates are pushed, and a gateway has one pull in flight.
 
 ## Confirmation after an old or empty disk
 
+The fallback described here was later [removed](lost-data.md).
+
 The first rule accepted any proven replica, or three confirmed peers. But a proven replica can lag. So the first choice
 is a Raft `ReadIndex`, which is exact; queries share one round trip, and a simulated cold start of 3,000 is confirmed
 within 90 ms of the first gateway. The first rule's sources are the fallback, and give no assurance for 2 s after a

@@ -27,6 +27,7 @@ var ErrUnsupportedLevel = errors.New("upgrade required")
 
 // meshSpec is the entry of KindMesh.
 type meshSpec struct {
+	Name         string       `json:"name"`
 	FeatureLevel FeatureLevel `json:"feature_level"`
 }
 
@@ -46,7 +47,7 @@ func (l FeatureLevel) CheckSupported() error {
 
 // NewLevelRaise returns the operation that sets the feature level.
 func NewLevelRaise(level FeatureLevel) Operation {
-	return Operation{Action: ActionUpdate, Kind: KindMesh, Changes: fields.Flatten(meshSpec{level})}
+	return Operation{Action: ActionUpdate, Kind: KindMesh, Changes: fields.Flatten(meshSpec{FeatureLevel: level})}
 }
 
 // GetRequestedLevel returns the highest feature level that e sets, or 0.
@@ -82,8 +83,13 @@ func (c *Config) CheckFieldLevels(edit *Edit) error {
 
 func (t *transaction) meshTable() entryTable[meshSpec] {
 	return entryTable[meshSpec]{
-		get: func(name string) (meshSpec, bool) { return meshSpec{t.featureLevel}, name == "" },
+		get: func(name string) (meshSpec, bool) {
+			return meshSpec{Name: name, FeatureLevel: t.featureLevel}, name == ""
+		},
 		put: func(spec meshSpec) error {
+			if spec.Name != "" {
+				return errors.New("the entry of kind mesh has no name")
+			}
 			if spec.FeatureLevel < t.featureLevel {
 				return fmt.Errorf("feature_level is %d, expected at least the current level, %d", spec.FeatureLevel, t.featureLevel)
 			}
