@@ -48,7 +48,7 @@ func (g *generator) drawCost() string {
 // drawTraffic adds about 1 to 3 Mbit/s for each site, in flows of drawn sizes.
 func (g *generator) drawTraffic() {
 	g.peers = fmt.Sprintf("count: %d, same_region: %v, zipf: %v",
-		min(int(g.drawLogUniform(6, 41)), g.gatewayCount/5), g.drawPercent(40, 90), g.drawUniform(0.2, 0.9))
+		min(int(g.drawLogUniform(6, 41)), g.gatewayCount/5), g.drawPercent(40, 90), g.drawZipfExponent(20))
 	mainSite := "site: " + g.hubs[0].name
 	drawKbit := func(low, high float64) units.Rate { return g.drawMbit(low/1000, high/1000) }
 	g.addFlows("transaction", "service: transactions", g.drawLogUniform(0.4, 1.5), g.drawSeconds(1.5, 5), drawKbit(16, 128), "")
@@ -63,13 +63,16 @@ func (g *generator) drawTraffic() {
 		fmt.Sprintf(", elastic: %t", g.drawBool(0.5)))
 }
 
+// drawZipfExponent returns an exponent that gives the first site up to maxRatio times the weight of the last.
+// A fixed exponent would make one branch of a large network as busy as a data center.
+func (g *generator) drawZipfExponent(maxRatio float64) float64 {
+	return roundValue(math.Log(g.drawUniform(1, maxRatio)) / math.Log(float64(g.gatewayCount)))
+}
+
 // addFlows adds a traffic class of which each source has flowCount flows open on average.
 func (g *generator) addFlows(policy, target string, flowCount float64, flowDuration time.Duration, rate units.Rate, moreFields string) {
-	// A Zipf law gives the busiest of n sites about n^exponent times the mean. Bounding that
-	// factor, and not the exponent, keeps the busiest site within its access line at every size.
-	exponent := roundValue(math.Log(g.drawUniform(1, 4)) / math.Log(float64(g.gatewayCount)))
 	g.traffic.addEntry("policy: %s, to: {%s}, flows_per_second: %v, source_zipf: %v, flow_duration: %v, flow_rate: %v%s",
-		policy, target, roundValue(flowCount/flowDuration.Seconds()), exponent, flowDuration, rate, moreFields)
+		policy, target, roundValue(flowCount/flowDuration.Seconds()), g.drawZipfExponent(4), flowDuration, rate, moreFields)
 }
 
 // addGreedyTransfers lets some sites run transfers that take whatever their line gives.
