@@ -15,7 +15,8 @@ import (
 const (
 	// queryInterval is the interval at which an unfinished call asks all replicas for the leader.
 	queryInterval = 100 * time.Millisecond
-	// A call sends requests until requestTimeout, and waits for the replies until replyTimeout.
+	// A call ends at requestTimeout unless a request is unanswered. It can then no longer be refused, so it goes on until
+	// replyTimeout, and sends the request to each new leader: one that cannot receive takes up to 3 s to step down.
 	requestTimeout = 2500 * time.Millisecond
 	replyTimeout   = 4500 * time.Millisecond
 	// readRetryInterval is the time after which an unanswered read is sent to another replica.
@@ -91,10 +92,10 @@ func (c *client) sendQueries(now mesh.Time, active *call) {
 
 func (c *client) advance(now mesh.Time) {
 	for _, active := range slices.Clone(c.calls) {
-		switch elapsedTime := now.Sub(active.startTime); {
-		case elapsedTime >= active.getTimeout():
+		switch {
+		case now.Sub(active.startTime) >= active.getTimeout():
 			c.finishCall(now, active, &wire.ReplicaReply{Code: wire.ReplyUnavailable, Reason: c.describeTimeout(active)})
-		case elapsedTime < requestTimeout && now >= active.nextQueryTime:
+		case now >= active.nextQueryTime:
 			c.sendQueries(now, active)
 		}
 	}
@@ -133,7 +134,7 @@ func (c *client) handleStatus(now mesh.Time, active *call, site mesh.SiteID, sta
 		return
 	}
 	isRetryEarly := active.lastReason != "" && now.Sub(active.lastRequestTime) < queryInterval
-	if isRetryEarly || now.Sub(active.startTime) >= requestTimeout {
+	if isRetryEarly || now.Sub(active.startTime) >= active.getTimeout() {
 		return
 	}
 	if target := active.selectTarget(now, site, status); target != 0 {

@@ -205,3 +205,13 @@ func TestReplicaWithoutQuorumWritesNothing(t *testing.T) {
 		t.Errorf("last write at %v, expected none after %v", c.nodes[0].diskTime, before)
 	}
 }
+
+func TestEditReachesSuccessorOfLeaderThatCannotReceive(t *testing.T) {
+	for offset := time.Duration(0); offset < 1500*time.Millisecond; offset += 100 * time.Millisecond { // of the leader's quorum check
+		c := newCluster(t, 6)
+		c.runFor(offset)
+		leader, _ := c.waitForLeader()
+		c.blockOutput(c.listOtherNodes([]*node{leader})...)
+		c.branch().expectOutcome(replication.OutcomeAcknowledged)
+	}
+}
