@@ -178,3 +178,8 @@ func (v *inventory) LookupRoute(prefix netip.Prefix) (netip.Prefix, mesh.Destina
 func (v *inventory) RoutesWithin(prefix netip.Prefix) iter.Seq2[netip.Prefix, mesh.Destination] {
 	return v.routes.Subnets(prefix)
 }
+
+// HasSameInventory reports whether other has the same sites, services, carriers and operators.
+func (v *inventory) HasSameInventory(other *Config) bool {
+	return v.inventoryDigest == other.inventoryDigest
+}

@@ -133,7 +133,7 @@ func (d *daemon) openStorage() error {
 	if err != nil {
 		return err
 	}
-	d.storage = &monitoredDisk{Disk: disk, writeErrors: make(map[string]error)}
+	d.storage = &monitoredDisk{Disk: disk}
 	d.addCleanup(d.storage.Close)
 	for _, path := range []string{d.settings.DataDirectory, d.settings.RuntimeDirectory} {
 		lock, err := lockDirectory(path)

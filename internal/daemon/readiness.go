@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
-	"sync"
 
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
@@ -92,7 +89,7 @@ func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
 	m.problems.SetProblem(readiness.CauseDisk, cmp.Or(
 		readiness.CheckDirectory("data_directory", m.settings.DataDirectory),
 		readiness.CheckDirectory("runtime_directory", m.settings.RuntimeDirectory),
-		m.storage.getWriteError()))
+		m.storage.checkWrites(m.settings.DataDirectory)))
 }
 
 func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *kernelroute.Delivery, downInterfaces []string) {
@@ -104,37 +101,4 @@ func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *ke
 	m.problems.SetProblem(readiness.CauseAcceptRA, sysctls.CheckAcceptRA(slices.DeleteFunc(downInterfaces, func(name string) bool {
 		return !slices.Contains(delivery.UplinksWithoutIPv6Router, name)
 	})))
-}
-
-// monitoredDisk remembers failed writes. They reveal what a file system's statistics do not: a quota, or an I/O error.
-type monitoredDisk struct {
-	*store.Disk
-	mutex       sync.Mutex
-	writeErrors map[string]error // of the last write, by file name
-}
-
-func (d *monitoredDisk) ReplaceFile(name string, data []byte) error {
-	return d.recordWrite(name, d.Disk.ReplaceFile(name, data))
-}
-
-func (d *monitoredDisk) AppendFile(name string, offset int, data []byte) error {
-	return d.recordWrite(name, d.Disk.AppendFile(name, offset, data))
-}
-
-func (d *monitoredDisk) recordWrite(name string, err error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.writeErrors[name] = err
-	return err
-}
-
-func (d *monitoredDisk) getWriteError() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(d.writeErrors)) {
-		if err := d.writeErrors[name]; err != nil {
-			return fmt.Errorf("the last write to the disk failed: %w", err)
-		}
-	}
-	return nil
 }

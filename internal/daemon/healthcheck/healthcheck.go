@@ -21,6 +21,12 @@ const (
 	successThreshold = 2
 )
 
+// client opens a connection for each attempt, as a new flow would. It uses no proxy and follows no redirect.
+var client = &http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
 // Check is a periodic test of one server.
 type Check struct {
 	URL *url.URL // from ParseURL
@@ -44,16 +50,11 @@ func ParseURL(text string) (*url.URL, error) {
 // Run repeats the check until ctx is done. The server starts as healthy, so that a
 // restart moves no flow. onChange receives the last error when it becomes unhealthy, and nil when it recovers.
 func (c Check) Run(ctx context.Context, onChange func(err error)) {
-	// Each attempt opens a connection, as a new flow would. The zero Transport uses no proxy.
-	client := &http.Client{
-		Transport:     &http.Transport{DisableKeepAlives: true},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 	ticker := time.NewTicker(c.Interval)
 	defer ticker.Stop()
 	var state hysteresis
 	for ctx.Err() == nil {
-		err := c.runAttempt(ctx, client)
+		err := c.runAttempt(ctx)
 		if ctx.Err() == nil && state.recordResult(err == nil) {
 			onChange(err)
 		}
@@ -64,7 +65,7 @@ func (c Check) Run(ctx context.Context, onChange func(err error)) {
 	}
 }
 
-func (c Check) runAttempt(ctx context.Context, client *http.Client) error {
+func (c Check) runAttempt(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Interval)
 	defer cancel()
 	if c.URL.Scheme == "tcp" {

@@ -82,8 +82,9 @@ func NewInstaller(options Options, handlers Handlers, genesis *config.Config) *I
 // SetConfig selects the configuration. While isCatchingUp is set, active may be older than
 // one that was installed before, so no prefix is forgotten. It does not block and is safe for concurrent use.
 func (i *Installer) SetConfig(active *config.Config, isCatchingUp bool) {
-	if input := (installerInput{config: active, isCatchingUp: isCatchingUp}); *i.input.Load() != input {
-		i.input.Store(new(input))
+	previous := i.input.Load()
+	if previous.isCatchingUp != isCatchingUp || previous.config != active && !previous.config.HasSameInventory(active) {
+		i.input.Store(&installerInput{config: active, isCatchingUp: isCatchingUp})
 		i.sendSignal()
 	}
 }
@@ -115,11 +116,12 @@ func (i *Installer) Run(ctx context.Context) error {
 	}
 	for ctx.Err() == nil {
 		startTime := time.Now()
-		var retryTimer <-chan time.Time
-		if !i.Reconcile() {
-			retryTimer = time.After(retryInterval)
-		}
+		isComplete := i.Reconcile()
 		resumeTime := time.Now().Add(min(idleRatio*time.Since(startTime), maxPause))
+		var retryTimer <-chan time.Time
+		if !isComplete {
+			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
+		}
 		select {
 		case <-retryTimer:
 		case <-i.signal:

@@ -49,6 +49,9 @@ const (
 // hostInterface is the input interface of the host's own packets.
 const hostInterface = "lo"
 
+// linkLocalPrefix is within ::/0, but never leaves its link.
+var linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
+
 // listRules returns the rules with the exemptions first, so that adding them in order never blocks the underlay.
 func (g *Guard) listRules() (rules []rtnl.Rule) {
 	prefixes := slices.Concat(g.Inventory.Remote, g.Inventory.listOwnPrefixes())
@@ -130,7 +133,7 @@ func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
 
 // listRoutes returns the routes of g, and the routes to the device if host has one that is up.
 func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
-	own, localPrefixes := newPrefixSet(g.Inventory.listOwnPrefixes()), g.Inventory.listOwnPrefixes()
+	own, localPrefixes := newPrefixSet(g.Inventory.listOwnPrefixes()), append(g.Inventory.listOwnPrefixes(), linkLocalPrefix)
 	for _, local := range g.Local {
 		localPrefixes = append(localPrefixes, local.Prefix)
 		routes = append(routes, rtnl.Route{Table: localTable, Prefix: local.Prefix, Metric: discardMetric, Type: rtnl.RouteUnreachable})

@@ -95,17 +95,13 @@ func ReadLinks() ([]Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list network interfaces: %w", err)
 	}
-	addresses, err := rtnl.RepeatDump(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_ALL) })
+	addresses, err := readAddresses()
 	if err != nil {
 		return nil, fmt.Errorf("list network addresses: %w", err)
 	}
 	addressesByLink := make(map[int][]netip.Prefix)
 	for _, address := range addresses {
-		prefix, err := netip.ParsePrefix(address.IPNet.String())
-		// The kernel refuses to send from an address until duplicate address detection has passed.
-		if err == nil && address.Flags&unix.IFA_F_TENTATIVE == 0 {
-			addressesByLink[address.LinkIndex] = append(addressesByLink[address.LinkIndex], prefix)
-		}
+		addressesByLink[address.linkIndex] = append(addressesByLink[address.linkIndex], address.prefix)
 	}
 	const upFlags = net.FlagUp | net.FlagRunning
 	links := make([]Link, len(devices))
@@ -117,6 +113,48 @@ func ReadLinks() ([]Link, error) {
 		}
 	}
 	return links, nil
+}
+
+type linkAddress struct {
+	linkIndex int
+	prefix    netip.Prefix
+}
+
+// readAddresses returns the result of two consecutive dumps that agree. A deletion during a dump makes the kernel skip
+// another address, and it does not always flag that dump as interrupted. If the changes continue, the result
+// is every address that a dump had. The notification of a deletion corrects that.
+func readAddresses() ([]linkAddress, error) {
+	const maxDumpCount = 8
+	var previous, union []linkAddress
+	isInUnion := make(map[linkAddress]bool)
+	for index := range maxDumpCount {
+		addresses, err := dumpAddresses()
+		if err != nil || index > 0 && slices.Equal(addresses, previous) {
+			return addresses, err
+		}
+		for _, address := range addresses {
+			if !isInUnion[address] {
+				union, isInUnion[address] = append(union, address), true
+			}
+		}
+		previous = addresses
+	}
+	return union, nil
+}
+
+func dumpAddresses() (addresses []linkAddress, _ error) {
+	entries, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		prefix, err := netip.ParsePrefix(entry.IPNet.String())
+		// The kernel refuses to send from an address until duplicate address detection has passed.
+		if err == nil && entry.Flags&unix.IFA_F_TENTATIVE == 0 {
+			addresses = append(addresses, linkAddress{linkIndex: entry.LinkIndex, prefix: prefix})
+		}
+	}
+	return addresses, nil
 }
 
 // WatchLinks calls onChange with the state of all interfaces at once and after

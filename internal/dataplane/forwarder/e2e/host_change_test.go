@@ -1,6 +1,11 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -68,5 +73,31 @@ func TestRecoveryFromAReplacedUplinkAddress(t *testing.T) {
 			m.underlay.runScript("%s", testCase.underlayScript)
 			m.checkRecovery(site, testCase.gatewayScript)
 		})
+	}
+}
+
+func TestRoutesOfOtherTablesAreNotRead(t *testing.T) {
+	t.Parallel()
+	const routeCount, minBytesPerRoute = 200_000, 50 // A route's netlink message is longer.
+	m := startMesh(t)
+	var batch []byte
+	for index := range routeCount {
+		batch = fmt.Appendf(batch, "route add 100.%d.%d.%d via 198.19.6.1 table 100\n", 64+index>>16, index>>8&255, index&255)
+	}
+	batchPath := filepath.Join(t.TempDir(), "routes")
+	if err := os.WriteFile(batchPath, batch, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	m.client.gateway.runScript("ip -batch %q", batchPath)
+	readAllocatedBytes := func() float64 {
+		match := regexp.MustCompile(`(?m)^go_memstats_alloc_bytes_total (.*)$`).FindStringSubmatch(m.client.fetchMetrics())
+		byteCount, _ := strconv.ParseFloat(match[1], 64)
+		return byteCount
+	}
+	initialBytes := readAllocatedBytes()
+	m.client.gateway.runScript("ip route delete 10.0.3.0/24")
+	waitUntil(t, "the repair of a route", func() bool { return m.client.gateway.runScript("ip route show 10.0.3.0/24") != "" })
+	if byteCount := readAllocatedBytes() - initialBytes; byteCount > routeCount*minBytesPerRoute {
+		t.Errorf("the repair allocated %.0f bytes, expected less than the size of %d routes", byteCount, routeCount)
 	}
 }

@@ -95,13 +95,14 @@ func (m *serviceMesh) connectToAnySite() (connection net.Conn, site *testSite, o
 func TestSiteWithoutARouteLeavesItsService(t *testing.T) {
 	t.Parallel()
 	m := startServiceMesh(t, "")
-	m.sites[1].host.runScript("ip link set dev lan down") // The gateway loses the carrier, and keeps the route.
-	m.checkCalls("without a carrier at site 1", "site-2")
-	m.waitForStatus(m.sites[1], "unroutable  no working route to 172.16.0.0/24")
+	_, site, otherName := m.connectToAnySite()
+	site.host.runScript("ip link set dev lan down") // The gateway loses the carrier, and keeps the route.
+	m.checkCalls("without a carrier", otherName)
 
-	m.sites[1].host.runScript("ip link set dev lan up; ip route add default via 10.0.1.1")
-	m.sites[2].gateway.runScript("ip route delete 172.16.0.0/24")
-	m.checkCalls("without a route at site 2", "site-1")
+	site.host.runScript("ip link set dev lan up; ip route add default via 10.0.%d.1", site.id)
+	m.sites[3-site.id].gateway.runScript("ip route delete 172.16.0.0/24")
+	m.checkCalls("with the carrier back, and no route at the other site", fmt.Sprint("site-", site.id))
+	m.waitForStatus(m.sites[3-site.id], "unroutable  no working route to 172.16.0.0/24")
 }
 
 func TestSiteWithAFailedHealthCheckLeavesItsService(t *testing.T) {

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"cmp"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var packagingDirectory = flag.String("packaging", "../../../../packaging", "directory of the maintainer scripts to test")
+
+// mockSystemctl replaces systemctl and deb-systemd-invoke. It records its calls, and fails to start a unit.
+const mockSystemctl = `#!/bin/sh
+echo "$*" >> /etc/systemctl.log
+case "$*" in *start*) exit 1 ;; esac
+`
+
+// runMaintainerScript runs a script of the package on the client's gateway. In its mount namespace, root/etc replaces /etc.
+func (m *testMesh) runMaintainerScript(root, script, arguments string) {
+	m.tb.Helper()
+	m.client.gateway.runScript(`exec unshare --mount sh -ec '
+		mount --bind %[1]q/etc /etc
+		for directory in /run /var/lib /var/log; do mount -t tmpfs tmpfs $directory; done
+		mkdir -p /run/systemd/system
+		PATH=%[1]q/bin:$PATH sh %[2]q %[3]s'`, root, filepath.Join(*packagingDirectory, script), arguments)
+}
+
+// createPackageRoot returns the files of a host on which an administrator has created the group, but not the account.
+func (m *testMesh) createPackageRoot() string {
+	root, settings := m.tb.TempDir(), m.client.settings
+	for _, key := range []string{"key_file", "genesis_file", "data_directory", "runtime_directory"} {
+		settings[key] = filepath.Join(m.client.directory, settings[key])
+	}
+	for name, content := range map[string]string{
+		"etc/passwd": "root:x:0:0::/root:/bin/sh\n", "etc/group": "root:x:0:\npathmesh:x:900:\n",
+		"bin/systemctl": mockSystemctl, "bin/deb-systemd-invoke": mockSystemctl,
+	} {
+		path := filepath.Join(root, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o700)); err != nil {
+			m.tb.Fatal(err)
+		}
+	}
+	m.client.gateway.runScript("cd %q; ln -s %q bin/pathmesh; mkdir etc/pathmesh; cp %q etc/pathmesh", root, m.program, m.writeSettings(m.client))
+	return root
+}
+
+func TestPackageGuardsUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"unshare", "useradd"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("the package's scripts require %s: %v", program, err)
+		}
+	}
+	m := newMesh(t, meshOptions{})
+	m.countCleartext()
+	root := m.createPackageRoot()
+	m.runMaintainerScript(root, "postinst", "configure")
+	m.client.host.startStreams(serverIPv4, serverIPv6)
+	m.checkNoCleartext("after the installation")
+	m.runMaintainerScript(root, "prerm", "upgrade 2")
+	m.runMaintainerScript(root, "postrm", "upgrade 2")
+	m.runMaintainerScript(root, "postinst", "configure 1")
+	m.checkNoCleartext("after an upgrade whose restart failed")
+
+	m.runMaintainerScript(root, "prerm", "remove")
+	m.runMaintainerScript(root, "postrm", "remove")
+	m.client.checkGuardIsRemoved()
+	m.checkHostTraffic("after the removal")
+	calls := m.client.gateway.runScript("cat %q/etc/systemctl.log", root)
+	if !strings.Contains(calls, "restart pathmesh.service") || !strings.Contains(calls, "stop pathmesh.service") || strings.Contains(calls, "disable") {
+		t.Errorf("expected a restart and a stop, and the unit to stay enabled, but systemctl was called with:\n%s", calls)
+	}
+}
