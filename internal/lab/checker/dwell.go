@@ -18,9 +18,6 @@ const (
 	failureLookback = 3 * time.Second
 )
 
-// minFailureSilence is the time without any possible round trip from which a path has failed, although it loses no packet.
-const minFailureSilence = 1100 * time.Millisecond
-
 // checkDwell checks P5 on every path change that the source or a destination saw, a restoration after a crash included.
 func (c *checker) checkDwell(flow *history.FlowLog) {
 	changes := flow.ListPathChanges()
@@ -101,7 +98,5 @@ func (c *checker) hadPathFailed(flow *history.FlowLog, move history.PathChange) 
 			return true
 		}
 	}
-	return slices.ContainsFunc(c.model.ListDelayGaps(route, minFailureSilence), func(gap history.Interval) bool {
-		return gap.Length() >= minFailureSilence && gap.Overlaps(lookback)
-	})
+	return c.hadSilence(route, lookback)
 }

@@ -50,6 +50,16 @@ func TestDwell(t *testing.T) {
 				Move(instant+1, fixture.MPLSPath, mesh.ReasonSLABreach)
 		}
 	}
+	// The queue grows in five equal steps from 18 s on, and stays.
+	fillQueue := func(rampSeconds float64, delay time.Duration) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			for step := range 5 {
+				state := underlay.LinkState{Link: fixture.EastISPTrunkOut, QueueDelay: delay * time.Duration(step+1) / 5}
+				b.SetLinkState(18+rampSeconds*float64(step)/5, state)
+			}
+			moveTwice(20)(b)
+		}
+	}
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
 		"after 30 s":                    {nil, moveTwice(32), ""},
@@ -84,6 +94,10 @@ func TestDwell(t *testing.T) {
 		"destination sees under 30 s":   {nil, bindLate, "29.6s after its previous change"},
 		"destination mirrors a failure": {faultISP("at: 31s, action: fail"), bindLate, ""},
 		"destination moves first":       {faultISP("at: 16s, for: 1500ms, action: fail"), bindFirst, ""},
+		"queue of 1.1 s within 100 ms":  {nil, fillQueue(0.1, 1100*time.Millisecond), ""},
+		"queue of 1 s within 100 ms":    {nil, fillQueue(0.1, time.Second), violation},
+		"queue of 2 s within 1 s":       {nil, fillQueue(1, 2*time.Second), violation},
+		"30% of packets held for 15 s":  {faultISP("at: 18s, action: degrade, reorder: 30%, reorder_delay: 15s"), moveTwice(20), violation},
 		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
 			moveTwice(20)(b)

@@ -1,0 +1,53 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+)
+
+const (
+	// minFailureSilence is the time without any possible round trip from which a path has failed, although it loses no packet.
+	minFailureSilence = 1100 * time.Millisecond
+	// queueSampleInterval is the step in which the lab advances its queues.
+	queueSampleInterval = 10 * time.Millisecond
+)
+
+// hadSilence reports whether interval overlaps a period of minFailureSilence in which route could complete no round trip.
+func (c *checker) hadSilence(route groundtruth.Route, interval history.Interval) bool {
+	return slices.ContainsFunc(c.model.ListDelayGaps(route, minFailureSilence), func(gap history.Interval) bool {
+		return gap.Length() >= minFailureSilence && gap.Overlaps(interval)
+	}) || c.hadQueueSilence(route, interval)
+}
+
+// hadQueueSilence is hadSilence for delay that queues add. A queue fills gradually, so a probe that is sent at just the right
+// instant completes at any time. A rise of minFailureSilence therefore counts if it takes no longer than minFailureTime.
+func (c *checker) hadQueueSilence(route groundtruth.Route, interval history.Interval) bool {
+	sendTimes := history.Interval{
+		Start: interval.Start - c.model.MeasureRoute(route, interval.Start).Latency() - minFailureSilence,
+		End:   interval.End + minFailureSilence,
+	}
+	if slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
+		return activation.Event.Degradation.Reorder > 0 && activation.Overlaps(sendTimes)
+	}) {
+		return false // The mean delay includes the packets that are held, although the others arrive.
+	}
+	var completionTimes []time.Duration // by send time
+	for sendTime := sendTimes.Start; sendTime < sendTimes.End; sendTime += queueSampleInterval {
+		arrivalTime := sendTime + c.model.MeasureRoute(route, sendTime).Forward.Delay
+		completionTimes = append(completionTimes, arrivalTime+c.model.MeasureRoute(route, arrivalTime).Reverse.Delay)
+	}
+	const riseSampleCount = int(minFailureTime / queueSampleInterval)
+	for index := range len(completionTimes) - riseSampleCount {
+		gap := history.Interval{
+			Start: slices.Max(completionTimes[:index+1]) + minFailureTime,
+			End:   slices.Min(completionTimes[index+riseSampleCount:]),
+		}
+		if gap.Length() >= minFailureSilence && gap.Overlaps(interval) {
+			return true
+		}
+	}
+	return false
+}
