@@ -19,7 +19,7 @@ const (
 	// a subscriber last caught up. So moving and then closing every flow never exceeds it.
 	minBacklogLimit = 1 << 16
 	// Subscribers that have read nothing for stallTimeout share one limit, and all together share totalLimitFactor limits.
-	stallTimeout     = time.Second
+	stallTimeout     = 200 * time.Millisecond
 	totalLimitFactor = 4
 	// backlogCheckInterval is the number of events after which a long wake-up applies the limits.
 	backlogCheckInterval = 256
@@ -67,7 +67,8 @@ func limitBacklogs(now mesh.Time, subscribers []*flowSubscriber, flowCount int) 
 		return
 	}
 	mostCurrentFirst := slices.SortedStableFunc(slices.Values(subscribers), func(first, second *flowSubscriber) int {
-		return cmp.Or(cmp.Compare(second.caughtUpTime, first.caughtUpTime), cmp.Compare(first.countUnsentEvents(), second.countUnsentEvents()))
+		return cmp.Or(cmp.Compare(second.caughtUpTime, first.caughtUpTime),
+			cmp.Compare(first.countUnsentEvents(), second.countUnsentEvents()))
 	})
 	totalAllowance, stalledAllowance := totalLimitFactor*limit, limit
 	for _, subscriber := range mostCurrentFirst {

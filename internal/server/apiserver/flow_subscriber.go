@@ -45,9 +45,10 @@ type flowSubscriber struct {
 	drained  chan struct{}           // signaled when backlog shrinks
 	backlog  atomic.Int64            // the weight of the batches that are ready or being sent
 
+	client flow.ClientID // 0 for a watcher, which receives every event; constant after subscribe
+
 	// Only the loop's goroutine accesses these fields.
-	client           flow.ClientID // 0 for a watcher, which receives every event
-	openBatches      []*flowBatch  // those of the current wake-up
+	openBatches      []*flowBatch // those of the current wake-up
 	reportedVersion  uint64
 	peakFlowCount    int       // the largest size of the table since caughtUpTime
 	caughtUpTime     mesh.Time // when backlog was last 0
@@ -204,6 +205,10 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 
 // sendBatches encodes and sends the subscriber's batches until ctx ends or a send fails.
 func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscriber, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	sendBatch := s.sendBatch
+	if subscriber.client == 0 {
+		sendBatch = s.sendInSmallParts
+	}
 	for ctx.Err() == nil {
 		batch := subscriber.takeBatch()
 		if batch == nil {
@@ -215,7 +220,7 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 			}
 			continue
 		}
-		if err := s.sendBatch(batch, send); err != nil {
+		if err := sendBatch(batch, send); err != nil {
 			return err
 		}
 		subscriber.backlog.Add(-batch.getWeight())
@@ -246,6 +251,18 @@ func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFl
 		Events: names.encodeFlowEvents(*storage, batch.notifications), Errors: batch.errors, Versions: batch.versions,
 		Padding: names.encodePadding(batch.padding),
 	})
+}
+
+// sendInSmallParts serves a watcher, whose batches hold only notifications. The encoding of a full
+// response takes megabytes, which no backlog counts and which a watcher that does not read would keep.
+func (s *flowService) sendInSmallParts(batch *flowBatch, send func(*pathmeshv1.StreamFlowsResponse) error) error {
+	for len(batch.notifications) > smallBatchLength {
+		if err := s.sendBatch(&flowBatch{config: batch.config, notifications: batch.notifications[:smallBatchLength]}, send); err != nil {
+			return err
+		}
+		batch = &flowBatch{config: batch.config, notifications: batch.notifications[smallBatchLength:]}
+	}
+	return s.sendBatch(batch, send)
 }
 
 // sendSignal makes a channel of capacity 1 readable.
