@@ -38,7 +38,8 @@ func (d *daemon) startServers() error {
 	if err != nil {
 		return fmt.Errorf("http_listen: %w", err)
 	}
-	metrics := exporter.NewHandler(statusService.GetStatus, append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))...)
+	d.collectors = append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))
+	metrics := exporter.NewHandler(statusService.GetStatus, d.collectors...)
 	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), web.NewServer(d.settings.HTTPListen.Addr(), statusService, metrics))
 	d.logger.Info("serving the web page and metrics", "url", "http://"+httpListener.Addr().String())
 	return nil

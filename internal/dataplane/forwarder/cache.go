@@ -49,6 +49,9 @@ type activity struct {
 	isClosing                bool // a TCP FIN or RST followed the last SYN
 }
 
+// isEstablished applies to a TCP connection.
+func (a *activity) isEstablished() bool { return a.receivedBytes > 0 && !a.isClosing }
+
 func (a *activity) recordFlags(flags ippacket.TCPFlags) {
 	if flags&(ippacket.FlagSYN|ippacket.FlagFIN|ippacket.FlagRST) != 0 {
 		a.isClosing = flags&ippacket.FlagSYN == 0

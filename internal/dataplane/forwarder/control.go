@@ -191,7 +191,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 }
 
 func selectIdleTimeout(info flow.Info, latest activity) time.Duration {
-	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.receivedBytes > 0 && !latest.isClosing
+	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.isEstablished()
 	if info.Service != 0 && isEstablished {
 		return serviceIdleTimeout
 	}

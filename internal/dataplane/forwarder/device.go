@@ -71,7 +71,10 @@ func createDevice(name string) (Device, error) {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
-	return device, err
+	if err != nil {
+		return nil, err
+	}
+	return newBatchingDevice(device)
 }
 
 // isDeviceFailure distinguishes a failed read, which is permanent, from a malformed offload header.

@@ -18,6 +18,7 @@ const (
 type egress struct {
 	*Forwarder
 	output *transmitter
+	guard  overloadGuard
 
 	// The flow of the previous packet of this batch.
 	lastTuple policy.FiveTuple
@@ -34,10 +35,14 @@ type firstFragment struct {
 
 func (f *Forwarder) runEgress() {
 	worker := &egress{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
-	buffers, sizes := newDeviceBuffers(deviceBatchSize), make([]int, deviceBatchSize)
+	const bufferCount = fullBatchSize + deviceBatchSize
+	buffers, sizes := newDeviceBuffers(bufferCount), make([]int, bufferCount)
 	for {
 		packetCount, err := f.options.Device.Read(buffers, sizes, deviceOffset)
 		worker.lastEntry = nil
+		if worker.guard.startBatch(packetCount) {
+			sendSignal(f.backlogSignal)
+		}
 		for index, size := range sizes[:packetCount] {
 			worker.forwardPacket(buffers[index][deviceOffset:][:size])
 		}
@@ -64,6 +69,13 @@ func (w *egress) forwardPacket(packet []byte) {
 	header.RepairZeroChecksum(packet)
 
 	e.mutex.Lock()
+	// TCP slows down by itself, and would take shedding for heavy loss.
+	isResponsive := header.Tuple.Protocol == policy.ProtocolTCP && e.activity.isEstablished()
+	if !isResponsive && !w.guard.admitPacket(sender{address: header.Tuple.Source.Addr(), isCritical: e.isCritical}) {
+		e.mutex.Unlock()
+		w.countDrop(DropOverload)
+		return
+	}
 	e.activity.sentBytes += uint64(len(packet))
 	e.activity.recordFlags(header.TCPFlags)
 	path, isRefused := e.path, e.isRefused
@@ -112,7 +124,8 @@ func (w *egress) resolveFragment(header *ippacket.Header) {
 	first, tuple := &w.firstFragments[header.FragmentID%fragmentCacheSize], header.Tuple
 	if !header.IsLaterFragment {
 		*first = firstFragment{id: header.FragmentID, tuple: tuple}
-	} else if first.id == header.FragmentID && first.tuple.Source.Addr() == tuple.Source.Addr() && first.tuple.Destination.Addr() == tuple.Destination.Addr() {
+	} else if first.id == header.FragmentID &&
+		first.tuple.Source.Addr() == tuple.Source.Addr() && first.tuple.Destination.Addr() == tuple.Destination.Addr() {
 		header.Tuple = first.tuple
 	}
 }

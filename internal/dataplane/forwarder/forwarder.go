@@ -64,6 +64,7 @@ type Forwarder struct {
 	decidedEntries  workQueue[*entry]     // for the release goroutine
 	activatedPaths  workQueue[activePath] // for the discovery goroutine
 	discoverySignal chan struct{}
+	backlogSignal   chan struct{}
 	releaseSignal   chan struct{}
 	paddingPaths    chan mesh.Path
 	workers         sync.WaitGroup
@@ -77,13 +78,13 @@ func Start(options Options) *Forwarder {
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	f := &Forwarder{
 		options: options, cache: newFlowCache(options.MaxFlows), stopWorkers: stopWorkers,
-		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1),
+		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1), backlogSignal: make(chan struct{}, 1),
 		paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.config.Store(options.Config)
 	f.workers.Go(f.runEgress)
-	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery} {
+	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runQueueSizer} {
 		f.workers.Go(func() { run(ctx) })
 	}
 	return f

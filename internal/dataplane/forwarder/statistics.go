@@ -18,6 +18,7 @@ const (
 	DropOutputError                      // the kernel refused a write
 	DropUplinkQueue                      // the uplink sends slower than packets arrive for it
 	DropIncomplete                       // a fragment was lost
+	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
 	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
 	DropSocketQueue                      // an uplink's receive buffer overflowed, likewise
 	dropCauseCount
@@ -25,7 +26,7 @@ const (
 
 var dropCauseNames = [dropCauseCount]string{
 	"malformed", "unauthenticated", "foreign_source", "no_route", "table_full", "queue_full", "unreachable", "no_tunnel", "output_error",
-	"uplink_queue", "incomplete", "device_queue", "socket_queue",
+	"uplink_queue", "incomplete", "overload", "device_queue", "socket_queue",
 }
 
 // String returns the name that metrics use.
