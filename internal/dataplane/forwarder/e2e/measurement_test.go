@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// readMeasurements returns those of the live paths from site to peer that matches selects.
+func (s *testSite) readMeasurements(peer string, matches func(*pathmeshv1.Path) bool) (measurements []*pathmeshv1.PathMeasurements) {
+	s.gateway.tb.Helper()
+	response, err := s.connectAPI().Status.ListPaths(s.gateway.tb.Context(), &pathmeshv1.ListPathsRequest{Site: peer})
+	if err != nil {
+		s.gateway.tb.Fatal(err)
+	}
+	for _, status := range response.Paths {
+		if status.State == "alive" && status.Measurements != nil && matches(status.Path) {
+			measurements = append(measurements, status.Measurements)
+		}
+	}
+	if len(measurements) == 0 {
+		s.gateway.tb.Fatalf("no measured path to %s among %v", peer, response.Paths)
+	}
+	return measurements
+}
+
+func TestLossWithinTheSLAMovesNoFlow(t *testing.T) {
+	t.Parallel()
+	// The cost prefers "mpls", which loses 0.2%, to the clean "isp".
+	call := newPortPolicy("call", 1, echoPort)
+	call.SLA, call.Cost, call.AllowRelay = &policy.SLASpec{Loss: new(units.Percent(1))}, "10 + 20 * metered_count", new(false)
+	m := newMesh(t, meshOptions{policies: []policy.Spec{call}, editInventory: func(inventory *config.InventorySpec) {
+		inventory.Sites[serverSite-1].Uplinks[1].Metered = true
+	}})
+	m.startDaemons()
+	m.server.host.serveEcho(echoPort)
+	sources := []*testSite{m.sites[1], m.sites[2], m.client}
+	for _, source := range sources {
+		m.waitForPing(source.host, serverIPv4)
+	}
+	// A fixed pattern has no chance bursts that would justify a move.
+	m.failUplink(serverSite, "mpls", "numgen inc mod 499 == 0")
+	var streams []*echoStream
+	for _, source := range sources {
+		options := streamOptions{address: serverIPv4, port: echoPort, size: 160, interval: time.Millisecond}
+		streams = append(streams, source.host.startStream(options))
+	}
+	// A flow's first move is not subject to the dwell time.
+	time.Sleep(mesh.MaxMeasurementAge)
+	for index, source := range sources {
+		result, moveCount := streams[index].finishStream(), source.sumMetrics("flow_moves_total")
+		if moveCount != 0 || result.LostCount == 0 {
+			t.Errorf("site %d: %d moves with %v, expected some loss and no move", source.id, moveCount, result)
+		}
+	}
+}
+
+func TestRelayedPathReadsItsTrueLatency(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	source, target := m.sites[privateOnlySite], m.sites[internetOnlySite]
+	target.host.serveEcho(echoPort)
+	m.waitForPing(source.host, target.getHostAddress())
+	options := streamOptions{address: target.getHostAddress(), port: echoPort, size: 160, interval: 100 * time.Millisecond}
+	result := source.host.measureStream(options, 6*time.Second)
+	// The stream's round trip includes both forwarders. The margin is for a busy machine, and a fifth of a relay's tick.
+	maxLatencyMs := units.ToMilliseconds(result.MedianRoundTrip) + 10
+	for _, measurements := range source.readMeasurements("site-4", func(path *pathmeshv1.Path) bool { return path.Relay != "" }) {
+		t.Logf("latency %.1f ms; stream: %v", measurements.LatencyMs, result)
+		if measurements.LatencyMs > maxLatencyMs {
+			t.Errorf("latency %.1f ms, expected at most %.1f ms", measurements.LatencyMs, maxLatencyMs)
+		}
+	}
+}
+
+func TestLossReadsItsTrueRate(t *testing.T) {
+	t.Parallel()
+	direct := newPortPolicy("direct", 4, echoPort)
+	direct.AllowRelay = new(false)
+	// With two uplinks at every site and no relay, all tunnels are probed once a second.
+	m := newMesh(t, meshOptions{policies: []policy.Spec{direct}, editInventory: func(inventory *config.InventorySpec) {
+		inventory.Sites[0].Relay, inventory.Sites[1].Relay = false, false
+		for _, site := range []int{internetOnlySite, privateOnlySite} {
+			inventory.Sites[site-1].Uplinks = newInventory(false).Sites[serverSite-1].Uplinks
+			for index := range inventory.Sites[site-1].Uplinks {
+				inventory.Sites[site-1].Uplinks[index].Endpoint = netip.MustParseAddrPort(fmt.Sprintf("198.%d.%d.2:7470", 18+index, site))
+			}
+		}
+	}})
+	m.startDaemons()
+	// Each tunnel drops every twentieth packet from its higher site. The phases differ, so that the mean is 5% at any time.
+	var idlePairs [][2]*testSite
+	phase := 0
+	for _, from := range m.sites[2:] {
+		for _, to := range m.sites[1:from.id] {
+			for _, uplink := range []string{"mpls", "isp"} {
+				m.underlay.runScript("nft 'add rule inet faults transit iifname %[1]s%[2]d oifname %[1]s%[3]d numgen inc mod 20 == %[4]d drop'",
+					uplink, from.id, to.id, phase%20)
+				phase += 7
+			}
+			request := &pathmeshv1.OpenFlowRequest{Site: to.getName(), Policy: direct.Name}
+			if _, err := from.connectAPI().Flows.OpenFlow(t.Context(), request); err != nil {
+				t.Fatal(err)
+			}
+			if from != m.client || to != m.server {
+				idlePairs = append(idlePairs, [2]*testSite{from, to})
+			}
+		}
+	}
+	m.server.host.serveEcho(echoPort)
+	m.client.host.startStream(streamOptions{address: serverIPv4, port: echoPort, size: 160, interval: 2 * time.Millisecond})
+	time.Sleep(mesh.MaxMeasurementAge + 2*time.Second)
+
+	busyUplink := m.captureDataUplink()
+	isBusy := func(path *pathmeshv1.Path) bool { return path.LocalUplink == busyUplink }
+	busyPercent := m.client.readMeasurements(m.server.getName(), isBusy)[0].LossPercent
+	// An idle path has too few samples for one reading to be near 5%, so the test averages them.
+	var percentSum, pathCount float64
+	for _, pair := range idlePairs {
+		for _, measurements := range pair[0].readMeasurements(pair[1].getName(), func(*pathmeshv1.Path) bool { return true }) {
+			percentSum, pathCount = percentSum+measurements.LossPercent, pathCount+1
+		}
+	}
+	idlePercent := percentSum / pathCount
+	t.Logf("a true loss of 5%% reads %.2f%% on a busy path and %.2f%% on %v idle ones", busyPercent, idlePercent, pathCount)
+	if math.Abs(busyPercent-5) > 1 || math.Abs(idlePercent-5) > 2 {
+		t.Error("expected 4% to 6% on the busy path and 3% to 7% on the idle ones")
+	}
+}
+
+func TestExplainRanksTheChosenPathFirst(t *testing.T) {
+	t.Parallel()
+	// No path meets this SLA. The selector then weighs more than the policy's cost.
+	backup := policy.Spec{Name: "backup", Priority: new(7), Cost: "100 + 20 * metered_count", AllowRelay: new(false)}
+	backup.SLA = &policy.SLASpec{Latency: new(units.Duration(time.Microsecond))}
+	m := newMesh(t, meshOptions{policies: []policy.Spec{backup}, editInventory: func(inventory *config.InventorySpec) {
+		inventory.Sites[serverSite-1].Uplinks[1].Metered = true
+	}})
+	m.startDaemons()
+	api := m.client.connectAPI()
+	var candidates []*pathmeshv1.Candidate
+	waitUntil(t, "a choice between two measured paths", func() bool {
+		opened, err := api.Flows.OpenFlow(t.Context(), &pathmeshv1.OpenFlowRequest{Site: "site-3", Policy: backup.Name})
+		if err != nil {
+			t.Fatal(err)
+		}
+		request := &pathmeshv1.ExplainFlowRequest{Subject: &pathmeshv1.ExplainFlowRequest_FlowId{FlowId: opened.Flow.Id}}
+		explanation, err := api.Status.ExplainFlow(t.Context(), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		candidates = slices.DeleteFunc(explanation.Candidates, func(candidate *pathmeshv1.Candidate) bool {
+			return candidate.Exclusion != "" || candidate.Cost == nil
+		})
+		return len(candidates) >= 2 && explanation.Flow.Decision.Reason == "best_effort"
+	})
+	if !candidates[0].Current || *candidates[0].Cost > *candidates[1].Cost {
+		t.Errorf("candidates %v, expected the new flow's path first and with the lowest cost", candidates)
+	}
+}

@@ -1,0 +1,194 @@
+package e2e
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/config/policy"
+)
+
+// replyTimeout is how long a stream waits for its last replies.
+const replyTimeout = 2 * time.Second
+
+// newPortPolicy returns a policy for the flows to port.
+func newPortPolicy(name string, priority int, port uint16) policy.Spec {
+	match := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: port, Last: port}}}
+	return policy.Spec{Name: name, Priority: &priority, Match: match}
+}
+
+func (s *testSite) getName() string { return fmt.Sprintf("site-%d", s.id) }
+
+// getHostAddress returns the IPv4 address of the site's first host.
+func (s *testSite) getHostAddress() string { return fmt.Sprintf("10.0.%d.2", s.id) }
+
+// connectAPI returns a client of the site's gateway.
+func (s *testSite) connectAPI() *client.Client {
+	api := client.New(s.directory + "/run/api.sock")
+	s.gateway.tb.Cleanup(api.Close)
+	return api
+}
+
+// sumMetrics adds the gateway's series whose name and labels start with "pathmesh_" and prefix.
+func (s *testSite) sumMetrics(prefix string) int {
+	return sumSeries(s.fetchMetrics(), "pathmesh_"+prefix)
+}
+
+func sumSeries(metrics, prefix string) (sum int) {
+	for line := range strings.Lines(metrics) {
+		if fields := strings.Fields(line); strings.HasPrefix(line, prefix) {
+			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
+			sum += int(value)
+		}
+	}
+	return sum
+}
+
+// listenUDP returns a socket on all addresses of the namespace.
+func (n *namespace) listenUDP(port int) (socket *net.UDPConn) {
+	n.runInside(func() (err error) { socket, err = net.ListenUDP("udp", &net.UDPAddr{Port: port}); return err })
+	n.tb.Cleanup(func() { _ = socket.Close() })
+	return socket
+}
+
+// serveEcho returns every UDP datagram to port to its sender.
+func (n *namespace) serveEcho(port int) {
+	socket := n.listenUDP(port)
+	go func() {
+		for buffer := make([]byte, 1<<16); ; {
+			size, source, err := socket.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			_, _ = socket.WriteToUDPAddrPort(buffer[:size], source)
+		}
+	}()
+}
+
+// streamOptions describes UDP datagrams to an echo server.
+type streamOptions struct {
+	address            string
+	port               int
+	size               int // of the UDP payload
+	interval           time.Duration
+	allowFragmentation bool // clears DF
+}
+
+// echoStream is one UDP flow that measures its round trips.
+type echoStream struct {
+	stopSignal chan struct{}
+	sending    sync.WaitGroup
+	sentCount  int
+
+	mutex      sync.Mutex
+	roundTrips []time.Duration
+}
+
+func (n *namespace) startStream(options streamOptions) *echoStream {
+	mode := unix.IP_PMTUDISC_DO
+	if options.allowFragmentation {
+		mode = unix.IP_PMTUDISC_DONT
+	}
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			// Only the option of the socket's family succeeds. Both have the same values.
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, mode)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, mode)
+		})
+	}}
+	var connection net.Conn
+	n.runInside(func() (err error) {
+		connection, err = dialer.Dial("udp", netip.AddrPortFrom(netip.MustParseAddr(options.address), uint16(options.port)).String())
+		return err
+	})
+	stream, startTime := &echoStream{stopSignal: make(chan struct{})}, time.Now()
+	stream.sending.Go(func() { stream.sendDatagrams(connection, options, startTime) })
+	go stream.receiveReplies(connection, options.size, startTime)
+	n.tb.Cleanup(func() { _ = connection.Close() })
+	return stream
+}
+
+func (s *echoStream) sendDatagrams(connection net.Conn, options streamOptions, startTime time.Time) {
+	for payload, ticks := make([]byte, options.size), time.Tick(options.interval); ; {
+		binary.BigEndian.PutUint64(payload, uint64(time.Since(startTime)))
+		if _, err := connection.Write(payload); isClosedError(err) {
+			return
+		}
+		s.sentCount++ // any other error counts as loss
+		select {
+		case <-ticks:
+		case <-s.stopSignal:
+			return
+		}
+	}
+}
+
+func (s *echoStream) receiveReplies(connection net.Conn, expectedSize int, startTime time.Time) {
+	for buffer := make([]byte, 1<<16); ; {
+		size, err := connection.Read(buffer)
+		if isClosedError(err) {
+			return
+		}
+		if size == expectedSize {
+			s.mutex.Lock()
+			s.roundTrips = append(s.roundTrips, time.Since(startTime)-time.Duration(binary.BigEndian.Uint64(buffer)))
+			s.mutex.Unlock()
+		}
+	}
+}
+
+func isClosedError(err error) bool { return errors.Is(err, net.ErrClosed) }
+
+func (s *echoStream) countReplies() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.roundTrips)
+}
+
+type streamResult struct {
+	SentCount, LostCount int
+	MedianRoundTrip      time.Duration
+}
+
+func (r streamResult) String() string {
+	return fmt.Sprintf("%d of %d datagrams lost, median round trip %v", r.LostCount, r.SentCount, r.MedianRoundTrip)
+}
+
+// finishStream stops sending and waits for the outstanding replies.
+func (s *echoStream) finishStream() streamResult {
+	close(s.stopSignal)
+	s.sending.Wait()
+	for deadline := time.Now().Add(replyTimeout); s.countReplies() < s.sentCount && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips)}
+	if len(s.roundTrips) > 0 {
+		result.MedianRoundTrip = slices.Sorted(slices.Values(s.roundTrips))[len(s.roundTrips)/2]
+	}
+	return result
+}
+
+// measureStream runs a stream for duration.
+func (n *namespace) measureStream(options streamOptions, duration time.Duration) streamResult {
+	stream := n.startStream(options)
+	time.Sleep(duration)
+	return stream.finishStream()
+}
+
+// newVoiceOptions returns a stream of 100 small datagrams a second under the policy "voice".
+func newVoiceOptions(address string) streamOptions {
+	return streamOptions{address: address, port: voicePort, size: 160, interval: 10 * time.Millisecond}
+}
