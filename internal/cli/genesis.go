@@ -107,7 +107,9 @@ func (i *genesisInputs) buildGenesis(command *cobra.Command) (*config.Config, er
 	for _, site := range importedSites {
 		inventory.Sites = append(inventory.Sites, site.SiteSpec)
 	}
-	config.NewSpeller(nil).RespellInventory(&inventory)
+	speller := config.NewSpeller(nil)
+	speller.RespellInventory(&inventory)
+	speller.RespellPolicies(policies)
 	genesis, err := config.NewGenesis(inventory, policies)
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		for index, site := range importedSites {

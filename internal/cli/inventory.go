@@ -46,7 +46,7 @@ func newSiteCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			site := current.SiteByName(arguments[0])
+			site := current.SiteByName(config.NewSpeller(current).RespellName(config.KindSite, arguments[0]))
 			if site == nil {
 				return fmt.Errorf("site %q does not exist in version %d", arguments[0], current.Version)
 			}

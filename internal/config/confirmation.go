@@ -110,7 +110,7 @@ func (t *transaction) trackUnconfirmed(edit *Edit, next *Config) ([]*Unconfirmed
 		Version: next.Version, ID: edit.ID, Operator: edit.Operator, Timeout: edit.ConfirmWithin, Undo: NewUndo(t.base, next).Operations,
 	}
 	tracked = append(tracked, added.seal())
-	return tracked, errors.Join(checkRevertible(&added, next), checkUnconfirmedLimits(tracked))
+	return tracked, errors.Join(checkRevertible(edit, added.Undo, next), checkUnconfirmedLimits(tracked))
 }
 
 // dropOverwrittenFields returns undo without the fields that the transaction changed, and whether there were any.
@@ -131,14 +131,19 @@ func (t *transaction) dropOverwrittenFields(undo []Operation, next *Config) (kep
 }
 
 // checkRevertible refuses a timeout for an edit that its expiry would not undo whole.
-func checkRevertible(edit *UnconfirmedEdit, next *Config) error {
-	if timeout := edit.Timeout.Duration(); timeout < minConfirmationTimeout || timeout > maxConfirmationTimeout {
+func checkRevertible(edit *Edit, undo []Operation, next *Config) error {
+	if timeout := edit.ConfirmWithin.Duration(); timeout < minConfirmationTimeout || timeout > maxConfirmationTimeout {
 		return fmt.Errorf("confirm_within is %v, expected %v to %v", timeout, minConfirmationTimeout, maxConfirmationTimeout)
 	}
-	if slices.ContainsFunc(edit.Undo, func(operation Operation) bool { return operation.Kind == KindOperator }) {
-		return errors.New("confirm_within cannot be used to change an operator, because the revert could remove the last working key")
+	for _, operation := range edit.Operations {
+		if operation.Kind == KindOperator {
+			return errors.New("confirm_within cannot be used to change an operator, because the revert could remove the last working key")
+		}
+		if !operation.Kind.HasUndo() {
+			return fmt.Errorf("confirm_within cannot be used, because the %s of %s %q cannot be undone", operation.Action, operation.Kind, operation.Name)
+		}
 	}
-	if omissions := next.PlanRevert(edit.Undo).Omissions; len(omissions) > 0 {
+	if omissions := next.PlanRevert(undo).Omissions; len(omissions) > 0 {
 		return fmt.Errorf("confirm_within cannot be used, because the edit cannot be reverted: %.1024s", strings.Join(omissions, "; "))
 	}
 	return nil

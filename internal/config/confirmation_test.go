@@ -70,11 +70,12 @@ func TestExpiryEndsTheWaitIfTheRevertIsInvalid(t *testing.T) {
 
 func TestConfirmWithinIsRefusedWhereNoRevertCouldFollow(t *testing.T) {
 	for operations, expected := range map[string]string{
-		"delete site site-7":                   "never restores a key",
-		"update site site-7 " + unusedKeyField: "never restores a public_key",
-		"create operator b " + unusedKeyField:  "cannot be used to change an operator",
-		"update policy payment priority=3":     "overwrites version 3",
-		"update policy payment sla.loss=2%":    "<nil>",
+		"delete site site-7":                           "never restores a key",
+		"update site site-7 " + unusedKeyField:         "never restores a public_key",
+		"create operator b " + unusedKeyField:          "cannot be used to change an operator",
+		"create carrier c network=n transport=private": "cannot be undone",
+		"update policy payment priority=3":             "overwrites version 3",
+		"update policy payment sla.loss=2%":            "<nil>",
 	} {
 		if _, err := applyUnconfirmed(t, newUnconfirmedConfig(t), time.Minute, operations); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s: error is %v, expected %q", operations, err, expected)

@@ -61,7 +61,7 @@ func (c *Config) NonASCIINames() iter.Seq[Name] {
 	return slices.Values(names)
 }
 
-// Speller gives each name the Unicode normal form in which it first saw that name.
+// Speller gives each name the Unicode normal form that it has in a configuration, or NFC if it is new.
 type Speller struct {
 	spellings map[Name][]string // by canonical name
 }
@@ -79,14 +79,14 @@ func NewSpeller(c *Config) *Speller {
 	return speller
 }
 
-// RespellName returns the known spelling of text. One that exists as it is stays, so that both of two older duplicates can be edited.
+// RespellName returns the spelling of text. One that exists as it is stays, so that both of two older duplicates can be edited.
 func (s *Speller) RespellName(namespace Kind, text string) string {
 	if policy.IsASCII(text) {
 		return text
 	}
 	key := Name{namespace, text}.Canonical()
 	if len(s.spellings[key]) == 0 {
-		s.spellings[key] = []string{text}
+		return norm.NFC.String(text)
 	}
 	if slices.ContainsFunc(s.spellings[key], func(known string) bool { return policy.IsSameName(known, text) }) {
 		return text
@@ -152,4 +152,11 @@ func (s *Speller) RespellInventory(spec *InventorySpec) {
 		respell(KindOperator, &spec.Operators[index].Name)
 	}
 	spec.Replicas = s.respellNames(KindSite, spec.Replicas)
+}
+
+// RespellPolicies respells the name of each of specs in place.
+func (s *Speller) RespellPolicies(specs []policy.Spec) {
+	for index := range specs {
+		specs[index].Name = s.RespellName(KindPolicy, specs[index].Name)
+	}
 }

@@ -36,6 +36,11 @@ func NewUndo(previous, next *Config) Undo {
 	return Undo{Operations: operations}
 }
 
+// HasUndo reports whether an Undo covers the entries of kind k. The others, such as carriers, only ever accumulate.
+func (k Kind) HasUndo() bool {
+	return k == KindPolicy || k == KindSite || k == KindService || k == KindOperator
+}
+
 // namedSpec is the file form of an inventory entry.
 type namedSpec interface{ getName() string }
 

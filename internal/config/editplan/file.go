@@ -63,11 +63,9 @@ func (f *File) respell(current *config.Config) (*File, error) {
 	if !slices.ContainsFunc(f.Policies, func(spec policy.Spec) bool { return !policy.IsASCII(spec.Name) }) {
 		return f, nil
 	}
-	respelled, speller := *f, config.NewSpeller(current)
+	respelled := *f
 	respelled.Policies = slices.Clone(f.Policies)
-	for index, spec := range f.Policies {
-		respelled.Policies[index].Name = speller.RespellName(config.KindPolicy, spec.Name)
-	}
+	config.NewSpeller(current).RespellPolicies(respelled.Policies)
 	if err := respelled.compile(); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.name, err)
 	}
@@ -83,8 +81,9 @@ func (h *History) ExportPolicies(version uint64, names []string) (Document, erro
 	if err != nil {
 		return Document{}, err
 	}
-	selected := map[string]bool{}
+	selected, speller := map[string]bool{}, config.NewSpeller(h.Current)
 	for _, name := range names {
+		name = speller.RespellName(config.KindPolicy, name)
 		if set.ByName(name) == nil {
 			return Document{}, fmt.Errorf("%s %q does not exist in version %d", config.KindPolicy, name, version)
 		}

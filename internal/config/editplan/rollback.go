@@ -56,7 +56,13 @@ func (h *History) PlanRevert(version uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	return Plan{Source: fmt.Sprintf("revert of version %d", version)}.addRevert(h.Current.PlanRevert(undo))
+	plan := Plan{Source: fmt.Sprintf("revert of version %d", version)}
+	for _, operation := range page[0].Edit.Operations {
+		if !operation.Kind.HasUndo() {
+			plan.Omissions = append(plan.Omissions, fmt.Sprintf("%s %q: this %s cannot be undone", operation.Kind, operation.Name, operation.Action))
+		}
+	}
+	return plan.addRevert(h.Current.PlanRevert(undo))
 }
 
 // getCompleteUndo returns the undo operations of entry with their preconditions, which a partial record lacks.
@@ -88,14 +94,14 @@ func (p Plan) addRevert(revert config.Revert) (Plan, error) {
 	return p, nil
 }
 
-// changesInventory reports whether e changed an entry that a rollback covers. A carrier is never changed or deleted.
+// changesInventory reports whether e changed an entry that a rollback covers, other than a policy.
 func (e Entry) changesInventory() bool {
 	operations := e.Undo.Operations
 	if e.Undo.IsPartial {
 		operations = e.Edit.Operations
 	}
 	return slices.ContainsFunc(operations, func(operation config.Operation) bool {
-		return operation.Kind != config.KindPolicy && operation.Kind != config.KindCarrier
+		return operation.Kind != config.KindPolicy && operation.Kind.HasUndo()
 	})
 }
 

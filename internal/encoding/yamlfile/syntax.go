@@ -39,6 +39,9 @@ func addSyntaxHint(err error, text []byte) error {
 	if strings.HasSuffix(err.Error(), "cannot start any token") {
 		return fmt.Errorf("%w; indent with spaces, not tabs, and quote a value that starts with @, %% or `", err)
 	}
+	if before, _, isFound := bytes.Cut(text, []byte("\u00a0")); isFound {
+		return fmt.Errorf("%w; line %d has a no-break space, which is no space in YAML", err, 1+bytes.Count(before, []byte("\n")))
+	}
 	if match := unquotedIPv6Endpoint.FindSubmatch(text); match != nil {
 		return fmt.Errorf("%w; quote an IPv6 address with a port, as in %q", err, match[1])
 	}

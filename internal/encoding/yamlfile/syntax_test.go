@@ -31,6 +31,7 @@ func TestSurprisingSyntaxIsReadAsMeantOrRejected(t *testing.T) {
 		"labels:\n  ticket: #4711":             "labels.ticket: value is blank",
 		"labels: {owner: null}":                "labels.owner: value is null",
 		"name: [::]:7470\nlimit: 1":            `as in "[::]:7470"`,
+		"limit: 1\nname:\u00a0a\nlist: [b]":    "line 2 has a no-break space",
 		"name: !!str 010":                      "{010 <nil> [] map[] <nil>}",
 		"name: a ! b # ! c\nlist: ['! d', e!]": "{a ! b <nil> [! d e!] map[] <nil>}",
 		"limit: null\nlabels:\nname: a":        "{a <nil> [] map[] <nil>}",
