@@ -35,11 +35,26 @@ func TestHarmfulEdits(t *testing.T) {
 	}
 	runProcessTests(t, map[string]func(*testing.T, string){
 		"refusals": runChecks(
-			check{"replica-endpoints", checkReplicaEndpoints}, check{"default-route", checkDefaultRoute}, check{"takeover", checkAddressTakeover},
-			check{"transport", checkMissingTransport}, check{"shared-endpoint", checkSharedEndpoint}, check{"address-family", checkAddressFamily},
-			check{"shadowed", checkShadowedPolicy}, check{"normal-forms", checkNormalForms}, check{"yaml-tag", checkYAMLTag},
-			check{"blank-value", checkBlankValue}, check{"api", checkSelfSignedEdit}, check{"rollback", checkInventoryRollback},
-			check{"revert", checkRevert}, check{"operator-key", checkOnlyOperatorKey},
+			check{
+				"replica-endpoints",
+				checkReplicaEndpoints,
+			},
+			check{"default-route", checkDefaultRoute},
+			check{"takeover", checkAddressTakeover},
+			check{
+				"transport",
+				checkMissingTransport,
+			},
+			check{"shared-endpoint", checkSharedEndpoint},
+			check{"address-family", checkAddressFamily},
+			check{"shadowed", checkShadowedPolicy},
+			check{"normal-forms", checkNormalForms},
+			check{"yaml-tag", checkYAMLTag},
+			check{"blank-value", checkBlankValue},
+			check{"api", checkSelfSignedEdit},
+			check{"rollback", checkInventoryRollback},
+			check{"revert", checkRevert},
+			check{"operator-key", checkOnlyOperatorKey},
 		),
 		"timers": runChecks(check{"confirmation", checkConfirmation}, check{"expiry", checkExpiryAcrossRestart}),
 	})
@@ -139,7 +154,8 @@ func checkSelfSignedEdit(s operatorSession) {
 		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature(), Retry: isRetry}
 		response, err := gateway.Config.SubmitEdit(s.t.Context(), request)
 		requireSuccess(err)
-		if result := response.Result; result.Outcome != pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED || !strings.Contains(result.Reason, "stranded") {
+		if result := response.Result; result.Outcome != pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED ||
+			!strings.Contains(result.Reason, "stranded") {
 			s.t.Errorf("retry %v: result is %v, expected a refusal for stranded sites", isRetry, result)
 		}
 	}
@@ -194,6 +210,10 @@ func checkExpiryAcrossRestart(s operatorSession) {
 	if elapsed := time.Since(startTime); elapsed < timeout {
 		s.t.Errorf("the edit was reverted after %v, expected at least %v", elapsed, timeout)
 	}
-	s.expectResult("policy history -n 1", exitSuccess, "by the replicas.*automatic revert of version "+version+".*capacity: 1Mbit -> 50Mbit\n$")
+	s.expectResult(
+		"policy history -n 1",
+		exitSuccess,
+		"by the replicas.*automatic revert of version "+version+".*capacity: 1Mbit -> 50Mbit\n$",
+	)
 	s.expectResult("edit confirm "+version, exitRefused, "does not await confirmation")
 }

@@ -31,8 +31,17 @@ func (l hazardList) listNames() (names []string) {
 }
 
 func addAllowFlag(command *cobra.Command, allowed *hazardList) {
-	command.Flags().Var(allowed, "allow", fmt.Sprintf("proceed despite these hazards, which a refusal names, or despite %q", config.HazardAll))
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("allow", cobra.FixedCompletions(hazardList(config.Hazards).listNames(), cobra.ShellCompDirectiveNoFileComp)))
+	command.Flags().Var(
+		allowed,
+		"allow",
+		fmt.Sprintf("proceed despite these hazards, which a refusal names, or despite %q", config.HazardAll),
+	)
+	cobra.CheckErr(
+		command.RegisterFlagCompletionFunc(
+			"allow",
+			cobra.FixedCompletions(hazardList(config.Hazards).listNames(), cobra.ShellCompDirectiveNoFileComp),
+		),
+	)
 }
 
 // rejectHazards returns the error with which the replicas would refuse plan, or nil.

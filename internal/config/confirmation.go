@@ -56,7 +56,9 @@ func (t *transaction) takeUnconfirmed(name string) (*UnconfirmedEdit, error) {
 		index = slices.IndexFunc(t.unconfirmed, func(edit *UnconfirmedEdit) bool { return string(edit.ID) == name })
 	}
 	if index < 0 {
-		return nil, errors.New("it does not await confirmation; 'pathmesh policy history' shows whether it was confirmed, reverted or overwritten")
+		return nil, errors.New(
+			"it does not await confirmation; 'pathmesh policy history' shows whether it was confirmed, reverted or overwritten",
+		)
 	}
 	taken := t.unconfirmed[index]
 	t.unconfirmed = slices.Concat(t.unconfirmed[:index], t.unconfirmed[index+1:])
@@ -93,7 +95,11 @@ func (t *transaction) trackUnconfirmed(edit *Edit, next *Config) ([]*Unconfirmed
 		undo, isOverwritten := t.dropOverwrittenFields(earlier.Undo, next)
 		if isOverwritten && edit.ConfirmWithin != 0 {
 			// Reverting both could otherwise restore the unconfirmed value of the first.
-			return nil, fmt.Errorf("%w: the edit overwrites version %d, which is unconfirmed too; confirm or revert that first", ErrConflict, earlier.Version)
+			return nil, fmt.Errorf(
+				"%w: the edit overwrites version %d, which is unconfirmed too; confirm or revert that first",
+				ErrConflict,
+				earlier.Version,
+			)
 		}
 		if !isOverwritten {
 			tracked = append(tracked, earlier)
@@ -140,7 +146,12 @@ func checkRevertible(edit *Edit, undo []Operation, next *Config) error {
 			return errors.New("confirm_within cannot be used to change an operator, because the revert could remove the last working key")
 		}
 		if !operation.Kind.HasUndo() {
-			return fmt.Errorf("confirm_within cannot be used, because the %s of %s %q cannot be undone", operation.Action, operation.Kind, operation.Name)
+			return fmt.Errorf(
+				"confirm_within cannot be used, because the %s of %s %q cannot be undone",
+				operation.Action,
+				operation.Kind,
+				operation.Name,
+			)
 		}
 	}
 	if omissions := next.PlanRevert(undo).Omissions; len(omissions) > 0 {

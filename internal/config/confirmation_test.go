@@ -34,7 +34,12 @@ func newUnconfirmedConfig(tb testing.TB) *config.Config {
 
 func TestExpiryRevertsOnlyFieldsUnchangedSince(t *testing.T) {
 	// The priority has the unconfirmed value again, but now by an edit that needs no confirmation.
-	edited := configtest.ApplyText(t, newUnconfirmedConfig(t), "update policy payment priority=2 sla.loss=1%", "update policy payment priority=1")
+	edited := configtest.ApplyText(
+		t,
+		newUnconfirmedConfig(t),
+		"update policy payment priority=2 sla.loss=1%",
+		"update policy payment priority=1",
+	)
 	reverted, err := edited.Apply(config.NewExpiry(3))
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,10 @@ type PossessionProof struct {
 
 // ProvePossession returns the proof that lets an edit that signer signs give up that key in favor of successor.
 func ProvePossession(successor PrivateKey, signer PublicKey) *PossessionProof {
-	return &PossessionProof{PublicKey: successor.Public(), Signature: ed25519.Sign(successor.SigningKey(), formatPossessionMessage(signer))}
+	return &PossessionProof{
+		PublicKey: successor.Public(),
+		Signature: ed25519.Sign(successor.SigningKey(), formatPossessionMessage(signer)),
+	}
 }
 
 func formatPossessionMessage(signer PublicKey) []byte {

@@ -171,7 +171,10 @@ func (r *reverter) dropMissingSites(operation Operation) []fields.Field {
 		return operation.Changes
 	}
 	changes := slices.Clone(operation.Changes)
-	names := slices.DeleteFunc(strings.Split(changes[index].Value, ","), func(name string) bool { return r.current.SiteByName(name) == nil })
+	names := slices.DeleteFunc(
+		strings.Split(changes[index].Value, ","),
+		func(name string) bool { return r.current.SiteByName(name) == nil },
+	)
 	if len(names) == 0 {
 		r.omit(operation, "none of its sites still exists")
 		return nil
@@ -248,7 +251,10 @@ func (r *reverter) listPolicyNames() (remaining, restored []string) {
 			isDeleted[policy.FoldName(operation.Name)] = true
 		}
 	}
-	return slices.DeleteFunc(listOrderedNames(r.current.Policies), func(name string) bool { return isDeleted[policy.FoldName(name)] }), restored
+	return slices.DeleteFunc(
+		listOrderedNames(r.current.Policies),
+		func(name string) bool { return isDeleted[policy.FoldName(name)] },
+	), restored
 }
 
 // selectNames returns the elements of names that are in others.

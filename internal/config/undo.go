@@ -30,7 +30,9 @@ func NewUndo(previous, next *Config) Undo {
 	}
 	if !next.SharesInventory(previous) {
 		operations = append(operations, diffEntries(KindSite, next.sites, previous.sites, next.ExportSite, previous.ExportSite)...)
-		operations = append(operations, diffEntries(KindService, next.services, previous.services, next.ExportService, previous.ExportService)...)
+		operations = append(
+			operations,
+			diffEntries(KindService, next.services, previous.services, next.ExportService, previous.ExportService)...)
 		operations = append(operations, diffOperators(next.inventory, previous.inventory)...)
 	}
 	return Undo{Operations: operations}

@@ -59,7 +59,10 @@ func (h *History) PlanRevert(version uint64) (Plan, error) {
 	plan := Plan{Source: fmt.Sprintf("revert of version %d", version)}
 	for _, operation := range page[0].Edit.Operations {
 		if !operation.Kind.HasUndo() {
-			plan.Omissions = append(plan.Omissions, fmt.Sprintf("%s %q: this %s cannot be undone", operation.Kind, operation.Name, operation.Action))
+			plan.Omissions = append(
+				plan.Omissions,
+				fmt.Sprintf("%s %q: this %s cannot be undone", operation.Kind, operation.Name, operation.Action),
+			)
 		}
 	}
 	return plan.addRevert(h.Current.PlanRevert(undo))
@@ -106,5 +109,9 @@ func (e Entry) changesInventory() bool {
 }
 
 func newPartialUndoError(entry Entry) error {
-	return fmt.Errorf("%w: version %d changed the inventory under an earlier release, which recorded no old values", ErrHistoryUnavailable, entry.Version)
+	return fmt.Errorf(
+		"%w: version %d changed the inventory under an earlier release, which recorded no old values",
+		ErrHistoryUnavailable,
+		entry.Version,
+	)
 }

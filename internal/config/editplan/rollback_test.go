@@ -168,6 +168,12 @@ func TestUndoRecordsInTheFirstFormat(t *testing.T) {
 	revert, revertErr := log.PlanRevert(3)
 	const expected = "[{update policy a [priority=3] [priority=1] [] []}]"
 	if fmt.Sprint(rollback.Operations) != expected || fmt.Sprint(revert.Operations) != expected {
-		t.Errorf("operations %v and %v with error %v, expected %s", rollback.Operations, revert.Operations, errors.Join(rollbackErr, revertErr), expected)
+		t.Errorf(
+			"operations %v and %v with error %v, expected %s",
+			rollback.Operations,
+			revert.Operations,
+			errors.Join(rollbackErr, revertErr),
+			expected,
+		)
 	}
 }

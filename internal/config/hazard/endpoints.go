@@ -133,6 +133,10 @@ func (d *detector) detectReplacedReplicaEndpoints() {
 		}
 	}
 	if len(replicas) >= wire.ReplicaQuorum {
-		d.report(config.HazardReplicaEndpoints, "replicas %s would lose an endpoint at once; change one replica at a time", d.formatSites(replicas))
+		d.report(
+			config.HazardReplicaEndpoints,
+			"replicas %s would lose an endpoint at once; change one replica at a time",
+			d.formatSites(replicas),
+		)
 	}
 }

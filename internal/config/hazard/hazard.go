@@ -142,7 +142,14 @@ func (d *detector) detectSimilarNames() {
 		if !isKnown {
 			spellings[name.Canonical()] = name.Text
 		} else if !policy.IsSameName(other, name.Text) && (!existing[name] || !existing[config.Name{Namespace: name.Namespace, Text: other}]) {
-			d.report(config.HazardSimilarNames, "%s %q would exist in two Unicode normal forms, %+q and %+q", name.Namespace, other, other, name.Text)
+			d.report(
+				config.HazardSimilarNames,
+				"%s %q would exist in two Unicode normal forms, %+q and %+q",
+				name.Namespace,
+				other,
+				other,
+				name.Text,
+			)
 		}
 	}
 }

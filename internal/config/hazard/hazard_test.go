@@ -98,7 +98,13 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 			if testCase.setup != "" {
 				previous = configtest.ApplyText(t, previous, testCase.setup)
 			}
-			next, edit := configtest.ApplyText(t, previous, testCase.edit), &config.Edit{Operations: configtest.ParseOperations(t, testCase.edit)}
+			next, edit := configtest.ApplyText(
+				t,
+				previous,
+				testCase.edit,
+			), &config.Edit{
+				Operations: configtest.ParseOperations(t, testCase.edit),
+			}
 			findings, err := hazard.Review(previous, next, edit)
 			if testCase.expected == "" {
 				if err != nil {
@@ -166,7 +172,10 @@ func BenchmarkDetect(b *testing.B) {
 	for index := range 200 {
 		match := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: uint16(index), Last: uint16(index)}}}
 		transports := []policy.Transport{policy.TransportPrivate, policy.TransportBroadband, policy.TransportCellular}[index%3:]
-		policies = append(policies, policy.Spec{Name: fmt.Sprint("p", index), Match: match, Transports: transports, AllowRelay: new(index%2 == 0)})
+		policies = append(
+			policies,
+			policy.Spec{Name: fmt.Sprint("p", index), Match: match, Transports: transports, AllowRelay: new(index%2 == 0)},
+		)
 	}
 	for _, siteCount := range []int{3000, 30000} {
 		previous := configtest.New(b, siteCount, policies...)

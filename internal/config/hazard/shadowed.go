@@ -21,9 +21,18 @@ func (d *detector) detectShadowedPolicies() {
 			continue
 		}
 		if len(shadow.Predecessors) == 0 {
-			d.report(config.HazardShadowedPolicies, "policy %q would match no flow, because src_prefixes and dst_prefixes share no address family", shadow.Name)
+			d.report(
+				config.HazardShadowedPolicies,
+				"policy %q would match no flow, because src_prefixes and dst_prefixes share no address family",
+				shadow.Name,
+			)
 		} else {
-			d.report(config.HazardShadowedPolicies, "policy %q would match no flow, because all of its flows match %s first", shadow.Name, formatNames(shadow.Predecessors))
+			d.report(
+				config.HazardShadowedPolicies,
+				"policy %q would match no flow, because all of its flows match %s first",
+				shadow.Name,
+				formatNames(shadow.Predecessors),
+			)
 		}
 	}
 }

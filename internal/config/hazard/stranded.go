@@ -29,7 +29,10 @@ type strandingDetector struct {
 
 func (d *detector) detectStrandedSites() {
 	s := strandingDetector{
-		detector: d, uplinks: map[*config.Config]map[uplinkClass]siteSet{}, groupings: map[*config.Config]grouping{}, reported: map[string]bool{},
+		detector:  d,
+		uplinks:   map[*config.Config]map[uplinkClass]siteSet{},
+		groupings: map[*config.Config]grouping{},
+		reported:  map[string]bool{},
 	}
 	if !d.next.SharesInventory(d.previous) {
 		s.compare(transition{view{d.previous, unconstrained}, view{d.next, unconstrained}}, "")

@@ -215,7 +215,15 @@ func convertRules(policies []*Policy) []rule {
 	rules := make([]rule, len(policies))
 	for index, entry := range policies {
 		match := entry.spec.Match
-		dscps, protocols := convertCodes(match, MaxDSCP, (*MatchSpec).acceptsDSCP), convertCodes(match, maxProtocol, (*MatchSpec).acceptsProtocol)
+		dscps, protocols := convertCodes(
+			match,
+			MaxDSCP,
+			(*MatchSpec).acceptsDSCP,
+		), convertCodes(
+			match,
+			maxProtocol,
+			(*MatchSpec).acceptsProtocol,
+		)
 		rules[index].name = entry.Name
 		for family, axis := range axes {
 			rules[index].boxes[family] = box{

@@ -79,5 +79,9 @@ func (d *decoder) checkTag(node *yaml.Node, path string) error {
 	} else if node.Style&yaml.TaggedStyle == 0 || slices.Contains(standardTags, tag) {
 		return nil
 	}
-	return Errorf(path, "%.64q is a YAML tag, which is not supported and does not negate; list the values that apply, or quote text that starts with !", tag)
+	return Errorf(
+		path,
+		"%.64q is a YAML tag, which is not supported and does not negate; list the values that apply, or quote text that starts with !",
+		tag,
+	)
 }
