@@ -128,6 +128,9 @@ func (d *externalDataPlane) checkReadingLocked(subscriber *flowSubscriber, readi
 		return newInvalidArgumentf("boottime_ns is %d, expected at least the previous report's %d", reading.readTime, d.readTime)
 	}
 	pathCount := len(d.counters)
+	if pathCount+len(reading.paths) <= maxCountedPaths {
+		return nil
+	}
 	for index, path := range reading.paths {
 		if _, isKnown := d.counters[path]; !isKnown && reading.counters[index] != (mesh.DataCounters{}) {
 			pathCount++
