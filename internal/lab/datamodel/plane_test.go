@@ -1,6 +1,7 @@
 package datamodel
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -246,6 +247,20 @@ func TestElasticFlowStallsOnAFailedPathAndPaddingDoesNot(t *testing.T) {
 	count := f.countReceivedPackets(privatePath, 50*time.Millisecond)
 	if sent, received := f.planes[east].paddingBytes[0], f.planes[west].paddingBytes[0]; count < 10 || sent != 10*paddingSize || received != sent {
 		t.Errorf("received %d packets, and counted %d and %d bytes, expected 10 padding packets", count, sent, received)
+	}
+}
+
+func TestOnlyChangedCountersAreReported(t *testing.T) {
+	f := newFixture(t)
+	f.bindFlow(east, privatePath, voiceRate, false)
+	f.advance(time.Second)
+	f.bindFlow(east, relayedPath, voiceRate, false)
+	for _, expectedPathCount := range []int{2, 1} {
+		f.advance(time.Second)
+		changed := maps.Collect(f.planes[west].ReadChangedCounters(f.now))
+		if _, expected := f.readCounters(relayedPath); len(changed) != expectedPathCount || changed[relayedPath.Reverse(east)] != expected {
+			t.Errorf("changed counters %+v, expected %d paths, one with %+v", changed, expectedPathCount, expected)
+		}
 	}
 }
 

@@ -145,7 +145,8 @@ func (p *Plane) drawStreamPackets(s *stream, endTime time.Duration, transmitter 
 // isBlocked reports whether something other than a link drops the packets of a path that ends in lastTunnel.
 func (p *Plane) isBlocked(path mesh.Path, lastTunnel underlay.Tunnel) bool {
 	environment := p.options.Environment
-	if p.state == history.ProcessStopped || p.bufferedCount >= maxBufferedCount || (path.IsRelayed() && !environment.isRunning(path.Relay)) {
+	isRelayDown := path.IsRelayed() && !environment.isRunning(path.Relay)
+	if isRelayDown || p.state == history.ProcessStopped || p.bufferedCount >= maxBufferedCount {
 		return true
 	}
 	interruptionTime := environment.getInterruptionTime(lastTunnel)

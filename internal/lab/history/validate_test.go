@@ -20,6 +20,7 @@ func TestValidateNamesTheMalformedRecord(t *testing.T) {
 		`site 6: flow 0 at 10s: policy "voice"`:  func(h *history.History) { h.Site(branch).Flows[0].Policy = "voice" },
 		"number is 3, expected 0":                func(h *history.History) { h.Site(branch).Flows[0].Number = 3 },
 		"service 2 does not exist":               func(h *history.History) { h.Site(branch).Flows[0].Destination.Service = 2 },
+		"previous number is 0, expected less":    func(h *history.History) { h.Site(branch).Flows[0].IsRetry = true },
 		"flow 1 does not exist":                  func(h *history.History) { h.Site(branch).FlowEvents[0].Number = 1 },
 		"precedes the flow's request at 10s":     func(h *history.History) { h.Site(branch).FlowEvents[0].Time = 0 },
 		"uplink 2 of site 2 does not exist":      func(h *history.History) { h.Site(branch).FlowEvents[0].Path.Remote = 2 },

@@ -85,7 +85,8 @@ func getByteRate(flow *evaluatedFlow) float64 { return float64(flow.Rate) / 8 }
 // uplink counts all that its own site sends, and otherwise what is delivered.
 func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) (volume dataVolume) {
 	getDeliveries := func(quality underlay.Quality) [2]float64 {
-		return [2]float64{math.Round(quality.Forward.MeanDelivery * deliverySteps), math.Round(quality.Reverse.MeanDelivery * deliverySteps)}
+		forward, reverse := quality.Forward.MeanDelivery, quality.Reverse.MeanDelivery
+		return [2]float64{math.Round(forward * deliverySteps), math.Round(reverse * deliverySteps)}
 	}
 	senders := [2]mesh.SiteID{route.Source, route.Return.Site}
 	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}

@@ -20,7 +20,10 @@ func (r *Report) buildFigureTables(maxPolicyCount int) []table {
 }
 
 func (r *Report) buildSLATable() table {
-	result := table{Title: "Flow-seconds, the causes of avoidable time, and the promised waits", Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"}}
+	result := table{
+		Title:   "Flow-seconds, the causes of avoidable time, and the promised waits",
+		Columns: []string{"flows", "total", "out of SLA", "avoidable", "share"},
+	}
 	for _, cause := range metrics.AvoidableCauses {
 		result.Columns = append(result.Columns, strings.ReplaceAll(string(cause), "_", " "))
 	}

@@ -101,7 +101,8 @@ func (d *modelledDataPlane) recordDelivery(id mesh.SiteID, delivery history.Deli
 		return
 	}
 	tunnel := underlay.Tunnel{From: delivery.From, To: scenario.UplinkID{Site: id, Index: delivery.To}}
-	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(tunnel, delivery.SendTime-d.cluster.origin) })
+	sendTime := delivery.SendTime - d.cluster.origin
+	d.usePlane(d.cluster.sites[id], func(plane *datamodel.Plane) { plane.RecordControlPacket(tunnel, sendTime) })
 }
 
 func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {

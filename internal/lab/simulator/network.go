@@ -57,7 +57,8 @@ func (n *node) admitPackets() {
 			SendTime: p.sendTime, ArrivalTime: p.arrivalTime,
 		})
 		if n.dataPlane != nil {
-			n.dataPlane.RecordControlPacket(underlay.Tunnel{From: p.from, To: scenario.UplinkID{Site: n.site.ID, Index: p.toUplink}}, p.sendTime)
+			tunnel := underlay.Tunnel{From: p.from, To: scenario.UplinkID{Site: n.site.ID, Index: p.toUplink}}
+			n.dataPlane.RecordControlPacket(tunnel, p.sendTime)
 		}
 		if n.process == nil || !n.process.bufferPacket(p) {
 			packetPool.Put(p)

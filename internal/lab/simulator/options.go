@@ -48,7 +48,8 @@ type Options struct {
 func (o *Options) applyDefaults(siteCount int) error {
 	o.DataPlane = cmp.Or(o.DataPlane, history.DataPlaneModel)
 	if o.DataPlane != history.DataPlaneModel && o.DataPlane != history.DataPlaneNone {
-		return fmt.Errorf("data plane %q cannot be simulated, expected %q or %q", o.DataPlane, history.DataPlaneModel, history.DataPlaneNone)
+		return fmt.Errorf("data plane %q cannot be simulated, expected %q or %q",
+			o.DataPlane, history.DataPlaneModel, history.DataPlaneNone)
 	}
 	o.CPUSpeed = cmp.Or(o.CPUSpeed, 1)
 	if isInRange := o.CPUSpeed >= minCPUSpeed && o.CPUSpeed <= MaxCPUSpeed; !isInRange {

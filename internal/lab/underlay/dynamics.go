@@ -224,5 +224,6 @@ func (s LinkState) differsFrom(published LinkState) bool {
 	return s.Overloaded != published.Overloaded || s.Outage != published.Outage ||
 		(s.QueueDelay-published.QueueDelay).Abs() >= delayResolution ||
 		math.Abs(s.OverflowLoss-published.OverflowLoss) >= lossResolution ||
-		math.Abs(s.ElasticBackoff-published.ElasticBackoff) >= backoffResolution || (s.ElasticBackoff == 0) != (published.ElasticBackoff == 0)
+		math.Abs(s.ElasticBackoff-published.ElasticBackoff) >= backoffResolution ||
+		(s.ElasticBackoff == 0) != (published.ElasticBackoff == 0)
 }

@@ -49,12 +49,15 @@ type externalDataPlane struct {
 
 // decodeReading validates a report that arrived at now.
 func decodeReading(now mesh.Time, request *pathmeshv1.ReportCountersRequest) (countersReading, error) {
-	reading, pathCount := countersReading{readTime: mesh.Time(request.GetBoottimeNs()), isPartial: request.GetPartial()}, len(request.GetPaths())
+	reading := countersReading{readTime: mesh.Time(request.GetBoottimeNs()), isPartial: request.GetPartial()}
+	pathCount := len(request.GetPaths())
 	switch {
 	case reading.readTime <= 0 || reading.readTime > now:
-		return reading, newInvalidArgumentf("boottime_ns is %d, expected a reading of CLOCK_BOOTTIME, which is now %d", reading.readTime, now)
+		return reading, newInvalidArgumentf("boottime_ns is %d, expected a reading of CLOCK_BOOTTIME, which is now %d",
+			reading.readTime, now)
 	case pathCount > maxPathsPerReport:
-		return reading, newInvalidArgumentf("the report has %d paths, expected at most %d; set partial to split it", pathCount, maxPathsPerReport)
+		return reading, newInvalidArgumentf("the report has %d paths, expected at most %d; set partial to split it",
+			pathCount, maxPathsPerReport)
 	}
 	reading.paths, reading.counters = make([]mesh.Path, pathCount), make([]mesh.DataCounters, pathCount)
 	for index, entry := range request.GetPaths() {
@@ -119,7 +122,7 @@ func (d *externalDataPlane) handleReport(now mesh.Time, subscriber *flowSubscrib
 func (d *externalDataPlane) checkReadingLocked(subscriber *flowSubscriber, reading *countersReading) error {
 	switch {
 	case d.hasForwarder:
-		return connect.NewError(connect.CodeFailedPrecondition, errors.New("the built-in forwarder is enabled, and counts the packets itself"))
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("the built-in forwarder counts the packets"))
 	case subscriber.hasEnded:
 		return connect.NewError(connect.CodeCanceled, errors.New("the stream has ended"))
 	case d.reporter != nil && d.reporter != subscriber:
@@ -195,7 +198,8 @@ func (d *externalDataPlane) SendPadding(path mesh.Path, packetCount int) {
 func (e encoder) encodePadding(requests []paddingRequest) []*pathmeshv1.PaddingRequest {
 	var messages []*pathmeshv1.PaddingRequest
 	for _, request := range requests {
-		messages = append(messages, &pathmeshv1.PaddingRequest{Path: e.encodePath(request.path), PacketCount: uint32(request.packetCount)})
+		message := &pathmeshv1.PaddingRequest{Path: e.encodePath(request.path), PacketCount: uint32(request.packetCount)}
+		messages = append(messages, message)
 	}
 	return messages
 }
