@@ -28,7 +28,8 @@ func TestEverySeedGivesAValidScenarioWithAFault(t *testing.T) {
 	for _, f := range List() {
 		t.Run(f.Name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(8) {
+			// Seed 80 of slow-drift draws foreign load for the core, and must draw again.
+			for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 80} {
 				s := mustGenerate(t, f, seed, MinGatewayCount)
 				if len(s.Topology.Sites) != MinGatewayCount || !hasStimulus(s) {
 					t.Errorf("seed %d: %d sites, fault %t; expected %d and true", seed, len(s.Topology.Sites), hasStimulus(s), MinGatewayCount)

@@ -2,6 +2,7 @@ package family
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -91,7 +92,12 @@ func addDrift(g *generator) {
 		return fmt.Sprintf("action: degrade, ramp: %v, %s, %s", g.drawSeconds(15, 35), effect, g.drawDirection())
 	}
 	g.addLineEvents(0, drawEffect)
-	g.addSharedEvent(g.drawOnset(), 0, g.drawBackboneTargets(), drawEffect(g))
+	onset, targets, effect := g.drawOnset(), g.drawBackboneTargets(), drawEffect(g)
+	// The core has no capacity for foreign load to fill.
+	for strings.HasPrefix(targets[0], "core:") && strings.Contains(effect, "foreign_load") {
+		effect = drawEffect(g)
+	}
+	g.addSharedEvent(onset, 0, targets, effect)
 }
 
 // addHandovers lets a low-orbit constellation reassign all terminals every 15 s, which some notice
