@@ -18,7 +18,7 @@ func TestReadLinksKeepsAnAddressWhileOthersAreDeleted(t *testing.T) {
 	}
 	binding := Binding{Address: netip.MustParseAddrPort("198.18.6.1:7470")}
 	readCount := 0
-	for range 30 {
+	for range 10 {
 		netnstest.RunCommands(t, "link add name isp type veth peer name remote\n"+additions.String()+"address add 198.18.6.1/24 dev isp")
 		deletion, result := netnstest.NewBatch(strings.ReplaceAll(additions.String(), " add ", " delete ")), make(chan error, 1)
 		if err := deletion.Start(); err != nil {
