@@ -78,6 +78,7 @@ func (m *serviceMesh) checkCalls(situation, expected string) {
 		if _, site := m.connectService(); !strings.HasPrefix(site, expected) {
 			m.tb.Fatalf("%s: call %d got %q, expected %s", situation, index, site, expected)
 		}
+		time.Sleep(150 * time.Millisecond) // A gateway can prefer one site for seconds, so a burst could pass by chance.
 	}
 }
 
