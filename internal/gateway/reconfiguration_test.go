@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +16,14 @@ import (
 // submitEdit submits an operation in the form "action kind name change..." and returns its result.
 func (f *fixture) submitEdit(operation string) (result *replication.EditResult) {
 	f.tb.Helper()
-	words, replica := strings.Fields(operation), f.Nodes[2]
-	edit := configtest.SignEdit(f.tb, replica.Config(), config.EditID(fmt.Sprint(f.Now)),
-		configtest.NewOperation(f.tb, config.Action(words[0]), config.Kind(words[1]), words[2], words[3:]...))
+	replica := f.Nodes[2]
+	edit, err := replica.Config().SignEdit(configtest.OperatorKey(), config.Edit{
+		ID: config.EditID(fmt.Sprint(f.Now)), Operations: configtest.ParseOperations(f.tb, operation),
+		Allow: []config.Hazard{config.HazardStrandedSites}, // the tests take paths away on purpose
+	})
+	if err != nil {
+		f.tb.Fatal(err)
+	}
 	replica.ConfigPlane().SubmitEdit(f.Now, edit, func(_ mesh.Time, outcome replication.EditResult) { result = &outcome })
 	f.waitUntil(6*time.Second, "the result of "+operation, func() bool { return result != nil })
 	return result
