@@ -156,15 +156,25 @@ func (l *links) updateConditions(now time.Duration) {
 }
 
 // packetHeap implements heap.Interface, ordered by due time.
-type packetHeap []*packet
+type packetHeap []scheduledPacket
+
+// scheduledPacket repeats the packet's due time, so that a comparison does not load the packet into the CPU's cache.
+type scheduledPacket struct {
+	dueTime time.Duration
+	packet  *packet
+}
 
 func (h *packetHeap) Len() int           { return len(*h) }
 func (h *packetHeap) Less(i, j int) bool { return (*h)[i].dueTime < (*h)[j].dueTime }
 func (h *packetHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *packetHeap) Push(p any)         { *h = append(*h, p.(*packet)) }
+
+func (h *packetHeap) Push(value any) {
+	p := value.(*packet)
+	*h = append(*h, scheduledPacket{dueTime: p.dueTime, packet: p})
+}
 
 func (h *packetHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
-	return last
+	return last.packet
 }

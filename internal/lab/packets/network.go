@@ -49,7 +49,7 @@ type attachment struct {
 	site      mesh.SiteID
 	namespace *netns.Namespace
 	ports     [2]*port  // indexed like underlay.AddressPlan.Ports
-	batch     []*packet // scratch space of the site's worker
+	batch     []*packet // scratch space of the site's polls
 
 	mutex        sync.Mutex // guards the fields below
 	uplinks      []underlay.Interface

@@ -10,19 +10,15 @@
 package packets
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sync/errgroup"
 
-	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/netns"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -35,8 +31,6 @@ const (
 	// socketBufferSize holds a hub's packets for longer than a valid run may lag.
 	socketBufferSize = 16 << 20
 	batchSize        = 64
-	// coresPerWorker leaves most cores to the gateways, which spend more time on a packet than the lab does.
-	coresPerWorker = 6
 )
 
 // CheckPrivileges returns an error that names the cause unless this process can run gateways in network namespaces.
@@ -77,7 +71,7 @@ func configureNamespace(topology *scenario.Topology, site mesh.SiteID) error {
 	return err
 }
 
-// port is a UDP port on every address of one namespace. Only one goroutine uses it.
+// port is a UDP port on every address of one namespace. Only one goroutine at a time uses it.
 type port struct {
 	socket    *udp.Socket
 	reader    *udp.Reader
@@ -125,27 +119,4 @@ func (p *port) close() {
 	if p != nil {
 		_ = p.socket.Close() // closing a UDP socket cannot lose data
 	}
-}
-
-// pollSites divides sites among worker goroutines, and calls poll for each site once per interval until ctx is canceled.
-func pollSites[Site any](ctx context.Context, sites []Site, interval time.Duration, poll func(Site) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	workerCount := min(max(runtime.GOMAXPROCS(0)/coresPerWorker, 1), len(sites))
-	for workerIndex := range workerCount {
-		group.Go(func() error {
-			// The workers' phases differ, so that their sites do not all send at one instant.
-			startTime := time.Now().Add(-interval * time.Duration(workerIndex) / time.Duration(workerCount))
-			for ctx.Err() == nil {
-				tickTime := time.Since(startTime).Truncate(interval)
-				for index := workerIndex; index < len(sites); index += workerCount {
-					if err := poll(sites[index]); err != nil {
-						return err
-					}
-				}
-				emulator.SleepThread(tickTime + interval - time.Since(startTime))
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
