@@ -129,6 +129,19 @@ func (e *Endpoints) SetFlowSite(id history.FlowID, site mesh.SiteID) {
 	}
 }
 
+// EndFlow states that a flow, which has no site, will never send again.
+func (e *Endpoints) EndFlow(id history.FlowID) {
+	if f := e.findFlow(id); f != nil {
+		f.hasEnded.Store(true)
+	}
+}
+
+// HasEnded reports whether EndFlow was called for a flow that could send.
+func (e *Endpoints) HasEnded(id history.FlowID) bool {
+	f := e.findFlow(id)
+	return f != nil && f.hasEnded.Load()
+}
+
 func (e *Endpoints) findFlow(id history.FlowID) *flow {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -32,7 +32,8 @@ type FlowSpec struct {
 // flow holds the measurements of both ends of one flow.
 type flow struct {
 	FlowSpec
-	session atomic.Pointer[session] // the current or the last one
+	session  atomic.Pointer[session] // the current or the last one
+	hasEnded atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
 	buckets    map[time.Duration]*[2]bucket

@@ -45,7 +45,7 @@ func (h *host) addStream(s *session, direction direction, now time.Duration) {
 	h.streams = append(h.streams, added)
 }
 
-func (s *stream) hasEnded() bool {
+func (s *stream) isStopped() bool {
 	return !s.isActive() || s.direction == reverse && s.replyStream.Load() != s
 }
 
@@ -53,7 +53,7 @@ func (s *stream) hasEnded() bool {
 func (e *Endpoints) sendDatagrams(h *host) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.streams = slices.DeleteFunc(h.streams, (*stream).hasEnded)
+	h.streams = slices.DeleteFunc(h.streams, (*stream).isStopped)
 	var payload [underlayMTU]byte
 	now := e.now()
 	for _, s := range h.streams {

@@ -101,7 +101,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 
 // handleFlowEventLocked ignores the flows of other clients.
 func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
-	id, isLabFlow := s.decodeFlowID(event.GetFlow())
+	id, isLabFlow := s.decodeFlowID(event)
 	if !isLabFlow {
 		return nil
 	}
@@ -136,15 +136,15 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 	return nil
 }
 
-func (s *site) decodeFlowID(flow *pathmeshv1.Flow) (history.FlowID, bool) {
-	tuple := flow.GetTuple()
+func (s *site) decodeFlowID(event *pathmeshv1.FlowEvent) (history.FlowID, bool) {
+	tuple := event.GetFlow().GetTuple()
 	source, sourceErr := netip.ParseAddrPort(tuple.GetSource())
 	destination, destinationErr := netip.ParseAddrPort(tuple.GetDestination())
 	if sourceErr != nil || destinationErr != nil {
 		return history.FlowID{}, false
 	}
 	if s.cluster.packets != nil {
-		return s.decodePacketFlowID(source, destination, flow.Inbound)
+		return s.decodePacketFlowID(source, destination, event)
 	}
 	return player.DecodeTuple(policy.FiveTuple{Source: source, Destination: destination})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -62,17 +63,26 @@ func (s *site) addPacketFlow(request player.OpenRequest) policy.FiveTuple {
 	return spec.Tuple()
 }
 
-// setPacketFlowPath makes a flow send while it has a path.
+// setPacketFlowPath makes a flow send while it has a path. The player calls it with s.mutex held.
 func (s *site) setPacketFlowPath(number uint32, path mesh.Path) {
-	s.cluster.packets.endpoints.SetFlowSite(history.FlowID{Source: s.spec.ID, Number: number}, path.Site)
+	endpoints, id := s.cluster.packets.endpoints, history.FlowID{Source: s.spec.ID, Number: number}
+	endpoints.SetFlowSite(id, path.Site)
+	// Only a flow that loses its path with the gateway's process can get one again.
+	if path == (mesh.Path{}) && s.state != history.ProcessStopped {
+		endpoints.EndFlow(id)
+	}
 }
 
-// decodePacketFlowID rejects a flow that the server's gateway owns. That
-// gateway's forwarder opens one when it has lost the binding and the server sends.
-func (s *site) decodePacketFlowID(source, destination netip.AddrPort, isInbound bool) (history.FlowID, bool) {
+// decodePacketFlowID rejects the flows that a forwarder opens by itself with the tuple of a lab flow: the server's
+// when it has lost the binding and the server sends, and the client's for a packet that follows the flow's end.
+func (s *site) decodePacketFlowID(source, destination netip.AddrPort, event *pathmeshv1.FlowEvent) (history.FlowID, bool) {
 	id, isClient := packets.DecodeClient(source)
 	if !isClient {
 		id, isClient = packets.DecodeClient(destination)
 	}
-	return id, isClient && isInbound == (id.Source != s.spec.ID)
+	if id.Source == s.spec.ID {
+		return id, isClient && !event.Flow.Inbound // The player ignores the flows that it has ended.
+	}
+	isBinding := event.Kind != pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND
+	return id, isClient && event.Flow.Inbound && (!isBinding || !s.cluster.packets.endpoints.HasEnded(id))
 }
