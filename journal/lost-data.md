@@ -21,6 +21,13 @@ What the file alone missed, found by listing the ways to restore:
 **Cold start.** Every gateway of a new mesh now needs a quorum read, and queries back off to 12 s at 3,000 sites. Replicas therefore keep
 the queries until a read succeeds. A follower's read takes two round trips, and timed out at 450 ms of delay; the leader now also asks itself.
 
+| Seconds until all are confirmed | First release | This design |
+|---|---|---|
+| 310 processes on one loaded machine, three alternating runs | 2.80, 2.65, 2.64 | 2.85, 2.74, 2.73 |
+| 3,000 simulated gateways, one run; only the newer simulator charges CPU time | 2.45 | 3.00 |
+
+The median propagation of a version rose from 12 to 19 ms (`steady-edits`, simulated at scale 0.03, one seed, with other changes of the same day).
+
 **Refusal on a minority side.** In an outbound split a follower hears its leader, and referred edits to it: 12 of 12 ended unknown.
 Waiting for the leader's own answer would add its round trip to every edit. Heartbeats echo the follower's clock instead, which costs nothing.
 One echo time for all leaders failed at 150 ms of delay: the old leader's echo vouched for the new one.

@@ -22,7 +22,8 @@ const MaxFeatureLevel FeatureLevel = 1
 // KindMesh is the one entry, without a name, that holds the feature level.
 const KindMesh Kind = "mesh"
 
-// ErrUnsupportedLevel is wrapped by the error for an edit or a version that only a newer release can interpret. It says nothing about validity.
+// ErrUnsupportedLevel is wrapped by the error for an edit or a version that only a newer release can interpret.
+// It says nothing about validity.
 var ErrUnsupportedLevel = errors.New("upgrade required")
 
 // meshSpec is the entry of KindMesh.
@@ -61,7 +62,8 @@ func (e *Edit) GetRequestedLevel() (level FeatureLevel) {
 	return level
 }
 
-// CheckFieldLevels returns an error if edit uses a field of a higher feature level than that of c. An older release does not know that field.
+// CheckFieldLevels returns an error if edit uses a field of a higher feature level than that of c.
+// An older release does not know that field.
 func (c *Config) CheckFieldLevels(edit *Edit) error {
 	path, level := fields.FindHighestLevel(edit)
 	for index := range edit.Operations {
@@ -76,7 +78,8 @@ func (c *Config) CheckFieldLevels(edit *Edit) error {
 		}
 	}
 	if level > int(c.FeatureLevel) {
-		return fmt.Errorf("field %.128q needs feature level %d, and the mesh is at level %d; see 'pathmesh feature-level'", path, level, c.FeatureLevel)
+		return fmt.Errorf("field %.128q needs feature level %d, and the mesh is at level %d; see 'pathmesh feature-level'",
+			path, level, c.FeatureLevel)
 	}
 	return nil
 }

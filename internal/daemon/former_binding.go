@@ -11,7 +11,9 @@ import (
 
 // selectBinding returns the binding of the inventory's endpoint or, while only that is unavailable, of a former
 // endpoint. Peers try those too, so an edit with a wrong endpoint leaves the site reachable for its correction.
-func (m *uplinkManager) selectBinding(index mesh.UplinkIndex, entry *config.Uplink, former []netip.AddrPort) (_ uplink.Binding, isFormer bool) {
+func (m *uplinkManager) selectBinding(
+	index mesh.UplinkIndex, entry *config.Uplink, former []netip.AddrPort,
+) (_ uplink.Binding, isFormer bool) {
 	local := m.settings.FindUplink(entry.Name)
 	preferred := resolveBinding(local, entry.Endpoint)
 	if len(former) == 0 {

@@ -28,7 +28,8 @@ func TestSessionUsesHighestCommonWireVersion(t *testing.T) {
 		initiator, responder := network.getNode(branchA), network.getNode(branchB)
 		initiator.versions, responder.versions = testCase.initiator, testCase.responder
 		network.measureEcho(branchA, pathToBranchB)
-		if first, second := initiator.GetWireVersion(branchB), responder.GetWireVersion(branchA); first != testCase.expectedVersion || second != first {
+		first, second := initiator.GetWireVersion(branchB), responder.GetWireVersion(branchA)
+		if first != testCase.expectedVersion || second != first {
 			t.Errorf("%s: versions %d and %d, expected %d", name, first, second, testCase.expectedVersion)
 		}
 		if level := responder.GetMaxFeatureLevel(branchA); level != config.MaxFeatureLevel {

@@ -92,7 +92,8 @@ func TestLogsOfFirstReleaseOpenWholeAndCountAsReboot(t *testing.T) {
 	}
 
 	plane := network.Nodes[5].ConfigPlane()
-	pending := requireValue(config.DecodeEdit(requireValue(os.ReadFile(filepath.Join(directory, "state/pathmesh", pendingEditID+".edit")))(t)))(t)
+	encoded := requireValue(os.ReadFile(filepath.Join(directory, "state/pathmesh", pendingEditID+".edit")))(t)
+	pending := requireValue(config.DecodeEdit(encoded))(t)
 	var history []replication.HistoryEntry
 	var retried, lookedUp replication.EditResult
 	plane.FetchHistory(network.Now, storedVersion, 1000, func(_ mesh.Time, page []replication.HistoryEntry, _ error) { history = page })

@@ -62,7 +62,8 @@ func (m *member) startWrite(now mesh.Time) {
 		return
 	}
 	m.writer.isWriting = true
-	if write.record.snapshot == nil && (max(m.writer.entryCount, m.writer.recordCount/recordsPerEntry) >= compactionEntryCount || m.writer.entryBytes >= compactionBytes) {
+	entryCount := max(m.writer.entryCount, m.writer.recordCount/recordsPerEntry)
+	if write.record.snapshot == nil && (entryCount >= compactionEntryCount || m.writer.entryBytes >= compactionBytes) {
 		write.checkpoint, write.checkpointState = m.newCheckpoint(), m.state.stateSnapshot
 		write.checkpoint.entries = m.listUnappliedEntries()
 		write.checkpoint.merge(&write.record)
