@@ -60,6 +60,10 @@ func TestDwell(t *testing.T) {
 			moveTwice(20)(b)
 		}
 	}
+	failSlowPath := []string{
+		"{at: 0s, action: degrade, trunk: {region: east, carrier: isp}, delay: 2s}",
+		"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: isp}}",
+	}
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
 		"after 30 s":                    {nil, moveTwice(32), ""},
@@ -98,6 +102,8 @@ func TestDwell(t *testing.T) {
 		"queue of 1 s within 100 ms":    {nil, fillQueue(0.1, time.Second), violation},
 		"queue of 2 s within 1 s":       {nil, fillQueue(1, 2*time.Second), violation},
 		"30% of packets held for 15 s":  {faultISP("at: 18s, action: degrade, reorder: 30%, reorder_delay: 15s"), moveTwice(20), violation},
+		"slow path after an outage":     {failSlowPath, moveTwice(21), ""},
+		"slow path that answers again":  {failSlowPath, moveTwice(23), violation},
 		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
 			moveTwice(20)(b)

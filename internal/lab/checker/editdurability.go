@@ -7,6 +7,8 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -43,6 +45,9 @@ func (c *checker) findEditProblem(edit history.SiteEdit) string {
 	}
 	isAnswered := state == history.ProcessRunning && edit.ReplyTime < min(period.End, c.model.History.Scenario.EndTime())
 	if edit.Outcome == history.EditUnknown && isAnswered {
+		if c.hadSteadyMajority(edit.Site, window) {
+			return "its gateway and a majority of the replicas stayed connected throughout"
+		}
 		window.Start -= maxSplitDetectionTime
 		if count := c.countReachableReplicas(edit.Site, window); count < QuorumSize {
 			return fmt.Sprintf("only %d replicas had been reachable since %v before it, expected a refusal", count, maxSplitDetectionTime)
@@ -86,13 +91,47 @@ func (c *checker) hasFinalQuorum(window history.Interval) bool {
 			continue
 		}
 		runningCount++
-		if !slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
-			return activation.Event.Reboot && activation.End > window.Start && slices.Contains(activation.Event.Sites, replica)
-		}) {
+		if !c.hasRebootedSince(replica, window.Start) {
 			provenCount++
 		}
 	}
 	return provenCount >= QuorumSize || runningCount == len(c.model.Topology.Replicas)
+}
+
+// hadSteadyMajority reports whether site and a majority of the replicas all had a usable direct path to each other
+// throughout interval. A replica that has rebooted does not count, because it may be waiting for the proof of its disk.
+func (c *checker) hadSteadyMajority(site mesh.SiteID, interval history.Interval) bool {
+	members := []mesh.SiteID{site}
+	replicaCount := 0
+	for _, replica := range c.model.Topology.Replicas {
+		state, period := c.model.GetProcessState(replica, interval.Start)
+		isSteady := state == history.ProcessRunning && period.End >= interval.End && !c.hasRebootedSince(replica, -scenario.Forever)
+		if isSteady && !slices.ContainsFunc(members, func(member mesh.SiteID) bool { return !c.hadSteadyPath(member, replica, interval) }) {
+			members, replicaCount = append(members, replica), replicaCount+1
+		}
+	}
+	return replicaCount >= QuorumSize
+}
+
+func (c *checker) hadSteadyPath(source, destination mesh.SiteID, interval history.Interval) bool {
+	if source == destination {
+		return true
+	}
+	// An edit that meets an election takes about five round trips, and needs as long again for timeouts.
+	isFast := func(quality underlay.Quality) bool { return isUsable(quality) && quality.Latency() <= maxEditTime/10 }
+	for path := range c.model.GetUnloadedSnapshot(interval.Start).Paths(source, destination, nil) {
+		if !path.IsRelayed() && c.isOpen(source, path, interval.Start) &&
+			c.holdsThroughout(groundtruth.NewSymmetricRoute(source, path), interval, isFast) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) hasRebootedSince(site mesh.SiteID, instant time.Duration) bool {
+	return slices.ContainsFunc(c.model.Activations, func(activation groundtruth.Activation) bool {
+		return activation.Event.Reboot && activation.End > instant && slices.Contains(activation.Event.Sites, site)
+	})
 }
 
 // countReachableReplicas returns the number of replicas that, during interval, a message from site

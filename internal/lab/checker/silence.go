@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
 const (
@@ -19,8 +20,19 @@ const (
 func (c *checker) hadSilence(route groundtruth.Route, interval history.Interval) bool {
 	return slices.ContainsFunc(c.model.ListDelayGaps(route, minFailureSilence), func(gap history.Interval) bool {
 		return gap.Length() >= minFailureSilence && gap.Overlaps(interval)
-	}) || c.hadQueueSilence(route, interval)
+	}) || c.hadQueueSilence(route, interval) || c.hadSilenceAfterOutage(route, interval)
 }
+
+// hadSilenceAfterOutage is hadSilence for an outage that ended before interval. No answer arrives for another round trip.
+func (c *checker) hadSilenceAfterOutage(route groundtruth.Route, interval history.Interval) bool {
+	latency := c.model.MeasureRoute(route, interval.Start).Latency()
+	sendTimes := history.Interval{Start: interval.Start - latency - minFailureSilence, End: interval.Start}
+	return slices.ContainsFunc(groundtruth.Trace(c.model, route, sendTimes, deliversNothing), func(span groundtruth.Span[bool]) bool {
+		return span.Class && span.Length() >= minFailureSilence && span.End+latency >= interval.Start+minFailureTime
+	})
+}
+
+func deliversNothing(quality underlay.Quality) bool { return quality.RoundTripDelivery() == 0 }
 
 // hadQueueSilence is hadSilence for delay that queues add. A queue fills gradually, so a probe that is sent at just the right
 // instant completes at any time. A rise of minFailureSilence therefore counts if it takes no longer than minFailureTime.

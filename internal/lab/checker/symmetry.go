@@ -42,13 +42,15 @@ func (c *checker) checkSymmetry(flow *history.FlowLog) {
 	}
 }
 
+// isUsable reports whether a path delivers without heavy loss.
+func isUsable(quality underlay.Quality) bool {
+	return min(quality.Forward.Delivery, quality.Reverse.Delivery, 1-quality.Loss()) > heavyLossDelivery
+}
+
 // findBindingDeadline returns the first time in interval by which a binding that
 // was pending from interval.Start must have been recorded at the end of route.
 func (c *checker) findBindingDeadline(route groundtruth.Route, interval history.Interval) (time.Duration, bool) {
 	run := &c.model.History.Run
-	isUsable := func(quality underlay.Quality) bool {
-		return min(quality.Forward.Delivery, quality.Reverse.Delivery, 1-quality.Loss()) > heavyLossDelivery
-	}
 	for !interval.IsEmpty() {
 		sourceState, period := c.model.GetProcessState(route.Source, interval.Start)
 		for _, span := range groundtruth.Trace(c.model, route, interval.Intersect(period), isUsable) {
