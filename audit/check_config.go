@@ -10,8 +10,9 @@ import (
 const (
 	maxEditDuration = 5 * time.Second
 	replicaMajority = 3
-	// A gateway that has reached confirmedPeerQuorum confirmed peers for maxConfirmationTime must not be provisional.
-	confirmedPeerQuorum = 3
+	// maxSplitDetectionTime is the time after a split from which its minority side refuses every edit.
+	maxSplitDetectionTime = time.Second
+	// A gateway that has reached all replicas for maxConfirmationTime must not be provisional.
 	maxConfirmationTime = 8 * time.Second
 )
 
@@ -71,6 +72,10 @@ func (a auditor) checkAttempt(e *edit, index int) {
 	if index == 0 && n.countReachableReplicas(attempt.Via) < replicaMajority {
 		a.expect(checkEditMajority, attempt.Outcome != outcomeAcknowledged, attempt.Via, attempt.Call.End, describe)
 	}
+	sinceSplit := a.getNetwork(interval{attempt.Call.Start - maxSplitDetectionTime, attempt.Call.End})
+	if index == 0 && n.isRunning(int32(attempt.Via)) && sinceSplit.countReachableReplicas(attempt.Via) < replicaMajority {
+		a.expect(checkMinorityRefusal, attempt.Outcome == outcomeRefused, attempt.Via, attempt.Call.End, describe)
+	}
 	if attempt.Outcome == outcomeAcknowledged {
 		a.expect(checkEditOrder, attempt.Version > a.getAcknowledgedVersion(e.Attempts[0].Call.Start), attempt.Via, attempt.Call.End, describe)
 	}
@@ -115,6 +120,7 @@ func (a auditor) checkVersions() {
 			})
 		}
 		a.checkDecisionVersions(index)
+		a.checkLostDisks(index)
 		a.expect(checkConvergence, s.FinalVersion >= a.Final.Version, index, a.Load.End, func() string {
 			return fmt.Sprintf("ends with version %d, expected %d", s.FinalVersion, a.Final.Version)
 		})
@@ -129,11 +135,10 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 			continue
 		}
 		if event.IsProvisional {
-			sourceCount := a.getNetwork(lookBack(event.Time, maxConfirmationTime)).countConfirmedRelays(siteIndex)
-			a.expect(checkProvisional, sourceCount < confirmedPeerQuorum, siteIndex, event.Time, func() string {
-				return fmt.Sprintf("%s is provisional, although %d confirmed relays were reachable", a.formatEvent(&event), sourceCount)
+			reachesReplicas := a.getNetwork(lookBack(event.Time, maxConfirmationTime)).reachesAllReplicas(siteIndex)
+			a.expect(checkProvisional, !reachesReplicas, siteIndex, event.Time, func() string {
+				return a.formatEvent(&event) + " is provisional, although all replicas were reachable"
 			})
-			continue
 		}
 		highest = max(highest, s.getVersionBefore(event.Time).Version)
 		a.expect(checkVersionOrder, event.Version >= highest, siteIndex, event.Time, func() string {
@@ -143,20 +148,50 @@ func (a auditor) checkDecisionVersions(siteIndex int) {
 	}
 }
 
-// countConfirmedRelays counts the confirmed relays that source certainly reached.
-func (n network) countConfirmedRelays(source int) (count int) {
-	for index := range n.Sites {
-		if n.hasHealthyTunnel(source, index) && n.isConfirmed(index) {
-			count++
+// reachesAllReplicas reports whether source and every replica certainly had a healthy tunnel to every other replica.
+func (n network) reachesAllReplicas(source int) bool {
+	for near, nearSite := range n.Sites {
+		if near != source && !nearSite.IsReplica {
+			continue
+		}
+		for far, farSite := range n.Sites {
+			if farSite.IsReplica && far != near && !n.hasHealthyTunnel(near, far) {
+				return false
+			}
 		}
 	}
-	return count
+	return true
 }
 
-// isConfirmed reports whether a gateway certainly ran for the whole period, and its process had reported a version before.
-func (n network) isConfirmed(siteIndex int) bool {
-	s := n.Sites[siteIndex]
-	return n.isRunning(int32(siteIndex)) && s.getVersionBefore(n.period.Start).Time >= s.getSession(n.period.Start).Start-reconnectAllowance
+// checkLostDisks checks the first decision of a gateway after each start with an old or empty disk.
+// It needs a version that a quorum read after that start, which includes every edit that was acknowledged before.
+func (a auditor) checkLostDisks(siteIndex int) {
+	events := a.Sites[siteIndex].Events
+	for _, f := range a.Faults {
+		if !f.losesDisk(siteIndex) {
+			continue
+		}
+		index := slices.IndexFunc(events, func(e flowEvent) bool { return e.Time >= f.Heal.Start && e.isDecision() })
+		if index < 0 {
+			continue
+		}
+		event, requiredVersion := &events[index], a.getAcknowledgedVersion(f.Heal.Start)
+		replicaCount := a.getNetwork(interval{f.Heal.Start, event.Time}).countReachableReplicas(siteIndex)
+		a.expect(checkLostDisk, event.Version >= requiredVersion && replicaCount >= replicaMajority, siteIndex, event.Time, func() string {
+			return fmt.Sprintf("%s; the gateway started with an %s disk after version %d, and has reached at most %d replicas since",
+				a.formatEvent(event), f.Disk, requiredVersion, replicaCount)
+		})
+	}
+}
+
+func (f *fault) losesDisk(siteIndex int) bool { return f.Disk != "" && f.Sites[int32(siteIndex)] }
+
+// mustDecide reports whether a gateway certainly ran for the whole period, and did not wait for a quorum after a lost disk.
+func (n network) mustDecide(siteIndex int) bool {
+	reportTime := n.Sites[siteIndex].getVersionBefore(n.period.Start).Time
+	return n.isRunning(int32(siteIndex)) && !slices.ContainsFunc(n.Faults, func(f *fault) bool {
+		return f.losesDisk(siteIndex) && f.Inject.Start <= n.period.End && reportTime < f.Heal.Start
+	})
 }
 
 // getVersionBefore returns the last version that the gateway reported before t, or the zero value.

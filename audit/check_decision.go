@@ -95,25 +95,27 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 	// The other checks rely on the gateway's timestamp. It reads the clock once per wake-up, which a request can join.
 	expect(checkTimestamps, event.Time <= event.ReceiveTime && event.Time >= request.Time-timingTolerance)
 	decisionTime := max(event.Time, request.Time)
+	wait := interval{request.Time, decisionTime}
 	if !event.Path.isZero() {
-		n := a.getNetwork(lookBack(decisionTime, maxDetectionTime))
-		isDead := n.isDead(event.Path)
-		expect(checkFailedLink, !isDead || event.Reason == reasonDefaultPath && !n.reachesRelay(siteIndex))
+		isDead := a.getNetwork(lookBack(decisionTime, maxDetectionTime)).isDead(event.Path)
+		expect(checkFailedLink, !isDead || event.Reason == reasonDefaultPath && !a.getNetwork(wait).reachesRelay(siteIndex))
 		if isDead && event.Reason == reasonDefaultPath {
 			expect(checkUncheckedDefault, a.mayHaveHeardNobody(siteIndex, decisionTime))
 		}
 	}
-	wait := interval{request.Time, decisionTime}
+	if !a.getNetwork(wait).mustDecide(siteIndex) {
+		return
+	}
 	if a.getNetwork(interval{request.Time - maxDetectionTime, decisionTime}).hasHealthyTunnel(siteIndex, request.Destination) {
 		expect(checkAvailability, !event.Path.isZero() && a.Sites[siteIndex].isWithinLimit(wait, maxOpenDuration))
 	}
-	if n := a.getNetwork(wait); n.isConfirmed(siteIndex) {
-		limit := maxOpenDuration
-		if mayBeService := a.Sites[request.Destination].Name == commonServiceSite; mayBeService || !n.isCutOff(siteIndex, request.Destination) {
-			limit += maxDefaultOrderWait
-		}
-		expect(checkOpenDeadline, a.Sites[siteIndex].isWithinLimit(wait, limit))
+	n := a.getNetwork(wait)
+	limit := maxOpenDuration
+	mayBeService := a.Sites[request.Destination].Name == commonServiceSite
+	if mayBeService || !n.isCutOff(siteIndex, request.Destination) {
+		limit += maxDefaultOrderWait
 	}
+	expect(checkOpenDeadline, a.Sites[siteIndex].isWithinLimit(wait, limit))
 	tunnels := a.listDirectPaths(siteIndex, request.Destination)
 	if len(tunnels) > 0 && a.getNetwork(lookBack(decisionTime, isolationTime)).isIsolated(int32(siteIndex)) {
 		hasBetterTunnel := slices.ContainsFunc(tunnels, func(p path) bool { return a.getDefaultRank(p) < a.getDefaultRank(event.Path) })
@@ -127,7 +129,13 @@ func (r *record) mayHaveHeardNobody(siteIndex int, t time.Duration) bool {
 	wasStopped := slices.ContainsFunc(r.Faults, func(f *fault) bool {
 		return f.Target == targetSites && f.Sites[int32(siteIndex)] && silence.contains(lookBack(f.Heal.Start, time.Second))
 	})
-	return !wasStopped && !r.getNetwork(interval{silence.Start, t - maxDetectionTime}).reachesRelay(siteIndex)
+	// A gateway probes the relays all the time, so it hears one that is reachable for maxDetectionTime.
+	for end := silence.Start + maxDetectionTime; end <= t && !wasStopped; end += time.Second {
+		if r.getNetwork(lookBack(end, maxDetectionTime)).reachesRelay(siteIndex) {
+			return false
+		}
+	}
+	return !wasStopped
 }
 
 // isIsolated reports whether a gateway certainly ran while all of its uplinks had failed, and no delayed packet was left to arrive.

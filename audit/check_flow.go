@@ -15,8 +15,9 @@ const (
 	// minUsableDelivery is the round-trip delivery with a loss of 10% in each direction.
 	minUsableDelivery = 0.81
 	maxBindingDelay   = time.Second
-	// A flow that is not critical may stay for another maxHoldTime, while the alternatives seem congested.
-	maxFailoverTime, maxHoldTime = 5 * time.Second, 20 * time.Second
+	maxFailoverTime   = 3 * time.Second
+	// failoverDelay is the default failover_delay, which all services of scenario.yaml have.
+	failoverDelay = 3 * time.Second
 	// scanStep is the resolution at which a period is searched for a violation.
 	scanStep = 50 * time.Millisecond
 )
@@ -78,11 +79,22 @@ func (a auditor) checkFlow(f *flowHistory) {
 		a.checkDeadPath(f, event, tenure)
 		a.checkSampleCounts(f, event, tenure)
 	}
-	a.checkDwell(checkOwnerDwell, f.ownerEvents, func(_, move *flowEvent) interval { return lookBack(move.Time, failureLookback) })
-	a.checkDwell(checkPeerDwell, f.peerEvents, func(previous, move *flowEvent) interval {
+	// A site that missed the close may hand the flow back after a restart. It has no connection left that a path could disturb.
+	moves := slices.DeleteFunc(listPathChanges(f.ownerEvents), func(move *flowEvent) bool {
+		return move.Kind != eventMoved && move.Time > closeTime
+	})
+	for _, move := range moves {
+		a.checkSiteChange(f, move)
+	}
+	a.checkDwell(checkOwnerDwell, moves, func(_, move *flowEvent) interval {
+		return interval{f.findFirstTime(move) - failureLookback, move.Time}
+	})
+	a.checkDwell(checkPeerDwell, listPathChanges(f.peerEvents), func(previous, move *flowEvent) interval {
 		// The owner left the path at some time after it chose it, which may be long before the peer learned of either.
-		decision := findLastEvent(f.ownerEvents, func(e *flowEvent) bool { return e.Time <= previous.Time && e.Path == previous.Path.reverse() })
-		return interval{cmp.Or(decision, previous).Time - failureLookback, move.Time}
+		decision := findLastEvent(f.ownerEvents, func(e *flowEvent) bool {
+			return e.Time <= move.Time && e.Path == previous.Path.reverse()
+		})
+		return interval{min(cmp.Or(decision, previous).Time, previous.Time) - failureLookback, move.Time}
 	})
 }
 
@@ -100,21 +112,69 @@ func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEven
 	return nil
 }
 
-// checkDwell checks each path change in events. getFailurePeriod returns when a failure justifies move.
-func (a auditor) checkDwell(name check, events []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
-	var previous *flowEvent
-	for _, move := range events {
-		if move.Kind != eventMoved && move.Kind != eventRebound || move.Path == move.PreviousPath {
+// listPathChanges returns the events that give a gateway another path than it had, each with its PreviousPath.
+// A flow that comes back on another path after a restart has changed paths.
+func listPathChanges(events []*flowEvent) (changes []*flowEvent) {
+	var current path
+	for _, event := range events {
+		if event.Path.isZero() || event.Kind == eventClosed || event.Kind == eventUnbound {
 			continue
 		}
+		change := *event
+		if change.PreviousPath.isZero() && current.Local.Site == event.Path.Local.Site {
+			change.PreviousPath = current
+		}
+		current = event.Path
+		if !change.PreviousPath.isZero() && change.PreviousPath != change.Path {
+			changes = append(changes, &change)
+		}
+	}
+	return changes
+}
+
+// findFirstTime returns when an owner's move first took effect. The peer stores a move before its owner reports it.
+func (f *flowHistory) findFirstTime(move *flowEvent) time.Duration {
+	firstTime := move.Time
+	previous := findLastEvent(f.ownerEvents, func(e *flowEvent) bool { return e.Time < move.Time && e.Path == move.PreviousPath })
+	for _, binding := range f.peerEvents {
+		if previous != nil && binding.Time > previous.Time && binding.Path == move.Path.reverse() {
+			firstTime = min(firstTime, binding.Time)
+		}
+	}
+	return firstTime
+}
+
+// checkSiteChange checks that a flow leaves a site of its service only if that site may have been unreachable for failoverDelay.
+func (a auditor) checkSiteChange(f *flowHistory, move *flowEvent) {
+	previousSite := int(move.PreviousPath.Remote.Site)
+	if int(move.Path.Remote.Site) == previousSite {
+		return
+	}
+	n := a.getNetwork(interval{f.findFirstTime(move) - failoverDelay - failureLookback, move.Time})
+	var outage, longestOutage time.Duration
+	for t := n.period.Start; t <= n.period.End; t += scanStep {
+		outage += scanStep
+		if n.narrowPeriod(interval{t, t}).reachesSite(f.owner, previousSite) {
+			outage = 0
+		}
+		longestOutage = max(longestOutage, outage)
+	}
+	a.expect(checkServiceAffinity, longestOutage >= failoverDelay, f.owner, move.Time, func() string {
+		return fmt.Sprintf("%s, whose site had been unreachable for at most %v", a.formatEvent(move), longestOutage+scanStep)
+	})
+}
+
+// checkDwell checks each of moves. getFailurePeriod returns when a failure justifies move.
+func (a auditor) checkDwell(name check, moves []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
+	var previous *flowEvent
+	for _, move := range moves {
 		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime
 		if !holds {
 			ownerPath := move.PreviousPath
 			if move.IsInbound {
 				ownerPath = ownerPath.reverse()
 			}
-			delivery, _ := a.getNetwork(getFailurePeriod(previous, move)).getWorstQuality(ownerPath)
-			holds = delivery < minWorkingDelivery
+			holds = a.getNetwork(getFailurePeriod(previous, move)).mayBeFailed(ownerPath)
 		}
 		a.expect(name, holds, int(move.Path.Local.Site), move.Time, func() string {
 			return fmt.Sprintf("%s, %v after the previous move", a.formatEvent(move), move.Time-previous.Time)
@@ -138,7 +198,9 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 		_, roundTrip := a.getNetwork(interval{tenure.Start, t}).getWorstQuality(decision.Path)
 		n := a.getNetwork(lookBack(t, a.getSetupTime(decision)+maxBindingDelay+roundTrip))
 		delivery, _ := n.getWorstQuality(decision.Path)
-		return tenure.contains(n.period) && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
+		// The peer stores a move before its owner makes it, so the ends have differed only since the peer's last change.
+		hasDifferedThroughout := tenure.contains(n.period) && (binding == nil || binding.Time <= n.period.Start)
+		return hasDifferedThroughout && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
 	}, func() string {
 		return fmt.Sprintf("%s at %.3f s; the peer has %s", a.formatEvent(decision), (decision.Time - a.Load.Start).Seconds(), a.formatPath(cmp.Or(binding, &flowEvent{}).Path))
 	})
@@ -147,31 +209,26 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 // getSetupTime returns the documented time for hole punching if the path of decision may need it before it
 // delivers: it was chosen unchecked, and it ends at a branch's Internet uplink, which may be behind NAT.
 func (r *record) getSetupTime(decision *flowEvent) time.Duration {
-	remote := decision.Path.Remote
-	if decision.Reason != reasonDefaultPath || decision.MeasurementAge > 0 || r.Sites[remote.Site].IsRelay || r.getUplink(remote).Transport == "private" {
+	if decision.Reason != reasonDefaultPath || decision.MeasurementAge > 0 || r.isPublic(decision.Path.Remote) {
 		return 0
 	}
 	return 3 * maxTunnelRoundTrip
 }
 
-// checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site is healthy.
+// checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site delivers.
 func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure interval) {
-	limit := maxFailoverTime
-	if !f.ownerEvents[0].Request.IsCritical {
-		limit += maxHoldTime
-	}
-	if tenure.length() <= limit || !a.Sites[decision.Path.Remote.Site].IsRelay {
+	if tenure.length() <= maxFailoverTime {
 		return
 	}
 	tenureNetwork := a.getNetwork(tenure)
 	if delivery, _ := tenureNetwork.getWorstQuality(decision.Path); delivery > 0 {
 		return
 	}
-	a.expectNever(checkFailover, f.owner, interval{tenure.Start + limit, tenure.End}, func(t time.Duration) bool {
-		n := tenureNetwork.narrowPeriod(lookBack(t, limit))
-		return n.isSilent(decision.Path) && n.hasHealthyTunnel(f.owner, int(decision.Path.Remote.Site))
+	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
+		n := tenureNetwork.narrowPeriod(lookBack(t, maxFailoverTime))
+		return n.isSilent(decision.Path) && n.reachesSite(f.owner, int(decision.Path.Remote.Site)) && n.mustDecide(f.owner)
 	}, func() string {
-		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), limit)
+		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), maxFailoverTime)
 	})
 }
 

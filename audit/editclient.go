@@ -57,16 +57,21 @@ func (c *editClient) addEdit() (*edit, *pathmeshv1.PlanEditRequest) {
 	number := len(c.record.Edits)
 	e := &edit{ID: fmt.Sprint("audit-", number), Policies: []string{contendedPolicy, fmt.Sprint("filler-", 1+number%fillerPolicyCount)}}
 	c.record.Edits = append(c.record.Edits, e)
-	list := &pathmeshv1.OperationList{}
+	var operations []*pathmeshv1.Operation
 	for _, name := range e.Policies {
 		changes := []*pathmeshv1.FieldChange{{Field: "labels." + editLabel, Value: &e.ID}}
 		if c.record.FaultPhase.includes(readClock()) {
 			latency := minSLALatency + time.Duration(c.random.Int64N((maxSLALatency-minSLALatency).Milliseconds()))*time.Millisecond
 			changes = append(changes, &pathmeshv1.FieldChange{Field: "sla.latency", Value: new(latency.String())})
 		}
-		list.Operations = append(list.Operations, &pathmeshv1.Operation{Action: "update", Kind: "policy", Name: name, Changes: changes})
+		operations = append(operations, &pathmeshv1.Operation{Action: "update", Kind: "policy", Name: name, Changes: changes})
 	}
-	return e, &pathmeshv1.PlanEditRequest{Id: e.ID, OperatorPublicKey: c.operator.PublicKey(), Change: &pathmeshv1.PlanEditRequest_OperationList{OperationList: list}}
+	return e, c.newRequest(e.ID, operations...)
+}
+
+func (c *editClient) newRequest(id string, operations ...*pathmeshv1.Operation) *pathmeshv1.PlanEditRequest {
+	change := &pathmeshv1.PlanEditRequest_OperationList{OperationList: &pathmeshv1.OperationList{Operations: operations}}
+	return &pathmeshv1.PlanEditRequest{Id: id, OperatorPublicKey: c.operator.PublicKey(), Change: change}
 }
 
 // submitEdit tries gateways in order while the outcome is unknown. It returns nil if the edit was acknowledged.

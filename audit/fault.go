@@ -40,6 +40,7 @@ type fault struct {
 
 	Planned      interval // from the start of the fault phase
 	Inject, Heal interval // the run times of the two commands
+	id           int      // in the lab
 }
 
 func (f *fault) formatSelector(sites []*site) string {
@@ -87,22 +88,41 @@ func formatFlag[T comparable](format string, value T) []string {
 	return []string{fmt.Sprintf(format, value)}
 }
 
-// playFault injects and heals f at its planned times, and records when it did.
+// playFault injects and heals f at its planned times.
 func (l *lab) playFault(r *record, f *fault) error {
 	sleep(l.ctx, r.FaultPhase.Start+f.Planned.Start-readClock())
+	if err := l.injectFault(r, f); err != nil || f.Action == actionRebind {
+		return err
+	}
+	sleep(l.ctx, r.FaultPhase.Start+f.Planned.End-readClock())
+	return l.healFaults(f)
+}
+
+// injectFault records in f when it ran, and the lab's ID for it.
+func (l *lab) injectFault(r *record, f *fault) error {
 	f.Inject.Start = readClock()
 	output, err := l.runFaultCommand(f.formatArguments(r.Sites)...)
 	f.Inject.End = readClock()
-	if f.Heal = f.Inject; err != nil || f.Action == actionRebind {
+	f.Heal = f.Inject
+	if err != nil || f.Action == actionRebind {
 		return err
 	}
-	var id int
-	if _, err := fmt.Sscanf(output, "added fault %d:", &id); err != nil {
+	if _, err := fmt.Sscanf(output, "added fault %d:", &f.id); err != nil {
 		return fmt.Errorf("parse the fault ID in %q: %w", output, err)
 	}
-	sleep(l.ctx, r.FaultPhase.Start+f.Planned.End-readClock())
-	f.Heal.Start = readClock()
-	_, err = l.runFaultCommand("heal", fmt.Sprint(id))
-	f.Heal.End = readClock()
+	return nil
+}
+
+// healFaults ends all of faults with one command, and records in each when it ran.
+func (l *lab) healFaults(faults ...*fault) error {
+	arguments := []string{"heal"}
+	for _, f := range faults {
+		arguments = append(arguments, fmt.Sprint(f.id))
+	}
+	start := readClock()
+	_, err := l.runFaultCommand(arguments...)
+	for _, f := range faults {
+		f.Heal = interval{start, readClock()}
+	}
 	return err
 }

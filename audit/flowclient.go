@@ -52,10 +52,13 @@ type flowClient struct {
 	eventChunks   [][]flowEvent            // the events before site.Events, until run returns
 }
 
-// run reconnects after every restart of the gateway, until ctx ends.
-func (c *flowClient) run(ctx context.Context) {
-	c.closeTimes = map[uint64]time.Duration{}
-	for delay := time.Duration(c.workload.random.Int64N(int64(4 * batchInterval))); sleep(ctx, delay); delay = reconnectInterval {
+func newFlowClient(gateway *client.Client, w *workload) *flowClient {
+	return &flowClient{gateway: gateway, workload: w, site: w.sites[w.siteIndex], closeTimes: map[uint64]time.Duration{}}
+}
+
+// run connects after delay, and again after every restart of the gateway, until ctx ends.
+func (c *flowClient) run(ctx context.Context, delay time.Duration) {
+	for ; sleep(ctx, delay); delay = reconnectInterval {
 		c.runSession(ctx)
 	}
 	c.site.UnansweredOpenCount = len(c.opens)
@@ -75,8 +78,10 @@ func (c *flowClient) runSession(ctx context.Context) {
 	if err != nil {
 		return
 	}
+	c.mutex.Lock()
 	c.opens, c.heartbeats = map[uint64]pendingOpen{}, map[uint64]time.Duration{}
 	c.site.Sessions = append(c.site.Sessions, lookBack(readClock(), 0))
+	c.mutex.Unlock()
 	sender.Go(func() {
 		for isOpen := true; isOpen; {
 			isOpen = stream.Send(c.buildBatch()...) == nil && sleep(ctx, batchInterval)
@@ -133,15 +138,19 @@ func (c *flowClient) recordResponse(response *pathmeshv1.StreamFlowsResponse) {
 	}
 }
 
-func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEvent) {
-	decision, siteIndex := message.Flow.GetDecision(), c.workload.siteIndex
-	event := flowEvent{
+func decodeEvent(siteIndex int, now time.Duration, message *pathmeshv1.FlowEvent) flowEvent {
+	decision := message.Flow.GetDecision()
+	return flowEvent{
 		Kind: message.Kind, ID: message.Flow.GetId(), IsInbound: message.Flow.GetInbound(), IsProvisional: decision.GetProvisional(),
 		Time: time.Duration(message.BoottimeNs), ReceiveTime: now,
 		Path: decodePath(siteIndex, decision.GetPath()), PreviousPath: decodePath(siteIndex, message.PreviousPath),
 		Version: decision.GetVersion(), Reason: parseReason(cmp.Or(message.CloseCause, decision.GetReason())),
 		MeasurementAge: time.Duration(decision.GetMeasurementAgeNs()),
 	}
+}
+
+func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEvent) {
+	event := decodeEvent(c.workload.siteIndex, now, message)
 	switch {
 	case event.Kind == eventDecided:
 		open := c.opens[message.RequestId]
@@ -149,7 +158,7 @@ func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEven
 		if event.Request = open.request; !event.Path.isZero() {
 			c.closeTimes[event.ID] = open.closeTime
 		}
-	case event.Kind == eventRestored, event.Kind == eventExisting && !event.IsInbound:
+	case event.Kind == eventRestored, event.Kind == eventExisting && !event.IsInbound && !event.Path.isZero():
 		c.restoredIDs = append(c.restoredIDs, event.ID)
 		c.closeTimes[event.ID] = max(c.closeTimes[event.ID], now) // The close command may have been lost with the process.
 	}

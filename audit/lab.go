@@ -43,7 +43,7 @@ type lab struct {
 // startLab returns once the lab accepts faults. Its files and its log are in o.directory.
 func startLab(ctx context.Context, o options) (*lab, error) {
 	scenarioFile, wrapperFile := filepath.Join(o.directory, "scenario.yaml"), filepath.Join(o.directory, "gateway.sh")
-	if err := errors.Join(os.WriteFile(scenarioFile, scenarioText, 0o600), os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
+	if err := errors.Join(os.WriteFile(scenarioFile, o.scenario, 0o600), os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
 		return nil, err
 	}
 	gatewayBinary := o.gatewayBinary
@@ -89,7 +89,7 @@ func (l *lab) readLog(output io.Reader) []byte {
 	var log bytes.Buffer
 	for lines := bufio.NewScanner(io.TeeReader(output, &log)); lines.Scan(); {
 		if _, report, found := strings.Cut(lines.Text(), "the emulator fell behind in the last "); found {
-			period, _ := time.ParseDuration(strings.Split(report, ":")[0]) // 0 on an error, which excuses less
+			period, _ := time.ParseDuration(strings.Split(report, ":")[0]) // 0 on an error
 			l.emulatorStalls = append(l.emulatorStalls, lookBack(readClock(), period+timingTolerance))
 		}
 	}

@@ -23,7 +23,7 @@ import (
 const threadsAtFullScale = 4
 
 func main() {
-	var o options
+	o := options{scenario: scenarioText}
 	flag.Uint64Var(&o.seed, "seed", 1, "seeds the topology, the load and the faults")
 	flag.Float64Var(&o.scale, "scale", 0.01, "the share of Veltora's 2,990 branches to start, beside its 10 hubs")
 	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 1.2, "the rate of new flows at each site; the default is Veltora's")

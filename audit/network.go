@@ -12,7 +12,7 @@ const (
 	rebindAllowance = 2500 * time.Millisecond
 	// maxTunnelRoundTrip bounds the round-trip time of a healthy tunnel in scenario.yaml.
 	maxTunnelRoundTrip = 300 * time.Millisecond
-	// minOutageDelay is the step in the round-trip time from which the gap in arrivals counts as an outage.
+	// minOutageDelay is the step in the round-trip time from which the gap in arrivals is a failure (P5).
 	minOutageDelay = 1100 * time.Millisecond
 )
 
@@ -138,7 +138,7 @@ func (n network) exceedsLatency(p path, limit time.Duration) bool {
 }
 
 // getWorstQuality returns the lowest round-trip delivery and the highest round-trip time that p may have had.
-// A reordered packet counts as lost, and so does a round trip that isDead counts as lost for P3.
+// A reordered packet counts as lost, because it may be held for longer than any timeout.
 func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Duration) {
 	delivery = 1
 	for _, t := range p.listTunnels() {
@@ -157,11 +157,39 @@ func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Durat
 		}
 		step := time.Duration(count) * (f.Delay + 4*f.Jitter)
 		roundTrip += step
-		if count > 0 && f.Action != actionDegrade || step > maxDetectionTime || step >= minOutageDelay && n.mayBeActive(f, step) {
+		if count > 0 && f.Action != actionDegrade || step >= minOutageDelay && n.mayBeActive(f, step) {
 			delivery = 0
 		}
 	}
 	return delivery, roundTrip
+}
+
+// mayBeFailed reports whether p may have failed in P5's sense in the period: it delivered
+// under half of its round trips, or none could have completed for minOutageDelay.
+func (n network) mayBeFailed(p path) bool {
+	delivery, roundTrip := n.filterFaults(func(f *fault) bool {
+		return f.Heal.End-f.Inject.Start >= minOutageDelay && (f.FlapDown == 0 || f.FlapDown >= minOutageDelay)
+	}).getWorstQuality(p)
+	if delivery >= minWorkingDelivery && roundTrip >= minOutageDelay {
+		// After an outage, a slow path stays silent for another round trip.
+		earlier := n.getNetwork(interval{n.period.Start - roundTrip, n.period.End})
+		delivery, _ = earlier.filterFaults(func(*fault) bool { return false }).getWorstQuality(p)
+	}
+	return delivery < minWorkingDelivery
+}
+
+// filterFaults returns n without reordering, whose packets are late but not lost, and with only the delays that keepsDelay selects.
+func (n network) filterFaults(keepsDelay func(*fault) bool) network {
+	filtered := network{record: n.record, period: n.period}
+	for _, f := range n.faults {
+		copied := *f
+		copied.ReorderPercent = 0
+		if !keepsDelay(f) {
+			copied.Delay, copied.Jitter = 0, 0
+		}
+		filtered.faults = append(filtered.faults, &copied)
+	}
+	return filtered
 }
 
 // getLatestArrival returns until when faults may hold a packet that was sent before sendTime.
@@ -200,18 +228,29 @@ func (n network) isHealthy(p path) bool {
 	return delivery == 1 && roundTrip == time.Duration(len(p.listTunnels()))*maxTunnelRoundTrip && n.isRunning(p.Local.Site)
 }
 
-// hasHealthyTunnel considers only relays as destinations, because they are never behind NAT.
-func (n network) hasHealthyTunnel(source, destination int) bool {
-	return n.Sites[destination].IsRelay && slices.ContainsFunc(n.listDirectPaths(source, destination), n.isHealthy)
+// isPublic reports whether e is certainly not behind NAT.
+func (r *record) isPublic(e endpoint) bool {
+	return r.Sites[e.Site].IsRelay || r.getUplink(e).Transport == "private"
 }
 
-// reachesRelay reports whether a site's links certainly connected it to a running relay, even if its own gateway was stopped.
+// hasHealthyTunnel considers only tunnels that need no hole punching.
+func (n network) hasHealthyTunnel(source, destination int) bool {
+	return slices.ContainsFunc(n.listDirectPaths(source, destination), func(p path) bool {
+		return n.isPublic(p.Remote) && n.isHealthy(p)
+	})
+}
+
+// reachesSite reports whether a site's links certainly connected it to a running destination, even if its own gateway was stopped.
+func (n network) reachesSite(source, destination int) bool {
+	return slices.ContainsFunc(n.listDirectPaths(source, destination), func(p path) bool {
+		delivery, roundTrip := n.getWorstQuality(p)
+		return n.isPublic(p.Remote) && delivery >= minUsableDelivery && roundTrip < minOutageDelay
+	})
+}
+
 func (n network) reachesRelay(source int) bool {
 	for index, s := range n.Sites {
-		if s.IsRelay && slices.ContainsFunc(n.listDirectPaths(source, index), func(p path) bool {
-			delivery, roundTrip := n.getWorstQuality(p)
-			return delivery >= minUsableDelivery && roundTrip < minOutageDelay
-		}) {
+		if s.IsRelay && n.reachesSite(source, index) {
 			return true
 		}
 	}

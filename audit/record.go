@@ -33,7 +33,7 @@ type site struct {
 
 	Sessions     []interval // from the first to the last response of each flow stream
 	Stalls       []interval // each encloses a period in which the gateway did not answer
-	LoggedStalls []loggedStall
+	LoggedStalls []interval // of 100 ms or more, as the gateway reported them
 	Events       []flowEvent
 	Versions     []appliedVersion
 	Windows      []windowSample
@@ -45,12 +45,6 @@ type site struct {
 }
 
 type uplink struct{ Carrier, Transport string }
-
-// loggedStall is a stall of 100 ms or more, as the gateway reported it.
-type loggedStall struct {
-	Period    interval
-	IsBacklog bool // detected by the wait of an urgent packet, not by a late wake-up
-}
 
 // flowEvent is an event of a flow stream. It has no pointer, so that the garbage collector does not scan the gigabytes of a soak.
 type flowEvent struct {

@@ -16,9 +16,11 @@ const (
 	checkEditDurability   check = "P1 edit_durability"
 	checkEditRefusal      check = "P1 edit_refusal"
 	checkEditMajority     check = "P1 edit_majority"
+	checkMinorityRefusal  check = "P1 minority_refusal"
 	checkEditDeadline     check = "P1 edit_deadline"
 	checkVersionOrder     check = "P2 version_order"
 	checkVersionContent   check = "P2 version_content"
+	checkLostDisk         check = "P2 lost_disk"
 	checkProvisional      check = "P2 provisional"
 	checkEditOrder        check = "P2 edit_order"
 	checkConvergence      check = "P2 convergence"
@@ -37,6 +39,7 @@ const (
 	checkSLAVerdict       check = "sla_verdict"
 	checkFailureVerdict   check = "failure_verdict"
 	checkFailover         check = "failover"
+	checkServiceAffinity  check = "service_affinity"
 	checkFlowCleanup      check = "flow_cleanup"
 	checkUptime           check = "uptime"
 	checkTimestamps       check = "timestamps"
@@ -54,10 +57,8 @@ type result struct {
 	EditsPerSecond float64 `json:"edits_per_second"`
 	FaultCount     int     `json:"fault_count"`
 	ViolationCount int     `json:"violation_count"`
-	ExcusedCount   int     `json:"excused_count"`
-	// BacklogExcusedCount is the part of ExcusedCount that only a logged backlog excuses.
-	BacklogExcusedCount int `json:"backlog_excused_count"`
-	// IsConclusive is false if stalls excused a check and exceeded maxStallPercent.
+	UndecidedCount int     `json:"undecided_count"`
+	// IsConclusive is false if any check is undecided.
 	IsConclusive bool `json:"conclusive"`
 	// MeanPeerCount is the number of sites with which the mean branch had a flow.
 	MeanPeerCount float64 `json:"mean_peer_count"`
@@ -71,9 +72,9 @@ type result struct {
 type tally struct {
 	CheckCount     int `json:"check_count"`
 	ViolationCount int `json:"violation_count"`
-	// ExcusedCount checks hold only because of a stall that no injected fault caused.
-	ExcusedCount int `json:"excused_count"`
-	// Examples holds at most one violation per site, by site name.
+	// UndecidedCount checks failed during a stall that no injected fault caused, so either the gateway or the host is at fault.
+	UndecidedCount int `json:"undecided_count"`
+	// Examples holds at most one violation per site, by site name. Without a violation, it holds undecided checks.
 	Examples map[string]string `json:"examples,omitempty"`
 }
 
@@ -83,23 +84,24 @@ type auditor struct {
 	result *result
 }
 
-// checkRecord applies every check with and without stalls. What fails only when they are ignored counts as excused.
+// checkRecord applies every check with and without stalls. What fails only when they are ignored is undecided.
 func checkRecord(r *record) *result {
 	flows := r.collectFlows()
-	var strict, withoutBacklogs *result
-	var passes sync.WaitGroup
-	passes.Go(func() { strict = applyChecks(r.copyWithoutStalls(), flows) })
-	passes.Go(func() { withoutBacklogs = applyChecks(r.copyWithoutBacklogs(), flows) })
+	var strict *result
+	var strictPass sync.WaitGroup
+	strictPass.Go(func() { strict = applyChecks(r.copyWithoutStalls(), flows) })
 	tolerant := applyChecks(r, flows)
-	passes.Wait()
+	strictPass.Wait()
 	for name, strictCounts := range strict.Checks {
 		counts := tolerant.getTally(name)
-		counts.CheckCount, counts.ExcusedCount = strictCounts.CheckCount, strictCounts.ViolationCount-counts.ViolationCount
+		counts.CheckCount, counts.UndecidedCount = strictCounts.CheckCount, max(0, strictCounts.ViolationCount-counts.ViolationCount)
+		tolerant.UndecidedCount += counts.UndecidedCount
+		if counts.ViolationCount == 0 {
+			counts.Examples = strictCounts.Examples
+		}
 	}
-	tolerant.ExcusedCount = strict.ViolationCount - tolerant.ViolationCount
-	tolerant.BacklogExcusedCount = withoutBacklogs.ViolationCount - tolerant.ViolationCount
 	tolerant.HostStallPercent, tolerant.GatewayStallPercent = r.computeStallPercents()
-	tolerant.IsConclusive = tolerant.ExcusedCount == 0 || tolerant.GatewayStallPercent <= maxStallPercent
+	tolerant.IsConclusive = tolerant.UndecidedCount == 0
 	tolerant.MeanPeerCount = r.computeMeanPeerCount()
 	return tolerant
 }
@@ -169,8 +171,8 @@ func (r *result) getFailure() error {
 	case r.ViolationCount > 0:
 		return fmt.Errorf("%d violations with seed %d", r.ViolationCount, r.Seed)
 	case !r.IsConclusive:
-		return fmt.Errorf("seed %d is inconclusive: stalls excused %d checks and covered %.1f%% of the time, expected at most %d%%; use more cores or a lower -scale",
-			r.Seed, r.ExcusedCount, r.GatewayStallPercent, maxStallPercent)
+		return fmt.Errorf("seed %d is inconclusive: %d checks failed during stalls; use more cores or a lower -scale",
+			r.Seed, r.UndecidedCount)
 	}
 	return nil
 }
@@ -181,7 +183,8 @@ func (r *result) String() string {
 		r.Seed, r.GatewayCount, r.MeanPeerCount, r.FaultCount, r.HostStallPercent, r.GatewayStallPercent)
 	for _, name := range slices.Sorted(maps.Keys(r.Checks)) {
 		counts := r.Checks[name]
-		fmt.Fprintf(&text, "%-20s %9d checks %6d excused by a stall %6d violations\n", name, counts.CheckCount, counts.ExcusedCount, counts.ViolationCount)
+		fmt.Fprintf(&text, "%-20s %9d checks %6d undecided %6d violations\n",
+			name, counts.CheckCount, counts.UndecidedCount, counts.ViolationCount)
 		for _, siteName := range slices.Sorted(maps.Keys(counts.Examples)) {
 			fmt.Fprintf(&text, "    %s %s\n", siteName, counts.Examples[siteName])
 		}

@@ -26,19 +26,17 @@ func buildEarlyMoveRecord() *record {
 func TestResultAccountsForStalls(t *testing.T) {
 	shortStall, longStall := lookBack(59*time.Second, time.Second), lookBack(100*time.Second, 30*time.Second)
 	for name, testCase := range map[string]struct {
-		hostStalls, peerStalls                       []interval
-		isPaused                                     bool // during each of peerStalls
-		expectedViolationCount, expectedExcusedCount int
-		expectsFailure                               bool
+		hostStalls, peerStalls                         []interval
+		isPaused                                       bool // during each of peerStalls
+		expectedViolationCount, expectedUndecidedCount int
+		expectsFailure                                 bool
 	}{
-		"no stall":                    {expectedViolationCount: 1, expectsFailure: true},
-		"short host stall":            {hostStalls: []interval{shortStall}, expectedExcusedCount: 1},
-		"short peer stall":            {peerStalls: []interval{shortStall}, expectedExcusedCount: 1},
-		"saturated host":              {hostStalls: []interval{shortStall, longStall}, expectedExcusedCount: 1, expectsFailure: true},
-		"starved peer":                {peerStalls: []interval{shortStall, longStall}, expectedExcusedCount: 1, expectsFailure: true},
-		"pauses":                      {peerStalls: []interval{shortStall, longStall}, isPaused: true},
-		"pause and short host stall":  {hostStalls: []interval{shortStall}, peerStalls: []interval{longStall}, isPaused: true, expectedExcusedCount: 1},
-		"stall that excuses no check": {hostStalls: []interval{longStall}, peerStalls: []interval{shortStall}, isPaused: true},
+		"no stall":                      {expectedViolationCount: 1, expectsFailure: true},
+		"short host stall":              {hostStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
+		"short peer stall":              {peerStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
+		"pauses":                        {peerStalls: []interval{shortStall, longStall}, isPaused: true},
+		"pause and short host stall":    {hostStalls: []interval{shortStall}, peerStalls: []interval{longStall}, isPaused: true, expectedUndecidedCount: 1, expectsFailure: true},
+		"stall in which no check fails": {hostStalls: []interval{longStall}, peerStalls: []interval{shortStall}, isPaused: true},
 	} {
 		r := buildEarlyMoveRecord()
 		r.HostStalls, r.Sites[1].Stalls = testCase.hostStalls, testCase.peerStalls
@@ -49,20 +47,21 @@ func TestResultAccountsForStalls(t *testing.T) {
 		}
 		result := checkRecord(r)
 		if err := result.getFailure(); result.ViolationCount != testCase.expectedViolationCount ||
-			result.Checks[checkOwnerDwell].ExcusedCount != testCase.expectedExcusedCount || (err != nil) != testCase.expectsFailure {
+			result.Checks[checkOwnerDwell].UndecidedCount != testCase.expectedUndecidedCount || (err != nil) != testCase.expectsFailure {
 			t.Errorf("%s: failure %v, expected %+v; result:\n%v", name, err, testCase, result)
 		}
 	}
 }
 
-func TestResultCountsWhatOnlyBacklogExcuses(t *testing.T) {
+func TestBacklogIsNoStallOfTheHost(t *testing.T) {
 	l := &lab{bootTime: time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)}
-	for cause, expectedCount := range map[string]int{"backlog": 1, "late_wakeup": 0} {
+	for cause, expected := range map[string]tally{"backlog": {ViolationCount: 1}, "late_wakeup": {UndecidedCount: 1}} {
 		r := buildEarlyMoveRecord()
 		r.Sites[0].Events[0].Reason = reasonPathFailed
 		r.Sites[1].LoggedStalls = l.parseLoggedStalls([]byte("time=2027-01-08T00:00:49.900Z level=WARN msg=stall seconds=0.15 cause=" + cause + "\n"))
-		if result := checkRecord(r); result.Checks[checkFailureVerdict].ExcusedCount != 1 || result.BacklogExcusedCount != expectedCount {
-			t.Errorf("cause %s: a backlog excused %d checks, expected %d of 1; result:\n%v", cause, result.BacklogExcusedCount, expectedCount, result)
+		counts := checkRecord(r).Checks[checkFailureVerdict]
+		if counts.ViolationCount != expected.ViolationCount || counts.UndecidedCount != expected.UndecidedCount {
+			t.Errorf("cause %s: %+v, expected %+v", cause, counts, expected)
 		}
 	}
 }

@@ -28,6 +28,7 @@ type options struct {
 	duration                 time.Duration // of the fault phase
 	quietDuration            time.Duration // of the fault-free phases before and after it
 	labBinary, gatewayBinary string
+	scenario                 []byte
 	labFlags                 string
 	directory                string
 }
@@ -45,11 +46,16 @@ func recordRun(ctx context.Context, o options) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.recordStalls(r)
+	return r, nil
+}
+
+// recordStalls adds the stalls in the logs to r. The lab must have stopped.
+func (l *lab) recordStalls(r *record) {
 	r.HostStalls = mergeIntervals(append(r.HostStalls, l.emulatorStalls...))
 	for _, s := range r.Sites {
 		s.LoggedStalls = l.parseLoggedStalls(l.readSiteLog(s.Name))
 	}
-	return r, nil
 }
 
 func (l *lab) playRun(o options) (*record, error) {
@@ -76,9 +82,10 @@ func (l *lab) playRun(o options) (*record, error) {
 	if o.isSoak() {
 		observers.Go(func() { l.sampleUsage(r) })
 	}
-	for index, s := range sites {
-		flows := &flowClient{gateway: l.clients[index], workload: newWorkload(o, r, index), site: s}
-		observers.Go(func() { flows.run(ctx) })
+	for index := range sites {
+		flows := newFlowClient(l.clients[index], newWorkload(o, r, index))
+		delay := time.Duration(flows.workload.random.Int64N(int64(4 * batchInterval))) // spreads the clients' batches
+		observers.Go(func() { flows.run(ctx, delay) })
 	}
 	var faults errgroup.Group
 	for _, f := range r.Faults {

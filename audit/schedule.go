@@ -35,10 +35,23 @@ func planFaults(o options, sites []*site) (faults []*fault) {
 	p.replicas = p.filterSites(func(s *site) bool { return s.IsReplica })
 	p.erasableReplicas = slices.Sorted(maps.Keys(p.drawSites(p.replicas, 2)))
 	for roundStart := time.Duration(0); roundStart < o.duration; roundStart += roundLength {
+		var round []*fault
+		remainder := o.duration - roundStart
+		// The combinations come first, so that no single fault takes a site from them.
+		for _, combination := range p.drawCombinations() {
+			var length time.Duration
+			for _, f := range combination {
+				length = max(length, f.Planned.End)
+			}
+			if length <= remainder {
+				round = append(round, p.placeFaults(roundStart, remainder-length, combination...)...)
+			}
+		}
 		for _, f := range slices.Concat(p.drawProcessFaults(), p.drawOutages(), p.drawDegradations()) {
-			length := min(max(f.Planned.length(), p.drawDuration(time.Second, maxFaultDuration)), o.duration-roundStart)
-			start := roundStart + time.Duration(p.random.Float64()*float64(min(roundLength, o.duration-roundStart-length)))
-			f.Planned = interval{start, start + length}
+			f.Planned.End = min(max(f.Planned.End, p.drawDuration(time.Second, maxFaultDuration)), remainder)
+			round = append(round, p.placeFaults(roundStart, remainder-f.Planned.End, f)...)
+		}
+		for _, f := range round {
 			if f.Target == targetSites {
 				maps.DeleteFunc(f.Sites, func(index int32, _ bool) bool {
 					return hasProcessFault(faults, index, f.Planned) || o.isSoak() && f.Action == actionKill && sites[index].Name == soakSurvivor
@@ -48,6 +61,15 @@ func planFaults(o options, sites []*site) (faults []*fault) {
 				faults = append(faults, f)
 			}
 		}
+	}
+	return faults
+}
+
+// placeFaults delays all of faults by roundStart and one random offset within the round, of at most maxOffset.
+func (p *planner) placeFaults(roundStart, maxOffset time.Duration, faults ...*fault) []*fault {
+	start := roundStart + time.Duration(p.random.Float64()*float64(min(roundLength, maxOffset)))
+	for _, f := range faults {
+		f.Planned = interval{start + f.Planned.Start, start + f.Planned.End}
 	}
 	return faults
 }

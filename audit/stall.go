@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// maxStallPercent is the share of time for which the mean gateway may be stalled in a conclusive run.
-const maxStallPercent = 10
-
 // measureHostStalls returns, when ctx ends, the periods in which this process was not scheduled.
 func measureHostStalls(ctx context.Context) (stalls []interval) {
 	for previous := readClock(); sleep(ctx, timingTolerance/10); {
@@ -23,8 +20,9 @@ func measureHostStalls(ctx context.Context) (stalls []interval) {
 	return stalls
 }
 
-// parseLoggedStalls skips a line that it cannot parse, which excuses less.
-func (l *lab) parseLoggedStalls(log []byte) (stalls []loggedStall) {
+// parseLoggedStalls returns the periods for which a gateway logged that it was not scheduled. A backlog of its
+// own work is not the host's stall, and neither is a line that cannot be parsed.
+func (l *lab) parseLoggedStalls(log []byte) (stalls []interval) {
 	for line := range bytes.Lines(log) {
 		if !bytes.Contains(line, []byte(" msg=stall ")) {
 			continue
@@ -32,9 +30,8 @@ func (l *lab) parseLoggedStalls(log []byte) (stalls []loggedStall) {
 		var timeText, cause string
 		var seconds float64
 		_, scanErr := fmt.Sscanf(string(line), "time=%s level=WARN msg=stall seconds=%g cause=%s", &timeText, &seconds, &cause)
-		if endTime, err := time.Parse(time.RFC3339, timeText); scanErr == nil && err == nil {
-			period := lookBack(endTime.Sub(l.bootTime), time.Duration(seconds*float64(time.Second)))
-			stalls = append(stalls, loggedStall{Period: period, IsBacklog: cause == "backlog"})
+		if endTime, err := time.Parse(time.RFC3339, timeText); scanErr == nil && err == nil && cause != "backlog" {
+			stalls = append(stalls, lookBack(endTime.Sub(l.bootTime), time.Duration(seconds*float64(time.Second))))
 		}
 	}
 	return stalls
@@ -43,8 +40,8 @@ func (l *lab) parseLoggedStalls(log []byte) (stalls []loggedStall) {
 // getLongestLoggedStall returns 0 if no stall that the gateway logged overlaps period.
 func (s *site) getLongestLoggedStall(period interval) (longest time.Duration) {
 	for _, stall := range s.LoggedStalls {
-		if stall.Period.overlaps(period) {
-			longest = max(longest, stall.Period.length())
+		if stall.overlaps(period) {
+			longest = max(longest, stall.length())
 		}
 	}
 	return longest
@@ -69,34 +66,17 @@ func (r *record) splitStalls(siteIndex int, stalls []interval) (pauses, unplanne
 	return pauses, unplanned
 }
 
-// copyWithoutStalls returns a shallow copy of r in which only the injected faults excuse a gateway.
+// copyWithoutStalls returns a shallow copy of r in which a gateway stops only for an injected fault.
 func (r *record) copyWithoutStalls() *record {
-	strict := r.cloneSites()
-	strict.HostStalls = nil
-	for index, s := range strict.Sites {
-		s.Stalls, _ = r.splitStalls(index, s.Stalls)
-		s.LoggedStalls = nil
+	strict := *r
+	strict.HostStalls, strict.Sites = nil, nil
+	for index, s := range r.Sites {
+		copied := *s
+		copied.Stalls, _ = r.splitStalls(index, s.Stalls)
+		copied.LoggedStalls = nil
+		strict.Sites = append(strict.Sites, &copied)
 	}
-	return strict
-}
-
-// copyWithoutBacklogs returns a shallow copy of r in which no logged backlog excuses a gateway.
-func (r *record) copyWithoutBacklogs() *record {
-	copied := r.cloneSites()
-	for _, s := range copied.Sites {
-		s.LoggedStalls = slices.DeleteFunc(slices.Clone(s.LoggedStalls), func(stall loggedStall) bool { return stall.IsBacklog })
-	}
-	return copied
-}
-
-// cloneSites returns a shallow copy of r with shallow copies of its sites.
-func (r *record) cloneSites() *record {
-	copied := *r
-	copied.Sites = nil
-	for _, s := range r.Sites {
-		copied.Sites = append(copied.Sites, new(*s))
-	}
-	return &copied
+	return &strict
 }
 
 // computeStallPercents returns the shares of the time at full load in which the host was stalled,
@@ -104,11 +84,7 @@ func (r *record) cloneSites() *record {
 func (r *record) computeStallPercents() (host, gateway float64) {
 	period := interval{r.Load.Start + rampDuration, r.Load.End}
 	for index, s := range r.Sites {
-		stalls := slices.Clone(s.Stalls)
-		for _, stall := range s.LoggedStalls {
-			stalls = append(stalls, stall.Period)
-		}
-		_, unplanned := r.splitStalls(index, stalls)
+		_, unplanned := r.splitStalls(index, slices.Concat(s.Stalls, s.LoggedStalls))
 		gateway += computeCoveredPercent(append(unplanned, r.HostStalls...), period) / float64(len(r.Sites))
 	}
 	return computeCoveredPercent(r.HostStalls, period), gateway

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+)
+
+// The sites of a recordBuilder are one branch and then five data centers.
+const (
+	branchIndex = iota
+	nearIndex
+	farIndex
+)
+
+// Paths of the branch.
+var (
+	mplsPath = path{Local: endpoint{branchIndex, 0}, Remote: endpoint{nearIndex, 0}}
+	ispPath  = path{Local: endpoint{branchIndex, 1}, Remote: endpoint{nearIndex, 1}}
+	farPath  = path{Local: endpoint{branchIndex, 0}, Remote: endpoint{farIndex, 0}}
+)
+
+// recordBuilder builds a record of 100 s, in which the branch has at most one flow. Its methods take times in seconds.
+type recordBuilder struct{ *record }
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+}
+
+func newRecordBuilder() recordBuilder {
+	r := &record{Load: interval{End: 100 * time.Second}, FaultPhase: interval{End: 100 * time.Second}}
+	for index := range 6 {
+		r.Sites = append(r.Sites, &site{
+			Name: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index), IsRelay: index > 0, IsReplica: index > 0,
+			Uplinks: []uplink{{"mpls", "private"}, {"isp-a", "broadband"}}, Sessions: []interval{r.Load},
+		})
+	}
+	return recordBuilder{r}
+}
+
+func (b recordBuilder) addFault(start, end float64, siteIndex int32, f fault) {
+	f.Sites, f.Inject, f.Heal = map[int32]bool{siteIndex: true}, lookBack(convertSeconds(start), 0), lookBack(convertSeconds(end), 0)
+	b.Faults = append(b.Faults, &f)
+}
+
+func (b recordBuilder) addEvent(seconds float64, kind pathmeshv1.FlowEventKind, p path, version uint64) *flowEvent {
+	s, t := b.Sites[branchIndex], convertSeconds(seconds)
+	s.Events = append(s.Events, flowEvent{
+		Kind: kind, Time: t, ReceiveTime: t, Path: p, Version: version, Request: openRequest{Time: t, Destination: nearIndex},
+	})
+	return &s.Events[len(s.Events)-1]
+}
+
+func (b recordBuilder) addEdit(seconds float64, outcome pathmeshv1.EditOutcome, version uint64) {
+	call := interval{convertSeconds(seconds), convertSeconds(seconds + 1)}
+	b.Edits = append(b.Edits, &edit{Attempts: []editAttempt{{Via: branchIndex, Call: call, Outcome: outcome, Version: version}}})
+}
+
+// ruleCase builds records that differ in one value: the first keeps the rule, and the second breaks it.
+type ruleCase struct {
+	name                   check
+	keptValue, brokenValue float64
+	build                  func(b recordBuilder, value float64)
+}
+
+var (
+	failMPLS = fault{Action: actionFail, Target: targetUplinks, Carrier: "mpls"}
+	failAll  = fault{Action: actionFail, Target: targetUplinks}
+	split    = fault{Action: actionPartition, Target: targetSide, Direction: "out"}
+	loseDisk = fault{Action: actionKill, Target: targetSites, Disk: "old"}
+)
+
+var ruleCases = map[string]ruleCase{
+	"unknown edit after a one-way split": {checkMinorityRefusal, 10.9, 11, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 30, branchIndex, split)
+		b.addEdit(20, outcomeRefused, 0)
+		b.addEdit(seconds, outcomeUnknown, 0)
+	}},
+	"provisional decision under an older version": {checkVersionOrder, 2, 1, func(b recordBuilder, version float64) {
+		b.Sites[branchIndex].Versions = []appliedVersion{{Time: time.Second, Version: 2}}
+		b.addEvent(20, eventDecided, mplsPath, uint64(version)).IsProvisional = true
+	}},
+	"lost disk and a version that it never applied": {checkLostDisk, 2, 1, func(b recordBuilder, version float64) {
+		b.addEdit(5, outcomeAcknowledged, 2)
+		b.addFault(10, 11, branchIndex, loseDisk)
+		b.addEvent(20, eventDecided, mplsPath, uint64(version))
+	}},
+	"lost disk and no quorum": {checkLostDisk, 31, 29, func(b recordBuilder, seconds float64) {
+		b.addFault(5, 30, branchIndex, split)
+		b.addFault(10, 11, branchIndex, loseDisk)
+		b.addEvent(seconds, eventDecided, mplsPath, 1)
+	}},
+	"provisional within reach of the replicas": {checkProvisional, 37, 39, func(b recordBuilder, seconds float64) {
+		b.addFault(5, 30, branchIndex, split)
+		b.addEvent(seconds, eventDecided, mplsPath, 1).IsProvisional = true
+	}},
+	"default path after an isolation": {checkFailedLink, 29.9, 30.2, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 30, branchIndex, failAll)
+		b.addFault(10, 40, branchIndex, failMPLS)
+		b.addEvent(seconds, eventDecided, mplsPath, 1).Reason = reasonDefaultPath
+	}},
+	"unchecked default early in an isolation": {checkUncheckedDefault, 20, 16, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 30, branchIndex, failAll)
+		b.addEvent(seconds, eventDecided, mplsPath, 1).Reason = reasonDefaultPath
+	}},
+	"restoration on the earlier path": {checkOwnerDwell, 40, 39, func(b recordBuilder, seconds float64) {
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(10, eventMoved, ispPath, 1)
+		b.addEvent(seconds, eventRestored, mplsPath, 1)
+	}},
+	"move from a path that is only slow": {checkOwnerDwell, 20, 30, func(b recordBuilder, seconds float64) {
+		b.addFault(15, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 2 * time.Second})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(10, eventMoved, ispPath, 1)
+		b.addEvent(seconds, eventMoved, mplsPath, 1)
+	}},
+	"move after an outage of a slow path": {checkOwnerDwell, 31, 33, func(b recordBuilder, seconds float64) {
+		b.addFault(1, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 2 * time.Second})
+		b.addFault(20, 25, branchIndex, failAll)
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(10, eventMoved, ispPath, 1)
+		b.addEvent(seconds, eventMoved, mplsPath, 1)
+	}},
+	"restoration at the earlier site": {checkServiceAffinity, 20, 60, func(b recordBuilder, closeSeconds float64) {
+		b.addFault(10, 30, nearIndex, fault{Action: actionPause, Target: targetSites})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(14, eventMoved, farPath, 1)
+		b.addEvent(50, eventRestored, mplsPath, 1)
+		b.addEvent(closeSeconds, eventCloseSent, path{}, 0)
+	}},
+	"low priority on a dead path": {checkFailover, 13, 13.1, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addFault(9, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 20 * time.Millisecond})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
+	"change of site in a pause": {checkServiceAffinity, 13, 12.8, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, nearIndex, fault{Action: actionPause, Target: targetSites})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, farPath, 1)
+	}},
+}
+
+func TestChecksFailOnRecordsThatBreakThem(t *testing.T) {
+	for name, testCase := range ruleCases {
+		for value, expectedCount := range map[float64]int{testCase.keptValue: 0, testCase.brokenValue: 1} {
+			b := newRecordBuilder()
+			testCase.build(b, value)
+			if counts := checkRecord(b.record).getTally(testCase.name); counts.CheckCount == 0 || counts.ViolationCount != expectedCount {
+				t.Errorf("%s, value %v: %s gave %+v, expected %d violations", name, value, testCase.name, counts, expectedCount)
+			}
+		}
+	}
+}

@@ -1,0 +1,70 @@
+# Checkers without exemptions
+
+## Problem
+
+Both checkers reported no violation on `255e171`, yet an outside audit broke five of the promises as they are worded, most on every seed.
+Each of those cases had an exemption in both checkers, added after a violation that had seemed too much to demand
+([audit.md](audit.md) lists them). The random schedules also drew each fault independently, so they almost never gave a lost disk
+in a split, or a crash within a second of a move.
+
+## What changed
+
+| Rule | Before | Now |
+|---|---|---|
+| Version of a decision | Provisional decisions were skipped | All count. After a lost disk, the first one also needs a reachable quorum and every earlier acknowledged edit |
+| Edit on a minority side | Only not acknowledged | Refused from 1 s after the split. Reachability counts both directions |
+| Edit with a steady majority | No rule | Not `unknown` (the lab's checker only) |
+| Failed link | One instant of isolation in the last 3 s excused a placement, and replicas were no contact | Only an isolation between request and reply does. The lab's checker now also demands the 10 s of silence |
+| Dwell after a crash | A return to the earlier path was no change | It is one |
+| Dwell and delay | A 1.1 s step counted even if it ended after 100 ms; in the audit, so did any steady round trip over 3 s, and reordering | Only 1.1 s without a possible round trip |
+| Binding after a restart | Counted from the gateway's first packet, however late | From 2 s at the latest, unless a NAT is on the tunnel |
+| Failover | The audit allowed 5 s, or 25 s if not critical, and only with a fault-free tunnel to a hub. The lab had no rule | 3 s, for any alternative that delivers |
+| Service affinity | No rule | The site was unreachable for `failover_delay` |
+| Stalls | Excused checks passed below 10% of stalled time, and a hub's own backlog excused too | One undecided check makes a run inconclusive; a backlog is no stall |
+
+## The new rules on the old behavior
+
+Simulated `random` seeds 1 to 100, with the new combinations, on the routing and replication code of `255e171`:
+
+| Promise | Checks | Violations | Seeds with one |
+|---|--:|--:|--:|
+| `edit_durability` | 5,482 | 209 | 34 |
+| `version_order` | 456,183 | 475 | 49 |
+| `failed_link` | 286,864 | 14 | 8 |
+| `measurement_age` | 359,022 | 26 | 5 |
+| `dwell` | 124,965 | 16 | 5 |
+| `symmetry` | 352,948 | 1 | 1 |
+| `failover` | 150,060 | 439 | 46 |
+| `service_affinity` | 20,236 | 10,642 | 90 |
+
+One audit of the release's binaries (21 real processes, seed 1, no stall) had 304 violations: 239 of `service_affinity`, 55 of
+`version_order`, 5 of `lost_disk`, 3 of `failover` and 2 of `failed_link`.
+
+The directed tests, on 14 real processes of the release (`go test ./audit -binary-directory DIR`), all fail:
+
+| Test | On `255e171` |
+|---|---|
+| Lost disk | 6 of 6 gateways, two of them replicas, placed a flow on the forbidden transport under version 1: after 2 s among lagging peers, after 5 s when cut off |
+| Reboot without replicas, the control | It routes, under the right version, but after 3.3 s instead of 2 |
+| Crash after a move | 3 of 3 flows returned to their earlier path |
+| End of an isolation | 9 of 9 gateways started a flow on the dead uplink |
+| Outbound split | 4 of 4 edits were `unknown` after 4.5 s |
+| Delayed alternative | 12 of 20 flows stayed over 3 s on the dead path, the last for 18.2 s |
+| Pauses of a service's site | 4 of 5 flows changed site in a pause of 300 ms, and the fifth in one of 1.5 s |
+
+## Wrong guesses
+
+- **A step in delay must have lasted 1.1 s before the move.** That flagged moves 0.7 s into a step of 7.7 s (seed 85). But no round trip
+  could complete for 1.1 s from that onset, so the path had failed. A gateway that fails paths too early shows on shorter steps.
+- **The owner makes a move first.** The fix for crashes stores a move at the destination first. The dwell rule then looked for the cause
+  after the move, the age rule took the acknowledgement's round trip for an understated age, and the audit's `symmetry` took a move in
+  flight for a late binding (197 false violations in three runs). All three now accept either order.
+- **The directed test of failover passed on the release**, although flows stayed for up to 18 s. The check wanted a fault-free
+  alternative, and this one had 20 ms of added delay: the very case. Running every new test against the old binaries found that.
+- **Only a fault can add a step of delay.** In the `bufferbloat` family a deep buffer added 1.3 to 2.1 s within about 100 ms, and 32 of 46
+  reported violations of the dwell time, in four seeds of 40 gateways, were true silences. The rule now reads the queues too.
+- **A path has recovered when its outage ends.** One with a round trip of 8 s stays silent for 8 s more (audit seed 5).
+- **Every restoration concerns a connection.** A site that missed a close hands the flow back after its owner's crash. The audit took
+  that for a change of site, although the client had closed the flow up to 33 s earlier.
+- **A baseline must pass too.** `conventional` needs about 4 s to fail over by design. Its violations of the two new rules are
+  reported as informational, or no comparison would have figures.
