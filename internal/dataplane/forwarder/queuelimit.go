@@ -73,8 +73,6 @@ func (q *queueLimit) computeLimitLocked(now mesh.Time, queuedSize int) int {
 	case q.hasDropped && queuedSize < limit/2:
 		// A burst overflowed a queue that then drained, so the interface is faster than its average rate shows.
 		return 2 * limit
-	case q.hasDropped:
-		return max(limit, targetSize)
 	}
-	return limit
+	return max(limit, targetSize)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/udp"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -39,5 +40,18 @@ func TestQueueFollowsTheInterfaceRate(t *testing.T) {
 		if maxDelay < maxQueueDelay/2 || maxDelay > 2*maxQueueDelay || utilization < 0.99 {
 			t.Errorf("at %v: delay %v and utilization %.3f, expected about %v and 1", rate, maxDelay, utilization, maxQueueDelay)
 		}
+	}
+}
+
+func TestLimitRecoversWithoutAQueue(t *testing.T) {
+	queue := fluidQueue{limit: &newPort(nil).queue, now: mesh.Time(time.Hour)}
+	queue.runLoad(units.Mbit, 20*time.Second)
+	// At one message per 100 µs, the sender's rate grows with the size of its messages.
+	for range 1000 {
+		queue.now = queue.now.Add(100 * time.Microsecond)
+		queue.limit.admitMessage(queue.now, 0, queue.limit.getMaxMessageSize())
+	}
+	if size := queue.limit.getMaxMessageSize(); size != udp.MaxSegmentedSize {
+		t.Errorf("message size %d after 100 ms on a fast interface, expected %d", size, udp.MaxSegmentedSize)
 	}
 }
