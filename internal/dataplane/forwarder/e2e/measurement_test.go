@@ -35,32 +35,38 @@ func (s *testSite) readMeasurements(peer string, matches func(*pathmeshv1.Path) 
 
 func TestLossWithinTheSLAMovesNoFlow(t *testing.T) {
 	t.Parallel()
-	// The cost prefers "mpls", which loses 0.2%, to the clean "isp".
+	// The cost prefers "mpls", which loses 0.2%, to the clean but slower "isp".
 	call := newPortPolicy("call", 1, echoPort)
-	call.SLA, call.Cost, call.AllowRelay = &policy.SLASpec{Loss: new(units.Percent(1))}, "10 + 20 * metered_count", new(false)
-	m := newMesh(t, meshOptions{policies: []policy.Spec{call}, editInventory: func(inventory *config.InventorySpec) {
-		inventory.Sites[serverSite-1].Uplinks[1].Metered = true
+	call.SLA, call.Cost, call.AllowRelay = &policy.SLASpec{Loss: new(units.Percent(1))}, "latency_ms", new(false)
+	// The hub pools the loss of branches that share a region, which takes many of them.
+	m := newMesh(t, meshOptions{extraSiteCount: 11, policies: []policy.Spec{call}, editInventory: func(inventory *config.InventorySpec) {
+		for index := clientSite - 1; index < len(inventory.Sites); index++ {
+			inventory.Sites[index].Region = "region-2"
+		}
 	}})
+	hub, branches := m.sites[1], m.sites[clientSite:]
+	hub.delayReceives("isp", 40*time.Millisecond)
 	m.startDaemons()
-	m.server.host.serveEcho(echoPort)
-	sources := []*testSite{m.sites[1], m.sites[2], m.client}
-	for _, source := range sources {
-		m.waitForPing(source.host, serverIPv4)
+	hub.host.serveEcho(echoPort)
+	for _, branch := range branches {
+		m.waitForPing(branch.host, hub.getHostAddress())
 	}
-	// A fixed pattern has no chance bursts that would justify a move.
-	m.failUplink(serverSite, "mpls", "numgen inc mod 499 == 0")
-	var streams []*echoStream
-	for _, source := range sources {
-		options := streamOptions{address: serverIPv4, port: echoPort, size: 160, interval: time.Millisecond}
-		streams = append(streams, source.host.startStream(options))
+	m.failUplink(hub.id, "mpls", "numgen random mod 500 == 0")
+	for _, branch := range branches {
+		branch.host.startStream(streamOptions{address: hub.getHostAddress(), port: echoPort, size: 160, interval: time.Millisecond})
 	}
 	// A flow's first move is not subject to the dwell time.
 	time.Sleep(mesh.MaxMeasurementAge)
-	for index, source := range sources {
-		result, moveCount := streams[index].finishStream(), source.sumMetrics("flow_moves_total")
-		if moveCount != 0 || result.LostCount == 0 {
-			t.Errorf("site %d: %d moves with %v, expected some loss and no move", source.id, moveCount, result)
+	moveCount, maxPercent := 0, 0.0
+	for _, branch := range branches {
+		moveCount += branch.sumMetrics(`flow_moves_total{reason="sla_breach"}`)
+		for _, measurements := range branch.readMeasurements(hub.getName(), func(*pathmeshv1.Path) bool { return true }) {
+			maxPercent = max(maxPercent, measurements.LossPercent)
 		}
+	}
+	t.Logf("%d moves; the highest loss reads %.2f%%", moveCount, maxPercent)
+	if moveCount != 0 || maxPercent == 0 || maxPercent >= 1 {
+		t.Error("expected no move, and some loss below 1%")
 	}
 }
 
@@ -90,7 +96,7 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 	m := newMesh(t, meshOptions{policies: []policy.Spec{direct}, editInventory: func(inventory *config.InventorySpec) {
 		inventory.Sites[0].Relay, inventory.Sites[1].Relay = false, false
 		for _, site := range []int{internetOnlySite, privateOnlySite} {
-			inventory.Sites[site-1].Uplinks = newInventory(false).Sites[serverSite-1].Uplinks
+			inventory.Sites[site-1].Uplinks = newInventory(meshOptions{}).Sites[serverSite-1].Uplinks
 			for index := range inventory.Sites[site-1].Uplinks {
 				inventory.Sites[site-1].Uplinks[index].Endpoint = netip.MustParseAddrPort(fmt.Sprintf("198.%d.%d.2:7470", 18+index, site))
 			}
@@ -140,11 +146,10 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 func TestExplainRanksTheChosenPathFirst(t *testing.T) {
 	t.Parallel()
 	// No path meets this SLA. The selector then weighs more than the policy's cost.
-	backup := policy.Spec{Name: "backup", Priority: new(7), Cost: "100 + 20 * metered_count", AllowRelay: new(false)}
+	backup := policy.Spec{Name: "backup", Priority: new(7), Cost: "100 + min(latency_ms, 20)", AllowRelay: new(false)}
 	backup.SLA = &policy.SLASpec{Latency: new(units.Duration(time.Microsecond))}
-	m := newMesh(t, meshOptions{policies: []policy.Spec{backup}, editInventory: func(inventory *config.InventorySpec) {
-		inventory.Sites[serverSite-1].Uplinks[1].Metered = true
-	}})
+	m := newMesh(t, meshOptions{policies: []policy.Spec{backup}})
+	m.client.delayReceives("isp", 15*time.Millisecond)
 	m.startDaemons()
 	api := m.client.connectAPI()
 	var candidates []*pathmeshv1.Candidate

@@ -42,6 +42,8 @@ type meshOptions struct {
 	hasIPv6Underlay bool
 	// editInventory changes the inventory before the network is built. Every uplink with NAT set gets a kernel NAT.
 	editInventory func(inventory *config.InventorySpec)
+	// extraSiteCount sites follow the client's, and are like it.
+	extraSiteCount int
 	// policies follow the policy "voice".
 	policies []policy.Spec
 }
@@ -52,7 +54,7 @@ type testMesh struct {
 	program        string
 	directory      string
 	underlay       *namespace
-	sites          [siteCount + 1]*testSite // by ID
+	sites          []*testSite // by ID
 	client, server *testSite
 }
 
@@ -82,6 +84,7 @@ func newMesh(tb testing.TB, options meshOptions) *testMesh {
 	}
 	m.underlay.runScript(`ip address add %s/32 dev lo; ip address add %s/128 dev lo
 		nft 'add table inet faults; add chain inet faults transit { type filter hook forward priority 0; }'`, internetIPv4, internetIPv6)
+	m.sites = make([]*testSite, 1+siteCount+options.extraSiteCount)
 	for site := range m.writeGenesis(options).Sites() {
 		m.sites[site.ID] = m.createSite(site)
 	}
@@ -99,7 +102,7 @@ func (m *testMesh) startDaemons() {
 }
 
 func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
-	inventory := newInventory(options.hasIPv6Underlay)
+	inventory := newInventory(options)
 	if options.editInventory != nil {
 		options.editInventory(&inventory)
 	}
@@ -115,12 +118,12 @@ func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
 	return genesis
 }
 
-func newInventory(hasIPv6Underlay bool) config.InventorySpec {
+func newInventory(options meshOptions) config.InventorySpec {
 	endpointFormat := "198.%d.%d.2:7470"
-	if hasIPv6Underlay {
+	if options.hasIPv6Underlay {
 		endpointFormat = "[2001:db8:%d:%d::2]:7470"
 	}
-	inventory := configtest.NewInventory(siteCount)
+	inventory := configtest.NewInventory(siteCount + options.extraSiteCount)
 	for index := range inventory.Sites {
 		site, id := &inventory.Sites[index], index+1
 		site.Prefixes = append(site.Prefixes, netip.MustParsePrefix(fmt.Sprintf("fd00:%d::/64", id)))
@@ -131,7 +134,7 @@ func newInventory(hasIPv6Underlay bool) config.InventorySpec {
 		switch id {
 		case internetOnlySite:
 			site.Uplinks = site.Uplinks[1:]
-			if !hasIPv6Underlay {
+			if !options.hasIPv6Underlay {
 				site.Uplinks[0].NAT, site.Uplinks[0].Endpoint = true, netip.AddrPort{}
 			}
 		case privateOnlySite:

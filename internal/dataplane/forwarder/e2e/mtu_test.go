@@ -4,14 +4,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"net/netip"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
-
-	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // The largest UDP payloads that fit the forwarder's default MTU.
@@ -41,17 +37,9 @@ func (m *testMesh) waitForMTU(site *testSite, pathPattern string, mtu int) {
 	waitUntil(m.tb, fmt.Sprintf("MTU %d on %s", mtu, pathPattern), func() bool { return isShown(m.runCommand(site, "paths")) })
 }
 
-// newIPv6Options returns a mesh in which every uplink has an IPv6 endpoint.
-func newIPv6Options(policies ...policy.Spec) meshOptions {
-	return meshOptions{hasIPv6Underlay: true, policies: policies, editInventory: func(inventory *config.InventorySpec) {
-		uplink := &inventory.Sites[internetOnlySite-1].Uplinks[0]
-		uplink.NAT, uplink.Endpoint = false, netip.MustParseAddrPort("[2001:db8:19:4::2]:7470")
-	}}
-}
-
 func TestTrafficCrossesPathsOfTheMinimumMTU(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]meshOptions{"IPv4 underlay": {}, "IPv6 underlay": newIPv6Options()} {
+	for name, options := range map[string]meshOptions{"IPv4 underlay": {}, "IPv6 underlay": {hasIPv6Underlay: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t, options)

@@ -8,7 +8,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
+
+// delayReceives makes GRO hold an uplink's packets for up to delay, as a NIC's interrupt moderation does. A missing uplink is skipped.
+func (s *testSite) delayReceives(uplink string, delay time.Duration) {
+	s.gateway.runScript(`unshare --mount sh -ec 'mount -t sysfs sysfs /sys
+		[ ! -e /sys/class/net/%[1]s ] || echo %[2]d > /sys/class/net/%[1]s/gro_flush_timeout'`, uplink, delay.Nanoseconds())
+}
 
 func TestGROMergesNoControlPacketIntoData(t *testing.T) {
 	t.Parallel()
@@ -16,17 +24,14 @@ func TestGROMergesNoControlPacketIntoData(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			bulk := newPortPolicy("bulk", 0, bulkPort) // Critical flows are probed most often.
-			m := newMesh(t, newIPv6Options(bulk))
+			m := newMesh(t, meshOptions{hasIPv6Underlay: true, policies: []policy.Spec{bulk}})
 			m.disableSegmentationOffload()
 			m.underlay.runScript("nft 'add rule inet faults transit %s'", rule)
 			// Whether the kernel coalesces can depend on a hash of the endpoints, so the test uses many tunnels.
 			pairs := [][2]int{{1, 2}, {1, 3}, {2, 6}, {3, 6}, {5, 1}, {5, 3}}
 			for _, site := range m.sites[1:] {
-				// This is the equivalent of a NIC's interrupt moderation.
-				site.gateway.runScript(`unshare --mount sh -ec 'mount -t sysfs sysfs /sys
-					for file in /sys/class/net/mpls/gro_flush_timeout /sys/class/net/isp/gro_flush_timeout; do
-						[ ! -e $file ] || echo 2000000 > $file
-					done'`)
+				site.delayReceives("mpls", 2*time.Millisecond)
+				site.delayReceives("isp", 2*time.Millisecond)
 			}
 			m.startDaemons()
 			for _, site := range m.sites[1:] {
