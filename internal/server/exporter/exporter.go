@@ -103,7 +103,7 @@ func (s metricSink) addUplink(uplink *pathmeshv1.UplinkStatus) {
 		labels := prometheus.Labels{"uplink": uplink.Name, "direction": direction}
 		s.addCounter("control_packets_total", "Control packets.", counters.GetPackets(), labels)
 		s.addCounter("control_bytes_total", "UDP payload bytes of control packets.", counters.GetBytes(), labels)
-		s.addCounter("control_drops_total", "Control packets lost on this machine.", counters.GetDrops(), labels)
+		s.addCounter("control_drops_total", "Control packets dropped at the gateway's sockets.", counters.GetDrops(), labels)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 
 // The kernel coalesces consecutive datagrams between two endpoints before it classifies them, so a
 // message can hold datagrams of several classes. A sender prevents that by giving each class its own
-// Message.HopLimit. Where a middlebox rewrites hop limits, or the kernel does not compare them (before
-// Linux 6.9), the Reader that receives such a message redirects each datagram to the socket of its class.
+// Message.HopLimit. Where a middlebox rewrites hop limits, or an older kernel does not compare
+// them, the Reader that receives such a message redirects each datagram to the socket of its class.
 
 // maxRedirectedSize bounds the bytes that wait for one socket, counting redirectOverhead for each datagram.
 const (
