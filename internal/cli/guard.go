@@ -28,5 +28,5 @@ runs this command at boot, before the network is configured.`,
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return kernelroute.RemoveGuard() },
 	}
-	return newParentCommand("guard", "Install or remove the kernel rules that keep the mesh's traffic off the uplinks", groupSetup, install, remove)
+	return newParentCommand("guard", "Keep the mesh's traffic off the uplinks while no gateway runs", groupSetup, install, remove)
 }

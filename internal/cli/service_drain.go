@@ -19,7 +19,8 @@ flows stay. It lasts until "service undrain", across restarts too.`
 }
 
 func newServiceUndrainCommand(options *globalOptions) *cobra.Command {
-	return newServiceStateCommand(options, &pathmeshv1.SetServiceDrainedRequest{}, "undrain SERVICE", "Let this site take the service's new flows again")
+	request := &pathmeshv1.SetServiceDrainedRequest{Drained: false}
+	return newServiceStateCommand(options, request, "undrain SERVICE", "Let this site take the service's new flows again")
 }
 
 func newServiceStateCommand(options *globalOptions, request *pathmeshv1.SetServiceDrainedRequest, usage, summary string) *cobra.Command {

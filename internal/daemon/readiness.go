@@ -25,7 +25,8 @@ type readinessMonitor struct {
 	*daemon
 	nextCheckTime mesh.Time
 	// hostChecks passes the uplinks to checkHost, which may block on the disk and so cannot run on the loop's goroutine.
-	hostChecks chan uplinkInterfaces
+	hostChecks       chan uplinkInterfaces
+	forwardingFaults kernelroute.ForwardingFaults // as last passed to the serviceManager
 }
 
 // uplinkInterfaces names the interfaces of the bound uplinks.
@@ -93,9 +94,16 @@ func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
 }
 
 func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *kernelroute.Delivery, downInterfaces []string) {
-	m.problems.SetProblem(readiness.CauseForwardingDisabled, cmp.Or(
-		sysctls.CheckIPv4Forwarding(delivery.ForwardingInterfaces[rtnl.IPv4]),
-		sysctls.CheckIPv6Forwarding(delivery.ForwardingInterfaces[rtnl.IPv6])))
+	ipv4Err := sysctls.CheckIPv4Forwarding(delivery.ForwardingInterfaces[rtnl.IPv4])
+	ipv6Err := sysctls.CheckIPv6Forwarding(delivery.ForwardingInterfaces[rtnl.IPv6])
+	m.problems.SetProblem(readiness.CauseForwardingDisabled, cmp.Or(ipv4Err, ipv6Err))
+	if faults := (kernelroute.ForwardingFaults{IPv4: ipv4Err != nil, IPv6: ipv6Err != nil}); faults != m.forwardingFaults {
+		m.forwardingFaults = faults
+		m.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+			m.services.forwardingFaults = faults
+			m.services.Reconcile(now, g)
+		})
+	}
 	m.problems.SetProblem(readiness.CauseLANUnreachable, delivery.CheckSitePrefixes())
 	// An IPv6 uplink that works without a router has its peers on its link.
 	m.problems.SetProblem(readiness.CauseAcceptRA, sysctls.CheckAcceptRA(slices.DeleteFunc(downInterfaces, func(name string) bool {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -22,9 +21,10 @@ type serviceManager struct {
 	daemon *daemon
 
 	// The inputs of the last Reconcile.
-	config       *config.Config
-	delivery     *kernelroute.Delivery // nil without a forwarder
-	healthErrors map[string]error      // by the service's name in the settings
+	config           *config.Config
+	delivery         *kernelroute.Delivery // nil without a forwarder
+	forwardingFaults kernelroute.ForwardingFaults
+	healthErrors     map[string]error // by the service's name in the settings
 
 	states map[mesh.ServiceID]apiserver.ServiceStatus
 }
@@ -68,7 +68,7 @@ func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 		if !slices.Contains(service.Sites, m.daemon.site) {
 			continue
 		}
-		status := decideServiceStatus(service, m.delivery, m.findHealthError(service.Name), m.isDrained(service.Name))
+		status := m.decideStatus(service)
 		m.states[service.ID] = status
 		if status.State != previousStates[service.ID].State {
 			m.daemon.logger.Info("service state changed", "service", service.Name, "state", status.State.String(), "reason", status.Reason)
@@ -96,23 +96,23 @@ func (m *serviceManager) GetServiceStatus(service mesh.ServiceID) (apiserver.Ser
 	return status, isServed
 }
 
-// decideServiceStatus returns the strongest withdrawal that applies. A drain precedes a failed check, which peers may ignore.
-func decideServiceStatus(service *config.Service, delivery *kernelroute.Delivery, healthErr error, isDrained bool) apiserver.ServiceStatus {
-	var unroutable []netip.Prefix
+// decideStatus returns the strongest withdrawal that applies. A drain precedes a failed check, which peers may ignore.
+func (m *serviceManager) decideStatus(service *config.Service) apiserver.ServiceStatus {
+	var routeErrors []error
 	for _, prefix := range service.Prefixes {
-		if delivery.IsUnroutable(prefix) {
-			unroutable = append(unroutable, prefix)
+		if err := m.delivery.CheckPrefix(prefix, m.forwardingFaults); err != nil {
+			routeErrors = append(routeErrors, err)
 		}
 	}
-	status := apiserver.ServiceStatus{IsDrained: isDrained}
+	status, healthErr := apiserver.ServiceStatus{IsDrained: m.isDrained(service.Name)}, m.findHealthError(service.Name)
 	switch {
-	case len(unroutable) > 0 && len(unroutable) == len(service.Prefixes):
-		status.State, status.Reason = mesh.ServiceUnroutable, fmt.Sprintf("no working route to %v", unroutable[0])
-	case isDrained:
+	case len(routeErrors) > 0 && len(routeErrors) == len(service.Prefixes):
+		status.State, status.Reason = mesh.ServiceUnroutable, routeErrors[0].Error()
+	case status.IsDrained:
 		status.State, status.Reason = mesh.ServiceDraining, "drained by an operator"
-	case len(unroutable) > 0:
-		// If every site lacks a route to the same prefix, the others must keep working.
-		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("no working route to %v", unroutable[0])
+	case len(routeErrors) > 0:
+		// The site may still be the best one, for example if no site has a route to that prefix.
+		status.State, status.Reason = mesh.ServiceUnhealthy, routeErrors[0].Error()
 	case healthErr != nil:
 		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("health check failed: %v", healthErr)
 	}

@@ -19,7 +19,8 @@ func (m *uplinkManager) searchSources(now mesh.Time, g *gateway.Gateway) {
 		if !binding.Address.Addr().IsUnspecified() {
 			return
 		}
-		source, hasChanged := m.sourceSearches[index].SelectSource(binding.ListSources(link), !isDown(status) && status.LivePathCount > 0, isDown(status))
+		isWorking := !isDown(status) && status.LivePathCount > 0
+		source, hasChanged := m.sourceSearches[index].SelectSource(binding.ListSources(link), isWorking, isDown(status))
 		if hasChanged {
 			m.ports.SetSource(index, source)
 			m.logger.Debug("trying another source address", "interface", link.Name, "source", source)

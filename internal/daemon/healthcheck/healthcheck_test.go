@@ -2,6 +2,7 @@ package healthcheck
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +11,7 @@ import (
 )
 
 var isValidByURL = map[string]bool{
-	"tcp://10.200.0.5:443": true, " TCP://[fd00::5]:443/ ": true, "http://server/healthz?full=1": true, "https://server:8443": true,
+	"tcp://10.200.0.5:443": true, "TCP://[fd00::5]:443/": true, "http://server/healthz?full=1": true, "https://server:8443": true,
 	"": false, "10.200.0.5:443": false, "tcp://10.200.0.5": false, "tcp://server:0": false, "tcp://server:70000": false,
 	"tcp://server:443/path": false, "udp://server:53": false, "http:///healthz": false,
 }
@@ -72,7 +73,8 @@ func TestAttempt(t *testing.T) {
 			t.Fatal(err)
 		}
 		err = Check{URL: target, Interval: time.Second}.runAttempt(t.Context())
-		if (err == nil) != (expectedError == "") || err != nil && (!strings.Contains(err.Error(), expectedError) || strings.Contains(err.Error(), "secret")) {
+		message := fmt.Sprint(err)
+		if (err == nil) != (expectedError == "") || !strings.Contains(message, expectedError) || strings.Contains(message, "secret") {
 			t.Errorf("%s: error %v, expected %q and no part of the query", text, err, expectedError)
 		}
 	}

@@ -13,19 +13,29 @@ type Delivery struct {
 	inventory Inventory
 	// isRoutable tells for each of those prefixes whether a part of it is local, or has a permitted route on an interface with a carrier.
 	isRoutable map[netip.Prefix]bool
+	// isForwarded holds those that have a route through an interface other than loopback.
+	isForwarded map[netip.Prefix]bool
 	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
 	ForwardingInterfaces map[rtnl.Family][]string
 	// UplinksWithoutIPv6Router lists the interfaces of IPv6 uplinks that have no route through a router.
 	UplinksWithoutIPv6Router []string
 }
 
-// IsUnroutable reports whether prefix is known to have no working route. It is false if d is nil.
-func (d *Delivery) IsUnroutable(prefix netip.Prefix) bool {
+// ForwardingFaults holds the families that the kernel does not forward.
+type ForwardingFaults struct{ IPv4, IPv6 bool }
+
+// CheckPrefix returns an error if the host is known to be unable to deliver to prefix. It returns nil if d is nil.
+func (d *Delivery) CheckPrefix(prefix netip.Prefix, faults ForwardingFaults) error {
 	if d == nil {
-		return false
+		return nil
 	}
-	isRoutable, isKnown := d.isRoutable[prefix]
-	return isKnown && !isRoutable
+	if isRoutable, isKnown := d.isRoutable[prefix]; isKnown && !isRoutable {
+		return fmt.Errorf("no working route to %v", prefix)
+	}
+	if d.isForwarded[prefix] && (prefix.Addr().Is4() && faults.IPv4 || prefix.Addr().Is6() && faults.IPv6) {
+		return fmt.Errorf("forwarding to %v is off", prefix)
+	}
+	return nil
 }
 
 // CheckSitePrefixes returns an error if the site has prefixes and none is routable. One alone may be a reserve or a summary.
@@ -38,7 +48,10 @@ func (d *Delivery) CheckSitePrefixes() error {
 }
 
 func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
-	delivery := &Delivery{inventory: inventory, isRoutable: make(map[netip.Prefix]bool), ForwardingInterfaces: make(map[rtnl.Family][]string)}
+	delivery := &Delivery{
+		inventory: inventory, ForwardingInterfaces: make(map[rtnl.Family][]string),
+		isRoutable: make(map[netip.Prefix]bool), isForwarded: make(map[netip.Prefix]bool),
+	}
 	own := newPrefixSet(inventory.listOwnPrefixes())
 	for _, prefix := range inventory.listOwnPrefixes() {
 		delivery.isRoutable[prefix] = false
@@ -74,7 +87,12 @@ func (d *Delivery) addRoute(host *hostState, prefix netip.Prefix, route rtnl.Rou
 	}
 	family := rtnl.GetFamily(prefix)
 	for _, nextHop := range route.NextHops {
-		if link := host.linkByIndex[nextHop.LinkIndex]; !link.IsLoopback && !slices.Contains(d.ForwardingInterfaces[family], link.Name) {
+		link := host.linkByIndex[nextHop.LinkIndex]
+		if link.IsLoopback {
+			continue
+		}
+		d.isForwarded[prefix] = true
+		if !slices.Contains(d.ForwardingInterfaces[family], link.Name) {
 			d.ForwardingInterfaces[family] = append(d.ForwardingInterfaces[family], link.Name)
 		}
 	}

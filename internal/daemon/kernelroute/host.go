@@ -111,9 +111,9 @@ func (h *hostState) describeUnderlay() Underlay {
 	}
 	slices.Sort(underlay.Interfaces)
 	slices.Sort(underlay.TunnelPorts)
-	return Underlay{
-		Interfaces: slices.Compact(underlay.Interfaces), Subnets: sortPrefixes(underlay.Subnets), TunnelPorts: slices.Compact(underlay.TunnelPorts),
-	}
+	underlay.Interfaces, underlay.TunnelPorts = slices.Compact(underlay.Interfaces), slices.Compact(underlay.TunnelPorts)
+	underlay.Subnets = sortPrefixes(underlay.Subnets)
+	return underlay
 }
 
 func (h *hostState) listUplinkAddresses() (addresses []netip.Addr) {

@@ -28,7 +28,8 @@ func createHost(tb testing.TB) Options {
 		netnstest.RunCommands(tb, fmt.Sprintf("link add name %[1]s up type veth peer name %[1]s-peer\nlink set dev %[1]s-peer up", name))
 	}
 	netnstest.RunCommands(tb, "address add 198.18.6.2/24 dev isp\nroute add default via 198.18.6.1\naddress add 10.0.6.1/24 dev lan")
-	if output, err := exec.Command("sh", "-c", "cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/rp_filter").CombinedOutput(); err != nil {
+	const sysctlScript = "cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/rp_filter"
+	if output, err := exec.Command("sh", "-c", sysctlScript).CombinedOutput(); err != nil {
 		tb.Fatalf("set sysctls: %v: %s", err, output)
 	}
 	// The kernel reports a carrier up to a second after the change, unless the link is queried by name.
@@ -86,16 +87,19 @@ func TestKernelLookups(t *testing.T) {
 			"10.0.1.2" + fromLAN: "device", "10.99.0.1": "lan", "10.200.0.1": "none",
 		}},
 		"own prefix longer than the LAN's subnet": {"10.0.0.0/8", "10.0.6.0/25", "", map[string]string{"10.0.6.2": "lan", "10.0.6.200": "lan"}},
-		"static route for a remote prefix": {"10.0.1.0/24", "10.0.6.0/24", "route add 10.0.1.0/24 via 10.0.6.9\nroute add 10.0.2.0/24 via 198.18.6.1",
+		"static route for a remote prefix": {"10.0.1.0/24", "10.0.6.0/24",
+			"route add 10.0.1.0/24 via 10.0.6.9\nroute add 10.0.2.0/24 via 198.18.6.1",
 			map[string]string{"10.0.1.2": "lan", "10.0.2.2": "device"}},
 		"operator's blackhole": {"10.0.1.0/24", "10.0.6.0/24", "route add blackhole 10.0.1.128/25\nroute add blackhole 10.0.0.0/8",
 			map[string]string{"10.0.1.2": "device", "10.0.1.200": "none", "10.0.6.2": "lan"}},
-		"operator's rule for the LAN": {"10.0.1.0/24", "10.0.6.0/24", "route add default via 198.18.6.1 table 9\nrule add priority 100 iif lan table 9",
+		"operator's rule for the LAN": {"10.0.1.0/24", "10.0.6.0/24",
+			"route add default via 198.18.6.1 table 9\nrule add priority 100 iif lan table 9",
 			map[string]string{"10.0.1.2" + fromLAN: "device"}},
 		"explicit route to an own prefix through an uplink": {"10.0.1.0/24", "10.0.6.0/24,192.0.2.0/24,198.51.100.0/24",
 			"route add 192.0.2.0/24 via 198.18.6.1", map[string]string{"192.0.2.1": "isp", "198.51.100.1": "none"}},
 		"default route in halves": {"0.0.0.0/1,128.0.0.0/1", "10.0.6.0/24", "", map[string]string{
-			"203.0.113.1" + fromLAN: "device", "203.0.113.1": "isp", "100.64.0.1": "isp", "203.0.113.1 from 10.0.6.1": "device", "10.0.2.2": "device",
+			"203.0.113.1" + fromLAN: "device", "203.0.113.1": "isp", "100.64.0.1": "isp",
+			"203.0.113.1 from 10.0.6.1": "device", "10.0.2.2": "device",
 		}},
 		"host's traffic from an uplink's address": {"198.18.0.0/16", "10.0.6.0/24", "", map[string]string{
 			"198.18.9.9 from 198.18.6.2": "isp", "198.18.9.9": "device", "198.18.6.1": "isp", "198.18.9.9 ipproto udp sport 7470": "isp",

@@ -97,13 +97,16 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 
 func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 	for _, local := range g.Local {
-		rules = append(rules, rtnl.Rule{Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength})
+		rules = append(rules, rtnl.Rule{
+			Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength,
+		})
 	}
 	rules = append(rules,
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
 		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},
 		rtnl.Rule{Priority: priorityShared, Table: sharedTable})
-	if !slices.ContainsFunc(g.Inventory.Remote, func(prefix netip.Prefix) bool { return isDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family }) {
+	isFamilyDefault := func(prefix netip.Prefix) bool { return isDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family }
+	if !slices.ContainsFunc(g.Inventory.Remote, isFamilyDefault) {
 		return rules
 	}
 	for _, prefix := range g.Inventory.listOwnPrefixes() {
@@ -169,12 +172,16 @@ func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
 
 func (g *Guard) listDeviceRoutes(host *hostState, groups map[uint32][]netip.Prefix) (routes []rtnl.Route) {
 	site, remote := newPrefixSet(g.Inventory.Site), newPrefixSet(g.Inventory.Remote)
-	sources := map[rtnl.Family]netip.Addr{rtnl.IPv4: host.selectSource(rtnl.IPv4, site, remote), rtnl.IPv6: host.selectSource(rtnl.IPv6, site, remote)}
+	sources := map[rtnl.Family]netip.Addr{
+		rtnl.IPv4: host.selectSource(rtnl.IPv4, site, remote),
+		rtnl.IPv6: host.selectSource(rtnl.IPv6, site, remote),
+	}
 	nextHops := []rtnl.NextHop{{LinkIndex: host.device.Index}}
 	for table, prefixes := range groups {
 		for _, prefix := range prefixes {
 			route := rtnl.Route{
-				Table: table, Prefix: prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast, Source: sources[rtnl.GetFamily(prefix)], NextHops: nextHops,
+				Table: table, Prefix: prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast,
+				Source: sources[rtnl.GetFamily(prefix)], NextHops: nextHops,
 			}
 			routes = append(routes, route)
 			// A routing daemon announces the main table to the LAN. The other prefixes would capture the underlay there.

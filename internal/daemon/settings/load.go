@@ -93,10 +93,12 @@ func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 	s.APISocket = resolvePath(spec.APISocket, GetAPISocket(s.RuntimeDirectory))
 	s.Forwarder.GuardFile = resolvePath(spec.Forwarder.GuardFile, GetGuardFile(s.DataDirectory))
 	if isInsideDirectory(s.Forwarder.GuardFile, s.DataDirectory) {
-		return yamlfile.Errorf("forwarder.guard_file", "%q is inside data_directory, but must survive the loss of that", s.Forwarder.GuardFile)
+		return yamlfile.Errorf("forwarder.guard_file",
+			"%q is inside data_directory, but must survive the loss of that", s.Forwarder.GuardFile)
 	}
 	if isInsideDirectory(s.RuntimeDirectory, s.DataDirectory) {
-		return yamlfile.Errorf("runtime_directory", "%q is inside data_directory, so a restored backup would pass as current; use a tmpfs such as /run", s.RuntimeDirectory)
+		return yamlfile.Errorf("runtime_directory",
+			"%q is inside data_directory, so a restored backup would pass as current; use a tmpfs such as /run", s.RuntimeDirectory)
 	}
 	if len(s.APISocket) > maxSocketPathLength {
 		return yamlfile.Errorf("api_socket", "path %q has %d bytes, but a Unix socket's limit is %d", s.APISocket, len(s.APISocket), maxSocketPathLength)

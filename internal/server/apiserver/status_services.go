@@ -33,7 +33,8 @@ func (s *StatusService) encodeServices(active *config.Config) (messages []*pathm
 	for service := range active.Services() {
 		if status, isServed := s.host.Services.GetServiceStatus(service.ID); isServed {
 			messages = append(messages, &pathmeshv1.ServiceStatus{
-				Name: service.Name, State: status.State.String(), Reason: status.Reason, Drained: status.IsDrained, SiteCount: uint32(len(service.Sites)),
+				Name: service.Name, State: status.State.String(), Reason: status.Reason,
+				Drained: status.IsDrained, SiteCount: uint32(len(service.Sites)),
 			})
 		}
 	}

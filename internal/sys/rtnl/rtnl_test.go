@@ -34,7 +34,8 @@ func TestListRoutesOmitsDeadNextHopsAndOtherTables(t *testing.T) {
 }
 
 func FuzzParseMessage(f *testing.F) {
-	seed := encodeRule(Rule{Family: IPv4, Priority: 1, To: netip.MustParsePrefix("10.0.0.0/8"), UDPSourcePort: 1, Table: 2, MinPrefixLength: 3})
+	prefix := netip.MustParsePrefix("10.0.0.0/8")
+	seed := encodeRule(Rule{Family: IPv4, Priority: 1, To: prefix, UDPSourcePort: 1, Table: 2, MinPrefixLength: 3})
 	data := (&nl.RtMsg{RtMsg: seed.header}).Serialize()
 	for _, attribute := range seed.attributes {
 		data = append(data, attribute.Serialize()...)

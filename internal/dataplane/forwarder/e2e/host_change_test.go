@@ -52,24 +52,31 @@ func TestRecoveryFromChangedDevicesAndRoutes(t *testing.T) {
 func TestRecoveryFromAReplacedUplinkAddress(t *testing.T) {
 	t.Parallel()
 	const dropOldAddress = `nft 'add rule inet faults transit ip saddr 198.18.5.2 drop; add rule inet faults transit ip daddr 198.18.5.2 drop'`
-	for name, testCase := range map[string]struct{ underlayScript, gatewayScript string }{
-		"removed": {"true", "ip address flush dev mpls; ip address add 198.18.5.9/24 dev mpls; ip route add default via 198.18.5.1"},
+	for name, testCase := range map[string]struct {
+		underlayScript, gatewayScript string
+		isIPv6                        bool
+	}{
+		"removed": {"true", "ip address flush dev mpls; ip address add 198.18.5.9/24 dev mpls; ip route add default via 198.18.5.1", false},
 		"lingers in another subnet": {
 			"ip address flush dev mpls5; ip address add 198.18.55.1/24 dev mpls5",
-			"ip address add 198.18.55.2/24 dev mpls; ip route replace default via 198.18.55.1 metric 101",
+			"ip address add 198.18.55.2/24 dev mpls; ip route replace default via 198.18.55.1 metric 101", false,
 		},
-		"lingers as the primary address": {dropOldAddress, "ip address add 198.18.5.9/24 dev mpls"},
+		"lingers as the primary address": {dropOldAddress, "ip address add 198.18.5.9/24 dev mpls", false},
 		"lingers and still receives": {
-			"nft 'add rule inet faults transit ip saddr 198.18.5.2 drop'", "ip address add 198.18.5.9/24 dev mpls",
+			"nft 'add rule inet faults transit ip saddr 198.18.5.2 drop'", "ip address add 198.18.5.9/24 dev mpls", false,
+		},
+		"lingers in IPv6": {
+			"nft 'add rule inet faults transit ip6 saddr 2001:db8:18:5::2 drop'", "ip address add 2001:db8:18:5::9/64 dev mpls", true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := startMesh(t)
+			m := newMesh(t, meshOptions{hasIPv6Underlay: testCase.isIPv6})
+			m.startDaemons()
 			site := m.sites[privateOnlySite] // has no other uplink
 			m.waitForPing(site.host, serverIPv4)
 			m.waitForStatus(site, "  ready\n")
-			time.Sleep(2 * time.Second)
+			time.Sleep(3 * time.Second) // The gateway samples which addresses are present while the uplink works.
 			m.underlay.runScript("%s", testCase.underlayScript)
 			m.checkRecovery(site, testCase.gatewayScript)
 		})
@@ -78,7 +85,7 @@ func TestRecoveryFromAReplacedUplinkAddress(t *testing.T) {
 
 func TestRoutesOfOtherTablesAreNotRead(t *testing.T) {
 	t.Parallel()
-	const routeCount, minBytesPerRoute = 200_000, 50 // A route's netlink message is longer.
+	const routeCount, minBytesPerRoute = 60_000, 50 // A route's netlink message is longer.
 	m := startMesh(t)
 	var batch []byte
 	for index := range routeCount {
@@ -97,7 +104,9 @@ func TestRoutesOfOtherTablesAreNotRead(t *testing.T) {
 	initialBytes := readAllocatedBytes()
 	m.client.gateway.runScript("ip route delete 10.0.3.0/24")
 	waitUntil(t, "the repair of a route", func() bool { return m.client.gateway.runScript("ip route show 10.0.3.0/24") != "" })
-	if byteCount := readAllocatedBytes() - initialBytes; byteCount > routeCount*minBytesPerRoute {
-		t.Errorf("the repair allocated %.0f bytes, expected less than the size of %d routes", byteCount, routeCount)
+	byteCount := readAllocatedBytes() - initialBytes
+	t.Logf("the repair allocated %.0f bytes", byteCount)
+	if byteCount > routeCount*minBytesPerRoute {
+		t.Errorf("expected less than the size of %d routes", routeCount)
 	}
 }

@@ -43,7 +43,8 @@ func (m *testMesh) createPackageRoot() string {
 			m.tb.Fatal(err)
 		}
 	}
-	m.client.gateway.runScript("cd %q; ln -s %q bin/pathmesh; mkdir etc/pathmesh; cp %q etc/pathmesh", root, m.program, m.writeSettings(m.client))
+	m.client.gateway.runScript("cd %q; ln -s %q bin/pathmesh; mkdir etc/pathmesh; cp %q etc/pathmesh",
+		root, m.program, m.writeSettings(m.client))
 	return root
 }
 
@@ -70,7 +71,8 @@ func TestPackageGuardsUntilItIsRemoved(t *testing.T) {
 	m.client.checkGuardIsRemoved()
 	m.checkHostTraffic("after the removal")
 	calls := m.client.gateway.runScript("cat %q/etc/systemctl.log", root)
-	if !strings.Contains(calls, "restart pathmesh.service") || !strings.Contains(calls, "stop pathmesh.service") || strings.Contains(calls, "disable") {
+	if !strings.Contains(calls, "restart pathmesh.service") || !strings.Contains(calls, "stop pathmesh.service") ||
+		strings.Contains(calls, "disable") {
 		t.Errorf("expected a restart and a stop, and the unit to stay enabled, but systemctl was called with:\n%s", calls)
 	}
 }

@@ -87,7 +87,8 @@ func TestReadinessNamesDiskFaults(t *testing.T) {
 	// The mount belongs to the gateway's own mount namespace, and ends with it.
 	dataDirectory := filepath.Join(m.client.directory, "data")
 	m.client.daemon = m.client.gateway.startScript(
-		`exec unshare --mount sh -ec 'mount -t tmpfs -o size=4M tmpfs %q; exec %q run --config %q'`, dataDirectory, m.program, m.writeSettings(m.client))
+		`exec unshare --mount sh -ec 'mount -t tmpfs -o size=4M tmpfs %q; exec %q run --config %q'`,
+		dataDirectory, m.program, m.writeSettings(m.client))
 	runInMountNamespace := func(script string) {
 		m.client.gateway.runScript("nsenter --mount --target %d sh -ec 'cd %q; %s'", m.client.daemon.command.Process.Pid, dataDirectory, script)
 	}
@@ -104,9 +105,11 @@ func TestReadinessNamesDiskFaults(t *testing.T) {
 func TestReadinessNamesAnEndpointThatPeersDoNotSee(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{})
-	m.client.gateway.runScript("ip address flush dev isp; ip address add 198.19.6.9/24 dev isp; ip route add default via 198.19.6.1 metric 102")
+	m.client.gateway.runScript(`ip address flush dev isp; ip address add 198.19.6.9/24 dev isp
+		ip route add default via 198.19.6.1 metric 102`)
 	m.startDaemons()
-	m.checkNotReady(m.client, "endpoint_mismatch", "uplink isp has the endpoint 198.19.6.2:7470 in the inventory, but peers see 198.19.6.9:7470")
+	m.checkNotReady(m.client, "endpoint_mismatch",
+		"uplink isp has the endpoint 198.19.6.2:7470 in the inventory, but peers see 198.19.6.9:7470")
 	m.waitUntilReady(m.sites[internetOnlySite]) // behind a NAT
 	m.submitEdit(m.server, "site set site-6 uplinks.isp.endpoint=198.19.6.9:7470")
 	m.waitUntilReady(m.client)
@@ -114,13 +117,18 @@ func TestReadinessNamesAnEndpointThatPeersDoNotSee(t *testing.T) {
 
 func TestReadinessNamesASecondMachineWithTheSameKey(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
-	original, clone := m.sites[internetOnlySite], m.client
-	m.waitUntilReady(original)
-	_ = clone.daemon.stopWithSignal(os.Kill)
-	clone.settings["key_file"], clone.settings["data_directory"] = "../site-4/site.key", "clone-data"
-	m.startDaemon(clone)
-	for _, site := range []*testSite{original, clone} {
-		m.checkNotReady(site, "duplicate_key", "a second machine uses this site's key")
+	for name, siteID := range map[string]int{"public": serverSite, "behind a NAT": internetOnlySite} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMesh(t)
+			original, clone := m.sites[siteID], m.client
+			m.waitUntilReady(original)
+			_ = clone.daemon.stopWithSignal(os.Kill)
+			clone.settings["key_file"], clone.settings["data_directory"] = filepath.Join(original.directory, "site.key"), "clone-data"
+			m.startDaemon(clone)
+			for _, site := range []*testSite{original, clone} {
+				m.checkNotReady(site, "duplicate_key", "a second machine uses this site's key")
+			}
+		})
 	}
 }

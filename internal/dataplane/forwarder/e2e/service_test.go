@@ -70,7 +70,7 @@ func (m *serviceMesh) connectService() (connection net.Conn, site string) {
 	return connection, callService(connection)
 }
 
-// checkCalls requires that, after the time in which peers learn a state, every new connection reaches a site whose name starts with expected.
+// checkCalls waits for peers to learn a state. Every new connection must then reach a site whose name starts with expected.
 func (m *serviceMesh) checkCalls(situation, expected string) {
 	m.tb.Helper()
 	time.Sleep(3 * time.Second)
@@ -104,6 +104,9 @@ func TestSiteWithoutARouteLeavesItsService(t *testing.T) {
 	m.sites[3-site.id].gateway.runScript("ip route delete 172.16.0.0/24")
 	m.checkCalls("with the carrier back, and no route at the other site", fmt.Sprint("site-", site.id))
 	m.waitForStatus(m.sites[3-site.id], "unroutable  no working route to 172.16.0.0/24")
+
+	site.gateway.runScript("echo 0 > /proc/sys/net/ipv4/ip_forward")
+	m.waitForStatus(site, "unroutable  forwarding to 172.16.0.0/24 is off")
 }
 
 func TestSiteWithAFailedHealthCheckLeavesItsService(t *testing.T) {
