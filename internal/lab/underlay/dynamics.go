@@ -1,6 +1,7 @@
 package underlay
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +34,7 @@ type Dynamics struct {
 	random       *rand.Rand
 	queues       []queue  // by LinkID
 	activeLinks  []LinkID // the links whose state can change in the next step
-	elasticFlows map[elasticPath]units.Rate
+	elasticFlows map[elasticPath]elasticFlows
 	elasticLinks []LinkID // the links with elastic demand
 	variations   []variation
 	changes      []LinkState
@@ -67,7 +68,7 @@ func NewDynamics(network *Network, random *rand.Rand) *Dynamics {
 		network:      network,
 		random:       random,
 		queues:       make([]queue, network.LinkCount()),
-		elasticFlows: map[elasticPath]units.Rate{},
+		elasticFlows: map[elasticPath]elasticFlows{},
 		variations:   listVariations(network),
 	}
 	for id := range LinkID(network.LinkCount()) {
@@ -83,7 +84,9 @@ func NewDynamics(network *Network, random *rand.Rand) *Dynamics {
 func (d *Dynamics) AddFlowLoad(source mesh.SiteID, path mesh.Path, rate units.Rate, elastic bool) {
 	if elastic {
 		key := elasticPath{source: source, path: path}
-		if d.elasticFlows[key] += rate; d.elasticFlows[key] == 0 {
+		flows := d.elasticFlows[key]
+		d.elasticFlows[key] = elasticFlows{demand: flows.demand + rate, count: flows.count + cmp.Compare(rate, 0)}
+		if d.elasticFlows[key] == (elasticFlows{}) {
 			delete(d.elasticFlows, key)
 		}
 		return

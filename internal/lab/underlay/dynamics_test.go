@@ -1,6 +1,7 @@
 package underlay
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -74,23 +75,36 @@ func TestElasticFlowsKeepOnlyTheirBottleneckFull(t *testing.T) {
 	f.advanceTime(time.Second)
 	uplink, _ := f.UplinkLinks(scenario.UplinkID{Site: branch})
 	assertNear(t, "uplink queue delay", f.states[uplink].QueueDelay, 110*time.Millisecond, 0)
-	assertNear(t, "path loss", f.MeasurePath(branch, path, CurrentQueues).Loss(), 0.01, lossResolution)
-	assertNear(t, "trunk load", f.states[eastTrunkOut].Load, 10e6, 10)
+	assertNear(t, "path loss", f.MeasurePath(branch, path, CurrentQueues).Loss(), minElasticLoss, lossResolution)
+	assertNear(t, "trunk load", f.states[eastTrunkOut].Load, 9.9e6, 10)
 
 	// A second elastic flow takes what the first flow and an inelastic one leave of the trunk.
 	f.dynamics.AddFlowLoad(east, path, 30e6, false)
 	f.dynamics.AddFlowLoad(east, mesh.Path{Site: north}, 500e6, true)
 	f.advanceTime(time.Second)
 	_, northTrunkIn := f.TrunkLinks(f.topology.TrunkIndex(2, 0))
-	assertNear(t, "trunk loss", f.states[eastTrunkOut].OverflowLoss, 0.01, lossResolution)
-	assertNear(t, "rate of the second flow", f.states[northTrunkIn].Load, 61.01e6, 1000)
+	assertNear(t, "trunk loss", f.states[eastTrunkOut].OverflowLoss, minElasticLoss, lossResolution)
+	assertNear(t, "rate of the second flow", f.states[northTrunkIn].Load, 60.1e6, 1000)
 	assertNear(t, "backoff at the uplink", f.states[uplink].ElasticBackoff, 0.98, backoffResolution)
-	assertNear(t, "backoff at the trunk", f.states[eastTrunkOut].ElasticBackoff, 1-61.01/500, backoffResolution)
+	assertNear(t, "backoff at the trunk", f.states[eastTrunkOut].ElasticBackoff, 1-60.1/500, backoffResolution)
 	assertNear(t, "backoff after the bottleneck", f.states[northTrunkIn].ElasticBackoff, 0, 0)
 
 	f.dynamics.AddFlowLoad(branch, path, -500e6, true)
 	f.advanceTime(time.Second)
 	assertNear(t, "uplink queue delay without the flow", f.states[uplink].QueueDelay, 0, 0)
+}
+
+func TestElasticLossGrowsWithTheFlowCount(t *testing.T) {
+	// With a round trip of 44 ms and a queue of 100 ms, 10 Mbit/s are 120 segments in flight.
+	for flowCount, expectedLoss := range map[int]float64{1: minElasticLoss, 10: 0.0098, 30: 0.06, 1000: 0.1664} {
+		f := newFixture(t)
+		f.addFault("{action: degrade, trunk: {region: east, carrier: mpls}, capacity: 10Mbit}")
+		for range flowCount {
+			f.dynamics.AddFlowLoad(east, mplsPath, 50e6, true)
+		}
+		f.advanceTime(time.Second)
+		assertNear(t, "loss with "+strconv.Itoa(flowCount)+" flows", f.states[eastTrunkOut].OverflowLoss, expectedLoss, lossResolution)
+	}
 }
 
 func TestLossBurstsHaveTheMeanLossAndLength(t *testing.T) {

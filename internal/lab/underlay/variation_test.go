@@ -38,7 +38,7 @@ func TestElasticFlowsGetWhatForeignLoadLeaves(t *testing.T) {
 	f.dynamics.AddFlowLoad(east, mplsPath, 90e6, true)
 	f.advanceTime(time.Second)
 	_, westTrunkIn := f.TrunkLinks(f.topology.TrunkIndex(1, 0))
-	assertNear(t, "load past the bottleneck", f.states[westTrunkIn].Load, 41e6, 0.1e6)
+	assertNear(t, "load past the bottleneck", f.states[westTrunkIn].Load, 40e6, 0.1e6)
 }
 
 func TestCapacityVariationSpansItsDepth(t *testing.T) {
