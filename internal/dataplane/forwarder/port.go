@@ -3,7 +3,6 @@ package forwarder
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -17,8 +16,6 @@ const (
 	dataHopLimit = 64
 	// neighborQueueSize exceeds what the kernel holds for one next hop that does not answer (unres_qlen_bytes).
 	neighborQueueSize = 256 << 10
-	// neighborCountLifetime is how long a count of such next hops justifies a drop.
-	neighborCountLifetime = time.Second
 )
 
 // port is the sending side of one uplink's data socket. It is safe for concurrent use.
@@ -40,7 +37,7 @@ func newPort(socket *udp.Socket) *port {
 }
 
 // getUnresolvedSize returns an upper bound of the bytes that wait for address resolution, and refreshes it in the background.
-func (p *port) getUnresolvedSize(now mesh.Time) (size int, isKnown bool) {
+func (p *port) getUnresolvedSize(now mesh.Time) int {
 	age := now.Sub(mesh.Time(p.unresolvedTime.Load()))
 	if age >= maxQueueDelay && p.isCountingNeighbors.CompareAndSwap(false, true) {
 		go func() {
@@ -49,7 +46,7 @@ func (p *port) getUnresolvedSize(now mesh.Time) (size int, isKnown bool) {
 			p.isCountingNeighbors.Store(false)
 		}()
 	}
-	return int(p.unresolvedCount.Load()) * neighborQueueSize, age < neighborCountLifetime
+	return int(p.unresolvedCount.Load()) * neighborQueueSize
 }
 
 // countUnresolvedNeighbors counts on all interfaces if the socket is bound to none, and counts none after an error.
@@ -80,11 +77,7 @@ func (w *portWriter) setPort(current *port) {
 func (w *portWriter) admitMessage(now mesh.Time, message *udp.Message) bool {
 	queuedSize := w.writer.ReadUnsentSize()
 	if queuedSize > minQueueLimit {
-		unresolvedSize, isKnown := w.port.getUnresolvedSize(now)
-		if !isKnown {
-			return true
-		}
-		queuedSize = max(0, queuedSize-unresolvedSize)
+		queuedSize = max(0, queuedSize-w.port.getUnresolvedSize(now))
 	}
 	return w.port.queue.admitMessage(now, queuedSize, len(message.Payload))
 }

@@ -21,8 +21,10 @@ const (
 	messageOverhead = 768
 	// messagesPerQueue bounds the share of the queue that one message, and so one drop, can take.
 	messagesPerQueue = 8
-	// Messages up to smallMessageSize, such as voice and acknowledgements, may exceed the limit by a quarter.
-	smallMessageSize = 512
+	// Messages up to smallMessageSize, such as voice and acknowledgements, may join a full queue
+	// at the interface's rate divided by smallShareDivisor.
+	smallMessageSize  = 512
+	smallShareDivisor = 4
 )
 
 // queueLimit bounds the bytes that one socket has in its interface's queue to what the interface sends in
@@ -36,6 +38,7 @@ type queueLimit struct {
 	startTime    mesh.Time
 	startSize    int // queued at startTime
 	admittedSize int
+	smallBudget  int // for small messages beyond the limit
 	hasDropped   bool
 }
 
@@ -48,24 +51,31 @@ func (q *queueLimit) admitMessage(now mesh.Time, queuedSize, messageSize int) bo
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if now.Sub(q.startTime) >= maxQueueDelay {
-		q.limit.Store(int64(min(max(q.computeLimitLocked(now, queuedSize), minQueueLimit), maxQueueLimit)))
-		q.startTime, q.startSize, q.admittedSize, q.hasDropped = now, queuedSize, 0, false
+		q.startIntervalLocked(now, queuedSize)
 	}
-	limit := int(q.limit.Load())
-	if messageSize <= smallMessageSize {
-		limit += limit / 4
+	charge := messageSize + messageOverhead
+	if queuedSize >= int(q.limit.Load()) {
+		if messageSize > smallMessageSize || q.smallBudget < 0 {
+			q.hasDropped = true
+			return false
+		}
+		q.smallBudget -= charge
 	}
-	if queuedSize >= limit {
-		q.hasDropped = true
-		return false
-	}
-	q.admittedSize += messageSize + messageOverhead
+	q.admittedSize += charge
 	return true
 }
 
-func (q *queueLimit) computeLimitLocked(now mesh.Time, queuedSize int) int {
-	limit, drainedSize := int(q.limit.Load()), max(0, q.startSize+q.admittedSize-queuedSize)
+func (q *queueLimit) startIntervalLocked(now mesh.Time, queuedSize int) {
+	drainedSize := max(0, q.startSize+q.admittedSize-queuedSize)
 	targetSize := int(float64(drainedSize) * maxQueueDelay.Seconds() / now.Sub(q.startTime).Seconds())
+	q.limit.Store(int64(min(max(q.computeLimitLocked(queuedSize, drainedSize, targetSize), minQueueLimit), maxQueueLimit)))
+	q.startTime, q.startSize, q.admittedSize, q.hasDropped = now, queuedSize, 0, false
+	q.smallBudget = targetSize / smallShareDivisor
+}
+
+// computeLimitLocked takes what left the queue in the last interval, and what leaves it in maxQueueDelay at that rate.
+func (q *queueLimit) computeLimitLocked(queuedSize, drainedSize, targetSize int) int {
+	limit := int(q.limit.Load())
 	switch {
 	case drainedSize < q.startSize:
 		// Some bytes waited for the whole interval. Admitting half of what leaves shortens the queue without a blackout.

@@ -55,3 +55,17 @@ func TestLimitRecoversWithoutAQueue(t *testing.T) {
 		t.Errorf("message size %d after 100 ms on a fast interface, expected %d", size, udp.MaxSegmentedSize)
 	}
 }
+
+func TestSmallMessagesJoinAFullQueueWithinTheirShare(t *testing.T) {
+	const linkRate, smallSize = 20 * units.Mbit, 200
+	queue := fluidQueue{limit: &newPort(nil).queue, now: mesh.Time(time.Hour)}
+	queue.runLoad(linkRate, 2*time.Second)
+	admittedCount := 0
+	for admittedCount < 1000 && queue.limit.admitMessage(queue.limit.startTime, maxQueueLimit, smallSize) {
+		admittedCount++
+	}
+	expectedCount := int(float64(linkRate) / 8 * maxQueueDelay.Seconds() / smallShareDivisor / (smallSize + messageOverhead))
+	if admittedCount < expectedCount/2 || admittedCount > 2*expectedCount {
+		t.Errorf("%d small messages admitted in one interval, expected about %d", admittedCount, expectedCount)
+	}
+}
