@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
@@ -16,14 +15,22 @@ func deliversInTime(quality underlay.Quality) bool {
 }
 
 // isOpen reports whether no NAT keeps source's first packet on path from its destination at instant.
-// The ground truth does not model mappings, so a tunnel into a NAT counts only while the history shows its deliveries.
 func (c *checker) isOpen(source mesh.SiteID, path mesh.Path, instant time.Duration) bool {
+	return c.findOpenTime(source, path, instant) == instant
+}
+
+// findOpenTime returns the first time, from instant on, at which source's path has passed each NAT on it.
+// The ground truth does not model mappings, so a tunnel into a NAT counts only while the history shows its deliveries.
+func (c *checker) findOpenTime(source mesh.SiteID, path mesh.Path, instant time.Duration) time.Duration {
+	openTime := instant
 	tunnels, tunnelCount := underlay.SplitPath(source, path)
-	return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
+	for _, tunnel := range tunnels[:tunnelCount] {
 		if !c.model.Topology.Uplink(tunnel.To).NAT {
-			return false
+			continue
 		}
-		_, arrivalTime := c.model.FindLastDelivery(tunnel, instant)
-		return instant-arrivalTime > mesh.MaxMeasurementAge
-	})
+		if _, arrivalTime := c.model.FindLastDelivery(tunnel, instant); instant-arrivalTime > mesh.MaxMeasurementAge {
+			openTime = max(openTime, c.model.FindNextDelivery(tunnel, instant))
+		}
+	}
+	return openTime
 }

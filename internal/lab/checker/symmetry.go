@@ -54,7 +54,7 @@ func (c *checker) findBindingDeadline(route groundtruth.Route, interval history.
 	for !interval.IsEmpty() {
 		sourceState, period := c.model.GetProcessState(route.Source, interval.Start)
 		for _, span := range groundtruth.Trace(c.model, route, interval.Intersect(period), isUsable) {
-			start := c.findServiceStart(route, span.Start)
+			start := c.findOpenTime(route.Source, route.Forward, c.findServiceStart(route, span.Start))
 			if !span.Class || sourceState != history.ProcessRunning || start >= span.End {
 				continue
 			}

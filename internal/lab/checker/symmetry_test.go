@@ -28,6 +28,16 @@ func TestSymmetry(t *testing.T) {
 			placeFlow(b).Bind(1.1, fixture.MPLSPath).Bind(instant, fixture.MPLSPath)
 		}
 	}
+	// The path enters the NAT of the destination's cellular uplink, and first delivers at 10 s.
+	bindBehindNAT := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			path, destination := mesh.Path{Site: fixture.WestBranch, Local: fixture.ISP, Remote: fixture.LTE}, b.Site(fixture.WestBranch)
+			destination.Deliveries = []history.DeliveryPeriod{
+				{FromSite: fixture.EastBranch, FromUplink: path.Local, ToUplink: path.Remote, Start: fixture.At(10), End: fixture.At(90)},
+			}
+			b.OpenFlowTo(mesh.Destination{Site: path.Site}, "payment", 1, 90).Place(1, path).Bind(instant, path)
+		}
+	}
 	degradeISP := func(loss string) []string {
 		return []string{"{at: 5s, for: 15s, action: degrade, trunk: {region: east, carrier: isp}, loss: " + loss + "}"}
 	}
@@ -43,6 +53,8 @@ func TestSymmetry(t *testing.T) {
 		"paused destination":               {[]string{"{at: 9s, for: 11s, action: pause, sites: {name: dc-west}}"}, bindMove(21), ""},
 		"1 s after a restart's first send": {restart, bindAfterRestart(17), ""},
 		"2 s after a restart's first send": {restart, bindAfterRestart(18), unbound},
+		"1 s after a NAT opens":            {nil, bindBehindNAT(11), ""},
+		"2 s after a NAT opens":            {nil, bindBehindNAT(12), unbound},
 		"another version": {nil, func(b *fixture.Builder) {
 			placeFlow(b).AddEvent(fixture.DCWest, 1.1, history.FlowEvent{Kind: history.FlowBound, Path: fixture.MPLSPath.Reverse(fixture.EastBranch), Version: 2})
 		}, "under version 2"},
