@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+)
+
+// PathQuality is what a flow on a path experiences. A path that is neither down nor measured has no known quality.
+type PathQuality struct {
+	Path               mesh.Path
+	IsDown, IsMeasured bool // at most one is set
+	// The metrics are 0 unless IsMeasured is set.
+	LatencyMs, JitterMs, LossPercent float64
+}
+
+// Breaches is a set of the ways in which a path breaks an SLA.
+type Breaches uint8
+
+// The members of Breaches.
+const (
+	BreachDown Breaches = 1 << iota
+	BreachLatency
+	BreachJitter
+	BreachLoss
+)
+
+// ListNames returns the members as the API names them.
+func (b Breaches) ListNames() (names []string) {
+	for index, name := range [...]string{"down", "latency", "jitter", "loss"} {
+		if b&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// FindBreaches returns the limits of sla that the path breaks. A path that is down breaks every SLA, even one without limits.
+func (q *PathQuality) FindBreaches(sla policy.SLA) (breaches Breaches) {
+	if q.IsDown {
+		return BreachDown
+	}
+	if !sla.IsMetBy(&policy.Metrics{LatencyMs: q.LatencyMs}) {
+		breaches |= BreachLatency
+	}
+	if !sla.IsMetBy(&policy.Metrics{JitterMs: q.JitterMs}) {
+		breaches |= BreachJitter
+	}
+	if !sla.IsMetBy(&policy.Metrics{LossPercent: q.LossPercent}) {
+		breaches |= BreachLoss
+	}
+	return breaches
+}
+
+func newPathQuality(path mesh.Path, state probe.State, sampleCount int, metrics *policy.Metrics) PathQuality {
+	quality := PathQuality{Path: path, IsDown: state >= probe.StateDown, IsMeasured: state == probe.StateAlive && sampleCount > 0}
+	if quality.IsMeasured {
+		quality.LatencyMs, quality.JitterMs, quality.LossPercent = metrics.LatencyMs, metrics.JitterMs, metrics.LossPercent
+	}
+	return quality
+}
+
+// GetPathQuality returns the quality of path. It starts no measurement.
+func (g *Gateway) GetPathQuality(now mesh.Time, path mesh.Path) PathQuality {
+	if path.Site == 0 {
+		return PathQuality{}
+	}
+	for _, status := range g.ListPaths(now, path.Site) {
+		if status.Path == path {
+			return newPathQuality(path, status.State, status.SampleCount, &status.Metrics)
+		}
+	}
+	return PathQuality{Path: path}
+}
+
+// ScanPaths visits the monitored paths of successive peers until it has visited pathCount. A scan starts at cursor 0
+// and is complete when the returned cursor is 0. If peers come or go between calls, it may miss or repeat a peer.
+func (g *Gateway) ScanPaths(now mesh.Time, cursor, pathCount int, visit func(PathQuality)) int {
+	peers := g.prober.Peers()
+	for ; cursor < len(peers) && pathCount > 0; cursor++ {
+		for _, status := range g.ListPaths(now, peers[cursor].Site.ID) {
+			visit(newPathQuality(status.Path, status.State, status.SampleCount, &status.Metrics))
+			pathCount--
+		}
+	}
+	if cursor >= len(peers) {
+		return 0
+	}
+	return cursor
+}
+
+// SLACounts counts the owned flows of one policy. Each flow has one owner, so the counts of several sites add up.
+type SLACounts struct {
+	FlowCount, OutOfSLACount int
+}
+
+// CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the paths in use, not the flows.
+func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
+	countsByPolicy := make(map[*policy.Policy]SLACounts)
+	for group := range g.flows.Groups() {
+		counts, quality := countsByPolicy[group.Policy], g.GetPathQuality(now, group.Path)
+		counts.FlowCount += group.Len()
+		if quality.FindBreaches(group.Policy.SLA) != 0 {
+			counts.OutOfSLACount += group.Len()
+		}
+		countsByPolicy[group.Policy] = counts
+	}
+	return countsByPolicy
+}
+
+// Alternative is a monitored path that a flow does not use.
+type Alternative struct {
+	PathQuality
+	IsPermitted bool // by the flow's policy, and not drained
+}
+
+// ListAlternatives returns the other monitored paths to the remote site of path.
+func (g *Gateway) ListAlternatives(now mesh.Time, path mesh.Path, flowPolicy *policy.Policy) (alternatives []Alternative) {
+	for _, candidate := range g.ExplainFlow(now, mesh.Destination{Site: path.Site}, flowPolicy) {
+		if candidate.Path != path {
+			quality := newPathQuality(candidate.Path, candidate.State, candidate.SampleCount, &candidate.Metrics)
+			alternatives = append(alternatives, Alternative{quality, candidate.IsPermitted && !candidate.IsDrained})
+		}
+	}
+	return alternatives
+}
