@@ -52,6 +52,22 @@ The directed tests, on 14 real processes of the release (`go test ./audit -binar
 | Delayed alternative | 12 of 20 flows stayed over 3 s on the dead path, the last for 18.2 s |
 | Pauses of a service's site | 4 of 5 flows changed site in a pause of 300 ms, and the fifth in one of 1.5 s |
 
+## What the new rules still find
+
+After the first fixes, the seven directed tests pass. These are simulated `random` seeds 1 to 300 on `e440fb8`, and audits 1 to 9 of 21 real processes.
+
+| Rule | Seeds | What happened |
+|---|---|---|
+| `failover` | 90 simulated, and 8 of the 9 audits | Most flows leave after 3.2 to 3.8 s. Some stay for 4 to 12 s: after a restoration, after a total outage, or when only a relayed or cellular path is left |
+| P5 | 79, 81, 108, 166, 222, 253, 281 | In the three that were traced, an owner that was cut off moved to the default path without an acknowledgement, and a crash undid that |
+| `service_affinity` | 156, 251, 258, 270, 285; audit 8 | A flow left a site that a path still reached. In the audit both ends crashed, and the flow came back from a site that it had left |
+| P1 | 265, 272 | An edit was `unknown` 1.2 s after an inbound split, and another while four replicas stayed connected |
+| P3 | 78 | A gateway that reached only a replica, which it does not probe, took the default path unchecked |
+| P4 | 222 | A hub in an outbound split took it unchecked, although packets still arrived |
+| P6 | 8 | A move and its reversal were both in flight. The owner reported neither, so its client kept an older version than the peer |
+
+The two new mutants, and the two that changed with the confirmation of a restart, were caught. The other mutants were not run again.
+
 ## Wrong guesses
 
 - **A step in delay must have lasted 1.1 s before the move.** That flagged moves 0.7 s into a step of 7.7 s (seed 85). But no round trip
@@ -66,5 +82,7 @@ The directed tests, on 14 real processes of the release (`go test ./audit -binar
 - **A path has recovered when its outage ends.** One with a round trip of 8 s stays silent for 8 s more (audit seed 5).
 - **Every restoration concerns a connection.** A site that missed a close hands the flow back after its owner's crash. The audit took
   that for a change of site, although the client had closed the flow up to 33 s earlier.
+- **Ground truth knows what is reachable.** It models no NAT mapping, so a binding seemed late on a tunnel whose hole was not yet punched
+  (seed 247), and a site that returned for 8 ms, less than a round trip, seemed to end its outage (seed 158).
 - **A baseline must pass too.** `conventional` needs about 4 s to fail over by design. Its violations of the two new rules are
   reported as informational, or no comparison would have figures.
