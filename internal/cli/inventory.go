@@ -94,14 +94,19 @@ func newServiceCommand(options *globalOptions) *cobra.Command {
 func newOperatorCommand(options *globalOptions) *cobra.Command {
 	operators := entryCommands[config.OperatorSpec]{
 		options: options, kind: config.KindOperator, listSpecs: (*config.Config).Operators,
-		columns: []string{"NAME", "PUBLIC KEY"},
+		columns: []string{"NAME", "PUBLIC KEY", "ACCESS"},
 		formatRow: func(_ *config.Config, operator config.OperatorSpec) []string {
-			return []string{operator.Name, operator.PublicKey.String()}
+			access := "read-write"
+			if operator.ReadOnly {
+				access = "read-only"
+			}
+			return []string{operator.Name, operator.PublicKey.String(), access}
 		},
 	}
-	return newParentCommand("operator", "Add, change and revoke the keys that may sign edits", groupConfigure,
+	return newParentCommand("operator", "Add, change and revoke the keys that may sign edits and remote requests", groupConfigure,
 		operators.newListCommand("List the operators"),
-		operators.newAddCommand("Add an operator", "  pathmesh operator add bob public_key=pmpub1_..."),
+		operators.newAddCommand("Add an operator",
+			"  pathmesh operator add bob public_key=pmpub1_...\n  pathmesh operator add noc public_key=pmpub1_... read_only=true"),
 		addSuccessorKeyFlag(operators.newSetCommand("  pathmesh operator set bob public_key=pmpub1_... --successor-key new.key")),
 		addSuccessorKeyFlag(operators.newDeleteCommand("revoke", "delete", "Remove operators and revoke their keys permanently")),
 	)

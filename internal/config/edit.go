@@ -78,14 +78,20 @@ type Edit struct {
 	expiredVersion uint64
 }
 
-// FindOperatorName returns the name of the operator with key, or an error that wraps ErrUnauthorized.
-func (c *Config) FindOperatorName(key PublicKey) (string, error) {
+// FindOperator returns the operator with key, or an error that wraps ErrUnauthorized.
+func (c *Config) FindOperator(key PublicKey) (OperatorSpec, error) {
 	for _, operator := range c.operators {
 		if operator.PublicKey == key {
-			return operator.Name, nil
+			return operator, nil
 		}
 	}
-	return "", fmt.Errorf("%w: no operator in version %d has the public key %v", ErrUnauthorized, c.Version, key)
+	return OperatorSpec{}, fmt.Errorf("%w: no operator in version %d has the public key %v", ErrUnauthorized, c.Version, key)
+}
+
+// FindOperatorName returns the name of the result of FindOperator.
+func (c *Config) FindOperatorName(key PublicKey) (string, error) {
+	operator, err := c.FindOperator(key)
+	return operator.Name, err
 }
 
 // SignEdit completes draft with the mesh ID and the name of the operator that has key, and signs it.
@@ -123,7 +129,7 @@ func NewPolicyEdit(base *Config, key PrivateKey, id EditID, editTime time.Time, 
 	return base.SignEdit(key, Edit{ID: id, Time: editTime, Operations: []Operation{operation}, Allow: []Hazard{HazardAll}})
 }
 
-// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c signed edit for this mesh.
+// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c who may edit signed edit for this mesh.
 func (c *Config) VerifyEdit(edit *Edit) error {
 	index := c.findOperator(edit.Operator)
 	switch {
@@ -135,6 +141,8 @@ func (c *Config) VerifyEdit(edit *Edit) error {
 		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, edit.Operator, c.Version)
 	case !c.operators[index].PublicKey.Verify(append([]byte(signaturePrefix), edit.Payload()...), edit.Signature()):
 		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, edit.Operator)
+	case c.operators[index].ReadOnly:
+		return fmt.Errorf("%w: operator %q is read-only in version %d", ErrUnauthorized, edit.Operator, c.Version)
 	}
 	return nil
 }

@@ -90,8 +90,8 @@ func (v *inventory) checkReplicas() error {
 }
 
 func (v *inventory) checkOperators() error {
-	if len(v.operators) == 0 {
-		return yamlfile.Errorf("operators", "at least one operator is required, or no further edit could be signed")
+	if !slices.ContainsFunc(v.operators, func(operator OperatorSpec) bool { return !operator.ReadOnly }) {
+		return yamlfile.Errorf("operators", "at least one operator is required that is not read_only, or no further edit could be signed")
 	}
 	namesByKey := map[PublicKey]string{}
 	for index, operator := range v.operators {

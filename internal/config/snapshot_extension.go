@@ -17,6 +17,8 @@ import (
 const (
 	// extensionFailoverDelays is a list of: service ID, delay in nanoseconds.
 	extensionFailoverDelays = 1
+	// extensionReadOnlyOperators is a list of operator names.
+	extensionReadOnlyOperators = 2
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -33,6 +35,15 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 			return binary.AppendUvarint(binary.AppendUvarint(data, uint64(service.ID)), uint64(service.FailoverDelay))
 		})
 	}
+	var readOnlyNames []string
+	for _, operator := range v.operators {
+		if operator.ReadOnly {
+			readOnlyNames = append(readOnlyNames, operator.Name)
+		}
+	}
+	if len(readOnlyNames) > 0 {
+		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
+	}
 	return data
 }
 
@@ -45,6 +56,8 @@ func (d *snapshotDecoder) readExtensions() {
 		switch tag {
 		case extensionFailoverDelays:
 			readList(d, maxTableSize, d.readFailoverDelay)
+		case extensionReadOnlyOperators:
+			readList(d, len(d.builder.operators), d.readReadOnlyOperator)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:
@@ -60,6 +73,16 @@ func (d *snapshotDecoder) readFailoverDelay(int) struct{} {
 		service.FailoverDelay = delay
 	} else {
 		d.recordError(fmt.Errorf("failover delay of unknown service ID %d", id))
+	}
+	return struct{}{}
+}
+
+func (d *snapshotDecoder) readReadOnlyOperator(int) struct{} {
+	name := d.readString()
+	if index := d.builder.findOperator(name); index >= 0 {
+		d.builder.operators[index].ReadOnly = true
+	} else {
+		d.recordError(fmt.Errorf("read-only flag of unknown operator %.128q", name))
 	}
 	return struct{}{}
 }

@@ -61,10 +61,12 @@ func (s ServiceSpec) ResolveFailoverDelay() time.Duration {
 	return s.FailoverDelay.Duration()
 }
 
-// OperatorSpec names a key that may sign edits.
+// OperatorSpec names a key that may sign edits and requests to remote gateways.
 type OperatorSpec struct {
 	Name      string    `json:"name"`
 	PublicKey PublicKey `json:"public_key"`
+	// ReadOnly limits the key to remote requests that change nothing.
+	ReadOnly bool `json:"read_only,omitempty" level:"2"`
 }
 
 // ExportSite returns the file form of site.
