@@ -59,7 +59,7 @@ After the first fixes, the seven directed tests pass. These are simulated `rando
 | Rule | Seeds | What happened |
 |---|---|---|
 | `failover` | 90 simulated, and 8 of the 9 audits | Most flows leave after 3.2 to 3.8 s. Some stay for 4 to 12 s: after a restoration, after a total outage, or when only a relayed or cellular path is left |
-| P5 | 79, 81, 108, 166, 222, 253, 281 | In the three that were traced, an owner that was cut off moved to the default path without an acknowledgement, and a crash undid that |
+| P5 | 79, 81, 108, 166, 222, 253, 281 | In the two that were traced, an owner that was cut off moved to the default path without an acknowledgement, and a crash undid that |
 | `service_affinity` | 156, 251, 258, 270, 285; audit 8 | A flow left a site that a path still reached. In the audit both ends crashed, and the flow came back from a site that it had left |
 | P1 | 265, 272 | An edit was `unknown` 1.2 s after an inbound split, and another while four replicas stayed connected |
 | P3 | 78 | A gateway that reached only a replica, which it does not probe, took the default path unchecked |
