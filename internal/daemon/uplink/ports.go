@@ -123,12 +123,12 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 }
 
 func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
-	queues := []udp.Queue{
-		routineSocketIndex: {Priority: controlPriority},
-		urgentSocketIndex:  {OnRedirect: p.options.Wake},
-		dataSocketIndex:    {Blocking: true, ProbesMTU: true},
-	}
 	hasForwarder := p.options.SetDataSocket != nil
+	queues := []udp.Queue{
+		routineSocketIndex: {Priority: controlPriority, ReportsQueueDrops: hasForwarder},
+		urgentSocketIndex:  {OnRedirect: p.options.Wake},
+		dataSocketIndex:    {Blocking: true, ProbesMTU: true, ReportsQueueDrops: true},
+	}
 	if !hasForwarder {
 		queues = queues[:dataSocketIndex]
 	}

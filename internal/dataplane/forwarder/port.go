@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,8 @@ const (
 	dataHopLimit = 64
 	// neighborQueueSize exceeds what the kernel holds for one next hop that does not answer (unres_qlen_bytes).
 	neighborQueueSize = 256 << 10
+	// neighborCountLifetime is the age from which a count of such next hops is void. One is assumed until the next count.
+	neighborCountLifetime = time.Second
 )
 
 // port is the sending side of one uplink's data socket. It is safe for concurrent use.
@@ -45,6 +48,9 @@ func (p *port) getUnresolvedSize(now mesh.Time) int {
 			p.unresolvedTime.Store(int64(now))
 			p.isCountingNeighbors.Store(false)
 		}()
+	}
+	if age >= neighborCountLifetime {
+		return neighborQueueSize
 	}
 	return int(p.unresolvedCount.Load()) * neighborQueueSize
 }
@@ -79,11 +85,11 @@ func (w *portWriter) admitMessage(now mesh.Time, message *udp.Message) bool {
 	if queuedSize > minQueueLimit {
 		queuedSize = max(0, queuedSize-w.port.getUnresolvedSize(now))
 	}
-	return w.port.queue.admitMessage(now, queuedSize, len(message.Payload))
+	return w.port.queue.admitMessage(now, queuedSize, len(message.Payload), message.SegmentSize)
 }
 
-// writeMessage reports whether the kernel accepted every datagram of message.
-func (w *portWriter) writeMessage(message udp.Message) bool {
+// writeMessage returns an error unless the kernel accepted every datagram of message.
+func (w *portWriter) writeMessage(message udp.Message) error {
 	message.HopLimit = dataHopLimit
 	w.writer.Write(message)
 	err := w.writer.Flush()
@@ -95,5 +101,5 @@ func (w *portWriter) writeMessage(message udp.Message) bool {
 		}
 		err = w.writer.Flush()
 	}
-	return err == nil
+	return err
 }

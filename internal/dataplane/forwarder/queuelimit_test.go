@@ -21,7 +21,7 @@ func (q *fluidQueue) runLoad(linkRate units.Rate, duration time.Duration) (maxDe
 	bytesPerSecond, sentSize := float64(linkRate)/8, 0.0
 	for endTime := q.now.Add(duration); q.now < endTime; {
 		size := q.limit.getMaxMessageSize()
-		if q.limit.admitMessage(q.now, int(q.queuedSize), size) {
+		if q.limit.admitMessage(q.now, int(q.queuedSize), size, 1400) {
 			q.queuedSize += float64(size + messageOverhead)
 		}
 		maxDelay = max(maxDelay, time.Duration(q.queuedSize/bytesPerSecond*float64(time.Second)))
@@ -49,7 +49,7 @@ func TestLimitRecoversWithoutAQueue(t *testing.T) {
 	// At one message per 100 µs, the sender's rate grows with the size of its messages.
 	for range 1000 {
 		queue.now = queue.now.Add(100 * time.Microsecond)
-		queue.limit.admitMessage(queue.now, 0, queue.limit.getMaxMessageSize())
+		queue.limit.admitMessage(queue.now, 0, queue.limit.getMaxMessageSize(), 1400)
 	}
 	if size := queue.limit.getMaxMessageSize(); size != udp.MaxSegmentedSize {
 		t.Errorf("message size %d after 100 ms on a fast interface, expected %d", size, udp.MaxSegmentedSize)
@@ -61,11 +61,27 @@ func TestSmallMessagesJoinAFullQueueWithinTheirShare(t *testing.T) {
 	queue := fluidQueue{limit: &newPort(nil).queue, now: mesh.Time(time.Hour)}
 	queue.runLoad(linkRate, 2*time.Second)
 	admittedCount := 0
-	for admittedCount < 1000 && queue.limit.admitMessage(queue.limit.startTime, maxQueueLimit, smallSize) {
+	for admittedCount < 1000 && queue.limit.admitMessage(queue.limit.startTime, maxQueueLimit, smallSize, smallSize) {
 		admittedCount++
 	}
 	expectedCount := int(float64(linkRate) / 8 * maxQueueDelay.Seconds() / smallShareDivisor / (smallSize + messageOverhead))
 	if admittedCount < expectedCount/2 || admittedCount > 2*expectedCount {
 		t.Errorf("%d small messages admitted in one interval, expected about %d", admittedCount, expectedCount)
+	}
+}
+
+func TestPauseOfAFastInterfaceDropsNothing(t *testing.T) {
+	const messageSize, messageInterval = 1400, time.Millisecond
+	limit, now, queuedSize := &newPort(nil).queue, mesh.Time(time.Hour), 0
+	for index := range 1000 {
+		now = now.Add(messageInterval)
+		if !limit.admitMessage(now, queuedSize, messageSize, messageSize) {
+			t.Fatalf("message %d was dropped with %d bytes queued", index, queuedSize)
+		}
+		// The interface sends nothing for 80 ms of every 200 ms.
+		queuedSize += messageSize + messageOverhead
+		if index%200 >= 80 {
+			queuedSize = 0
+		}
 	}
 }

@@ -1,7 +1,10 @@
 package forwarder
 
 import (
+	"errors"
 	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -112,7 +115,8 @@ func (t *transmitter) appendDatagram(payload []byte) bool {
 // canAppend reports whether a datagram of size can join the current message, in which only the last may be shorter.
 func (t *transmitter) canAppend(size int) bool {
 	return t.segmentCount > 0 && t.segmentCount < udp.MaxSegmentCount && size <= t.segmentSize &&
-		len(t.buffer) == t.segmentCount*t.segmentSize && len(t.buffer)+size <= t.maxMessageSize
+		len(t.buffer) == t.segmentCount*t.segmentSize && len(t.buffer)+size <= t.maxMessageSize &&
+		t.writer.port.queue.canShareMessage(t.segmentSize, size)
 }
 
 // flush sends the current message and forgets the route, so that the next payload sees key rotations and rebinds.
@@ -127,24 +131,27 @@ func (t *transmitter) sendMessage() {
 	}
 	message := udp.Message{Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize}
 	// The datagrams are already numbered, so the remote site measures a drop here as loss on the path.
-	isAdmitted := t.route.IsProbe || t.writer.admitMessage(t.routeTime, &message)
-	isSent := isAdmitted && t.writer.writeMessage(message)
-	if isAdmitted && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
+	var err error = unix.ENOBUFS // as the kernel reports a full queue
+	if t.route.IsProbe || t.writer.admitMessage(t.routeTime, &message) {
+		err = t.writer.writeMessage(message)
+	}
+	isQueueFull := errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.EAGAIN)
+	if !isQueueFull && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
 		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
 	}
 	if t.total != nil {
-		t.countMessage(isAdmitted, isSent)
+		t.countMessage(err == nil, isQueueFull)
 	}
 	t.buffer, t.segmentCount, t.queued = t.buffer[:0], 0, Traffic{}
 }
 
-func (t *transmitter) countMessage(isAdmitted, isSent bool) {
+func (t *transmitter) countMessage(isSent, isQueueFull bool) {
 	switch {
 	case isSent:
 		t.queued.flushTo(t.total)
-	case isAdmitted:
-		t.forwarder.countDrops(DropOutputError, t.queued.Packets)
-	default:
+	case isQueueFull:
 		t.forwarder.countDrops(DropUplinkQueue, t.queued.Packets)
+	default:
+		t.forwarder.countDrops(DropOutputError, t.queued.Packets)
 	}
 }

@@ -37,6 +37,8 @@ type Queue struct {
 	// ProbesMTU leaves path MTU discovery to the caller (RFC 8899). The kernel then ignores
 	// ICMP errors, fragments nothing, and refuses a datagram above the interface's MTU.
 	ProbesMTU bool
+	// ReportsQueueDrops makes a send fail with ENOBUFS if the interface's queue refuses it. Otherwise it seems to succeed.
+	ReportsQueueDrops bool
 	// OnRedirect, if not nil, is called when another socket's Reader has passed datagrams to this one. It must not block.
 	OnRedirect func()
 	// Priority is the SO_PRIORITY of sent packets, from 0 to 6. It selects the band of the interface's queue.
@@ -60,6 +62,8 @@ func setSocketOptions(descriptor int, options Options, queue Queue) error {
 		{!queue.ProbesMTU, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO},
 		{queue.ProbesMTU, "IP_MTU_DISCOVER", unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE},
 		{queue.ProbesMTU && address.Is6(), "IPV6_MTU_DISCOVER", unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE},
+		{queue.ReportsQueueDrops, "IP_RECVERR", unix.SOL_IP, unix.IP_RECVERR, 1},
+		{queue.ReportsQueueDrops && address.Is6(), "IPV6_RECVERR", unix.SOL_IPV6, unix.IPV6_RECVERR, 1},
 		{queue.Priority != 0, "SO_PRIORITY", unix.SOL_SOCKET, unix.SO_PRIORITY, queue.Priority},
 	} {
 		if !option.isRequired {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -72,9 +71,7 @@ func (r *Reader) ReadQueued() ([]Message, error) {
 func (r *Reader) IsDrained() bool { return r.receivedCount < len(r.headers) }
 
 func (r *Reader) receiveBatch(descriptor uintptr) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor,
-		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), unix.MSG_DONTWAIT, 0, 0)
-	r.receivedCount, r.errno = max(int(count), 0), errno
+	r.receivedCount, r.errno = r.socket.transferMessages(unix.SYS_RECVMMSG, descriptor, r.headers)
 }
 
 func (r *Reader) decodeBatch(err error) ([]Message, error) {

@@ -101,11 +101,10 @@ func (w *Writer) sendBatch() {
 
 func (w *Writer) sendMessages(descriptor uintptr) {
 	for w.nextIndex < w.queuedCount {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor,
-			uintptr(unsafe.Pointer(&w.headers[w.nextIndex])), uintptr(w.queuedCount-w.nextIndex), unix.MSG_DONTWAIT, 0, 0)
+		count, errno := w.socket.transferMessages(unix.SYS_SENDMMSG, descriptor, w.headers[w.nextIndex:w.queuedCount])
 		switch {
 		case errno == 0:
-			w.nextIndex += int(count)
+			w.nextIndex += count
 		case errno == unix.EMSGSIZE && !w.mayFragment && !w.socket.queue.ProbesMTU:
 			// If this call fails, the next attempt drops the message.
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT)
