@@ -100,7 +100,7 @@ func sumWords(data []byte, initial uint32) uint16 {
 
 func TestIdleConnectionsOfOneHostBlockNoOtherHost(t *testing.T) {
 	t.Parallel()
-	m := newMesh(t, meshOptions{})
+	m := newMesh(t, meshOptions{isFlooded: true})
 	const portCount, connectionsPerPort = 5, 60_000 // more than the flow limit
 	for _, site := range m.sites[1:3] {
 		site.host.runScript("ip address add %s/32 dev lo", serviceAddress)
@@ -132,18 +132,19 @@ func TestIdleConnectionsOfOneHostBlockNoOtherHost(t *testing.T) {
 	otherHost.expectConnections(serviceAddress, businessPort)
 }
 
+// It does not run beside other tests: a forwarder that gets less CPU time than the flood's sender cannot even read the flood.
 func TestFloodOfOneHostBlocksNoOtherHost(t *testing.T) {
-	t.Parallel()
 	for name, flowCount := range map[string]int{"new flows": 1 << 20, "one flow": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newMesh(t, meshOptions{policies: []policy.Spec{newPortPolicy("payment", 0, paymentPort)}})
+			m := newMesh(t, meshOptions{isFlooded: true, policies: []policy.Spec{newPortPolicy("payment", 0, paymentPort)}})
 			otherHost := m.client.addHost(3)
 			m.server.host.serveConnections(paymentPort)
 			m.server.host.serveConnections(businessPort)
 			m.server.gateway.runScript("ip route add blackhole 10.0.3.128/25")
 			m.startDaemons()
 			m.waitForPing(otherHost, serverIPv4)
+			defer m.logDrops()
 			m.client.host.startFlood(flowCount, 0)
 			time.Sleep(time.Second)
 			otherHost.expectConnections(serverIPv4, paymentPort, businessPort)
@@ -164,7 +165,8 @@ func (n *namespace) startFlood(flowCount, ratePerSecond int) {
 
 func TestStuckWatchersShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := newMesh(t, meshOptions{isFlooded: true})
+	m.startDaemons()
 	m.server.gateway.runScript("ip route add blackhole 10.0.3.128/25")
 	const watcherCount, flowCount, maxMemorySize = 100, 30_000, 300 << 20
 	request := strings.Join([]string{

@@ -14,12 +14,17 @@ import (
 // coresPerMesh keeps parallel meshes from starving each other: a gateway without CPU time misses probes.
 const coresPerMesh = 2
 
+// coresPerFloodedMesh is for a test whose traffic keeps a sender, two forwarders and two routing cores busy.
+const coresPerFloodedMesh = 6
+
 var (
 	gatewayProgram = flag.String("gateway", "", "path of the pathmesh binary to test; default: build the working tree")
 
 	buildDirectory string
 	buildMutex     sync.Mutex
-	// meshSemaphore holds one element for each running mesh.
+	// semaphoreMutex makes taking several elements atomic.
+	semaphoreMutex sync.Mutex
+	// meshSemaphore holds one element for every coresPerMesh cores in use.
 	meshSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerMesh))
 )
 
@@ -59,10 +64,21 @@ func buildProgram(tb testing.TB, importPath string, flags ...string) string {
 }
 
 // limitParallelMeshes blocks until the machine has cores for another mesh, and holds them until the test ends.
-func limitParallelMeshes(tb testing.TB) {
+func limitParallelMeshes(tb testing.TB, isFlooded bool) {
 	if _, isBenchmark := tb.(*testing.B); isBenchmark {
 		return // Benchmarks run serially, and start several meshes before their cleanup.
 	}
-	meshSemaphore <- struct{}{}
-	tb.Cleanup(func() { <-meshSemaphore })
+	elementCount := 1
+	if isFlooded {
+		elementCount = coresPerFloodedMesh / coresPerMesh
+	}
+	if elementCount > cap(meshSemaphore) {
+		tb.Skipf("this test's load needs %d cores", coresPerFloodedMesh)
+	}
+	semaphoreMutex.Lock()
+	defer semaphoreMutex.Unlock()
+	for range elementCount {
+		meshSemaphore <- struct{}{}
+		tb.Cleanup(func() { <-meshSemaphore })
+	}
 }

@@ -39,12 +39,14 @@ func TestLossWithinTheSLAMovesNoFlow(t *testing.T) {
 	call := newPortPolicy("call", 1, echoPort)
 	call.SLA, call.Cost, call.AllowRelay = &policy.SLASpec{Loss: new(units.Percent(1))}, "latency_ms", new(false)
 	// The hub pools the loss of branches that share a region, which takes many of them.
-	m := newMesh(t, meshOptions{extraSiteCount: 11, policies: []policy.Spec{call}, editInventory: func(inventory *config.InventorySpec) {
+	shareRegion := func(inventory *config.InventorySpec) {
 		for index := clientSite - 1; index < len(inventory.Sites); index++ {
 			inventory.Sites[index].Region = "region-2"
 		}
-	}})
+	}
+	m := newMesh(t, meshOptions{isFlooded: true, extraSiteCount: 11, policies: []policy.Spec{call}, editInventory: shareRegion})
 	hub, branches := m.sites[1], m.sites[clientSite:]
+	m.disableSegmentationOffload()
 	hub.delayReceives("isp", 40*time.Millisecond)
 	m.startDaemons()
 	hub.host.serveEcho(echoPort)
@@ -56,6 +58,7 @@ func TestLossWithinTheSLAMovesNoFlow(t *testing.T) {
 		branch.host.startStream(streamOptions{address: hub.getHostAddress(), port: echoPort, size: 160, interval: time.Millisecond})
 	}
 	// A flow's first move is not subject to the dwell time.
+	defer m.logDrops()
 	time.Sleep(mesh.MaxMeasurementAge)
 	moveCount, maxPercent := 0, 0.0
 	for _, branch := range branches {
@@ -77,21 +80,22 @@ func TestRelayedPathReadsItsTrueLatency(t *testing.T) {
 	target.host.serveEcho(echoPort)
 	m.waitForPing(source.host, target.getHostAddress())
 	options := streamOptions{address: target.getHostAddress(), port: echoPort, size: 160, interval: 100 * time.Millisecond}
-	result := source.host.measureStream(options, 6*time.Second)
-	// The stream's round trip includes both forwarders. The margin is for a busy machine, and a fifth of a relay's tick.
-	maxLatencyMs := units.ToMilliseconds(result.MedianRoundTrip) + 10
-	for _, measurements := range source.readMeasurements("site-4", func(path *pathmeshv1.Path) bool { return path.Relay != "" }) {
-		t.Logf("latency %.1f ms; stream: %v", measurements.LatencyMs, result)
-		if measurements.LatencyMs > maxLatencyMs {
-			t.Errorf("latency %.1f ms, expected at most %.1f ms", measurements.LatencyMs, maxLatencyMs)
+	source.host.startStream(options)
+	time.Sleep(6 * time.Second)
+	// The underlay adds no delay, and a relay's tick would add 25 ms on average. A busy machine only raises readings, so the test waits.
+	waitUntil(t, "a latency below 5 ms on every relayed path", func() bool {
+		var latenciesMs []float64
+		for _, measurements := range source.readMeasurements("site-4", func(path *pathmeshv1.Path) bool { return path.Relay != "" }) {
+			latenciesMs = append(latenciesMs, measurements.LatencyMs)
 		}
-	}
+		return slices.Max(latenciesMs) < 5
+	})
 }
 
 func TestLossReadsItsTrueRate(t *testing.T) {
 	t.Parallel()
 	direct := newPortPolicy("direct", 4, echoPort)
-	direct.AllowRelay = new(false)
+	direct.Cost = "1" // The stream stays on its first path.
 	// With two uplinks at every site and no relay, all tunnels are probed once a second.
 	m := newMesh(t, meshOptions{policies: []policy.Spec{direct}, editInventory: func(inventory *config.InventorySpec) {
 		inventory.Sites[0].Relay, inventory.Sites[1].Relay = false, false
@@ -102,6 +106,7 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 			}
 		}
 	}})
+	m.disableSegmentationOffload()
 	m.startDaemons()
 	// Each tunnel drops every twentieth packet from its higher site. The phases differ, so that the mean is 5% at any time.
 	var idlePairs [][2]*testSite
@@ -124,6 +129,7 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 	}
 	m.server.host.serveEcho(echoPort)
 	m.client.host.startStream(streamOptions{address: serverIPv4, port: echoPort, size: 160, interval: 2 * time.Millisecond})
+	defer m.logDrops()
 	time.Sleep(mesh.MaxMeasurementAge + 2*time.Second)
 
 	busyUplink := m.captureDataUplink()

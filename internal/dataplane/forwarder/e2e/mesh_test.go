@@ -44,6 +44,8 @@ type meshOptions struct {
 	editInventory func(inventory *config.InventorySpec)
 	// extraSiteCount sites follow the client's, and are like it.
 	extraSiteCount int
+	// isFlooded reserves coresPerFloodedMesh for the mesh.
+	isFlooded bool
 	// policies follow the policy "voice".
 	policies []policy.Spec
 }
@@ -74,7 +76,7 @@ func newMesh(tb testing.TB, options meshOptions) *testMesh {
 			tb.Skipf("network namespace tests require root and %s: %v", program, err)
 		}
 	}
-	limitParallelMeshes(tb)
+	limitParallelMeshes(tb, options.isFlooded)
 	m := &testMesh{tb: tb, underlay: newNamespace(tb), program: getGatewayProgram(tb)}
 	var err error
 	// The path of tb.TempDir can exceed the limit for a Unix socket.

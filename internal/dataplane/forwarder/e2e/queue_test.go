@@ -125,12 +125,10 @@ func TestEveryDroppedPacketIsCounted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t, meshOptions{policies: []policy.Spec{newDirectBulkPolicy()}})
-			m.client.gateway.runScript("ip link set dev isp gso_max_segs 1") // The queue then counts datagrams.
 			m.startDaemons()
 			m.server.host.listenUDP(bulkPort)
 			countAccounted := func() (receivedCount, dropCount int) {
-				dropCount = m.client.sumMetrics("forwarder_drops_total") + m.server.sumMetrics("forwarder_drops_total") +
-					m.client.sumMetrics("uplink_queue_drops_total")
+				dropCount = m.client.sumMetrics("forwarder_drops_total") + m.server.sumMetrics("forwarder_drops_total")
 				return m.server.sumMetrics(`forwarder_packets_total{direction="received"}`), dropCount
 			}
 			initialReceivedCount, initialDropCount := countAccounted()
@@ -140,9 +138,12 @@ func TestEveryDroppedPacketIsCounted(t *testing.T) {
 			time.Sleep(time.Second)
 			receivedCount, dropCount := countAccounted()
 			receivedCount, dropCount = receivedCount-initialReceivedCount, dropCount-initialDropCount
-			// The interface's queue also drops a few control packets, and the LAN a few before the gateway.
+			// The LAN may drop a few before the gateway, and the gateways drop the hosts' multicast packets.
 			if missingCount := packetCount - receivedCount - dropCount; dropCount == 0 || max(missingCount, -missingCount) > packetCount/100 {
 				t.Errorf("%d packets received and %d counted as dropped, expected %d in all", receivedCount, dropCount, packetCount)
+			}
+			if name == "short interface queue" && m.client.sumMetrics(`uplink_queue_drops_total{uplink="isp"}`) == 0 {
+				t.Error("the interface's queue counted no drop")
 			}
 		})
 	}

@@ -55,11 +55,33 @@ func sumSeries(metrics, prefix string) (sum int) {
 	return sum
 }
 
+// logDrops logs the forwarders' drop counters if the test has failed.
+func (m *testMesh) logDrops() {
+	if !m.tb.Failed() {
+		return
+	}
+	for _, site := range m.sites[1:] {
+		for line := range strings.Lines(site.fetchMetrics()) {
+			if strings.HasPrefix(line, "pathmesh_forwarder_drops_total") && !strings.HasSuffix(line, " 0\n") {
+				m.tb.Logf("%s: %s", site.getName(), line)
+			}
+		}
+	}
+}
+
 // listenUDP returns a socket on all addresses of the namespace.
 func (n *namespace) listenUDP(port int) (socket *net.UDPConn) {
 	n.runInside(func() (err error) { socket, err = net.ListenUDP("udp", &net.UDPAddr{Port: port}); return err })
 	n.tb.Cleanup(func() { _ = socket.Close() })
+	if rawConn, err := socket.SyscallConn(); err == nil {
+		_ = rawConn.Control(enlargeReceiveBuffer)
+	}
 	return socket
+}
+
+// enlargeReceiveBuffer keeps a socket from dropping while the test's own process waits for a CPU.
+func enlargeReceiveBuffer(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 8<<20)
 }
 
 // serveEcho returns every UDP datagram to port to its sender.
@@ -102,6 +124,7 @@ func (n *namespace) startStream(options streamOptions) *echoStream {
 	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
+			enlargeReceiveBuffer(descriptor)
 			// Only the option of the socket's family succeeds. Both have the same values.
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, mode)
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, mode)
