@@ -40,12 +40,13 @@ func (d *batchingDevice) Read(buffers [][]byte, sizes []int, offset int) (packet
 		count, err := d.Device.Read(buffers[packetCount:], sizes[packetCount:], offset)
 		packetCount += count
 		// An offloaded packet is a batch already, and is sent while it is in the CPU's cache.
-		if err != nil || count > 1 || len(buffers)-packetCount <= deviceBatchSize || !d.hasQueuedPacket() {
+		if err != nil || count > 1 || len(buffers)-packetCount <= deviceBatchSize || !d.HasQueuedPacket() {
 			return packetCount, err
 		}
 	}
 }
 
-func (d *batchingDevice) hasQueuedPacket() bool {
+// HasQueuedPacket implements Device.
+func (d *batchingDevice) HasQueuedPacket() bool {
 	return d.rawConn.Control(d.pollInput) == nil && d.isReadable
 }

@@ -17,6 +17,8 @@ const cloneDevicePath = "/dev/net/tun"
 type Device interface {
 	Read(buffers [][]byte, sizes []int, offset int) (packetCount int, err error)
 	Write(buffers [][]byte, offset int) (int, error)
+	// HasQueuedPacket reports whether Read would return at once. It must not be called concurrently with itself or Read.
+	HasQueuedPacket() bool
 	Close() error
 }
 

@@ -12,13 +12,16 @@ const (
 	// gso_max_segs, so the kernel itself splits a packet that has more segments.
 	deviceBatchSize   = 128
 	fragmentCacheSize = 256
+	// maxUnflushedReads keeps the route and the send time of a message about as fresh as a delay sample needs.
+	maxUnflushedReads = 4
 )
 
 // egress is the state of the goroutine that reads the device.
 type egress struct {
 	*Forwarder
-	output *transmitter
-	guard  overloadGuard
+	output         *transmitter
+	unflushedCount int // reads since the last flush of output
+	guard          overloadGuard
 
 	// The flow of the previous packet of this batch.
 	lastTuple policy.FiveTuple
@@ -46,7 +49,12 @@ func (f *Forwarder) runEgress() {
 		for index, size := range sizes[:packetCount] {
 			worker.forwardPacket(buffers[index][deviceOffset:][:size])
 		}
-		worker.output.flush()
+		// An encapsulated 64 KiB segment exceeds one message. Its remainder shares the next one if that follows at once.
+		worker.unflushedCount++
+		if err != nil || packetCount == 1 || worker.unflushedCount == maxUnflushedReads || !f.options.Device.HasQueuedPacket() {
+			worker.output.flush()
+			worker.unflushedCount = 0
+		}
 		if isDeviceFailure(err) {
 			return
 		} else if err != nil {

@@ -47,6 +47,8 @@ func (d *memoryDevice) Write(buffers [][]byte, offset int) (int, error) {
 	return len(buffers), nil
 }
 
+func (*memoryDevice) HasQueuedPacket() bool { return false }
+
 func (d *memoryDevice) Close() error {
 	close(d.batches)
 	return nil

@@ -79,6 +79,9 @@ func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
 	return d.current.Load().Write(buffers, offset)
 }
 
+// HasQueuedPacket implements Device.
+func (d *TUNDevice) HasQueuedPacket() bool { return d.current.Load().HasQueuedPacket() }
+
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
 func (d *TUNDevice) Repair() error {
 	d.mutex.Lock()
