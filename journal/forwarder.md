@@ -10,7 +10,9 @@ faster than that whole pipeline runs, so here one goroutine takes a 64 KiB batch
 It was 12% to 57% faster by median in four series. In one `perf` recording with equal time for each, Pathmesh used 18% of the four cores for 3.3 Gbit/s and wireguard-go 26% for 2.5 Gbit/s.
 AES-GCM was a fifth of Pathmesh's time and checksums 4%. The rest is spread over the kernel, which in this test also runs the underlay's router inside the sender's system call.
 
-Remaining headroom: a 64 KiB TCP segment exceeds one UDP message after encapsulation, so it takes two sends (15,253 for 7,682 reads). A multi-queue device would spread many flows over cores.
+A 64 KiB TCP segment exceeds one UDP message after encapsulation, so it took two sends (15,253 for 7,682 reads). Its remainder now waits for the next segment if one is queued.
+In three simultaneous pairs of runs that saved about 4% of the CPU time per byte, judged by AES-GCM's share of it, and changed throughput by less than the noise.
+Small packets that are already queued are read together and share a send, which about doubled their rate. A multi-queue device would spread many flows over cores.
 
 ## Data as liveness samples
 
