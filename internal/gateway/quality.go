@@ -124,3 +124,8 @@ func (g *Gateway) ListAlternatives(now mesh.Time, path mesh.Path, flowPolicy *po
 	}
 	return alternatives
 }
+
+// IsUnusable reports whether the uplink is down, or every path on it is.
+func (u *UplinkStatus) IsUnusable() bool {
+	return u.IsDown || u.PathCount > 0 && u.FailedPathCount == u.PathCount
+}

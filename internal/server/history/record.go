@@ -1,0 +1,280 @@
+// Package history records what a gateway's uplinks, paths and flows experienced, and answers queries about it.
+//
+//	Recorder   samples the routing core in small steps, and sums the samples into one Interval per minute
+//	Store      fits each Interval into its share of the disk, and appends it to the file of its hour
+//	Search     merges the records of the intervals that a Query selects
+//
+// Data flows only away from the core. The Recorder runs on the core's goroutine and does no I/O;
+// if the disk stalls, intervals are dropped.
+package history
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// The types in this file are the disk format. Records are CBOR arrays, so a change of their fields needs a new frameMagic.
+
+// Interval holds the records of about one minute. Sites, uplinks and policies are IDs, which are equal in all versions.
+type Interval struct {
+	StartUnixMs int64          `cbor:"1,keyasint"`
+	Length      Offset         `cbor:"2,keyasint"`
+	Uplinks     []UplinkRecord `cbor:"3,keyasint,omitempty"`
+	Events      []EventRecord  `cbor:"4,keyasint,omitempty"`
+	Paths       []PathRecord   `cbor:"5,keyasint,omitempty"`
+	Breaches    []BreachRecord `cbor:"6,keyasint,omitempty"`
+	Flows       []FlowRecord   `cbor:"7,keyasint,omitempty"`
+	Moves       []MoveRecord   `cbor:"8,keyasint,omitempty"`
+	// Incomplete holds the kinds of which some records did not fit.
+	Incomplete RecordKinds `cbor:"9,keyasint,omitempty"`
+}
+
+// Offset is a time in milliseconds since the start of an Interval.
+type Offset uint32
+
+// GetTime returns the wall-clock time of offset.
+func (i *Interval) GetTime(offset Offset) time.Time {
+	return time.UnixMilli(i.StartUnixMs + int64(offset))
+}
+
+func (i *Interval) clone() *Interval {
+	cloned := *i
+	cloned.Uplinks, cloned.Events, cloned.Paths = slices.Clone(i.Uplinks), slices.Clone(i.Events), slices.Clone(i.Paths)
+	cloned.Breaches, cloned.Flows, cloned.Moves = slices.Clone(i.Breaches), slices.Clone(i.Flows), slices.Clone(i.Moves)
+	return &cloned
+}
+
+// RecordKinds is a set of the kinds of records.
+type RecordKinds uint8
+
+// The members of RecordKinds.
+const (
+	KindEvents RecordKinds = 1 << iota
+	KindPaths
+	KindBreaches
+	KindFlows
+	KindMoves
+)
+
+// ListNames returns the members as the API names them.
+func (k RecordKinds) ListNames() (names []string) {
+	for index, name := range [...]string{"events", "paths", "breaches", "flows", "moves"} {
+		if k&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Quality holds a round-trip time and a jitter in units of 0.1 ms, and a loss in units of 0.01%. Each saturates.
+type Quality struct {
+	_                     struct{} `cbor:",toarray"`
+	Latency, Jitter, Loss uint16
+}
+
+// Saturated is the highest value in a Quality. In an SLA it means no limit.
+const Saturated = math.MaxUint16
+
+func quantize(value float64) uint16 { return uint16(min(max(math.Round(value), 0), Saturated)) }
+
+func newQuality(latencyMs, jitterMs, lossPercent float64) Quality {
+	return Quality{Latency: quantize(10 * latencyMs), Jitter: quantize(10 * jitterMs), Loss: quantize(100 * lossPercent)}
+}
+
+func newLimits(sla policy.SLA) Quality {
+	return newQuality(units.ToMilliseconds(sla.Latency), units.ToMilliseconds(sla.Jitter), sla.LossPercent)
+}
+
+// LatencyMs returns the round-trip time.
+func (q Quality) LatencyMs() float64 { return float64(q.Latency) / 10 }
+
+// JitterMs returns the jitter of the worse direction.
+func (q Quality) JitterMs() float64 { return float64(q.Jitter) / 10 }
+
+// LossPercent returns the loss of the worse direction.
+func (q Quality) LossPercent() float64 { return float64(q.Loss) / 100 }
+
+func (q *Quality) raiseTo(other Quality) {
+	q.Latency, q.Jitter, q.Loss = max(q.Latency, other.Latency), max(q.Jitter, other.Jitter), max(q.Loss, other.Loss)
+}
+
+// Sample is the state of a path or an uplink at one time.
+type Sample struct {
+	_                  struct{} `cbor:",toarray"`
+	Quality            Quality  // zero unless IsMeasured is set
+	IsDown, IsMeasured bool
+}
+
+func newSample(quality *gateway.PathQuality) Sample {
+	return Sample{
+		Quality: newQuality(quality.LatencyMs, quality.JitterMs, quality.LossPercent),
+		IsDown:  quality.IsDown, IsMeasured: quality.IsMeasured,
+	}
+}
+
+// Summary sums the samples of a period. Mean and Worst cover MeasuredSeconds, and are void if that is 0.
+type Summary struct {
+	_                            struct{} `cbor:",toarray"`
+	Mean, Worst                  Quality
+	MeasuredSeconds, DownSeconds uint32
+
+	sums [3]float32 // of each metric times seconds, so that the rounding errors of Mean do not accumulate
+}
+
+func (s *Summary) addSample(sample Sample, seconds uint32) {
+	if sample.IsDown {
+		s.DownSeconds += seconds
+	} else if sample.IsMeasured {
+		s.add(&Summary{Mean: sample.Quality, Worst: sample.Quality, MeasuredSeconds: seconds})
+	}
+}
+
+// add merges other into s, which must not have been decoded.
+func (s *Summary) add(other *Summary) {
+	s.DownSeconds += other.DownSeconds
+	s.MeasuredSeconds += other.MeasuredSeconds
+	s.Worst.raiseTo(other.Worst)
+	addMetric := func(index int, mean uint16) uint16 {
+		s.sums[index] += float32(mean) * float32(other.MeasuredSeconds)
+		return quantize(float64(s.sums[index]) / float64(max(s.MeasuredSeconds, 1)))
+	}
+	s.Mean.Latency, s.Mean.Jitter = addMetric(0, other.Mean.Latency), addMetric(1, other.Mean.Jitter)
+	s.Mean.Loss = addMetric(2, other.Mean.Loss)
+}
+
+// compareSeverity orders the summary with the longer outage first, and then the one with more loss.
+func (s *Summary) compareSeverity(other *Summary) int {
+	return cmp.Or(cmp.Compare(other.DownSeconds, s.DownSeconds), cmp.Compare(other.Mean.Loss, s.Mean.Loss))
+}
+
+// PathKey is a compact mesh.Path.
+type PathKey struct {
+	_           struct{} `cbor:",toarray"`
+	Site, Relay mesh.SiteID
+	Uplinks     uint8 // 2 bits each, from the lowest: Local, Remote, RelayIn, RelayOut
+}
+
+const _ = uint(4 - mesh.MaxUplinks) // An uplink index must fit into 2 bits.
+
+func newPathKey(path mesh.Path) PathKey {
+	return PathKey{Site: path.Site, Relay: path.Relay, Uplinks: uint8(path.Local | path.Remote<<2 | path.RelayIn<<4 | path.RelayOut<<6)}
+}
+
+// Path returns the path that k denotes.
+func (k PathKey) Path() mesh.Path {
+	getUplink := func(index int) mesh.UplinkIndex { return mesh.UplinkIndex(k.Uplinks >> (2 * index) & 3) }
+	return mesh.Path{Site: k.Site, Relay: k.Relay, Local: getUplink(0), Remote: getUplink(1), RelayIn: getUplink(2), RelayOut: getUplink(3)}
+}
+
+// UplinkRecord is the quality of a local uplink: in each sample, the median over its live direct paths.
+type UplinkRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Uplink   mesh.UplinkIndex
+	Summary  Summary
+	PeakRate units.Rate
+}
+
+// PathRecord is the quality of a monitored path.
+type PathRecord struct {
+	_       struct{} `cbor:",toarray"`
+	Path    PathKey
+	Summary Summary
+
+	hasCriticalBreach bool
+}
+
+// EventStarted marks the start of the process.
+const EventStarted gateway.EventKind = "gateway_started"
+
+// EventRecord is a gateway.Event that concerns no path.
+type EventRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Time     Offset
+	Kind     gateway.EventKind
+	Uplink   mesh.UplinkIndex
+	Version  uint64
+	Duration time.Duration
+	Cause    gateway.StallCause
+}
+
+// Usage identifies the flows that share a path and an SLA.
+type Usage struct {
+	_         struct{} `cbor:",toarray"`
+	Path      PathKey
+	Policy    policy.ID
+	IsInbound bool
+}
+
+// Incident sums the samples in which a path broke an SLA. It is empty if Seconds is 0.
+type Incident struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last Offset
+	Seconds     uint32
+	Breaches    gateway.Breaches
+	Summary     Summary
+	Limits      Quality
+	// Diagnosis is the one that most samples had.
+	Diagnosis Diagnosis
+
+	locationCounts  [locationCount]uint8
+	stayCauseCounts [stayCauseCount]uint8
+}
+
+// BreachRecord is an SLA breach of the flows with one Usage, whether or not they moved.
+type BreachRecord struct {
+	_             struct{} `cbor:",toarray"`
+	Usage         Usage
+	PeakFlowCount uint32
+	Incident      Incident
+
+	isCritical bool
+}
+
+// FlowKey identifies a flow by its tuple, as the local site sends it, or by its ID if it has none.
+type FlowKey struct {
+	_                   struct{} `cbor:",toarray"`
+	Protocol            policy.Protocol
+	Source, Destination netip.AddrPort
+	ID                  flow.ID
+}
+
+func newFlowKey(info *flow.Info) FlowKey {
+	if info.Tuple.IsZero() {
+		return FlowKey{ID: info.ID}
+	}
+	tuple := info.Tuple.FiveTuple()
+	return FlowKey{Protocol: tuple.Protocol, Source: tuple.Source, Destination: tuple.Destination}
+}
+
+// FlowRecord is the stay of one flow on one path. Critical flows always have one, and others while they are out of SLA.
+type FlowRecord struct {
+	_           struct{} `cbor:",toarray"`
+	Flow        FlowKey
+	Usage       Usage
+	First, Last Offset
+	Incident    *Incident // nil if every sample was within the SLA; replaced, never modified
+
+	isCritical bool
+}
+
+// MoveRecord is the move of one flow to Usage.Path, or its refusal if both paths are zero.
+type MoveRecord struct {
+	_                    struct{} `cbor:",toarray"`
+	Time                 Offset
+	Flow                 FlowKey
+	Usage                Usage
+	From                 PathKey
+	Reason               mesh.Reason
+	FromSample, ToSample Sample
+
+	isCritical bool
+}

@@ -1,0 +1,260 @@
+package history
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+const (
+	// diagnosesPerStep limits the breaches whose alternatives one step evaluates. The others keep their last diagnosis.
+	diagnosesPerStep = 8
+	// diagnosisLifetime is how long a diagnosis stands, so that in a large incident the budget reaches every breach in turn.
+	diagnosisLifetime = 5 * time.Second
+	// movesPerWakeup limits the moves whose paths one wake-up describes, because a failover is when the core is busiest.
+	movesPerWakeup = 64
+	// breachEndDelay outlasts the measurement window, so that a path near a limit causes one pair of transitions, not many.
+	breachEndDelay = mesh.MaxMeasurementAge
+)
+
+// FlowSeconds is the time that the owned flows of one policy have spent on a path, and the part of it that was out of SLA.
+type FlowSeconds struct {
+	Total, OutOfSLA uint64
+	OutOfSLACount   int // in the last complete round
+
+	nextOutOfSLACount int
+}
+
+// Transition is the start or the end of a breach.
+type Transition struct {
+	Usage Usage
+	IsEnd bool
+	// Sample, Breaches, FlowCount and FirstFlow are those of the latest round in breach.
+	Sample    Sample
+	Breaches  gateway.Breaches
+	FlowCount uint32
+	FirstFlow FlowKey
+	Seconds   uint32 // out of SLA so far
+}
+
+// breachState is a breach that has not ended.
+type breachState struct {
+	transition    Transition
+	observation   observation // of round
+	round         uint32
+	time          mesh.Time // of observation
+	diagnosisTime mesh.Time
+	isCritical    bool
+	isReported    bool
+	dwellingCount uint32 // of transition.FlowCount
+}
+
+type stayKey struct {
+	id   flow.ID
+	path mesh.Path
+	// Both ends number their own flows.
+	isInbound bool
+}
+
+func (r *Recorder) resolvePolicy(id policy.ID) *policy.Policy {
+	return cmp.Or(r.config.Policies.ByID(id), r.config.Policies.Default())
+}
+
+func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.Flow) {
+	info := sampled.Info()
+	if info.Decision.Path.Site == 0 {
+		return
+	}
+	flowPolicy := r.resolvePolicy(info.Policy)
+	var breaches gateway.Breaches
+	path := r.paths[info.Decision.Path]
+	if path != nil && path.round == r.round {
+		breaches = path.quality.FindBreaches(flowPolicy.SLA)
+	}
+	if !info.Inbound {
+		r.countFlowSeconds(flowPolicy.ID, breaches != 0)
+	}
+	usage := Usage{Path: newPathKey(info.Decision.Path), Policy: flowPolicy.ID, IsInbound: info.Inbound}
+	if breaches == 0 {
+		if flowPolicy.IsCritical() {
+			r.updateFlowRecord(&info, usage, true, nil)
+		}
+		return
+	}
+	breach := r.getBreach(now, g, usage, path, flowPolicy)
+	if breach.transition.FlowCount++; breach.transition.FlowCount == 1 {
+		breach.transition.FirstFlow = newFlowKey(&info)
+	}
+	observed := breach.observation
+	if observed.diagnosis.StayCause == StayPending && sampled.DwellEnd() > now {
+		observed.diagnosis.StayCause = StayDwell
+		breach.dwellingCount++
+	}
+	r.updateFlowRecord(&info, usage, breach.isCritical, &observed)
+}
+
+func (r *Recorder) countFlowSeconds(id policy.ID, isOutOfSLA bool) {
+	seconds := r.flowSeconds[id]
+	if seconds == nil {
+		seconds = new(FlowSeconds)
+		r.flowSeconds[id] = seconds
+	}
+	seconds.Total += uint64(r.roundSeconds)
+	if isOutOfSLA {
+		seconds.OutOfSLA += uint64(r.roundSeconds)
+		seconds.nextOutOfSLACount++
+	}
+}
+
+// FlowSeconds iterates over the existing policies that have had an owned flow.
+func (r *Recorder) FlowSeconds() iter.Seq2[*policy.Policy, FlowSeconds] {
+	return func(yield func(*policy.Policy, FlowSeconds) bool) {
+		for _, flowPolicy := range r.config.Policies.All() {
+			if seconds := r.flowSeconds[flowPolicy.ID]; seconds != nil && !yield(flowPolicy, *seconds) {
+				return
+			}
+		}
+	}
+}
+
+// getBreach returns the breach of usage, with this round's observation.
+func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, path *pathState, flowPolicy *policy.Policy) *breachState {
+	breach := r.breaches[usage]
+	if breach == nil {
+		breach = &breachState{transition: Transition{Usage: usage}, diagnosisTime: now}
+		r.breaches[usage] = breach
+	} else if breach.round == r.round {
+		return breach
+	}
+	quality, sla, diagnosis := &path.quality, flowPolicy.SLA, breach.observation.diagnosis
+	if now >= breach.diagnosisTime && r.diagnosisBudget > 0 {
+		r.diagnosisBudget--
+		breach.diagnosisTime = now.Add(diagnosisLifetime)
+		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
+		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local])
+		diagnosis.StayCause = findStayCause(sla, alternatives)
+	}
+	if usage.IsInbound {
+		diagnosis.StayCause = StayRemoteOwner
+	}
+	breach.observation = observation{
+		time: r.roundOffset, seconds: r.roundSeconds, sample: newSample(quality),
+		breaches: quality.FindBreaches(sla), limits: newLimits(sla), diagnosis: diagnosis,
+	}
+	breach.round, breach.time, breach.isCritical = r.round, now, flowPolicy.IsCritical()
+	breach.transition.FlowCount, breach.dwellingCount = 0, 0
+	if breach.isCritical {
+		r.getPathRecord(path).hasCriticalBreach = true
+	}
+	return breach
+}
+
+// updateFlowRecord extends the stay of a flow. observed is nil if the flow is within its SLA.
+func (r *Recorder) updateFlowRecord(info *flow.Info, usage Usage, isCritical bool, observed *observation) {
+	current, key := &r.current, stayKey{info.ID, info.Decision.Path, info.Inbound}
+	index, exists := current.flowIndexes[key]
+	if !exists {
+		limit := &current.flowQuota
+		if observed == nil {
+			limit = &current.healthyFlowQuota
+		}
+		if !current.admitRecord(KindFlows, limit, isCritical) {
+			return
+		}
+		if current.flowIndexes == nil {
+			current.flowIndexes = make(map[stayKey]int)
+		}
+		index = len(current.Flows)
+		current.flowIndexes[key] = index
+		current.Flows = append(current.Flows, FlowRecord{Flow: newFlowKey(info), Usage: usage, First: r.roundOffset, isCritical: isCritical})
+	}
+	record := &current.Flows[index]
+	record.Last = r.roundOffset
+	if observed != nil {
+		// A copy of the interval may share the previous value.
+		incident := *cmp.Or(record.Incident, &Incident{})
+		incident.addObservation(observed)
+		record.Incident = &incident
+	}
+}
+
+// updateBreaches completes a round.
+func (r *Recorder) updateBreaches(now mesh.Time, g *gateway.Gateway) {
+	for id, seconds := range r.flowSeconds {
+		seconds.OutOfSLACount, seconds.nextOutOfSLACount = seconds.nextOutOfSLACount, 0
+		if r.config.Policies.ByID(id) == nil {
+			delete(r.flowSeconds, id)
+		}
+	}
+	for usage, breach := range r.breaches {
+		transition := &breach.transition
+		if breach.round == r.round {
+			transition.Sample, transition.Breaches = breach.observation.sample, breach.observation.breaches
+			transition.Seconds += r.roundSeconds
+			r.updateBreachRecord(breach)
+		} else if now.Sub(breach.time) >= breachEndDelay {
+			transition.IsEnd = true
+			delete(r.breaches, usage)
+		}
+		if transition.IsEnd || !breach.isReported {
+			breach.isReported = true
+			r.options.OnTransition(now, g, *transition)
+		}
+	}
+}
+
+func (r *Recorder) updateBreachRecord(breach *breachState) {
+	current, usage := &r.current, breach.transition.Usage
+	index, exists := current.breachIndexes[usage]
+	if !exists {
+		if !current.admitRecord(KindBreaches, &current.breachQuota, breach.isCritical) {
+			return
+		}
+		if current.breachIndexes == nil {
+			current.breachIndexes = make(map[Usage]int)
+		}
+		index = len(current.Breaches)
+		current.breachIndexes[usage] = index
+		current.Breaches = append(current.Breaches, BreachRecord{Usage: usage, isCritical: breach.isCritical})
+	}
+	record, observed := &current.Breaches[index], breach.observation
+	if breach.dwellingCount == breach.transition.FlowCount {
+		observed.diagnosis.StayCause = StayDwell
+	}
+	record.PeakFlowCount = max(record.PeakFlowCount, breach.transition.FlowCount)
+	record.Incident.addObservation(&observed)
+}
+
+// HandleFlowEvent records moves and refusals.
+func (r *Recorder) HandleFlowEvent(event flow.Event) {
+	isMove := event.Kind == flow.EventMoved || event.Kind == flow.EventRebound && event.PreviousPath != event.Decision.Path
+	isRefusal := (event.Kind == flow.EventOpened || event.Kind == flow.EventDecided) &&
+		event.Decision.Path.Site == 0 && event.Decision.Reason != mesh.ReasonPending
+	if !isMove && !isRefusal {
+		return
+	}
+	flowPolicy := r.resolvePolicy(event.Policy)
+	if r.current.admitRecord(KindMoves, &r.current.moveQuota, flowPolicy.IsCritical()) {
+		r.current.Moves = append(r.current.Moves, MoveRecord{
+			Time: r.current.getOffset(event.Time), Flow: newFlowKey(&event.Info),
+			Usage: Usage{Path: newPathKey(event.Decision.Path), Policy: flowPolicy.ID, IsInbound: event.Inbound},
+			From:  newPathKey(event.PreviousPath), Reason: event.Decision.Reason, isCritical: flowPolicy.IsCritical(),
+		})
+	}
+}
+
+// describeMoves adds the paths' samples to the new moves. HandleFlowEvent cannot, because it runs inside the core.
+func (r *Recorder) describeMoves(now mesh.Time, g *gateway.Gateway) {
+	pending := r.current.Moves[r.current.describedMoveCount:]
+	for index := range min(len(pending), movesPerWakeup) {
+		move := &pending[index]
+		move.FromSample = newSample(new(g.GetPathQuality(now, move.From.Path())))
+		move.ToSample = newSample(new(g.GetPathQuality(now, move.Usage.Path.Path())))
+		r.current.describedMoveCount++
+	}
+}

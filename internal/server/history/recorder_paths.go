@@ -1,0 +1,189 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// RecentDuration is how long the single samples of a path stay in memory, for the charts of the live page.
+	RecentDuration = 5 * time.Minute
+	// maxMedianPathCount paths give the median of an uplink. More would only cost a hub time.
+	maxMedianPathCount = 256
+)
+
+// pathState is the newest sample of a monitored path, and its recent ones.
+type pathState struct {
+	quality     gateway.PathQuality
+	round       uint32 // of quality
+	recordIndex int32  // in Interval.Paths, or -1
+	hadOutage   bool   // since the last sample
+	recent      []recentSample
+}
+
+// recentSample takes 10 bytes, because a hub holds hundreds of thousands.
+type recentSample struct {
+	second uint16 // of the core's clock, modulo 2^16
+	sample Sample
+}
+
+func getClockSecond(now mesh.Time) uint16 { return uint16(now.Sub(0) / time.Second) }
+
+func (s recentSample) getAge(now mesh.Time) time.Duration {
+	return time.Duration(getClockSecond(now)-s.second) * time.Second
+}
+
+// uplinkState is the newest sample of a local uplink, and the inputs of the next.
+type uplinkState struct {
+	quality   gateway.PathQuality // without a path
+	peerCount int                 // that the median covers
+
+	metrics       [3][]float32 // latency, jitter and loss of each live direct path
+	lastSite      mesh.SiteID
+	nextPeerCount int
+}
+
+// handlePathEvent makes the next sample show an outage that is shorter than a round.
+func (r *Recorder) handlePathEvent(event *gateway.Event) {
+	if state := r.paths[event.Path]; state != nil && event.Kind != gateway.EventPathRecovered && !state.quality.IsDown {
+		state.hadOutage = true
+	}
+}
+
+func (r *Recorder) samplePath(now mesh.Time, quality *gateway.PathQuality) {
+	state := r.paths[quality.Path]
+	if state == nil {
+		state = &pathState{recordIndex: -1}
+		r.paths[quality.Path] = state
+	} else if state.round == r.round {
+		return
+	}
+	sample, seconds := newSample(quality), r.roundSeconds
+	state.quality, state.round = *quality, r.round
+	if sample.IsDown || sample.IsMeasured {
+		summary := &r.getPathRecord(state).Summary
+		if state.hadOutage && !sample.IsDown {
+			summary.DownSeconds++ // the resolution
+			seconds--
+		}
+		summary.addSample(sample, seconds)
+	}
+	if state.hadOutage {
+		sample, state.hadOutage = Sample{IsDown: true}, false
+	}
+	state.addRecentSample(now, sample)
+	if quality.IsMeasured && !quality.Path.IsRelayed() {
+		r.uplinks[quality.Path.Local].addPath(quality)
+	}
+}
+
+func (r *Recorder) getPathRecord(state *pathState) *PathRecord {
+	if state.recordIndex < 0 {
+		state.recordIndex = int32(len(r.current.Paths))
+		r.current.Paths = append(r.current.Paths, PathRecord{Path: newPathKey(state.quality.Path)})
+	}
+	return &r.current.Paths[state.recordIndex]
+}
+
+func (s *pathState) addRecentSample(now mesh.Time, sample Sample) {
+	if len(s.recent) == 0 && !sample.IsDown && !sample.IsMeasured {
+		return
+	}
+	expiredCount := 0
+	for expiredCount < len(s.recent) && s.recent[expiredCount].getAge(now) >= RecentDuration {
+		expiredCount++
+	}
+	s.recent = slices.Delete(s.recent, 0, expiredCount)
+	if len(s.recent) == cap(s.recent) {
+		const growthCount = 32 // append would double the capacity
+		s.recent = append(make([]recentSample, 0, len(s.recent)+growthCount), s.recent...)
+	}
+	s.recent = append(s.recent, recentSample{getClockSecond(now), sample})
+}
+
+// expirePaths forgets the paths that have not been monitored for RecentDuration, and detaches the others from their records.
+func (r *Recorder) expirePaths() {
+	for path, state := range r.paths {
+		state.recordIndex = -1
+		isRecent := len(state.recent) > 0 && state.recent[len(state.recent)-1].getAge(r.lastWakeupTime) < RecentDuration
+		if state.round != r.round && !isRecent {
+			delete(r.paths, path)
+		}
+	}
+}
+
+func (u *uplinkState) addPath(quality *gateway.PathQuality) {
+	if len(u.metrics[0]) == maxMedianPathCount {
+		return
+	}
+	for index, value := range [...]float64{quality.LatencyMs, quality.JitterMs, quality.LossPercent} {
+		u.metrics[index] = append(u.metrics[index], float32(value))
+	}
+	if quality.Path.Site != u.lastSite {
+		u.lastSite = quality.Path.Site
+		u.nextPeerCount++
+	}
+}
+
+// finishRound replaces the uplink's quality with the median of the paths that were added.
+func (u *uplinkState) finishRound(isDown bool) {
+	u.quality = gateway.PathQuality{IsDown: isDown, IsMeasured: !isDown && u.nextPeerCount > 0}
+	for index, median := range [...]*float64{&u.quality.LatencyMs, &u.quality.JitterMs, &u.quality.LossPercent} {
+		if values := u.metrics[index]; u.quality.IsMeasured {
+			slices.Sort(values)
+			*median = float64(values[(len(values)-1)/2]) // the lower median, so that one of two peers is not the uplink's fault
+		}
+		u.metrics[index] = u.metrics[index][:0]
+	}
+	u.peerCount, u.nextPeerCount, u.lastSite = u.nextPeerCount, 0, 0
+}
+
+func (r *Recorder) sampleUplinks(now mesh.Time, g *gateway.Gateway) {
+	status := g.GetStatus(now)
+	for index := range mesh.UplinkIndex(len(status.Uplinks)) {
+		state, uplink := &r.uplinks[index], &status.Uplinks[index]
+		state.finishRound(uplink.IsUnusable())
+		if status.Site.Uplink(index) == nil {
+			continue
+		}
+		recordIndex := slices.IndexFunc(r.current.Uplinks, func(record UplinkRecord) bool { return record.Uplink == index })
+		if recordIndex < 0 {
+			recordIndex = len(r.current.Uplinks)
+			r.current.Uplinks = append(r.current.Uplinks, UplinkRecord{Uplink: index})
+		}
+		record := &r.current.Uplinks[recordIndex]
+		record.Summary.addSample(newSample(&state.quality), r.roundSeconds)
+		record.PeakRate = max(record.PeakRate, uplink.Rate)
+	}
+}
+
+// GetUplinkSample returns the newest sample of a local uplink.
+func (r *Recorder) GetUplinkSample(uplink mesh.UplinkIndex) Sample {
+	return newSample(&r.uplinks[uplink].quality)
+}
+
+// TimedSample is a Sample with its wall-clock time.
+type TimedSample struct {
+	Time time.Time
+	Sample
+}
+
+// ListRecentSamples returns the samples of the paths to site that are at most maxAge old, oldest first.
+func (r *Recorder) ListRecentSamples(now mesh.Time, site mesh.SiteID, maxAge time.Duration) map[mesh.Path][]TimedSample {
+	samplesByPath := make(map[mesh.Path][]TimedSample)
+	secondStartTime := r.options.GetWallTime(now).Add(-(now.Sub(0) % time.Second))
+	for path, state := range r.paths {
+		if path.Site != site {
+			continue
+		}
+		for _, recent := range state.recent {
+			if age := recent.getAge(now); age <= min(maxAge, RecentDuration) {
+				samplesByPath[path] = append(samplesByPath[path], TimedSample{secondStartTime.Add(-age), recent.sample})
+			}
+		}
+	}
+	return samplesByPath
+}
