@@ -107,7 +107,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newKeygenCommand, newPubkeyCommand, newInitCommand, newExportGenesisCommand, newRunCommand, newGuardCommand,
 		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
-		newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
+		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
 		newFeatureLevelCommand, newRepairCommand,
 	} {

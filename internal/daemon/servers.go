@@ -19,8 +19,9 @@ import (
 const maxHTTPConnectionCount = 128
 
 func (d *daemon) startServers() error {
-	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems}
+	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory()}
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
+	d.addCleanup(statusService.CloseHistory)
 	statusService.SetPathMTUs(d.pathMTUs)
 	apiListener, err := listenOnAPISocket(d.settings.APISocket)
 	if err != nil {

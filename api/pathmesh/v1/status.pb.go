@@ -89,8 +89,12 @@ type GetStatusResponse struct {
 	Services []*ServiceStatus `protobuf:"bytes,31,rep,name=services,proto3" json:"services,omitempty"`
 	// Why this gateway's release keeps it from applying versions or from reaching a peer, or empty.
 	ReleaseWarning string `protobuf:"bytes,19,opt,name=release_warning,json=releaseWarning,proto3" json:"release_warning,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The policies that have had an owned flow since the process started.
+	Policies []*PolicyStatus `protobuf:"bytes,40,rep,name=policies,proto3" json:"policies,omitempty"`
+	// Minutes of history that could not be saved since the process started.
+	DroppedHistoryIntervals uint64 `protobuf:"varint,41,opt,name=dropped_history_intervals,json=droppedHistoryIntervals,proto3" json:"dropped_history_intervals,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -270,6 +274,20 @@ func (x *GetStatusResponse) GetReleaseWarning() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetPolicies() []*PolicyStatus {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDroppedHistoryIntervals() uint64 {
+	if x != nil {
+		return x.DroppedHistoryIntervals
+	}
+	return 0
+}
+
 type ServiceStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -438,8 +456,10 @@ type UplinkStatus struct {
 	FlowRateBps uint64 `protobuf:"varint,11,opt,name=flow_rate_bps,json=flowRateBps,proto3" json:"flow_rate_bps,omitempty"`
 	FlowCount   uint32 `protobuf:"varint,12,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// Control packets since the process started.
-	Received      *PacketCounters `protobuf:"bytes,13,opt,name=received,proto3" json:"received,omitempty"`
-	Sent          *PacketCounters `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`
+	Received *PacketCounters `protobuf:"bytes,13,opt,name=received,proto3" json:"received,omitempty"`
+	Sent     *PacketCounters `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The median over the uplink's live direct paths, in the latest sample. Absent if it has none.
+	Quality       *Quality `protobuf:"bytes,20,opt,name=quality,proto3" json:"quality,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +588,13 @@ func (x *UplinkStatus) GetReceived() *PacketCounters {
 func (x *UplinkStatus) GetSent() *PacketCounters {
 	if x != nil {
 		return x.Sent
+	}
+	return nil
+}
+
+func (x *UplinkStatus) GetQuality() *Quality {
+	if x != nil {
+		return x.Quality
 	}
 	return nil
 }
@@ -1487,7 +1514,7 @@ type Event struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// version_applied, uplink_up, uplink_down, uplink_drained, uplink_undrained,
-	// path_down, path_failed, path_recovered, stall or flows_moved.
+	// path_down, path_failed, path_recovered, stall, flows_moved, sla_breach or sla_breach_ended.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The details as one line of text.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -1498,6 +1525,7 @@ type Event struct {
 	//	*Event_Path
 	//	*Event_StallSeconds
 	//	*Event_Move
+	//	*Event_Breach
 	Detail isEvent_Detail `protobuf_oneof:"detail"`
 	// Set for a stall: late_wakeup if routing did not run for a tick plus 50 ms, otherwise backlog,
 	// if an urgent packet waited 100 ms. Overload or a lack of CPU can cause either.
@@ -1616,6 +1644,15 @@ func (x *Event) GetMove() *FlowMove {
 	return nil
 }
 
+func (x *Event) GetBreach() *SLABreach {
+	if x != nil {
+		if x, ok := x.Detail.(*Event_Breach); ok {
+			return x.Breach
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetStallCause() string {
 	if x != nil {
 		return x.StallCause
@@ -1647,6 +1684,10 @@ type Event_Move struct {
 	Move *FlowMove `protobuf:"bytes,9,opt,name=move,proto3,oneof"`
 }
 
+type Event_Breach struct {
+	Breach *SLABreach `protobuf:"bytes,20,opt,name=breach,proto3,oneof"`
+}
+
 func (*Event_Version) isEvent_Detail() {}
 
 func (*Event_Uplink) isEvent_Detail() {}
@@ -1656,6 +1697,8 @@ func (*Event_Path) isEvent_Detail() {}
 func (*Event_StallSeconds) isEvent_Detail() {}
 
 func (*Event_Move) isEvent_Detail() {}
+
+func (*Event_Breach) isEvent_Detail() {}
 
 // Flows of one policy that moved together.
 type FlowMove struct {
@@ -1986,8 +2029,8 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x96\x06\n" +
+	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\x89\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2011,7 +2054,9 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\bcounters\x18\x12 \x01(\v2\x1a.pathmesh.v1.EventCountersR\bcounters\x12(\n" +
 	"\x10not_ready_causes\x18\x1e \x03(\tR\x0enotReadyCauses\x126\n" +
 	"\bservices\x18\x1f \x03(\v2\x1a.pathmesh.v1.ServiceStatusR\bservices\x12'\n" +
-	"\x0frelease_warning\x18\x13 \x01(\tR\x0ereleaseWarning\"\x8a\x01\n" +
+	"\x0frelease_warning\x18\x13 \x01(\tR\x0ereleaseWarning\x125\n" +
+	"\bpolicies\x18( \x03(\v2\x19.pathmesh.v1.PolicyStatusR\bpolicies\x12:\n" +
+	"\x19dropped_history_intervals\x18) \x01(\x04R\x17droppedHistoryIntervals\"\x8a\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2030,7 +2075,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
 	"\x0eFlowMovesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc0\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
 	"\fUplinkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x1c\n" +
@@ -2047,7 +2092,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\f \x01(\rR\tflowCount\x127\n" +
 	"\breceived\x18\r \x01(\v2\x1b.pathmesh.v1.PacketCountersR\breceived\x12/\n" +
-	"\x04sent\x18\x0e \x01(\v2\x1b.pathmesh.v1.PacketCountersR\x04sent\"V\n" +
+	"\x04sent\x18\x0e \x01(\v2\x1b.pathmesh.v1.PacketCountersR\x04sent\x12.\n" +
+	"\aquality\x18\x14 \x01(\v2\x14.pathmesh.v1.QualityR\aquality\"V\n" +
 	"\x0ePacketCounters\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\x04R\apackets\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
@@ -2120,7 +2166,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"@\n" +
 	"\x12ListEventsResponse\x12*\n" +
-	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\xdf\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\x91\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -2130,7 +2176,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x06uplink\x18\x06 \x01(\tH\x00R\x06uplink\x12'\n" +
 	"\x04path\x18\a \x01(\v2\x11.pathmesh.v1.PathH\x00R\x04path\x12%\n" +
 	"\rstall_seconds\x18\b \x01(\x01H\x00R\fstallSeconds\x12+\n" +
-	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04move\x12\x1f\n" +
+	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04move\x120\n" +
+	"\x06breach\x18\x14 \x01(\v2\x16.pathmesh.v1.SLABreachH\x00R\x06breach\x12\x1f\n" +
 	"\vstall_cause\x18\n" +
 	" \x01(\tR\n" +
 	"stallCauseB\b\n" +
@@ -2158,14 +2205,17 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"Q\n" +
 	"\x19SetServiceDrainedResponse\x124\n" +
-	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\xd9\x04\n" +
+	"\aservice\x18\x01 \x01(\v2\x1a.pathmesh.v1.ServiceStatusR\aservice2\x86\x06\n" +
 	"\rStatusService\x12J\n" +
 	"\tGetStatus\x12\x1d.pathmesh.v1.GetStatusRequest\x1a\x1e.pathmesh.v1.GetStatusResponse\x12J\n" +
 	"\tListPeers\x12\x1d.pathmesh.v1.ListPeersRequest\x1a\x1e.pathmesh.v1.ListPeersResponse\x12J\n" +
 	"\tListPaths\x12\x1d.pathmesh.v1.ListPathsRequest\x1a\x1e.pathmesh.v1.ListPathsResponse\x12P\n" +
 	"\vExplainFlow\x12\x1f.pathmesh.v1.ExplainFlowRequest\x1a .pathmesh.v1.ExplainFlowResponse\x12M\n" +
 	"\n" +
-	"ListEvents\x12\x1e.pathmesh.v1.ListEventsRequest\x1a\x1f.pathmesh.v1.ListEventsResponse\x12_\n" +
+	"ListEvents\x12\x1e.pathmesh.v1.ListEventsRequest\x1a\x1f.pathmesh.v1.ListEventsResponse\x12M\n" +
+	"\n" +
+	"GetHistory\x12\x1e.pathmesh.v1.GetHistoryRequest\x1a\x1f.pathmesh.v1.GetHistoryResponse\x12\\\n" +
+	"\x0fListPathSamples\x12#.pathmesh.v1.ListPathSamplesRequest\x1a$.pathmesh.v1.ListPathSamplesResponse\x12_\n" +
 	"\x10SetUplinkDrained\x12$.pathmesh.v1.SetUplinkDrainedRequest\x1a%.pathmesh.v1.SetUplinkDrainedResponse\x12b\n" +
 	"\x11SetServiceDrained\x12%.pathmesh.v1.SetServiceDrainedRequest\x1a&.pathmesh.v1.SetServiceDrainedResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
@@ -2209,58 +2259,72 @@ var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*SetServiceDrainedResponse)(nil), // 23: pathmesh.v1.SetServiceDrainedResponse
 	nil,                               // 24: pathmesh.v1.EventCounters.FlowDecisionsEntry
 	nil,                               // 25: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*Path)(nil),                      // 26: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 27: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 28: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
-	(*FiveTuple)(nil),                 // 30: pathmesh.v1.FiveTuple
+	(*PolicyStatus)(nil),              // 26: pathmesh.v1.PolicyStatus
+	(*Quality)(nil),                   // 27: pathmesh.v1.Quality
+	(*Path)(nil),                      // 28: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 29: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 30: pathmesh.v1.Flow
+	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 32: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 33: pathmesh.v1.FiveTuple
+	(*GetHistoryRequest)(nil),         // 34: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 35: pathmesh.v1.ListPathSamplesRequest
+	(*GetHistoryResponse)(nil),        // 36: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 37: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	4,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
 	3,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
 	2,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
-	24, // 3: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	25, // 4: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	5,  // 5: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	5,  // 6: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	26, // 7: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	6,  // 8: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	10, // 9: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	7,  // 10: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	7,  // 11: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	27, // 12: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	28, // 13: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	19, // 14: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	15, // 15: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	7,  // 16: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	18, // 17: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	29, // 18: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	26, // 19: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	19, // 20: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	7,  // 21: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	7,  // 22: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	30, // 23: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	4,  // 24: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	2,  // 25: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 26: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	8,  // 27: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	11, // 28: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	13, // 29: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	16, // 30: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	20, // 31: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	22, // 32: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 33: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	9,  // 34: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	12, // 35: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	14, // 36: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	17, // 37: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	21, // 38: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	23, // 39: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
+	24, // 4: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	25, // 5: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	5,  // 6: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	5,  // 7: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	27, // 8: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	28, // 9: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	6,  // 10: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	10, // 11: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	7,  // 12: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	7,  // 13: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	29, // 14: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	30, // 15: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	19, // 16: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	15, // 17: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	7,  // 18: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	18, // 19: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	31, // 20: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	28, // 21: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	19, // 22: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	32, // 23: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	7,  // 24: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	7,  // 25: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	33, // 26: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	4,  // 27: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	2,  // 28: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 29: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	8,  // 30: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	11, // 31: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	13, // 32: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	16, // 33: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	34, // 34: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	35, // 35: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	20, // 36: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	22, // 37: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 38: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	9,  // 39: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	12, // 40: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	14, // 41: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	17, // 42: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	36, // 43: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	37, // 44: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	21, // 45: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	23, // 46: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	38, // [38:47] is the sub-list for method output_type
+	29, // [29:38] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2269,6 +2333,7 @@ func file_pathmesh_v1_status_proto_init() {
 		return
 	}
 	file_pathmesh_v1_flow_proto_init()
+	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
 	file_pathmesh_v1_status_proto_msgTypes[13].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
@@ -2282,6 +2347,7 @@ func file_pathmesh_v1_status_proto_init() {
 		(*Event_Path)(nil),
 		(*Event_StallSeconds)(nil),
 		(*Event_Move)(nil),
+		(*Event_Breach)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

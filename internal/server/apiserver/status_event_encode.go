@@ -54,19 +54,22 @@ func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pen
 }
 
 func summarizeMove(move *pathmeshv1.FlowMove) string {
-	subject := move.Policy
-	if move.Inbound {
-		subject = "inbound " + subject
+	subject := describeFlows(move.Policy, move.Inbound, move.FlowCount, move.Tuple, move.FlowIds[0])
+	return fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
+}
+
+// describeFlows names a single flow by its tuple, or else by its ID.
+func describeFlows(policyName string, isInbound bool, flowCount uint32, tuple *pathmeshv1.FiveTuple, id uint64) string {
+	if isInbound {
+		policyName = "inbound " + policyName
 	}
 	switch {
-	case move.FlowCount > 1:
-		subject = fmt.Sprintf("%d %s flows", move.FlowCount, subject)
-	case move.Tuple != nil:
-		subject += " flow " + move.Tuple.Format()
-	default:
-		subject += fmt.Sprint(" flow ", move.FlowIds[0])
+	case flowCount > 1:
+		return fmt.Sprintf("%d %s flows", flowCount, policyName)
+	case tuple != nil:
+		return policyName + " flow " + tuple.Format()
 	}
-	return fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
+	return fmt.Sprint(policyName, " flow ", id)
 }
 
 func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
@@ -79,6 +82,8 @@ func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
 		return []slog.Attr{slog.String("peer", detail.Path.Site), slog.String("path", event.Summary)}
 	case *pathmeshv1.Event_StallSeconds:
 		return []slog.Attr{slog.Float64("seconds", detail.StallSeconds), slog.String("cause", event.StallCause)}
+	case *pathmeshv1.Event_Breach:
+		return listBreachAttributes(detail.Breach)
 	case *pathmeshv1.Event_Move:
 		move := detail.Move
 		attributes := []slog.Attr{

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -174,7 +173,7 @@ func (r *eventRecorder) recordDrain(uplinkName string, isDrained bool) {
 
 // recordEvent dates event and its log line to eventTime. The process may have stalled since then.
 func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Category, event *pathmeshv1.Event) {
-	wallTime := time.Now().Add(eventTime.Sub(clock.Read()))
+	wallTime := getWallTime(eventTime)
 	event.Time = timestamppb.New(wallTime)
 	if err := r.log.Append(category, event); err != nil {
 		r.logger.Error("event not retained", "error", err)

@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/server/history"
 )
 
 // Host is the daemon's state outside the core.
@@ -29,6 +30,7 @@ type Host struct {
 	Uplinks  Uplinks
 	Services Services
 	Problems *readiness.Tracker
+	History  *history.Store
 }
 
 // Drains stores and applies an operator's drains.
@@ -60,12 +62,15 @@ type StatusService struct {
 	host       Host
 	mtus       PathMTUs // nil without a forwarder
 	recorder   *eventRecorder
+	history    *history.Recorder // used only on the loop's goroutine
 	drainMutex sync.Mutex
 }
 
 // NewStatusService returns a service that records the events of coreLoop and writes them to logger.
 func NewStatusService(coreLoop *loop.Loop, localSite mesh.SiteID, active *config.Config, host Host, logger *slog.Logger) *StatusService {
-	return &StatusService{loop: coreLoop, localSite: localSite, host: host, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
+	s := &StatusService{loop: coreLoop, localSite: localSite, host: host, recorder: newEventRecorder(coreLoop, localSite, active, logger)}
+	s.startHistory(active)
+	return s
 }
 
 // NewHandler is the Service function of s.
@@ -103,9 +108,11 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		if entry := status.Site.Uplink(index); entry != nil {
 			message := encodeUplink(entry, status.Uplinks[index], s.host.Uplinks.ReadSocketState(index))
 			message.FlowCount = uint32(g.Flows().UplinkFlowCount(index))
+			message.Quality = encodeSample(s.history.GetUplinkSample(index)).Quality
 			response.Uplinks = append(response.Uplinks, message)
 		}
 	}
+	s.addHistoryStatus(response)
 	var messages []string
 	for _, problem := range s.listProblems(now, g, status) {
 		messages = append(messages, problem.Message)
@@ -146,7 +153,7 @@ func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket Sock
 	}
 	if socket.Err != nil {
 		message.State, message.Error = "absent", socket.Err.Error()
-	} else if status.IsDown || status.PathCount > 0 && status.FailedPathCount == status.PathCount {
+	} else if status.IsUnusable() {
 		message.State = "down"
 	}
 	return message

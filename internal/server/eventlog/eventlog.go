@@ -26,6 +26,8 @@ const (
 	CategoryPath
 	CategoryCriticalMove
 	CategoryMove
+	CategoryCriticalBreach
+	CategoryBreach
 	CategoryCount
 )
 

@@ -1,5 +1,5 @@
-// Package exporter serves a gateway's Prometheus metrics. No label names a peer,
-// a policy or a flow, so the number of series does not grow with the mesh.
+// Package exporter serves a gateway's Prometheus metrics. No label names a peer
+// or a flow, so the number of series does not grow with the mesh.
 package exporter
 
 import (
@@ -49,7 +49,9 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addCounters(status.Counters)
 	for _, uplink := range status.Uplinks {
 		sink.addUplink(uplink)
+		sink.addUplinkQuality(uplink)
 	}
+	sink.addHistory(status)
 }
 
 type metricSink chan<- prometheus.Metric
@@ -116,7 +118,11 @@ func (s metricSink) addFlag(name, help string, isSet bool, labels prometheus.Lab
 }
 
 func (s metricSink) addGauge(name, help string, value uint64, labels prometheus.Labels) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pathmesh_"+name, help, nil, labels), prometheus.GaugeValue, float64(value))
+	s.addRealGauge(name, help, float64(value), labels)
+}
+
+func (s metricSink) addRealGauge(name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pathmesh_"+name, help, nil, labels), prometheus.GaugeValue, value)
 }
 
 func (s metricSink) addCounter(name, help string, value uint64, labels prometheus.Labels) {

@@ -40,8 +40,7 @@ type Query struct {
 	// Prefix and Port select the flows with such a source or destination.
 	Prefix netip.Prefix
 	Port   uint16
-	// Sites are the remote sites.
-	Sites  []mesh.SiteID
+	Site   mesh.SiteID // the remote site
 	Policy *policy.Policy
 }
 
@@ -53,7 +52,7 @@ func (q *Query) matchesFlow(key *FlowKey) bool {
 }
 
 func (q *Query) matchesSite(path PathKey) bool {
-	return len(q.Sites) == 0 || slices.Contains(q.Sites, path.Site)
+	return q.Site == 0 || q.Site == path.Site
 }
 
 func (q *Query) matchesPolicy(usage Usage) bool {
@@ -117,6 +116,27 @@ type Result struct {
 	Gaps []Period
 	// Incomplete holds the kinds of which the gateway did not store every record, and Truncated those that exceeded maxEntryCount.
 	Incomplete, Truncated RecordKinds
+}
+
+// KeepRelatedPaths removes the breaches and the paths of all sites but the remote sites of the flows and moves found.
+// If there are none, it keeps those of defaultSites. If those are empty too, it keeps all.
+func (r *Result) KeepRelatedPaths(defaultSites []mesh.SiteID) {
+	sites := make(map[mesh.SiteID]bool)
+	for _, stay := range r.Flows {
+		sites[stay.Usage.Path.Site] = true
+	}
+	for _, move := range r.Moves {
+		sites[move.Record.From.Site], sites[move.Record.Usage.Path.Site] = true, true
+	}
+	if delete(sites, 0); len(sites) == 0 {
+		for _, site := range defaultSites {
+			sites[site] = true
+		}
+	}
+	if len(sites) > 0 {
+		r.Breaches = slices.DeleteFunc(r.Breaches, func(stay *Stay) bool { return !sites[stay.Usage.Path.Site] })
+		r.Paths = slices.DeleteFunc(r.Paths, func(record *PathRecord) bool { return !sites[record.Path.Site] })
+	}
 }
 
 // Search merges intervals into a Result.

@@ -45,6 +45,12 @@ const (
 	// StatusServiceListEventsProcedure is the fully-qualified name of the StatusService's ListEvents
 	// RPC.
 	StatusServiceListEventsProcedure = "/pathmesh.v1.StatusService/ListEvents"
+	// StatusServiceGetHistoryProcedure is the fully-qualified name of the StatusService's GetHistory
+	// RPC.
+	StatusServiceGetHistoryProcedure = "/pathmesh.v1.StatusService/GetHistory"
+	// StatusServiceListPathSamplesProcedure is the fully-qualified name of the StatusService's
+	// ListPathSamples RPC.
+	StatusServiceListPathSamplesProcedure = "/pathmesh.v1.StatusService/ListPathSamples"
 	// StatusServiceSetUplinkDrainedProcedure is the fully-qualified name of the StatusService's
 	// SetUplinkDrained RPC.
 	StatusServiceSetUplinkDrainedProcedure = "/pathmesh.v1.StatusService/SetUplinkDrained"
@@ -65,6 +71,10 @@ type StatusServiceClient interface {
 	ExplainFlow(context.Context, *v1.ExplainFlowRequest) (*v1.ExplainFlowResponse, error)
 	// Returns the retained events, oldest first.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Returns what flows, uplinks and paths experienced in a period of the last 7 days.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
+	// Returns the recent samples of the paths to one peer.
+	ListPathSamples(context.Context, *v1.ListPathSamplesRequest) (*v1.ListPathSamplesResponse, error)
 	// Starts or ends the drain of an uplink. The setting survives a restart.
 	SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error)
 	// Starts or ends the drain of a service at this site. The setting survives a restart.
@@ -112,6 +122,18 @@ func NewStatusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(statusServiceMethods.ByName("ListEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+StatusServiceGetHistoryProcedure,
+			connect.WithSchema(statusServiceMethods.ByName("GetHistory")),
+			connect.WithClientOptions(opts...),
+		),
+		listPathSamples: connect.NewClient[v1.ListPathSamplesRequest, v1.ListPathSamplesResponse](
+			httpClient,
+			baseURL+StatusServiceListPathSamplesProcedure,
+			connect.WithSchema(statusServiceMethods.ByName("ListPathSamples")),
+			connect.WithClientOptions(opts...),
+		),
 		setUplinkDrained: connect.NewClient[v1.SetUplinkDrainedRequest, v1.SetUplinkDrainedResponse](
 			httpClient,
 			baseURL+StatusServiceSetUplinkDrainedProcedure,
@@ -134,6 +156,8 @@ type statusServiceClient struct {
 	listPaths         *connect.Client[v1.ListPathsRequest, v1.ListPathsResponse]
 	explainFlow       *connect.Client[v1.ExplainFlowRequest, v1.ExplainFlowResponse]
 	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	listPathSamples   *connect.Client[v1.ListPathSamplesRequest, v1.ListPathSamplesResponse]
 	setUplinkDrained  *connect.Client[v1.SetUplinkDrainedRequest, v1.SetUplinkDrainedResponse]
 	setServiceDrained *connect.Client[v1.SetServiceDrainedRequest, v1.SetServiceDrainedResponse]
 }
@@ -183,6 +207,24 @@ func (c *statusServiceClient) ListEvents(ctx context.Context, req *v1.ListEvents
 	return nil, err
 }
 
+// GetHistory calls pathmesh.v1.StatusService.GetHistory.
+func (c *statusServiceClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPathSamples calls pathmesh.v1.StatusService.ListPathSamples.
+func (c *statusServiceClient) ListPathSamples(ctx context.Context, req *v1.ListPathSamplesRequest) (*v1.ListPathSamplesResponse, error) {
+	response, err := c.listPathSamples.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetUplinkDrained calls pathmesh.v1.StatusService.SetUplinkDrained.
 func (c *statusServiceClient) SetUplinkDrained(ctx context.Context, req *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error) {
 	response, err := c.setUplinkDrained.CallUnary(ctx, connect.NewRequest(req))
@@ -213,6 +255,10 @@ type StatusServiceHandler interface {
 	ExplainFlow(context.Context, *v1.ExplainFlowRequest) (*v1.ExplainFlowResponse, error)
 	// Returns the retained events, oldest first.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// Returns what flows, uplinks and paths experienced in a period of the last 7 days.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
+	// Returns the recent samples of the paths to one peer.
+	ListPathSamples(context.Context, *v1.ListPathSamplesRequest) (*v1.ListPathSamplesResponse, error)
 	// Starts or ends the drain of an uplink. The setting survives a restart.
 	SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error)
 	// Starts or ends the drain of a service at this site. The setting survives a restart.
@@ -256,6 +302,18 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(statusServiceMethods.ByName("ListEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	statusServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		StatusServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(statusServiceMethods.ByName("GetHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
+	statusServiceListPathSamplesHandler := connect.NewUnaryHandlerSimple(
+		StatusServiceListPathSamplesProcedure,
+		svc.ListPathSamples,
+		connect.WithSchema(statusServiceMethods.ByName("ListPathSamples")),
+		connect.WithHandlerOptions(opts...),
+	)
 	statusServiceSetUplinkDrainedHandler := connect.NewUnaryHandlerSimple(
 		StatusServiceSetUplinkDrainedProcedure,
 		svc.SetUplinkDrained,
@@ -280,6 +338,10 @@ func NewStatusServiceHandler(svc StatusServiceHandler, opts ...connect.HandlerOp
 			statusServiceExplainFlowHandler.ServeHTTP(w, r)
 		case StatusServiceListEventsProcedure:
 			statusServiceListEventsHandler.ServeHTTP(w, r)
+		case StatusServiceGetHistoryProcedure:
+			statusServiceGetHistoryHandler.ServeHTTP(w, r)
+		case StatusServiceListPathSamplesProcedure:
+			statusServiceListPathSamplesHandler.ServeHTTP(w, r)
 		case StatusServiceSetUplinkDrainedProcedure:
 			statusServiceSetUplinkDrainedHandler.ServeHTTP(w, r)
 		case StatusServiceSetServiceDrainedProcedure:
@@ -311,6 +373,14 @@ func (UnimplementedStatusServiceHandler) ExplainFlow(context.Context, *v1.Explai
 
 func (UnimplementedStatusServiceHandler) ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.ListEvents is not implemented"))
+}
+
+func (UnimplementedStatusServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.GetHistory is not implemented"))
+}
+
+func (UnimplementedStatusServiceHandler) ListPathSamples(context.Context, *v1.ListPathSamplesRequest) (*v1.ListPathSamplesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.StatusService.ListPathSamples is not implemented"))
 }
 
 func (UnimplementedStatusServiceHandler) SetUplinkDrained(context.Context, *v1.SetUplinkDrainedRequest) (*v1.SetUplinkDrainedResponse, error) {
