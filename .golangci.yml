@@ -107,6 +107,18 @@ linters:
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/replication
+        query:
+          list-mode: lax
+          files:
+            - "**/internal/query/**"
+            - "!$test"
+          deny:
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+          allow:
+            - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/wire
+            - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/query
         gateway:
           list-mode: lax
           files:
@@ -122,6 +134,7 @@ linters:
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/gateway
+            - pathmesh.example/pathmesh/internal/query
             - pathmesh.example/pathmesh/internal/replication
             - pathmesh.example/pathmesh/internal/routing
             - pathmesh.example/pathmesh/internal/transport

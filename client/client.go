@@ -21,8 +21,9 @@ type Client struct {
 	Flows  pathmeshv1connect.FlowServiceClient
 	Config pathmeshv1connect.ConfigServiceClient
 	Status pathmeshv1connect.StatusServiceClient
+	Fleet  pathmeshv1connect.FleetServiceClient
 
-	socketPath string
+	socketPath string // empty for a remote gateway
 	httpClient *socketClient
 }
 
@@ -30,18 +31,26 @@ type Client struct {
 // on the first call, and again on the first call after the gateway restarts.
 func New(socketPath string) *Client {
 	httpClient := newSocketClient(socketPath)
-	options := connect.WithClientOptions(
-		connect.WithAcceptCompression("gzip", nil, nil), // Removes gzip.
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(applyDefaultTimeout)),
-	)
+	gatewayClient := newClient(httpClient)
+	gatewayClient.socketPath, gatewayClient.httpClient = socketPath, httpClient
+	return gatewayClient
+}
+
+func newClient(httpClient connect.HTTPClient) *Client {
+	options := newClientOptions()
 	return &Client{
 		Flows:  pathmeshv1connect.NewFlowServiceClient(httpClient, baseURL, options),
 		Config: pathmeshv1connect.NewConfigServiceClient(httpClient, baseURL, options),
 		Status: pathmeshv1connect.NewStatusServiceClient(httpClient, baseURL, options),
-
-		socketPath: socketPath,
-		httpClient: httpClient,
+		Fleet:  pathmeshv1connect.NewFleetServiceClient(httpClient, baseURL, options),
 	}
+}
+
+func newClientOptions() connect.ClientOption {
+	return connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), // Removes gzip.
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(applyDefaultTimeout)),
+	)
 }
 
 func applyDefaultTimeout(call connect.UnaryFunc) connect.UnaryFunc {

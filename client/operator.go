@@ -11,7 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/fields"
 )
 
-// Operator signs edits with an operator's private key, which it never sends to a gateway.
+// Operator signs edits and remote calls with an operator's private key, which it never sends to a gateway.
 type Operator struct {
 	key config.PrivateKey
 }

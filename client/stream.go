@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 )
 
 // CountersInterval is the interval at which an external data plane should report its counters.
@@ -33,6 +34,9 @@ type messageStream interface {
 }
 
 func (c *Client) openMessageStream(ctx context.Context) (messageStream, error) {
+	if c.socketPath == "" {
+		return nil, newLocalOnlyError(pathmeshv1connect.FlowServiceStreamFlowsProcedure)
+	}
 	stream, err := openUpgradedStream(ctx, c.socketPath)
 	if errors.Is(err, errUpgradeDeclined) {
 		return c.Flows.StreamFlows(ctx)

@@ -28,7 +28,7 @@ func newEditCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	return newParentCommand("edit", "Look up, retry, confirm or revert an edit", groupConfigure,
-		status, retry, newEditConfirmCommand(options), newEditUnconfirmedCommand(options), newEditRevertCommand(options))
+		status, markLocalOnly(retry), newEditConfirmCommand(options), newEditUnconfirmedCommand(options), newEditRevertCommand(options))
 }
 
 func newUnknownResult(id string, err error) *pathmeshv1.EditResult {

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -36,7 +35,6 @@ var planRefusalCodes = []connect.Code{
 type editor struct {
 	options          *globalOptions
 	command          *cobra.Command
-	keyPath          string
 	message          string
 	ifVersion        uint64
 	dryRun           bool
@@ -47,11 +45,9 @@ type editor struct {
 	maxRetryCount int
 }
 
-// newEditor adds the --key flag to command.
+// newEditor returns the editor of command, which then refuses --gateway.
 func newEditor(options *globalOptions, command *cobra.Command) *editor {
-	e := &editor{options: options, command: command}
-	command.Flags().StringVar(&e.keyPath, "key", os.Getenv(operatorKeyVariable), "the operator's private key `file`; overrides $"+operatorKeyVariable)
-	return e
+	return &editor{options: options, command: markLocalOnly(command)}
 }
 
 // attachEditor adds the flags of every editing command to command, and makes it call run.
@@ -120,7 +116,7 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	if e.dryRun {
 		request.Allow = []string{string(config.HazardAll)} // a hazardous edit gets its preview too, and then its refusal
 	}
-	if e.keyPath == "" && !e.dryRun {
+	if e.options.keyPath == "" && !e.dryRun {
 		return fmt.Errorf("an edit must be signed: give the operator's private key file with --key or $%s", operatorKeyVariable)
 	}
 	plan, operator, err := e.planChange(request)
@@ -170,8 +166,8 @@ func (e *editor) reportPreview(plan *pathmeshv1.PlanEditResponse) error {
 
 // planChange returns a nil operator if no key is given.
 func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmeshv1.PlanEditResponse, operator *client.Operator, err error) {
-	if e.keyPath != "" {
-		if operator, err = client.LoadOperator(e.keyPath); err != nil {
+	if e.options.keyPath != "" {
+		if operator, err = client.LoadOperator(e.options.keyPath); err != nil {
 			return nil, nil, err
 		}
 		request.OperatorPublicKey = operator.PublicKey()

@@ -33,10 +33,11 @@ const socketVariable = "PATHMESH_SOCKET"
 type globalOptions struct {
 	socketPath string
 	jsonOutput bool
+	keyPath    string
+	remoteSite string
+	// remoteOperator is nil without --gateway.
+	remoteOperator *client.Operator
 }
-
-// newClient returns a client of the gateway that --socket selects.
-func (o *globalOptions) newClient() *client.Client { return client.New(o.socketPath) }
 
 // exitError makes the process exit with code instead of 1.
 type exitError struct {
@@ -95,8 +96,8 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddGroup(
 		&cobra.Group{ID: groupSetup, Title: "Set up and run a gateway:"},
-		&cobra.Group{ID: groupInspect, Title: "Inspect this gateway:"},
-		&cobra.Group{ID: groupOperate, Title: "Operate this gateway:"},
+		&cobra.Group{ID: groupInspect, Title: "Inspect a gateway or the fleet:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate a gateway:"},
 		&cobra.Group{ID: groupConfigure, Title: "Configure the mesh:"},
 	)
 
@@ -104,12 +105,18 @@ func newRootCommand() *cobra.Command {
 	defaultSocket := cmp.Or(os.Getenv(socketVariable), settings.GetAPISocket(settings.DefaultRuntimeDirectory))
 	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket, "`path` of the gateway's API socket; overrides $"+socketVariable)
 	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
+	options.addRemoteFlags(root)
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
-		newKeygenCommand, newPubkeyCommand, newInitCommand, newExportGenesisCommand, newRunCommand, newGuardCommand,
+		newKeygenCommand, newPubkeyCommand, newInitCommand, newRunCommand, newGuardCommand, newRepairCommand,
+	} {
+		root.AddCommand(markLocalOnly(newCommand(options)))
+	}
+	for _, newCommand := range []func(*globalOptions) *cobra.Command{
+		newExportGenesisCommand, newFleetCommand,
 		newStatusCommand, newPeersCommand, newPathsCommand, newFlowsCommand, newExplainCommand, newEventsCommand,
 		newHistoryCommand, newFlowCommand, newUplinkCommand, newAcceptLocalVersionCommand,
 		newPolicyCommand, newSiteCommand, newServiceCommand, newOperatorCommand, newCarrierCommand, newEditCommand, newReplicaCommand,
-		newFeatureLevelCommand, newRepairCommand,
+		newFeatureLevelCommand,
 	} {
 		root.AddCommand(newCommand(options))
 	}

@@ -174,6 +174,7 @@ func (d *daemon) createGateway() (err error) {
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		Storage: d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
+		Release: buildinfo.Version(), ListProblems: d.listProblemCauses,
 	}
 	rand.Read(options.Seed[:])
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
@@ -181,4 +182,11 @@ func (d *daemon) createGateway() (err error) {
 	}
 	d.addTask(func(ctx context.Context) error { return d.loop.Run(ctx, d.gateway, d.ports) })
 	return nil
+}
+
+func (d *daemon) listProblemCauses() (causes []string) {
+	for _, problem := range d.problems.ListProblems() {
+		causes = append(causes, string(problem.Cause))
+	}
+	return causes
 }

@@ -18,6 +18,12 @@ import (
 // maxHTTPConnectionCount keeps unauthenticated clients from exhausting file descriptors.
 const maxHTTPConnectionCount = 128
 
+// pageSource implements web.StatusSource.
+type pageSource struct {
+	*apiserver.StatusService
+	*apiserver.FleetService
+}
+
 func (d *daemon) startServers() error {
 	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory()}
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
@@ -27,11 +33,18 @@ func (d *daemon) startServers() error {
 	if err != nil {
 		return fmt.Errorf("api_socket: %w", err)
 	}
-	d.addServer(apiListener, apiserver.New(
+	fleetService := apiserver.NewFleetService(d.loop, d.site)
+	apiServer := apiserver.New(
 		apiserver.NewFlowService(d.loop, d.site, d.settings.Forwarder.Enabled),
 		apiserver.NewConfigService(d.loop, d.site),
 		statusService.NewHandler,
-	))
+		fleetService.NewHandler,
+		apiserver.NewRemoteService(d.loop),
+	)
+	d.addServer(apiListener, apiServer)
+	d.addTask(func(ctx context.Context) error {
+		return apiserver.ServeRemoteCalls(ctx, d.loop, apiServer.Handler, d.logger)
+	})
 	if !d.settings.HTTPListen.IsValid() {
 		return nil
 	}
@@ -41,7 +54,8 @@ func (d *daemon) startServers() error {
 	}
 	d.collectors = append(d.collectors, exporter.NewQueueCollector(d.readQueueDrops))
 	metrics := exporter.NewHandler(statusService.GetStatus, d.collectors...)
-	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), web.NewServer(d.settings.HTTPListen.Addr(), statusService, metrics))
+	webServer := web.NewServer(d.settings.HTTPListen.Addr(), pageSource{statusService, fleetService}, metrics)
+	d.addServer(netutil.LimitListener(httpListener, maxHTTPConnectionCount), webServer)
 	d.logger.Info("serving the web page and metrics", "url", "http://"+httpListener.Addr().String())
 	return nil
 }

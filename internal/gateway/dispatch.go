@@ -24,6 +24,8 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 		d.flows.HandleMessage(now, path, message)
 	case wire.ProtocolGossip, wire.ProtocolReplica:
 		d.plane.HandleMessage(now, path, message)
+	case wire.ProtocolQuery:
+		d.queries.HandleMessage(now, path.Site, message)
 	}
 }
 

@@ -9,6 +9,7 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/linkstate"
@@ -47,6 +49,10 @@ type Options struct {
 	Logger      *slog.Logger
 	OnFlowEvent func(flow.Event)
 	OnEvent     func(Event)
+
+	// A fleet query reports the release, and the driver's reasons why the gateway is not ready.
+	Release      string
+	ListProblems func() []string
 }
 
 // Gateway is the routing core of one site. It is not safe for concurrent use.
@@ -56,6 +62,7 @@ type Gateway struct {
 	tickInterval time.Duration
 	onEvent      func(Event)
 
+	queries   *query.Service
 	plane     *replication.Plane
 	transport *transport.Transport
 	prober    *probe.Prober
@@ -80,6 +87,10 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	}
 	source := rand.NewChaCha8(options.Seed)
 	random, links := rand.New(source), (*dispatcher)(g)
+
+	// A seed of its own keeps queries from changing the random choices of routing.
+	querySeed := sha256.Sum256(append([]byte("query"), options.Seed[:]...))
+	g.queries = query.New(options.Site, querySource{g, options.Release, options.ListProblems}, querySeed)
 
 	var err error
 	g.plane, err = replication.New(now, replication.Options{
@@ -176,6 +187,7 @@ func (g *Gateway) Advance(now mesh.Time) {
 	g.prober.Advance(now) // sends the checks that the selector started
 	g.flows.Advance(now)
 	g.plane.Advance(now)
+	g.queries.Advance(now)
 	g.transport.Advance(now)
 }
 
@@ -185,7 +197,7 @@ func (g *Gateway) NextDeadline() mesh.Time {
 		return g.lastRunTime
 	}
 	return min(g.nextTickTime, g.prober.NextDeadline(), g.selector.NextDeadline(),
-		g.flows.NextDeadline(), g.plane.NextDeadline(), g.transport.NextDeadline())
+		g.flows.NextDeadline(), g.plane.NextDeadline(), g.queries.NextDeadline(), g.transport.NextDeadline())
 }
 
 // SetUplinkPresent applies the kernel's link state of a local uplink.

@@ -66,7 +66,6 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	for _, message := range []wire.ConfigMessage{
 		&wire.VersionQuery{Version: 1, Nonce: 1, Subscribe: true}, &wire.VersionReport{Version: 2, Nonce: 1},
 		&wire.UpdateRequest{}, &wire.UpdateNotice{Size: 1}, newForgedUpdate(tb, base, toTarget.Site),
-		&wire.SurveyRequest{RequestID: 1}, &wire.SurveyReply{RequestID: 1, Groups: []wire.VersionGroup{{Version: 1, Sites: []byte{0xff}}}},
 		&wire.RaftMessage{GroupID: 1, Data: []byte{8, 3}}, &wire.Bootstrap{RaftID: 1, Record: []byte{1}}, &wire.Eviction{RaftID: 1, GroupID: 1, Term: 9},
 		&wire.VersionSignature{Version: 2, Signature: make([]byte, 64)},
 		&wire.ReplicaQuery{RequestID: 1, PrecedesEdit: true}, &wire.ReplicaStatus{Phase: wire.ReplicaVoter, Term: 9, Leader: 7},
@@ -75,7 +74,10 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	} {
 		messages = append(messages, wire.EncodeConfigMessage(message))
 	}
-	return messages
+	for kind := range wire.QueryKind(6) {
+		messages = append(messages, wire.QueryMessage{Type: wire.MessageQueryRequest, Kind: kind, Payload: []byte{0xff}}.Encode())
+	}
+	return append(messages, wire.QueryMessage{Type: wire.MessageQueryReply, Kind: 1, Payload: []byte{0x80}}.Encode())
 }
 
 // sendToAll makes sender transmit message, in its own sessions, to every other site.

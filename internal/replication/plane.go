@@ -38,7 +38,6 @@ type Plane struct {
 	gossip  *gossip.Gossip
 	replica *replica.Replica // nil on most gateways
 	client  client
-	survey  *Survey
 }
 
 // New loads the stored version, and starts the local replica if the site is one. It blocks on options.Storage.
@@ -53,7 +52,6 @@ func New(now mesh.Time, options Options) (*Plane, error) {
 		return nil, err
 	}
 	p := &Plane{network: network, gossip: versions, client: client{network: network, random: options.Random, versions: versions}}
-	p.survey = newSurvey(options, versions.Config)
 	if options.Genesis.IsReplica(options.Site) {
 		p.replica = replica.New(options, versions)
 		versions.SetAuthority(p.replica)
@@ -83,16 +81,12 @@ func (p *Plane) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) [
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 
-// Survey returns the survey of the versions that the sites run.
-func (p *Plane) Survey() *Survey { return p.survey }
-
 // IsLeader reports whether the local replica, if any, considers itself the Raft leader.
 func (p *Plane) IsLeader() bool { return p.replica != nil && p.replica.IsLeader() }
 
 // ObservePeerVersion processes the version that a probe from site carried. It does not allocate.
 func (p *Plane) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
 	p.gossip.ObservePeerVersion(now, site, version)
-	p.survey.observePeerVersion(site, version)
 }
 
 // HandleMessage processes a message of wire.ProtocolGossip or wire.ProtocolReplica, and drops a malformed one.
@@ -100,7 +94,6 @@ func (p *Plane) HandleMessage(now mesh.Time, path mesh.Path, data []byte) {
 	message, err := wire.ParseConfigMessage(data)
 	switch {
 	case err != nil:
-	case p.survey.handleMessage(now, path.Site, message):
 	case wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip:
 		p.gossip.HandleMessage(now, path.Site, message)
 	case p.client.handleMessage(now, path.Site, message):
@@ -114,7 +107,6 @@ func (p *Plane) Advance(now mesh.Time) {
 	for {
 		p.gossip.Advance(now)
 		p.client.advance(now)
-		p.survey.advance(now)
 		if p.replica != nil {
 			p.replica.Advance(now)
 		}

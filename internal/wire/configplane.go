@@ -29,8 +29,6 @@ var configMessageFactories = map[MessageType]func() ConfigMessage{
 	typeUpdateRequest:    func() ConfigMessage { return new(UpdateRequest) },
 	typeUpdateNotice:     func() ConfigMessage { return new(UpdateNotice) },
 	typeUpdate:           func() ConfigMessage { return new(Update) },
-	typeSurveyRequest:    func() ConfigMessage { return new(SurveyRequest) },
-	typeSurveyReply:      func() ConfigMessage { return new(SurveyReply) },
 	typeRaftMessage:      func() ConfigMessage { return new(RaftMessage) },
 	typeBootstrap:        func() ConfigMessage { return new(Bootstrap) },
 	typeEviction:         func() ConfigMessage { return new(Eviction) },

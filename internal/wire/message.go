@@ -23,6 +23,7 @@ const (
 	ProtocolFlow      Protocol = 0x30
 	ProtocolGossip    Protocol = 0x40
 	ProtocolReplica   Protocol = 0x50
+	ProtocolQuery     Protocol = 0x60
 )
 
 // Protocol returns the protocol that owns t.

@@ -10,25 +10,25 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/query"
 )
 
 // siteSurvey holds what the relays and replicas know about the sites of a version.
 type siteSurvey struct {
 	current *config.Config
-	states  map[mesh.SiteID]replication.SiteState
+	states  map[mesh.SiteID]query.SiteState
 }
 
 func (s *configService) surveySites(ctx context.Context) (siteSurvey, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(siteSurvey, error)) {
-		g.ConfigPlane().Survey().CollectStates(now, func(states map[mesh.SiteID]replication.SiteState) {
+		g.Queries().CollectStates(now, func(states map[mesh.SiteID]query.SiteState) {
 			complete(siteSurvey{g.Config(), states}, nil)
 		})
 	})
 }
 
 // groupSites yields each value of getKey with the names of its sites, highest first.
-func (s siteSurvey) groupSites(getKey func(replication.SiteState) uint64) iter.Seq2[uint64, []string] {
+func (s siteSurvey) groupSites(getKey func(query.SiteState) uint64) iter.Seq2[uint64, []string] {
 	names := map[uint64][]string{}
 	for site := range s.current.Sites() {
 		key := getKey(s.states[site.ID])
@@ -44,14 +44,14 @@ func (s siteSurvey) groupSites(getKey func(replication.SiteState) uint64) iter.S
 }
 
 func (s siteSurvey) encodeVersions() (spreads []*pathmeshv1.VersionSpread) {
-	for version, sites := range s.groupSites(func(state replication.SiteState) uint64 { return state.Version }) {
+	for version, sites := range s.groupSites(func(state query.SiteState) uint64 { return state.Version }) {
 		spreads = append(spreads, &pathmeshv1.VersionSpread{Version: version, Sites: sites})
 	}
 	return spreads
 }
 
 func (s siteSurvey) encodeFeatureLevels() (spreads []*pathmeshv1.FeatureLevelSpread) {
-	for level, sites := range s.groupSites(func(state replication.SiteState) uint64 { return uint64(state.MaxFeatureLevel) }) {
+	for level, sites := range s.groupSites(func(state query.SiteState) uint64 { return uint64(state.MaxFeatureLevel) }) {
 		spreads = append(spreads, &pathmeshv1.FeatureLevelSpread{MaxFeatureLevel: uint32(level), Sites: sites})
 	}
 	return spreads

@@ -25,12 +25,13 @@ import (
 //go:embed static
 var embeddedFiles embed.FS
 
-// StatusSource is the read-only part of the status API.
+// StatusSource is the read-only part of the status API, and the fleet API.
 type StatusSource interface {
 	GetStatus(ctx context.Context, request *pathmeshv1.GetStatusRequest) (*pathmeshv1.GetStatusResponse, error)
 	ListPeers(ctx context.Context, request *pathmeshv1.ListPeersRequest) (*pathmeshv1.ListPeersResponse, error)
 	ListPaths(ctx context.Context, request *pathmeshv1.ListPathsRequest) (*pathmeshv1.ListPathsResponse, error)
 	ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error)
+	GetFleet(ctx context.Context, request *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error)
 }
 
 // NewServer returns the server for a listener at listenAddress.
@@ -58,6 +59,9 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("parameter after: %w", err))
 		}
 		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence})
+	}))
+	mux.Handle("GET /api/fleet", newJSONHandler(func(ctx context.Context, _ url.Values) (proto.Message, error) {
+		return source.GetFleet(ctx, &pathmeshv1.GetFleetRequest{})
 	}))
 	return newGuardedServer(listenAddress, mux)
 }

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/query"
+	"pathmesh.example/pathmesh/internal/query/fleet"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+)
+
+// maxObservedPeerCount bounds the peers whose tunnels a report evaluates, so that a hub's takes no longer than a busy branch's.
+const maxObservedPeerCount = 256
+
+// Queries returns the component that asks other gateways.
+func (g *Gateway) Queries() *query.Service { return g.queries }
+
+// querySource implements query.Gateway, without adding methods to the Gateway's API. It changes no routing state.
+type querySource struct {
+	*Gateway
+	release      string
+	listProblems func() []string
+}
+
+func (s querySource) IsCatchingUp() bool { return s.plane.State() == replication.StateCatchingUp }
+
+func (s querySource) SendReliable(now mesh.Time, site mesh.SiteID, message []byte) {
+	s.transport.SendReliable(now, site, message)
+}
+
+func (s querySource) ListHeardSites(now mesh.Time) (heard []query.HeardSite) {
+	for _, site := range s.transport.ListHeardSites(now) {
+		state := query.SiteState{MaxFeatureLevel: s.transport.GetMaxFeatureLevel(site)}
+		if peer := s.prober.FindPeer(site); peer != nil {
+			state.Version = peer.Version
+		}
+		heard = append(heard, query.HeardSite{Site: site, SiteState: state})
+	}
+	return heard
+}
+
+func (s querySource) BuildReport(now mesh.Time) fleet.Report {
+	status := s.GetStatus(now)
+	report := fleet.Report{Software: fleet.Software{Release: s.release}, Flows: s.countOwnedFlows(now)}
+	if s.listProblems != nil {
+		report.Problems = s.listProblems()
+	}
+	if s.IsCatchingUp() {
+		report.Problems = append(report.Problems, s.plane.State().String())
+	} else {
+		report.Software.Version = s.Config().Version
+	}
+	observer := s.observeTunnels(now, status.Site)
+	for index := range mesh.UplinkIndex(len(status.Uplinks)) {
+		if status.Site.Uplink(index) == nil {
+			continue
+		}
+		uplink := status.Uplinks[index]
+		entry := fleet.UplinkReport{
+			Index: index, IsDrained: uplink.IsDrained, FlowCount: uint64(s.flows.UplinkFlowCount(index)), Rate: uint64(uplink.Rate),
+		}
+		entry.Observations, entry.Symptom = observer.Observe(index)
+		// Tunnels that all lead to dead peers are no evidence against their uplink.
+		entry.IsDown = uplink.IsDown || uplink.LivePathCount == 0 && entry.Symptom == fleet.SymptomDown
+		report.Uplinks = append(report.Uplinks, entry)
+	}
+	return report
+}
+
+func (s querySource) observeTunnels(now mesh.Time, local *config.Site) *fleet.Observer {
+	observer, peers := fleet.NewObserver(local), s.prober.Peers()
+	var tunnels []fleet.Tunnel
+	for index := 0; index < len(peers); index += 1 + len(peers)/maxObservedPeerCount {
+		tunnels = tunnels[:0]
+		for _, path := range s.ListPaths(now, peers[index].Site.ID) {
+			isDown := path.State >= probe.StateDown
+			if !path.Path.IsRelayed() && (isDown || path.State == probe.StateAlive && path.SampleCount > 0) {
+				tunnels = append(tunnels, fleet.Tunnel{
+					Local: path.Path.Local, Remote: path.Path.Remote, IsDown: isDown, Metrics: path.Metrics, SampleCount: path.SampleCount,
+				})
+			}
+		}
+		observer.AddPeer(peers[index].Site, tunnels)
+	}
+	return observer
+}
+
+func (s querySource) countOwnedFlows(now mesh.Time) map[policy.ID]fleet.FlowCounts {
+	counts := map[policy.ID]fleet.FlowCounts{}
+	for flowPolicy, count := range s.CountFlowsBySLA(now) {
+		counts[flowPolicy.ID] = counts[flowPolicy.ID].Add(fleet.FlowCounts{Total: uint64(count.FlowCount), OutOfSLA: uint64(count.OutOfSLACount)})
+	}
+	return counts
+}

@@ -1,0 +1,215 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/query/fleet"
+)
+
+// A fleet query has two steps. A survey shows which hubs answer and which sites each one hears. Then every site is
+// assigned to exactly one of those, its collector, which polls its sites and returns their merged reports.
+
+const (
+	// hubTimeout is how long the survey waits for further hubs. It covers a handshake and a request across an ocean.
+	hubTimeout = 500 * time.Millisecond
+	// pollTimeout is how long a collector waits for its sites. It covers the batches, a handshake and a retransmission.
+	pollTimeout = time.Second
+	// collectTimeout is how long a query waits for its collectors. It elapses only if one fails after the survey.
+	collectTimeout = pollTimeout + time.Second
+
+	// A site that no hub hears needs a handshake, and may be beyond a split, where the attempts last for seconds.
+	// These limit such sites for each hub, and for a local site that is no hub and reaches none.
+	maxUnheardPerHub    = 512
+	maxUnheardPerBranch = 64
+
+	// maxFleetAge is how long a result is reused, which bounds the load that any number of clients can cause.
+	maxFleetAge = time.Second
+	// maxReportAge is how long a site reuses its report for other collectors.
+	maxReportAge = 250 * time.Millisecond
+
+	maxReportSize  = 64 << 10
+	maxSummarySize = 1 << 20
+)
+
+// Fleet is the result of a fleet query. It is immutable.
+type Fleet struct {
+	Config  *config.Config // of the local site at StartTime
+	Summary *fleet.Summary
+	// HeardSites holds the sites that a hub or the local site hears, whether or not they answered.
+	HeardSites mesh.SiteSet
+	// FailedCollectors answered the survey, but returned no summary. Their sites are missing from Summary.
+	FailedCollectors   []mesh.SiteID
+	StartTime, EndTime mesh.Time
+}
+
+type fleetState struct {
+	callbacks []func(result *Fleet) // not empty while a query runs
+	result    *Fleet                // the latest
+
+	report     []byte // the latest of the local site
+	reportTime mesh.Time
+}
+
+// CollectFleet calls onResult with the state of all sites that answer, usually within 2 s. Concurrent callers share one query.
+func (s *Service) CollectFleet(now mesh.Time, onResult func(result *Fleet)) {
+	if latest := s.fleet.result; latest != nil && now.Sub(latest.EndTime) < maxFleetAge {
+		onResult(latest)
+		return
+	}
+	s.fleet.callbacks = append(s.fleet.callbacks, onResult)
+	if len(s.fleet.callbacks) > 1 {
+		return
+	}
+	result := &Fleet{Config: s.gateway.Config(), Summary: &fleet.Summary{}, StartTime: now}
+	s.startSurvey(now, hubTimeout, func(now mesh.Time, surveyed *survey) {
+		for site := range surveyed.states {
+			result.HeardSites.Add(site)
+		}
+		s.askCollectors(now, result, assignSites(result.Config, s.site, surveyed.hubs))
+	})
+}
+
+func (s *Service) askCollectors(now mesh.Time, result *Fleet, assignments map[mesh.SiteID]mesh.SiteSet) {
+	collectors := slices.Sorted(maps.Keys(assignments))
+	result.FailedCollectors = slices.Clone(collectors)
+	s.startFanOut(now, &fanOut{
+		kind: kindCollect, sites: collectors, deadline: now.Add(collectTimeout),
+		getPayload: func(collector mesh.SiteID) []byte { return assignments[collector] },
+		onReply: func(_ mesh.Time, collector mesh.SiteID, payload []byte) {
+			if summary, err := decodePayload[fleet.Summary](payload, maxSummarySize); err == nil {
+				result.Summary.Merge(&summary, assignments[collector])
+				result.FailedCollectors = slices.DeleteFunc(result.FailedCollectors, func(site mesh.SiteID) bool { return site == collector })
+			}
+		},
+		onDone: func(now mesh.Time) {
+			callbacks := s.fleet.callbacks
+			result.EndTime, s.fleet.result, s.fleet.callbacks = now, result, nil
+			for _, onResult := range callbacks {
+				onResult(result)
+			}
+		},
+	})
+}
+
+// collector is a hub with the number of sites that are assigned to it so far.
+type collector struct {
+	surveyedHub
+	regionID                config.RegionID
+	siteCount, unheardQuota int
+}
+
+// assignSites returns the sites of each collector. It omits the unheard sites that exceed every quota.
+func assignSites(active *config.Config, local mesh.SiteID, hubs []surveyedHub) map[mesh.SiteID]mesh.SiteSet {
+	var collectors []*collector
+	for _, hub := range hubs {
+		candidate := &collector{surveyedHub: hub, unheardQuota: maxUnheardPerHub}
+		if site := active.Site(hub.site); site != nil {
+			candidate.regionID = site.RegionID
+		}
+		if !active.IsHub(hub.site) {
+			candidate.unheardQuota = maxUnheardPerBranch
+		}
+		if active.IsHub(hub.site) || len(hubs) == 1 {
+			collectors = append(collectors, candidate)
+		}
+	}
+	// A split usually follows regions, so the local region is the first to use the quotas.
+	sites := slices.Collect(active.Sites())
+	if localSite := active.Site(local); localSite != nil {
+		slices.SortStableFunc(sites, func(a, b *config.Site) int {
+			return compareFlags(a.RegionID == localSite.RegionID, b.RegionID == localSite.RegionID)
+		})
+	}
+	var localHeard mesh.SiteSet
+	if index := slices.IndexFunc(hubs, func(hub surveyedHub) bool { return hub.site == local }); index >= 0 {
+		localHeard = hubs[index].heardSites
+	}
+	assignments := map[mesh.SiteID]mesh.SiteSet{}
+	for _, site := range sites {
+		selected := slices.MinFunc(collectors, func(a, b *collector) int { return compareCollectors(site, a, b) })
+		collectorSite, isHeard := selected.site, selected.heardSites.Contains(site.ID)
+		switch {
+		case site.ID == local || !isHeard && localHeard.Contains(site.ID):
+			collectorSite = local
+		case isHeard:
+			selected.siteCount++
+		case selected.unheardQuota > 0:
+			selected.siteCount++
+			selected.unheardQuota--
+		default:
+			continue
+		}
+		assigned := assignments[collectorSite]
+		assigned.Add(site.ID)
+		assignments[collectorSite] = assigned
+	}
+	return assignments
+}
+
+// compareCollectors orders two collectors for site, the better first.
+func compareCollectors(site *config.Site, a, b *collector) int {
+	isHeard := a.heardSites.Contains(site.ID)
+	return cmp.Or(
+		compareFlags(a.site == site.ID, b.site == site.ID),
+		compareFlags(isHeard, b.heardSites.Contains(site.ID)),
+		compareFlags(isHeard || a.unheardQuota > 0, isHeard || b.unheardQuota > 0),
+		compareFlags(a.regionID == site.RegionID, b.regionID == site.RegionID),
+		cmp.Compare(a.siteCount, b.siteCount),
+	)
+}
+
+// compareFlags orders true before false.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
+	active, assigned := s.gateway.Config(), mesh.SiteSet(incoming.payload)
+	if incoming.sender != s.site && !active.IsHub(s.site) {
+		return newRefusal(RefusedInvalid, "this site is neither a relay nor a replica")
+	}
+	var heard mesh.SiteSet
+	for _, site := range s.gateway.ListHeardSites(now) {
+		heard.Add(site.Site)
+	}
+	heard.Add(s.site)
+	var heardSites, unheardSites []mesh.SiteID
+	for site := range assigned.UpTo(active.MaxSiteID()) {
+		if heard.Contains(site) {
+			heardSites = append(heardSites, site)
+		} else if len(unheardSites) < maxUnheardPerHub && active.Site(site) != nil {
+			unheardSites = append(unheardSites, site)
+		}
+	}
+	summary := &fleet.Summary{}
+	s.startFanOut(now, &fanOut{
+		// The sites that need a handshake take longest, so they are first.
+		kind: kindReport, sites: append(unheardSites, heardSites...), deadline: now.Add(pollTimeout),
+		onReply: func(_ mesh.Time, site mesh.SiteID, payload []byte) {
+			if report, err := decodePayload[fleet.Report](payload, maxReportSize); err == nil && active.Site(site) != nil {
+				summary.AddReport(active.Site(site), &report)
+			}
+		},
+		onDone: func(now mesh.Time) { incoming.reply(now, encodePayload(summary)) },
+	})
+	return nil
+}
+
+func (s *Service) answerReport(now mesh.Time, incoming request) *RefusalError {
+	if s.fleet.report == nil || now.Sub(s.fleet.reportTime) >= maxReportAge {
+		s.fleet.report, s.fleet.reportTime = encodePayload(s.gateway.BuildReport(now)), now
+	}
+	incoming.reply(now, s.fleet.report)
+	return nil
+}

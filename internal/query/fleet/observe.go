@@ -1,0 +1,164 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Tunnels are impaired beyond these limits. They are independent of the policies, because a tunnel
+// that is too long for a strict policy has no fault. Loss and jitter are the usual limits of a call.
+const (
+	maxLossPercent = 1
+	maxJitterMs    = 15
+	// A gateway remembers no baseline, so the reference for delay is the fastest tunnel to the same peer.
+	// Carriers differ in the length of their routes, by a factor, and in their access lines, by a constant.
+	maxDelayFactor = 1.5
+	maxExtraMs     = 30
+	// These are added to the limits for each cellular end of a tunnel.
+	cellularExtraMs, cellularJitterMs = 60, 15
+
+	// minLostCount lost probes are needed to call one uplink degraded. Fewer happen by chance somewhere in a large mesh.
+	minLostCount = 4
+)
+
+// Tunnel is the measured state of a direct path.
+type Tunnel struct {
+	Local, Remote mesh.UplinkIndex
+	IsDown        bool
+	Metrics       policy.Metrics // void if IsDown is set
+	SampleCount   int
+}
+
+// Observer turns the tunnels of one site into observations.
+type Observer struct {
+	site   *config.Site
+	totals [mesh.MaxUplinks]map[Group]*tunnelTotals
+}
+
+// tunnelTotals holds sums over the tunnels of one observation.
+type tunnelTotals struct {
+	tunnelCount, downCount, sampleCount int
+	lostCount                           float64
+	slowCount, jitteryCount             int
+	extraDelayMs, jitterMs              float64 // of the slow and of the jittery tunnels
+}
+
+// NewObserver returns an Observer for the local site.
+func NewObserver(site *config.Site) *Observer { return &Observer{site: site} }
+
+// AddPeer adds the tunnels to peer. It ignores a peer without a live one, whose silence says nothing about a carrier.
+func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
+	fastestMs := math.Inf(1)
+	for _, tunnel := range tunnels {
+		if !tunnel.IsDown {
+			fastestMs = min(fastestMs, tunnel.Metrics.LatencyMs)
+		}
+	}
+	if math.IsInf(fastestMs, 1) {
+		return
+	}
+	for _, tunnel := range tunnels {
+		local, remote := o.site.Uplink(tunnel.Local), peer.Uplink(tunnel.Remote)
+		if local == nil || remote == nil {
+			continue
+		}
+		cellularCount := 0.0
+		for _, end := range [...]*config.Uplink{local, remote} {
+			if end.Transport == policy.TransportCellular {
+				cellularCount++
+			}
+		}
+		o.ensureTotals(tunnel.Local, GetGroup(peer, remote)).addTunnel(tunnel, fastestMs, cellularCount)
+	}
+}
+
+func (o *Observer) ensureTotals(uplink mesh.UplinkIndex, remote Group) *tunnelTotals {
+	if o.totals[uplink] == nil {
+		o.totals[uplink] = map[Group]*tunnelTotals{}
+	}
+	if o.totals[uplink][remote] == nil {
+		o.totals[uplink][remote] = &tunnelTotals{}
+	}
+	return o.totals[uplink][remote]
+}
+
+func (t *tunnelTotals) addTunnel(tunnel Tunnel, fastestMs, cellularCount float64) {
+	t.tunnelCount++
+	if tunnel.IsDown {
+		t.downCount++
+		return
+	}
+	t.sampleCount += tunnel.SampleCount
+	t.lostCount += tunnel.Metrics.LossPercent / 100 * float64(tunnel.SampleCount)
+	if tunnel.Metrics.LatencyMs > maxDelayFactor*fastestMs+maxExtraMs+cellularCount*cellularExtraMs {
+		t.slowCount++
+		t.extraDelayMs += tunnel.Metrics.LatencyMs - fastestMs
+	}
+	if tunnel.Metrics.JitterMs > maxJitterMs+cellularCount*cellularJitterMs {
+		t.jitteryCount++
+		t.jitterMs += tunnel.Metrics.JitterMs
+	}
+}
+
+// findSymptom returns the gravest symptom of most of the tunnels, and its magnitude. Jitter precedes delay, which it also raises.
+func (t *tunnelTotals) findSymptom() (Symptom, float64) {
+	liveCount, lossPercent := t.tunnelCount-t.downCount, 100*t.lostCount/float64(max(t.sampleCount, 1))
+	switch {
+	case t.downCount > liveCount:
+		return SymptomDown, 0
+	case lossPercent >= maxLossPercent:
+		return SymptomLoss, 100 * lossPercent
+	case 2*t.jitteryCount > liveCount:
+		return SymptomJitter, t.jitterMs / float64(t.jitteryCount)
+	case 2*t.slowCount > liveCount:
+		return SymptomDelay, t.extraDelayMs / float64(t.slowCount)
+	}
+	return SymptomNone, 0
+}
+
+// Observe returns the observations of uplink, and the symptom with which it is degraded, if any.
+//
+// An uplink is degraded if most of its observations beyond its own group, which cross its trunk, have one
+// symptom. They must concern two regions if it observes that many: the fault of one region is in that region.
+func (o *Observer) Observe(uplink mesh.UplinkIndex) (observations []Observation, degradation Symptom) {
+	ownGroup := GetGroup(o.site, o.site.Uplink(uplink))
+	var (
+		counts                      [symptomCount]int
+		impairedRegions, allRegions []config.RegionID
+		trunkCount                  int
+		lostCount                   float64
+	)
+	for _, remote := range slices.SortedFunc(maps.Keys(o.totals[uplink]), compareGroups) {
+		totals := o.totals[uplink][remote]
+		symptom, magnitude := totals.findSymptom()
+		observations = append(observations, Observation{Remote: remote, Symptom: symptom, Magnitude: uint16(min(magnitude, math.MaxUint16))})
+		allRegions = append(allRegions, remote.Region)
+		if symptom != SymptomNone {
+			impairedRegions = append(impairedRegions, remote.Region)
+		}
+		if remote != ownGroup || len(o.totals[uplink]) == 1 {
+			trunkCount++
+			counts[symptom]++
+			lostCount += totals.lostCount
+		}
+	}
+	if len(slices.Compact(impairedRegions)) < min(2, len(slices.Compact(allRegions))) {
+		return observations, SymptomNone
+	}
+	for symptom := SymptomDown; symptom < symptomCount; symptom++ {
+		if 2*counts[symptom] > trunkCount && (symptom != SymptomLoss || lostCount >= minLostCount) {
+			return observations, symptom
+		}
+	}
+	return observations, SymptomNone
+}
+
+func compareGroups(a, b Group) int {
+	return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Carrier, b.Carrier))
+}

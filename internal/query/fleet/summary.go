@@ -1,0 +1,206 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A Summary takes no more than this from one site's report, so that one site cannot make its collector's reply too large.
+const (
+	maxProblemCount = 16
+	maxTextLength   = 64
+	// maxObservationCount covers 64 regions with 4 carriers each.
+	maxObservationCount = 256
+)
+
+// Summary is the sum of the reports of many sites. It holds counts for the healthy ones, and details only for the others.
+// The zero value is empty.
+type Summary struct {
+	// Software holds every site that answered.
+	Software       []SoftwareSites          `cbor:"1,keyasint,omitempty"`
+	Groups         map[Group]UplinkCounts   `cbor:"2,keyasint,omitempty"`
+	Routes         map[Route]Evidence       `cbor:"3,keyasint,omitempty"`
+	Flows          map[policy.ID]FlowCounts `cbor:"4,keyasint,omitempty"`
+	UnhealthySites []SiteDetail             `cbor:"5,keyasint,omitempty"`
+	// MeteredSites holds the sites with flows on a metered uplink.
+	MeteredSites []MeteredUse `cbor:"6,keyasint,omitempty"`
+}
+
+// SoftwareSites holds the sites that run one release and version.
+type SoftwareSites struct {
+	Software Software     `cbor:"1,keyasint"`
+	Sites    mesh.SiteSet `cbor:"2,keyasint"`
+}
+
+// UplinkCounts counts the uplinks of one group.
+type UplinkCounts struct {
+	Answered uint64 `cbor:"1,keyasint,omitempty"`
+	Down     uint64 `cbor:"2,keyasint,omitempty"`
+	Degraded uint64 `cbor:"3,keyasint,omitempty"`
+	Drained  uint64 `cbor:"4,keyasint,omitempty"`
+	// Affected uplinks are down, or have at least one impaired observation.
+	Affected  uint64 `cbor:"5,keyasint,omitempty"`
+	FlowCount uint64 `cbor:"6,keyasint,omitempty"`
+	Rate      uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+func (c UplinkCounts) add(other UplinkCounts) UplinkCounts {
+	return UplinkCounts{
+		c.Answered + other.Answered, c.Down + other.Down, c.Degraded + other.Degraded, c.Drained + other.Drained,
+		c.Affected + other.Affected, c.FlowCount + other.FlowCount, c.Rate + other.Rate,
+	}
+}
+
+// Route identifies the observations that the uplinks of Local make of Remote.
+type Route struct {
+	_             struct{} `cbor:",toarray"`
+	Local, Remote Group
+}
+
+// Evidence sums observations by their symptoms.
+type Evidence struct {
+	_                  struct{} `cbor:",toarray"`
+	Counts, Magnitudes [symptomCount]uint32
+}
+
+func (e Evidence) add(other Evidence) Evidence {
+	for symptom := range symptomCount {
+		e.Counts[symptom] += other.Counts[symptom]
+		e.Magnitudes[symptom] += other.Magnitudes[symptom]
+	}
+	return e
+}
+
+// SiteDetail describes a site that is not ready, has flows out of SLA, or has an uplink that is down, degraded or drained.
+type SiteDetail struct {
+	Site     mesh.SiteID `cbor:"1,keyasint"`
+	Problems []string    `cbor:"2,keyasint,omitempty"`
+	// Uplinks holds only those uplinks, without their load and observations.
+	Uplinks           []UplinkReport `cbor:"3,keyasint,omitempty"`
+	OutOfSLAFlowCount uint64         `cbor:"4,keyasint,omitempty"`
+}
+
+// MeteredUse is the load on the metered uplinks of one site.
+type MeteredUse struct {
+	_               struct{} `cbor:",toarray"`
+	Site            mesh.SiteID
+	FlowCount, Rate uint64
+}
+
+// addEntry adds value to the entry of key in the map at entries, which may be nil.
+func addEntry[Key comparable, Value any](entries *map[Key]Value, key Key, value Value, add func(a, b Value) Value) {
+	if *entries == nil {
+		*entries = map[Key]Value{}
+	}
+	(*entries)[key] = add((*entries)[key], value)
+}
+
+func truncateText(text string) string { return fmt.Sprintf("%.*s", maxTextLength, text) }
+
+// AddReport adds the report of site, which it must not hold yet. It ignores uplinks that site does not have.
+func (s *Summary) AddReport(site *config.Site, report *Report) {
+	s.ensureSoftware(Software{Version: report.Software.Version, Release: truncateText(report.Software.Release)}).Add(site.ID)
+	detail, metered := SiteDetail{Site: site.ID}, MeteredUse{Site: site.ID}
+	for _, problem := range report.Problems[:min(len(report.Problems), maxProblemCount)] {
+		detail.Problems = append(detail.Problems, truncateText(problem))
+	}
+	var added mesh.UplinkSet
+	for _, uplink := range report.Uplinks {
+		entry := site.Uplink(uplink.Index)
+		if entry == nil || added.Contains(uplink.Index) {
+			continue
+		}
+		added = added.With(uplink.Index, true)
+		s.addUplink(GetGroup(site, entry), &uplink)
+		if uplink.IsDown || uplink.IsDrained || uplink.Symptom != SymptomNone {
+			state := UplinkReport{Index: uplink.Index, IsDown: uplink.IsDown, IsDrained: uplink.IsDrained, Symptom: uplink.Symptom}
+			detail.Uplinks = append(detail.Uplinks, state)
+		}
+		if entry.Metered {
+			metered.FlowCount, metered.Rate = metered.FlowCount+uplink.FlowCount, metered.Rate+uplink.Rate
+		}
+	}
+	for policyID, counts := range report.Flows {
+		addEntry(&s.Flows, policyID, counts, FlowCounts.Add)
+		detail.OutOfSLAFlowCount += counts.OutOfSLA
+	}
+	if len(detail.Problems) > 0 || len(detail.Uplinks) > 0 || detail.OutOfSLAFlowCount > 0 {
+		s.UnhealthySites = append(s.UnhealthySites, detail)
+	}
+	if metered.FlowCount > 0 {
+		s.MeteredSites = append(s.MeteredSites, metered)
+	}
+}
+
+func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
+	counts := UplinkCounts{Answered: 1, FlowCount: uplink.FlowCount, Rate: uplink.Rate}
+	if uplink.IsDown {
+		counts.Down, counts.Affected = 1, 1
+	} else if uplink.Symptom != SymptomNone {
+		counts.Degraded = 1
+	}
+	if uplink.IsDrained {
+		counts.Drained = 1
+	}
+	for _, observation := range uplink.Observations[:min(len(uplink.Observations), maxObservationCount)] {
+		if observation.Symptom >= symptomCount {
+			continue
+		}
+		var evidence Evidence
+		evidence.Counts[observation.Symptom], evidence.Magnitudes[observation.Symptom] = 1, uint32(observation.Magnitude)
+		addEntry(&s.Routes, Route{Local: group, Remote: observation.Remote}, evidence, Evidence.add)
+		if observation.Symptom != SymptomNone {
+			counts.Affected = 1
+		}
+	}
+	addEntry(&s.Groups, group, counts, UplinkCounts.add)
+}
+
+func (s *Summary) ensureSoftware(software Software) *mesh.SiteSet {
+	index := slices.IndexFunc(s.Software, func(entry SoftwareSites) bool { return entry.Software == software })
+	if index < 0 {
+		index, s.Software = len(s.Software), append(s.Software, SoftwareSites{Software: software})
+	}
+	return &s.Software[index].Sites
+}
+
+// Merge adds other, the summary of a collector that was assigned sites. It ignores what other says about any other site.
+func (s *Summary) Merge(other *Summary, sites mesh.SiteSet) {
+	var answered mesh.SiteSet
+	for _, entry := range other.Software {
+		for site := range entry.Sites.UpTo(mesh.SiteID(8 * len(sites))) {
+			if sites.Contains(site) && !answered.Contains(site) {
+				answered.Add(site)
+				s.ensureSoftware(entry.Software).Add(site)
+			}
+		}
+	}
+	for group, counts := range other.Groups {
+		addEntry(&s.Groups, group, counts, UplinkCounts.add)
+	}
+	for route, evidence := range other.Routes {
+		addEntry(&s.Routes, route, evidence, Evidence.add)
+	}
+	for policyID, counts := range other.Flows {
+		addEntry(&s.Flows, policyID, counts, FlowCounts.Add)
+	}
+	for _, detail := range other.UnhealthySites {
+		if answered.Contains(detail.Site) {
+			s.UnhealthySites = append(s.UnhealthySites, detail)
+		}
+	}
+	for _, use := range other.MeteredSites {
+		if answered.Contains(use.Site) {
+			s.MeteredSites = append(s.MeteredSites, use)
+		}
+	}
+}
+
+// HasAnswered reports whether s includes the report of site.
+func (s *Summary) HasAnswered(site mesh.SiteID) bool {
+	return slices.ContainsFunc(s.Software, func(entry SoftwareSites) bool { return entry.Sites.Contains(site) })
+}

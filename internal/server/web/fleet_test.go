@@ -1,0 +1,64 @@
+package web
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/testing/browsertest"
+)
+
+// GetFleet returns a healthy fleet, or one with a lossy carrier and a silent site if isUplinkDown is set.
+func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error) {
+	carrier := &pathmeshv1.CarrierSummary{Region: "west", Carrier: "isp", UplinkCount: 4, UpCount: 4}
+	fleet := &pathmeshv1.GetFleetResponse{
+		Site: "east-1", SiteCount: 5, AnsweredSiteCount: 5,
+		Regions:  []*pathmeshv1.RegionSummary{{Region: "east", SiteCount: 1}, {Region: "west", SiteCount: 4}},
+		Carriers: []*pathmeshv1.CarrierSummary{{Region: "east", Carrier: "mpls", UplinkCount: 1, UpCount: 1}, carrier},
+		Software: []*pathmeshv1.SoftwareSummary{{Version: 7, Release: "v1", Sites: []string{"east-1"}}},
+	}
+	if f.isUplinkDown.Load() {
+		carrier.UpCount, carrier.DegradedCount, carrier.SuspectedSymptom, fleet.AnsweredSiteCount = 0, 3, "loss", 4
+		fleet.Faults = []*pathmeshv1.SuspectedFault{{Summary: "Carrier isp in region west"}}
+		fleet.Policies = []*pathmeshv1.PolicySummary{{Policy: markupName, FlowCount: 9, OutOfSlaFlowCount: 2}}
+		fleet.UnhealthySites = []*pathmeshv1.UnhealthySite{{Site: "west-1", Summary: "isp down"}, {Site: "west-2", Summary: "isp degraded"}}
+		fleet.UnansweredSites = []*pathmeshv1.UnansweredSite{{Site: "west-4", Region: "west"}}
+		fleet.MeteredSites = []*pathmeshv1.MeteredSite{{Site: "west-1", FlowRateBps: 1e6}, {Site: "west-2", FlowRateBps: 5e5}}
+	}
+	return fleet, f.err
+}
+
+func TestFleetPageNamesFaultInBrowser(t *testing.T) {
+	source := &fakeSource{}
+	server := httptest.NewServer(newLoopbackHandler(source))
+	t.Cleanup(server.Close)
+	page := browsertest.Open(t, server.URL+"/fleet.html")
+	page.WaitUntil(`document.querySelector("#health .good")`)
+
+	source.isUplinkDown.Store(true)
+	page.WaitUntil(`document.querySelector("#age").textContent.startsWith("2 s")`)
+	if texts := page.ListTexts("#faults li"); !slices.Equal(texts, []string{"None."}) {
+		t.Errorf("faults %q before the click, expected no further query", texts)
+	}
+	page.Click("#refresh")
+	page.WaitUntil(`document.querySelector("#health .bad")`)
+	for selector, expected := range map[string][]string{
+		"#faults li":                 {"Carrier isp in region west"},
+		".totals dd":                 {"4 of 5", "2", "2 of 9", "1.5 Mbit/s"},
+		"#regions .suspected":        {"Suspected (loss): 0 of 4 up, 3 degraded"},
+		"#policies td:first-child":   {markupName},
+		"#unanswered td:first-child": {"west-4"},
+		"#software td":               {"7", "v1", "1", "east-1"},
+	} {
+		if texts := page.ListTexts(selector); !slices.Equal(texts, expected) {
+			t.Errorf("%s: texts %q, expected %q", selector, texts, expected)
+		}
+	}
+	browsertest.Evaluate[bool](page,
+		`Object.assign(document.querySelector("#site-filter"), {value: "Degraded"}).dispatchEvent(new Event("input"))`)
+	if texts := page.ListTexts("#unhealthy td:first-child"); !slices.Equal(texts, []string{"west-2"}) {
+		t.Errorf("filtered sites %q, expected west-2", texts)
+	}
+}
