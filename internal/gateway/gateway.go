@@ -133,6 +133,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Prober: g.prober, Database: g.database, Sender: g.transport,
 	})
 	g.flows = flow.NewTable(now, flow.Options{
+		Storage: options.Storage, Executor: options.Executor,
 		Site: options.Site, Config: active, Random: source,
 		Selector: g.selector, Sender: g.transport, Router: g.prober, OnEvent: options.OnFlowEvent,
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -49,9 +50,10 @@ const (
 //	decision: relay | four uplink indexes (1) | reason and flags (1) | version | site epoch (1), unless it is 0
 //	class:    policy | service
 //	rate
+//	dwell:    flags and default uplink indexes (1) | remaining time in units of FlowDwellUnit
 //	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
 //
-// A decision, class or rate that the mask omits equals that of the previous record.
+// A decision, class, rate or dwell state that the mask omits equals that of the previous record.
 // The first record's ID is relative to the boot nonce shifted left by 32 bits.
 type FlowRecord struct {
 	Kind     FlowRecordKind
@@ -59,7 +61,8 @@ type FlowRecord struct {
 	Decision FlowDecision
 	Policy   uint32
 	Service  mesh.ServiceID
-	Rate     uint64    // bit/s
+	Rate     uint64 // bit/s
+	Dwell    FlowDwell
 	Tuple    FlowTuple // zero if the flow has none, or the receiver has acknowledged it
 }
 
@@ -71,6 +74,18 @@ type FlowDecision struct {
 	Provisional bool
 	SiteEpoch   uint8 // the number of moves to another site, modulo 256
 }
+
+// FlowDwell is the part of a FlowRecord that lets a restarted owner keep the dwell time.
+type FlowDwell struct {
+	RemainingTime time.Duration // a multiple of FlowDwellUnit
+	IsUnconfirmed bool          // the last move may not have taken effect at the owner
+	// A hand-back names the uplinks of the flow's default path, as the sender sees them, if there is one.
+	HasDefaultPath              bool
+	DefaultLocal, DefaultRemote mesh.UplinkIndex
+}
+
+// FlowDwellUnit is the resolution of FlowDwell.RemainingTime.
+const FlowDwellUnit = 100 * time.Millisecond
 
 // FlowTuple is a 5-tuple without pointers. IPv4 addresses are IPv4-mapped.
 type FlowTuple struct {
@@ -86,6 +101,10 @@ const (
 	flowHasRate     = 0x10
 	flowHasTuple    = 0x20
 	flowTupleIsIPv4 = 0x40
+	flowHasDwell    = 0x80
+
+	flowHasDefaultPath = 0x10
+	flowIsUnconfirmed  = 0x20
 
 	flowReasonMask    = 0x3f
 	flowIsProvisional = 0x40
@@ -133,6 +152,10 @@ func (w *FlowUpdateWriter) AppendRecord(record *FlowRecord) {
 		mask, previous.Rate = mask|flowHasRate, record.Rate
 		w.message = binary.AppendUvarint(w.message, record.Rate)
 	}
+	if record.Dwell != previous.Dwell {
+		mask, previous.Dwell = mask|flowHasDwell, record.Dwell
+		w.message = appendFlowDwell(w.message, record.Dwell)
+	}
 	if record.Tuple != (FlowTuple{}) {
 		mask |= w.appendTuple(&record.Tuple)
 	}
@@ -166,6 +189,17 @@ func appendFlowDecision(message []byte, decision FlowDecision) []byte {
 		message = append(message, decision.SiteEpoch)
 	}
 	return message
+}
+
+func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
+	flags := byte(dwell.DefaultLocal<<2 | dwell.DefaultRemote)
+	if dwell.HasDefaultPath {
+		flags |= flowHasDefaultPath
+	}
+	if dwell.IsUnconfirmed {
+		flags |= flowIsUnconfirmed
+	}
+	return binary.AppendUvarint(append(message, flags), uint64(dwell.RemainingTime/FlowDwellUnit))
 }
 
 // ParseFlowUpdate decodes an update message and appends its records to records.
@@ -203,6 +237,9 @@ func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
 	if mask&flowHasRate != 0 {
 		previous.Rate = reader.ReadUvarint()
 	}
+	if mask&flowHasDwell != 0 {
+		previous.Dwell = readFlowDwell(reader)
+	}
 	record := *previous
 	record.Kind = kind
 	if mask&flowHasTuple != 0 {
@@ -224,6 +261,15 @@ func readFlowDecision(reader *Reader) FlowDecision {
 		decision.SiteEpoch = reader.ReadUint8()
 	}
 	return decision
+}
+
+func readFlowDwell(reader *Reader) FlowDwell {
+	flags := reader.ReadUint8()
+	return FlowDwell{
+		RemainingTime: time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * FlowDwellUnit,
+		IsUnconfirmed: flags&flowIsUnconfirmed != 0, HasDefaultPath: flags&flowHasDefaultPath != 0,
+		DefaultLocal: mesh.UplinkIndex(flags >> 2 & 3), DefaultRemote: mesh.UplinkIndex(flags & 3),
+	}
 }
 
 func readFlowTuple(reader *Reader, isIPv4 bool) FlowTuple {

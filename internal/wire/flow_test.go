@@ -21,6 +21,8 @@ func newTestFlowRecords() []FlowRecord {
 		{ID: 7<<32 + 5, Decision: decision, Policy: 2, Service: 1, Rate: 64000, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 6}},
 		{ID: 7<<32 + 3, Kind: FlowClose},
 		{ID: 7<<32 + 6, Decision: decision, Policy: 2, Service: 1, Rate: 64000},
+		{ID: 2, Dwell: FlowDwell{RemainingTime: 301 * FlowDwellUnit, IsUnconfirmed: true}},
+		{ID: 3, Kind: FlowHandBack, Dwell: FlowDwell{HasDefaultPath: true, DefaultLocal: 1, DefaultRemote: 3}},
 		{ID: 1, Kind: FlowHandBack, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
 	}
 }
@@ -49,6 +51,7 @@ func TestFlowUpdateRoundTrip(t *testing.T) {
 func TestFlowRecordSize(t *testing.T) {
 	largest := FlowRecord{
 		Kind: FlowHandBack, ID: 1 << 63, Policy: math.MaxUint32, Service: math.MaxUint32, Rate: math.MaxUint64,
+		Dwell:    FlowDwell{RemainingTime: math.MaxUint16 * FlowDwellUnit},
 		Decision: FlowDecision{Version: math.MaxUint64, SiteEpoch: 1, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
 	}
 	if size := len(encodeFlowUpdate(testFlowHeader, largest)) - len(encodeFlowUpdate(testFlowHeader)); size > MaxFlowRecordSize {

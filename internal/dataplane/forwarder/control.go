@@ -92,7 +92,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.
 		// After an error the table has no such flow, which copyDecision treats as a refusal.
 		_, _ = table.Open(now, flow.Request{
 			Destination: destination, Policy: e.selectPolicy(active, tuple), Tuple: tuple,
-			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent,
+			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, IsEstablished: e.isMidstream,
 		})
 		f.copyDecision(table, e)
 	}

@@ -60,9 +60,8 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		return
 	}
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath
-	t.completeMove(now, flow)
 	if flow.dwellEnd == mesh.Never {
-		flow.setDwellEnd(now.Add(dwellTime))
+		t.acknowledgeMove(now, flow)
 	}
 	if flow.hasFlag(flagRateChanged) {
 		t.enqueueRate(now, peer, flow)

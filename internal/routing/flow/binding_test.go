@@ -108,7 +108,7 @@ func TestSlowPathIsAcknowledgedDespiteShortTimeouts(t *testing.T) {
 	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{time.Second} }
 	id := owner.openFlow(owner.newRequest(remote)).ID
 	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
-	network.runFor(5 * time.Second)
+	network.runFor(7 * time.Second) // The confirmation of the move follows its acknowledgement.
 	expectEqual(t, "end of the dwell time", owner.Find(id).DwellEnd(), startTime.Add(2*time.Second+dwellTime))
 	expectEqual(t, "messages in flight", len(network.messages), 0)
 }

@@ -30,6 +30,10 @@ const (
 	flagPeerHasPath              // the peer acknowledged the current decision
 	flagRateChanged              // the rate changed after an unacknowledged record was sent
 	flagHandingBack              // inbound only: the restarted owner has not acknowledged the hand-back
+
+	// flagMoveUnconfirmed is set on an inbound binding whose last move may not have taken effect at the owner.
+	// It shares its bit with a flag that only owned flows have.
+	flagMoveUnconfirmed = flagRateChanged
 )
 
 // Values of an owned flow's sequence field, besides a message's sequence number.
@@ -65,7 +69,7 @@ type Flow struct {
 }
 
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before
-// the first move or restoration, and mesh.Never while the last move is unacknowledged.
+// the first move, and mesh.Never while the last move of an owned flow is unacknowledged.
 func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }
 
 // Group returns the flow's group, or nil if the flow is pending, closed or inbound.

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// dwellTime exceeds the promised minimum by more than two machines' clocks drift apart in that time.
-	dwellTime = mesh.MinDwellTime + 100*time.Millisecond
 	// maxMoveDelay is the age at which the decision of an unfinished MoveGroup is discarded.
 	maxMoveDelay = time.Second
 	// prefetchLength is the number of flows that MoveGroup loads into the cache at a time.
@@ -24,13 +22,6 @@ type groupMove struct {
 	decision       Decision
 	overridesDwell bool
 	cursor         int // the flows at lower indexes remain
-}
-
-// pendingMove is a move that the remote site has not acknowledged. The remote site's binding is the only copy
-// of a flow that survives a local crash, so a move that took effect before it was stored there could be undone (P5).
-type pendingMove struct {
-	previous       Decision      // still in effect
-	measurementAge time.Duration // of the new decision
 }
 
 // Move applies decision to an owned flow and reports whether the flow changed groups. EventMoved follows the acknowledgement.
@@ -133,8 +124,19 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 }
 
 func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Decision) {
-	flow.move = &pendingMove{previous: flow.getEffectiveDecision(), measurementAge: decision.MeasurementAge}
-	if previousPeer := flow.group.peer; previousPeer != target.peer {
+	previous, previousPeer := flow.getEffectiveDecision(), flow.group.peer
+	if previousPeer != target.peer {
+		t.recordSiteChange(now, previousPeer.site)
+	}
+	if decision.Path == previous.Path {
+		// The local site has not left this path, so no event follows that could report another version.
+		reverted := *decision
+		reverted.Version, reverted.Provisional = previous.Version, previous.Provisional
+		flow.move, decision = nil, &reverted
+	} else {
+		flow.move = t.newPendingMove(now, flow, decision)
+	}
+	if previousPeer != target.peer {
 		if flow.hasFlag(flagPeerMayKnow) {
 			t.enqueueCloseOfID(now, previousPeer, flow.id)
 		}
@@ -146,38 +148,6 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 	flow.dwellEnd = mesh.Never
 	t.joinGroup(now, flow, target)
 	t.enqueueDecision(now, target.peer, flow, mesh.Urgent)
-}
-
-// completeMove makes the pending move of flow, if it has one, take effect at the local site.
-func (t *Table) completeMove(now mesh.Time, flow *Flow) {
-	move := flow.move
-	if move == nil || flow.state != statePlaced {
-		return
-	}
-	waitTime := now.Sub(flow.decisionTime)
-	flow.move, flow.decisionTime = nil, now
-	if flow.path != move.previous.Path {
-		event := Event{Kind: EventMoved, PreviousPath: move.previous.Path}
-		if move.measurementAge > 0 { // The decision itself was made within the limit.
-			event.Decision.MeasurementAge = min(move.measurementAge+waitTime, mesh.MaxMeasurementAge)
-		}
-		t.emitEvent(now, flow, event)
-	}
-}
-
-// completeMovesAtPeer completes the pending moves towards peer that are at least minAge old, without its acknowledgement.
-func (t *Table) completeMovesAtPeer(now mesh.Time, peer *peer, minAge time.Duration) {
-	completeMoves := func(flows []*Flow) {
-		for _, flow := range flows {
-			if flow.path.Site == peer.site && now.Sub(flow.decisionTime) >= minAge {
-				t.completeMove(now, flow)
-			}
-		}
-	}
-	completeMoves(peer.urgentQueue)
-	for _, message := range peer.sentMessages {
-		completeMoves(message.flows)
-	}
 }
 
 // prefetchFlows loads flows into the processor's cache. The cache misses of this short loop
@@ -192,10 +162,4 @@ func prefetchFlows(flows []*Flow) (checksum uint64) {
 		}
 	}
 	return checksum
-}
-
-// setDwellEnd sets when the dwell time of a placed flow expires.
-func (f *Flow) setDwellEnd(dwellEnd mesh.Time) {
-	f.dwellEnd = dwellEnd
-	f.group.earliestDwellEnd = min(f.group.earliestDwellEnd, dwellEnd)
 }

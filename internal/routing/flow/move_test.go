@@ -53,7 +53,7 @@ func TestDwellTimeCountsFromAcknowledgement(t *testing.T) {
 	id := owner.openFlow(owner.newRequest(remote)).ID
 	network.runFor(time.Second)
 	network.partition()
-	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonDefaultPath) // Other moves would be reverted.
 	network.runFor(20 * time.Second)
 	network.heal()
 	for step := range 400 {

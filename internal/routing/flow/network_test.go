@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -61,6 +62,9 @@ type testSite struct {
 	registeredGroups  map[*Group]bool
 	measuredRoundTrip time.Duration // returned by SelectControlPath
 	events            []Event
+	storage           *store.Memory
+	jobs              []func(now mesh.Time) // submitted to the executor
+	isDiskStalled     bool
 	isPaused          bool
 	hasNoLivePath     bool             // SelectControlPath fails
 	changeTimes       map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
@@ -79,6 +83,7 @@ func newTestNetwork(tb testing.TB, seed uint64) (network *testNetwork, site1, si
 
 func (n *testNetwork) addSite(id mesh.SiteID) *testSite {
 	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA, measuredRoundTrip: 2 * oneWayDelay, changeTimes: make(map[ID]mesh.Time)}
+	site.storage = store.NewMemory()
 	site.createTable(n.now.Add(-time.Minute))
 	n.sites = append(n.sites, site)
 	return site
@@ -89,9 +94,10 @@ func (n *testNetwork) getSite(id mesh.SiteID) *testSite {
 }
 
 func (s *testSite) createTable(bootTime mesh.Time) {
-	s.registeredGroups, s.events = make(map[*Group]bool), nil
+	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
 	s.Table = NewTable(bootTime, Options{
 		Site: s.id, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
+		Storage: s.storage, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})
 }
@@ -156,6 +162,16 @@ func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, pay
 	return true
 }
 
+func (s *testSite) Submit(job func() error, onDone func(now mesh.Time, err error)) {
+	s.jobs = append(s.jobs, func(now mesh.Time) { onDone(now, job()) })
+}
+
+func (s *testSite) runJobs() {
+	for ; len(s.jobs) > 0 && !s.isDiskStalled; s.jobs = s.jobs[1:] {
+		s.jobs[0](s.network.now)
+	}
+}
+
 // dropMessages loses the messages for which isDropped returns true, and delivers the others.
 func (n *testNetwork) dropMessages(isDropped func(testMessage) bool) {
 	n.getDelays = func(message testMessage) []time.Duration {
@@ -198,6 +214,7 @@ func (n *testNetwork) wakeSites() {
 	}
 	for _, site := range n.sites {
 		for isDue := !site.isPaused; isDue; isDue = site.NextDeadline() <= n.now {
+			site.runJobs()
 			site.RetryPending(n.now)
 			site.Advance(n.now)
 		}

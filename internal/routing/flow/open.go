@@ -26,14 +26,17 @@ type Request struct {
 	Lease       Lease
 	// Urgency is that of the first binding. Urgent makes it reach the peer with the flow's first packet.
 	Urgency mesh.Urgency
+	// IsEstablished means that the connection of Tuple is older than the request, as a TCP segment without SYN shows.
+	IsEstablished bool
 }
 
 // pendingKey identifies flows that wait for the same event, so that RetryPending asks only for the oldest.
 type pendingKey struct {
-	destination mesh.Destination
-	policy      policy.ID
-	hasTuple    bool
-	urgency     mesh.Urgency
+	destination   mesh.Destination
+	policy        policy.ID
+	hasTuple      bool
+	isEstablished bool
+	urgency       mesh.Urgency
 }
 
 type pendingQueue struct {
@@ -49,7 +52,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		return Info{}, err
 	}
 	tuple := NewTupleKey(request.Tuple)
-	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.Urgency}
+	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency}
 	if key.hasTuple {
 		if existing := t.tuples.find(tuple); existing != nil {
 			t.reopenFlow(now, existing, &request)
@@ -141,7 +144,7 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
 	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
-	if key.hasTuple && decision.Path.Site != 0 && t.awaitHandBack(now, key.destination) {
+	if key.hasTuple && decision.Path.Site != 0 && (t.handBackByTuple[flow.tuple.key] != nil || t.awaitHandBack(now, key)) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return decision
@@ -185,9 +188,9 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 }
 
-// retryFlow reports whether flow is no longer pending.
+// retryFlow reports whether flow leaves its pending queue.
 func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
-	if flow.state != statePending {
+	if flow.state != statePending || t.attachToHandBack(flow, key) {
 		return true
 	}
 	decision := mesh.Decision{Reason: mesh.ReasonUnreachable}

@@ -38,6 +38,7 @@ type peer struct {
 	isActive                  bool      // listed in Table.activePeers
 	isResyncing               bool      // the peer has restarted and may lack bindings, whose tuples it must not open as its own
 	hasHandedBack             bool      // the peer has confirmed that it holds no more flows from before the local restart
+	handBackRequestTime       mesh.Time // the start of the first wait for the peer's hand-back
 	handBackDeadline          mesh.Time // the end of the wait for the peer's hand-back; 0 if no wait has started
 	flushTime                 mesh.Time // when to transmit the queues
 	sentMessages              []sentMessage
@@ -85,7 +86,10 @@ func (t *Table) enqueueClose(now mesh.Time, peer *peer, flow *Flow) {
 
 // enqueueCloseOfID makes peer remove the binding with id, although no local flow at that peer was closed.
 func (t *Table) enqueueCloseOfID(now mesh.Time, peer *peer, id ID) {
-	t.enqueueClose(now, peer, &Flow{id: id, state: stateClosed, flags: flagPeerMayKnow, path: mesh.Path{Site: peer.site}})
+	t.enqueueClose(now, peer, &Flow{
+		id: id, state: stateClosed, flags: flagPeerMayKnow, path: mesh.Path{Site: peer.site},
+		dwellEnd: mesh.Never, // Like an unacknowledged move, it keeps the peer's journal entry.
+	})
 }
 
 func (t *Table) enqueueKeepalive(now mesh.Time, peer *peer, urgency mesh.Urgency) {
@@ -93,7 +97,7 @@ func (t *Table) enqueueKeepalive(now mesh.Time, peer *peer, urgency mesh.Urgency
 	t.scheduleFlushByUrgency(now, peer, urgency)
 }
 
-// enqueueRate queues a rate change. It waits for an outstanding acknowledgement
+// enqueueRate queues a change of the rate or the dwell state. It waits for an outstanding acknowledgement
 // instead of invalidating it, so that frequent rate changes cannot delay the dwell time.
 func (t *Table) enqueueRate(now mesh.Time, peer *peer, flow *Flow) {
 	switch flow.sequence {

@@ -10,26 +10,26 @@ import (
 const (
 	// pollInterval leaves time within P6's second for the handshake with a restarted peer. The probe interval of a failed path does not.
 	pollInterval = 290 * time.Millisecond
-	// maxBindingDelay is for how long, beyond a round trip, the two ends of a flow may differ (P6).
-	maxBindingDelay = time.Second
 	// ackPathLifetime is how long an acknowledgement counts as evidence that its path delivers.
 	ackPathLifetime = 2 * pollInterval
 )
 
-// pollUnreachablePeers polls each peer that has owned flows and no live path, and stops waiting for overdue acknowledgements of moves.
-func (t *Table) pollUnreachablePeers(now mesh.Time) {
+// pollPeers polls each peer that has owned flows and no live path, and resolves the moves that remain unacknowledged.
+func (t *Table) pollPeers(now mesh.Time) {
 	t.pollTime = now.Add(pollInterval)
 	for _, peer := range t.peers {
 		if len(peer.groups) == 0 {
 			continue
 		}
-		if _, roundTrip, isLive := t.router.SelectControlPath(now, peer.site, 0); isLive {
-			t.completeMovesAtPeer(now, peer, maxBindingDelay+roundTrip)
-			continue
+		_, roundTrip, isLive := t.router.SelectControlPath(now, peer.site, 0)
+		if !isLive {
+			roundTrip = 0
+			t.pollFlowPaths(now, peer)
 		}
-		t.completeMovesAtPeer(now, peer, 0)
-		t.pollFlowPaths(now, peer)
+		t.resolveUnacknowledgedMoves(now, peer, roundTrip, isLive)
 	}
+	t.completeJournaledMoves(now)
+	t.pruneJournal(now)
 }
 
 // pollFlowPaths sends one empty update on each path that carries an owned flow to peer. The update

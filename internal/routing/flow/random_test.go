@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -66,6 +67,9 @@ func (s *testSite) injectRandomFault() {
 		}
 	case choice < 22:
 		s.checkDwellTime()
+		if choice == 21 {
+			s.storage = store.NewMemory()
+		}
 		s.restart(true)
 	case choice < 26:
 		s.isPaused = !s.isPaused && choice < 24
@@ -144,6 +148,7 @@ func (n *testNetwork) checkAllStateIsReleased() {
 		sizes := [...]int{
 			len(site.listFlows()), len(site.owned), len(site.tuples.chains), len(site.groups), len(site.peers),
 			len(site.peerBySite), len(site.activePeers), len(site.pendingQueueByKey), len(site.restoredIDs), len(site.serviceHandBacks),
+			len(site.handBackByTuple), len(site.journal.entries), len(site.journal.waitingFlows),
 		}
 		expectEqual(n.tb, "size of each collection", sizes, [len(sizes)]int{})
 	}

@@ -104,6 +104,7 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	peer.stopHandBack(flow)
 	flow.sequence, flow.expirySecond, flow.siteEpoch = sequence, 0, record.Decision.SiteEpoch
 	flow.policy, flow.service, flow.rate = policy.ID(record.Policy), record.Service, decodeRate(record)
+	flow.applyDwell(now, record.Dwell)
 	decision := decodeDecision(now, peer, record)
 	hasChanged := decision.Path != flow.path || decision.Version != flow.version
 	if hasChanged || decision.Reason != flow.reason {

@@ -47,7 +47,7 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 					header.Floor = header.Base // The messages may be reordered.
 					t.writer.Reset(header)
 				}
-				t.writer.AppendRecord(new(newBindingRecord(flow)))
+				t.writer.AppendRecord(new(newBindingRecord(now, flow)))
 				if hasRecords = !t.isUpdateFull(); !hasRecords && !yield(t.writer.Bytes()) {
 					return
 				}
@@ -66,34 +66,43 @@ func (p *peer) stopHandBack(flow *Flow) {
 	}
 }
 
-// awaitHandBack reports whether a new flow with a tuple must wait, because a site of destination
+// awaitHandBack reports whether a new flow with a tuple must wait, because a site of its destination
 // may hold that tuple from before the local restart: placing it anew could change its path within
 // the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
-func (t *Table) awaitHandBack(now mesh.Time, destination mesh.Destination) bool {
+func (t *Table) awaitHandBack(now mesh.Time, key pendingKey) (mustWait bool) {
 	if now.Sub(t.bootTime) >= dwellTime {
 		return false
 	}
-	sites := []mesh.SiteID{destination.Site}
-	if destination.Service != 0 {
-		sites = t.config.Service(destination.Service).Sites
+	sites, timeout := []mesh.SiteID{key.destination.Site}, handBackTimeout
+	if key.destination.Service != 0 {
+		service := t.config.Service(key.destination.Service)
+		sites = service.Sites
+		if key.isEstablished { // Any site but its own would reset the connection.
+			timeout = max(timeout, service.FailoverDelay)
+		}
 	}
-	mustWait := t.findServiceHandBack(destination.Service) != nil
 	for _, site := range sites {
 		if site == t.site {
 			continue
 		}
 		peer := t.getPeer(now, site)
-		if peer.handBackDeadline == 0 {
-			t.requestHandBack(now, peer)
+		if peer.handBackRequestTime == 0 {
+			peer.handBackRequestTime = now
 		}
-		mustWait = mustWait || peer.isAwaitingHandBack(now)
+		if deadline := peer.handBackRequestTime.Add(timeout); now < deadline && !peer.hasHandedBack {
+			t.requestHandBack(now, peer, deadline)
+			mustWait = true
+		}
 	}
 	return mustWait
 }
 
-func (t *Table) requestHandBack(now mesh.Time, peer *peer) {
-	peer.handBackDeadline = now.Add(handBackTimeout)
-	t.enqueueKeepalive(now, peer, mesh.Urgent)
+// requestHandBack makes peer report whether it has flows to hand back, with fast retransmissions until deadline.
+func (t *Table) requestHandBack(now mesh.Time, peer *peer, deadline mesh.Time) {
+	if !peer.isAwaitingHandBack(now) {
+		t.enqueueKeepalive(now, peer, mesh.Urgent)
+	}
+	peer.handBackDeadline = max(peer.handBackDeadline, deadline)
 }
 
 func (p *peer) isAwaitingHandBack(now mesh.Time) bool { return now < p.handBackDeadline }
@@ -106,26 +115,47 @@ func (t *Table) completeHandBack(now mesh.Time, peer *peer) {
 	peer.handBackDeadline, peer.hasHandedBack = now, true
 }
 
-// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding. It
-// starts a full dwell time, because the flow may have made a move that peer never received.
+// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding.
 func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) {
 	id, decision, tuple := ID(record.ID), decodeDecision(now, peer, record), t.decodeTuple(peer, record)
 	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
+	dwellEnd := decodeDwellEnd(now, record.Dwell)
+	if path, ok := t.findUnacknowledgedDefaultPath(peer, record); ok && path != decision.Path {
+		decision.Path, decision.Reason, dwellEnd = path, mesh.ReasonDefaultPath, mesh.Never
+	}
 	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
-		t.continueAsReopenedFlow(now, reopened, decision)
+		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}
 	flow := &Flow{
 		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
-		dwellEnd: now.Add(dwellTime), siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
+		dwellEnd: dwellEnd, siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
 	}
 	flow.limitLifetime(now.Add(OrphanTimeout))
 	t.addPendingFlow(flow, tuple)
 	t.completeOpen(now, flow, decision, mesh.Routine, EventRestored)
+}
+
+// findUnacknowledgedDefaultPath returns the default path to which a handed-back flow may have moved without the knowledge of peer.
+// Such a move follows the end of the dwell time. So a flow that did not make it is free to make it now, and
+// restoring the flow on that path keeps P5 in both cases, whereas restoring it on the path of record does not.
+func (t *Table) findUnacknowledgedDefaultPath(peer *peer, record *wire.FlowRecord) (path mesh.Path, ok bool) {
+	dwell := record.Dwell
+	path, ok = t.journal.findDefaultPath(peer.site, policy.ID(record.Policy))
+	if !ok && !t.journal.covers(ID(record.ID)) {
+		path, ok = mesh.Path{Site: peer.site, Local: dwell.DefaultRemote, Remote: dwell.DefaultLocal}, dwell.HasDefaultPath
+	}
+	return path, ok && dwell.RemainingTime == 0 && t.hasPath(path)
+}
+
+// setDefaultPath adds the default path of an inbound binding to its hand-back, for an owner that has lost its disk.
+func (t *Table) setDefaultPath(dwell *wire.FlowDwell, flow *Flow) {
+	path, ok := t.config.FindDefaultPath(flow.path.Site, t.site, t.resolvePolicy(flow.policy))
+	dwell.HasDefaultPath, dwell.DefaultLocal, dwell.DefaultRemote = ok, path.Remote, path.Local
 }
 
 // claimRestoredID reports whether id is handed back for the first time. A
@@ -144,12 +174,14 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 }
 
 // continueAsReopenedFlow transfers a handed-back decision to the flow that a client has opened with the same tuple.
-func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision) {
+func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision, dwellEnd mesh.Time) {
 	if flow.state == statePending {
-		flow.dwellEnd = now.Add(dwellTime)
+		flow.dwellEnd = dwellEnd
 		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
 	} else {
+		// Its placement may have been a change of paths.
 		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
+		t.enqueueRate(now, flow.group.peer, flow)
 	}
 }
 

@@ -129,28 +129,6 @@ func TestRetransmittedHandBackDoesNotRestoreClosedFlow(t *testing.T) {
 	network.checkSymmetry()
 }
 
-func TestRestoredFlowKeepsTheDwellTimeOfAnUndeliveredMove(t *testing.T) {
-	for name, isReopened := range map[string]bool{"restored by ID": false, "reopened by tuple": true} {
-		t.Run(name, func(t *testing.T) {
-			network, owner, remote, _ := newTestNetwork(t, 1)
-			id := owner.openFlow(owner.newTupleRequest(remote, 1)).ID
-			network.runFor(time.Second)
-			network.partition()
-			owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
-			network.runFor(time.Second)
-			network.heal()
-			owner.restart(true)
-			if isReopened {
-				id = owner.openFlow(owner.newTupleRequest(remote, 1)).ID
-			}
-			network.runFor(mesh.MinDwellTime)
-			expectEqual(t, "move 30s after the restart", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
-			network.runFor(200 * time.Millisecond)
-			expectEqual(t, "move 30.2s after the restart", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), true)
-		})
-	}
-}
-
 // restartAfterServiceFailover opens a flow to testService, moves it from previous to
 // current while previous receives nothing, and restarts the owner. Both sites then have a binding.
 func (s *testSite) restartAfterServiceFailover(previous, current *testSite) Request {
@@ -188,13 +166,59 @@ func TestServiceFlowIsRestoredAtItsLastSite(t *testing.T) {
 }
 
 func TestServiceFlowIsRestoredWithoutASilentSite(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		losesDisk     bool
+		expectedDelay time.Duration
+	}{"intact disk": {false, oneWayDelay}, "lost disk": {true, config.DefaultFailoverDelay + tickInterval}} {
+		t.Run(name, func(t *testing.T) {
+			network, previous, current, owner := newTestNetwork(t, 1)
+			owner.restartAfterServiceFailover(previous, current)
+			if testCase.losesDisk {
+				owner.restartWithEmptyDisk()
+			}
+			restartTime := network.now
+			previous.isPaused = true
+			network.runFor(config.DefaultFailoverDelay + tickInterval)
+			restored := owner.getOnlyEvent(EventRestored)
+			expectEqual(t, "path", restored.Decision.Path, newPath(current.id, 1))
+			expectEqual(t, "delay of the restoration", restored.Time.Sub(restartTime), testCase.expectedDelay)
+			previous.isPaused = false
+			network.runFor(symmetryTimeout)
+			network.checkSymmetry()
+		})
+	}
+}
+
+func TestOnlyEstablishedConnectionsWaitFailoverDelayForSilentSite(t *testing.T) {
 	network, previous, current, owner := newTestNetwork(t, 1)
-	owner.restartAfterServiceFailover(previous, current)
-	previous.isPaused = true
-	network.runFor(config.DefaultFailoverDelay + tickInterval)
-	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, newPath(current.id, 1))
-	previous.isPaused = false
-	network.runFor(symmetryTimeout)
+	request := owner.restartAfterServiceFailover(previous, current)
+	restartTime := network.now
+	current.isPaused = true
+	expectedDelays := map[ID]time.Duration{owner.openFlow(request).ID: config.DefaultFailoverDelay + oneWayDelay}
+	request.Tuple.Source = netip.AddrPortFrom(request.Tuple.Source.Addr(), 2)
+	expectedDelays[owner.openFlow(request).ID] = handBackTimeout
+	request.Tuple.Source, request.IsEstablished = netip.AddrPortFrom(request.Tuple.Source.Addr(), 3), true
+	expectedDelays[owner.openFlow(request).ID] = config.DefaultFailoverDelay
+	network.runFor(2 * config.DefaultFailoverDelay)
+	decisions := owner.listEvents(EventDecided)
+	expectEqual(t, "decision count", len(decisions), len(expectedDelays))
+	for _, event := range decisions {
+		expectEqual(t, "delay of the decision", event.Time.Sub(restartTime), expectedDelays[event.ID])
+	}
+}
+
+func TestSiteChangeTakesEffectAfterItIsJournaled(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	request := owner.newRequest(previous)
+	request.Destination = mesh.Destination{Service: testService}
+	id := owner.openFlow(request).ID
+	network.runFor(time.Second)
+	owner.isDiskStalled = true
+	owner.moveID(id, newPath(current.id, 1), mesh.ReasonPathFailed)
+	network.runFor(journalTimeout - tickInterval)
+	expectEqual(t, "moves before the write", len(owner.listEvents(EventMoved)), 0)
+	network.runFor(pollInterval + 2*tickInterval)
+	expectEqual(t, "moves after the timeout of the write", len(owner.listEvents(EventMoved)), 1)
 	network.checkSymmetry()
 }
 

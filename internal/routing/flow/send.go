@@ -171,7 +171,7 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 				continue
 			}
 			if flow.flags &^= flagInUrgentQueue | flagInRoutineQueue; t.needsTransmission(peer, flow) {
-				t.appendRecord(flow, header.Sequence)
+				t.appendRecord(now, flow, header.Sequence)
 				flows = append(flows, flow)
 			}
 		}
@@ -216,9 +216,9 @@ func (t *Table) newUntrackedHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 }
 
 // newBindingRecord returns the complete binding of flow.
-func newBindingRecord(flow *Flow) wire.FlowRecord {
+func newBindingRecord(now mesh.Time, flow *Flow) wire.FlowRecord {
 	record := wire.FlowRecord{
-		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate),
+		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate), Dwell: flow.encodeDwell(now),
 		Decision: wire.FlowDecision{
 			Path: flow.path, Reason: flow.reason, Version: flow.version,
 			Provisional: flow.hasFlag(flagProvisional), SiteEpoch: flow.siteEpoch,
@@ -236,8 +236,8 @@ func (t *Table) isUpdateFull() bool {
 	return len(t.writer.Bytes()) > wire.MaxMessageSize-wire.MaxFlowRecordSize
 }
 
-func (t *Table) appendRecord(flow *Flow, sequence uint64) {
-	record := newBindingRecord(flow)
+func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
+	record := newBindingRecord(now, flow)
 	if flow.hasFlag(flagPeerHasTuple) {
 		record.Tuple = wire.FlowTuple{}
 	}
@@ -246,6 +246,7 @@ func (t *Table) appendRecord(flow *Flow, sequence uint64) {
 	}
 	if flow.state == stateInbound {
 		record.Kind = wire.FlowHandBack
+		t.setDefaultPath(&record.Dwell, flow)
 	} else if flow.sequence == sequenceUnsent {
 		flow.sequence = sequence
 		flow.flags |= flagPeerMayKnow

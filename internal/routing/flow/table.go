@@ -10,6 +10,9 @@
 // the current state of the queued flows, and a timeout queues them again
 // (send.go). The receiver applies a record only if its sequence number is the
 // highest that it has seen for that flow (receive.go).
+//
+// The bindings are also what a restarted owner recovers its flows from (restart.go). So a move takes
+// effect only once the remote site (pending_move.go) or the local disk (journal.go) has stored it.
 package flow
 
 import (
@@ -63,6 +66,9 @@ type Options struct {
 	Selector Selector
 	Sender   Sender
 	Router   Router
+	// Storage holds the journal, which Executor writes. Without them, every start counts as one with a lost disk.
+	Storage  Storage
+	Executor mesh.Executor
 	// OnEvent is optional. It must not call the table's mutating methods.
 	OnEvent func(Event)
 	// MaxFlows limits the owned flows and, separately, the inbound bindings. 0 selects DefaultMaxFlows.
@@ -107,6 +113,8 @@ type Table struct {
 	restoredIDs      map[ID]struct{} // released bindingTimeout after restoreTime
 	restoreTime      mesh.Time
 	serviceHandBacks []*serviceHandBack
+	handBackByTuple  map[TupleKey]*handBack // the queued hand-backs that have a tuple
+	journal          journal
 
 	clients         map[ClientID]bool
 	lastClient      ClientID
@@ -130,7 +138,7 @@ type uplinkLoad struct {
 func (l *uplinkLoad) add(flow *Flow)    { l.rate, l.flowCount = l.rate+flow.rate, l.flowCount+1 }
 func (l *uplinkLoad) remove(flow *Flow) { l.rate, l.flowCount = l.rate-flow.rate, l.flowCount-1 }
 
-// NewTable returns an empty table.
+// NewTable returns an empty table. It reads options.Storage.
 func NewTable(now mesh.Time, options Options) *Table {
 	if options.MaxFlows == 0 {
 		options.MaxFlows = DefaultMaxFlows
@@ -147,6 +155,8 @@ func NewTable(now mesh.Time, options Options) *Table {
 		pendingQueueByKey: make(map[pendingKey]*pendingQueue),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
+		handBackByTuple:   make(map[TupleKey]*handBack),
+		journal:           loadJournal(options, bootNonce),
 		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
 }
@@ -158,7 +168,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.maintainPeers(now)
 	}
 	if now >= t.pollTime {
-		t.pollUnreachablePeers(now)
+		t.pollPeers(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
@@ -168,6 +178,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.RetryPending(now)
 	}
 	t.continueGroupMoves(now)
+	t.writeJournal(now)
 	if now >= t.sendTime {
 		t.servicePeers(now)
 	}
@@ -186,9 +197,9 @@ func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisi
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
 // default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
+	t.completeForbiddenMoves(now, next)
 	t.config = next
 	for _, peer := range t.peers {
-		t.completeMovesAtPeer(now, peer, 0) // No decision may take effect under a later version than its own (P2).
 		if next.Site(peer.site) == nil || next.Site(t.site) == nil {
 			t.revokePeer(now, peer)
 		}

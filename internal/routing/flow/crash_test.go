@@ -1,0 +1,202 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
+)
+
+func (s *testSite) restartWithEmptyDisk() {
+	s.storage = store.NewMemory()
+	s.restart(true)
+}
+
+// openSettledFlow opens a flow with port 1 on uplink 0, and waits for its binding.
+func (s *testSite) openSettledFlow(remote *testSite) ID {
+	id := s.openFlow(s.newTupleRequest(remote, 1)).ID
+	s.network.runFor(time.Second)
+	return id
+}
+
+// startDefaultMove cuts s off, and moves the flow with id to the default path, which it returns.
+func (s *testSite) startDefaultMove(id ID, remote *testSite) mesh.Path {
+	path, _ := s.config.FindDefaultPath(s.id, remote.id, s.Find(id).Group().Policy)
+	s.network.partition()
+	s.hasNoLivePath = true
+	expectEqual(s.network.tb, "move to the default path", s.moveID(id, path, mesh.ReasonDefaultPath), true)
+	return path
+}
+
+func (s *testSite) reconnect() {
+	s.network.heal()
+	s.hasNoLivePath = false
+}
+
+func TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
+	for name, restart := range map[string]func(owner *testSite, copied *store.Memory){
+		"intact disk": func(owner *testSite, _ *store.Memory) { owner.restart(true) },
+		"empty disk":  func(owner *testSite, _ *store.Memory) { owner.restartWithEmptyDisk() },
+		"disk restored from a copy": func(owner *testSite, copied *store.Memory) {
+			owner.storage = copied
+			owner.restart(true)
+		},
+		"second crash before the hand-back": func(owner *testSite, _ *store.Memory) {
+			owner.restart(true)
+			owner.network.runFor(time.Second)
+			owner.restart(true)
+		},
+		"empty disk, then a second crash": func(owner *testSite, _ *store.Memory) {
+			owner.restartWithEmptyDisk()
+			owner.network.runFor(time.Second)
+			owner.restart(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, owner, remote, _ := newTestNetwork(t, 1)
+			id := owner.openSettledFlow(remote)
+			copied := owner.storage.Clone()
+			defaultPath := owner.startDefaultMove(id, remote)
+			network.runFor(time.Second)
+			expectEqual(t, "path while cut off", owner.getOnlyEvent(EventMoved).Decision.Path, defaultPath)
+			restart(owner, copied)
+			owner.reconnect()
+			network.runFor(mesh.MinDwellTime - time.Second)
+			expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, defaultPath)
+			expectEqual(t, "move within the dwell time", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
+			expectEqual(t, "journal entries", len(owner.journal.entries), 0)
+			network.checkSymmetry()
+		})
+	}
+}
+
+func TestUnacknowledgedMoveToDefaultPathWaitsForJournal(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	owner.isDiskStalled = true
+	owner.startDefaultMove(id, remote)
+	network.runFor(journalTimeout - tickInterval)
+	expectEqual(t, "moves before the write", len(owner.listEvents(EventMoved)), 0)
+	network.runFor(pollInterval + 2*tickInterval)
+	expectEqual(t, "moves after the timeout of the write", len(owner.listEvents(EventMoved)), 1)
+}
+
+func TestLostDiskKeepsPathOfFlowWithinDwellTime(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	expected := owner.restartAfterMove(remote)
+	owner.restartWithEmptyDisk()
+	network.runFor(time.Second)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, expected.Decision.Path)
+}
+
+func TestUnacknowledgedMeasuredMoveIsReverted(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	network.partition()
+	owner.hasNoLivePath = true
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(3 * time.Second)
+	expectEqual(t, "path of the group", owner.Find(id).Group().Path, newPath(remote.id, 0))
+	owner.reconnect()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 0)
+	network.checkSymmetry()
+}
+
+func TestPendingMoveTakesEffectUnderActiveVersion(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	network.partition()
+	owner.moveID(id, mesh.Path{Site: remote.id, Local: 1, Remote: 1}, mesh.ReasonSLABreach)
+	next := configtest.ApplyText(t, network.config, "set policy voice priority=0")
+	owner.SetConfig(network.now, next)
+	network.runFor(time.Second)
+	expectEqual(t, "moves before the acknowledgement", len(owner.listEvents(EventMoved)), 0)
+	network.heal()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "version of the move", owner.getOnlyEvent(EventMoved).Decision.Version, next.Version)
+	network.checkSymmetry()
+}
+
+func TestPendingMoveToForbiddenPathPrecedesVersion(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.moveID(owner.openSettledFlow(remote), mesh.Path{Site: remote.id, Local: 1, Remote: 1}, mesh.ReasonSLABreach)
+	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "set policy voice transports=[private]"))
+	expectEqual(t, "version of the move", owner.getOnlyEvent(EventMoved).Decision.Version, network.config.Version)
+}
+
+func TestRevertedMoveKeepsVersionThatOwnerReported(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "set policy voice priority=0"))
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(oneWayDelay)
+	owner.moveID(id, newPath(remote.id, 0), mesh.ReasonPathFailed)
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "version at the remote site",
+		remote.events[len(remote.events)-1].Decision.Version, owner.events[len(owner.events)-1].Decision.Version)
+	network.checkSymmetry()
+}
+
+func TestRestoredFlowKeepsRemainingDwellTime(t *testing.T) {
+	const tolerance = 300 * time.Millisecond // two messages, each with its delay and rounding
+	for name, testCase := range map[string]struct {
+		moveAge               time.Duration // at the restart; 0 if the flow has not moved
+		losesAcks             bool
+		restartsRemote        bool
+		expectedRemainingTime time.Duration
+	}{
+		"no move":             {},
+		"old move":            {moveAge: time.Minute},
+		"recent move":         {moveAge: 20 * time.Second, expectedRemainingTime: dwellTime - 20*time.Second},
+		"remote site restart": {moveAge: 20 * time.Second, restartsRemote: true, expectedRemainingTime: dwellTime - 21*time.Second},
+		"unconfirmed move":    {moveAge: 1500 * time.Millisecond, losesAcks: true, expectedRemainingTime: dwellTime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, isReopened := range []bool{false, true} {
+				network, owner, remote, _ := newTestNetwork(t, 1)
+				id := owner.openSettledFlow(remote)
+				if testCase.moveAge > 0 {
+					network.dropMessages(func(message testMessage) bool { return testCase.losesAcks && message.isAck() })
+					owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+					network.runFor(testCase.moveAge)
+					network.heal()
+				}
+				if testCase.restartsRemote {
+					remote.restart(true)
+					network.runFor(time.Second)
+				}
+				owner.restart(true)
+				if isReopened {
+					id = owner.openFlow(owner.newTupleRequest(remote, 1)).ID
+				}
+				expectedEnd := network.now.Add(testCase.expectedRemainingTime)
+				network.runFor(time.Second)
+				if excess := owner.Find(id).DwellEnd().Sub(expectedEnd); excess < 0 || excess > tolerance {
+					t.Errorf("reopened %t: the dwell time ends %v late, expected 0 to %v", isReopened, excess, tolerance)
+				}
+			}
+		})
+	}
+}
+
+func TestDamagedJournalCoversNoFlow(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.startDefaultMove(owner.openSettledFlow(remote), remote)
+	network.runFor(time.Second)
+	data, err := owner.storage.ReadBoundFile(journalFileName)
+	expectNoError(t, err)
+	bootNonces, entries := decodeJournal(data)
+	expectEqual(t, "boot and entry counts", [2]int{len(bootNonces), len(entries)}, [2]int{1, 1})
+	for index := range data {
+		corrupt := slices.Clone(data)
+		corrupt[index] ^= 1
+		for _, damaged := range [][]byte{corrupt, data[:index]} {
+			bootNonces, _ = decodeJournal(damaged)
+			expectEqual(t, "boot count", len(bootNonces), 0)
+		}
+	}
+}

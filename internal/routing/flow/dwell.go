@@ -1,0 +1,45 @@
+package flow
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// dwellTime exceeds the promised minimum by more than two machines' clocks drift apart in that time.
+const dwellTime = mesh.MinDwellTime + 100*time.Millisecond
+
+// setDwellEnd sets when the dwell time of a placed flow expires.
+func (f *Flow) setDwellEnd(dwellEnd mesh.Time) {
+	f.dwellEnd = dwellEnd
+	f.group.earliestDwellEnd = min(f.group.earliestDwellEnd, dwellEnd)
+}
+
+// encodeDwell returns the dwell state of a binding or a hand-back. It never understates the remaining time.
+func (f *Flow) encodeDwell(now mesh.Time) wire.FlowDwell {
+	if f.dwellEnd == mesh.Never {
+		return wire.FlowDwell{RemainingTime: dwellTime, IsUnconfirmed: true}
+	}
+	return wire.FlowDwell{
+		RemainingTime: (max(f.dwellEnd.Sub(now), 0) + wire.FlowDwellUnit - 1).Truncate(wire.FlowDwellUnit),
+		IsUnconfirmed: f.state == stateInbound && f.hasFlag(flagMoveUnconfirmed),
+	}
+}
+
+// applyDwell copies the owner's dwell state to an inbound binding.
+func (f *Flow) applyDwell(now mesh.Time, dwell wire.FlowDwell) {
+	f.dwellEnd = now.Add(min(dwell.RemainingTime, dwellTime))
+	f.flags &^= flagMoveUnconfirmed
+	if dwell.IsUnconfirmed {
+		f.flags |= flagMoveUnconfirmed
+	}
+}
+
+// decodeDwellEnd returns the end of a restored flow's dwell time. An unconfirmed move may take effect only with the restoration.
+func decodeDwellEnd(now mesh.Time, dwell wire.FlowDwell) mesh.Time {
+	if dwell.IsUnconfirmed {
+		return now.Add(dwellTime)
+	}
+	return now.Add(min(dwell.RemainingTime, dwellTime))
+}
