@@ -202,7 +202,8 @@ func decodeJournal(data []byte) (bootNonces []uint32, entries map[mesh.SiteID]*j
 	entries = make(map[mesh.SiteID]*journalEntry)
 	for reader.Len() > 0 {
 		site := mesh.SiteID(reader.ReadUvarint())
-		entry := &journalEntry{hasStaleBindings: reader.ReadUint8() != 0, isFromEarlierBoot: true, defaultPaths: make(map[policy.ID]mesh.Path)}
+		entry := &journalEntry{isFromEarlierBoot: true, defaultPaths: make(map[policy.ID]mesh.Path)}
+		entry.hasStaleBindings = reader.ReadUint8() != 0
 		for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
 			policyID := policy.ID(reader.ReadUvarint())
 			entry.defaultPaths[policyID] = mesh.Path{
