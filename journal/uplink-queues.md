@@ -30,7 +30,13 @@ What went wrong on the way:
 
 The kernel decides whether to coalesce from a socket chosen by hash, and classifies the merged message once. Without `UDP_GRO` every segment is received singly. Passing
 datagrams between readers cures the loss but not the wait for a tick. The kernel merges only equal IP headers, so each class got its own hop limit, and all three sockets
-`UDP_GRO`. Passing remains for paths that rewrite hop limits. Now every peer is coalesced, not a third of them, which is most of the gain in throughput with GRO.
+`UDP_GRO`. Passing remains for paths that rewrite hop limits. Now every peer is coalesced, not a third of them, which is the likely cause of the gain with GRO.
+
+| Four alternating runs each: median (range) | Before all changes on this page | After |
+|---|---|---|
+| One TCP stream, underlay segments and GRO merges, Gbit/s | 3.12 (2.42 to 3.59) | 4.12 (3.83 to 4.71) |
+| One TCP stream, veth passes messages whole, Gbit/s | 5.28 (4.97 to 5.44) | 5.30 (4.78 to 5.50) |
+| 64-byte packets delivered, kpps | 79 (71 to 82) | 160 (151 to 176) |
 
 ## One host's flood
 
