@@ -33,9 +33,13 @@ func encodeFrame(interval *Interval, routineSize, maxSize int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode interval: %w", err)
 	}
+	return newFrame(payload), nil
+}
+
+func newFrame(payload []byte) []byte {
 	frame := binary.BigEndian.AppendUint32([]byte(frameMagic), uint32(len(payload)))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
-	return append(frame, payload...), nil
+	return append(frame, payload...)
 }
 
 // decodeFrames iterates over the intact frames in data.
