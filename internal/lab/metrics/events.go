@@ -33,15 +33,20 @@ type Event struct {
 	SlowestFlows     ByPriority[[]SlowFlow] `json:"slowest_flows,omitzero"`
 }
 
-// computeEvents returns the figures and the sorted recovery times of each event, in scenario order.
-func (a *analysis) computeEvents() ([]Event, []ByPriority[[]float64]) {
+// HasLoadSwing reports whether LoadSwingPercent was measured: the event acts on a region for longer than its load may settle.
+func (e *Event) HasLoadSwing() bool {
+	return len(e.Regions) > 0 && e.EndSeconds-e.StartSeconds > loadSettlingTime.Seconds()
+}
+
+// computeEvents returns the figures of each event in scenario order, and the values of Series.Recoveries and Series.Recovered.
+func (a *analysis) computeEvents() (events []Event, times, recoveredTimes []ByPriority[[]float64]) {
 	scenarioEvents := a.History.Scenario.Events
 	recoveriesByEvent := make([][]recovery, len(scenarioEvents))
 	for _, next := range slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, a.findRecoveries)...) {
 		recoveriesByEvent[next.fault.Event.Index] = append(recoveriesByEvent[next.fault.Event.Index], next)
 	}
-	times := make([]ByPriority[[]float64], len(scenarioEvents))
-	events := parallel.Map(scenarioEvents, func(event scenario.Event) Event {
+	times = make([]ByPriority[[]float64], len(scenarioEvents))
+	events = parallel.Map(scenarioEvents, func(event scenario.Event) Event {
 		result := Event{
 			Description:  a.History.Scenario.DescribeEvent(event),
 			StartSeconds: (event.Start - a.window.Start).Seconds(),
@@ -52,7 +57,7 @@ func (a *analysis) computeEvents() ([]Event, []ByPriority[[]float64]) {
 		a.addEffects(&result, event, recoveriesByEvent[event.Index])
 		return result
 	})
-	return events, times
+	return events, times, parallel.Map(recoveriesByEvent, listRecoveredTimes)
 }
 
 func (a *analysis) addRecoveries(result *Event, recoveries []recovery) (times ByPriority[[]float64]) {

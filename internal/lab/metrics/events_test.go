@@ -72,8 +72,12 @@ func TestRecoveryTime(t *testing.T) {
 			testCase.record(b)
 			metrics, series := computeMetrics(t, b)
 			assertEqual(t, "samples", series.Recoveries[0].All, testCase.expectedMs)
-			assertEqual(t, "recovery", metrics.Events[0].RecoveryMs.Critical,
-				Recovery{Distribution: NewDistribution(testCase.expectedMs), Unrecovered: testCase.expectedUnrecovered})
+			expected := Recovery{Distribution: NewDistribution(testCase.expectedMs), Unrecovered: testCase.expectedUnrecovered}
+			if testCase.event == degradeWest {
+				expected.StillOutOfSLA = expected.Count
+			}
+			assertEqual(t, "recovery", metrics.Events[0].RecoveryMs.Critical, expected)
+			assertEqual(t, "recovered count", len(series.Recovered[0].All), expected.Count-expected.Unrecovered-expected.StillOutOfSLA)
 		})
 	}
 }

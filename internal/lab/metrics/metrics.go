@@ -51,7 +51,7 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
 	tasks.Go(func() { metrics.GoodputPercent, metrics.MeteredDataGB = a.computeGoodput() })
 	tasks.Go(func() { metrics.Decisions = a.computeDecisions() })
-	tasks.Go(func() { metrics.Events, series.Recoveries = a.computeEvents() })
+	tasks.Go(func() { metrics.Events, series.Recoveries, series.Recovered = a.computeEvents() })
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })
 	tasks.Go(func() { metrics.Branch, metrics.Hub = a.computeResources() })
 	tasks.Go(func() { series.TimeSeries = a.computeTimeSeries() })

@@ -21,14 +21,16 @@ const (
 type Recovery struct {
 	Distribution
 	Unrecovered int `json:"unrecovered"`
+	// StillOutOfSLA counts the other flows whose time ended on a path that only delivers, because none could meet the SLA.
+	StillOutOfSLA int `json:"still_out_of_sla"`
 }
 
 // recovery is the period for which one activation of an event kept one flow out of SLA.
 type recovery struct {
 	history.Interval
-	flow          *evaluatedFlow
-	fault         *groundtruth.Activation
-	isUnrecovered bool
+	flow                           *evaluatedFlow
+	fault                          *groundtruth.Activation
+	isUnrecovered, isStillOutOfSLA bool
 }
 
 // findRecoveries returns at most one recovery for each flow and activation.
@@ -128,7 +130,28 @@ func (f *evaluatedFlow) measureRecovery(onsetIndex int, fault *groundtruth.Activ
 	}
 	endedFirst := result.End+stableTime > f.counted.End
 	result.isUnrecovered = result.Length() > maxRecoveryTime && (endedFirst || result.End >= fault.End)
+	result.isStillOutOfSLA = !result.isUnrecovered && f.staysOutOfSLA(onsetIndex, result.End)
 	return result
+}
+
+// staysOutOfSLA reports whether the breaches from onsetIndex on cover the stableTime after start, or the rest of the flow.
+func (f *evaluatedFlow) staysOutOfSLA(onsetIndex int, start time.Duration) bool {
+	end := start
+	for _, breach := range f.breaches[onsetIndex:] {
+		if breach.Start > end || breach.cause == causeSourceDown {
+			break
+		}
+		end = max(end, breach.End)
+	}
+	return end > start && end >= min(start+stableTime, f.counted.End)
+}
+
+// listRecoveredTimes returns the sorted times, in milliseconds, of the recoveries that ended within the SLA.
+func listRecoveredTimes(recoveries []recovery) (times ByPriority[[]float64]) {
+	recovered := slices.DeleteFunc(slices.Clone(recoveries), func(r recovery) bool { return r.isUnrecovered || r.isStillOutOfSLA })
+	_, times.All = summarizeRecoveries(recovered)
+	_, times.Critical = summarizeRecoveries(slices.DeleteFunc(recovered, func(r recovery) bool { return !r.flow.isCritical }))
+	return times
 }
 
 // summarizeRecoveries returns the distribution of recoveries and their sorted times in milliseconds.
@@ -139,6 +162,8 @@ func summarizeRecoveries(recoveries []recovery) (Recovery, []float64) {
 		times[index] = units.ToMilliseconds(recovery.Length().Round(100 * time.Microsecond))
 		if recovery.isUnrecovered {
 			summary.Unrecovered++
+		} else if recovery.isStillOutOfSLA {
+			summary.StillOutOfSLA++
 		}
 	}
 	summary.Distribution = NewDistribution(times)

@@ -18,6 +18,8 @@ const (
 type Series struct {
 	TimeSeries
 	Recoveries []ByPriority[[]float64] `json:"recovery_ms"` // sorted, by event index
+	// Recovered is Recoveries without the flows that are unrecovered or still out of SLA.
+	Recovered []ByPriority[[]float64] `json:"recovered_ms"`
 }
 
 // TimeSeries holds means over consecutive buckets, the first of which starts at the end of warmup.

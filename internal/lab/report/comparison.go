@@ -55,13 +55,13 @@ func buildRunTable(reports []*Report) table {
 		case !r.Passed():
 			row = append(row, fmt.Sprintf("VIOLATED (%d)", r.Promises.CountViolations()))
 		default:
-			var overloadMs, loadSwingPercent float64
+			var overloadMs float64
 			for _, event := range r.Events {
-				overloadMs, loadSwingPercent = max(overloadMs, event.OverloadMs), max(loadSwingPercent, event.LoadSwingPercent)
+				overloadMs = max(overloadMs, event.OverloadMs)
 			}
 			row = append(row, "passed", formatPercent(r.FlowSeconds.Critical.AvoidablePercent), formatPercent(r.FlowSeconds.All.AvoidablePercent),
 				formatRatio(r.CostRatio), strconv.Itoa(r.Moves.Total), strconv.Itoa(r.Moves.OnFailure),
-				formatNumber(overloadMs), formatPercent(loadSwingPercent), formatNumber(r.Branch.ControlKbit.Mean))
+				formatNumber(overloadMs), formatLoadSwing(r.Events...), formatNumber(r.Branch.ControlKbit.Mean))
 		}
 		result.addRow(append(row, slices.Repeat([]string{"-"}, len(result.Columns)-len(row))...)...)
 	}
@@ -98,6 +98,8 @@ func poolRecoveries(reports []*Report, eventIndex int) metrics.ByPriority[metric
 	for _, report := range reports {
 		pooled.Critical.Unrecovered += report.Events[eventIndex].RecoveryMs.Critical.Unrecovered
 		pooled.All.Unrecovered += report.Events[eventIndex].RecoveryMs.All.Unrecovered
+		pooled.Critical.StillOutOfSLA += report.Events[eventIndex].RecoveryMs.Critical.StillOutOfSLA
+		pooled.All.StillOutOfSLA += report.Events[eventIndex].RecoveryMs.All.StillOutOfSLA
 		criticalTimes = append(criticalTimes, report.Series.Recoveries[eventIndex].Critical...)
 		allTimes = append(allTimes, report.Series.Recoveries[eventIndex].All...)
 	}

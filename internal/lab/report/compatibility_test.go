@@ -27,7 +27,10 @@ func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := cmp.Options{cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0)}
+	options := cmp.Options{
+		cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.IgnoreFields(metrics.Series{}, "Recovered"),
+		cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0),
+	}
 	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options) + cmp.Diff(expected.Series, actual.Series, options); difference != "" {
 		t.Errorf("figures differ (-expected +actual):\n%s", difference)
 	}

@@ -38,13 +38,34 @@ func (r *Report) buildSLATable() table {
 	return result
 }
 
-var recoveryColumns = []string{"event", "flows", "count", "unrecovered", "p50", "p99", "max"}
+var recoveryColumns = []string{"event", "flows", "count", "unrecovered", "still out of SLA", "p50", "p99", "max"}
 
 func formatRecovery(eventLabel, class string, recovery *metrics.Recovery) []string {
-	return []string{
-		eventLabel, class, strconv.Itoa(recovery.Count), strconv.Itoa(recovery.Unrecovered),
-		formatNumber(recovery.P50), formatNumber(recovery.P99), formatNumber(recovery.Max),
+	// A flow for which no path could meet the SLA has the time 0, although it never recovered.
+	formatTime := func(milliseconds float64) string {
+		if milliseconds == 0 && recovery.StillOutOfSLA > 0 {
+			return "-"
+		}
+		return formatNumber(milliseconds)
 	}
+	return []string{
+		eventLabel, class, strconv.Itoa(recovery.Count), strconv.Itoa(recovery.Unrecovered), strconv.Itoa(recovery.StillOutOfSLA),
+		formatTime(recovery.P50), formatTime(recovery.P99), formatTime(recovery.Max),
+	}
+}
+
+// formatLoadSwing formats the largest load swing of events.
+func formatLoadSwing(events ...metrics.Event) string {
+	percent := -1.0
+	for _, event := range events {
+		if event.HasLoadSwing() {
+			percent = max(percent, event.LoadSwingPercent)
+		}
+	}
+	if percent < 0 {
+		return "-"
+	}
+	return formatPercent(percent)
 }
 
 func (r *Report) labelEvent(index int) string {
@@ -74,7 +95,7 @@ func (r *Report) buildEventTable() table {
 			meteredExit = fmt.Sprintf("%d of %d in %.0f s", exit.ExitMs.Count, exit.ExitMs.Count+exit.Remaining, exit.ObservedSeconds)
 		}
 		result.addRow(r.labelEvent(index), fmt.Sprintf("%v to %v", event.StartSeconds, event.EndSeconds), formatNumber(event.OverloadMs),
-			formatPercent(event.LoadSwingPercent), formatRatio(event.SettledCostRatio), meteredExit, cmp.Or(event.WorstSite, "-"))
+			formatLoadSwing(event), formatRatio(event.SettledCostRatio), meteredExit, cmp.Or(event.WorstSite, "-"))
 	}
 	return result
 }

@@ -22,7 +22,12 @@ const (
 //go:embed report.html
 var pageSource string
 
-var pageTemplate = template.Must(template.New(HTMLFileName).Funcs(template.FuncMap{"formatNumber": formatNumber}).Parse(pageSource))
+var verdictClasses = map[string]string{"held": "held", "VIOLATED": "violated", "not exercised": "unexercised"}
+
+var pageTemplate = template.Must(template.New(HTMLFileName).Funcs(template.FuncMap{
+	"formatNumber":    formatNumber,
+	"getVerdictClass": func(cell string) string { return verdictClasses[cell] },
+}).Parse(pageSource))
 
 // page is the data of pageTemplate.
 type page struct {
@@ -110,22 +115,31 @@ func (r *Report) buildTrunkCharts() (affected, others []chart) {
 // buildRecoveryCharts returns the cumulative distribution of each event that put flows out of SLA.
 func (r *Report) buildRecoveryCharts() []chart {
 	var charts []chart
-	for index, times := range r.Series.Recoveries {
-		if len(times.All) > 0 {
-			charts = append(charts, newChart(r.labelEvent(index), "recovery time (ms)", "% of flows",
-				line{Label: fmt.Sprintf("all (%d)", len(times.All)), ColorIndex: 0, Points: getPercentilePoints(times.All)},
-				line{Label: fmt.Sprintf("critical (%d)", len(times.Critical)), ColorIndex: 1, Points: getPercentilePoints(times.Critical)}))
+	for index, times := range r.Series.Recovered {
+		recovery := &r.Events[index].RecoveryMs
+		if recovery.All.Count == 0 {
+			continue
 		}
+		result := newChart(r.labelEvent(index), "recovery time (ms)", "% of flows back within SLA",
+			buildRecoveryLine("all", 0, &recovery.All, times.All), buildRecoveryLine("critical", 1, &recovery.Critical, times.Critical))
+		result.Y.maxValue = 100
+		charts = append(charts, result)
 	}
 	return charts
 }
 
-// getPercentilePoints returns the cumulative distribution of sortedSamples as a step function.
-func getPercentilePoints(sortedSamples []float64) []point {
-	var points []point
-	for percent := 1; percent <= 100 && len(sortedSamples) > 0; percent++ {
-		value := metrics.GetPercentile(sortedSamples, percent)
-		points = append(points, point{value, float64(percent - 1)}, point{value, float64(percent)})
+// buildRecoveryLine returns a step function of recoveredTimes, which are sorted. It ends at their share of the flows in recovery.
+func buildRecoveryLine(class string, colorIndex int, recovery *metrics.Recovery, recoveredTimes []float64) line {
+	result := line{Label: fmt.Sprintf("%s: %d of %d recovered", class, len(recoveredTimes), recovery.Count), ColorIndex: colorIndex}
+	if recovery.Count == 0 {
+		return line{}
 	}
-	return points
+	share := float64(len(recoveredTimes)) / float64(recovery.Count)
+	result.Points = []point{{0, 0}}
+	for percent := 1; percent <= 100 && len(recoveredTimes) > 0; percent++ {
+		value := metrics.GetPercentile(recoveredTimes, percent)
+		result.Points = append(result.Points, point{value, share * float64(percent-1)}, point{value, share * float64(percent)})
+	}
+	result.Points = append(result.Points, point{max(recovery.Max, 1), 100 * share})
+	return result
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/browsertest"
 )
 
@@ -35,10 +37,41 @@ func TestPageInBrowser(t *testing.T) {
 	if text := page.ListTexts("#verdicts")[0]; !strings.Contains(text, "version 2 has digest "+markup) {
 		t.Errorf("the verdicts lack the violation:\n%s", text)
 	}
+	colors := browsertest.Evaluate[[]string](page,
+		`[...document.querySelectorAll("#verdicts td:nth-child(2) span")].map(verdict => getComputedStyle(verdict).color)`)
+	if colors[0] == colors[1] || colors[0] != colors[2] {
+		t.Errorf("the verdicts have the colors %q, expected VIOLATED alone to differ", colors)
+	}
+	terms := strings.Join(page.ListTexts("#terms dt"), "\n")
+	for _, term := range append(page.ListTexts("#verdicts > :nth-child(2) td:nth-child(-n+2)"), "unrecovered", "load swing", "avoidable") {
+		if !strings.Contains(terms, term) {
+			t.Errorf("the term %q is not explained", term)
+		}
+	}
 	// The isp trunk rises to 12.3% of the axis's 1,000 Mbit/s, and its line spans the run.
 	size := browsertest.Evaluate[[]int](page,
 		`(box => [box.width, box.height].map(Math.round))(document.querySelector("#trunks polyline.color-1").getBBox())`)
 	if expected := []int{plotWidth - 1, 21}; !slices.Equal(size, expected) {
 		t.Errorf("width and height of the isp line are %v, expected %v", size, expected)
 	}
+}
+
+func TestPageShowsWhatDidNotRecoverOrWasNotMeasured(t *testing.T) {
+	b := fixture.NewBuilder(t,
+		"{at: 10s, for: 10s, action: fail, trunk: {region: east, carrier: mpls}}",
+		"{at: 30s, for: 10s, action: degrade, uplinks: {name: dc-west}, delay: 90ms}")
+	b.OpenFlow(0, 25).Place(0, fixture.MPLSPath).Move(10.2, fixture.ISPPath, mesh.ReasonPathFailed)
+	b.OpenFlow(0, 50).Place(0, fixture.MPLSPath)
+	_, outputDirectory := generateReport(t, b.Build())
+	page := browsertest.Open(t, "file://"+filepath.Join(outputDirectory, HTMLFileName))
+
+	page.ExpectTexts("#recovery figcaption .color-0", "all: 1 of 2 recovered", "all: 0 of 1 recovered")
+	heights := browsertest.Evaluate[[]int](page, `[...document.querySelectorAll("#recovery polyline.color-0")].map(line => line.getBBox().height)`)
+	if expected := []int{plotHeight / 2, 0}; !slices.Equal(heights, expected) {
+		t.Errorf("the curves rise by %v, expected %v", heights, expected)
+	}
+	page.ExpectTexts("#figures > :nth-child(4) tbody tr:last-child td:nth-child(n+3)", "1", "0", "1", "-", "-", "-")
+	page.ExpectTexts("#figures > :nth-child(6) tr > :nth-child(4)", "load swing", "-", "-")
+	page.SetViewportWidth(browsertest.PhoneWidth)
+	page.ExpectNoneCutOff("#outcome, td, #recovery svg, #terms dd")
 }

@@ -121,7 +121,7 @@ func TestSummaryStatesTheOutcome(t *testing.T) {
 		expectedLines  []string
 	}{
 		"passed": {fixture.BuildExample(t, 0.2), true, []string{
-			"P5 dwell held 2 0", "2. fail trunk east/mpls critical 1 0 200 200 200", "PASSED: the run is valid and no promise was violated",
+			"P5 dwell held 2 0", "2. fail trunk east/mpls critical 1 0 0 200 200 200", "PASSED: the run is valid and no promise was violated",
 		}},
 		"violated": {buildForkedHistory(t, "ff"), false, []string{
 			"P2 version_order VIOLATED 10 1", "P2 version_order 30.2s dc-far - version 2 has digest ff, but digest 22 at dc-east",
@@ -150,8 +150,8 @@ func TestComparisonPoolsOnlyPassedRunsOfOneSetup(t *testing.T) {
 	assertLines(t, func(output io.Writer) error { return WriteComparison(output, reports) },
 		"fixture simulated 7 fixture 2 VIOLATED (1) - - - - - - - -",
 		"Recovery time (ms): fixture, 7 simulated gateways, strategy fixture, data plane none, seeds [1 4 5]",
-		"2. fail trunk east/mpls critical 3 0 200 300 300 under 100 samples: add seeds",
-		"2. fail trunk east/mpls all 1 0 700 700 700 under 100 samples: add seeds")
+		"2. fail trunk east/mpls critical 3 0 0 200 300 300 under 100 samples: add seeds",
+		"2. fail trunk east/mpls all 1 0 0 700 700 700 under 100 samples: add seeds")
 }
 
 func TestFormatNumber(t *testing.T) {
