@@ -3,7 +3,6 @@ package liveview
 import (
 	"net/http/httptest"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/lab/runner"
@@ -23,29 +22,40 @@ func TestPageFollowsTheLab(t *testing.T) {
 	server := httptest.NewServer(view.NewServer(netip.MustParseAddr("127.0.0.1")).Handler)
 	t.Cleanup(server.Close)
 	page := browsertest.Open(t, server.URL)
-	assertTexts := func(selector string, expected ...string) {
-		t.Helper()
-		if texts := page.ListTexts(selector); !slices.Equal(texts, expected) {
-			t.Errorf("%s shows %q, expected %q", selector, texts, expected)
-		}
-	}
 	page.WaitUntil(`document.querySelector("#health").textContent === "Running"`)
-	assertTexts("#gateway-count, #region-name", "6 of 7", "Region west")
-	assertTexts("#regions a", "<b>east</b>", "west")
+	page.ExpectTexts("#gateway-count, #region-name", "6 of 7", "Region west")
+	page.ExpectTexts("#regions a", "<b>east</b>", "west")
 
 	sample := newSample(2)
 	sample.Regions[0].Trunks[0].LossPercent, sample.Regions[0].Flows.Moved = 100, 1200
 	sample.Faults = []runner.Fault{{ID: 3, Description: "fail trunk", StartSeconds: 1, EndSeconds: 12}}
 	view.addSample(sample)
 	page.WaitUntil(`document.querySelector("#moved-count").textContent === "1,200"`)
-	assertTexts("#regions .bad", "failed")
-	assertTexts("#faults td", "3", "fail trunk", "active", "in 10 s")
+	page.ExpectTexts("#regions .bad", "failed")
+	page.ExpectTexts("#faults td", "3", "fail trunk", "active", "in 10 s")
 
 	page.Click("#regions a")
 	page.WaitUntil(`document.querySelector("#region-name").textContent === "Region <b>east</b>"`)
 	if height := browsertest.Evaluate[float64](page, `document.querySelector("#loss-chart path").getBBox().height`); height < 100 {
 		t.Errorf("the loss curve rises by %v pixels, expected the chart's height", height)
 	}
+}
+
+func TestPageReportsAFrozenLab(t *testing.T) {
+	var view View
+	view.addSample(newSample(1))
+	server := httptest.NewServer(view.NewServer(netip.MustParseAddr("127.0.0.1")).Handler)
+	t.Cleanup(server.Close)
+	page := browsertest.Open(t, server.URL)
+	page.WaitForText("#health.bad", "The lab is frozen or has stopped. The data below is from") // It answers, but its run time stands still.
+	view.addSample(newSample(2))
+	page.WaitForText("#health.good", "Running")
+
+	view.mutex.Lock() // Requests hang, as they do if the process is stopped.
+	defer view.mutex.Unlock()
+	page.WaitForText("#health.bad", "s ago")
+	page.SetViewportWidth(browsertest.PhoneWidth)
+	page.ExpectNoneCutOff("td, #health, svg")
 }
 
 func TestViewKeepsOnlyRecentSamples(t *testing.T) {

@@ -81,6 +81,8 @@ func getEventCategory(event *gateway.Event) eventlog.Category {
 	switch {
 	case event.Kind == gateway.EventVersionApplied:
 		return eventlog.CategoryVersion
+	case event.Kind == gateway.EventStall:
+		return eventlog.CategoryStall
 	case event.Path.Site != 0:
 		return eventlog.CategoryPath
 	}

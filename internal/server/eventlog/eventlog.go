@@ -21,7 +21,8 @@ type Category uint8
 
 // The categories of events.
 const (
-	CategoryGateway Category = iota // uplinks and stalls
+	CategoryGateway Category = iota // uplinks and drains
+	CategoryStall
 	CategoryVersion
 	CategoryPath
 	CategoryCriticalMove

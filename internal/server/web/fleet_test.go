@@ -10,8 +10,10 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/browsertest"
 )
 
-// GetFleet returns a healthy fleet, or one with a lossy carrier and a silent site if isUplinkDown is set.
+// GetFleet returns a healthy fleet, or one with a lossy carrier and a silent site while the first uplink is down.
 func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	carrier := &pathmeshv1.CarrierSummary{Region: "west", Carrier: "isp", UplinkCount: 4, UpCount: 4}
 	fleet := &pathmeshv1.GetFleetResponse{
 		Site: "east-1", SiteCount: 5, AnsweredSiteCount: 5,
@@ -19,7 +21,7 @@ func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pa
 		Carriers: []*pathmeshv1.CarrierSummary{{Region: "east", Carrier: "mpls", UplinkCount: 1, UpCount: 1}, carrier},
 		Software: []*pathmeshv1.SoftwareSummary{{Version: 7, Release: "v1", Sites: []string{"east-1"}}},
 	}
-	if f.isUplinkDown.Load() {
+	if f.status.Uplinks[0].State == "down" {
 		carrier.UpCount, carrier.DegradedCount, carrier.SuspectedSymptom, fleet.AnsweredSiteCount = 0, 3, "loss", 4
 		fleet.Faults = []*pathmeshv1.SuspectedFault{{Summary: "Carrier isp in region west"}}
 		fleet.Policies = []*pathmeshv1.PolicySummary{{Policy: markupName, FlowCount: 9, OutOfSlaFlowCount: 2}}
@@ -31,13 +33,13 @@ func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pa
 }
 
 func TestFleetPageNamesFaultInBrowser(t *testing.T) {
-	source := &fakeSource{}
+	source := newFakeSource()
 	server := httptest.NewServer(newLoopbackHandler(source))
 	t.Cleanup(server.Close)
 	page := browsertest.Open(t, server.URL+"/fleet.html")
 	page.WaitUntil(`document.querySelector("#health .good")`)
 
-	source.isUplinkDown.Store(true)
+	source.update(func() { source.status.Uplinks[0].State = "down" })
 	page.WaitUntil(`document.querySelector("#age").textContent.startsWith("2 s")`)
 	if texts := page.ListTexts("#faults li"); !slices.Equal(texts, []string{"None."}) {
 		t.Errorf("faults %q before the click, expected no further query", texts)

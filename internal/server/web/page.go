@@ -6,7 +6,7 @@ import (
 )
 
 // NewPageServer returns a server for another read-only page, such as the lab's. It has the limits and
-// guards of the gateway's server, and serves the shared style.css, table.js and chart.js under /shared/.
+// guards of the gateway's server, and serves the shared style sheet and scripts under /shared/.
 func NewPageServer(listenAddress netip.Addr, page http.Handler) *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", page)

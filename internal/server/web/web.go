@@ -30,6 +30,7 @@ type StatusSource interface {
 	GetStatus(ctx context.Context, request *pathmeshv1.GetStatusRequest) (*pathmeshv1.GetStatusResponse, error)
 	ListPeers(ctx context.Context, request *pathmeshv1.ListPeersRequest) (*pathmeshv1.ListPeersResponse, error)
 	ListPaths(ctx context.Context, request *pathmeshv1.ListPathsRequest) (*pathmeshv1.ListPathsResponse, error)
+	ListPathSamples(ctx context.Context, request *pathmeshv1.ListPathSamplesRequest) (*pathmeshv1.ListPathSamplesResponse, error)
 	ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error)
 	GetFleet(ctx context.Context, request *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error)
 }
@@ -53,10 +54,17 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 		}
 		return source.ListPaths(ctx, &pathmeshv1.ListPathsRequest{Site: query.Get("site")})
 	}))
-	mux.Handle("GET /api/events", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
-		sequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
+	mux.Handle("GET /api/samples", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		maxAge, err := parseNumber(query, "max_age", 32)
 		if err != nil {
-			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("parameter after: %w", err))
+			return nil, err
+		}
+		return source.ListPathSamples(ctx, &pathmeshv1.ListPathSamplesRequest{Site: query.Get("site"), MaxAgeSeconds: uint32(maxAge)})
+	}))
+	mux.Handle("GET /api/events", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		sequence, err := parseNumber(query, "after", 64)
+		if err != nil {
+			return nil, err
 		}
 		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence})
 	}))
@@ -64,6 +72,15 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 		return source.GetFleet(ctx, &pathmeshv1.GetFleetRequest{})
 	}))
 	return newGuardedServer(listenAddress, mux)
+}
+
+// parseNumber returns an unsigned parameter of query, or 0 if it is absent.
+func parseNumber(query url.Values, name string, bitSize int) (uint64, error) {
+	number, err := strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, bitSize)
+	if err != nil {
+		return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("parameter %s: %w", name, err))
+	}
+	return number, nil
 }
 
 func newGuardedServer(listenAddress netip.Addr, handler http.Handler) *http.Server {

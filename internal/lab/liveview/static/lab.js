@@ -1,6 +1,7 @@
 // The lab's live view. It polls for new samples and redraws from them.
 
 import { renderChart } from "./shared/chart.js";
+import { fetchJSON, startPolling } from "./shared/poll.js";
 import { createElement, renderTable } from "./shared/table.js";
 
 const pollIntervalMs = 500;
@@ -43,9 +44,10 @@ function renderCharts(latest, regionIndex) {
   }));
   const moveSeries = buildSeries("currentColor", (sample, previous) =>
     previous && { moves: (countFlows(sample, "moved") - countFlows(previous, "moved")) / (sample.seconds - previous.seconds) });
-  renderChart(getElement("load-chart"), "load", trunkSeries, latest.seconds * 1000);
-  renderChart(getElement("loss-chart"), "loss", trunkSeries, latest.seconds * 1000);
-  renderChart(getElement("move-chart"), "moves", [moveSeries], latest.seconds * 1000);
+  const formatRunTime = (time) => time < 0 ? "" : `${formatCount(time / 1000)} s`;
+  renderChart(getElement("load-chart"), "load", trunkSeries, latest.seconds * 1000, formatRunTime);
+  renderChart(getElement("loss-chart"), "loss", trunkSeries, latest.seconds * 1000, formatRunTime);
+  renderChart(getElement("move-chart"), "moves", [moveSeries], latest.seconds * 1000, formatRunTime);
 
   getElement("region-name").textContent = `Region ${region.name}`;
   getElement("legend").replaceChildren(...region.trunks.map((trunk, carrierIndex) => {
@@ -99,27 +101,18 @@ function renderPage() {
   renderFaults(latest);
 }
 
-function renderHealth(isConnected) {
-  const [className, textContent] =
-    !isConnected ? ["bad", "The lab is not answering"] :
-    samples.at(-1)?.warnings ? ["warning", "Running, with warnings below"] : ["good", "Running"];
-  Object.assign(getElement("health"), { className: `state ${className}`, textContent });
-  document.querySelector("main").classList.toggle("disconnected", !isConnected);
-}
-
-async function pollSamples() {
+// refreshPage returns null unless the lab's run time has advanced.
+async function refreshPage() {
   const lastSeconds = samples.at(-1)?.seconds ?? -1;
-  const received = await fetch(`api/samples?after=${lastSeconds}`).then((response) => response.json()).catch(() => null);
-  if (received?.length) {
-    const seconds = received.at(-1).seconds;
-    if (seconds < lastSeconds) location.reload(); // Another lab has started.
-    samples = [...samples, ...received.filter((sample) => sample.seconds > lastSeconds)]
-      .filter((sample) => sample.seconds > seconds - historySeconds);
-    renderPage();
-  }
-  renderHealth(received !== null);
-  setTimeout(pollSamples, pollIntervalMs);
+  const received = await fetchJSON("samples", { after: lastSeconds });
+  const { seconds = lastSeconds, warnings } = received.at(-1) ?? {};
+  if (seconds < lastSeconds) location.reload(); // Another lab has started.
+  if (seconds <= lastSeconds) return null;
+  samples = [...samples, ...received.filter((sample) => sample.seconds > lastSeconds)]
+    .filter((sample) => sample.seconds > seconds - historySeconds);
+  renderPage();
+  return warnings ? { className: "warning", text: "Running, with warnings below" } : { className: "good", text: "Running" };
 }
 
 addEventListener("hashchange", renderPage);
-pollSamples();
+startPolling({ refresh: refreshPage, intervalMs: pollIntervalMs, staleText: "The lab is frozen or has stopped" });

@@ -2,8 +2,8 @@
 
 const margin = { left: 32, right: 4, top: 8, bottom: 20 };
 const minSpanMs = 30_000;
-// A longer interval between two samples is drawn as a gap.
-const maxSampleIntervalMs = 5_000;
+// The width that one label of the time axis needs, with its spacing.
+const timeLabelWidth = 90;
 
 function createSVGElement(tagName, attributes, text = "") {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
@@ -17,8 +17,15 @@ function roundUpAxisLimit(value) {
   return [1, 2, 4, 6, 10].find((step) => step * magnitude >= value) * magnitude;
 }
 
-// renderChart draws one metric. A series is {color, samples: [{time, measurements}]}, with at least one sample.
-export function renderChart(svg, metric, seriesList, now) {
+// findMaxInterval returns the longest interval between two samples that is no gap. A hub takes fewer samples than a branch.
+function findMaxInterval(samples) {
+  const intervals = samples.slice(1).map((sample, index) => sample.time - samples[index].time).sort((a, b) => a - b);
+  return Math.max(5_000, 2.5 * (intervals[Math.floor((intervals.length - 1) / 2)] ?? 0));
+}
+
+// renderChart draws one metric. A series is {color, samples: [{time, measurements}]}, with at least
+// one sample. A sample without measurements is a gap. formatTime labels the time axis.
+export function renderChart(svg, metric, seriesList, now, formatTime) {
   const { width, height } = svg.getBoundingClientRect();
   const samples = seriesList.flatMap((series) => series.samples);
   const limit = roundUpAxisLimit(samples.reduce((max, sample) => Math.max(max, sample.measurements?.[metric] ?? 0), 1));
@@ -27,20 +34,27 @@ export function renderChart(svg, metric, seriesList, now) {
   const scaleX = (time) => right - ((now - time) / spanMs) * (right - margin.left);
   const scaleY = (value) => bottom - (value / limit) * (bottom - margin.top);
 
-  const formatSegment = ({ time, measurements }, index, seriesSamples) => {
-    if (!measurements) return "";
-    const previous = seriesSamples[index - 1];
-    const isConnected = previous?.measurements && time - previous.time <= maxSampleIntervalMs;
-    const point = `${scaleX(time).toFixed(1)} ${scaleY(measurements[metric]).toFixed(1)}`;
-    return isConnected ? `L${point}` : `M${point}h0`;
+  const formatLine = (seriesSamples) => {
+    const maxIntervalMs = findMaxInterval(seriesSamples);
+    return seriesSamples.map(({ time, measurements }, index) => {
+      if (!measurements) return "";
+      const previous = seriesSamples[index - 1];
+      const point = `${scaleX(time).toFixed(1)} ${scaleY(measurements[metric]).toFixed(1)}`;
+      return previous?.measurements && time - previous.time <= maxIntervalMs ? `L${point}` : `M${point}h0`;
+    }).join("");
+  };
+  const stepCount = Math.min(4, Math.max(1, Math.floor((right - margin.left) / timeLabelWidth)));
+  const createTimeLabel = (_, index) => {
+    const time = now - spanMs * (1 - index / stepCount);
+    const anchor = index === 0 ? "start" : index === stepCount ? "end" : "middle";
+    return createSVGElement("text", { class: "time", x: scaleX(time), y: height - 4, "text-anchor": anchor }, formatTime(time));
   };
   svg.replaceChildren(
     ...[0, limit / 2, limit].flatMap((value) => [
       createSVGElement("line", { x1: margin.left, x2: right, y1: scaleY(value), y2: scaleY(value) }),
       createSVGElement("text", { x: margin.left - 5, y: scaleY(value) + 4, "text-anchor": "end" }, value),
     ]),
-    createSVGElement("text", { x: margin.left, y: height - 4 }, `${Math.round(spanMs / 1000)} s ago`),
-    createSVGElement("text", { x: right, y: height - 4, "text-anchor": "end" }, "now"),
-    ...seriesList.map((series) => createSVGElement("path", { stroke: series.color, d: series.samples.map(formatSegment).join("") })),
+    ...Array.from({ length: stepCount + 1 }, createTimeLabel),
+    ...seriesList.map((series) => createSVGElement("path", { stroke: series.color, d: formatLine(series.samples) })),
   );
 }

@@ -9,3 +9,5 @@ export function formatDuration(seconds) {
   const [unitSeconds, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
   return `${Math.floor(seconds / unitSeconds)} ${unit}`;
 }
+
+export const formatClockTime = (time) => new Date(time).toLocaleTimeString([], { hourCycle: "h23", timeStyle: "medium" });

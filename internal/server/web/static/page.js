@@ -1,19 +1,26 @@
 // Polls the gateway's read-only JSON endpoints and renders the page.
 
 import { renderChart } from "./chart.js";
+import { formatClockTime, formatDuration, formatRate } from "./format.js";
+import { describeHealth, maxUplinkLossPercent } from "./health.js";
+import { fetchJSON, startPolling } from "./poll.js";
 import { createElement, renderTable } from "./table.js";
 
 const refreshIntervalMs = 1_000;
-const requestTimeoutMs = 5_000;
 const historySpanMs = 600_000;
-const maxEventCount = 200;
+// Each kind of event has its own limit, so that a burst of one kind displaces no other.
+const maxEventCounts = { flows_moved: 200, sla_breach: 100, sla_breach_ended: 100, path_down: 60, path_failed: 60, path_recovered: 60 };
+const defaultMaxEventCount = 30;
 const seriesColors = ["#3b7ddd", "#e08a1e", "#2ea36b", "#d1495b", "#8f6bd1", "#1aa7b8", "#a0764b", "#d667b3", "#7d8794"];
 const stateClasses = { up: "good", alive: "good", down: "bad", absent: "bad", failed: "bad" };
 
 const seriesByPath = new Map();
+let sampledSite = null; // the site whose series are current
+let sampleTime = 0; // when they were fetched, by this machine's clock
+let gatewayTime = 0; // and by the gateway's
 let peers = [];
-let moves = [];
-let otherEvents = [];
+let defaultSite = null;
+let events = []; // newest first
 let lastSequence = 0;
 let lastUptimeSeconds = 0;
 
@@ -26,14 +33,10 @@ function formatPath(path) {
   return `${path.localUplink} > ${relay}${path.site}:${path.remoteUplink}`;
 }
 
-function formatRate(bitsPerSecond) {
-  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, bitsPerSecond)) / 3));
-  return `${Number((bitsPerSecond / 1000 ** exponent).toFixed(1))} ${["", "k", "M", "G"][exponent]}bit/s`;
-}
-
-function formatDuration(seconds) {
-  const [unitSeconds, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${Math.floor(seconds / unitSeconds)} ${unit}`;
+function formatMovedFlows({ tuple, flowIds, flowCount, inbound }) {
+  const name = tuple ? `${tuple.protocol} ${tuple.source} > ${tuple.destination}` : `flow ${flowIds[0]}`;
+  const details = (inbound ? "inbound" : "owned") + (flowCount > 1 ? `, with ${flowCount - 1} more` : "");
+  return createElement("span", {}, name, createElement("div", { className: "muted" }, details));
 }
 
 function formatMoveEnd({ path, state, measurements }) {
@@ -43,17 +46,14 @@ function formatMoveEnd({ path, state, measurements }) {
   return createElement("span", {}, formatPath(path), createElement("div", { className: "muted" }, quality));
 }
 
+// getSelectedSite returns the same site until the user selects another, even if it is no longer a peer.
 function getSelectedSite() {
-  const requestedSite = new URLSearchParams(location.hash.slice(1)).get("peer");
-  return (peers.find((peer) => peer.site === requestedSite) ?? peers[0])?.site;
+  defaultSite ??= peers[0]?.site;
+  return new URLSearchParams(location.hash.slice(1)).get("peer") || defaultSite;
 }
 
-function describeHealth(status) {
-  if (status.notReadyReason) return createState(`Not ready: ${status.notReadyReason}`, "bad");
-  const withdrawn = status.services.filter((service) => service.state !== "available");
-  if (withdrawn.length === 0) return createState("Ready", "good");
-  const others = withdrawn.length > 1 ? `, and ${withdrawn.length - 1} more` : "";
-  return createState(`Ready, but withdrawn from ${withdrawn[0].name} (${withdrawn[0].reason})${others}`);
+function formatUplinkLoss({ quality }) {
+  return quality && createElement("span", { className: quality.lossPercent >= maxUplinkLossPercent ? "warning" : "" }, quality.lossPercent.toFixed(2));
 }
 
 function renderStatus(status) {
@@ -61,7 +61,6 @@ function renderStatus(status) {
   document.title = `${status.site} · Pathmesh`;
   getElement("site").textContent = status.site;
   getElement("identity").textContent = [`Region ${status.region}`, ...roles, `Pathmesh ${status.softwareVersion}`].join(" · ");
-  getElement("health").replaceChildren(describeHealth(status));
   getElement("version").textContent = status.configState === "confirmed" ? `Version ${status.version}` : status.configState;
   getElement("peer-count").textContent = `${status.reachablePeerCount} of ${status.peerCount}`;
   getElement("flow-count").textContent = `${status.ownedFlowCount} + ${status.inboundFlowCount}`;
@@ -69,6 +68,8 @@ function renderStatus(status) {
   renderTable(getElement("uplinks"), [
     { title: "Uplink", getCell: (uplink) => uplink.name },
     { title: "State", getCell: (uplink) => createState(uplink.drained ? `${uplink.state}, drained` : uplink.state) },
+    { title: "Round trip, ms", numeric: true, getCell: (uplink) => uplink.quality?.latencyMs.toFixed(1) },
+    { title: "Loss, %", numeric: true, getCell: formatUplinkLoss },
     { title: "Transport", getCell: (uplink) => uplink.transport + (uplink.metered ? ", metered" : "") },
     { title: "Socket", getCell: (uplink) => uplink.error || `${uplink.listen} ${uplink.interface}` },
     { title: "Flows", numeric: true, getCell: (uplink) => uplink.flowCount },
@@ -92,15 +93,19 @@ function renderPeers() {
   ], peers.filter((peer) => `${peer.site} ${peer.region}`.toLowerCase().includes(filter)), filter ? "No peer matches." : "No active peers.");
 }
 
-// recordSamples appends each path's measurements to its series, and discards samples older than historySpanMs.
+// recordSamples appends the new samples of each path to its series, and discards those older than historySpanMs.
 function recordSamples(paths, now) {
-  for (const { path, measurements } of paths) {
+  for (const { path, samples } of paths) {
     const key = formatPath(path);
     if (!seriesByPath.has(key)) {
-      const colorIndex = [...seriesByPath.values()].filter((series) => series.site === path.site).length;
+      const colorIndex = listSeries(path.site).length;
       seriesByPath.set(key, { site: path.site, color: seriesColors[colorIndex % seriesColors.length], samples: [] });
     }
-    seriesByPath.get(key).samples.push({ time: now, measurements });
+    const series = seriesByPath.get(key);
+    // Samples are whole seconds apart, but the time of one sample varies slightly between responses.
+    const lastTime = (series.samples.at(-1)?.time ?? 0) + 500;
+    const received = samples.map(({ time, down, quality }) => ({ time: Date.parse(time), isDown: down, measurements: quality }));
+    series.samples.push(...received.filter((sample) => sample.time > lastTime));
   }
   for (const [key, series] of seriesByPath) {
     series.samples = series.samples.filter((sample) => now - sample.time <= historySpanMs);
@@ -108,70 +113,84 @@ function recordSamples(paths, now) {
   }
 }
 
-function renderPaths(site, paths, now) {
+const listSeries = (site) => [...seriesByPath.values()].filter((series) => series.site === site);
+
+function formatOutageCount(series) {
+  const count = series?.samples.filter((sample, index) => sample.isDown && !series.samples[index - 1]?.isDown).length;
+  return count ? createElement("span", { className: "bad" }, String(count)) : count;
+}
+
+function renderPaths(site, paths, isPeer) {
   const getSeries = ({ path }) => seriesByPath.get(formatPath(path));
   const createLabel = (status) => {
     const label = createElement("span", { className: "series" }, formatPath(status.path));
-    label.style.borderColor = getSeries(status).color;
+    label.style.borderColor = getSeries(status)?.color ?? "transparent";
     return label;
   };
+  // The measurements of a path that has stopped answering are those from before it did.
+  const getMeasurements = ({ state, measurements }) => state === "alive" ? measurements : null;
+  const formatLoss = (status) => stateClasses[status.state] === "bad" ? "100" : getMeasurements(status)?.lossPercent.toFixed(2);
   getElement("paths-title").textContent = site ? `Paths to ${site}` : "Paths";
-  for (const svg of document.querySelectorAll("svg[data-metric]")) renderChart(svg, svg.dataset.metric, paths.map(getSeries), now);
+  for (const svg of document.querySelectorAll("svg[data-metric]")) {
+    renderChart(svg, svg.dataset.metric, listSeries(site), gatewayTime || Date.now(), formatClockTime);
+  }
   renderTable(getElement("paths"), [
     { title: "Path", getCell: createLabel },
     { title: "State", getCell: ({ state }) => createState(state) },
-    { title: "Round trip, ms", numeric: true, getCell: ({ measurements }) => measurements?.latencyMs.toFixed(1) },
-    { title: "Jitter, ms", numeric: true, getCell: ({ measurements }) => measurements?.jitterMs.toFixed(1) },
-    { title: "Loss, %", numeric: true, getCell: ({ measurements }) => measurements?.lossPercent.toFixed(2) },
-    { title: "Samples", numeric: true, getCell: ({ measurements }) => measurements?.sampleCount },
-  ], paths, "No measured paths.");
+    { title: "Round trip, ms", numeric: true, getCell: (status) => getMeasurements(status)?.latencyMs.toFixed(1) },
+    { title: "Jitter, ms", numeric: true, getCell: (status) => getMeasurements(status)?.jitterMs.toFixed(1) },
+    { title: "Loss, %", numeric: true, getCell: formatLoss },
+    { title: "Outages", numeric: true, getCell: (status) => formatOutageCount(getSeries(status)) },
+    { title: "Samples", numeric: true, getCell: (status) => getMeasurements(status)?.sampleCount },
+  ], paths, site && !isPeer ? `${site} is not an active peer now, so its paths are not measured.` : "No measured paths.");
 }
 
 function renderEvents() {
   renderTable(getElement("moves"), [
     { title: "Time", getCell: formatTime },
+    { title: "Flow", getCell: ({ move }) => formatMovedFlows(move) },
     { title: "Policy", getCell: ({ move }) => move.policy },
-    { title: "Flows", getCell: ({ move }) => `${move.flowCount} ${move.inbound ? "inbound" : "owned"}` },
     { title: "Reason", getCell: ({ move }) => move.reason },
     { title: "From", getCell: ({ move }) => formatMoveEnd(move.from) },
     { title: "To", getCell: ({ move }) => formatMoveEnd(move.to) },
-  ], moves, "No flow has moved.");
-  renderTable(getElement("events"), [
+  ], events.filter((event) => event.move), "No flow has moved.");
+  const columns = [
     { title: "Time", getCell: formatTime },
     { title: "Event", getCell: (event) => event.kind },
     { title: "Details", getCell: (event) => event.summary },
-  ], otherEvents, "No events.");
-}
-
-async function fetchJSON(endpoint, parameters = {}) {
-  const response = await fetch(`api/${endpoint}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  ];
+  renderTable(getElement("breaches"), columns, events.filter((event) => event.breach), "No flow has been out of SLA.");
+  renderTable(getElement("events"), columns, events.filter((event) => !event.move && !event.breach && !event.path), "No events.");
+  renderTable(getElement("path-events"), columns, events.filter((event) => event.path), "No path has gone down.");
 }
 
 async function refreshPaths() {
   const site = getSelectedSite();
-  const { paths } = site ? await fetchJSON("paths", { site }) : { paths: [] };
-  const now = performance.now();
-  recordSamples(paths, now);
-  if (site === getSelectedSite()) renderPaths(site, paths, now);
+  if (!peers.some((peer) => peer.site === site)) {
+    renderPaths(site, [], false);
+    return;
+  }
+  const requestTime = performance.now();
+  // The first request for a site returns every sample that the gateway has kept. Later ones overlap, so that none is missed.
+  const maxAge = site === sampledSite ? Math.ceil((requestTime - sampleTime) / 1000) + 5 : 0;
+  const [{ paths }, recent] = await Promise.all([fetchJSON("paths", { site }), fetchJSON("samples", { site, max_age: maxAge })]);
+  [sampledSite, sampleTime, gatewayTime] = [site, requestTime, Date.parse(recent.time)];
+  recordSamples(recent.paths, gatewayTime);
+  if (site === getSelectedSite()) renderPaths(site, paths, true);
 }
 
 async function refreshEvents(uptimeSeconds) {
   if (uptimeSeconds < lastUptimeSeconds) lastSequence = 0; // A restart resets the sequence numbers.
   lastUptimeSeconds = uptimeSeconds;
   const newestFirst = (await fetchJSON("events", { after: lastSequence })).events.reverse();
-  if (lastSequence === 0) moves = otherEvents = [];
+  if (lastSequence === 0) events = [];
   lastSequence = newestFirst[0]?.sequence ?? lastSequence;
-  moves = [...newestFirst.filter((event) => event.move), ...moves].slice(0, maxEventCount);
-  otherEvents = [...newestFirst.filter((event) => !event.move), ...otherEvents].slice(0, maxEventCount);
+  const counts = {};
+  events = [...newestFirst, ...events].filter(({ kind }) => {
+    counts[kind] = (counts[kind] ?? 0) + 1;
+    return counts[kind] <= (maxEventCounts[kind] ?? defaultMaxEventCount);
+  });
   renderEvents();
-}
-
-function showError(error) {
-  lastSequence = 0; // The gateway may restart before it answers again.
-  getElement("health").replaceChildren(createState(`No answer from the gateway: ${error.message}`, "bad"));
-  document.querySelector("main").classList.add("disconnected");
 }
 
 async function refreshPage() {
@@ -181,16 +200,16 @@ async function refreshPage() {
     ({ peers } = await fetchJSON("peers"));
     renderPeers();
     await Promise.all([refreshPaths(), refreshEvents(status.uptimeSeconds)]);
-    document.querySelector("main").classList.remove("disconnected");
+    return describeHealth(status);
   } catch (error) {
-    showError(error);
+    lastSequence = 0; // The gateway may restart before it answers again.
+    throw error;
   }
-  setTimeout(refreshPage, refreshIntervalMs);
 }
 
 getElement("peer-filter").addEventListener("input", renderPeers);
 addEventListener("hashchange", () => {
   renderPeers();
-  refreshPaths().catch(showError);
+  refreshPaths().catch(() => {}); // The next poll reports a failure.
 });
-refreshPage();
+startPolling({ refresh: refreshPage, intervalMs: refreshIntervalMs, staleText: "No answer from the gateway" });

@@ -10,9 +10,12 @@ export function createElement(tagName, properties, ...children) {
 
 // renderTable shows items in table. A column is {title, getCell(item), numeric}.
 export function renderTable(table, columns, items, emptyText) {
-  const createRow = (tagName, getContent) =>
-    createElement("tr", {}, ...columns.map((column) =>
-      createElement(tagName, { className: column.numeric ? "numeric" : "" }, getContent(column) ?? "–")));
+  const createCell = (tagName, column, content) => {
+    const cell = createElement(tagName, { className: column.numeric ? "numeric" : "" }, content ?? "–");
+    cell.dataset.title = column.title; // On a narrow screen, each cell shows its own title.
+    return cell;
+  };
+  const createRow = (tagName, getContent) => createElement("tr", {}, ...columns.map((column) => createCell(tagName, column, getContent(column))));
   if (!table.tHead) {
     table.createTHead().append(createRow("th", (column) => column.title));
     table.createTBody();

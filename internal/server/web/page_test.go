@@ -1,0 +1,131 @@
+package web
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/testing/browsertest"
+)
+
+const markupName = "<b>voice</b> & video"
+
+func openLivePage(t *testing.T, source *fakeSource) *browsertest.Page {
+	t.Helper()
+	t.Parallel()
+	server := httptest.NewServer(newLoopbackHandler(source))
+	t.Cleanup(server.Close)
+	page := browsertest.Open(t, server.URL)
+	page.WaitForText("#paths", "isp > hub:isp")
+	return page
+}
+
+func newMoveEvent() *pathmeshv1.Event {
+	return &pathmeshv1.Event{Kind: "flows_moved", Detail: &pathmeshv1.Event_Move{Move: &pathmeshv1.FlowMove{
+		Policy: markupName, Reason: "path_failed", FlowCount: 3, FlowIds: []uint64{1754906070729359372},
+		Tuple: &pathmeshv1.FiveTuple{Protocol: "udp", Source: "10.1.0.5:5004", Destination: "10.2.0.9:5004"},
+		From:  newPathStatus("hub", "mpls", "failed"), To: newPathStatus("hub", "isp", "alive"),
+	}}}
+}
+
+func TestPageFollowsGateway(t *testing.T) {
+	source := newFakeSource()
+	page := openLivePage(t, source)
+	page.ExpectTexts("#site, #version, #uplinks tr:first-child td:last-child", "east-1", "Version 7", "50 Mbit/s")
+
+	withoutTuple := newMoveEvent()
+	withoutTuple.GetMove().Tuple = nil
+	source.addEvents(1, newMoveEvent())
+	source.addEvents(1, withoutTuple)
+	page.WaitUntil(`document.querySelectorAll("#moves tbody tr").length === 2`)
+	page.ExpectTexts("#moves td:nth-child(2)",
+		"flow 1754906070729359372\nowned, with 2 more", "udp 10.1.0.5:5004 > 10.2.0.9:5004\nowned, with 2 more")
+	if cells := page.ListTexts("#moves td"); !slices.Contains(cells, markupName) || !slices.Contains(cells, "path_failed") {
+		t.Errorf("move cells %q, expected the reason and %q as text", cells, markupName)
+	}
+}
+
+func TestPageShowsEarlierOutagesAsGapsWithClockTimes(t *testing.T) {
+	source := newFakeSource()
+	source.pathState, source.isDownAt = "failed", func(second int) bool { return second%12 >= 7 }
+	page := openLivePage(t, source)
+	for _, line := range browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("svg path")].map(path => path.getAttribute("d"))`) {
+		if count := strings.Count(line, "M"); count != 6 || !strings.Contains(line, "L") {
+			t.Errorf("line %q has %d parts, expected 6 around 5 outages", line, count)
+		}
+	}
+	page.ExpectTexts("svg[data-metric=latencyMs] .time:is(:nth-last-child(2), :nth-child(7))", "03:12:00", "03:13:00")
+	page.ExpectTexts("#paths td", "isp > hub:isp", "failed", "–", "–", "100", "5", "–")
+}
+
+func TestPageHeaderIsGreenOnlyIfHealthy(t *testing.T) {
+	source := newFakeSource()
+	page := openLivePage(t, source)
+	page.WaitForText("#health.good", "Ready")
+	for expected, degrade := range map[string]func(*pathmeshv1.GetStatusResponse){
+		"2 of 3 uplinks down (mpls, lte)": func(s *pathmeshv1.GetStatusResponse) { s.Uplinks[0].State, s.Uplinks[2].State = "down", "absent" },
+		"1 of 20 peers reachable":         func(s *pathmeshv1.GetStatusResponse) { s.ReachablePeerCount = 1 },
+		"15% loss on isp":                 func(s *pathmeshv1.GetStatusResponse) { s.Uplinks[1].Quality.LossPercent = 15 },
+		"4 flows out of SLA (voice)": func(s *pathmeshv1.GetStatusResponse) {
+			s.Policies = []*pathmeshv1.PolicyStatus{{Name: "bulk"}, {Name: "voice", OutOfSlaFlowCount: 4}}
+		},
+	} {
+		source.update(func() {
+			source.status = newFakeSource().status
+			degrade(source.status)
+		})
+		page.WaitForText("#health.warning", expected)
+		page.ExpectTexts("#health", "Degraded: "+expected)
+	}
+}
+
+func TestPageKeepsASelectedPeerThatLeaves(t *testing.T) {
+	source := newFakeSource()
+	page := openLivePage(t, source)
+	source.update(func() { source.peers = []string{"north-1", "west-1"} })
+	page.WaitForText("#paths caption", "hub is not an active peer")
+
+	page.Click(`#peers a[href="#peer=west-1"]`)
+	page.WaitForText("#paths", "isp > west-1:isp")
+	source.update(func() { source.peers = []string{"north-1"} })
+	page.WaitForText("#paths caption", "west-1 is not an active peer")
+	page.ExpectTexts("#paths-title, #peers a[aria-current], #paths td", "Paths to west-1")
+}
+
+func TestPageKeepsRareEventsThroughBursts(t *testing.T) {
+	source := newFakeSource()
+	source.addEvents(1, &pathmeshv1.Event{Kind: "version_applied"})
+	source.addEvents(1, &pathmeshv1.Event{Kind: "uplink_down"})
+	page := openLivePage(t, source)
+	source.addEvents(250, &pathmeshv1.Event{Kind: "stall"})
+	source.addEvents(250, &pathmeshv1.Event{Kind: "path_down", Detail: &pathmeshv1.Event_Path{Path: &pathmeshv1.Path{}}})
+	page.WaitForText("#path-events", "path_down")
+	page.ExpectTexts("#events tbody tr:nth-last-child(-n+2) td:nth-child(2)", "uplink_down", "version_applied")
+}
+
+func TestPageShowsTheAgeOfStaleData(t *testing.T) {
+	source := newFakeSource()
+	page := openLivePage(t, source)
+	page.WaitForText("#health.good", "Ready")
+	source.update(func() { // The lock makes every request hang.
+		page.WaitUntil(`/^No answer from the gateway.* from \d\d:\d\d:\d\d, \d+ s ago\.$/.test(document.querySelector("#health.bad")?.textContent)`)
+		page.WaitUntil(`document.querySelector("main.disconnected")`)
+	})
+	page.WaitForText("#health.good", "Ready")
+}
+
+func TestPageShowsEveryColumnOnAPhone(t *testing.T) {
+	source := newFakeSource()
+	source.addEvents(1, newMoveEvent())
+	page := openLivePage(t, source)
+	page.WaitForText("#moves", "path_failed")
+	page.SetViewportWidth(browsertest.PhoneWidth)
+	page.ExpectNoneCutOff("td, #health, svg")
+	title := browsertest.Evaluate[string](page, `getComputedStyle(document.querySelector("#paths td:nth-child(5)"), "::before").content`)
+	if expected := fmt.Sprintf("%q", "Loss, %"); title != expected {
+		t.Errorf("the cell has the title %s, expected %s", title, expected)
+	}
+}

@@ -1,0 +1,47 @@
+// Polling for a page with #health and main. Data that is no longer current is dimmed, and the header gives its age.
+
+import { formatClockTime, formatDuration } from "./format.js";
+
+const requestTimeoutMs = 5_000;
+// Data is stale after this long without news, whether requests fail, hang or return nothing new.
+const maxAgeMs = 3_000;
+
+export async function fetchJSON(endpoint, parameters = {}) {
+  const response = await fetch(`api/${endpoint}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// startPolling calls refresh again intervalMs after each call has ended. refresh resolves
+// to the header's {className, text}, or to null if the source had nothing new.
+export function startPolling({ refresh, intervalMs, staleText }) {
+  let health = { className: "muted", text: "Loading" };
+  let updateTime = Date.now();
+  let hasData = false;
+  let error = null;
+
+  const renderHealth = () => {
+    const ageMs = Date.now() - updateTime;
+    const isStale = error !== null || ageMs > maxAgeMs;
+    const age = hasData ? ` The data below is from ${formatClockTime(updateTime)}, ${formatDuration(ageMs / 1000)} ago.` : "";
+    const cause = error ? ` (${error.message.trim()})` : "";
+    const { className, text } = isStale ? { className: "bad", text: `${staleText}${cause}.${age}` } : health;
+    const element = document.getElementById("health");
+    element.className = `state ${className}`;
+    if (element.textContent !== text) element.textContent = text;
+    document.querySelector("main").classList.toggle("disconnected", isStale);
+  };
+  const poll = async () => {
+    try {
+      const next = await refresh();
+      if (next) [health, updateTime, hasData] = [next, Date.now(), true];
+      error = null;
+    } catch (cause) {
+      error = cause;
+    }
+    renderHealth();
+    setTimeout(poll, intervalMs);
+  };
+  setInterval(renderHealth, 500);
+  poll();
+}
