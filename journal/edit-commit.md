@@ -34,6 +34,18 @@ The second row was a wrong guess: I expected distance to spread the campaigns. T
 the same Q, and split the vote twice in a row. Raft's pre-vote grants every request, so it prevents no such tie.
 A replica defers only once per campaign, or one that can send but not receive would block all elections.
 
+## A leader that outlives its quorum
+
+Two of 300 random schedules, simulated, ended an edit as unknown where the promise demands an outcome.
+
+| Trace | Cause | Change |
+|---|---|---|
+| One replica is paused and two stop receiving. For 3 s the leader and its last follower still attract edits; the refusal of one is lost | A referral proved a round trip to the leader, and nothing about its quorum. The pre-votes of the two also counted as contact | Only responses count. After 400 ms without a quorum of them, the leader withdraws all referrals |
+| The leader's private uplink fails inbound, and its other trunk is overloaded. It leads for all 3.6 s of the fault | Raft checks the quorum in fixed periods of 1.5 s, and one stray response from each of two followers passes a period | The leader steps down after any second without a quorum of responses |
+
+Rejected by analysis: a shorter period in Raft, which would depose every new leader whose first round trip is longer; and
+followers that ignore such a leader, which leaves it refusing the vote that a group of three needs.
+
 ## Heavy loss
 
 Raft messages of one packet were first sent once. At `--scale 0.001` the trunks are overloaded, and those of one

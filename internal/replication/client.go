@@ -16,7 +16,7 @@ const (
 	// queryInterval is the interval at which an unfinished call asks all replicas for the leader.
 	queryInterval = 100 * time.Millisecond
 	// A call ends at requestTimeout unless a request is unanswered. It can then no longer be refused, so it goes on until
-	// replyTimeout, and sends the request to each new leader: one that cannot receive takes up to 3 s to step down.
+	// replyTimeout, and sends the request to each new leader: one that cannot receive takes over a second to step down.
 	requestTimeout = 2500 * time.Millisecond
 	replyTimeout   = 4500 * time.Millisecond
 	// readRetryInterval is the time after which an unanswered read is sent to another replica.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 func TestMinoritySideRefusesEditsOneSecondAfterSplit(t *testing.T) {
@@ -56,6 +57,37 @@ func TestEditReachesSuccessorOfLeaderThatCannotReceive(t *testing.T) {
 		c.runFor(offset)
 		leader, _ := c.waitForLeader()
 		c.blockOutput(c.listOtherNodes([]*node{leader})...)
+		c.branch().expectOutcome(replication.OutcomeAcknowledged)
+	}
+}
+
+func TestLeaderWhoseFollowersCannotReceiveAttractsNoEdit(t *testing.T) {
+	for offset := time.Duration(0); offset < 1500*time.Millisecond; offset += 100 * time.Millisecond { // of the leader's quorum check
+		c := newCluster(t, 6)
+		c.runFor(offset)
+		_, followers := c.waitForLeader()
+		killNodes(followers[1])
+		c.blockOutput(c.listOtherNodes(followers[2:])...)
+		c.runFor(time.Second)
+		// An edit that reached the leader would stay unknown, because its refusal is lost.
+		c.filter = func(_, _ *node, message wire.ConfigMessage) bool {
+			_, isReply := message.(*wire.ReplicaReply)
+			return !isReply
+		}
+		c.branch().expectOutcome(replication.OutcomeRefused)
+	}
+}
+
+func TestEditReachesSuccessorOfLeaderThatRarelyReceives(t *testing.T) {
+	for offset := time.Duration(0); offset < 1500*time.Millisecond; offset += 100 * time.Millisecond {
+		c := newCluster(t, 6)
+		c.runFor(offset)
+		leader, _ := c.waitForLeader()
+		faultTime := c.now
+		c.filter = func(_, to *node, message wire.ConfigMessage) bool {
+			_, isRaft := message.(*wire.RaftMessage)
+			return to != leader || isRaft && c.now.Sub(faultTime)%(1400*time.Millisecond) >= 1250*time.Millisecond
+		}
 		c.branch().expectOutcome(replication.OutcomeAcknowledged)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	heartbeatInterval = 100 * time.Millisecond
-	// checkQuorumHeartbeats is the number of heartbeats after which a leader that heard no quorum steps down.
+	// checkQuorumHeartbeats is the period of Raft's own quorum check, and so the time that a new leader's first round trip may take.
 	checkQuorumHeartbeats = 15
 	// leaderTimeout is the silence of its leader after which a follower votes for others.
 	leaderTimeout = 500 * time.Millisecond
@@ -82,6 +82,9 @@ func (m *member) handleTimer(now mesh.Time) {
 		m.leaderContactTime, m.timerDeadline = now, now.Add(heartbeatInterval)
 		m.expireSnapshotTransfers(now)
 		m.node.Tick()
+		if now.Sub(m.electionTime) >= checkQuorumHeartbeats*heartbeatInterval && !m.hasLiveQuorum(now, contactTimeout) {
+			m.stepDown()
+		}
 		return
 	}
 	if role == raft.StateCandidate {
@@ -94,6 +97,14 @@ func (m *member) handleTimer(now mesh.Time) {
 	m.logRaftError(m.node.Campaign()) // Raft ignores it on a learner
 }
 
+// stepDown ends the leadership, whose heartbeats keep the others from electing. Raft has no call for that, and its
+// own check takes up to two periods, which one stray response from each follower extends. So both periods elapse at once.
+func (m *member) stepDown() {
+	for tickCount := 0; tickCount < 2*checkQuorumHeartbeats && m.isLeader(); tickCount++ {
+		m.node.Tick()
+	}
+}
+
 func (m *member) handleRoleChange(now mesh.Time, role raft.StateType) {
 	if role == raft.StateCandidate {
 		m.deferral = deferralAllowed
@@ -103,6 +114,7 @@ func (m *member) handleRoleChange(now mesh.Time, role raft.StateType) {
 		return
 	}
 	m.leaderContactTime, m.timerDeadline, m.campaignBackoff, m.confChangeTime = now, now.Add(heartbeatInterval), 0, 0
+	m.electionTime = now
 	if m.replica.firstLedTerm == 0 {
 		m.replica.firstLedTerm = m.getTerm()
 	}

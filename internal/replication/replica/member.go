@@ -38,13 +38,14 @@ type member struct {
 
 	timerDeadline         mesh.Time // the next heartbeat of a leader, or the next campaign
 	leaderContactTime     mesh.Time // when the member last led or heard a leader, or started
+	electionTime          mesh.Time // when the member last became the leader
 	incompleteContactTime mesh.Time // when a leaderless member last saw two replicas out of contact
 	campaignBackoff       int
 	deferral              deferralState
 	confChangeTime        mesh.Time // when the pending membership change was proposed, or 0
 	transfers             [wire.ReplicaCount]transferState
 	keyChangeTimes        [wire.ReplicaCount]mesh.Time
-	voterContactTimes     [wire.ReplicaCount]mesh.Time
+	voterContactTimes     [wire.ReplicaCount]mesh.Time // of the last response
 	roundTripTimes        [wire.ReplicaCount]mesh.Time // the local time that each leader last echoed
 	followerTimestamps    [wire.ReplicaCount]mesh.Time // for a leader to echo
 	proposals             []proposal

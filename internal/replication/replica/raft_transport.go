@@ -65,7 +65,8 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 		m.logRaftError(m.node.ForgetLeader())
 	}
 	m.logRaftError(m.node.Step(&message))
-	if slices.Contains(m.applied.GetConfState().GetVoters(), message.GetFrom()) {
+	// Only a response proves a round trip. A replica that cannot receive still sends pre-votes.
+	if raft.IsResponseMsg(message.GetType()) && slices.Contains(m.applied.GetConfState().GetVoters(), message.GetFrom()) {
 		m.voterContactTimes[peerIndex] = now
 	}
 	if isFromLeader {
@@ -85,9 +86,12 @@ func encodeRaftMessage(groupID uint64, message *raftpb.Message, timestamp mesh.T
 func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 	peerIndex := getReplicaIndex(message.GetTo())
 	var timestamp mesh.Time
-	if message.GetType() == raftpb.MsgHeartbeat {
-		timestamp = m.followerTimestamps[peerIndex]
-	} else if message.GetType() == raftpb.MsgHeartbeatResp {
+	switch messageType := message.GetType(); {
+	case messageType == raftpb.MsgHeartbeat && !m.isLeader():
+		return // queued by stepDown
+	case messageType == raftpb.MsgHeartbeat && m.hasLiveQuorum(now, quorumHintTimeout):
+		timestamp = m.followerTimestamps[peerIndex] // without it, the follower stops its referrals
+	case messageType == raftpb.MsgHeartbeatResp:
 		timestamp = now
 	}
 	data, err := encodeRaftMessage(m.groupID, message, timestamp)

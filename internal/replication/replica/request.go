@@ -82,7 +82,7 @@ func (r *Replica) handleEditRequest(now mesh.Time, from requester, request *wire
 	switch {
 	case err != nil:
 		r.sendReply(now, from, newInvalidReply(err))
-	case !r.IsLeader() || r.member.countLiveVoters(now, func(int) bool { return true }) < wire.ReplicaQuorum:
+	case !r.IsLeader() || !r.member.hasLiveQuorum(now, contactTimeout):
 		r.sendUnavailable(now, from, reasonNoQuorum)
 	default:
 		submission := &editSubmission{request: request, requester: from, edit: edit}
@@ -187,7 +187,7 @@ func (m *member) checkKeyChange(now mesh.Time, next *config.Config) error {
 	if changedIndex < 0 {
 		return nil
 	}
-	remainingCount := m.countLiveVoters(now, func(index int) bool {
+	remainingCount := m.countLiveVoters(now, contactTimeout, func(index int) bool {
 		return index != changedIndex && (m.keyChangeTimes[index] == 0 || now.Sub(m.keyChangeTimes[index]) >= keyChangeSettleTime)
 	})
 	if remainingCount < wire.ReplicaQuorum {
@@ -197,15 +197,19 @@ func (m *member) checkKeyChange(now mesh.Time, next *config.Config) error {
 	return nil
 }
 
-// countLiveVoters counts the leader and the voters that it has recently heard, if isCounted is true for their replica index.
-func (m *member) countLiveVoters(now mesh.Time, isCounted func(index int) bool) int {
+// countLiveVoters counts the leader and the voters that responded within timeout, if isCounted is true for their replica index.
+func (m *member) countLiveVoters(now mesh.Time, timeout time.Duration, isCounted func(index int) bool) int {
 	count := 0
 	for index, contactTime := range m.voterContactTimes {
-		if isCounted(index) && (index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < contactTimeout) {
+		if isCounted(index) && (index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < timeout) {
 			count++
 		}
 	}
 	return count
+}
+
+func (m *member) hasLiveQuorum(now mesh.Time, timeout time.Duration) bool {
+	return m.countLiveVoters(now, timeout, func(int) bool { return true }) >= wire.ReplicaQuorum
 }
 
 // findKeyChange returns the index of the replica whose key differs between two consecutive versions, or -1.

@@ -25,6 +25,9 @@ const (
 	// maxLeaderRoundTripAge ends the referrals of a replica that hears its leader but cannot reach it.
 	// It is below the second after which a minority side must refuse edits.
 	maxLeaderRoundTripAge = 750 * time.Millisecond
+	// quorumHintTimeout is the time without responses from a quorum after which a leader ends all referrals to itself.
+	// With one heartbeat interval and a round trip added, it is also below that second.
+	quorumHintTimeout = 400 * time.Millisecond
 	// maxDetailLength keeps a status within one packet.
 	maxDetailLength = 200
 )
@@ -85,10 +88,13 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 	}
 }
 
-// canReachLeader reports whether leader is the local replica, or one to which it has recently completed a round trip.
+// canReachLeader reports whether leader has a quorum, and is the local replica or has recently completed a round trip with it.
 func (r *Replica) canReachLeader(now mesh.Time, leader mesh.SiteID) bool {
 	index := slices.Index(r.sites, leader)
-	return index == r.index || index >= 0 && now.Sub(r.member.roundTripTimes[index]) < maxLeaderRoundTripAge
+	if index == r.index {
+		return r.member.hasLiveQuorum(now, quorumHintTimeout)
+	}
+	return index >= 0 && now.Sub(r.member.roundTripTimes[index]) < maxLeaderRoundTripAge
 }
 
 func (r *Replica) advanceStatus(now mesh.Time) {
