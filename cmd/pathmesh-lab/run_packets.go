@@ -38,7 +38,7 @@ func (f *runFlags) loadPacketScenario(command *cobra.Command, nameOrPath string)
 	if err != nil || rateScale == 1 {
 		return s, err
 	}
-	command.PrintErrf("using --rate-scale %v: with all capacities and flow rates multiplied by it, the flows send up to %.0f packets/s on %d cores\n",
+	command.PrintErrf("using --rate-scale %v: at these capacities and flow rates, the flows send up to %.0f packets/s on %d cores\n",
 		rateScale, packetRate, coreCount)
 	return s.ScaleRates(rateScale)
 }

@@ -23,7 +23,8 @@ func testRunWithPackets(t *testing.T, binary string) {
 		t.Skip(err)
 	}
 	outputDirectory := t.TempDir()
-	runErr := startLabCommand(t, "run", "testdata/packets.yaml", "--data-plane", "packets", "--gateway-binary", binary, "-o", outputDirectory).wait()
+	runErr := startLabCommand(t, "run", "testdata/packets.yaml", "--data-plane", "packets",
+		"--gateway-binary", binary, "-o", outputDirectory).wait()
 	record := readProcessHistory(t, outputDirectory)
 	if runErr != nil && !isInvalidOnlyForLag(record.Run) {
 		t.Errorf("run: %v", runErr)

@@ -107,7 +107,8 @@ func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow
 	t.pathLossCount += losses[0]*float64(forward.SentPackets) + losses[1]*float64(reverse.SentPackets)
 
 	midpoint := interval.Start + interval.Length()/2
-	if state := flow.GetState(midpoint); state.Phase == history.PhaseRouted && forward.ReceivedPackets > 0 && reverse.ReceivedPackets > 0 {
+	state := flow.GetState(midpoint)
+	if state.Phase == history.PhaseRouted && forward.ReceivedPackets > 0 && reverse.ReceivedPackets > 0 {
 		quality := model.MeasureRoute(getRoute(flow.Source, state), midpoint)
 		t.roundTrips = append(t.roundTrips, units.ToMilliseconds(forward.MeanDelay+reverse.MeanDelay))
 		t.pathRoundTrips = append(t.pathRoundTrips, units.ToMilliseconds(quality.Latency()))

@@ -66,7 +66,9 @@ func TestPacketsFillTheQueuesAndTheRecordAgrees(t *testing.T) {
 		"twice capacity": {trunk: "capacity: 20Mbit", rate: 40e6, expectedLoss: 0.5, expectedDelay: 123 * time.Millisecond},
 		"large buffer":   {trunk: "capacity: 20Mbit, buffer: 500ms", rate: 40e6, expectedLoss: 0.5, expectedDelay: 523 * time.Millisecond},
 		"policer":        {trunk: "capacity: 20Mbit, buffer: 0s", rate: 40e6, expectedLoss: 0.5, expectedDelay: 22 * time.Millisecond},
-		"foreign load":   {trunk: "capacity: 20Mbit, foreign_load: 100%", rate: 2e6, expectedLoss: 0.09, expectedDelay: 120 * time.Millisecond},
+		"foreign load": {
+			trunk: "capacity: 20Mbit, foreign_load: 100%", rate: 2e6, expectedLoss: 0.09, expectedDelay: 120 * time.Millisecond,
+		},
 		"reduced capacity": {
 			trunk: "capacity: 20Mbit", event: "{action: degrade, trunk: {region: west, carrier: mpls}, capacity: 7500kbit}",
 			rate: 10e6, expectedLoss: 0.25, expectedDelay: 123 * time.Millisecond,

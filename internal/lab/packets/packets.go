@@ -90,7 +90,7 @@ func listenPort(number uint16) (*port, error) {
 }
 
 // readMessages calls handleMessage for each queued message, with the time at which the kernel received it.
-func (p *port) readMessages(readClock func() time.Duration, handleMessage func(arrivalTime time.Duration, message *udp.Message)) error {
+func (p *port) readMessages(readClock func() time.Duration, handleMessage func(time.Duration, *udp.Message)) error {
 	for {
 		messages, err := p.reader.ReadQueued()
 		if err != nil || len(messages) == 0 {

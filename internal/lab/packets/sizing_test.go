@@ -43,7 +43,8 @@ func TestRateScaleLimitsPacketsAndPreservesUtilization(t *testing.T) {
 	if scaled, err = scenario.Parse("scaled.yaml", scaled.Source(), scenario.Options{Scale: scaled.Scale}); err != nil {
 		t.Fatal(err)
 	}
-	if nextScale, packetRate, _ := SelectRateScale(scaled, maxPacketRate); nextScale != 1 || packetRate < rateScaleStep*rateScaleStep*maxPacketRate {
+	nextScale, packetRate, _ := SelectRateScale(scaled, maxPacketRate)
+	if nextScale != 1 || packetRate < rateScaleStep*rateScaleStep*maxPacketRate {
 		t.Errorf("the scaled scenario has %.0f packets/s at rate scale %v, expected almost %d at 1", packetRate, nextScale, maxPacketRate)
 	}
 	listRates := func(s *scenario.Scenario) map[string]float64 {

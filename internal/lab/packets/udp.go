@@ -32,7 +32,8 @@ type stream struct {
 	nextSendTime time.Duration
 }
 
-// addStream starts a stream at a random phase. The lab opens flows on a common tick, which would otherwise synchronize their packets.
+// addStream starts a stream at a random phase. The lab opens flows on a common tick,
+// which would otherwise synchronize their packets.
 func (h *host) addStream(s *session, direction direction, now time.Duration) {
 	added := &stream{session: s, host: h, direction: direction, wireSize: traffic.GetPacketSize(s.Rate, false)}
 	added.interval = max(computeSerializationDelay(added.wireSize, s.Rate), 1)
