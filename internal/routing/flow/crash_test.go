@@ -106,6 +106,28 @@ func TestUnacknowledgedMeasuredMoveIsReverted(t *testing.T) {
 	network.checkSymmetry()
 }
 
+func TestPreviousSiteKeepsBindingUntilSiteChangeTakesEffect(t *testing.T) {
+	for name, isClosed := range map[string]bool{"reverted": false, "closed while pending": true} {
+		t.Run(name, func(t *testing.T) {
+			network, previous, next, owner := newTestNetwork(t, 1)
+			request := owner.newRequest(previous)
+			request.Destination = mesh.Destination{Service: testService}
+			id := owner.openFlow(request).ID
+			network.runFor(time.Second)
+			network.dropMessages(func(message testMessage) bool { return message.source == next })
+			owner.moveID(id, newPath(next.id, 1), mesh.ReasonPathFailed)
+			network.runFor(time.Second)
+			expectEqual(t, "bindings removed at the previous site", len(previous.listEvents(EventUnbound)), 0)
+			if isClosed {
+				owner.closeID(id)
+			}
+			network.runFor(3 * time.Second)
+			expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 0)
+			network.checkSymmetry()
+		})
+	}
+}
+
 func TestPendingMoveTakesEffectUnderActiveVersion(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.openSettledFlow(remote)

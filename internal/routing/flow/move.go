@@ -137,10 +137,14 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 		flow.move = t.newPendingMove(now, flow, decision)
 	}
 	if previousPeer != target.peer {
-		if flow.hasFlag(flagPeerMayKnow) {
+		// The site that carries the flow keeps its binding until the move takes effect: see closeAtPreviousSite.
+		if previousPeer.site != previous.Path.Site && flow.hasFlag(flagPeerMayKnow) {
 			t.enqueueCloseOfID(now, previousPeer, flow.id)
 		}
 		flow.flags = 0
+		if target.peer.site == previous.Path.Site {
+			flow.flags = flagPeerMayKnow
+		}
 		flow.siteEpoch++
 	}
 	t.leaveGroup(now, flow)

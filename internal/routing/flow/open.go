@@ -260,5 +260,6 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	if flow.hasFlag(flagPeerMayKnow) {
 		t.enqueueClose(now, flow.group.peer, flow)
 	}
+	t.closeAtPreviousSite(now, flow)
 	t.leaveGroup(now, flow)
 }

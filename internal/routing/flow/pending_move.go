@@ -68,6 +68,7 @@ func (t *Table) completeJournaledMoves(now mesh.Time) {
 
 // completeMove makes the pending move of flow take effect at the local site.
 func (t *Table) completeMove(now mesh.Time, flow *Flow) {
+	t.closeAtPreviousSite(now, flow)
 	move, waitTime := flow.move, now.Sub(flow.decisionTime)
 	flow.move, flow.decisionTime = nil, now
 	if flow.version != t.config.Version {
@@ -80,6 +81,17 @@ func (t *Table) completeMove(now mesh.Time, flow *Flow) {
 		event.Decision.MeasurementAge = min(move.measurementAge+waitTime, mesh.MaxMeasurementAge)
 	}
 	t.emitEvent(now, flow, event)
+}
+
+// closeAtPreviousSite removes the binding at the site that flow leaves, if it has a pending move to another site.
+func (t *Table) closeAtPreviousSite(now mesh.Time, flow *Flow) {
+	if flow.move == nil {
+		return
+	}
+	if site := flow.move.previous.Path.Site; site != flow.path.Site && t.config.Site(site) != nil {
+		t.recordSiteChange(now, site)
+		t.enqueueCloseOfID(now, t.getPeer(now, site), flow.id)
+	}
 }
 
 // completeForbiddenMoves completes the pending moves to paths that next forbids, while the version that permits them is active.
