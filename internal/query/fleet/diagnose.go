@@ -55,6 +55,11 @@ func (e Evidence) showsFault() bool {
 	return e.countImpaired() >= minWitnessCount && minImpairedShare*e.countImpaired() >= e.countAll()
 }
 
+// showsClearFault is the stricter test for a route. Routes are many and have few observations each, so some pass showsFault by chance.
+func (e Evidence) showsClearFault() bool {
+	return e.showsFault() && 3*e.countImpaired() >= 2*e.countAll()
+}
+
 // findSymptom returns the most frequent symptom and its mean magnitude, in the unit of Fault.Magnitude.
 func (e Evidence) findSymptom() (Symptom, float64) {
 	impairedCounts := e.Counts[SymptomDown:]
@@ -79,8 +84,8 @@ func (s *Summary) FindFaults(active *config.Config) []Fault {
 	groups := slices.SortedFunc(maps.Keys(s.Groups), compareGroups)
 	for _, group := range groups {
 		counts := s.Groups[group]
-		if counts.Down >= minWitnessCount && minDownShare*counts.Down >= counts.Answered {
-			blameGroup(Fault{Group: group, Symptom: SymptomDown, AffectedCount: counts.Down, TotalCount: counts.Answered})
+		if counts.ProvenDown >= minWitnessCount && minDownShare*counts.ProvenDown >= counts.Answered {
+			blameGroup(Fault{Group: group, Symptom: SymptomDown, AffectedCount: counts.ProvenDown, TotalCount: counts.Answered})
 		}
 	}
 	for {
@@ -163,7 +168,7 @@ func (s *Summary) findWorstGroup(groups []Group, routes map[Route]Evidence) (wor
 func findImpairedRoutes(routes map[Route]Evidence) (faults []Fault) {
 	for route, forward := range routes {
 		backward := routes[Route{Local: route.Remote, Remote: route.Local}]
-		if compareGroups(route.Local, route.Remote) >= 0 || !forward.showsFault() || !backward.showsFault() {
+		if compareGroups(route.Local, route.Remote) >= 0 || !forward.showsClearFault() || !backward.showsClearFault() {
 			continue
 		}
 		both := forward.add(backward)

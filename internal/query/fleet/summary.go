@@ -42,16 +42,18 @@ type UplinkCounts struct {
 	Down     uint64 `cbor:"2,keyasint,omitempty"`
 	Degraded uint64 `cbor:"3,keyasint,omitempty"`
 	Drained  uint64 `cbor:"4,keyasint,omitempty"`
-	// Affected uplinks are down, or have at least one impaired observation.
+	// Affected uplinks have at least one impaired observation.
 	Affected  uint64 `cbor:"5,keyasint,omitempty"`
 	FlowCount uint64 `cbor:"6,keyasint,omitempty"`
 	Rate      uint64 `cbor:"7,keyasint,omitempty"`
+	// ProvenDown uplinks are down and affected. One without observations may only have had tunnels to dead peers.
+	ProvenDown uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 func (c UplinkCounts) add(other UplinkCounts) UplinkCounts {
 	return UplinkCounts{
 		c.Answered + other.Answered, c.Down + other.Down, c.Degraded + other.Degraded, c.Drained + other.Drained,
-		c.Affected + other.Affected, c.FlowCount + other.FlowCount, c.Rate + other.Rate,
+		c.Affected + other.Affected, c.FlowCount + other.FlowCount, c.Rate + other.Rate, c.ProvenDown + other.ProvenDown,
 	}
 }
 
@@ -139,7 +141,7 @@ func (s *Summary) AddReport(site *config.Site, report *Report) {
 func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
 	counts := UplinkCounts{Answered: 1, FlowCount: uplink.FlowCount, Rate: uplink.Rate}
 	if uplink.IsDown {
-		counts.Down, counts.Affected = 1, 1
+		counts.Down = 1
 	} else if uplink.Symptom != SymptomNone {
 		counts.Degraded = 1
 	}
@@ -154,7 +156,7 @@ func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
 		evidence.Counts[observation.Symptom], evidence.Magnitudes[observation.Symptom] = 1, uint32(observation.Magnitude)
 		addEntry(&s.Routes, Route{Local: group, Remote: observation.Remote}, evidence, Evidence.add)
 		if observation.Symptom != SymptomNone {
-			counts.Affected = 1
+			counts.Affected, counts.ProvenDown = 1, counts.Down
 		}
 	}
 	addEntry(&s.Groups, group, counts, UplinkCounts.add)

@@ -1,0 +1,106 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const isp mesh.UplinkIndex = 1
+
+// impairFunc may change a healthy tunnel between two sites.
+type impairFunc func(local, remote *config.Site, tunnel *Tunnel)
+
+// buildReport returns the report of a site with tunnels on two carriers to each of the first peerCount sites.
+func buildReport(active *config.Config, site *config.Site, peerCount mesh.SiteID, impair impairFunc) *Report {
+	observer, report := NewObserver(site), &Report{}
+	for id := range peerCount {
+		var tunnels []Tunnel
+		for uplink := range isp + 1 {
+			tunnel := Tunnel{Local: uplink, Remote: uplink, Metrics: policy.Metrics{LatencyMs: 40}, SampleCount: 50}
+			impair(site, active.Site(id+1), &tunnel)
+			tunnels = append(tunnels, tunnel)
+		}
+		observer.AddPeer(active.Site(id+1), tunnels)
+	}
+	for uplink := range isp + 1 {
+		observations, symptom := observer.Observe(uplink)
+		report.Uplinks = append(report.Uplinks, UplinkReport{Index: uplink, Symptom: symptom, Observations: observations})
+	}
+	return report
+}
+
+// impairTrunk applies change to the tunnels of carrier isp that enter or leave region 2.
+func impairTrunk(change func(tunnel *Tunnel)) impairFunc {
+	return func(local, remote *config.Site, tunnel *Tunnel) {
+		if tunnel.Local == isp && (local.RegionID == 2) != (remote.RegionID == 2) {
+			change(tunnel)
+		}
+	}
+}
+
+func TestFindFaults(t *testing.T) {
+	active := configtest.New(t, 50)
+	addLoss := func(tunnel *Tunnel) { tunnel.Metrics.LossPercent = 4 }
+	for name, testCase := range map[string]struct {
+		impair                 impairFunc
+		peerCount              mesh.SiteID
+		expectedFaults         []string
+		expectedUnhealthyCount int
+	}{
+		"healthy":       {func(*config.Site, *config.Site, *Tunnel) {}, 5, nil, 0},
+		"lossy trunk":   {impairTrunk(addLoss), 5, []string{"0 2/2 loss 4 10/10"}, 10},
+		"failed trunk":  {impairTrunk(func(tunnel *Tunnel) { tunnel.IsDown = true }), 5, []string{"0 2/2 down 0 10/10"}, 10},
+		"slow trunk":    {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.LatencyMs = 91 }), 5, []string{"0 2/2 delay 51 10/10"}, 10},
+		"longer route":  {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.LatencyMs = 90 }), 5, nil, 0},
+		"jittery trunk": {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.JitterMs = 20 }), 5, []string{"0 2/2 jitter 20 10/10"}, 10},
+		"only two hubs": {impairTrunk(addLoss), 2, []string{"0 2/2 loss 4 10/10"}, 0},
+		"dead hubs":     {func(_, remote *config.Site, tunnel *Tunnel) { tunnel.IsDown = remote.ID <= 4 }, 5, nil, 0},
+		"uplink of a hub": {func(local, remote *config.Site, tunnel *Tunnel) {
+			tunnel.IsDown = tunnel.Local == isp && (local.ID == 2 || remote.ID == 2)
+		}, 5, nil, 1},
+		"between two regions": {func(local, remote *config.Site, tunnel *Tunnel) {
+			tunnel.IsDown = tunnel.Local == isp && local.RegionID*remote.RegionID == 2*3
+		}, 5, []string{"1 2/2 down 0 20/20"}, 0},
+	} {
+		var summary Summary
+		for site := range active.Sites() {
+			var single Summary
+			var assigned mesh.SiteSet
+			assigned.Add(site.ID)
+			single.AddReport(site, buildReport(active, site, testCase.peerCount, testCase.impair))
+			summary.Merge(&single, assigned)
+		}
+		var faults []string
+		for _, fault := range summary.FindFaults(active) {
+			faults = append(faults, fmt.Sprintf("%d %d/%d %v %.0f %d/%d",
+				fault.Scope, fault.Group.Region, fault.Group.Carrier, fault.Symptom, fault.Magnitude, fault.AffectedCount, fault.TotalCount))
+		}
+		if !slices.Equal(faults, testCase.expectedFaults) || len(summary.UnhealthySites) != testCase.expectedUnhealthyCount {
+			t.Errorf("%s: faults %q and %d unhealthy sites, expected %q and %d",
+				name, faults, len(summary.UnhealthySites), testCase.expectedFaults, testCase.expectedUnhealthyCount)
+		}
+	}
+}
+
+func TestDownUplinksWithoutLivePeersBlameNoCarrier(t *testing.T) {
+	active := configtest.New(t, 50)
+	for expectedCount, observations := range [][]Observation{nil, {{Remote: Group{Region: 1, Carrier: 2}, Symptom: SymptomDown}}} {
+		var summary Summary
+		for site := range active.Sites() {
+			uplink := UplinkReport{Index: isp}
+			if site.RegionID == 2 && site.ID <= 15 {
+				uplink.IsDown, uplink.Observations = true, observations
+			}
+			summary.AddReport(site, &Report{Uplinks: []UplinkReport{uplink}})
+		}
+		if faults := summary.FindFaults(active); len(faults) != expectedCount {
+			t.Errorf("observations %v: faults %v, expected %d", observations, faults, expectedCount)
+		}
+	}
+}
