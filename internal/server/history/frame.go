@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -76,10 +77,12 @@ func decodeFrameBody(data []byte) (*Interval, int) {
 // selectRecords returns the records of full that fit. Within each of the two tiers the kinds take turns, so none displaces another.
 func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 	kept := &Interval{StartUnixMs: full.StartUnixMs, Length: full.Length, Uplinks: full.Uplinks, Events: full.Events}
-	// Paths without a fault are a random sample, so that a hub records each of them now and then.
+	// Paths in use come first, and then the worst. The order is otherwise random, so that a hub records each path now and then.
 	paths := slices.Clone(full.Paths)
 	rand.Shuffle(len(paths), func(a, b int) { paths[a], paths[b] = paths[b], paths[a] })
-	slices.SortFunc(paths, func(a, b PathRecord) int { return a.Summary.compareSeverity(&b.Summary) })
+	slices.SortFunc(paths, func(a, b PathRecord) int {
+		return cmp.Or(countIf(b.isInUse)-countIf(a.isInUse), a.Summary.compareSeverity(&b.Summary))
+	})
 
 	newQueues := func(isCritical bool) []recordQueue {
 		return []recordQueue{

@@ -189,7 +189,7 @@ type PathRecord struct {
 	Path    PathKey
 	Summary Summary
 
-	hasCriticalBreach bool
+	isInUse, hasCriticalBreach bool
 }
 
 // EventStarted marks the start of the process.

@@ -59,7 +59,7 @@ type Recorder struct {
 	round               uint32
 	roundSeconds        uint32 // the time that each sample of this round stands for
 	roundOffset         Offset
-	diagnosisBudget     int
+	diagnosisQuota      quota // of this step
 
 	paths       map[mesh.Path]*pathState
 	uplinks     [mesh.MaxUplinks]uplinkState
@@ -80,21 +80,29 @@ type openInterval struct {
 	flowQuota, healthyFlowQuota, breachQuota, moveQuota quota
 }
 
-// quota counts records, so that those of other flows cannot displace those of critical flows.
+// quota counts critical flows apart, so that other flows cannot displace them.
 type quota struct{ criticalCount, otherCount int }
 
-// admitRecord reports whether limit has room for another record of kind, and counts it.
-func (i *openInterval) admitRecord(kind RecordKinds, limit *quota, isCritical bool) bool {
-	count, maxCount := &limit.otherCount, maxOtherRecordCount
+// admit counts one more, unless the count has reached its maximum.
+func (q *quota) admit(isCritical bool, maxCriticalCount, maxOtherCount int) bool {
+	count, maxCount := &q.otherCount, maxOtherCount
 	if isCritical {
-		count, maxCount = &limit.criticalCount, maxCriticalRecordCount
+		count, maxCount = &q.criticalCount, maxCriticalCount
 	}
-	if *count == maxCount {
-		i.Incomplete |= kind
+	if *count >= maxCount {
 		return false
 	}
 	*count++
 	return true
+}
+
+// admitRecord reports whether limit has room for another record of kind, and counts it.
+func (i *openInterval) admitRecord(kind RecordKinds, limit *quota, isCritical bool) bool {
+	isAdmitted := limit.admit(isCritical, maxCriticalRecordCount, maxOtherRecordCount)
+	if !isAdmitted {
+		i.Incomplete |= kind
+	}
+	return isAdmitted
 }
 
 func (i *openInterval) getOffset(now mesh.Time) Offset {
@@ -119,9 +127,9 @@ func (r *Recorder) openInterval(now mesh.Time) {
 // CloseInterval passes the current interval to OnInterval. Call it when the gateway has stopped.
 func (r *Recorder) CloseInterval(now mesh.Time) {
 	r.current.Length = r.current.getOffset(now)
+	r.detachPaths(now)
 	r.options.OnInterval(r.current.Interval)
 	r.openInterval(now)
-	r.expirePaths()
 }
 
 // CopyInterval returns a copy of the current interval.
@@ -144,7 +152,7 @@ func (r *Recorder) Advance(now mesh.Time, g *gateway.Gateway) {
 	if r.phase == phaseIdle {
 		return
 	}
-	r.stepTime, r.diagnosisBudget = now.Add(stepInterval), diagnosesPerStep
+	r.stepTime, r.diagnosisQuota = now.Add(stepInterval), quota{}
 	if r.phase == phasePaths {
 		r.cursor = g.ScanPaths(now, r.cursor, pathsPerStep, func(quality gateway.PathQuality) { r.samplePath(now, &quality) })
 		if r.cursor == 0 {

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// diagnosesPerStep limits the breaches whose alternatives one step evaluates. The others keep their last diagnosis.
-	diagnosesPerStep = 8
-	// diagnosisLifetime is how long a diagnosis stands, so that in a large incident the budget reaches every breach in turn.
+	// diagnosesPerStep limits the breaches of critical flows, and of other flows, whose alternatives one step evaluates.
+	// Only half of it may renew a diagnosis, so that in a large incident every breach gets its first.
+	diagnosesPerStep = 32
+	// diagnosisLifetime is half the measurement window, in which the alternatives change little.
 	diagnosisLifetime = 5 * time.Second
 	// movesPerWakeup limits the moves whose paths one wake-up describes, because a failover is when the core is busiest.
 	movesPerWakeup = 64
@@ -48,17 +49,16 @@ type breachState struct {
 	observation   observation // of round
 	round         uint32
 	time          mesh.Time // of observation
-	diagnosisTime mesh.Time
+	diagnosisTime mesh.Time // 0 before the first diagnosis
 	isCritical    bool
 	isReported    bool
 	dwellingCount uint32 // of transition.FlowCount
 }
 
 type stayKey struct {
-	id   flow.ID
-	path mesh.Path
-	// Both ends number their own flows.
-	isInbound bool
+	id           flow.ID
+	decisionTime mesh.Time
+	path         mesh.Path
 }
 
 func (r *Recorder) resolvePolicy(id policy.ID) *policy.Policy {
@@ -74,7 +74,7 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 	var breaches gateway.Breaches
 	path := r.paths[info.Decision.Path]
 	if path != nil && path.round == r.round {
-		breaches = path.quality.FindBreaches(flowPolicy.SLA)
+		breaches, path.isInUse = path.quality.FindBreaches(flowPolicy.SLA), true
 	}
 	if !info.Inbound {
 		r.countFlowSeconds(flowPolicy.ID, breaches != 0)
@@ -126,15 +126,14 @@ func (r *Recorder) FlowSeconds() iter.Seq2[*policy.Policy, FlowSeconds] {
 func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, path *pathState, flowPolicy *policy.Policy) *breachState {
 	breach := r.breaches[usage]
 	if breach == nil {
-		breach = &breachState{transition: Transition{Usage: usage}, diagnosisTime: now}
+		breach = &breachState{transition: Transition{Usage: usage}}
 		r.breaches[usage] = breach
 	} else if breach.round == r.round {
 		return breach
 	}
 	quality, sla, diagnosis := &path.quality, flowPolicy.SLA, breach.observation.diagnosis
-	if now >= breach.diagnosisTime && r.diagnosisBudget > 0 {
-		r.diagnosisBudget--
-		breach.diagnosisTime = now.Add(diagnosisLifetime)
+	if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
+		breach.diagnosisTime = now
 		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
 		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local])
 		diagnosis.StayCause = findStayCause(sla, alternatives)
@@ -154,9 +153,16 @@ func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, pat
 	return breach
 }
 
+func (r *Recorder) admitDiagnosis(now mesh.Time, breach *breachState, isCritical bool) bool {
+	if breach.diagnosisTime == 0 {
+		return r.diagnosisQuota.admit(isCritical, diagnosesPerStep, diagnosesPerStep)
+	}
+	return now.Sub(breach.diagnosisTime) >= diagnosisLifetime && r.diagnosisQuota.admit(isCritical, diagnosesPerStep/2, diagnosesPerStep/2)
+}
+
 // updateFlowRecord extends the stay of a flow. observed is nil if the flow is within its SLA.
 func (r *Recorder) updateFlowRecord(info *flow.Info, usage Usage, isCritical bool, observed *observation) {
-	current, key := &r.current, stayKey{info.ID, info.Decision.Path, info.Inbound}
+	current, key := &r.current, stayKey{info.ID, info.Decision.Time, info.Decision.Path}
 	index, exists := current.flowIndexes[key]
 	if !exists {
 		limit := &current.flowQuota

@@ -21,6 +21,7 @@ type pathState struct {
 	round       uint32 // of quality
 	recordIndex int32  // in Interval.Paths, or -1
 	hadOutage   bool   // since the last sample
+	isInUse     bool   // by a flow, in this interval
 	recent      []recentSample
 }
 
@@ -104,11 +105,14 @@ func (s *pathState) addRecentSample(now mesh.Time, sample Sample) {
 	s.recent = append(s.recent, recentSample{getClockSecond(now), sample})
 }
 
-// expirePaths forgets the paths that have not been monitored for RecentDuration, and detaches the others from their records.
-func (r *Recorder) expirePaths() {
+// detachPaths completes the records of the paths, and forgets those that have not been monitored for RecentDuration.
+func (r *Recorder) detachPaths(now mesh.Time) {
 	for path, state := range r.paths {
-		state.recordIndex = -1
-		isRecent := len(state.recent) > 0 && state.recent[len(state.recent)-1].getAge(r.lastWakeupTime) < RecentDuration
+		if state.recordIndex >= 0 {
+			r.current.Paths[state.recordIndex].isInUse = state.isInUse
+		}
+		state.recordIndex, state.isInUse = -1, false
+		isRecent := len(state.recent) > 0 && state.recent[len(state.recent)-1].getAge(now) < RecentDuration
 		if state.round != r.round && !isRecent {
 			delete(r.paths, path)
 		}

@@ -89,9 +89,14 @@ func (f *fixture) recordNode(node *gatewaytest.Node) *recordedNode {
 
 func (f *fixture) openFlow(policyName string, sourcePort uint16) {
 	f.tb.Helper()
+	f.openFlowTo(f.target.Site.ID, policyName, sourcePort)
+}
+
+func (f *fixture) openFlowTo(site mesh.SiteID, policyName string, sourcePort uint16) {
+	f.tb.Helper()
 	tuple := policy.FiveTuple{Protocol: 17, Source: netip.AddrPortFrom(callerAddress, sourcePort), Destination: netip.MustParseAddrPort("10.0.7.9:5004")}
 	_, err := f.source.Flows().Open(f.Now, flow.Request{
-		Destination: mesh.Destination{Site: f.target.Site.ID}, Policy: f.source.Config().Policies.ByName(policyName), Tuple: tuple,
+		Destination: mesh.Destination{Site: site}, Policy: f.source.Config().Policies.ByName(policyName), Tuple: tuple,
 	})
 	if err != nil {
 		f.tb.Fatal(err)
@@ -211,6 +216,48 @@ func TestFailoverIsRecordedWithBothPathsAndTheOutage(t *testing.T) {
 	expectRange(t, "the latency of isp", result.Uplinks[1].Summary.Mean.LatencyMs(), 39, 41)
 	if !slices.ContainsFunc(result.Events, func(event Timed[EventRecord]) bool { return event.Record.Kind == gateway.EventUplinkDown }) {
 		t.Errorf("events %+v, expected uplink_down", result.Events)
+	}
+}
+
+func TestReturnToAnEarlierPathIsANewStay(t *testing.T) {
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	for _, failed := range [][mesh.MaxUplinks]bool{{mpls: true}, {}, {isp: true, lte: true}} {
+		f.source.IsUplinkFailed = failed
+		f.RunFor(8 * time.Second)
+	}
+	stays := f.searchPort(f.source, 5004).Flows
+	slices.SortFunc(stays, func(a, b *Stay) int { return a.Start.Compare(b.Start) })
+	var uplinks []mesh.UplinkIndex
+	for _, stay := range stays {
+		uplinks = append(uplinks, stay.Usage.Path.Path().Local)
+	}
+	if expected := []mesh.UplinkIndex{mpls, isp, mpls}; !slices.Equal(uplinks, expected) {
+		t.Errorf("the stays are on the uplinks %v, expected %v", uplinks, expected)
+	}
+}
+
+func TestEveryBreachOfALargeIncidentIsDiagnosed(t *testing.T) {
+	f := newFixture(t, 40)
+	f.RunFor(5 * time.Second)
+	for index, node := range slices.Backward(f.Nodes[6:]) {
+		for offset, name := range []string{"bulk", "private", "voice"} {
+			f.openFlowTo(node.Site.ID, name, uint16(1000+3*index+offset))
+		}
+	}
+	f.RunFor(5 * time.Second)
+	for uplink := range f.source.Impairments {
+		f.source.Impairments[uplink] = addDelay(100 * time.Millisecond)
+	}
+	f.RunFor(20 * time.Second)
+	diagnosed := make(map[FlowKey]bool)
+	for _, stay := range f.searchPort(f.source, 0).Flows {
+		if stay.OutOfSLA.Diagnosis.Location == LocationLocalUplink {
+			diagnosed[stay.Flow] = true
+		}
+	}
+	if expected := 3 * len(f.Nodes[6:]); len(diagnosed) != expected {
+		t.Errorf("%d flows have a breach at the local uplink, expected %d", len(diagnosed), expected)
 	}
 }
 

@@ -187,8 +187,7 @@ func (s *Search) addStays(interval *Interval) {
 	isSelected := func(usage Usage, period Period) bool {
 		return s.query.matchesSite(usage.Path) && s.query.matchesPolicy(usage) && s.query.overlaps(period)
 	}
-	for index := range interval.Flows {
-		record := &interval.Flows[index]
+	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }) {
 		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: 1}
 		if isSelected(added.Usage, added.Period) && s.query.matchesFlow(&added.Flow) && !s.flows.addStay(&added, interval, record.Incident) {
 			s.result.Truncated |= KindFlows
@@ -260,6 +259,7 @@ type stayList struct {
 	healthyCount int
 }
 
+// stayIdentity has either a flow or a usage. A flow that returns to an earlier path therefore starts a new stay.
 type stayIdentity struct {
 	flow  FlowKey
 	usage Usage
@@ -267,9 +267,12 @@ type stayIdentity struct {
 
 // addStay reports whether the list had room. Stays that begin within their SLA get half of it. incident may be nil.
 func (l *stayList) addStay(added *Stay, interval *Interval, incident *Incident) bool {
-	identity := stayIdentity{added.Flow, added.Usage}
+	identity := stayIdentity{flow: added.Flow}
+	if added.Flow == (FlowKey{}) {
+		identity.usage = added.Usage
+	}
 	stay := l.newest[identity]
-	if stay == nil || added.Start.Sub(stay.End).Abs() > maxMergeGap {
+	if stay == nil || stay.Usage != added.Usage || added.Start.Sub(stay.End).Abs() > maxMergeGap {
 		if len(l.stays) == maxEntryCount || incident == nil && l.healthyCount == maxEntryCount/2 {
 			return false
 		}

@@ -26,7 +26,7 @@ let lastUptimeSeconds = 0;
 
 const getElement = (id) => document.getElementById(id);
 const createState = (text, className = stateClasses[text] ?? "warning") => createElement("span", { className: `state ${className}` }, text);
-const formatTime = (event) => new Date(event.time).toLocaleString();
+const formatTime = ({ time }) => `${new Date(time).toLocaleDateString([], { month: "short", day: "numeric" })} ${formatClockTime(time)}`;
 
 function formatPath(path) {
   const relay = path.relayId ? `${path.relay}:${path.relayInUplink}/${path.relayOutUplink} > ` : "";
@@ -135,7 +135,7 @@ function renderPaths(site, paths, isPeer) {
     renderChart(svg, svg.dataset.metric, listSeries(site), gatewayTime || Date.now(), formatClockTime);
   }
   renderTable(getElement("paths"), [
-    { title: "Path", getCell: createLabel },
+    { title: "Path", wrapped: true, getCell: createLabel },
     { title: "State", getCell: ({ state }) => createState(state) },
     { title: "Round trip, ms", numeric: true, getCell: (status) => getMeasurements(status)?.latencyMs.toFixed(1) },
     { title: "Jitter, ms", numeric: true, getCell: (status) => getMeasurements(status)?.jitterMs.toFixed(1) },
@@ -151,13 +151,13 @@ function renderEvents() {
     { title: "Flow", getCell: ({ move }) => formatMovedFlows(move) },
     { title: "Policy", getCell: ({ move }) => move.policy },
     { title: "Reason", getCell: ({ move }) => move.reason },
-    { title: "From", getCell: ({ move }) => formatMoveEnd(move.from) },
-    { title: "To", getCell: ({ move }) => formatMoveEnd(move.to) },
+    { title: "From", wrapped: true, getCell: ({ move }) => formatMoveEnd(move.from) },
+    { title: "To", wrapped: true, getCell: ({ move }) => formatMoveEnd(move.to) },
   ], events.filter((event) => event.move), "No flow has moved.");
   const columns = [
     { title: "Time", getCell: formatTime },
     { title: "Event", getCell: (event) => event.kind },
-    { title: "Details", getCell: (event) => event.summary },
+    { title: "Details", wrapped: true, getCell: (event) => event.summary },
   ];
   renderTable(getElement("breaches"), columns, events.filter((event) => event.breach), "No flow has been out of SLA.");
   renderTable(getElement("events"), columns, events.filter((event) => !event.move && !event.breach && !event.path), "No events.");

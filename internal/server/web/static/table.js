@@ -8,10 +8,10 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
-// renderTable shows items in table. A column is {title, getCell(item), numeric}.
+// renderTable shows items in table. A column is {title, getCell(item), numeric, wrapped}.
 export function renderTable(table, columns, items, emptyText) {
   const createCell = (tagName, column, content) => {
-    const cell = createElement(tagName, { className: column.numeric ? "numeric" : "" }, content ?? "–");
+    const cell = createElement(tagName, { className: column.numeric ? "numeric" : column.wrapped ? "wrapped" : "" }, content ?? "–");
     cell.dataset.title = column.title; // On a narrow screen, each cell shows its own title.
     return cell;
   };
