@@ -42,13 +42,16 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has carried flows on metered uplink {{ $labels.uplink }} for 30 minutes."}
+      - alert: PathmeshUplinkLossy
+        expr: avg_over_time(pathmesh_uplink_loss_ratio[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Uplink {{ $labels.uplink }} of {{ $labels.instance }} loses {{ $value | humanizePercentage }} of packets."}
       - alert: PathmeshFlowsOutOfSLA
-        expr: >-
-          sum without (reason) (rate(pathmesh_flow_decisions_total{reason=~"best_effort|default_path"}[5m]))
-          / sum without (reason) (rate(pathmesh_flow_decisions_total[5m])) > 0.1
+        expr: rate(pathmesh_out_of_sla_flow_seconds_total[5m]) / rate(pathmesh_flow_seconds_total[5m]) > 0.1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value | humanizePercentage }} of new flows at {{ $labels.instance }} have no path within their SLA."}
+        annotations: {summary: "{{ $labels.policy }} flows at {{ $labels.instance }} are out of SLA {{ $value | humanizePercentage }} of the time."}
       - alert: PathmeshConfigurationBehind
         expr: pathmesh_config_version < scalar(max(pathmesh_config_version offset 2m))
         for: 3m

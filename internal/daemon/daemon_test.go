@@ -119,6 +119,10 @@ func TestMetricsCountFlowsAndCoverAlertRules(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	daemontest.WaitUntil(t, "the flow and its uplink have been sampled", func() bool {
+		status := gateway.GetStatus()
+		return len(status.Policies) > 0 && status.Uplinks[0].Quality != nil
+	})
 	metrics := fetchText(t, gateway.Settings.HTTPListen, "/metrics")
 	if problems, err := promlint.New(strings.NewReader(metrics)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("lint problems %v (error %v)", problems, err)
