@@ -30,7 +30,8 @@ of day means its most recent occurrence. Without --at, the period ends now.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	request, flags := &pathmeshv1.GetHistoryRequest{}, command.Flags()
-	atText := flags.String("at", "", "the middle of the period: a `time` such as 03:12, \"yesterday 15:00\", \"2027-01-08 03:12\" or \"2h ago\"")
+	atText := flags.String("at", "",
+		"the middle of the period: a `time` such as 03:12, \"yesterday 15:00\", \"2027-01-08 03:12\" or \"2h ago\"")
 	windowText := flags.String("window", "10m", "the `duration` of the period, at most 24h")
 	flags.StringVar(&request.Site, "site", "", "show only the remote site with this `name`")
 	flags.StringVar(&request.Policy, "policy", "", "show only flows of the policy with this `name`")
@@ -45,7 +46,8 @@ of day means its most recent occurrence. Without --at, the period ends now.`,
 		if err != nil {
 			return err
 		}
-		return options.printResult(command, response, func(output *textOutput) { writeQualityHistory(output, request.Address, response) })
+		return options.printResult(command, response,
+			func(output *textOutput) { writeQualityHistory(output, request.Address, response) })
 	}
 	return command
 }
@@ -99,7 +101,8 @@ func parseTimeOfDay(text string, now time.Time) (time.Time, bool) {
 			continue
 		}
 		getOccurrence := func(dayOffset int) time.Time {
-			return time.Date(now.Year(), now.Month(), now.Day()+dayOffset, parsed.Hour(), parsed.Minute(), parsed.Second(), 0, now.Location())
+			year, month, day := now.Date()
+			return time.Date(year, month, day+dayOffset, parsed.Hour(), parsed.Minute(), parsed.Second(), 0, now.Location())
 		}
 		if isYesterday || !isToday && getOccurrence(0).After(now) {
 			return getOccurrence(-1), true

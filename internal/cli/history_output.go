@@ -22,9 +22,9 @@ var stayCauseTexts = map[string]string{
 }
 
 func writeQualityHistory(output *textOutput, address string, history *pathmeshv1.GetHistoryResponse) {
-	period := history.Period
-	output.writeLinef("History of %s from %s to %s", history.Site,
-		period.GetStartTime().AsTime().Local().Format(historyTimeLayout), period.GetEndTime().AsTime().Local().Format(historyTimeLayout+" MST"))
+	start, end := history.Period.GetStartTime().AsTime().Local(), history.Period.GetEndTime().AsTime().Local()
+	output.writeLinef("History of %s from %s to %s", history.Site, start.Format(historyTimeLayout),
+		end.Format(historyTimeLayout+" MST"))
 	for _, gap := range history.Gaps {
 		output.writeLinef("No records from %s.", formatPeriod(gap))
 	}
@@ -36,24 +36,20 @@ func writeQualityHistory(output *textOutput, address string, history *pathmeshv1
 			[]string{"FLOW", "POLICY", "PATH", "PERIOD", "OUT OF SLA", "CAUSE"}, formatStayRow)
 	}
 	writeSection(output, "Moves", history.Moves, []string{"TIME", "FLOW", "POLICY", "REASON", "FROM", "TO"}, formatRecordedMove)
-	writeSection(output, "SLA breaches", history.Breaches, []string{"FLOWS", "POLICY", "PATH", "PERIOD", "OUT OF SLA", "CAUSE"}, formatStayRow)
-	writeSection(output, "Events", history.Events, []string{"TIME", "EVENT", "DETAILS"}, func(event *pathmeshv1.RecordedEvent) []string {
-		return []string{formatClockTime(event.Time), event.Kind, event.Summary}
-	})
+	writeSection(output, "SLA breaches", history.Breaches, []string{"FLOWS", "POLICY", "PATH", "PERIOD", "OUT OF SLA", "CAUSE"},
+		formatStayRow)
+	writeSection(output, "Events", history.Events, []string{"TIME", "EVENT", "DETAILS"}, formatRecordedEvent)
 	uplinkHeadings := slices.Concat([]string{"UPLINK", "PERIOD"}, summaryHeadings, []string{"PEAK LOAD"})
-	writeSection(output, "Uplinks: mean (worst)", history.Uplinks, uplinkHeadings, func(row *pathmeshv1.UplinkHistory) []string {
-		return slices.Concat([]string{row.Uplink, formatPeriod(row.Period)}, formatSummary(row.Quality), []string{formatRoundedRate(row.PeakFlowRateBps)})
-	})
-	writeSection(output, "Paths: mean (worst)", history.Paths, append([]string{"PATH"}, summaryHeadings...), func(row *pathmeshv1.PathHistory) []string {
-		return append([]string{row.Path.Format()}, formatSummary(row.Quality)...)
-	})
+	writeSection(output, "Uplinks: mean (worst)", history.Uplinks, uplinkHeadings, formatUplinkHistory)
+	writeSection(output, "Paths: mean (worst)", history.Paths, append([]string{"PATH"}, summaryHeadings...), formatPathHistory)
 	if lists := history.TruncatedLists; len(lists) > 0 {
 		output.writeLinef("")
 		output.writeLinef("There are more %s. Raise --limit, or narrow the query.", strings.Join(lists, ", "))
 	}
 	if lists := history.IncompleteLists; len(lists) > 0 {
 		output.writeLinef("")
-		output.writeLinef("This gateway had more %s than its history has room for. The remote site may have the rest.", strings.Join(lists, ", "))
+		output.writeLinef("This gateway had more %s than its history has room for. The remote site may have the rest.",
+			strings.Join(lists, ", "))
 	}
 }
 
@@ -103,7 +99,8 @@ func writeStayExplanation(output *textOutput, stay *pathmeshv1.Stay) {
 		output.writeLinef("  %s on %s: no sample broke the SLA", formatPeriod(stay.Period), stay.Path.Format())
 		return
 	}
-	output.writeLinef("  %s on %s: out of SLA for %s", formatPeriod(stay.Period), stay.Path.Format(), formatSeconds(float64(incident.Seconds)))
+	output.writeLinef("  %s on %s: out of SLA for %s", formatPeriod(stay.Period), stay.Path.Format(),
+		formatSeconds(float64(incident.Seconds)))
 	output.writeRow("    When:", formatPeriod(incident.Period))
 	output.writeRow("    What:", describeBreaches(incident))
 	if location := describeLocation(stay); location != "" {
@@ -166,8 +163,22 @@ func formatRecordedMove(move *pathmeshv1.RecordedMove) []string {
 	}
 	return []string{
 		formatClockTime(move.Time), formatFlowName(move.Tuple, move.FlowId), formatPolicyAndOwner(move.Policy, move.Inbound),
-		appendQualifier(move.Reason, "refused", move.To == nil), formatEnd(move.From, move.FromSample), formatEnd(move.To, move.ToSample),
+		appendQualifier(move.Reason, "refused", move.To == nil), formatEnd(move.From, move.FromSample), formatEnd(move.To,
+			move.ToSample),
 	}
+}
+
+func formatRecordedEvent(event *pathmeshv1.RecordedEvent) []string {
+	return []string{formatClockTime(event.Time), event.Kind, event.Summary}
+}
+
+func formatUplinkHistory(row *pathmeshv1.UplinkHistory) []string {
+	peakLoad := formatRoundedRate(row.PeakFlowRateBps)
+	return slices.Concat([]string{row.Uplink, formatPeriod(row.Period)}, formatSummary(row.Quality), []string{peakLoad})
+}
+
+func formatPathHistory(row *pathmeshv1.PathHistory) []string {
+	return append([]string{row.Path.Format()}, formatSummary(row.Quality)...)
 }
 
 var summaryHeadings = []string{"DOWN", "LATENCY", "JITTER", "LOSS"}

@@ -133,7 +133,8 @@ func parseHistoryPeriod(request *pathmeshv1.GetHistoryRequest, now time.Time) (h
 	}
 	formatTime := func(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 	if period.Start.After(now) {
-		return period, newInvalidArgumentf("the period starts at %s, but the gateway's clock reads %s", formatTime(period.Start), formatTime(now))
+		return period, newInvalidArgumentf("the period starts at %s, but the gateway's clock reads %s", formatTime(period.Start),
+			formatTime(now))
 	}
 	if duration := period.End.Sub(period.Start); duration <= 0 || duration > maxHistoryPeriod {
 		return period, newInvalidArgumentf("the period from %s to %s lasts %v, expected more than 0 and at most %v",

@@ -146,7 +146,8 @@ func (e encoder) encodeTransition(transition *history.Transition) *pathmeshv1.Ev
 		Breaches: transition.Breaches.ListNames(), Sample: encodeSample(transition.Sample), Seconds: transition.Seconds,
 	}
 	event := &pathmeshv1.Event{Kind: "sla_breach", Detail: &pathmeshv1.Event_Breach{Breach: breach}}
-	subject := describeFlows(breach.Policy, breach.Inbound, breach.FlowCount, breach.Tuple, breach.FlowId) + " on " + breach.Path.Format()
+	subject := describeFlows(breach.Policy, breach.Inbound, breach.FlowCount, breach.Tuple,
+		breach.FlowId) + " on " + breach.Path.Format()
 	event.Summary = fmt.Sprintf("%s: %s", subject, breach.Sample.Format())
 	if transition.IsEnd {
 		event.Kind, event.Summary = "sla_breach_ended", fmt.Sprintf("%s: %ds out of SLA", subject, breach.Seconds)

@@ -86,7 +86,8 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 
 	newQueues := func(isCritical bool) []recordQueue {
 		return []recordQueue{
-			newRecordQueue(full.Flows, &kept.Flows, func(r *FlowRecord) bool { return r.Incident != nil && r.isCritical == isCritical }),
+			newRecordQueue(full.Flows, &kept.Flows,
+				func(r *FlowRecord) bool { return r.Incident != nil && r.isCritical == isCritical }),
 			newRecordQueue(full.Moves, &kept.Moves, func(r *MoveRecord) bool { return r.isCritical == isCritical }),
 			newRecordQueue(full.Breaches, &kept.Breaches, func(r *BreachRecord) bool { return r.isCritical == isCritical }),
 			newRecordQueue(paths, &kept.Paths, func(r *PathRecord) bool { return r.hasCriticalBreach == isCritical }),

@@ -172,7 +172,9 @@ func newPathKey(path mesh.Path) PathKey {
 // Path returns the path that k denotes.
 func (k PathKey) Path() mesh.Path {
 	getUplink := func(index int) mesh.UplinkIndex { return mesh.UplinkIndex(k.Uplinks >> (2 * index) & 3) }
-	return mesh.Path{Site: k.Site, Relay: k.Relay, Local: getUplink(0), Remote: getUplink(1), RelayIn: getUplink(2), RelayOut: getUplink(3)}
+	return mesh.Path{
+		Site: k.Site, Relay: k.Relay, Local: getUplink(0), Remote: getUplink(1), RelayIn: getUplink(2), RelayOut: getUplink(3),
+	}
 }
 
 // UplinkRecord is the quality of a local uplink: in each sample, the median over its live direct paths.

@@ -77,7 +77,7 @@ type openInterval struct {
 	breachIndexes      map[Usage]int
 	describedMoveCount int
 
-	flowQuota, healthyFlowQuota, breachQuota, moveQuota quota
+	flowQuota, healthyFlowQuota, breachQuota, moveQuota, refusalQuota quota
 }
 
 // quota counts critical flows apart, so that other flows cannot displace them.

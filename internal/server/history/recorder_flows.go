@@ -71,22 +71,23 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 		return
 	}
 	flowPolicy := r.resolvePolicy(info.Policy)
-	var breaches gateway.Breaches
-	path := r.paths[info.Decision.Path]
-	if path != nil && path.round == r.round {
-		breaches, path.isInUse = path.quality.FindBreaches(flowPolicy.SLA), true
+	usage := Usage{Path: newPathKey(info.Decision.Path), Policy: flowPolicy.ID, IsInbound: info.Inbound}
+	var breach *breachState
+	if path := r.paths[info.Decision.Path]; path != nil && path.round == r.round {
+		path.isInUse = true
+		if path.quality.FindBreaches(flowPolicy.SLA) != 0 || info.Decision.Time < path.outageTime {
+			breach = r.getBreach(now, g, usage, path, flowPolicy)
+		}
 	}
 	if !info.Inbound {
-		r.countFlowSeconds(flowPolicy.ID, breaches != 0)
+		r.countFlowSeconds(flowPolicy.ID, breach)
 	}
-	usage := Usage{Path: newPathKey(info.Decision.Path), Policy: flowPolicy.ID, IsInbound: info.Inbound}
-	if breaches == 0 {
+	if breach == nil {
 		if flowPolicy.IsCritical() {
 			r.updateFlowRecord(&info, usage, true, nil)
 		}
 		return
 	}
-	breach := r.getBreach(now, g, usage, path, flowPolicy)
 	if breach.transition.FlowCount++; breach.transition.FlowCount == 1 {
 		breach.transition.FirstFlow = newFlowKey(&info)
 	}
@@ -98,15 +99,16 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 	r.updateFlowRecord(&info, usage, breach.isCritical, &observed)
 }
 
-func (r *Recorder) countFlowSeconds(id policy.ID, isOutOfSLA bool) {
+// countFlowSeconds counts one owned flow. breach is nil if it is within its SLA.
+func (r *Recorder) countFlowSeconds(id policy.ID, breach *breachState) {
 	seconds := r.flowSeconds[id]
 	if seconds == nil {
 		seconds = new(FlowSeconds)
 		r.flowSeconds[id] = seconds
 	}
 	seconds.Total += uint64(r.roundSeconds)
-	if isOutOfSLA {
-		seconds.OutOfSLA += uint64(r.roundSeconds)
+	if breach != nil {
+		seconds.OutOfSLA += uint64(breach.observation.seconds)
 		seconds.nextOutOfSLACount++
 	}
 }
@@ -132,7 +134,12 @@ func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, pat
 		return breach
 	}
 	quality, sla, diagnosis := &path.quality, flowPolicy.SLA, breach.observation.diagnosis
-	if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
+	seconds := r.roundSeconds
+	if quality.FindBreaches(sla) == 0 {
+		// The outage is over, so the other paths no longer show where it was.
+		quality, seconds, diagnosis = &gateway.PathQuality{IsDown: true}, shortOutageSeconds, Diagnosis{}
+		breach.diagnosisTime = 0
+	} else if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
 		breach.diagnosisTime = now
 		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
 		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local])
@@ -142,7 +149,7 @@ func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, pat
 		diagnosis.StayCause = StayRemoteOwner
 	}
 	breach.observation = observation{
-		time: r.roundOffset, seconds: r.roundSeconds, sample: newSample(quality),
+		time: r.roundOffset, seconds: seconds, sample: newSample(quality),
 		breaches: quality.FindBreaches(sla), limits: newLimits(sla), diagnosis: diagnosis,
 	}
 	breach.round, breach.time, breach.isCritical = r.round, now, flowPolicy.IsCritical()
@@ -157,7 +164,8 @@ func (r *Recorder) admitDiagnosis(now mesh.Time, breach *breachState, isCritical
 	if breach.diagnosisTime == 0 {
 		return r.diagnosisQuota.admit(isCritical, diagnosesPerStep, diagnosesPerStep)
 	}
-	return now.Sub(breach.diagnosisTime) >= diagnosisLifetime && r.diagnosisQuota.admit(isCritical, diagnosesPerStep/2, diagnosesPerStep/2)
+	return now.Sub(breach.diagnosisTime) >= diagnosisLifetime && r.diagnosisQuota.admit(isCritical, diagnosesPerStep/2,
+		diagnosesPerStep/2)
 }
 
 // updateFlowRecord extends the stay of a flow. observed is nil if the flow is within its SLA.
@@ -177,7 +185,8 @@ func (r *Recorder) updateFlowRecord(info *flow.Info, usage Usage, isCritical boo
 		}
 		index = len(current.Flows)
 		current.flowIndexes[key] = index
-		current.Flows = append(current.Flows, FlowRecord{Flow: newFlowKey(info), Usage: usage, First: r.roundOffset, isCritical: isCritical})
+		current.Flows = append(current.Flows,
+			FlowRecord{Flow: newFlowKey(info), Usage: usage, First: r.roundOffset, isCritical: isCritical})
 	}
 	record := &current.Flows[index]
 	record.Last = r.roundOffset
@@ -201,7 +210,7 @@ func (r *Recorder) updateBreaches(now mesh.Time, g *gateway.Gateway) {
 		transition := &breach.transition
 		if breach.round == r.round {
 			transition.Sample, transition.Breaches = breach.observation.sample, breach.observation.breaches
-			transition.Seconds += r.roundSeconds
+			transition.Seconds += breach.observation.seconds
 			r.updateBreachRecord(breach)
 		} else if now.Sub(breach.time) >= breachEndDelay {
 			transition.IsEnd = true
@@ -245,7 +254,11 @@ func (r *Recorder) HandleFlowEvent(event flow.Event) {
 		return
 	}
 	flowPolicy := r.resolvePolicy(event.Policy)
-	if r.current.admitRecord(KindMoves, &r.current.moveQuota, flowPolicy.IsCritical()) {
+	limit := &r.current.moveQuota
+	if isRefusal {
+		limit = &r.current.refusalQuota
+	}
+	if r.current.admitRecord(KindMoves, limit, flowPolicy.IsCritical()) {
 		r.current.Moves = append(r.current.Moves, MoveRecord{
 			Time: r.current.getOffset(event.Time), Flow: newFlowKey(&event.Info),
 			Usage: Usage{Path: newPathKey(event.Decision.Path), Policy: flowPolicy.ID, IsInbound: event.Inbound},

@@ -13,6 +13,8 @@ const (
 	RecentDuration = 5 * time.Minute
 	// maxMedianPathCount paths give the median of an uplink. More would only cost a hub time.
 	maxMedianPathCount = 256
+	// shortOutageSeconds is the length of an outage between two samples: the resolution of the records.
+	shortOutageSeconds = 1
 )
 
 // pathState is the newest sample of a monitored path, and its recent ones.
@@ -20,9 +22,10 @@ type pathState struct {
 	quality     gateway.PathQuality
 	round       uint32 // of quality
 	recordIndex int32  // in Interval.Paths, or -1
-	hadOutage   bool   // since the last sample
-	isInUse     bool   // by a flow, in this interval
-	recent      []recentSample
+	// outageTime is when the path went down between the last two samples, which both found it up, or 0.
+	outageTime, nextOutageTime mesh.Time
+	isInUse                    bool // by a flow, in this interval
+	recent                     []recentSample
 }
 
 // recentSample takes 10 bytes, because a hub holds hundreds of thousands.
@@ -50,7 +53,7 @@ type uplinkState struct {
 // handlePathEvent makes the next sample show an outage that is shorter than a round.
 func (r *Recorder) handlePathEvent(event *gateway.Event) {
 	if state := r.paths[event.Path]; state != nil && event.Kind != gateway.EventPathRecovered && !state.quality.IsDown {
-		state.hadOutage = true
+		state.nextOutageTime = event.Time
 	}
 }
 
@@ -64,16 +67,20 @@ func (r *Recorder) samplePath(now mesh.Time, quality *gateway.PathQuality) {
 	}
 	sample, seconds := newSample(quality), r.roundSeconds
 	state.quality, state.round = *quality, r.round
+	state.outageTime, state.nextOutageTime = state.nextOutageTime, 0
+	if sample.IsDown {
+		state.outageTime = 0
+	}
 	if sample.IsDown || sample.IsMeasured {
 		summary := &r.getPathRecord(state).Summary
-		if state.hadOutage && !sample.IsDown {
-			summary.DownSeconds++ // the resolution
-			seconds--
+		if state.outageTime != 0 {
+			summary.DownSeconds += shortOutageSeconds
+			seconds -= shortOutageSeconds
 		}
 		summary.addSample(sample, seconds)
 	}
-	if state.hadOutage {
-		sample, state.hadOutage = Sample{IsDown: true}, false
+	if state.outageTime != 0 {
+		sample = Sample{IsDown: true}
 	}
 	state.addRecentSample(now, sample)
 	if quality.IsMeasured && !quality.Path.IsRelayed() {

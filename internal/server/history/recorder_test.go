@@ -52,7 +52,8 @@ func newFixture(tb testing.TB, siteCount int) *fixture {
 	sla := &policy.SLASpec{Latency: new(units.Duration(150 * time.Millisecond)), Loss: new(units.Percent(1))}
 	f := &fixture{tb: tb, Mesh: gatewaytest.NewMesh(tb, configtest.New(tb, siteCount,
 		policy.Spec{Name: "voice", Priority: new(1), SLA: sla},
-		policy.Spec{Name: "private", Priority: new(1), SLA: sla, Transports: []policy.Transport{policy.TransportPrivate}, AllowRelay: new(false)},
+		policy.Spec{Name: "private", Priority: new(1), SLA: sla, Transports: []policy.Transport{policy.TransportPrivate},
+			AllowRelay: new(false)},
 		policy.Spec{Name: "bulk", Priority: new(5), SLA: sla},
 	))}
 	f.startTime = f.Now
@@ -94,7 +95,9 @@ func (f *fixture) openFlow(policyName string, sourcePort uint16) {
 
 func (f *fixture) openFlowTo(site mesh.SiteID, policyName string, sourcePort uint16) {
 	f.tb.Helper()
-	tuple := policy.FiveTuple{Protocol: 17, Source: netip.AddrPortFrom(callerAddress, sourcePort), Destination: netip.MustParseAddrPort("10.0.7.9:5004")}
+	tuple := policy.FiveTuple{
+		Protocol: 17, Source: netip.AddrPortFrom(callerAddress, sourcePort), Destination: netip.MustParseAddrPort("10.0.7.9:5004"),
+	}
 	_, err := f.source.Flows().Open(f.Now, flow.Request{
 		Destination: mesh.Destination{Site: site}, Policy: f.source.Config().Policies.ByName(policyName), Tuple: tuple,
 	})
@@ -214,7 +217,8 @@ func TestFailoverIsRecordedWithBothPathsAndTheOutage(t *testing.T) {
 	expectRange(t, "the downtime of mpls", result.Uplinks[0].Summary.DownSeconds, 16, 24)
 	expectRange(t, "the downtime of isp", result.Uplinks[1].Summary.DownSeconds, 0, 0)
 	expectRange(t, "the latency of isp", result.Uplinks[1].Summary.Mean.LatencyMs(), 39, 41)
-	if !slices.ContainsFunc(result.Events, func(event Timed[EventRecord]) bool { return event.Record.Kind == gateway.EventUplinkDown }) {
+	if !slices.ContainsFunc(result.Events,
+		func(event Timed[EventRecord]) bool { return event.Record.Kind == gateway.EventUplinkDown }) {
 		t.Errorf("events %+v, expected uplink_down", result.Events)
 	}
 }
@@ -282,11 +286,26 @@ func TestRecentSamplesShowEveryOutageOfAFlappingUplink(t *testing.T) {
 		f.RunFor(8500 * time.Millisecond)
 	}
 	samples := f.source.recorder.ListRecentSamples(f.Now, f.target.Site.ID, time.Hour)[mesh.Path{Site: f.target.Site.ID}]
-	expectRange(t, "the age of the oldest sample", f.getWallTime(f.Now).Sub(samples[0].Time), RecentDuration-4*time.Second, RecentDuration+time.Second)
+	expectRange(t, "the age of the oldest sample", f.getWallTime(f.Now).Sub(samples[0].Time), RecentDuration-4*time.Second,
+		RecentDuration+time.Second)
 	runs := slices.CompactFunc(samples, func(a, b TimedSample) bool { return a.IsDown == b.IsDown })
 	if len(runs) != 2*flapCount+1 {
 		t.Errorf("runs of samples %+v, expected %d outages", runs, flapCount)
 	}
+}
+
+func TestOutageBetweenTwoSamplesIsABreach(t *testing.T) {
+	f := newFixture(t, 7)
+	f.startCall("private")
+	f.RunFor(500 * time.Millisecond)
+	f.source.recorder.HandleEvent(gateway.Event{Kind: gateway.EventPathDown, Time: f.Now, Path: mesh.Path{Site: f.target.Site.ID}})
+	f.RunFor(500 * time.Millisecond)
+	f.openFlow("private", 6000)
+	f.RunFor(5 * time.Second)
+	if incident := f.searchPort(f.source, 5004).Flows[0].OutOfSLA; incident.Breaches != gateway.BreachDown || incident.Seconds != 1 {
+		t.Errorf("incident %+v, expected the path down for 1 s", incident)
+	}
+	expectRange(t, "the seconds out of SLA of a later flow", f.searchPort(f.source, 6000).Flows[0].OutOfSLA.Seconds, 0, 0)
 }
 
 func TestPauseCountsAsNoFlowTime(t *testing.T) {
@@ -323,7 +342,8 @@ func TestBulkFlowsInBreachDoNotDisplaceACall(t *testing.T) {
 	}
 	expectRange(t, "the call's seconds out of SLA", seconds, 80, 92)
 	if result.Incomplete&KindFlows == 0 || result.Breaches[0].PeakFlowCount < 5000 {
-		t.Errorf("incomplete lists %v and worst breach %+v, expected flows and a count of the bulk flows", result.Incomplete.ListNames(), result.Breaches[0])
+		t.Errorf("incomplete lists %v and worst breach %+v, expected flows and a count of the bulk flows",
+			result.Incomplete.ListNames(), result.Breaches[0])
 	}
 }
 

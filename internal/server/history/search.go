@@ -187,15 +187,20 @@ func (s *Search) addStays(interval *Interval) {
 	isSelected := func(usage Usage, period Period) bool {
 		return s.query.matchesSite(usage.Path) && s.query.matchesPolicy(usage) && s.query.overlaps(period)
 	}
-	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }) {
+	compareStarts := func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }
+	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), compareStarts) {
 		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: 1}
-		if isSelected(added.Usage, added.Period) && s.query.matchesFlow(&added.Flow) && !s.flows.addStay(&added, interval, record.Incident) {
+		if !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow) {
+			continue
+		}
+		if !s.flows.addStay(&added, interval, record.Incident) {
 			s.result.Truncated |= KindFlows
 		}
 	}
 	for index := range interval.Breaches {
 		record := &interval.Breaches[index]
-		added := Stay{Period: interval.getPeriod(record.Incident.First, record.Incident.Last), Usage: record.Usage, PeakFlowCount: record.PeakFlowCount}
+		period := interval.getPeriod(record.Incident.First, record.Incident.Last)
+		added := Stay{Period: period, Usage: record.Usage, PeakFlowCount: record.PeakFlowCount}
 		if isSelected(added.Usage, added.Period) && !s.breaches.addStay(&added, interval, &record.Incident) {
 			s.result.Truncated |= KindBreaches
 		}
@@ -237,7 +242,8 @@ func (s *Search) Finish() *Result {
 			cmp.Compare(a.Path.Site, b.Path.Site), cmp.Compare(a.Path.Relay, b.Path.Relay), cmp.Compare(a.Path.Uplinks, b.Path.Uplinks))
 	})
 	slices.SortStableFunc(result.Moves, func(a, b Timed[MoveRecord]) int { return a.Time.Compare(b.Time) })
-	slices.SortStableFunc(result.Uplinks, func(a, b *UplinkRow) int { return cmp.Or(cmp.Compare(a.Uplink, b.Uplink), a.Start.Compare(b.Start)) })
+	slices.SortStableFunc(result.Uplinks,
+		func(a, b *UplinkRow) int { return cmp.Or(cmp.Compare(a.Uplink, b.Uplink), a.Start.Compare(b.Start)) })
 
 	slices.SortFunc(s.recorded, func(a, b Period) int { return a.Start.Compare(b.Start) })
 	coveredUntil := s.query.Start

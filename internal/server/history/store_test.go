@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,15 +45,23 @@ func newInterval(minute int) *Interval {
 func newHubInterval(minute int) *Interval {
 	interval, summary := newInterval(minute), Summary{Mean: newQuality(80, 3, 7), Worst: newQuality(120, 9, 12), MeasuredSeconds: 60}
 	for index := range mesh.SiteID(12000) {
-		interval.Paths = append(interval.Paths, PathRecord{Path: PathKey{Site: 1 + index/4, Uplinks: uint8(index % 4)}, Summary: summary})
+		interval.Paths = append(interval.Paths,
+			PathRecord{Path: PathKey{Site: 1 + index/4, Uplinks: uint8(index % 4)}, Summary: summary})
 	}
-	incident := Incident{First: 1000, Last: 59000, Seconds: 60, Breaches: gateway.BreachLoss, Summary: summary, Limits: newQuality(150, 30, 1)}
+	incident := Incident{
+		First: 1000, Last: 59000, Seconds: 60, Breaches: gateway.BreachLoss, Summary: summary, Limits: newQuality(150, 30, 1),
+	}
 	for index := range maxCriticalRecordCount + maxOtherRecordCount {
 		isCritical, usage := index >= maxOtherRecordCount, Usage{Path: PathKey{Site: mesh.SiteID(1 + index)}, Policy: 3}
-		key := FlowKey{Protocol: 17, Source: netip.AddrPortFrom(callerAddress, uint16(index)), Destination: netip.MustParseAddrPort("10.0.7.9:5004")}
-		interval.Flows = append(interval.Flows, FlowRecord{Flow: key, Usage: usage, Last: 59000, Incident: &incident, isCritical: isCritical})
-		interval.Moves = append(interval.Moves, MoveRecord{Time: 30000, Flow: key, Usage: usage, From: usage.Path, isCritical: isCritical})
-		interval.Breaches = append(interval.Breaches, BreachRecord{Usage: usage, PeakFlowCount: 1, Incident: incident, isCritical: isCritical})
+		key := FlowKey{
+			Protocol: 17, Source: netip.AddrPortFrom(callerAddress, uint16(index)), Destination: netip.MustParseAddrPort("10.0.7.9:5004"),
+		}
+		interval.Flows = append(interval.Flows,
+			FlowRecord{Flow: key, Usage: usage, Last: 59000, Incident: &incident, isCritical: isCritical})
+		interval.Moves = append(interval.Moves,
+			MoveRecord{Time: 30000, Flow: key, Usage: usage, From: usage.Path, isCritical: isCritical})
+		interval.Breaches = append(interval.Breaches,
+			BreachRecord{Usage: usage, PeakFlowCount: 1, Incident: incident, isCritical: isCritical})
 	}
 	return interval
 }
@@ -148,7 +157,8 @@ func TestHubInAnOutageKeepsEveryMinuteWithinItsFile(t *testing.T) {
 	for minute, minFlowCount := range map[int]int{0: 250, 30: 25, 59: 25} {
 		result := searchStore(t, store, Query{Period: Period{getMinuteTime(minute), getMinuteTime(minute + 1)}}, &Interval{})
 		if len(result.Flows) < minFlowCount || len(result.Moves) < minFlowCount || result.Incomplete&KindFlows == 0 {
-			t.Errorf("minute %d has %d flows and %d moves, expected %d of each, marked incomplete", minute, len(result.Flows), len(result.Moves), minFlowCount)
+			t.Errorf("minute %d has %d flows and %d moves, expected %d of each, marked incomplete", minute, len(result.Flows),
+				len(result.Moves), minFlowCount)
 		}
 	}
 	// A crash loop adds intervals to an hour that is already full.
@@ -210,6 +220,25 @@ func TestSmallDiskKeepsTheNewestHours(t *testing.T) {
 	if count, _ := measureFiles(t, store); count != 3 || len(store.listQueued()) != 0 {
 		t.Errorf("%d files and %d queued intervals, expected 3 and 0", count, len(store.listQueued()))
 	}
+}
+
+func TestStalledDiskBlocksNeitherTheRecorderNorAQuery(t *testing.T) {
+	store, stalled, resumed := newTestStore(t), make(chan struct{}), make(chan struct{})
+	store.readFreeSize = func(string) (int64, error) {
+		close(stalled)
+		<-resumed
+		return 0, nil
+	}
+	store.Enqueue(newInterval(0))
+	var writer sync.WaitGroup
+	writer.Go(store.Flush)
+	defer writer.Wait()
+	defer close(resumed)
+	<-stalled
+	for minute := 1; minute <= 20; minute++ {
+		store.Enqueue(newInterval(minute))
+	}
+	expectMinutes(t, store, 16, 17, 18, 19, 20)
 }
 
 func TestFailedWriteIsRetried(t *testing.T) {

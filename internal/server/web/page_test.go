@@ -52,7 +52,8 @@ func TestPageShowsEarlierOutagesAsGapsWithClockTimes(t *testing.T) {
 	source := newFakeSource()
 	source.pathState, source.isDownAt = "failed", func(second int) bool { return second%12 >= 7 }
 	page := openLivePage(t, source)
-	for _, line := range browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("svg path")].map(path => path.getAttribute("d"))`) {
+	for _, line := range browsertest.Evaluate[[]string](page,
+		`[...document.querySelectorAll("svg path")].map(path => path.getAttribute("d"))`) {
 		if count := strings.Count(line, "M"); count != 6 || !strings.Contains(line, "L") {
 			t.Errorf("line %q has %d parts, expected 6 around 5 outages", line, count)
 		}
@@ -124,7 +125,8 @@ func TestPageShowsEveryColumnOnAPhone(t *testing.T) {
 	page.WaitForText("#moves", "path_failed")
 	page.SetViewportWidth(browsertest.PhoneWidth)
 	page.ExpectNoneCutOff("td, #health, svg")
-	title := browsertest.Evaluate[string](page, `getComputedStyle(document.querySelector("#paths td:nth-child(5)"), "::before").content`)
+	title := browsertest.Evaluate[string](page,
+		`getComputedStyle(document.querySelector("#paths td:nth-child(5)"), "::before").content`)
 	if expected := fmt.Sprintf("%q", "Loss, %"); title != expected {
 		t.Errorf("the cell has the title %s, expected %s", title, expected)
 	}

@@ -87,7 +87,9 @@ func (f *fakeSource) ListPathSamples(_ context.Context, request *pathmeshv1.List
 	defer f.mutex.Unlock()
 	path := &pathmeshv1.PathSamples{Path: newPathStatus(request.Site, "isp", "").Path}
 	for second := 0; second <= 60; second += 2 {
-		sample := &pathmeshv1.QualitySample{Time: timestamppb.New(sampleEndTime.Add(time.Duration(second-60) * time.Second)), Down: f.isDownAt(second)}
+		sample := &pathmeshv1.QualitySample{
+			Time: timestamppb.New(sampleEndTime.Add(time.Duration(second-60) * time.Second)), Down: f.isDownAt(second),
+		}
 		if !sample.Down {
 			sample.Quality = &pathmeshv1.Quality{LatencyMs: 12.5}
 		}

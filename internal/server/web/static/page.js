@@ -25,7 +25,8 @@ let lastSequence = 0;
 let lastUptimeSeconds = 0;
 
 const getElement = (id) => document.getElementById(id);
-const createState = (text, className = stateClasses[text] ?? "warning") => createElement("span", { className: `state ${className}` }, text);
+const createState = (text, className = stateClasses[text] ?? "warning") =>
+  createElement("span", { className: `state ${className}` }, text);
 const formatTime = ({ time }) => `${new Date(time).toLocaleDateString([], { month: "short", day: "numeric" })} ${formatClockTime(time)}`;
 
 function formatPath(path) {
@@ -53,7 +54,8 @@ function getSelectedSite() {
 }
 
 function formatUplinkLoss({ quality }) {
-  return quality && createElement("span", { className: quality.lossPercent >= maxUplinkLossPercent ? "warning" : "" }, quality.lossPercent.toFixed(2));
+  return quality && createElement("span", { className: quality.lossPercent >= maxUplinkLossPercent ? "warning" : "" },
+    quality.lossPercent.toFixed(2));
 }
 
 function renderStatus(status) {
@@ -86,7 +88,8 @@ function renderPeers() {
   renderTable(getElement("peers"), [
     { title: "Site", getCell: createLink },
     { title: "Region", getCell: (peer) => peer.region },
-    { title: "Live paths", getCell: (peer) => createState(`${peer.livePathCount} of ${peer.pathCount}`, peer.livePathCount ? "good" : "bad") },
+    { title: "Live paths",
+      getCell: (peer) => createState(`${peer.livePathCount} of ${peer.pathCount}`, peer.livePathCount ? "good" : "bad") },
     { title: "Best, ms", numeric: true, getCell: (peer) => peer.fastestPath?.measurements?.latencyMs.toFixed(1) },
     { title: "Flows", numeric: true, getCell: (peer) => peer.ownedFlowCount + peer.inboundFlowCount },
     { title: "Version", numeric: true, getCell: (peer) => Number(peer.version) || null },

@@ -15,7 +15,8 @@ export function renderTable(table, columns, items, emptyText) {
     cell.dataset.title = column.title; // On a narrow screen, each cell shows its own title.
     return cell;
   };
-  const createRow = (tagName, getContent) => createElement("tr", {}, ...columns.map((column) => createCell(tagName, column, getContent(column))));
+  const createRow = (tagName, getContent) =>
+    createElement("tr", {}, ...columns.map((column) => createCell(tagName, column, getContent(column))));
   if (!table.tHead) {
     table.createTHead().append(createRow("th", (column) => column.title));
     table.createTBody();
