@@ -71,7 +71,7 @@ const (
 var reasonNames = []string{
 	"undocumented", reasonWithinSLA: "within_sla", reasonDefaultPath: "default_path", reasonPathFailed: "path_failed",
 	"best_effort", "pending", "unreachable", "shed", "sla_breach", "congestion", "lower_cost", "policy_change", "drain",
-	"closed", "expired", "site_revoked", "peer_table_full", "superseded",
+	"closed", "expired", "site_revoked", "peer_table_full", "superseded", "denied",
 }
 
 func parseReason(name string) reason { return reason(max(0, slices.Index(reasonNames, name))) }

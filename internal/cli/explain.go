@@ -56,6 +56,10 @@ func buildExplainRequest(arguments []string, described *pathmeshv1.OpenFlowReque
 }
 
 func writeExplanation(output *textOutput, explanation *pathmeshv1.ExplainFlowResponse) {
+	if explanation.Denied {
+		output.writeLinef("Policy %s denies this flow to %s.", explanation.Policy, explanation.Destination)
+		return
+	}
 	output.writeRow("Policy:", fmt.Sprintf("%s, priority %d", explanation.Policy, explanation.Priority))
 	output.writeRow("SLA:", formatSLALimits(explanation))
 	output.writeRow("Destination:", explanation.Destination)

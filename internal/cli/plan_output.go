@@ -77,20 +77,27 @@ func writeHazards(output *textOutput, findings []*pathmeshv1.HazardFinding) {
 }
 
 func writeFlowImpacts(output *textOutput, impacts []*pathmeshv1.FlowImpact) {
-	var movedCount, unreachableCount int
+	var movedCount, unreachableCount, deniedCount int
 	if len(impacts) > 0 {
 		output.writeLinef("")
 		output.writeRow("POLICY", "DESTINATION", "FLOWS", "CURRENT PATH", "AFTER THE EDIT")
 	}
 	for _, impact := range impacts {
 		nextPath := "NO PATH"
-		if impact.NextPath == nil {
+		switch {
+		case impact.Denied:
+			deniedCount += int(impact.FlowCount)
+			nextPath = "DENIED"
+		case impact.NextPath == nil:
 			unreachableCount += int(impact.FlowCount)
-		} else {
+		default:
 			movedCount += int(impact.FlowCount)
 			nextPath = impact.NextPath.Format()
 		}
 		output.writeRow(impact.Policy, impact.Destination, fmt.Sprint(impact.FlowCount), impact.CurrentPath.Format(), nextPath)
 	}
 	output.writeLinef("dry run: on this gateway, %s would move and %d would lose every path", formatQuantity(movedCount, "live flow", "live flows"), unreachableCount)
+	if deniedCount > 0 {
+		output.writeLinef("dry run: on this gateway, %s would be denied", formatQuantity(deniedCount, "live flow", "live flows"))
+	}
 }

@@ -58,7 +58,7 @@ func TestClassificationFollowsEdits(t *testing.T) {
 		applyText(t, base, "update policy payment !match.dst_ports"):                      "web",
 		applyText(t, base, "delete policy web; update policy payment match.dst_ports=22"): "default",
 	} {
-		if actual := version.Policies.Classify(tuple, 0).Name; actual != expected {
+		if actual := version.Policies.Classify(policy.Origin{}, tuple, 0).Name; actual != expected {
 			t.Errorf("policies %+v: flow classified as %q, expected %q", version.Policies.Specs(), actual, expected)
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	HazardUnreachableEndpoints Hazard = "unreachable-endpoints"
 	HazardReplicaEndpoints     Hazard = "replica-endpoints"
 	HazardShadowedPolicies     Hazard = "shadowed-policies"
+	HazardBypassedDenials      Hazard = "bypassed-denials"
+	HazardUnknownScope         Hazard = "unknown-scope"
 	HazardSimilarNames         Hazard = "similar-names"
 	HazardBlockedRevert        Hazard = "blocked-revert"
 	// HazardAll, in Edit.Allow, stands for every hazard.
@@ -28,7 +30,8 @@ const (
 // Hazards lists the values that Edit.Allow may hold.
 var Hazards = []Hazard{
 	HazardStrandedSites, HazardAddressTakeover, HazardCoveredEndpoints, HazardSharedEndpoints, HazardUnreachableEndpoints,
-	HazardReplicaEndpoints, HazardShadowedPolicies, HazardSimilarNames, HazardBlockedRevert, HazardAll,
+	HazardReplicaEndpoints, HazardShadowedPolicies, HazardBypassedDenials, HazardUnknownScope, HazardSimilarNames,
+	HazardBlockedRevert, HazardAll,
 }
 
 // ParseHazards converts an operator's input, ignoring case. The list in a committed edit is

@@ -105,27 +105,37 @@ func (s *Speller) respellNames(namespace Kind, texts []string) []string {
 // RespellOperation returns operation with every name respelled.
 func (s *Speller) RespellOperation(operation Operation) Operation {
 	operation.Name, operation.Order = s.RespellName(operation.Kind, operation.Name), s.respellNames(KindPolicy, operation.Order)
-	if operation.Kind == KindPolicy {
-		return operation
-	}
 	operation.Changes = slices.Clone(operation.Changes)
 	for index := range operation.Changes {
 		change := &operation.Changes[index]
+		switch strings.ToLower(change.Path) {
+		case serviceSitesPath:
+			change.Value = s.respellList(KindSite, change.Value)
+		case "regions":
+			change.Value = s.respellList(namespaceRegion, change.Value)
+		}
+		if operation.Kind == KindPolicy {
+			continue
+		}
 		segments := strings.Split(change.Path, ".")
 		if len(segments) > 1 {
 			segments[1] = s.RespellName(namespaceUplink, segments[1])
 			change.Path = strings.Join(segments, ".")
 		}
-		switch field := Kind(strings.ToLower(segments[len(segments)-1])); field {
-		case namespaceRegion, namespaceNetwork, KindCarrier:
+		field := Kind(strings.ToLower(segments[len(segments)-1]))
+		if field == namespaceRegion || field == namespaceNetwork || field == KindCarrier {
 			change.Value = s.RespellName(field, change.Value)
-		case serviceSitesPath:
-			if !policy.IsASCII(change.Value) {
-				change.Value = strings.Join(s.respellNames(KindSite, strings.Split(strings.Trim(change.Value, "[]"), ",")), ",")
-			}
 		}
 	}
 	return operation
+}
+
+// respellList respells the names in the value of a list field.
+func (s *Speller) respellList(namespace Kind, list string) string {
+	if policy.IsASCII(list) {
+		return list
+	}
+	return strings.Join(s.respellNames(namespace, strings.Split(strings.Trim(list, "[]"), ",")), ",")
 }
 
 // RespellInventory respells every name of spec in place.
@@ -154,9 +164,11 @@ func (s *Speller) RespellInventory(spec *InventorySpec) {
 	spec.Replicas = s.respellNames(KindSite, spec.Replicas)
 }
 
-// RespellPolicies respells the name of each of specs in place.
+// RespellPolicies respells the name and the scope of each of specs in place.
 func (s *Speller) RespellPolicies(specs []policy.Spec) {
 	for index := range specs {
 		specs[index].Name = s.RespellName(KindPolicy, specs[index].Name)
+		specs[index].Sites = s.respellNames(KindSite, specs[index].Sites)
+		specs[index].Regions = s.respellNames(namespaceRegion, specs[index].Regions)
 	}
 }

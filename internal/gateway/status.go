@@ -118,7 +118,7 @@ type PredictedMove struct {
 func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedMove {
 	var moves []PredictedMove
 	for group := range g.flows.Groups() {
-		nextPolicy := cmp.Or(next.Policies.ByID(group.Policy.ID), next.Policies.Default())
+		nextPolicy := next.ResolvePolicy(g.site, group.Policy.ID)
 		decision, wouldMove := g.selector.PreviewMove(now, group.Path, nextPolicy)
 		if _, movesAnyway := g.selector.PreviewMove(now, group.Path, group.Policy); wouldMove && !movesAnyway {
 			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})

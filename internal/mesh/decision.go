@@ -8,7 +8,7 @@ import (
 
 // Decision is the selector's result for one flow.
 type Decision struct {
-	Path   Path // zero if Reason is ReasonPending, ReasonUnreachable or ReasonShed
+	Path   Path // zero if Reason is ReasonPending, ReasonUnreachable, ReasonShed or ReasonDenied
 	Reason Reason
 	// MeasurementAge is the age of the oldest measurement used. It is 0 if none was used.
 	MeasurementAge time.Duration
@@ -42,11 +42,13 @@ const (
 	ReasonPolicyChange
 	// ReasonDrain moves a flow off an uplink that an operator is draining.
 	ReasonDrain
+	// ReasonDenied refuses a new flow that a policy denies.
+	ReasonDenied
 )
 
 var reasonNames = []string{
 	"pending", "within_sla", "best_effort", "default_path", "unreachable", "shed",
-	"path_failed", "sla_breach", "congestion", "lower_cost", "policy_change", "drain",
+	"path_failed", "sla_breach", "congestion", "lower_cost", "policy_change", "drain", "denied",
 }
 
 // String returns the name that the API, the CLI and the lab's history use.

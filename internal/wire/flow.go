@@ -296,13 +296,17 @@ func readBoundedUvarint(reader *Reader, maximum uint64) uint64 {
 
 // FlowAck acknowledges one update message.
 //
-//	type (1) | hand-back pending (1) | boot nonce (4) | sequence | indexes of refused records
+//	type (1) | hand-back pending (1) | boot nonce (4) | sequence | indexes of refused and denied records
 type FlowAck struct {
 	IsHandingBack  bool // the sender has flows of the receiver's previous boot that it has not delivered yet
 	BootNonce      uint32
 	Sequence       uint64
 	RefusedRecords []int // indexes of the bindings that exceeded the table limit
+	DeniedRecords  []int // indexes of the bindings that a policy of the sender denies
 }
+
+// deniedRecordOffset is added to the encoded index of a denied record.
+const deniedRecordOffset = 1 << 16
 
 // AppendFlowAck appends the encoding of ack to message.
 func AppendFlowAck(message []byte, ack FlowAck) []byte {
@@ -315,6 +319,9 @@ func AppendFlowAck(message []byte, ack FlowAck) []byte {
 	for _, index := range ack.RefusedRecords {
 		message = binary.AppendUvarint(message, uint64(index))
 	}
+	for _, index := range ack.DeniedRecords {
+		message = binary.AppendUvarint(message, uint64(index+deniedRecordOffset))
+	}
 	return message
 }
 
@@ -324,7 +331,11 @@ func ParseFlowAck(message []byte) (FlowAck, error) {
 	reader.ReadUint8()
 	ack := FlowAck{IsHandingBack: readBoundedUvarint(&reader, 1) == 1, BootNonce: reader.ReadUint32(), Sequence: reader.ReadUvarint()}
 	for reader.Len() > 0 {
-		ack.RefusedRecords = append(ack.RefusedRecords, int(readBoundedUvarint(&reader, math.MaxUint16)))
+		if index := int(readBoundedUvarint(&reader, 2*deniedRecordOffset-1)); index < deniedRecordOffset {
+			ack.RefusedRecords = append(ack.RefusedRecords, index)
+		} else {
+			ack.DeniedRecords = append(ack.DeniedRecords, index-deniedRecordOffset)
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return FlowAck{}, fmt.Errorf("flow acknowledgement: %w", err)

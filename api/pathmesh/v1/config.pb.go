@@ -997,7 +997,9 @@ type FlowImpact struct {
 	FlowCount   uint32 `protobuf:"varint,3,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	CurrentPath *Path  `protobuf:"bytes,4,opt,name=current_path,json=currentPath,proto3" json:"current_path,omitempty"`
 	// Absent if the flows would lose every path.
-	NextPath      *Path `protobuf:"bytes,5,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
+	NextPath *Path `protobuf:"bytes,5,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
+	// The edit would end the flows, which may be inbound. policy names the one that denies them.
+	Denied        bool `protobuf:"varint,6,opt,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1067,13 @@ func (x *FlowImpact) GetNextPath() *Path {
 		return x.NextPath
 	}
 	return nil
+}
+
+func (x *FlowImpact) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
 }
 
 type EditResult struct {
@@ -2306,7 +2315,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\ahazards\x18\b \x03(\v2\x1a.pathmesh.v1.HazardFindingR\ahazards\x12\x1c\n" +
 	"\tomissions\x18\t \x03(\tR\tomissions\x12D\n" +
 	"\rlagging_sites\x18\n" +
-	" \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\flaggingSites\"\xcb\x01\n" +
+	" \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\flaggingSites\"\xe3\x01\n" +
 	"\n" +
 	"FlowImpact\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12 \n" +
@@ -2314,7 +2323,8 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\x03 \x01(\rR\tflowCount\x124\n" +
 	"\fcurrent_path\x18\x04 \x01(\v2\x11.pathmesh.v1.PathR\vcurrentPath\x12.\n" +
-	"\tnext_path\x18\x05 \x01(\v2\x11.pathmesh.v1.PathR\bnextPath\"\x82\x01\n" +
+	"\tnext_path\x18\x05 \x01(\v2\x11.pathmesh.v1.PathR\bnextPath\x12\x16\n" +
+	"\x06denied\x18\x06 \x01(\bR\x06denied\"\x82\x01\n" +
 	"\n" +
 	"EditResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +

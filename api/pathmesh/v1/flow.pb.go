@@ -596,11 +596,11 @@ func (x *Flow) GetDecision() *Decision {
 
 type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if reason is pending, unreachable or shed.
+	// Absent if reason is pending, unreachable, shed or denied.
 	Path *Path `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// The owner's configuration version when it decided.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// A placement: within_sla, best_effort, default_path. No path: pending, unreachable, shed.
+	// A placement: within_sla, best_effort, default_path. No path: pending, unreachable, shed, denied.
 	// A move: path_failed, sla_breach, congestion, lower_cost, policy_change, drain, default_path.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The age, at boottime_ns, of the oldest measurement used. It is 0 if none was used, and on an inbound flow.
@@ -695,7 +695,7 @@ type FlowEvent struct {
 	RequestId uint64 `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// MOVED and REBOUND only.
 	PreviousPath *Path `protobuf:"bytes,5,opt,name=previous_path,json=previousPath,proto3" json:"previous_path,omitempty"`
-	// CLOSED and UNBOUND only: closed, expired, site_revoked, peer_table_full or superseded.
+	// CLOSED and UNBOUND only: closed, expired, site_revoked, peer_table_full, superseded or denied.
 	CloseCause string `protobuf:"bytes,6,opt,name=close_cause,json=closeCause,proto3" json:"close_cause,omitempty"`
 	// With superseded: both ends opened the tuple, and the flow continues as the inbound flow with this ID.
 	SuccessorId   uint64 `protobuf:"varint,7,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`

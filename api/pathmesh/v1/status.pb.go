@@ -1218,7 +1218,9 @@ type ExplainFlowResponse struct {
 	// The live flow's latest move, if the event is still retained.
 	LastMove *FlowMove `protobuf:"bytes,10,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	// Eligible candidates first, then those within the SLA, then by cost.
-	Candidates    []*Candidate `protobuf:"bytes,11,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	Candidates []*Candidate `protobuf:"bytes,11,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The policy denies the flow. Only policy and destination are then set.
+	Denied        bool `protobuf:"varint,12,opt,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1330,13 @@ func (x *ExplainFlowResponse) GetCandidates() []*Candidate {
 		return x.Candidates
 	}
 	return nil
+}
+
+func (x *ExplainFlowResponse) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
 }
 
 type Candidate struct {
@@ -2136,7 +2145,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x12ExplainFlowRequest\x12\x19\n" +
 	"\aflow_id\x18\x01 \x01(\x04H\x00R\x06flowId\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\arequestB\t\n" +
-	"\asubject\"\xb7\x04\n" +
+	"\asubject\"\xcf\x04\n" +
 	"\x13ExplainFlowResponse\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12-\n" +
@@ -2151,7 +2160,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	" \x01(\v2\x15.pathmesh.v1.FlowMoveR\blastMove\x126\n" +
 	"\n" +
 	"candidates\x18\v \x03(\v2\x16.pathmesh.v1.CandidateR\n" +
-	"candidatesB\x13\n" +
+	"candidates\x12\x16\n" +
+	"\x06denied\x18\f \x01(\bR\x06deniedB\x13\n" +
 	"\x11_latency_limit_msB\x12\n" +
 	"\x10_jitter_limit_msB\x15\n" +
 	"\x13_loss_limit_percent\"\xb9\x01\n" +

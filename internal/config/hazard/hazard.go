@@ -63,7 +63,10 @@ func Detect(previous, next *config.Config) []Finding {
 		d.detectRemovedSites()
 	}
 	d.detectStrandedSites()
+	d.detectBlanketDenials()
 	d.detectShadowedPolicies()
+	d.detectBypassedDenials()
+	d.detectUnknownScopes()
 	d.detectSimilarNames()
 	d.detectBlockedReverts()
 	for _, hazard := range config.Hazards {

@@ -58,6 +58,39 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"revoked site": {"", "delete site site-8", ""},
 		"removed site": {"", "remove site site-8", "site-8 would be removed"},
 
+		"canary without a path": {
+			internetOnly, "create policy video transports=private sites=site-7", "policy video, site-7 would lose every path to site-1, "},
+		"canary with every path": {
+			formatSiteEdits(5, "!uplinks.lte") + "; update site site-6 !uplinks.lte", "create policy video transports=broadband sites=site-6", ""},
+		"scope that spares two disconnected sites": {mplsOnly + internetOnly, "update policy voice allow_relay=false sites=site-8", ""},
+		"scope that gains a disconnected site": {
+			mplsOnly + internetOnly + "; update policy voice allow_relay=false sites=site-8", "update policy voice sites=site-7,site-8",
+			"policy voice, site-7 would lose every path to site-6$"},
+		"site that moves into a scope": {
+			mplsOnly + internetOnly + "; update site site-8 region=lab; update policy voice allow_relay=false regions=lab",
+			"update site site-7 region=lab", "policy voice, site-7 would lose every path to site-6$"},
+		"denial with unusable transports":      {internetOnly, "create policy guests action=deny transports=private", ""},
+		"default that denies":                  {"", "update policy default action=deny", `stranded-sites: policy "default" would deny every flow from site-1, `},
+		"new site under a default that denies": {"update policy default action=deny", newSite, ""},
+		"denial behind a wider policy": {
+			"create policy web match.dst_ports=443", "create policy guests action=deny match.src_prefixes=10.0.6.128/25",
+			`bypassed-denials: policy "guests" would not deny the flows that policy "web" matches first`},
+		"denial behind its exception": {
+			"create policy portal match.dst_ports=443 match.src_prefixes=10.0.6.128/25",
+			"create policy guests action=deny match.src_prefixes=10.0.6.128/25", ""},
+		"denial behind a policy of other sites": {
+			"create policy web match.dst_ports=443 sites=site-7", "create policy guests action=deny match.dst_prefixes=10.0.1.0/24 sites=site-6", ""},
+		"denial behind a DSCP policy": {"", "create policy guests action=deny match.src_prefixes=10.0.6.128/25", ""},
+		"misspelled site":             {"", "update policy voice sites=site-60", `unknown-scope: policy "voice" lists site "site-60"`},
+		"misspelled region":           {"", "update policy voice regions=regoin-1", `unknown-scope: .* region "regoin-1"`},
+		"revoked site of a scope":     {"update policy voice sites=SITE-8", "delete site site-8", ""},
+		"policy behind its canary":    {"create policy canary match.dst_ports=443 sites=site-6", "create policy web match.dst_ports=443", ""},
+		"canary behind its policy": {
+			"create policy web match.dst_ports=443", "create policy canary match.dst_ports=443 sites=site-6", `shadowed-policies: policy "canary"`},
+		"site behind its region": {
+			"create policy web match.dst_ports=443 regions=region-1", "create policy canary match.dst_ports=443 sites=site-1",
+			`shadowed-policies: policy "canary"`},
+
 		"half of another site's prefix": {
 			"", "update site site-7 prefixes=10.0.6.128/25", `address-takeover: 10.0.6.128/25 of site "site-7" .* 10.0.6.0/24 of site "site-6"`},
 		"part of a service's prefix":       {"", newSite + " prefixes=172.16.0.1/32", `of site "depot" .* of service "service-1"`},

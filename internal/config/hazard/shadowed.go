@@ -2,18 +2,23 @@ package hazard
 
 import (
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 )
+
+func (d *detector) findOrigin(siteName string) policy.Origin {
+	return policy.Origin{Site: siteName, Region: d.next.SiteByName(siteName).Origin().Region}
+}
 
 func (d *detector) detectShadowedPolicies() {
 	if d.next.Policies.HasSameRules(d.previous.Policies) {
 		return
 	}
-	shadowed := d.next.Policies.ListShadowed()
+	shadowed := d.next.Policies.ListShadowed(d.findOrigin)
 	if len(shadowed) == 0 {
 		return
 	}
 	wasShadowed := map[string]bool{}
-	for _, shadow := range d.previous.Policies.ListShadowed() {
+	for _, shadow := range d.previous.Policies.ListShadowed(d.findOrigin) {
 		wasShadowed[shadow.Name] = true
 	}
 	for _, shadow := range shadowed {

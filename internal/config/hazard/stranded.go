@@ -17,7 +17,14 @@ type view struct {
 }
 
 // transition is a change in the paths that some flows may use.
-type transition struct{ before, after view }
+type transition struct {
+	before, after view
+	origins       *siteSet // the sites that open the flows; nil for all
+}
+
+func (t transition) affects(origin mesh.SiteID) bool {
+	return t.origins == nil || t.origins.contains(origin)
+}
 
 // strandingDetector reports the sites that lose every path to a site or a service.
 type strandingDetector struct {
@@ -35,7 +42,7 @@ func (d *detector) detectStrandedSites() {
 		reported:  map[string]bool{},
 	}
 	if !d.next.SharesInventory(d.previous) {
-		s.compare(transition{view{d.previous, unconstrained}, view{d.next, unconstrained}}, "")
+		s.compare(transition{before: view{d.previous, unconstrained}, after: view{d.next, unconstrained}}, "")
 		s.checkAddedSites()
 	}
 	transitions, policyNames := d.listPolicyTransitions()
@@ -48,12 +55,19 @@ func (d *detector) detectStrandedSites() {
 // come from the default policy or to go to it.
 func (d *detector) listPolicyTransitions() (transitions []transition, policyNames map[transition][]string) {
 	policyNames = map[transition][]string{}
-	add := func(name string, beforeVersion *config.Config, before, after *policy.Policy) {
+	// A flow is affected if included applies at its origin, and excluded does not.
+	add := func(name string, beforeVersion *config.Config, before, after *policy.Policy, included, excluded scope) {
 		if d.next.SharesInventory(beforeVersion) {
 			beforeVersion = d.next
 		}
-		change := transition{view{beforeVersion, getConstraint(before)}, view{d.next, getConstraint(after)}}
-		if change.before == change.after {
+		change := transition{before: view{beforeVersion, getConstraint(before)}, after: view{d.next, getConstraint(after)}}
+		// detectStrandedSites compares the unconstrained paths, and detectBlanketDenials judges denials.
+		if change.before == change.after || change.after.constraint == unconstrained && change.before.constraint == unconstrained ||
+			before.Denies || after.Denies {
+			return
+		}
+		change.origins = d.selectOrigins(included, excluded)
+		if change.origins != nil && change.origins.count() == 0 {
 			return
 		}
 		if policyNames[change] == nil {
@@ -62,20 +76,51 @@ func (d *detector) listPolicyTransitions() (transitions []transition, policyName
 		policyNames[change] = append(policyNames[change], name)
 	}
 	for _, entry := range d.next.Policies.All() {
-		earlier := d.previous.Policies.ByName(entry.Name)
+		earlier, retained := d.previous.Policies.ByName(entry.Name), scope{}
 		if earlier != nil {
-			add(entry.Name, d.previous, earlier, entry)
+			add(entry.Name, d.previous, earlier, entry, scope{entry, d.next}, scope{})
 		}
-		if earlier == nil || !policy.MatchesSubset(entry, earlier) {
-			add(entry.Name, d.next, d.previous.Policies.Default(), entry)
+		if earlier != nil && !earlier.Denies && policy.MatchesSubset(entry, earlier) {
+			retained = scope{earlier, d.previous}
 		}
+		add(entry.Name, d.next, d.previous.Policies.Default(), entry, scope{entry, d.next}, retained)
 	}
 	for _, earlier := range d.previous.Policies.All() {
-		if entry := d.next.Policies.ByName(earlier.Name); entry == nil || !policy.MatchesSubset(earlier, entry) {
-			add(policy.DefaultName+", which takes over from "+earlier.Name, d.next, earlier, d.next.Policies.Default())
+		var retained scope
+		if entry := d.next.Policies.ByName(earlier.Name); entry != nil && policy.MatchesSubset(earlier, entry) {
+			retained = scope{entry, d.next}
 		}
+		name := policy.DefaultName + ", which takes over from " + earlier.Name
+		add(name, d.next, earlier, d.next.Policies.Default(), scope{earlier, d.previous}, retained)
 	}
 	return transitions, policyNames
+}
+
+// scope is the sites at which a policy applies in a version. The zero value has none.
+type scope struct {
+	policy  *policy.Policy
+	version *config.Config
+}
+
+func (s scope) contains(site mesh.SiteID) bool {
+	return s.policy != nil && s.policy.AppliesAt(s.version.Site(site).Origin())
+}
+
+// selectOrigins returns the sites in included and not in excluded, or nil if that is every site.
+func (d *detector) selectOrigins(included, excluded scope) *siteSet {
+	if !included.policy.IsScoped() && excluded.policy == nil {
+		return nil
+	}
+	origins := newSiteSet(d.next.MaxSiteID())
+	if excluded.policy != nil && !excluded.policy.IsScoped() {
+		return &origins
+	}
+	for site := range d.next.Sites() {
+		if included.contains(site.ID) && !excluded.contains(site.ID) {
+			origins.add(site.ID)
+		}
+	}
+	return &origins
 }
 
 func (s *strandingDetector) getReachability(subject view) *reachability {
@@ -135,13 +180,26 @@ func (s *strandingDetector) compare(change transition, context string) {
 		}
 		return before.findPeers(first).subtract(after.findPeers(first), sites.removed, own)
 	}
-	s.reportLostPeers(slices.Clone(sites.groups), findLostPeers, context)
+	s.reportLostPeers(selectAffectedGroups(sites.groups, change), findLostPeers, context)
 	for service := range s.next.Services() {
 		if earlier := change.before.version.Service(service.ID); earlier != nil && !slices.Equal(earlier.Sites, service.Sites) {
 			lost := before.findPeers(earlier.Sites...).subtract(after.findPeers(service.Sites...), sites.removed)
-			s.reportLostService(service, lost, context)
+			s.reportLostService(service, lost, change, context)
 		}
 	}
+}
+
+// selectAffectedGroups returns a copy of groups that holds only the sites that change affects.
+func selectAffectedGroups(groups []*siteGroup, change transition) (affected []*siteGroup) {
+	if change.origins == nil {
+		return slices.Clone(groups)
+	}
+	for _, group := range groups {
+		if sites := slices.DeleteFunc(slices.Clone(group.sites), func(id mesh.SiteID) bool { return !change.affects(id) }); len(sites) > 0 {
+			affected = append(affected, &siteGroup{sites: sites})
+		}
+	}
+	return affected
 }
 
 // reportLostPeers names one end of every lost pair: the end that loses more, which is the one that the edit cuts off.
@@ -170,8 +228,10 @@ func (s *strandingDetector) reportLostPeers(groups []*siteGroup, findLostPeers f
 	s.reportOnce(context, fmt.Sprintf("%s would lose every path to %s", s.formatSites(slices.Collect(stranded.all())), peerNames))
 }
 
-func (s *strandingDetector) reportLostService(service *config.Service, lost siteSet, context string) {
-	sites := slices.DeleteFunc(slices.Collect(lost.all()), func(id mesh.SiteID) bool { return slices.Contains(service.Sites, id) })
+func (s *strandingDetector) reportLostService(service *config.Service, lost siteSet, change transition, context string) {
+	sites := slices.DeleteFunc(slices.Collect(lost.all()), func(id mesh.SiteID) bool {
+		return slices.Contains(service.Sites, id) || !change.affects(id)
+	})
 	if len(sites) > 0 {
 		s.reportOnce(context, fmt.Sprintf("%s would lose every path to service %q", s.formatSites(sites), service.Name))
 	}

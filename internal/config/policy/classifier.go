@@ -17,18 +17,25 @@ type classifier struct {
 	byProtocol, byDSCP                    ruleTable
 	bySourcePort, byDestinationPort       portIndex
 	bySourceAddress, byDestinationAddress prefixIndex
+	byOrigin                              scopeIndex
 }
+
+// rowWithoutDSCP is the row of classifier.byDSCP that holds the rules without a dscp field.
+const rowWithoutDSCP = int(MaxDSCP) + 1
 
 func newClassifier(policies []*Policy) *classifier {
 	c := &classifier{}
 	var rules []*MatchSpec
+	var specs []*Spec
 	for index, policy := range policies {
 		if policy.spec.Match != nil {
 			rules, c.policyIndexes = append(rules, policy.spec.Match), append(c.policyIndexes, index)
+			specs = append(specs, &policy.spec)
 		}
 	}
 	c.byProtocol = newCodeTable(rules, maxProtocol, (*MatchSpec).acceptsProtocol)
-	c.byDSCP = newCodeTable(rules, MaxDSCP, (*MatchSpec).acceptsDSCP)
+	c.byDSCP = newCodeTable(rules, DSCP(rowWithoutDSCP), (*MatchSpec).acceptsDSCP)
+	c.byOrigin = newScopeIndex(specs)
 	c.bySourcePort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.SourcePorts })
 	c.byDestinationPort = newPortIndex(rules, func(rule *MatchSpec) []PortRange { return rule.DestinationPorts })
 	c.bySourceAddress = newPrefixIndex(rules, func(rule *MatchSpec) []netip.Prefix { return rule.SourcePrefixes })
@@ -46,14 +53,17 @@ func (m *MatchSpec) acceptsDSCP(dscp DSCP) bool {
 	return m.DSCP == nil || slices.Contains(m.DSCP, dscp)
 }
 
-func (c *classifier) findFirstMatch(tuple *FiveTuple, dscp DSCP) (policyIndex int, ok bool) {
-	protocolRules, dscpRules := c.byProtocol.getRow(int(tuple.Protocol)), c.byDSCP.getRow(int(dscp&MaxDSCP))
+func (c *classifier) findFirstMatch(origin Origin, tuple *FiveTuple, dscpRow int) (policyIndex int, ok bool) {
+	protocolRules, dscpRules := c.byProtocol.getRow(int(tuple.Protocol)), c.byDSCP.getRow(dscpRow)
 	sourcePortRules := c.bySourcePort.findRules(tuple.Source.Port())
 	destinationPortRules := c.byDestinationPort.findRules(tuple.Destination.Port())
 	sourceRules := c.bySourceAddress.findRules(tuple.Source.Addr())
 	destinationRules := c.byDestinationAddress.findRules(tuple.Destination.Addr())
 	for index, word := range protocolRules {
 		word &= dscpRules[index] & sourcePortRules[index] & destinationPortRules[index] & sourceRules[index] & destinationRules[index]
+		if word&^c.byOrigin.unscopedRules[index] != 0 { // only a flow that a scoped rule matches pays for looking up names
+			word = c.byOrigin.selectRules(origin, index, word)
+		}
 		if word != 0 {
 			return c.policyIndexes[index*64+bits.TrailingZeros64(word)], true
 		}

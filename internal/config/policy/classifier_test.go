@@ -84,11 +84,11 @@ func TestClassifyEqualsLinearSearch(t *testing.T) {
 		for range 2000 {
 			tuple, dscp := generator.drawTuple(), generator.drawDSCP()
 			expected := set.All()[slices.IndexFunc(set.All(), func(p *Policy) bool { return p.ID == DefaultID || matchesLinearly(p.spec.Match, tuple, dscp) })]
-			if actual := set.Classify(tuple, dscp); actual != expected {
+			if actual := set.Classify(Origin{}, tuple, dscp); actual != expected {
 				t.Fatalf("%d policies, flow %v, DSCP %v: policy %s, expected %s", policyCount, tuple, dscp, actual.Name, expected.Name)
 			}
 		}
-		if count := testing.AllocsPerRun(5, func() { set.Classify(generator.drawTuple(), 0) }); count != 0 {
+		if count := testing.AllocsPerRun(5, func() { set.Classify(Origin{}, generator.drawTuple(), 0) }); count != 0 {
 			t.Fatalf("%d policies: %v allocations, expected 0", policyCount, count)
 		}
 	}
@@ -108,7 +108,7 @@ func BenchmarkClassify200Policies(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
-				set.Classify(tuples[index%len(tuples)], 0)
+				set.Classify(Origin{}, tuples[index%len(tuples)], 0)
 			}
 		})
 	}

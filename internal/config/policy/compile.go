@@ -37,6 +37,7 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 		ID:       id,
 		Name:     spec.Name,
 		Priority: yamlfile.GetOrDefault(spec.Priority, DefaultPriority),
+		Denies:   spec.Action == ActionDeny,
 		SLA: SLA{
 			Latency:     yamlfile.GetOrDefault(sla.Latency, units.Duration(NoDurationLimit)).Duration(),
 			Jitter:      yamlfile.GetOrDefault(sla.Jitter, units.Duration(NoDurationLimit)).Duration(),
@@ -48,6 +49,8 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 		AllowShed:   yamlfile.GetOrDefault(spec.AllowShed, false),
 		Labels:      spec.Labels,
 		spec:        spec,
+		sites:       newNameSet(spec.Sites),
+		regions:     newNameSet(spec.Regions),
 		cost:        cost,
 	}
 	encoded := compiled.Encode()
@@ -60,6 +63,7 @@ func (s *Spec) normalize() {
 	if IsSameName(s.Name, DefaultName) {
 		s.Name = DefaultName
 	}
+	s.Action = Action(strings.ToLower(string(s.Action)))
 	if s.SLA != nil && *s.SLA == (SLASpec{}) {
 		s.SLA = nil
 	}

@@ -29,6 +29,7 @@ type Policy struct {
 	ID          ID
 	Name        string
 	Priority    int
+	Denies      bool
 	SLA         SLA
 	Transports  TransportSet // permitted on every uplink of a path
 	DefaultPath []Transport  // every permitted transport: those of default_path first, in its order
@@ -36,10 +37,11 @@ type Policy struct {
 	AllowShed   bool
 	Labels      map[string]string
 
-	spec        Spec
-	cost        costFunction
-	digest      [sha256.Size]byte // of the result of Encode
-	encodedSize int
+	spec           Spec
+	sites, regions map[string]bool // by FoldName
+	cost           costFunction
+	digest         [sha256.Size]byte // of the result of Encode
+	encodedSize    int
 }
 
 // Spec returns the file form of p. The caller must not modify what it references.

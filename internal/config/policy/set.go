@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"reflect"
@@ -32,6 +33,7 @@ type setIndex struct {
 	indexByName map[string]int
 	indexByID   map[ID]int
 	classifier  *classifier
+	hasDenials  bool
 }
 
 // NewSet compiles specs and assigns IDs in order. It moves the default policy
@@ -92,12 +94,14 @@ func AssembleSet(policies []*Policy, previous *Set) (*Set, error) {
 			return nil, fmt.Errorf("policy name %q or ID %d is not unique", policy.Name, policy.ID)
 		}
 		set.indexByName[FoldName(policy.Name)], set.indexByID[policy.ID] = index, index
+		set.hasDenials = set.hasDenials || policy.Denies
 	}
 	return set, nil
 }
 
 func isIndexedIdentically(a, b *Policy) bool {
-	return a == b || (a.ID == b.ID && a.Name == b.Name && reflect.DeepEqual(a.spec.Match, b.spec.Match))
+	return a == b || (a.ID == b.ID && a.Name == b.Name && a.Denies == b.Denies && hasSameScope(a, b) &&
+		reflect.DeepEqual(a.spec.Match, b.spec.Match))
 }
 
 func checkPolicyCount(count int) error {
@@ -111,13 +115,13 @@ func checkLimits(policies []*Policy) error {
 	var encodedSize, matchEntryCount int
 	for _, policy := range policies {
 		encodedSize += policy.encodedSize
-		matchEntryCount += policy.spec.Match.countEntries()
+		matchEntryCount += policy.spec.Match.countEntries() + len(policy.spec.Sites) + len(policy.spec.Regions)
 	}
 	if encodedSize > MaxEncodedSetSize {
 		return fmt.Errorf("total policy size %d exceeds the maximum of %d bytes", encodedSize, MaxEncodedSetSize)
 	}
 	if matchEntryCount > maxMatchEntryCount {
-		return fmt.Errorf("total count of match values %d exceeds the maximum of %d", matchEntryCount, maxMatchEntryCount)
+		return fmt.Errorf("total count of match values, sites and regions %d exceeds the maximum of %d", matchEntryCount, maxMatchEntryCount)
 	}
 	return checkPolicyCount(len(policies))
 }
@@ -153,9 +157,17 @@ func (s *Set) ByID(id ID) *Policy {
 	return nil
 }
 
-// Classify returns the first policy that matches a flow. It does not allocate.
-func (s *Set) Classify(tuple FiveTuple, dscp DSCP) *Policy {
-	if index, ok := s.classifier.findFirstMatch(&tuple, dscp); ok {
+// Classify returns the policy that denies the flow that origin opens, or else the first that matches it. It does not allocate.
+func (s *Set) Classify(origin Origin, tuple FiveTuple, dscp DSCP) *Policy {
+	first := s.findFirstMatch(origin, &tuple, int(dscp&MaxDSCP))
+	if s.hasDenials && first.spec.Match != nil && first.spec.Match.DSCP != nil {
+		return cmp.Or(s.FindDenial(origin, tuple), first)
+	}
+	return first
+}
+
+func (s *Set) findFirstMatch(origin Origin, tuple *FiveTuple, dscpRow int) *Policy {
+	if index, ok := s.classifier.findFirstMatch(origin, tuple, dscpRow); ok {
 		return s.policies[index]
 	}
 	return s.Default()

@@ -56,7 +56,7 @@ func TestSLALimitsAreInclusive(t *testing.T) {
 
 func TestRedefinedDefaultPolicyIsLast(t *testing.T) {
 	set := mustParseSet(t, "{name: Default, priority: 6}, {name: a, match: {}}")
-	if set.Default().Priority != 6 || set.ByID(DefaultID) != set.Default() || set.Classify(FiveTuple{}, 0) != set.ByName("A") {
+	if set.Default().Priority != 6 || set.ByID(DefaultID) != set.Default() || set.Classify(Origin{}, FiveTuple{}, 0) != set.ByName("A") {
 		t.Errorf("policies %+v, expected a, then default with priority 6", set.Specs())
 	}
 }

@@ -16,20 +16,56 @@ type Shadow struct {
 	Predecessors []string // the earlier policies that together match all of its flows; empty if it matches none
 }
 
-// HasSameRules reports whether s derives from other by edits that changed no name, match rule or position.
+// HasSameRules reports whether s derives from other by edits that changed no name, action, scope, match rule or position.
 func (s *Set) HasSameRules(other *Set) bool { return s.setIndex == other.setIndex }
 
 // ListShadowed returns the policies, other than the default policy, that have a match rule and never apply by it.
-func (s *Set) ListShadowed() []Shadow {
+// findOrigin adds the region to the name of a site in a scope.
+func (s *Set) ListShadowed(findOrigin func(siteName string) Origin) []Shadow {
 	var shadows []Shadow
 	rules := convertRules(s.policies[:len(s.policies)-1])
 	for index, candidate := range rules {
 		search := coverSearch{remainingSteps: maxCoverSteps}
-		if search.isRuleCovered(candidate, rules[:index]) {
-			shadows = append(shadows, Shadow{Name: candidate.name, Predecessors: search.usedNames})
+		isReachedAt := func(origin Origin) bool {
+			return !search.isRuleCovered(candidate, selectPredecessors(rules, index, origin))
+		}
+		if !slices.ContainsFunc(candidate.policy.listScope(findOrigin), isReachedAt) {
+			shadows = append(shadows, Shadow{Name: candidate.policy.Name, Predecessors: search.usedNames})
 		}
 	}
 	return shadows
+}
+
+// listScope returns one Origin for each site and region of p, or the zero Origin if p applies everywhere.
+func (p *Policy) listScope(findOrigin func(siteName string) Origin) (origins []Origin) {
+	if !p.IsScoped() {
+		return []Origin{{}}
+	}
+	for _, name := range p.spec.Sites {
+		origins = append(origins, findOrigin(name))
+	}
+	for _, name := range p.spec.Regions {
+		origins = append(origins, Origin{Region: name})
+	}
+	return origins
+}
+
+// selectPredecessors returns the rules that take flows of origin from the rule at index.
+// One that matches on DSCP takes none from a denial.
+func selectPredecessors(rules []rule, index int, origin Origin) []rule {
+	isIrrelevant := func(earlier rule) bool {
+		return !earlier.policy.AppliesAt(origin) || rules[index].policy.Denies && earlier.matchesDSCP()
+	}
+	if !slices.ContainsFunc(rules[:index], isIrrelevant) {
+		return rules[:index]
+	}
+	var predecessors []rule
+	for _, earlier := range rules[:index] {
+		if !isIrrelevant(earlier) {
+			predecessors = append(predecessors, earlier)
+		}
+	}
+	return predecessors
 }
 
 // MatchesSubset reports whether the match rule of b matches every flow that the rule of a matches.
@@ -124,8 +160,8 @@ func (b *box) overlaps(other *box) bool {
 
 // rule is a MatchSpec as one box for IPv4 and one for IPv6.
 type rule struct {
-	name  string
-	boxes [2]box
+	policy *Policy
+	boxes  [2]box
 }
 
 // contains reports whether other matches some flow, and r matches all that other does.
@@ -215,16 +251,9 @@ func convertRules(policies []*Policy) []rule {
 	rules := make([]rule, len(policies))
 	for index, entry := range policies {
 		match := entry.spec.Match
-		dscps, protocols := convertCodes(
-			match,
-			MaxDSCP,
-			(*MatchSpec).acceptsDSCP,
-		), convertCodes(
-			match,
-			maxProtocol,
-			(*MatchSpec).acceptsProtocol,
-		)
-		rules[index].name = entry.Name
+		dscps := convertCodes(match, MaxDSCP, (*MatchSpec).acceptsDSCP)
+		protocols := convertCodes(match, maxProtocol, (*MatchSpec).acceptsProtocol)
+		rules[index].policy = entry
 		for family, axis := range axes {
 			rules[index].boxes[family] = box{
 				convertPorts(match.DestinationPorts), dscps, protocols,
@@ -241,11 +270,17 @@ type coverSearch struct {
 	usedNames      []string
 }
 
+func (c *coverSearch) recordUse(used *rule) {
+	if !slices.Contains(c.usedNames, used.policy.Name) {
+		c.usedNames = append(c.usedNames, used.policy.Name)
+	}
+}
+
 func (c *coverSearch) isRuleCovered(candidate rule, rules []rule) bool {
 	// The common case of one wider rule is tried alone, so that it never runs out of steps.
 	for index := range rules {
 		if rules[index].contains(&candidate) {
-			c.usedNames = []string{rules[index].name}
+			c.recordUse(&rules[index])
 			return true
 		}
 	}
@@ -266,9 +301,7 @@ func (c *coverSearch) isBoxCovered(flows box, family int, rules []rule) bool {
 	if len(rules) == 0 || c.remainingSteps < 0 {
 		return false
 	}
-	if !slices.Contains(c.usedNames, rules[0].name) {
-		c.usedNames = append(c.usedNames, rules[0].name)
-	}
+	c.recordUse(&rules[0])
 	for dimension := range flows {
 		piece := flows
 		flows[dimension], piece[dimension] = flows[dimension].split(rules[0].boxes[family][dimension])

@@ -31,7 +31,7 @@ func listMatchedPolicies(set *Set) map[string]bool {
 				Destination: netip.AddrPortFrom(netip.MustParseAddr(addresses[takeDigit(len(addresses))]), []uint16{0, 80, 100}[takeDigit(3)]),
 				Protocol:    []Protocol{ProtocolTCP, ProtocolUDP, ProtocolSCTP, ProtocolICMP}[takeDigit(4)],
 			}
-			matched[set.Classify(tuple, DSCP(takeDigit(3))).Name] = true
+			matched[set.Classify(Origin{}, tuple, DSCP(takeDigit(3))).Name] = true
 		}
 	}
 	return matched
@@ -56,7 +56,7 @@ func TestShadowedPoliciesAreThoseThatTheClassifierNeverSelects(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		matched, shadows := listMatchedPolicies(set), set.ListShadowed()
+		matched, shadows := listMatchedPolicies(set), set.ListShadowed(nil)
 		for _, spec := range specs {
 			index := slices.IndexFunc(shadows, func(shadow Shadow) bool { return shadow.Name == spec.Name })
 			if (index >= 0) == matched[spec.Name] {
@@ -87,6 +87,6 @@ func BenchmarkListShadowed(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		set.ListShadowed()
+		set.ListShadowed(nil)
 	}
 }

@@ -11,6 +11,9 @@ import (
 type Spec struct {
 	Name        string            `json:"name"`
 	Priority    *int              `json:"priority,omitempty"`
+	Action      Action            `json:"action,omitempty"`
+	Sites       []string          `json:"sites,omitempty"` // with Regions, where flows must start; both nil: anywhere
+	Regions     []string          `json:"regions,omitempty"`
 	Match       *MatchSpec        `json:"match,omitempty"` // nil: selected by name only
 	SLA         *SLASpec          `json:"sla,omitempty"`
 	Cost        string            `json:"cost,omitempty"`

@@ -86,6 +86,8 @@ func (s *Spec) validate() error {
 	}
 	return cmp.Or(
 		yamlfile.PrefixPath("name", ValidateName(s.Name)),
+		s.validateAction(),
+		s.validateScope(),
 		yamlfile.PrefixPath("match", s.Match.validate()),
 		yamlfile.PrefixPath("sla", s.SLA.validate()),
 		validateTransports("transports", s.Transports),

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"net/netip"
 	"sync"
 
@@ -30,6 +31,7 @@ type entry struct {
 	// path of that site's first packet. It is zero while a decision is pending and after a refusal.
 	path        mesh.Path
 	isRefused   bool
+	isDenied    bool     // by a policy; it overrides path
 	heldPackets [][]byte // while not empty, later packets queue behind them
 	activity    activity
 
@@ -38,9 +40,11 @@ type entry struct {
 
 // firstPacket is what the classifier needs of a flow's first packet, and its verdict.
 type firstPacket struct {
+	initiator   mesh.SiteID // sent it; the core's goroutine may correct that
 	dscp        policy.DSCP
 	isMidstream bool // it was TCP, and not a SYN
 	isCritical  bool
+	wasDenied   bool
 }
 
 // activity summarizes the packets of a flow.
@@ -101,7 +105,7 @@ func (c *flowCache) addEntry(
 	if c.hosts[address] == nil {
 		c.hosts[address] = &host{address: address}
 	}
-	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, path: path}
+	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, path: path, isDenied: first.wasDenied}
 	c.entries[key] = e
 	c.quotas.addUsage(resourceEntries, e.owner, 1)
 	c.quotas.addUsage(resourceNewEntries, e.owner, 1)
@@ -128,7 +132,9 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 		return existing
 	}
 	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && header.TCPFlags&ippacket.FlagSYN == 0}
-	first.isCritical = first.selectPolicy(active, header.Tuple).IsCritical()
+	first.initiator = cmp.Or(path.Site, f.options.Site)
+	first.wasDenied = first.isDeniedBy(active, header.Tuple)
+	first.isCritical = !first.wasDenied && first.selectPolicy(active, header.Tuple).IsCritical()
 	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, path)
 	if e == nil {
 		f.countDrop(cause)
@@ -141,9 +147,12 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 
 // selectPolicy classifies tuple. When an idle connection resumes, its server may send first, so then the reverse tuple is tried too.
 func (p firstPacket) selectPolicy(active *config.Config, tuple policy.FiveTuple) *policy.Policy {
-	selected := active.Policies.Classify(tuple, p.dscp)
+	selected := active.Classify(p.initiator, tuple, p.dscp)
 	if p.isMidstream && selected == active.Policies.Default() {
-		return active.Policies.Classify(tuple.Reverse(), p.dscp)
+		responder, _ := active.LookupDestination(tuple.Destination.Addr())
+		if reverse := active.Classify(responder.Site, tuple.Reverse(), p.dscp); !reverse.Denies {
+			return reverse
+		}
 	}
 	return selected
 }

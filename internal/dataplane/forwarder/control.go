@@ -15,8 +15,8 @@ import (
 const (
 	// idleTimeout ends a flow without packets. Its next packet opens a new flow.
 	idleTimeout = time.Minute
-	// serviceIdleTimeout applies to an established TCP connection to a service, where
-	// a new flow could select another site. It exceeds the default TCP keepalive interval.
+	// serviceIdleTimeout applies to an established TCP connection to a service, where a new flow could select
+	// another site, and to one that its server is denied to resume. It exceeds the default TCP keepalive interval.
 	serviceIdleTimeout = 130 * time.Minute
 	// pressureIdleTimeout replaces those timeouts while the cache is short of room. See pressure.
 	pressureIdleTimeout = 2 * time.Second
@@ -42,6 +42,8 @@ type controlState struct {
 type entryControl struct {
 	isTracked       bool // Advance has taken the entry from newEntries
 	isDeleted       bool
+	isCutOff        bool   // the entry was allowed, and is now denied
+	judgedVersion   uint64 // of the last updateDenial
 	creationTime    mesh.Time
 	visitTime       mesh.Time
 	activityTime    mesh.Time // of the last visit that found new packets
@@ -84,8 +86,10 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.Config, e *entry) {
 	tuple := e.key.FiveTuple()
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
+	current := table.FindByTuple(tuple)
+	f.updateDenial(e, current)
 	switch {
-	case table.FindByTuple(tuple) != nil:
+	case current != nil || e.isDenied:
 		f.copyDecision(table, e)
 	case e.path == mesh.Path{}:
 		destination, _ := active.LookupDestination(tuple.Destination.Addr())
@@ -96,14 +100,17 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.
 		})
 		f.copyDecision(table, e)
 	}
-	e.control = entryControl{isTracked: true, creationTime: now, visitTime: now, activityTime: now}
+	e.control.isTracked, e.control.creationTime, e.control.visitTime, e.control.activityTime = true, now, now, now
 	f.control.sweepQueue = append(f.control.sweepQueue, e)
 }
 
 // copyDecision makes e agree with the table.
 func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
 	current := table.FindByTuple(e.key.FiveTuple())
+	f.updateDenial(e, current)
 	switch {
+	case e.isDenied:
+		f.setPath(e, mesh.Path{})
 	case current == nil && e.path != mesh.Path{}:
 		f.deleteEntry(e)
 	case current == nil:
@@ -151,7 +158,11 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 // visitEntry reports the rate of an owned flow and renews its lease if it had packets. The table expires it otherwise.
 func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current := table.FindByTuple(e.key.FiveTuple())
-	if current == nil {
+	active := f.config.Load()
+	if e.control.judgedVersion != active.Version {
+		f.updateDenial(e, current)
+	}
+	if current == nil && !e.isDenied {
 		if e.isRefused || now.Sub(e.control.creationTime) >= bindingTimeout {
 			f.deleteEntry(e)
 		}
@@ -163,8 +174,12 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	if e.control.visitedActivity = latest; latest != previous {
 		e.control.activityTime = now
 	}
+	if e.isDenied {
+		f.visitDeniedEntry(now, table, e, current)
+		return
+	}
 	info := current.Info()
-	timeout := selectIdleTimeout(info, latest)
+	timeout := selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {
 		requiredPressure = pressureSevere
@@ -190,9 +205,9 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 }
 
-func selectIdleTimeout(info flow.Info, latest activity) time.Duration {
+func selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
 	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.isEstablished()
-	if info.Service != 0 && isEstablished {
+	if isEstablished && (info.Service != 0 || isReverseDenied(active, info.Tuple.FiveTuple())) {
 		return serviceIdleTimeout
 	}
 	return idleTimeout

@@ -86,17 +86,27 @@ func (w *egress) forwardPacket(packet []byte) {
 	}
 	e.activity.sentBytes += uint64(len(packet))
 	e.activity.recordFlags(header.TCPFlags)
-	path, isRefused := e.path, e.isRefused
+	path, isRefused, isDenied := e.path, e.isRefused, e.isDenied
 	isWaiting := !isRefused && (path == mesh.Path{} || len(e.heldPackets) > 0)
 	if isWaiting {
 		w.holdPacket(e, packet)
 	}
 	e.mutex.Unlock()
 
-	if isRefused {
-		w.countDrop(DropUnreachable)
-	} else if !isWaiting {
-		w.output.sendPayload(datapath.Route{Path: path}, packet)
+	if !isWaiting {
+		w.sendOrRefuse(w.output, path, isDenied, packet)
+	}
+}
+
+// sendOrRefuse takes a packet of a decided flow. path is zero if the flow was refused.
+func (f *Forwarder) sendOrRefuse(output *transmitter, path mesh.Path, isDenied bool, packet []byte) {
+	switch {
+	case isDenied:
+		f.countDrop(DropDenied)
+	case path.Site == 0:
+		f.countDrop(DropUnreachable)
+	default:
+		output.sendPayload(datapath.Route{Path: path}, packet)
 	}
 }
 

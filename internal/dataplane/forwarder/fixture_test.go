@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -72,7 +73,8 @@ type testSite struct {
 	device    *memoryDevice
 	table     *flow.Table
 	endpoints []netip.AddrPort
-	decision  mesh.Decision // for every new flow
+	decision  mesh.Decision  // for every new flow
+	version   *config.Config // nil for that of the mesh
 }
 
 func newTestMesh(t *testing.T) *testMesh {
@@ -121,7 +123,7 @@ func (m *testMesh) advanceCores() {
 	for _, s := range m.sites {
 		s.table.RetryPending(m.now)
 		s.table.Advance(m.now)
-		s.Advance(m.now, s.table, m.config)
+		s.Advance(m.now, s.table, cmp.Or(s.version, m.config))
 	}
 }
 

@@ -127,14 +127,20 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 		w.countDrop(DropMalformed)
 		return false
 	}
-	if (path.Site != w.lastSite || header.Tuple != w.lastTuple) && !w.acceptFlow(path, &header) {
+	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError
+	if !isSameFlow && !w.acceptFlow(path, &header, packet) {
 		return false
 	}
 	if e := w.lastEntry; e != nil {
 		e.mutex.Lock()
 		e.activity.receivedBytes += uint64(len(packet))
 		e.activity.recordFlags(header.TCPFlags)
+		isDenied := e.isDenied
 		e.mutex.Unlock()
+		if isDenied {
+			w.countDrop(DropDenied)
+			return false
+		}
 	}
 	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
@@ -145,7 +151,7 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 }
 
 // acceptFlow checks the addresses of a packet and looks up its flow.
-func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header) bool {
+func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header, packet []byte) bool {
 	active := w.config.Load()
 	if !active.OwnsAddress(path.Site, header.Tuple.Source.Addr()) {
 		w.countDrop(DropForeignSource)
@@ -153,6 +159,10 @@ func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header) bool {
 	}
 	if !active.OwnsAddress(w.options.Site, header.Tuple.Destination.Addr()) {
 		w.countDrop(DropNoRoute)
+		return false
+	}
+	if header.IsICMPError && w.isErrorDenied(active, path.Site, header, packet) {
+		w.countDrop(DropDenied)
 		return false
 	}
 	var e *entry

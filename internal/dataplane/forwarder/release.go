@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 )
 
@@ -64,22 +63,18 @@ func (w *releaser) releasePackets(e *entry) {
 		if e.heldPackets = e.heldPackets[sentCount:]; len(e.heldPackets) == 0 {
 			e.heldPackets = nil
 		}
-		packets, path, isRefused := e.heldPackets, e.path, e.isRefused
+		packets, path, isRefused, isDenied := e.heldPackets, e.path, e.isRefused, e.isDenied
 		e.mutex.Unlock()
 		if sentCount = len(packets); sentCount == 0 {
 			return
 		}
 		for _, packet := range packets {
 			w.cache.quotas.addUsage(resourceHeldBytes, e.owner, -len(packet)-heldPacketOverhead)
-			if isRefused {
-				w.countDrop(DropUnreachable)
-			} else {
-				w.output.sendPayload(datapath.Route{Path: path}, packet)
-			}
+			w.sendOrRefuse(w.output, path, isDenied, packet)
 		}
 		w.output.flush()
 		if isRefused && w.allowError(e.owner) {
-			w.reportUnreachable(packets[0])
+			w.reportRefusal(packets[0], isDenied)
 		}
 	}
 }
@@ -92,8 +87,12 @@ func (w *releaser) allowError(owner *host) bool {
 	return owner.errorLimiter.Allow() && w.errorLimiter.Allow()
 }
 
-func (f *Forwarder) reportUnreachable(packet []byte) {
-	if reply := ippacket.NewUnreachableError(packet); reply != nil {
+func (f *Forwarder) reportRefusal(packet []byte, isDenied bool) {
+	newError := ippacket.NewUnreachableError
+	if isDenied {
+		newError = ippacket.NewProhibitedError
+	}
+	if reply := newError(packet); reply != nil {
 		// An error that the device refuses is the forwarder's own, so it is no dropped packet.
 		_, _ = f.options.Device.Write([][]byte{append(make([]byte, deviceOffset), reply...)}, deviceOffset)
 	}

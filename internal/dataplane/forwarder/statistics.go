@@ -21,12 +21,13 @@ const (
 	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
 	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
 	DropSocketQueue                      // an uplink's receive buffer overflowed, likewise
+	DropDenied                           // a policy denies the flow
 	dropCauseCount
 )
 
 var dropCauseNames = [dropCauseCount]string{
 	"malformed", "unauthenticated", "foreign_source", "no_route", "table_full", "queue_full", "unreachable", "no_tunnel", "output_error",
-	"uplink_queue", "incomplete", "overload", "device_queue", "socket_queue",
+	"uplink_queue", "incomplete", "overload", "device_queue", "socket_queue", "denied",
 }
 
 // String returns the name that metrics use.

@@ -17,9 +17,14 @@ const (
 	// The maximum lengths of an error packet (RFC 1812, section 4.3.2.3; RFC 4443, section 2.4).
 	maxIPv4ErrorSize = 576
 	maxIPv6ErrorSize = 1280
+)
 
-	codeHostUnreachable    = 1 // ICMP
-	codeAddressUnreachable = 3 // ICMPv6
+// unreachableCodes holds the code of a "destination unreachable" message in ICMP and in ICMPv6.
+type unreachableCodes struct{ ipv4, ipv6 byte }
+
+var (
+	codesHostUnreachable = unreachableCodes{ipv4: 1, ipv6: 3}
+	codesProhibited      = unreachableCodes{ipv4: 13, ipv6: 1}
 )
 
 func isICMPEcho(protocol policy.Protocol, messageType byte) bool {
@@ -46,20 +51,25 @@ func (h *Header) ParseQuotedTuple(packet []byte) (tuple policy.FiveTuple, ok boo
 // NewUnreachableError returns an ICMP error that tells the source of packet that its destination is unreachable.
 // It returns nil for a packet that must not cause an error. The error comes from the unreachable
 // address, which passes reverse path filters and needs no address of the forwarder's own.
-func NewUnreachableError(packet []byte) []byte {
+func NewUnreachableError(packet []byte) []byte { return newError(packet, codesHostUnreachable) }
+
+// NewProhibitedError is NewUnreachableError with the code for "administratively prohibited".
+func NewProhibitedError(packet []byte) []byte { return newError(packet, codesProhibited) }
+
+func newError(packet []byte, codes unreachableCodes) []byte {
 	var header Header
 	if !header.Parse(packet) || header.IsICMPError || header.IsLaterFragment {
 		return nil
 	}
 	addresses := slices.Concat(header.Tuple.Destination.Addr().AsSlice(), header.Tuple.Source.Addr().AsSlice())
 	if header.Tuple.Source.Addr().Is4() {
-		return newIPv4Error(addresses, packet)
+		return newIPv4Error(addresses, packet, codes.ipv4)
 	}
-	return newIPv6Error(addresses, packet)
+	return newIPv6Error(addresses, packet, codes.ipv6)
 }
 
-func newIPv4Error(addresses, packet []byte) []byte {
-	message := newICMPMessage(byte(ipv4.ICMPTypeDestinationUnreachable), codeHostUnreachable, packet, maxIPv4ErrorSize-ipv4.HeaderLen)
+func newIPv4Error(addresses, packet []byte, code byte) []byte {
+	message := newICMPMessage(byte(ipv4.ICMPTypeDestinationUnreachable), code, packet, maxIPv4ErrorSize-ipv4.HeaderLen)
 	binary.BigEndian.PutUint16(message[2:], ^sumWords(0, message))
 	header := append([]byte{0: ipv4.Version<<4 | ipv4.HeaderLen/4, 8: hopLimit, 9: byte(policy.ProtocolICMP), 11: 0}, addresses...)
 	binary.BigEndian.PutUint16(header[2:], uint16(len(header)+len(message)))
@@ -67,8 +77,8 @@ func newIPv4Error(addresses, packet []byte) []byte {
 	return append(header, message...)
 }
 
-func newIPv6Error(addresses, packet []byte) []byte {
-	message := newICMPMessage(byte(ipv6.ICMPTypeDestinationUnreachable), codeAddressUnreachable, packet, maxIPv6ErrorSize-ipv6.HeaderLen)
+func newIPv6Error(addresses, packet []byte, code byte) []byte {
+	message := newICMPMessage(byte(ipv6.ICMPTypeDestinationUnreachable), code, packet, maxIPv6ErrorSize-ipv6.HeaderLen)
 	pseudoHeaderSum := sumWords(uint16(len(message))+uint16(policy.ProtocolICMPv6), addresses)
 	binary.BigEndian.PutUint16(message[2:], ^sumWords(pseudoHeaderSum, message))
 	header := append([]byte{0: ipv6.Version << 4, 6: byte(policy.ProtocolICMPv6), 7: hopLimit}, addresses...)

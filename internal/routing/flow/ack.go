@@ -20,14 +20,8 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 		peer.inFlightCount--
 	}
 	peer.attempt, peer.contactTime, peer.needsKeepalive = 0, max(peer.contactTime, message.sendTime), false
-	for _, recordIndex := range ack.RefusedRecords {
-		if recordIndex >= len(message.flows) {
-			continue
-		}
-		if flow := message.flows[recordIndex]; flow.state == statePlaced && flow.isCarriedBy(peer, ack.Sequence) {
-			t.closeFlow(now, flow, CausePeerTableFull)
-		}
-	}
+	t.closeRefusedFlows(now, peer, &message, ack.RefusedRecords, CausePeerTableFull)
+	t.closeRefusedFlows(now, peer, &message, ack.DeniedRecords, CauseDenied)
 	for _, flow := range message.flows {
 		t.acknowledgeFlow(now, peer, flow, ack.Sequence)
 	}
@@ -38,6 +32,17 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	} else if peer.isAwaitingHandBack(now) {
 		peer.needsKeepalive = true // Only a later acknowledgement can end the wait.
 		t.scheduleFlush(peer, now.Add(minRoutineInterval))
+	}
+}
+
+func (t *Table) closeRefusedFlows(now mesh.Time, peer *peer, message *sentMessage, recordIndexes []int, cause CloseCause) {
+	for _, recordIndex := range recordIndexes {
+		if recordIndex >= len(message.flows) {
+			continue
+		}
+		if flow := message.flows[recordIndex]; flow.state == statePlaced && flow.isCarriedBy(peer, message.sequence) {
+			t.closeFlow(now, flow, cause)
+		}
 	}
 }
 

@@ -66,11 +66,13 @@ const (
 	CausePeerTableFull
 	// CauseSuperseded means that both ends opened the tuple and the remote site owns it.
 	CauseSuperseded
+	// CauseDenied means that a policy denies the flow, in the version of either end.
+	CauseDenied
 )
 
 // String returns the name that the API uses.
 func (c CloseCause) String() string {
-	return [...]string{"closed", "expired", "site_revoked", "peer_table_full", "superseded"}[c]
+	return [...]string{"closed", "expired", "site_revoked", "peer_table_full", "superseded", "denied"}[c]
 }
 
 // Event reports a change of the table, with the flow's state after the change.

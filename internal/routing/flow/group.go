@@ -87,10 +87,7 @@ func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy)
 }
 
 func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
-	if flowPolicy := t.config.Policies.ByID(id); flowPolicy != nil {
-		return flowPolicy
-	}
-	return t.config.Policies.Default()
+	return t.config.ResolvePolicy(t.site, id)
 }
 
 func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {

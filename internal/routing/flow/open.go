@@ -143,6 +143,10 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 }
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
+	if denial := t.FindDenial(t.config, flow); denial != nil {
+		flow.policy = denial.ID
+		return mesh.Decision{Reason: mesh.ReasonDenied}
+	}
 	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
 	if key.hasTuple && decision.Path.Site != 0 && (t.handBackByTuple[flow.tuple.key] != nil || t.awaitHandBack(now, key)) {
 		return mesh.Decision{Reason: mesh.ReasonPending}

@@ -30,8 +30,8 @@ func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 
 // lacksDecision reports whether record would create a flow that has a path and yet appears pending or refused.
 func lacksDecision(record wire.FlowRecord) bool {
-	reason := record.Decision.Reason
-	return record.Kind != wire.FlowClose && (reason == mesh.ReasonPending || reason == mesh.ReasonUnreachable || reason == mesh.ReasonShed)
+	pathlessReasons := []mesh.Reason{mesh.ReasonPending, mesh.ReasonUnreachable, mesh.ReasonShed, mesh.ReasonDenied}
+	return record.Kind != wire.FlowClose && slices.Contains(pathlessReasons, record.Decision.Reason)
 }
 
 // hasCapacity reports whether a peer that holds peerCount of totalCount flows may add one. The last
@@ -70,7 +70,9 @@ func (t *Table) handleUpdate(now mesh.Time, peer *peer, header wire.FlowUpdate, 
 	for index := range records {
 		switch record := &records[index]; record.Kind {
 		case wire.FlowBind:
-			if !t.applyBinding(now, peer, record, header.Sequence) {
+			if t.isBindingDenied(peer, record) {
+				ack.DeniedRecords = append(ack.DeniedRecords, index)
+			} else if !t.applyBinding(now, peer, record, header.Sequence) {
 				ack.RefusedRecords = append(ack.RefusedRecords, index)
 			}
 		case wire.FlowClose:

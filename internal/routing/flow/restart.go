@@ -122,6 +122,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
+	t.startDenialScan(now)
 	dwellEnd := decodeDwellEnd(now, record.Dwell)
 	if path, ok := t.findUnacknowledgedDefaultPath(peer, record); ok && path != decision.Path {
 		decision.Path, decision.Reason, dwellEnd = path, mesh.ReasonDefaultPath, mesh.Never

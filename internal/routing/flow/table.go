@@ -116,6 +116,8 @@ type Table struct {
 	handBackByTuple  map[TupleKey]*handBack // the queued hand-backs that have a tuple
 	journal          journal
 
+	denialScan denialScan
+
 	clients         map[ClientID]bool
 	lastClient      ClientID
 	sweepCursor     int
@@ -174,6 +176,9 @@ func (t *Table) Advance(now mesh.Time) {
 		t.sweepExpiredFlows(now)
 	}
 	hasRestoreBacklog := len(t.serviceHandBacks) > 0 && t.restoreServiceFlows(now)
+	if t.denialScan.isActive {
+		t.continueDenialScan(now)
+	}
 	if t.hasPendingBacklog {
 		t.RetryPending(now)
 	}
@@ -183,7 +188,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.servicePeers(now)
 	}
 	t.deadline = mesh.Never
-	if hasRestoreBacklog || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 || t.sendTime <= now {
+	if hasRestoreBacklog || t.denialScan.isActive || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 || t.sendTime <= now {
 		t.deadline = now
 	}
 }
@@ -196,9 +201,11 @@ func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisi
 
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
 // default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.
+// Flows that next denies end in the following calls of Advance.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.completeForbiddenMoves(now, next)
 	t.config = next
+	t.startDenialScan(now)
 	for _, peer := range t.peers {
 		if next.Site(peer.site) == nil || next.Site(t.site) == nil {
 			t.revokePeer(now, peer)

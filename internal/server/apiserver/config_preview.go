@@ -10,11 +10,12 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// previewFlows returns the owned flows that next would move or leave without a path, largest group first.
+// previewFlows returns the owned flows that next would move or leave without a path, and all that it would deny, largest group first.
 func (s *configService) previewFlows(ctx context.Context, next *config.Config) ([]*pathmeshv1.FlowImpact, error) {
 	var moves []gateway.PredictedMove
 	names := encoder{localSite: s.localSite}
@@ -23,6 +24,9 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 		moves = append(s.previewPolicies(now, g, next), s.previewRemovedPaths(now, g, next)...)
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	impacts := make([]*pathmeshv1.FlowImpact, len(moves))
 	for index, move := range moves {
 		currentPath := names.encodePath(move.Path)
@@ -31,10 +35,44 @@ func (s *configService) previewFlows(ctx context.Context, next *config.Config) (
 			CurrentPath: currentPath, NextPath: names.encodePath(move.Decision.Path),
 		}
 	}
+	denied, err := s.previewDenials(ctx, next)
+	impacts = append(impacts, denied...)
 	slices.SortStableFunc(impacts, func(a, b *pathmeshv1.FlowImpact) int {
 		return cmp.Or(cmp.Compare(b.FlowCount, a.FlowCount), cmp.Compare(a.Policy, b.Policy), cmp.Compare(a.Destination, b.Destination))
 	})
 	return impacts, err
+}
+
+// previewDenials counts the flows, inbound ones included, that next denies. It visits the table in bounded steps.
+func (s *configService) previewDenials(ctx context.Context, next *config.Config) (impacts []*pathmeshv1.FlowImpact, err error) {
+	type groupKey struct {
+		denial policy.ID
+		path   mesh.Path
+	}
+	groups, cursor := map[groupKey]*pathmeshv1.FlowImpact{}, 0
+	scanFlows := func(_ mesh.Time, g *gateway.Gateway) error {
+		cursor = g.Flows().Scan(cursor, func(live *flow.Flow) bool {
+			denial, path := g.Flows().FindDenial(next, live), live.Info().Decision.Path
+			if denial == nil || path.Site == 0 {
+				return true
+			}
+			key := groupKey{denial.ID, path}
+			if groups[key] == nil {
+				current := encoder{g.Config(), s.localSite}.encodePath(path)
+				groups[key] = &pathmeshv1.FlowImpact{Policy: denial.Name, Destination: current.GetSite(), CurrentPath: current, Denied: true}
+				impacts = append(impacts, groups[key])
+			}
+			groups[key].FlowCount++
+			return true
+		})
+		return nil
+	}
+	for hasMore := next.Policies.HasDenials(); hasMore; hasMore = cursor != 0 {
+		if err := callLoop(ctx, s.loop, scanFlows); err != nil {
+			return nil, err
+		}
+	}
+	return impacts, nil
 }
 
 // previewPolicies returns the flows that the policies of next move off a path that still exists.

@@ -57,26 +57,35 @@ func parseRequestTuple(message *pathmeshv1.OpenFlowRequest) (tuple parsedTuple) 
 }
 
 // resolveOpenRequest resolves the names of message, given the result of parseRequestTuple. It does not set the lease.
-func resolveOpenRequest(active *config.Config, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (request flow.Request, err error) {
+func resolveOpenRequest(
+	active *config.Config, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
+) (request flow.Request, err error) {
 	if tuple.err != nil {
 		return request, tuple.err
 	}
 	request.Rate, request.Tuple = units.Rate(message.GetRateBps()), tuple.value
-	if request.Policy, err = resolvePolicy(active, message, request.Tuple); err != nil {
+	if request.Policy, err = resolvePolicy(active, origin, message, request.Tuple); err != nil {
 		return request, err
 	}
 	request.Destination, err = resolveDestination(active, message, request.Tuple.Destination.Addr())
 	return request, err
 }
 
-func resolvePolicy(active *config.Config, message *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple) (*policy.Policy, error) {
-	switch {
-	case message.GetDscp() > uint32(policy.MaxDSCP):
+// resolvePolicy ignores the name of a policy that does not apply at origin, so that limiting a policy fails no client elsewhere.
+func resolvePolicy(
+	active *config.Config, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple,
+) (*policy.Policy, error) {
+	if message.GetDscp() > uint32(policy.MaxDSCP) {
 		return nil, newInvalidArgumentf("dscp %d exceeds the maximum of %d", message.GetDscp(), policy.MaxDSCP)
-	case message.GetPolicy() != "":
-		return findPolicy(active, message.GetPolicy())
-	case message.GetTuple() != nil:
-		return active.Policies.Classify(tuple, policy.DSCP(message.GetDscp())), nil
+	}
+	if message.GetPolicy() != "" {
+		named, err := findPolicy(active, message.GetPolicy())
+		if err != nil || named.AppliesAt(active.Site(origin).Origin()) {
+			return named, err
+		}
+	}
+	if message.GetTuple() != nil {
+		return active.Classify(origin, tuple, policy.DSCP(message.GetDscp())), nil
 	}
 	return active.Policies.Default(), nil
 }

@@ -102,7 +102,7 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 
 // openFlow executes an open. If the flow is pending, the caller may add one waiter.
 func (s *flowService) openFlow(now mesh.Time, g *gateway.Gateway, client flow.ClientID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (flow.Info, error) {
-	request, err := resolveOpenRequest(g.Config(), message, tuple)
+	request, err := resolveOpenRequest(g.Config(), s.localSite, message, tuple)
 	if err != nil {
 		return flow.Info{}, err
 	}

@@ -60,7 +60,7 @@ func newEventRecorder(coreLoop *loop.Loop, localSite mesh.SiteID, active *config
 	// Counters exist from the start, because Prometheus cannot see the first increase of a new series.
 	r := &eventRecorder{
 		localSite: localSite, config: active, logger: logger,
-		decisionCounts: map[mesh.Reason]uint64{}, moveCounts: map[mesh.Reason]uint64{mesh.ReasonDefaultPath: 0},
+		decisionCounts: map[mesh.Reason]uint64{mesh.ReasonDenied: 0}, moveCounts: map[mesh.Reason]uint64{mesh.ReasonDefaultPath: 0},
 	}
 	for reason := mesh.ReasonWithinSLA; reason <= mesh.ReasonShed; reason++ {
 		r.decisionCounts[reason] = 0

@@ -22,6 +22,7 @@ type explainSubject struct {
 	destination mesh.Destination
 	policy      *policy.Policy
 	liveFlow    *flow.Flow // nil for a hypothetical flow
+	isDenied    bool       // by policy
 }
 
 // ExplainFlow implements the status API.
@@ -42,7 +43,7 @@ func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.Exp
 func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathmeshv1.ExplainFlowRequest) (explainSubject, error) {
 	liveFlow := g.Flows().Find(flow.ID(request.GetFlowId()))
 	if request.GetRequest() != nil {
-		described, err := resolveOpenRequest(g.Config(), request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
+		described, err := resolveOpenRequest(g.Config(), s.localSite, request.GetRequest(), new(parseRequestTuple(request.GetRequest())))
 		if err != nil {
 			return explainSubject{}, err
 		}
@@ -50,7 +51,9 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 			return explainSubject{}, newInvalidArgumentf("the destination is this gateway's own site, expected a remote one")
 		}
 		if liveFlow = g.Flows().FindByTuple(described.Tuple); liveFlow == nil {
-			return explainSubject{destination: described.Destination, policy: described.Policy}, nil
+			denial := g.Config().FindDenial(s.localSite, described.Policy.ID, described.Tuple)
+			subject := explainSubject{destination: described.Destination, policy: cmp.Or(denial, described.Policy), isDenied: denial != nil}
+			return subject, nil
 		}
 	}
 	if liveFlow == nil {
@@ -80,6 +83,9 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candid
 		response.Destination = service.Name
 	} else if site := e.config.Site(subject.destination.Site); site != nil {
 		response.Destination = site.Name
+	}
+	if subject.isDenied {
+		return &pathmeshv1.ExplainFlowResponse{Policy: response.Policy, Destination: response.Destination, Denied: true}
 	}
 	var info flow.Info
 	if subject.liveFlow != nil {

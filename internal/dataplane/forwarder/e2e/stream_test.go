@@ -110,6 +110,7 @@ type streamOptions struct {
 // echoStream is one UDP flow that measures its round trips.
 type echoStream struct {
 	stopSignal chan struct{}
+	stopOnce   sync.Once
 	sending    sync.WaitGroup
 	sentCount  int
 
@@ -188,10 +189,14 @@ func (r streamResult) String() string {
 	return fmt.Sprintf("%d of %d datagrams lost, median round trip %v", r.LostCount, r.SentCount, r.MedianRoundTrip)
 }
 
+func (s *echoStream) stopSending() {
+	s.stopOnce.Do(func() { close(s.stopSignal) })
+	s.sending.Wait()
+}
+
 // finishStream stops sending and waits for the outstanding replies.
 func (s *echoStream) finishStream() streamResult {
-	close(s.stopSignal)
-	s.sending.Wait()
+	s.stopSending()
 	for deadline := time.Now().Add(replyTimeout); s.countReplies() < s.sentCount && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -1,0 +1,46 @@
+package policy
+
+import "slices"
+
+// Bypass is a policy that allows some flows of a later policy that denies, and others besides.
+// One that lies wholly within the denial is a deliberate exception, and no Bypass.
+type Bypass struct{ Allowing, Denying string }
+
+// ListBypasses returns every Bypass in s. origins lists the sites, at which scopes are compared.
+func (s *Set) ListBypasses(origins []Origin) []Bypass {
+	if !s.hasDenials {
+		return nil
+	}
+	var bypasses []Bypass
+	rules := convertRules(s.policies[:len(s.policies)-1])
+	for index := range rules {
+		denial := &rules[index]
+		if !denial.policy.Denies {
+			continue
+		}
+		scope := slices.DeleteFunc(slices.Clone(origins), func(origin Origin) bool { return !denial.policy.AppliesAt(origin) })
+		for _, earlier := range rules[:index] {
+			if !earlier.policy.Denies && !earlier.matchesDSCP() && earlier.overlaps(denial) && !earlier.isExceptionTo(denial) &&
+				(!earlier.policy.IsScoped() || slices.ContainsFunc(scope, earlier.policy.AppliesAt)) {
+				bypasses = append(bypasses, Bypass{Allowing: earlier.policy.Name, Denying: denial.policy.Name})
+			}
+		}
+	}
+	return bypasses
+}
+
+func (r *rule) matchesDSCP() bool { return r.policy.spec.Match.DSCP != nil }
+
+func (r *rule) overlaps(other *rule) bool {
+	return r.boxes[0].overlaps(&other.boxes[0]) || r.boxes[1].overlaps(&other.boxes[1])
+}
+
+// isExceptionTo reports whether denial matches all flows of r. If only denial is limited to some sites, r was not written for it.
+func (r *rule) isExceptionTo(denial *rule) bool {
+	return denial.contains(r) && (r.policy.IsScoped() || !denial.policy.IsScoped())
+}
+
+// DeniesEverything reports whether p denies every flow that reaches it.
+func (p *Policy) DeniesEverything() bool {
+	return p.Denies && (p.ID == DefaultID || p.spec.Match != nil && p.spec.Match.countEntries() == 0)
+}

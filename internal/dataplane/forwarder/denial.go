@@ -1,0 +1,83 @@
+package forwarder
+
+import (
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// A flow is judged in the direction of its first packet, and the verdict holds for both directions.
+// A packet pays only for reading entry.isDenied. The receiving end does not wait for a binding, nor rely on one.
+
+// isDeniedBy reports whether active denies the flow. tuple has its source at p.initiator.
+// If the flow was first seen in midstream, from the lower port, its server probably sent first, so both directions must be allowed.
+func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) bool {
+	if active.FindDenial(p.initiator, policy.DefaultID, tuple) != nil {
+		return true
+	}
+	return p.isMidstream && tuple.Source.Port() < tuple.Destination.Port() && isReverseDenied(active, tuple)
+}
+
+// isReverseDenied reports whether the destination of tuple could not open the flow.
+func isReverseDenied(active *config.Config, tuple policy.FiveTuple) bool {
+	if !active.Policies.HasDenials() {
+		return false
+	}
+	responder, _ := active.LookupDestination(tuple.Destination.Addr())
+	return active.FindDenial(responder.Site, policy.DefaultID, tuple.Reverse()) != nil
+}
+
+// isErrorDenied judges an ICMP error from site. It shares the verdict of the flow that it reports on, if that is known.
+func (f *Forwarder) isErrorDenied(active *config.Config, site mesh.SiteID, header *ippacket.Header, packet []byte) bool {
+	if !active.Policies.HasDenials() {
+		return false
+	}
+	if quoted, ok := header.ParseQuotedTuple(packet); ok {
+		if e := f.cache.findEntry(quoted); e != nil {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			return e.isDenied
+		}
+	}
+	return active.FindDenial(site, policy.DefaultID, header.Tuple) != nil
+}
+
+// updateDenial judges e by the active version, on the core's goroutine. The table's flow, which may be nil,
+// knows the initiator better than an entry that was created by a reply after a restart or an eviction.
+func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
+	active := f.config.Load()
+	if current != nil && !e.control.isCutOff { // a peer that lags may have opened a flow for the replies since
+		e.initiator = f.options.Site
+		if info := current.Info(); info.Inbound {
+			e.initiator = info.Decision.Path.Site
+		}
+	}
+	tuple := e.key.FiveTuple()
+	if e.initiator != f.options.Site {
+		tuple = tuple.Reverse()
+	}
+	e.control.judgedVersion = active.Version
+	if isDenied := e.isDeniedBy(active, tuple); isDenied != e.isDenied {
+		e.control.isCutOff = isDenied && e.control.isTracked
+		e.mutex.Lock()
+		e.isDenied = isDenied
+		e.mutex.Unlock()
+	}
+}
+
+// visitDeniedEntry ends the flow of a denied entry. If an edit cut it off, the entry stays while
+// packets arrive, or else those of its responder would open it again in the other direction.
+func (f *Forwarder) visitDeniedEntry(now mesh.Time, table *flow.Table, e *entry, current *flow.Flow) {
+	if current != nil && !current.Info().Inbound {
+		_ = table.Close(now, current.Info().ID) // the flow exists and is owned
+	}
+	timeout := idleTimeout
+	if f.cache.quotas.getPressure(e.owner) >= pressureHigh {
+		timeout = pressureIdleTimeout
+	}
+	if !e.control.isCutOff || now.Sub(e.control.activityTime) >= timeout {
+		f.deleteEntry(e)
+	}
+}

@@ -1,0 +1,102 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+)
+
+// denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
+func (m *testMesh) denyClient(sites ...*testSite) {
+	m.activateVersion(configtest.Apply(m.t, m.config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "guests",
+		"action=deny", "sites=site-3", "match.dst_prefixes=10.0.4.0/24")), sites...)
+}
+
+func (m *testMesh) activateVersion(version *config.Config, sites ...*testSite) {
+	for _, s := range sites {
+		s.version = version
+		s.table.SetConfig(m.now, version)
+	}
+	m.advanceCores()
+}
+
+func TestOpeningEndDeniesAndReportsIt(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client)
+	packet := newPacket(serverTuple, ippacket.FlagSYN)
+	m.client.injectPackets(packet, packet)
+	m.client.expectPackets(ippacket.NewProhibitedError(packet))
+	m.client.injectPackets(packet)
+	m.client.expectDrops(DropDenied, 3)
+	if sent := m.client.ReadStatistics().Sent.Packets; sent != 0 {
+		t.Errorf("%d packets were sent, expected none", sent)
+	}
+	m.activateVersion(configtest.Apply(t, m.client.version, configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "guests")), m.client)
+	m.advanceTime(sweepInterval)
+	m.client.transferPackets(m.server, packet)
+}
+
+func TestReceivingEndDeniesWithoutABinding(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.server)
+	m.areBindingsDelayed = true
+	unrelatedError := ippacket.NewUnreachableError(newPacket(replacePort(serverTuple, 81).Reverse(), ippacket.FlagSYN))
+	m.client.injectPackets(newPacket(serverTuple, ippacket.FlagSYN), newPacket(replacePort(serverTuple, 2000), 0), unrelatedError)
+	m.server.expectDrops(DropDenied, 3)
+	m.areBindingsDelayed = false
+	m.advanceTime(2 * sweepInterval)
+	if written, owned := len(m.server.device.written), m.client.table.OwnedCount(); written != 0 || owned != 0 {
+		t.Errorf("the server's host got %d packets and the client owns %d flows, expected none", written, owned)
+	}
+}
+
+func TestDenialAdmitsRepliesAndTheirErrors(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	request := ippackettest.NewTuple(policy.ProtocolTCP, "10.0.4.2:50000", "10.0.3.2:22")
+	m.server.transferPackets(m.client, newPacket(request, ippacket.FlagSYN))
+	m.client.transferPackets(m.server, newPacket(request.Reverse(), 0), ippacket.NewUnreachableError(newPacket(request, 0)))
+	m.advanceTime(3 * idleTimeout) // The client's site could not open the connection again.
+	m.client.transferPackets(m.server, newPacket(request.Reverse(), 0, 1))
+}
+
+func TestEditAtEitherEndCutsBothDirectionsOfEstablishedFlow(t *testing.T) {
+	for _, end := range []string{"client", "server"} {
+		for _, protocol := range []policy.Protocol{policy.ProtocolTCP, policy.ProtocolUDP} {
+			t.Run(end+" "+protocol.String(), func(t *testing.T) {
+				m, tuple := newTestMesh(t), serverTuple
+				tuple.Protocol = protocol
+				m.client.transferPackets(m.server, newPacket(tuple, ippacket.FlagSYN))
+				m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+				enforcing := map[string]*testSite{"client": m.client, "server": m.server}[end]
+				m.denyClient(enforcing)
+				for round := range uint64(5) {
+					m.server.injectPackets(newPacket(tuple.Reverse(), 0))
+					enforcing.expectDrops(DropDenied, 2*round+1)
+					m.client.injectPackets(newPacket(tuple, 0))
+					enforcing.expectDrops(DropDenied, 2*round+2)
+					m.advanceTime(idleTimeout / 2)
+				}
+				if count := len(m.client.device.written) + len(m.server.device.written); count != 0 {
+					t.Errorf("%d packets reached a host, expected none", count)
+				}
+				m.advanceTime(idleTimeout + 2*time.Second)
+				if count := enforcing.ReadStatistics().FlowCount; count != 0 {
+					t.Errorf("%d idle entries remain", count)
+				}
+			})
+		}
+	}
+}
+
+func TestServerCannotResumeDeniedConnection(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client)
+	m.server.injectPackets(newPacket(serverTuple.Reverse(), 0))
+	m.client.expectDrops(DropDenied, 1)
+}
