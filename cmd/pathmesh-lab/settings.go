@@ -9,7 +9,6 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -25,7 +24,7 @@ func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	flags := &settingsFlags{}
 	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy, "the gateways' path selection `strategy`; conventional and tuned are the baselines")
 	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
-	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", probe.MinIdleProbeInterval,
+	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", 0,
 		"the `interval` at which gateways probe tunnels without flows, except those to relays")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.checkRanges() }
 	return flags
@@ -35,7 +34,7 @@ func (f *settingsFlags) checkRanges() error {
 	if err := settings.CheckTickInterval(f.tickInterval); err != nil {
 		return fmt.Errorf("--tick: %w", err)
 	}
-	if err := settings.CheckIdleProbeInterval(f.idleProbeInterval); err != nil {
+	if err := settings.CheckIdleProbeInterval(f.idleProbeInterval); err != nil && f.idleProbeInterval != 0 {
 		return fmt.Errorf("--idle-probe-interval: %w", err)
 	}
 	return nil

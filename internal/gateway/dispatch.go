@@ -14,7 +14,6 @@ type dispatcher Gateway
 
 // HandleMessage passes message to the component that owns its protocol.
 func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
-	d.prober.RecordContact(now)
 	switch wire.MessageType(message[0]).Protocol() {
 	case wire.ProtocolProbe:
 		d.prober.HandleMessage(now, arrivalTime, path, message)
@@ -35,16 +34,15 @@ func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte
 	switch {
 	case err != nil || site == nil:
 	case message.Type == wire.MessageLegReport:
-		d.selector.HandleLegReport(now, path.Site, message)
+		d.steering.HandleLegReport(now, path.Site, message)
 	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay:
-		if report, ok := d.database.ReportLegs(now, d.prober, site); ok {
+		if report, ok := d.prober.ReportLegs(now, site); ok {
 			d.transport.Send(now, path, mesh.Urgent, report.Append(nil))
 		}
 	}
 }
 
 func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
-	d.prober.RecordContact(now)
 	d.prober.HandlePeerReady(now, site)
 }
 

@@ -49,10 +49,10 @@ func (g *Gateway) emitEvent(event Event) {
 }
 
 func (g *Gateway) handlePathState(now mesh.Time, monitor *probe.Monitor) {
-	g.selector.HandleStateChange(monitor)
+	g.steering.HandleStateChange(monitor)
 	kinds := [...]EventKind{probe.StateAlive: EventPathRecovered, probe.StateDown: EventPathDown, probe.StateFailed: EventPathFailed}
 	// A path that has never delivered neither fails nor recovers.
-	if kind := kinds[monitor.State()]; kind != "" && monitor.ProofTime() != 0 {
+	if kind := kinds[monitor.State()]; kind != "" && monitor.LastRoundTripTime() != 0 {
 		g.emitEvent(Event{Kind: kind, Time: now, Uplink: monitor.Path.Local, Path: monitor.Path})
 	}
 }

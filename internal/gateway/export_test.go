@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
-// Selector exposes the selector to benchmarks.
-func (g *Gateway) Selector() *selector.Selector { return g.selector }
+// Steering exposes the steering to benchmarks.
+func (g *Gateway) Steering() *steering.Steering { return g.steering }
 
 // Prober exposes the prober to tests.
 func (g *Gateway) Prober() *probe.Prober { return g.prober }

@@ -94,7 +94,10 @@ func TestOnlyFailureOverridesDwellTime(t *testing.T) {
 	t.Run("failure", func(t *testing.T) {
 		f := newDwellFixture(t)
 		failUplinks(f.source, isp)
-		f.waitForUplink(f.moves[0].ID, mpls, mesh.ReasonPathFailed, time.Second)
+		// Until 1.1 s after the next probe was due, the silence may be a spike in delay.
+		f.RunFor(1100 * time.Millisecond)
+		f.expectMoveCount(1)
+		f.waitForUplink(f.moves[0].ID, mpls, mesh.ReasonPathFailed, 250*time.Millisecond)
 	})
 }
 

@@ -72,12 +72,17 @@ func (r *falseReporter) runStep(f *fixture, probeCount int) {
 }
 
 func (r *falseReporter) buildProbe(now mesh.Time, echo wire.Echo) *wire.Probe {
-	totalLoss := wire.LossEstimate{Percent: 100, MinPercent: 100}
-	echo.LostCount = uint8(r.random.Uint32())
+	var reports []wire.Report
+	for kind := range wire.ReportQueueDelay + 1 {
+		for uplink := range mesh.UplinkIndex(mesh.MaxUplinks) {
+			reports = append(reports, wire.Report{Kind: kind, Uplink: uplink, Age: time.Millisecond, Lower: 100, Mean: 100})
+		}
+	}
+	echo.PacketCount, echo.LostCount = r.random.Uint32N(wire.PacketCountModulus), uint16(r.random.Uint32())
 	return &wire.Probe{
 		InUse: true, Rate: 7, SequenceNumber: uint16(r.random.IntN(32)), SendTime: wire.NewTimestamp(now), NextInterval: time.Millisecond, Version: 1,
 		Echo: echo, Uplinks: wire.UplinkStatus{Down: mesh.UplinkSet(r.random.Uint32()) & mesh.AllUplinks},
-		Report: wire.Report{Age: time.Millisecond, Loss: totalLoss, TrunkLoss: totalLoss, QueueDelayMs: 250},
+		Reports: reports,
 	}
 }
 

@@ -115,12 +115,13 @@ func (f *fixture) waitUntil(timeout time.Duration, description string, condition
 	}
 }
 
-// waitForUplink expects the decision to move within timeout, and its effect one acknowledgement later.
+// waitForUplink expects the decision to move within timeout, and its effect one round trip later.
 func (f *fixture) waitForUplink(id flow.ID, uplink mesh.UplinkIndex, reason mesh.Reason, timeout time.Duration) {
 	f.tb.Helper()
 	owned := f.source.Flows().Find(id)
 	f.waitUntil(timeout, "a move", func() bool { return owned.Group().Path.Local == uplink })
-	ackTimeout := f.source.Prober().MonitorPath(owned.Group().Path).Timeout(f.Now)
+	roundTripMs := f.source.Prober().MonitorPath(owned.Group().Path).Estimate(f.Now).Mean.LatencyMs
+	ackTimeout := time.Duration(roundTripMs * float64(time.Millisecond))
 	f.waitUntil(ackTimeout, "the acknowledgement of the move", func() bool { return f.decisions[id].Path.Local == uplink })
 	f.expectDecision(id, uplink, reason)
 }

@@ -19,12 +19,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/linkstate"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/transport"
-	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // DefaultTickInterval is the default interval at which routine work is batched.
@@ -66,8 +67,8 @@ type Gateway struct {
 	plane     *replication.Plane
 	transport *transport.Transport
 	prober    *probe.Prober
-	database  *linkstate.Database
-	selector  *selector.Selector
+	estimator *estimator.Estimator
+	steering  *steering.Steering
 	flows     *flow.Table
 
 	startTime          mesh.Time
@@ -105,20 +106,15 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	if active.Site(options.Site) == nil {
 		return nil, fmt.Errorf("site ID %d is not in the inventory of version %d", options.Site, active.Version)
 	}
-	g.database = linkstate.New(linkstate.Options{
-		Conventional:  options.Strategy != selector.StrategyDefault,
-		GetUplinkRate: func(uplink mesh.UplinkIndex) units.Rate { return g.flows.UplinkRate(uplink) },
-	})
+	g.estimator = estimator.New(options.Strategy == selector.StrategyDefault)
 	g.prober = probe.New(now, probe.Options{
 		Site: options.Site, Config: active, TickInterval: g.tickInterval, Random: random, Sender: links,
 		IdleProbeInterval: options.IdleProbeInterval,
-		Conventional:      options.Strategy != selector.StrategyDefault,
-		WaitsForTrain:     options.Strategy == selector.StrategyConventional,
-		NewObserver:       g.database.NewObserver,
-		OnStateChange:     g.handlePathState,
-		OnCheckPassed:     func() { g.selector.HandleCheckPassed() },
-		OnUplinkChange:    g.handleUplinkState,
-		OnPeerVersion:     g.plane.ObservePeerVersion,
+		Estimator:         g.estimator, MissCount: options.Strategy.MissCount(),
+		OnStateChange:  g.handlePathState,
+		OnTestPassed:   func() { g.steering.HandleTestPassed() },
+		OnUplinkChange: g.handleUplinkState,
+		OnPeerVersion:  g.plane.ObservePeerVersion,
 	})
 	g.transport, err = transport.New(now, transport.Options{
 		Site: options.Site, Key: options.Key, Config: active, Random: source,
@@ -128,16 +124,16 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start transport: %w", err)
 	}
-	g.selector = selector.New(now, selector.Options{
+	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
-		Prober: g.prober, Database: g.database, Sender: g.transport,
+		Prober: g.prober, Sender: g.transport,
 	})
 	g.flows = flow.NewTable(now, flow.Options{
 		Storage: options.Storage, Executor: options.Executor,
 		Site: options.Site, Config: active, Random: source,
-		Selector: g.selector, Sender: g.transport, Router: g.prober, OnEvent: options.OnFlowEvent,
+		Selector: g.steering, Sender: g.transport, Router: g.prober, OnEvent: options.OnFlowEvent,
 	})
-	g.selector.SetFlowTable(g.flows)
+	g.steering.SetFlowTable(g.flows)
 	g.applyState(now, g.plane.State())
 	g.setStandingProbes(active)
 	g.activateServiceSites(now, active)
@@ -160,6 +156,7 @@ func (g *Gateway) Config() *config.Config { return g.plane.Config() }
 func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	g.detectStall(now)
 	g.detectBacklog(now, &datagram)
+	g.recordContact(now, datagram.Payload)
 	g.transport.Receive(now, datagram)
 	// A long backlog must not look like a stall to the configuration plane, nor hold up a replica's heartbeats.
 	if now.Sub(max(g.nextTickTime, g.backlogAdvanceTime)) > g.tickInterval {
@@ -168,28 +165,43 @@ func (g *Gateway) Receive(now mesh.Time, datagram mesh.Datagram) {
 	}
 }
 
+// recordContact ends an isolation (P4) on any packet that names a site as its sender, even one that starts no session.
+func (g *Gateway) recordContact(now mesh.Time, packet []byte) {
+	if header, ok := wire.ParsePacketHeader(packet); ok && g.Config().Site(header.Sender) != nil {
+		g.prober.RecordContact(now)
+	}
+}
+
 // Advance does the work that is due. Each component runs after those whose results
-// it consumes, so that a verdict, the moves and their bindings take one wake-up.
+// it consumes, so that a timeout, the moves and their bindings take one wake-up.
 func (g *Gateway) Advance(now mesh.Time) {
 	g.detectStall(now)
 	if now >= g.nextTickTime && !g.isInTick {
 		tickTime := now.Add(-(now.Sub(g.nextTickTime) % g.tickInterval))
 		g.nextTickTime, g.isInTick = tickTime.Add(g.tickInterval), true
 		g.transport.MaintainReachability(now)
+		g.updateUtilization()
 		g.prober.StartTick(tickTime)
 	}
 	if g.isInTick && g.prober.ContinueTick(now) {
 		g.isInTick = false
-		g.database.Tick(now, g.prober)
-		g.selector.Tick(now)
+		g.steering.Tick(now)
 	}
 	g.prober.Advance(now)
-	g.selector.Advance(now)
-	g.prober.Advance(now) // sends the checks that the selector started
+	g.steering.Advance(now)
+	g.prober.Advance(now) // sends the tests that the steering started
 	g.flows.Advance(now)
 	g.plane.Advance(now)
 	g.queries.Advance(now)
 	g.transport.Advance(now)
+}
+
+func (g *Gateway) updateUtilization() {
+	for index, uplink := range g.prober.Site().Uplinks {
+		if uplink.Capacity > 0 {
+			g.estimator.SetUtilization(mesh.UplinkIndex(index), float64(g.flows.UplinkRate(mesh.UplinkIndex(index)))/float64(uplink.Capacity))
+		}
+	}
 }
 
 // NextDeadline returns the latest time at which Advance must be called.
@@ -197,7 +209,7 @@ func (g *Gateway) NextDeadline() mesh.Time {
 	if g.isInTick {
 		return g.lastRunTime
 	}
-	return min(g.nextTickTime, g.prober.NextDeadline(), g.selector.NextDeadline(),
+	return min(g.nextTickTime, g.prober.NextDeadline(), g.steering.NextDeadline(),
 		g.flows.NextDeadline(), g.plane.NextDeadline(), g.queries.NextDeadline(), g.transport.NextDeadline())
 }
 
@@ -222,13 +234,13 @@ func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.transport.SetConfig(now, next)
 	g.prober.SetConfig(now, next)
-	g.selector.SetConfig(next)
+	g.steering.SetConfig(now, next)
 	g.flows.SetConfig(now, next)
 	g.setStandingProbes(next)
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }
 
 func (g *Gateway) applyState(now mesh.Time, state replication.State) {
-	g.selector.SetEnabled(now, state != replication.StateCatchingUp)
+	g.steering.SetEnabled(now, state != replication.StateCatchingUp)
 	g.flows.SetProvisional(state == replication.StateProvisional)
 }

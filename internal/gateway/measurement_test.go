@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
 // steadyDataPlane carries 1,000 packets a second on each path, and mpls loses 0.2% of them.
@@ -20,7 +20,7 @@ func (d steadyDataPlane) ReadCounters(path mesh.Path) mesh.DataCounters {
 	return mesh.DataCounters{Sent: count, Expected: count, Received: count - lostCounts[path.Local]}
 }
 
-func (f *fixture) findPathStatus(path mesh.Path) selector.PathStatus {
+func (f *fixture) findPathStatus(path mesh.Path) steering.PathStatus {
 	f.tb.Helper()
 	for _, status := range f.source.ListPaths(f.Now, path.Site) {
 		if status.Path == path {
@@ -28,7 +28,7 @@ func (f *fixture) findPathStatus(path mesh.Path) selector.PathStatus {
 		}
 	}
 	f.tb.Fatalf("path %+v is not monitored", path)
-	return selector.PathStatus{}
+	return steering.PathStatus{}
 }
 
 func TestDataLossWithinSLAMovesNoFlow(t *testing.T) {

@@ -108,7 +108,7 @@ func newDecisionFunction(tb testing.TB, destination mesh.Destination) func() {
 		callCount++
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 7, 1}), uint16(1000+callCount*7%len(specs)))
 		flowPolicy := node.Config().Policies.Classify(policy.Origin{}, policy.FiveTuple{Source: address, Destination: address, Protocol: policy.ProtocolTCP}, 0)
-		return node.Selector().PlaceFlow(m.Now, destination, flowPolicy, m.Now).Reason
+		return node.Steering().PlaceFlow(m.Now, destination, flowPolicy, m.Now).Reason
 	}
 	decide()
 	m.RunFor(mesh.MaxMeasurementAge)

@@ -14,9 +14,9 @@ const (
 	backlogThreshold = 100 * time.Millisecond
 )
 
-// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it gives no false verdict.
+// detectStall tells the prober if the gateway has not run for longer than a tick explains, so that it blames no path.
 func (g *Gateway) detectStall(now mesh.Time) {
-	g.prober.HandleLateWakeup(now.Sub(g.nextTickTime))
+	g.prober.HandleLateWakeup(now, now.Sub(g.nextTickTime))
 	if idleTime := now.Sub(g.lastRunTime); idleTime > g.tickInterval+stallThreshold {
 		g.prober.HandleStall(now, idleTime)
 		g.reportStall(now, idleTime, StallCauseLateWakeup)

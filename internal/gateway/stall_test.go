@@ -10,7 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -89,7 +89,7 @@ func testStallAfterFirstAnswer(t *testing.T, phase time.Duration) {
 		t.Fatal(err)
 	}
 	hasAnswered := func() bool {
-		return slices.ContainsFunc(f.source.ListPaths(f.Now, toTarget.Site), func(path selector.PathStatus) bool { return path.State == probe.StateAlive })
+		return slices.ContainsFunc(f.source.ListPaths(f.Now, toTarget.Site), func(path steering.PathStatus) bool { return path.State == probe.StateAlive })
 	}
 	f.source.IsCutOffFrom = nil
 	f.target.Impairments[mpls] = func(bool) (time.Duration, bool) { return 0, !hasAnswered() }

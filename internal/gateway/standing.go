@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
 const (
@@ -61,7 +62,7 @@ func (g *Gateway) setKeepalives(relay *config.Site) {
 	for path := range g.prober.Tunnels(relay) {
 		if g.prober.Site().Uplinks[path.Local].Metered && !relay.Uplinks[path.Remote].Metered && !covered.Contains(path.Local) {
 			covered = covered.With(path.Local, true)
-			g.prober.SetBaseRate(g.prober.MonitorPath(path), probe.RateKeepalive)
+			g.prober.SetBaseRate(g.prober.MonitorPath(path), probe.RateIdle)
 		}
 	}
 }
@@ -74,7 +75,7 @@ func (g *Gateway) activateServiceSites(now mesh.Time, active *config.Config) {
 			if len(g.prober.Peers())-initialPeerCount >= maxStartupSiteCount {
 				return
 			}
-			g.prober.ActivatePeer(now, site, now.Add(selector.PeerIdleTimeout))
+			g.prober.ActivatePeer(now, site, now.Add(steering.PeerIdleTimeout))
 		}
 	}
 }

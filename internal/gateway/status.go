@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -30,7 +31,7 @@ type UplinkStatus struct {
 	PathCounts
 }
 
-// PathCounts counts monitored paths by verdict. A path without a verdict is in PathCount only.
+// PathCounts counts monitored paths by state. A path in probe.StateUnknown is in PathCount only.
 type PathCounts struct {
 	PathCount, LivePathCount, FailedPathCount int
 }
@@ -54,10 +55,10 @@ type Peer struct {
 // GetStatus returns the gateway's summary.
 func (g *Gateway) GetStatus(now mesh.Time) Status {
 	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime), PeerCount: len(g.prober.Peers())}
-	verdicts := g.prober.UplinkStatus()
+	uplinks := g.prober.UplinkStatus()
 	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
 		status.Uplinks = append(status.Uplinks, UplinkStatus{
-			IsDown: verdicts.Down.Contains(index), IsDrained: verdicts.Drained.Contains(index),
+			IsDown: uplinks.Down.Contains(index), IsDrained: uplinks.Drained.Contains(index),
 			Rate: g.flows.UplinkRate(index),
 		})
 	}
@@ -88,21 +89,21 @@ func (g *Gateway) ListPeers() []Peer {
 }
 
 // ListPaths returns the monitored paths to site, or to all peers if site is 0.
-func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []selector.PathStatus {
+func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []steering.PathStatus {
 	monitors := g.prober.Monitors()
 	if site != 0 {
 		monitors = g.prober.FindPeer(site).Monitors()
 	}
-	paths := make([]selector.PathStatus, len(monitors))
+	paths := make([]steering.PathStatus, len(monitors))
 	for index, monitor := range monitors {
-		paths[index] = g.selector.DescribePath(now, monitor)
+		paths[index] = g.steering.DescribePath(now, monitor)
 	}
 	return paths
 }
 
 // ExplainFlow evaluates the paths to destination under flowPolicy, without side effects.
-func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []selector.Candidate {
-	return g.selector.Explain(now, destination, flowPolicy)
+func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []steering.Candidate {
+	return g.steering.Explain(now, destination, flowPolicy)
 }
 
 // PredictedMove is the effect of a configuration on the owned flows with one policy and path.
@@ -119,8 +120,8 @@ func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedM
 	var moves []PredictedMove
 	for group := range g.flows.Groups() {
 		nextPolicy := next.ResolvePolicy(g.site, group.Policy.ID)
-		decision, wouldMove := g.selector.PreviewMove(now, group.Path, nextPolicy)
-		if _, movesAnyway := g.selector.PreviewMove(now, group.Path, group.Policy); wouldMove && !movesAnyway {
+		decision, wouldMove := g.steering.PreviewMove(now, group.Path, nextPolicy)
+		if _, movesAnyway := g.steering.PreviewMove(now, group.Path, group.Policy); wouldMove && !movesAnyway {
 			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})
 		}
 	}

@@ -35,7 +35,7 @@ func newForgedUpdate(tb testing.TB, base *config.Config, signer mesh.SiteID) *wi
 func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	probe := wire.Probe{
 		IsRequest: true, InUse: true, Rate: 7, NextInterval: time.Second, Version: 1, Echo: wire.Echo{IsValid: true},
-		Uplinks: wire.UplinkStatus{Down: mesh.AllUplinks}, Report: wire.Report{Age: time.Second}, Data: mesh.DataCounters{Sent: 1},
+		Uplinks: wire.UplinkStatus{Down: mesh.AllUplinks}, Reports: []wire.Report{{Age: time.Second, Lower: 9}}, Withdrawals: []wire.Withdrawal{{State: 3}},
 	}
 	var update wire.FlowUpdateWriter
 	update.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 9})
@@ -57,8 +57,6 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 		wire.AppendFragment(nil, wire.Fragment{MessageID: 1000, MessageSize: 1 << 20, Data: make([]byte, wire.FragmentSize)}),
 		wire.AppendFragmentAck(nil, wire.FragmentAck{ContiguousCount: 1, Bitmap: []byte{1}}),
 		probe.Append(nil), new(wire.Probe).Append(nil),
-		wire.SilenceMessage{Type: wire.MessageSilenceQuery}.Append(nil),
-		wire.SilenceMessage{Type: wire.MessageSilenceConfirmation}.Append(nil),
 		wire.LegMessage{Type: wire.MessageLegQuery, Site: 6}.Append(nil),
 		wire.LegMessage{Type: wire.MessageLegReport, Site: 6, Legs: []wire.Leg{{LatencyMs: 1}}}.Append(nil),
 		update.Bytes(), wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: 1, RefusedRecords: []int{0}}),

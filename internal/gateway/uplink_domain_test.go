@@ -60,9 +60,9 @@ func expectVerdictOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Dur
 	}
 	f.openSettledFlow(toTarget, "default")
 	f.RunFor(offset)
-	hasLostRequest := false
+	hasLostRequest, targetMonitor := false, f.source.Prober().MonitorPath(mesh.Path{Site: toTarget.Site, Local: isp, Remote: isp})
 	f.target.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
-		isLost := !isOutbound && !hasLostRequest && f.source.Prober().IsUplinkSuspect(isp)
+		isLost := !isOutbound && !hasLostRequest && f.source.Prober().GetGroupStatus(targetMonitor).IsLocalSilent
 		hasLostRequest = hasLostRequest || isLost
 		return targetDelay, isLost
 	}

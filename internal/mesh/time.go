@@ -23,8 +23,8 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier
 
 // The time limits of the routing promises.
 const (
-	// MaxProofAge is the maximum time since the start of a completed round trip on a path that takes a new flow (P3).
-	MaxProofAge = 2500 * time.Millisecond
+	// MaxRoundTripAge is the maximum time since the start of a completed round trip on a path that takes a new flow (P3).
+	MaxRoundTripAge = 2500 * time.Millisecond
 	// MaxMeasurementAge is the maximum age of any input to a path decision (P4).
 	MaxMeasurementAge = 10 * time.Second
 	// MinDwellTime is the minimum interval between a flow's path changes, except on path failure (P5).

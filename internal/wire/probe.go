@@ -13,10 +13,6 @@ const (
 	MessageProbe = MessageType(ProtocolProbe) + iota
 	// MessageProbeRequest is a probe that the receiver answers immediately.
 	MessageProbeRequest
-	// MessageSilenceQuery asks whether a path, other than the one that carries the query, has been silent.
-	MessageSilenceQuery
-	// MessageSilenceConfirmation repeats a MessageSilenceQuery if the answer is yes.
-	MessageSilenceConfirmation
 )
 
 // Timestamp is the low 24 bits of a clock reading in units of 16.384 µs. It wraps after 275 s.
@@ -49,13 +45,13 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 // Probe measures one path in both directions. Its layout, with sizes in bytes:
 //
 //	type 1, flags 1, sequence number 2, send time 3, next interval 1, version varint
-//	echo, optional:          send time 3, hold time 3, received count 1, lost count 1
+//	echo, optional:          send time 3, hold time 3, packet count 3, lost count 2
 //	uplink status, optional: drained set (high four bits) and down set 1
-//	report, optional:        age 1, loss 2, trunk loss 2, queue delay 1
-//	data counters, optional: sent 4, received 4, expected 4
+//	reports, optional:       count 1; each has kind (three bits), uplink (two) and span (three) 1, age 1, lower bound 1, mean 1
 //	each withdrawal:         varint of the service ID times 4, plus the state
 type Probe struct {
 	IsRequest      bool
+	IsSuspicious   bool  // the sender misses packets of the receiver on the path
 	InUse          bool  // the sender owns flows on the path
 	Rate           uint8 // the probe rate that the sender needs from the receiver, 0 to 7
 	SequenceNumber uint16
@@ -64,8 +60,7 @@ type Probe struct {
 	Version        uint64        // the sender's configuration version
 	Echo           Echo
 	Uplinks        UplinkStatus
-	Report         Report
-	Data           mesh.DataCounters // of the sender's forwarder
+	Reports        []Report
 	Withdrawals    []Withdrawal
 }
 
@@ -80,39 +75,54 @@ type Withdrawal struct {
 
 // Echo acknowledges the newest probe that the sender received on the path.
 type Echo struct {
-	IsValid       bool
-	ReceivedCount uint8         // probes received, cumulative modulo 256
-	LostCount     uint8         // probes lost, cumulative modulo 256
-	SendTime      Timestamp     // of the acknowledged probe
-	HoldTime      time.Duration // from the arrival of the acknowledged probe until this one was sent
+	IsValid     bool
+	LostCount   uint16        // of those packets, cumulative; it falls when a late packet arrives
+	PacketCount uint32        // probes and data packets towards the sender, cumulative modulo PacketCountModulus
+	SendTime    Timestamp     // of the acknowledged probe
+	HoldTime    time.Duration // from the arrival of the acknowledged probe until this one was sent
 }
 
-// UplinkStatus lists the sender's uplinks that must not take flows.
+// PacketCountModulus is the value at which Echo.PacketCount wraps.
+const PacketCountModulus = 1 << 24
+
+// UplinkStatus lists the sender's uplinks whose paths must be tested before they take flows, and those that must not take any.
 type UplinkStatus struct {
 	Down, Drained mesh.UplinkSet
 }
 
-// Report is what the sender's pooled measurements show about the links that the path shares with other paths.
-// The zero value reports no problem and is not transmitted.
+// Report is the sender's estimate of one of its risk groups. A group without a fault has none.
 type Report struct {
-	Age          time.Duration // of the oldest sample, when the probe was sent; positive
-	Loss         LossEstimate  // of the links that the path crosses
-	TrunkLoss    LossEstimate  // of the trunk that both ends share, on a path that does not cross it
-	QueueDelayMs float32       // growth of the round-trip time on the links that the path crosses
+	Kind        ReportKind
+	Uplink      mesh.UplinkIndex
+	Span        uint8         // the index of the period that the estimate covers, 0 to 7
+	Age         time.Duration // of the oldest sample, when the probe was sent
+	Lower, Mean float32       // in percent or milliseconds
 }
 
-// LossEstimate is a loss rate with its lower confidence bound.
-type LossEstimate struct {
-	Percent, MinPercent float32
-}
+// ReportKind is the group and the quantity of a Report.
+type ReportKind uint8
+
+// The first two kinds apply to every path over Report.Uplink, and the others to the path of the probe.
+const (
+	ReportUplinkLoss ReportKind = iota
+	ReportTrunkLoss
+	ReportRouteLoss
+	ReportQueueDelay
+	// In the last two, Mean is a scaled count of the group's packets, and Lower counts the lost ones.
+	ReportUplinkCount
+	ReportRouteCount
+)
+
+// MaxMagnitude is the largest value of Report.Lower and Report.Mean.
+const MaxMagnitude = 254
 
 const (
 	probeRateMask  = 0x07
 	probeFlagInUse = 1 << (iota + 2)
 	probeFlagEcho
 	probeFlagUplinks
-	probeFlagReport
-	probeFlagData
+	probeFlagReports
+	probeFlagSuspicious
 )
 
 // Append appends the encoding of p to buffer.
@@ -130,28 +140,27 @@ func (p *Probe) Append(buffer []byte) []byte {
 	if p.InUse {
 		buffer[flagsIndex] |= probeFlagInUse
 	}
+	if p.IsSuspicious {
+		buffer[flagsIndex] |= probeFlagSuspicious
+	}
 	if p.Echo.IsValid {
 		buffer[flagsIndex] |= probeFlagEcho
 		buffer = appendTimestamp(buffer, p.Echo.SendTime)
 		buffer = appendTimestamp(buffer, Timestamp(p.Echo.HoldTime/TimestampResolution))
-		buffer = append(buffer, p.Echo.ReceivedCount, p.Echo.LostCount)
+		buffer = append(buffer, byte(p.Echo.PacketCount>>16), byte(p.Echo.PacketCount>>8), byte(p.Echo.PacketCount))
+		buffer = binary.BigEndian.AppendUint16(buffer, p.Echo.LostCount)
 	}
 	if p.Uplinks != (UplinkStatus{}) {
 		buffer[flagsIndex] |= probeFlagUplinks
 		buffer = append(buffer, byte(p.Uplinks.Drained<<mesh.MaxUplinks|p.Uplinks.Down))
 	}
-	if report := &p.Report; report.Age > 0 {
-		buffer[flagsIndex] |= probeFlagReport
-		buffer = append(buffer, encodeDuration(report.Age, reportAgeUnit),
-			encodeMagnitude(report.Loss.Percent), encodeMagnitude(report.Loss.MinPercent),
-			encodeMagnitude(report.TrunkLoss.Percent), encodeMagnitude(report.TrunkLoss.MinPercent),
-			encodeMagnitude(report.QueueDelayMs))
+	if len(p.Reports) > 0 {
+		buffer[flagsIndex] |= probeFlagReports
+		buffer = append(buffer, byte(len(p.Reports)))
 	}
-	if p.Data != (mesh.DataCounters{}) {
-		buffer[flagsIndex] |= probeFlagData
-		for _, counter := range [...]uint32{p.Data.Sent, p.Data.Received, p.Data.Expected} {
-			buffer = binary.BigEndian.AppendUint32(buffer, counter)
-		}
+	for _, report := range p.Reports {
+		buffer = append(buffer, byte(report.Kind)<<5|byte(report.Uplink)<<3|report.Span, encodeDuration(report.Age, reportAgeUnit),
+			encodeMagnitude(report.Lower), encodeMagnitude(report.Mean))
 	}
 	for _, withdrawal := range p.Withdrawals {
 		buffer = binary.AppendUvarint(buffer, uint64(withdrawal.Service)<<2|uint64(withdrawal.State))
@@ -165,6 +174,7 @@ func ParseProbe(message []byte) (Probe, error) {
 	messageType, flags := MessageType(reader.ReadUint8()), reader.ReadUint8()
 	probe := Probe{
 		IsRequest:      messageType == MessageProbeRequest,
+		IsSuspicious:   flags&probeFlagSuspicious != 0,
 		InUse:          flags&probeFlagInUse != 0,
 		Rate:           flags & probeRateMask,
 		SequenceNumber: reader.ReadUint16(),
@@ -174,27 +184,25 @@ func ParseProbe(message []byte) (Probe, error) {
 	}
 	if flags&probeFlagEcho != 0 {
 		probe.Echo = Echo{
-			IsValid:       true,
-			SendTime:      reader.readTimestamp(),
-			HoldTime:      time.Duration(reader.readTimestamp()) * TimestampResolution,
-			ReceivedCount: reader.ReadUint8(),
-			LostCount:     reader.ReadUint8(),
+			IsValid:     true,
+			SendTime:    reader.readTimestamp(),
+			HoldTime:    time.Duration(reader.readTimestamp()) * TimestampResolution,
+			PacketCount: uint32(reader.readUint(3)),
+			LostCount:   reader.ReadUint16(),
 		}
 	}
 	if flags&probeFlagUplinks != 0 {
 		sets := mesh.UplinkSet(reader.ReadUint8())
 		probe.Uplinks = UplinkStatus{Down: sets & mesh.AllUplinks, Drained: sets >> mesh.MaxUplinks}
 	}
-	if flags&probeFlagReport != 0 {
-		probe.Report = Report{
-			Age:          time.Duration(max(reader.ReadUint8(), 1)) * reportAgeUnit,
-			Loss:         LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
-			TrunkLoss:    LossEstimate{reader.readMagnitude(), reader.readMagnitude()},
-			QueueDelayMs: reader.readMagnitude(),
+	if flags&probeFlagReports != 0 {
+		for range min(int(reader.ReadUint8()), reader.Len()+1) {
+			header := reader.ReadUint8()
+			probe.Reports = append(probe.Reports, Report{
+				Kind: ReportKind(header >> 5), Uplink: mesh.UplinkIndex(header >> 3 & 3), Span: header & 7,
+				Age: time.Duration(reader.ReadUint8()) * reportAgeUnit, Lower: reader.readMagnitude(), Mean: reader.readMagnitude(),
+			})
 		}
-	}
-	if flags&probeFlagData != 0 {
-		probe.Data = mesh.DataCounters{Sent: reader.ReadUint32(), Received: reader.ReadUint32(), Expected: reader.ReadUint32()}
 	}
 	for reader.Len() > 0 && len(probe.Withdrawals) < MaxWithdrawalCount {
 		value := reader.ReadUvarint()

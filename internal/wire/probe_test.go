@@ -20,11 +20,10 @@ func TestTimestampSurvivesWraparound(t *testing.T) {
 }
 
 var completeProbe = Probe{
-	IsRequest: true, InUse: true, Rate: 3, SequenceNumber: 65535, SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
-	Echo:    Echo{IsValid: true, ReceivedCount: 200, LostCount: 3, SendTime: 77, HoldTime: 9000 * TimestampResolution},
+	IsRequest: true, IsSuspicious: true, InUse: true, Rate: 3, SequenceNumber: 65535, SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
+	Echo:    Echo{IsValid: true, PacketCount: 1<<24 - 1, LostCount: 3, SendTime: 77, HoldTime: 9000 * TimestampResolution},
 	Uplinks: UplinkStatus{Down: 0b1001, Drained: 0b0110},
-	Report:  Report{Age: 3 * time.Second, Loss: LossEstimate{4, 1}, TrunkLoss: LossEstimate{9, 0.25}, QueueDelayMs: 100},
-	Data:    mesh.DataCounters{Sent: 1 << 31, Received: 5, Expected: 6},
+	Reports: []Report{{Kind: ReportQueueDelay, Uplink: 3, Span: 5, Age: 3 * time.Second, Lower: 0.25, Mean: 100}, {Age: time.Second, Mean: 4}},
 }
 
 func TestProbeKeepsEveryField(t *testing.T) {
@@ -52,9 +51,9 @@ func TestProbeKeepsWithdrawals(t *testing.T) {
 
 func TestReportAgeIsNeverUnderstated(t *testing.T) {
 	for age := time.Millisecond; age < mesh.MaxMeasurementAge; age += 7 * time.Millisecond {
-		probe := Probe{Report: Report{Age: age}}
-		if parsed, err := ParseProbe(probe.Append(nil)); err != nil || parsed.Report.Age < age {
-			t.Fatalf("age %v was parsed as %v with error %v", age, parsed.Report.Age, err)
+		probe := Probe{Reports: []Report{{Age: age}}}
+		if parsed, err := ParseProbe(probe.Append(nil)); err != nil || parsed.Reports[0].Age < age {
+			t.Fatalf("age %v was parsed as %v with error %v", age, parsed.Reports[0].Age, err)
 		}
 	}
 }
@@ -80,9 +79,4 @@ func FuzzParseProbe(f *testing.F) {
 func FuzzParseLegMessage(f *testing.F) {
 	seed := LegMessage{Type: MessageLegReport, Site: 9, Legs: []Leg{{RelayOut: 1, Remote: 2, LatencyMs: 40, JitterMs: 4, LossPercent: 1}}}
 	fuzzMeasurementCodec(f, seed, LegMessage.Append, ParseLegMessage)
-}
-
-func FuzzParseSilenceMessage(f *testing.F) {
-	seed := SilenceMessage{Type: MessageSilenceQuery, StartTime: 5, Path: mesh.Path{Relay: 3, Local: 1, RelayOut: 2}}
-	fuzzMeasurementCodec(f, seed, SilenceMessage.Append, ParseSilenceMessage)
 }

@@ -62,7 +62,8 @@ func (g *Group) Movable(now mesh.Time) iter.Seq[*Flow] {
 	}
 }
 
-func (g *Group) hasMovableFlow(now mesh.Time) bool {
+// HasMovableFlow reports whether the dwell time of any flow has expired.
+func (g *Group) HasMovableFlow(now mesh.Time) bool {
 	for range g.Movable(now) {
 		return true
 	}

@@ -48,7 +48,7 @@ func (t *Table) MoveMovable(now mesh.Time, group *Group, decision mesh.Decision)
 }
 
 func (t *Table) startGroupMove(now mesh.Time, group *Group, decision mesh.Decision, overridesDwell bool) {
-	if group.Len() == 0 || !isPathChange(group, decision) || (!overridesDwell && !group.hasMovableFlow(now)) {
+	if group.Len() == 0 || !isPathChange(group, decision) || (!overridesDwell && !group.HasMovableFlow(now)) {
 		return
 	}
 	wasQueued := group.IsMoving()

@@ -6,23 +6,13 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
 // Attributes are the properties of a path that follow from the inventory.
 type Attributes struct {
-	Transports   policy.TransportSet // of every uplink on the path
-	MeteredCount uint8
-	// The trunks at the two ends of the first leg.
-	LocalTrunk, RemoteTrunk Trunk
-}
-
-// CrossesTrunk reports whether the first leg leaves the local uplink's carrier or region.
-func (a *Attributes) CrossesTrunk() bool { return a.LocalTrunk != a.RemoteTrunk }
-
-// Trunk identifies the link that all uplinks of one carrier in one region share.
-type Trunk struct {
-	Region  config.RegionID
-	Carrier config.CarrierID
+	Transports policy.TransportSet // of every uplink on the path
+	estimator.Topology
 }
 
 // DescribePath returns the attributes of path. ok is false if the inventory has no such path.
@@ -35,13 +25,21 @@ func (p *Prober) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
 	} else {
 		ok = attributes.addTunnel(local, remote, path)
 	}
-	if ok {
-		attributes.LocalTrunk = Trunk{local.RegionID, local.Uplinks[path.Local].CarrierID}
-		leg := path.FirstLeg()
-		next := p.config.Site(leg.Site)
-		attributes.RemoteTrunk = Trunk{next.RegionID, next.Uplinks[leg.Remote].CarrierID}
+	if !ok {
+		return Attributes{}, false
 	}
-	return attributes, ok
+	firstLeg := path.FirstLeg()
+	attributes.LocalTrunk, attributes.NextTrunk = getTrunk(local, path.Local), getTrunk(p.config.Site(firstLeg.Site), firstLeg.Remote)
+	lastTrunk := attributes.LocalTrunk
+	if path.IsRelayed() {
+		lastTrunk = getTrunk(p.config.Site(path.Relay), path.RelayOut)
+	}
+	attributes.CrossesRemoteTrunk = lastTrunk != getTrunk(remote, path.Remote)
+	return attributes, true
+}
+
+func getTrunk(site *config.Site, uplink mesh.UplinkIndex) estimator.Trunk {
+	return estimator.Trunk{Region: site.RegionID, Carrier: site.Uplinks[uplink].CarrierID}
 }
 
 // addTunnel adds the two uplinks of tunnel to a, and reports whether they reach each other.

@@ -1,156 +1,161 @@
 package probe
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
 const (
-	// dataReadInterval is the minimum interval between two readings of a path's data counters.
-	// A packet must be missing in two successive readings to count as lost.
-	dataReadInterval = 100 * time.Millisecond
-	// dataIdleTimeout is how long after the last data packet a path still counts as carrying data.
-	dataIdleTimeout = 3 * time.Second
+	// streamingPacketCount packets must have been due in a silence before it is a miss. With fewer, a pause is too likely.
+	streamingPacketCount = 2
 	// maxDataCounterStep is the largest change between two readings that is not a reset of the counters.
-	maxDataCounterStep = 1 << 24
-
-	// A path has failed, whatever its probes show, if one direction delivers no data packet for
-	// dataFailureTime and loses failureProbeCount of them over dataFailureReadings readings.
-	dataFailureReadings = 3
-	dataFailureTime     = time.Second
+	maxDataCounterStep = 1 << 23
 )
 
-// dataState turns the forwarder's packet counters of one path into loss samples.
+// dataState turns the data plane's counters of one path into samples.
 type dataState struct {
-	readTime        mesh.Time
-	activeTime      mesh.Time         // when a counter last changed
-	previous        mesh.DataCounters // the latest reading
-	settled         mesh.DataCounters // sent to the peer; Expected - Received is the number of lost packets
-	peer            mesh.DataCounters // from the peer's latest probe
-	settledPeerSent uint32            // peer.Sent at the latest reading; those packets have arrived by the next, or are lost
-	missingCount    int32             // packets that the latest reading found missing for the first time
-	hasBaseline     bool              // previous.Expected includes the packets that were lost before sampling began
-	mayStream       bool              // see isStreaming
-	needsPadding    bool              // the peer last reported only losses
+	previous     mesh.DataCounters // the latest reading, with its time
+	nextReadTime mesh.Time
+	showsMisses  bool // false under the baseline strategies
 
-	inboundRun, outboundRun lossRun
+	// The latest packets arrived between arrivalTime and silentSince, and those before them after gapStartTime.
+	gapStartTime, arrivalTime, silentSince mesh.Time
+	deficit                                uint32 // Expected minus Received when the latest packets arrived
+	// The arrivals of the last one or two seconds, which tell how long a silence must be to count as a miss.
+	periods  [2]arrivalPeriod
+	isMissed bool // the present silence has been reported
+
+	// Packets are lost once they have been missing for the reorder time. Until settleTime, settlingCount is the fewest missing.
+	missingCount, settlingCount int
+	missingTime, settleTime     mesh.Time
+	retractableCount            int // the losses so far, which a late packet takes back
 }
 
-// lossRun counts the readings that found data packets lost since one direction last delivered one.
-type lossRun struct {
-	startTime    mesh.Time
-	readingCount int
-	lostCount    uint32
-	isFailure    bool
+type arrivalPeriod struct {
+	startTime      mesh.Time
+	packetCount    int
+	longestSilence time.Duration
 }
 
-func (r *lossRun) recordOutcome(now mesh.Time, outcome LossCount) {
-	if outcome.Sent > outcome.Lost || r.readingCount == 0 || now.Sub(r.startTime) >= WindowDuration {
-		*r = lossRun{startTime: now}
-	}
-	if outcome.Lost > 0 {
-		r.readingCount++
-		r.lostCount += outcome.Lost
-		r.isFailure = r.lostCount >= failureProbeCount && r.readingCount >= dataFailureReadings && now.Sub(r.startTime) >= dataFailureTime
-	}
-}
-
-// SetDataPlane makes the packets of dataPlane samples of their paths.
+// SetDataPlane makes the packets of dataPlane samples of their paths. dataPlane may be nil.
 func (p *Prober) SetDataPlane(dataPlane mesh.DataPlane) {
 	p.dataPlane = dataPlane
+	for _, monitor := range p.monitors {
+		monitor.data = nil
+	}
 }
 
-// isStreaming reports whether the path has critical flows and forwards packets. Every millisecond
-// of a failure then loses some, so the path is probed at RateIntense and gets no spikeTolerance.
-func (m *Monitor) isStreaming(now mesh.Time) bool {
-	return m.demand.flowRate >= RateFast && m.data != nil && m.data.mayStream && now.Sub(m.data.activeTime) < dataIdleTimeout
+// getSilenceLimit returns the longest silence that the recent arrivals explain.
+func (d *dataState) getSilenceLimit() time.Duration {
+	current, previous := &d.periods[0], &d.periods[1]
+	if previous.packetCount == 0 {
+		return estimator.WindowDuration
+	}
+	meanGap := d.arrivalTime.Sub(previous.startTime) / time.Duration(current.packetCount+previous.packetCount)
+	return max(time.Duration(streamingPacketCount*float64(meanGap)), 3*max(current.longestSilence, previous.longestSilence)/2)
 }
 
-// sampleData records the inbound data loss since the previous reading, and returns the counters for a probe to carry.
-func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) mesh.DataCounters {
+// isActive reports whether data has arrived lately. d may be nil.
+func (d *dataState) isActive(now mesh.Time) bool {
+	return d != nil && now.Sub(d.arrivalTime) < time.Second
+}
+
+// isStreaming reports whether data has been arriving so regularly that its silence shows a failure sooner than probes do. d may be nil.
+func (d *dataState) isStreaming(now mesh.Time) bool {
+	return d.isActive(now) && d.showsMisses && d.getSilenceLimit() < probeIntervals[RateFast]
+}
+
+// sampleData reads the counters of a path that carries flows.
+func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {
 	if p.dataPlane == nil || !monitor.CarriesFlows() {
 		monitor.data = nil
-		return mesh.DataCounters{}
-	}
-	if monitor.data == nil {
-		monitor.data = &dataState{readTime: now, mayStream: !p.options.Conventional, previous: p.dataPlane.ReadCounters(monitor.Path)}
-	}
-	data := monitor.data
-	if now.Sub(data.readTime) >= dataReadInterval {
-		monitor.recordDataLoss(now, LossSample{Inbound: data.recordReading(now, p.dataPlane.ReadCounters(monitor.Path))})
-	}
-	if monitor.state == StateAlive && (data.inboundRun.isFailure || data.outboundRun.isFailure) {
-		// Probes may reverse the verdict once the flows have left. The loss samples then keep new flows away.
-		p.markDown(now, monitor, now.Add(mesh.MaxProofAge))
-		p.setState(now, monitor, StateFailed)
-	}
-	// A stalled TCP connection sends too few packets for a verdict, so padding completes the train.
-	if data.needsPadding && monitor.state == StateAlive {
-		data.needsPadding = false
-		p.dataPlane.SendPadding(monitor.Path, failureProbeCount/2)
-		p.BoostRate(now, monitor, RateFast, dataIdleTimeout)
-	}
-	if monitor.isStreaming(now) {
-		p.advanceSchedule(monitor, RateIntense)
-		p.watchMonitor(now, monitor)
-	}
-	return data.settled
-}
-
-func (d *dataState) recordReading(now mesh.Time, current mesh.DataCounters) LossCount {
-	// If the path drops every data packet, only the peer's count shows that any were expected.
-	if d.settledPeerSent != 0 && int32(d.settledPeerSent-current.Expected) > 0 {
-		current.Expected = d.settledPeerSent
-	}
-	change, isContinuous := subtractCounters(current, d.previous)
-	// The first packet or peer count also reveals every packet that was lost before sampling began.
-	isContinuous, d.hasBaseline = isContinuous && d.hasBaseline, isContinuous && (d.hasBaseline || change.Received != 0 || d.settledPeerSent != 0)
-	if current != d.previous {
-		d.activeTime = now
-	}
-	d.readTime, d.previous, d.settledPeerSent, d.settled.Sent = now, current, d.peer.Sent, current.Sent
-	if !isContinuous {
-		d.missingCount = 0
-		return LossCount{}
-	}
-	missingCount := max(0, d.missingCount+int32(change.Expected-change.Received))
-	lostCount := min(missingCount, d.missingCount)
-	d.missingCount = missingCount - lostCount
-	outcome := LossCount{Sent: change.Received + uint32(lostCount), Lost: uint32(lostCount)}
-	d.settled.Received += change.Received
-	d.settled.Expected += outcome.Sent
-	d.inboundRun.recordOutcome(now, outcome)
-	return outcome
-}
-
-// recordPeerData records the outbound data loss that the counters in a probe reveal.
-func (m *Monitor) recordPeerData(now mesh.Time, counters mesh.DataCounters) {
-	if m.data == nil {
 		return
 	}
-	change, isContinuous := subtractCounters(counters, m.data.peer)
-	if isContinuous && m.data.peer != (mesh.DataCounters{}) && change.Expected >= change.Received {
-		outcome := LossCount{Sent: change.Expected, Lost: change.Expected - change.Received}
-		m.recordDataLoss(now, LossSample{Outbound: outcome})
-		m.data.outboundRun.recordOutcome(now, outcome)
-		if outcome.Sent > 0 {
-			m.data.needsPadding = outcome.Lost == outcome.Sent
-		}
+	if monitor.data != nil && now < monitor.data.nextReadTime {
+		return
 	}
-	m.data.peer = counters
+	current := p.dataPlane.ReadCounters(monitor.Path)
+	current.ReadTime = cmp.Or(current.ReadTime, now)
+	if monitor.data == nil || current.Expected-monitor.data.previous.Expected > maxDataCounterStep ||
+		current.Received-monitor.data.previous.Received > maxDataCounterStep {
+		monitor.data = &dataState{previous: current, showsMisses: p.options.MissCount == 1}
+	}
+	data := monitor.data
+	// The loss of other flows is significant only over several ticks.
+	data.nextReadTime = p.tickTime.Add(p.options.TickInterval)
+	if !monitor.carriesCriticalFlows() {
+		data.nextReadTime = p.findSendTime(monitor, RateFast)
+	}
+	if current.ReadTime <= data.previous.ReadTime {
+		return
+	}
+	previous := data.previous
+	data.previous = current
+	receivedCount := int(current.Received - previous.Received)
+	p.reviewDataArrivals(now, monitor, previous.ReadTime, receivedCount)
+	// The first packets also reveal every packet that was lost before the sampling began.
+	if data.periods[0].packetCount+data.periods[1].packetCount > receivedCount && !monitor.isAfterLongOutage(now) {
+		p.recordDataLoss(now, monitor, previous.ReadTime, int(current.Expected-previous.Expected), receivedCount)
+	}
+	if count := current.DelayCount - previous.DelayCount; count > 0 && count <= uint32(receivedCount) && monitor.state == StateAlive {
+		meanDifference := time.Duration((current.JitterSum-previous.JitterSum)/count) * time.Microsecond
+		monitor.samples.AddJitter(now, previous.ReadTime.Add(-monitor.roundTrip), estimator.Inbound, meanDifference)
+	}
 }
 
-// subtractCounters returns current - previous. isContinuous is false if the counters were reset in between.
-func subtractCounters(current, previous mesh.DataCounters) (change mesh.DataCounters, isContinuous bool) {
-	change = mesh.DataCounters{Received: current.Received - previous.Received, Expected: current.Expected - previous.Expected}
-	return change, max(change.Received, change.Expected) <= maxDataCounterStep
+// reviewDataArrivals notes that packetCount packets have arrived since the previous reading, or that the stream has stopped.
+func (p *Prober) reviewDataArrivals(now mesh.Time, monitor *Monitor, previousReadTime mesh.Time, packetCount int) {
+	data := monitor.data
+	readTime, period := data.previous.ReadTime, &data.periods[0]
+	if packetCount == 0 {
+		if !data.isMissed && data.silentSince != 0 && readTime.Sub(data.silentSince) >= data.getSilenceLimit() && data.showsMisses {
+			data.isMissed = true
+			p.handleMiss(now, monitor, now, data.silentSince)
+		}
+		return
+	}
+	if readTime.Sub(period.startTime) >= time.Second {
+		data.periods = [2]arrivalPeriod{{startTime: previousReadTime}, *period}
+	}
+	// The silence of an outage must not hide the next one.
+	if data.silentSince != 0 && data.previous.Expected-data.previous.Received == data.deficit {
+		period.longestSilence = max(period.longestSilence, previousReadTime.Sub(data.silentSince))
+	}
+	period.packetCount += packetCount
+	data.deficit = data.previous.Expected - data.previous.Received
+	data.gapStartTime, data.arrivalTime, data.silentSince, data.isMissed = data.arrivalTime, previousReadTime, readTime, false
+	if previousReadTime >= monitor.test.silenceTime {
+		monitor.recordArrival()
+	}
+	p.recordUplinkArrival(monitor.Path.Local, previousReadTime)
 }
 
-// recordDataLoss stores sample for this path alone. In a pool, one busy path would outweigh all others.
-func (m *Monitor) recordDataLoss(now mesh.Time, sample LossSample) {
-	if sample != (LossSample{}) && m.state == StateAlive {
-		sample.DetectionTime = now
-		m.Loss.Add(now, m.proofTime, sample)
+// recordDataLoss stores the packets of one reading. Those that it finds missing count once they can no longer be reordered.
+func (p *Prober) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.Time, expectedCount, receivedCount int) {
+	data, lostCount := monitor.data, 0
+	data.missingCount += expectedCount - receivedCount
+	if data.missingCount < 0 {
+		lostCount = max(data.missingCount, -data.retractableCount)
+		data.missingCount = 0
+	}
+	data.settlingCount = min(data.settlingCount, data.missingCount)
+	if data.settlingCount > 0 && now >= data.settleTime {
+		lostCount, startTime = data.settlingCount, data.missingTime
+		data.missingCount, data.settlingCount = data.missingCount-lostCount, 0
+	}
+	data.retractableCount += lostCount
+	if data.settlingCount == 0 && data.missingCount > 0 {
+		data.settlingCount, data.settleTime = data.missingCount, now.Add(monitor.getReorderTime())
+		data.missingTime = min(startTime, data.gapStartTime)
+	}
+	if receivedCount > 0 || lostCount != 0 {
+		monitor.recordInboundLoss(now, startTime, receivedCount+lostCount, lostCount)
+	}
+	// Only this end sees the loss, and the other may own the flows or the faulty uplink.
+	if lostCount > 0 && now.Sub(monitor.lastSendTime) >= probeIntervals[RateFast] {
+		p.sendNotice(now, monitor)
 	}
 }

@@ -4,36 +4,47 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// maxReplyDelay is the age at which a queued request is no longer answered, so that a gateway sends no burst after a pause.
-const maxReplyDelay = time.Second
+// maxQueuedReplies requests that were queued together are answered. When a hub stalls, all of
+// its peers start tests, and answering each request would cause the next stall. One reply could be lost.
+const maxQueuedReplies = 2
 
-// sendRequest sends a request and charges it to the budget.
+// sendRequest sends a request and takes a token for it.
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
-	p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), true)
+	p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), true)
 	if monitor.lastSendTime == now {
-		p.budget.chargeRequest(monitor)
+		p.budget.spentCount++
+	}
+}
+
+// sendNotice sends a probe ahead of the schedule, if the budget allows, so that the peer gets its counts and reports at once.
+func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive && p.options.MissCount == 1 && p.mayProbeOptionally(now, monitor) {
+		p.budget.spentCount++
+		p.sendProbe(now, monitor, mesh.Routine, false)
 	}
 }
 
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
+	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0], monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
 	probe := wire.Probe{
 		IsRequest:      isRequest,
+		IsSuspicious:   isRequest && monitor.test.silenceTime != 0,
 		InUse:          monitor.isInUse(),
-		Rate:           uint8(monitor.localRate(now)),
+		Rate:           uint8(monitor.getLocalRate(now)),
 		SequenceNumber: monitor.sequenceNumber + 1,
 		SendTime:       wire.NewTimestamp(now),
 		Version:        p.config.Version,
 		Echo:           monitor.inbound.buildEcho(now),
-		Uplinks:        p.status,
-		Data:           p.sampleData(now, monitor),
-		Report:         monitor.Observer.BuildReport(now),
+		Uplinks:        p.announcedStatus,
+		Reports:        p.reportBuffer,
 		Withdrawals:    p.listWithdrawals(),
 	}
-	if monitor.outbound.rate = monitor.rate(now); monitor.outbound.rate != RateNone {
+	monitor.demand.announcedRate = monitor.getRate(now)
+	if monitor.demand.announcedRate != RateNone {
 		probe.NextInterval = max(monitor.nextSendTime.Sub(now), time.Millisecond)
 	}
 	if monitor.Path.IsRelayed() && monitor.state == StateAlive {
@@ -52,116 +63,162 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 
 // HandleMessage processes a message of wire.ProtocolProbe that arrived on path at arrivalTime.
 func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
-	switch wire.MessageType(message[0]) {
-	case wire.MessageProbe, wire.MessageProbeRequest:
-		p.handleProbe(now, arrivalTime, path, message)
-	case wire.MessageSilenceQuery, wire.MessageSilenceConfirmation:
-		p.handleSilenceMessage(now, path, message)
+	if messageType := wire.MessageType(message[0]); messageType != wire.MessageProbe && messageType != wire.MessageProbeRequest {
+		return
 	}
-}
-
-func (p *Prober) handleProbe(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	probe, err := wire.ParseProbe(message)
 	if err != nil {
 		return
 	}
-	monitor := p.MonitorPath(path)
-	if monitor == nil {
-		return
+	if monitor := p.MonitorPath(path); monitor != nil {
+		p.handleProbe(now, arrivalTime, monitor, &probe)
 	}
-	// Probes that are missing after an outage or a local stall say nothing about the path's loss rate.
-	countsLoss := monitor.state == StateAlive && monitor.inbound.arrivalTime >= p.resumeTime
-	monitor.detectPeerStall(now, &probe)
-	isNewest := monitor.inbound.recordProbe(arrivalTime, &probe, countsLoss)
-	if monitor.inbound.missing != 0 && monitor.inbound.settleTime == mesh.Never {
-		monitor.inbound.settleTime = arrivalTime.Add(max(spikeTolerance, monitor.delayMargin(now)))
-	}
-	p.recordUplinkArrival(path.Local, arrivalTime)
+}
 
-	sample := LossSample{Inbound: LossCount{Sent: 1}}
-	if isNewest && probe.Echo.IsValid {
-		sample.Outbound = monitor.outbound.recordEcho(probe.Echo)
-	}
+func (p *Prober) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
+	monitor.recordPeerLateness(now, probe)
+	// Probes that are missing after a long outage or a local stall say nothing about the path's loss rate.
+	countsLoss := !monitor.isAfterLongOutage(now) && monitor.inbound.arrivalTime >= p.resumeTime
+	gapDuration := max(0, arrivalTime.Sub(monitor.inbound.arrivalTime))
+	isNewest := monitor.inbound.recordProbe(arrivalTime, probe, countsLoss)
+	monitor.inbound.startSettling(arrivalTime.Add(monitor.getReorderTime()))
 	if countsLoss {
-		monitor.recordLoss(now, sample)
+		// A lost probe is known two intervals after the previous arrival. The same age for both keeps their ratio unbiased.
+		monitor.recordInboundLoss(now, arrivalTime.Add(-2*min(gapDuration, monitor.announcedInterval)), 1, 0)
 	}
-	if echoTime, ok := monitor.validateEcho(now, probe.Echo); ok {
-		p.recordRoundTrip(now, arrivalTime, echoTime, monitor, &probe)
-		if isNewest {
-			monitor.Observer.ObserveReport(echoTime.Add(probe.Echo.HoldTime), probe.Report)
-			monitor.recordPeerData(now, probe.Data)
-			p.recordPeerStatus(now, arrivalTime, monitor, &probe)
-		}
-	} else {
-		p.recordLateEcho(now, arrivalTime, monitor, probe.Echo)
-	}
+	monitor.recordArrival()
+	p.recordUplinkArrival(monitor.Path.Local, arrivalTime)
+	p.recordEcho(now, arrivalTime, monitor, probe, isNewest)
 	if isNewest {
-		p.recordAnnouncement(now, arrivalTime, monitor, &probe)
+		p.recordAnnouncement(now, arrivalTime, monitor, probe)
 	}
-	p.updateDueTime(monitor)
-	if now.Sub(arrivalTime) >= maxReplyDelay {
-		return
+	p.updateWorkTime(monitor)
+	if now.Sub(arrivalTime) >= maxBufferedStall {
+		return // The request has timed out, and a gateway must send no burst after a pause.
 	}
-	p.reviewAcknowledgement(now, arrivalTime, monitor)
+	p.reviewAcknowledgement(now, arrivalTime, monitor, probe.IsSuspicious)
 	if p.isRecoveryExpected(now, monitor) {
 		p.sendRequest(now, monitor) // also the reply
 	} else if probe.IsRequest && monitor.claimReply(now, arrivalTime) {
-		p.sendProbe(now, monitor, p.getCheckUrgency(now, monitor), false)
+		p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), false)
 	}
 }
 
-// validateEcho returns the send time of the probe that echo acknowledges.
-// ok is false if that probe is older than the window or than the current proof, or was never sent.
-func (m *Monitor) validateEcho(now mesh.Time, echo wire.Echo) (echoTime mesh.Time, ok bool) {
-	echoTime = echo.SendTime.Expand(now)
-	age := now.Sub(echoTime)
-	return echoTime, echo.IsValid && echo.HoldTime <= age && age < WindowDuration && m.proofTime <= echoTime && echoTime <= m.lastSendTime
-}
-
-// recordRoundTrip stores the delay sample and the proof of liveness of a round trip that began at echoTime.
-func (p *Prober) recordRoundTrip(now, arrivalTime, echoTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
-	holdTime := probe.Echo.HoldTime
-	monitor.roundTrip = max(arrivalTime.Sub(echoTime)-holdTime, 0)
+// recordEcho processes the round trip that probe completes. Everything that needs a known age depends on one (P4).
+func (p *Prober) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe, isNewest bool) {
+	echo := probe.Echo
+	echoTime := echo.SendTime.Expand(now)
+	if !echo.IsValid || echo.HoldTime > now.Sub(echoTime) || echoTime < monitor.lastEchoTime || echoTime > monitor.lastSendTime {
+		return
+	}
+	roundTrip, isNew, previous := max(arrivalTime.Sub(echoTime)-echo.HoldTime, 0), echoTime > monitor.lastEchoTime, monitor.state
+	monitor.lastEchoTime = echoTime
+	if now.Sub(echoTime) >= estimator.WindowDuration {
+		if isNew && roundTrip >= mesh.MaxRoundTripAge { // It is no sample, but it shows that the path is slow and has not failed (P5).
+			monitor.updateTimeout(roundTrip)
+			monitor.discardEvidence()
+			p.handleTransition(now, monitor, previous)
+		}
+		return
+	}
 	monitor.Peer.recordMeasurement(now, echoTime)
-	monitor.Delay.Add(now, echoTime, DelaySample{
-		RoundTripMs: float32(units.ToMilliseconds(monitor.roundTrip)),
-		HoldMs:      float32(units.ToMilliseconds(holdTime)),
-		Inbound:     wire.NewTimestamp(arrivalTime) - probe.SendTime,
-		Outbound:    probe.SendTime - wire.Timestamp(holdTime/wire.TimestampResolution) - probe.Echo.SendTime,
-	})
-	monitor.Observer.ObserveDelay(now, monitor.roundTrip)
-	if echoTime > monitor.proofTime {
-		monitor.answerTime = echoTime.Add(holdTime)
-		p.recordProof(now, monitor, echoTime)
+	if isNew || probe.SendTime != monitor.outbound.sendTime { // The probes of one burst have one delay.
+		monitor.updateTimeout(roundTrip)
+		monitor.samples.AddRoundTrip(now, echoTime, roundTrip)
+	}
+	if isNew {
+		monitor.answerTime = echoTime.Add(echo.HoldTime)
+		p.recordRoundTrip(now, monitor, echoTime)
+	}
+	if isNewest {
+		monitor.recordOneWaySamples(now, arrivalTime, echoTime, probe)
+		monitor.samples.SetPathReports(now, echoTime.Add(echo.HoldTime), probe.Reports)
+		p.recordPeerStatus(now, arrivalTime, echoTime.Add(echo.HoldTime), monitor, probe)
 	}
 }
 
-// recordLoss stores sample. The probes that it counts were sent after the current proof began.
-func (m *Monitor) recordLoss(now mesh.Time, sample LossSample) {
-	sample.DetectionTime = now
-	m.Loss.Add(now, m.proofTime, sample)
-	m.ProbeLoss.Add(now, m.proofTime, sample)
-	m.Observer.ObserveLoss(m.proofTime, sample)
-	if sample.HasLoss() {
-		m.lossTimes = [2]mesh.Time{m.lossTimes[1], m.proofTime}
+// recordRoundTrip passes a round trip that began at echoTime, later than all before it, to the path's and the uplink's detectors.
+func (p *Prober) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.Time) {
+	latestSendTime := echoTime.Add(wire.TimestampResolution) // echoTime is truncated
+	if latestSendTime > monitor.lastSendTime {
+		monitor.unacknowledgedTime = 0
+	} else if latestSendTime > monitor.unacknowledgedTime {
+		monitor.unacknowledgedTime = monitor.lastSendTime
 	}
+	wasTesting, previous := monitor.isTesting(), monitor.state
+	monitor.recordRoundTrip(echoTime, latestSendTime)
+	p.handleTransition(now, monitor, previous)
+	if wasTesting && !monitor.isTesting() {
+		p.options.OnTestPassed()
+	}
+	p.recordUplinkRoundTrip(now, monitor.Path.Local, echoTime, latestSendTime)
 }
 
-// isLossy reports whether the window has more than one lost probe, so that another is no surprise.
-func (m *Monitor) isLossy(now mesh.Time) bool {
-	return m.lossTimes[0] != 0 && now.Sub(m.lossTimes[0]) < WindowDuration
+// recordOneWaySamples stores the jitter of both directions and the outbound loss, from the difference between two echoes.
+func (m *Monitor) recordOneWaySamples(now, arrivalTime, echoTime mesh.Time, probe *wire.Probe) {
+	previous, holdTime := m.outbound, probe.Echo.HoldTime
+	m.outbound = outboundState{echo: probe.Echo, echoTime: echoTime, sendTime: probe.SendTime, transitTimes: [2]wire.Timestamp{
+		estimator.Inbound:  wire.NewTimestamp(arrivalTime) - probe.SendTime,
+		estimator.Outbound: probe.SendTime - wire.Timestamp(holdTime/wire.TimestampResolution) - probe.Echo.SendTime,
+	}}
+	packetCount, lostCount, isContinuous := previous.subtractCounts(probe.Echo)
+	if !isContinuous || now.Sub(previous.echoTime) >= estimator.WindowDuration {
+		return
+	}
+	isNew := [...]bool{estimator.Inbound: probe.SendTime != previous.sendTime, estimator.Outbound: echoTime != previous.echoTime}
+	for direction, transitTime := range m.outbound.transitTimes {
+		if isNew[direction] {
+			m.samples.AddJitter(now, previous.echoTime, estimator.Direction(direction), transitTime.Sub(previous.transitTimes[direction]))
+		}
+	}
+	if packetCount == 0 && lostCount == 0 {
+		return
+	}
+	// The peer counts a lost packet when a later one has arrived and the reorder time has passed.
+	startTime := previous.echoTime.Add(-m.getReorderTime() - m.announcedInterval)
+	m.samples.AddLoss(now, startTime, estimator.Outbound, packetCount, lostCount)
 }
 
 // recordAnnouncement stores what probe says about the peer's schedule, needs and version.
 func (p *Prober) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
-	monitor.demand.peerRate, monitor.demand.isInUseByPeer = min(Rate(probe.Rate), RateIntense), probe.InUse
+	monitor.demand.peerRate, monitor.demand.isInUseByPeer = min(Rate(probe.Rate), RateBurst), probe.InUse
 	p.advanceSchedule(monitor, monitor.demand.peerRate)
-	monitor.overdueTime, monitor.announcedInterval = mesh.Never, probe.NextInterval
+	monitor.dueTime, monitor.announcedInterval = mesh.Never, probe.NextInterval
 	if probe.NextInterval != 0 && arrivalTime >= p.resumeTime {
-		monitor.overdueTime = arrivalTime.Add(probe.NextInterval + p.missAllowance(now, monitor) + schedulingMargin)
+		monitor.dueTime = arrivalTime.Add(probe.NextInterval)
 	}
 	if peer := monitor.Peer; probe.Version != peer.Version || now.Sub(peer.versionTime) >= probeIntervals[RateNormal]/2 {
 		peer.Version, peer.versionTime = probe.Version, now
 		p.options.OnPeerVersion(now, monitor.Path.Site, probe.Version)
 	}
+}
+
+// recordPeerLateness notes by how much probe was sent later than announced. It compares
+// only readings of the peer's clock, so network delay has no effect. It must precede inboundState.recordProbe.
+func (m *Monitor) recordPeerLateness(now mesh.Time, probe *wire.Probe) {
+	if m.inbound.arrivalTime != 0 && m.announcedInterval != 0 && probe.SequenceNumber == m.inbound.sequenceNumber+1 {
+		m.Peer.lateness.record(now, probe.SendTime.Sub(m.inbound.sendTime)-m.announcedInterval)
+	}
+}
+
+// isRecoveryExpected reports whether a probe that arrived calls for a request, which ends an outage sooner than the schedule would.
+func (p *Prober) isRecoveryExpected(now mesh.Time, monitor *Monitor) bool {
+	if monitor.state == StateAlive || now.Sub(monitor.lastSendTime) < minRetestInterval {
+		return false
+	}
+	isDown := monitor.state >= StateDown && monitor.getRate(now) != RateNone || p.uplinks[monitor.Path.Local].state >= StateDown
+	return isDown && (monitor.CarriesFlows() || p.mayProbeOptionally(now, monitor))
+}
+
+// claimReply reports whether to answer a request, and counts the reply.
+func (m *Monitor) claimReply(now, arrivalTime mesh.Time) bool {
+	if now.Sub(arrivalTime) <= schedulingMargin || m.lastReplyTime < arrivalTime {
+		m.replyCount = 0
+	}
+	if m.replyCount == maxQueuedReplies {
+		return false
+	}
+	m.lastReplyTime = now
+	m.replyCount++
+	return true
 }

@@ -21,7 +21,7 @@ type isolationTest struct {
 
 // IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
 func (p *Prober) IsIsolated(now mesh.Time) bool {
-	isRunning := now.Sub(p.tickTime) <= 2*p.options.TickInterval // an API call can precede HandleStall
+	isRunning := now.Sub(p.tickTime) <= 2*p.options.TickInterval // An API call can precede HandleStall.
 	return isRunning && p.ProbingDuration(now, max(p.lastContactTime, p.stallTime)) > mesh.MaxMeasurementAge
 }
 
@@ -43,8 +43,13 @@ func (p *Prober) ConfirmIsolation(now, requestTime mesh.Time) bool {
 	return test.confirmedTime >= requestTime
 }
 
-// probeEveryUplink sends requests on the tunnels that are kept open regardless of traffic, and then on others.
+// probeEveryUplink sends requests to the replicas, on the tunnels that are kept open regardless of traffic, and then on others.
 func (p *Prober) probeEveryUplink(now mesh.Time) {
+	for _, replica := range p.config.Replicas() { // Their replies may come by no path that is monitored.
+		for path := range p.Tunnels(p.config.Site(replica)) {
+			p.sendProbe(now, p.MonitorPath(path), mesh.Urgent, true)
+		}
+	}
 	var counts [mesh.MaxUplinks]int
 	for _, isStanding := range [...]bool{true, false} {
 		for _, monitor := range p.monitors {

@@ -1,80 +1,63 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// State is the verdict on a path.
-type State uint8
-
 const (
-	// StateUnknown means that no probe has been answered or has timed out yet.
-	StateUnknown State = iota
-	// StateAlive means that no verdict has followed the latest completed round trip.
-	StateAlive
-	// StateDown means that the path stopped answering. This verdict is fast, and a
-	// large step in delay also causes it, so it does not override the dwell time.
-	StateDown
-	// StateFailed means that a whole probe train went unanswered. It overrides the dwell time.
-	StateFailed
-)
-
-func (s State) String() string { return [...]string{"unknown", "alive", "down", "failed"}[s] }
-
-const (
-	// initialTimeout applies until a path's round-trip time is known.
+	// initialTimeout applies until a path's round-trip time is known. It allows for a handshake across an ocean.
 	initialTimeout = 300 * time.Millisecond
-	// schedulingMargin is the allowance for the timer and scheduling latency of both ends.
-	schedulingMargin = 20 * time.Millisecond
-	// timeoutSampleCount is the number of latest round trips from which timeouts follow.
+	// timeoutSampleCount is the number of latest round trips whose range is a path's allowance for jitter.
 	timeoutSampleCount = 8
 )
 
-// Monitor holds the probe schedule, samples and verdict of one path. Its exported fields are read-only.
+// Monitor holds the probe schedule, the samples and the state of one path. Its exported fields are read-only.
 type Monitor struct {
 	Path mesh.Path
 	Attributes
-	Peer      *Peer
-	Observer  PathObserver
-	Delay     Window[DelaySample]
-	Loss      Window[LossSample] // of probes and data packets
-	ProbeLoss Window[LossSample]
+	Peer *Peer
 
-	budget       *budget // the prober's
-	index        int     // in Prober.monitors
-	nextSendTime mesh.Time
-	overdueTime  mesh.Time // when the peer's next probe counts as missed; mesh.Never if it announced none
-	inbound      inboundState
-	outbound     outboundState
+	detector
+	samples *estimator.Path
+	demand  demand
+	data    *dataState // nil unless a data plane is set and the path carries flows
 
-	state              State
-	replyCount         uint8         // see claimReply
-	sequenceNumber     uint16        // of the latest probe sent
-	roundTrip          time.Duration // the latest, of any age: for timeouts, never for decisions
-	proofTime          mesh.Time     // the start of the latest completed round trip
-	answerTime         mesh.Time     // see AnswerTime
-	suspicionTime      mesh.Time     // see markDown
-	failureTime        mesh.Time     // when the state last became StateFailed
-	outageEndTime      mesh.Time
+	inbound  inboundState
+	outbound outboundState
+
+	// These serve timeouts and never decisions, so they may be of any age (P4).
+	roundTrip        time.Duration
+	recentRoundTrips [timeoutSampleCount]time.Duration // a ring
+	roundTripCount   int
+	jitterMargin     time.Duration
+	ownLateness      *lateness // the prober's
+
+	index              int // in Prober.monitors
+	nextSendTime       mesh.Time
 	lastSendTime       mesh.Time
-	lastReplyTime      mesh.Time
-	announcedInterval  time.Duration // the NextInterval of the newest probe received
 	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
-	lossTimes          [2]mesh.Time  // of the two latest lost probes, the older first
-	lastCheckTime      mesh.Time
-	check              check
-	lateEcho           lateEcho
-	data               *dataState // nil unless the forwarder is on and the path carries flows
-	demand             demand
-	isListed           bool // in Prober.watchedMonitors
-	isRemoved          bool
+	dueTime            mesh.Time     // when the peer's next probe should arrive; mesh.Never if it announced none
+	announcedInterval  time.Duration // the NextInterval of the newest probe received
+	answerTime         mesh.Time     // see AnswerTime
+	lastEchoTime       mesh.Time     // the send time of the newest probe that the peer echoed, however late
+	lastTestTime       mesh.Time
+	lastReplyTime      mesh.Time
+	outageStartTime    mesh.Time // when the state last left StateAlive
+	outageEndTime      mesh.Time
+
+	sequenceNumber uint16 // of the latest probe sent
+	replyCount     uint8  // see claimReply
+	isLossy        bool   // when the latest test began
+	isListed       bool   // in Prober.testedMonitors
+	isRemoved      bool
 }
 
-// MonitorPath returns the monitor of path, which it creates if necessary.
-// It returns nil if the inventory has no such path.
+// MonitorPath returns the monitor of path, which it creates if necessary. It returns nil if the inventory has no such path.
 func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	peer := p.peersByID.Get(path.Site)
 	if monitor := peer.findMonitor(path); monitor != nil {
@@ -85,105 +68,98 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 		return nil
 	}
 	if peer == nil {
-		peer = &Peer{phase: p.options.Random.Uint32()}
-		p.setPeerSite(peer, p.config.Site(path.Site))
+		peer = &Peer{Site: p.config.Site(path.Site), phase: p.options.Random.Uint32()}
 		p.peersByID.Set(path.Site, peer)
 		p.peers = append(p.peers, peer)
 	}
 	monitor := &Monitor{
-		Path: path, Attributes: attributes, Peer: peer, budget: &p.budget, index: len(p.monitors),
-		overdueTime: mesh.Never, inbound: newInboundState(),
+		Path: path, Attributes: attributes, Peer: peer, samples: p.estimator.NewPath(path, attributes.Topology),
+		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, inbound: newInboundState(),
 	}
-	monitor.nextSendTime, monitor.Observer = p.findSendTime(monitor, RateNormal), p.options.NewObserver(monitor)
+	monitor.nextSendTime = p.findSendTime(monitor, RateNormal)
 	peer.monitors = append(peer.monitors, monitor)
 	if !path.IsRelayed() {
 		*peer.getTunnelSlot(path) = monitor
 	}
-	p.monitors, p.dueTimes = append(p.monitors, monitor), append(p.dueTimes, monitor.nextSendTime)
+	p.monitors, p.workTimes = append(p.monitors, monitor), append(p.workTimes, monitor.nextSendTime)
 	return monitor
 }
 
-// State returns the verdict on the path.
+// State returns whether the path delivers.
 func (m *Monitor) State() State { return m.state }
 
-// ProofTime returns the start of the latest completed round trip, or 0.
-func (m *Monitor) ProofTime() mesh.Time { return m.proofTime }
+// Estimate returns the path's quality. The result is valid until the next call.
+func (m *Monitor) Estimate(now mesh.Time) *estimator.Estimate { return m.samples.Estimate(now) }
 
-// AnswerTime returns ProofTime plus the time for which the peer held that probe: the peer had read every request sent before then.
+// Samples returns the path's samples.
+func (m *Monitor) Samples() *estimator.Path { return m.samples }
+
+// LastRoundTripTime returns a time just after the start of the last completed round trip, or 0.
+// The echo truncates the start, so the result is late by up to wire.TimestampResolution.
+func (m *Monitor) LastRoundTripTime() mesh.Time {
+	if m.lastRoundTripTime == 0 {
+		return 0
+	}
+	return m.lastRoundTripTime.Add(wire.TimestampResolution)
+}
+
+// AnswerTime returns LastRoundTripTime plus the time for which the peer held that probe.
+// The peer had read every request that was sent before then.
 func (m *Monitor) AnswerTime() mesh.Time { return m.answerTime }
 
 // LastArrivalTime returns when the latest probe arrived, or 0.
 func (m *Monitor) LastArrivalTime() mesh.Time { return m.inbound.arrivalTime }
 
-// IsProven reports whether the path may take a flow at now (P3).
-func (m *Monitor) IsProven(now mesh.Time) bool {
-	return m.state == StateAlive && now.Sub(m.proofTime) < mesh.MaxProofAge
+// LastTestTime returns when the latest test began, or 0.
+func (m *Monitor) LastTestTime() mesh.Time { return m.lastTestTime }
+
+// IsTesting reports whether a test of the path is waiting for an answer.
+func (m *Monitor) IsTesting() bool { return m.isTesting() }
+
+// IsSuspect reports whether that test began because a packet was missing.
+func (m *Monitor) IsSuspect() bool { return m.test.isMiss }
+
+// IsStreaming reports whether data arrives so regularly that it shows loss and failures sooner than probes do.
+func (m *Monitor) IsStreaming(now mesh.Time) bool { return m.data.isStreaming(now) }
+
+// IsRemoved reports whether the prober has dropped the monitor.
+func (m *Monitor) IsRemoved() bool { return m.isRemoved }
+
+// IsOverdue reports whether the first request of a test has timed out.
+func (m *Monitor) IsOverdue(now mesh.Time) bool {
+	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= m.Timeout(now)
 }
 
-// HasProofSince reports whether a round trip that began at or after startTime has completed.
-func (m *Monitor) HasProofSince(startTime mesh.Time) bool {
-	return m.proofTime.Add(wire.TimestampResolution) > startTime // proofTime is truncated
-}
-
-// HadOutage reports whether the last unanswered probe of an outage is still in the window.
+// HadOutage reports whether the path, and not its whole peer, stopped answering within the window.
 func (m *Monitor) HadOutage(now mesh.Time) bool {
-	return m.outageEndTime != 0 && now.Sub(m.outageEndTime) < WindowDuration-probeIntervals[RateNormal]
-}
-
-// HadOwnOutage is HadOutage without the outages that all paths to the peer shared, such as a restart or a partition.
-func (m *Monitor) HadOwnOutage(now mesh.Time) bool {
-	return m.HadOutage(now) && m.outageEndTime.Sub(m.Peer.reachableTime) > mesh.MaxProofAge
+	isInWindow := m.outageEndTime != 0 && now.Sub(m.outageEndTime) < estimator.WindowDuration-time.Second
+	return isInWindow && m.outageEndTime.Sub(m.Peer.reachableTime) > mesh.MaxRoundTripAge
 }
 
 // Timeout returns the time after which the reply to a request is overdue.
 func (m *Monitor) Timeout(now mesh.Time) time.Duration {
-	if m.proofTime == 0 {
-		return initialTimeout + 2*m.budget.getMargin() // it may include a handshake
+	if m.roundTripCount == 0 {
+		return initialTimeout + 2*m.getLatenessMargin(now)
 	}
-	return m.roundTrip + m.delayMargin(now)
+	return m.roundTrip + m.getDelayMargin(now)
 }
 
-// VerdictTimeout returns the time after which a missing reply supports a verdict.
-func (m *Monitor) VerdictTimeout(now mesh.Time) time.Duration {
-	if m.isStreaming(now) {
-		return m.Timeout(now)
-	}
-	return max(m.Timeout(now), m.roundTrip+corroborationTolerance)
+// getDelayMargin returns by how much a packet may be later than the previous one without being overdue.
+func (m *Monitor) getDelayMargin(now mesh.Time) time.Duration {
+	return schedulingMargin + m.jitterMargin + m.getLatenessMargin(now)
 }
 
-// delayMargin returns by how much a packet may be later than the previous one without being overdue.
-func (m *Monitor) delayMargin(now mesh.Time) time.Duration {
-	margin, entries := schedulingMargin+m.budget.getMargin()+m.Peer.stallMargin.getDuration(now), m.Delay.Entries(now)
-	if len(entries) < timeoutSampleCount/2 {
-		return margin + m.roundTrip/2
-	}
-	entries = entries[max(0, len(entries)-timeoutSampleCount):]
-	lowest, highest := entries[0].Sample.RoundTripMs, entries[0].Sample.RoundTripMs
-	for _, entry := range entries[1:] {
-		lowest, highest = min(lowest, entry.Sample.RoundTripMs), max(highest, entry.Sample.RoundTripMs)
-	}
-	return margin + FromMilliseconds(highest-lowest)
+func (m *Monitor) getLatenessMargin(now mesh.Time) time.Duration {
+	return max(m.ownLateness.getMargin(now), m.Peer.lateness.getMargin(now))
 }
 
-func (p *Prober) setState(now mesh.Time, monitor *Monitor, state State) {
-	previous, peer := monitor.state, monitor.Peer
-	if state == previous {
-		return
+// updateTimeout notes a round-trip time.
+func (m *Monitor) updateTimeout(roundTrip time.Duration) {
+	m.roundTrip, m.recentRoundTrips[m.roundTripCount%timeoutSampleCount] = roundTrip, roundTrip
+	m.roundTripCount++
+	recent := m.recentRoundTrips[:min(m.roundTripCount, timeoutSampleCount)]
+	m.jitterMargin = slices.Max(recent) - slices.Min(recent)
+	if len(recent) < timeoutSampleCount/2 {
+		m.jitterMargin = max(m.jitterMargin, roundTrip/2)
 	}
-	monitor.state, monitor.data = state, nil // data that was lost in an outage is no sample of the loss rate
-	if state == StateFailed {
-		monitor.failureTime = now
-	}
-	switch {
-	case previous == StateAlive:
-		peer.aliveCount--
-	case state == StateAlive:
-		if peer.aliveCount++; peer.aliveCount == 1 {
-			peer.reachableTime = now
-		}
-		if monitor.proofTime != 0 {
-			monitor.outageEndTime = now
-		}
-	}
-	p.options.OnStateChange(now, monitor)
 }

@@ -6,36 +6,66 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Peer is a remote site with at least one monitored path.
 type Peer struct {
 	Site    *config.Site
-	IsRelay bool              // Site.Relay, which every probe reads
-	Version uint64            // the configuration version in its latest probe
-	Uplinks wire.UplinkStatus // as it reports them
+	Version uint64 // the configuration version in its latest probe
 
+	monitors    []*Monitor
+	tunnels     [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
+	fastest     *Monitor                                   // of its live unmetered tunnels; may be nil
+	phase       uint32                                     // see findSendTime
+	activeUntil mesh.Time                                  // until when its unmetered tunnels are probed
+	lateness    lateness
+
+	aliveCount        int       // the number of monitors in StateAlive
+	reachableTime     mesh.Time // when aliveCount last became positive
+	lastRoundTripTime mesh.Time
+	measuredTime      mesh.Time // see MeasuredTime
+	versionTime       mesh.Time // when Version was last passed to OnPeerVersion
+
+	// The newest status that it has reported.
+	uplinks         wire.UplinkStatus
+	downTimes       [mesh.MaxUplinks]mesh.Time // when each uplink last entered uplinks.Down
 	withdrawals     []wire.Withdrawal
-	withdrawalTime  mesh.Time // when withdrawals last changed
-	monitors        []*Monitor
-	tunnels         [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
-	phase           uint32                                     // see findSendTime
-	activeUntil     mesh.Time                                  // until when its unmetered tunnels are probed at idleRate or faster
-	idleRate        Rate
-	aliveCount      int       // the number of monitors in StateAlive
-	reachableTime   mesh.Time // when aliveCount last became positive
-	lastProofTime   mesh.Time
-	stallMargin     stallMargin
-	measuredTime    mesh.Time      // see MeasuredTime
-	versionTime     mesh.Time      // when Version was last passed to OnPeerVersion
-	appliedVerdicts mesh.UplinkSet // the uplinks reported down whose paths have been marked
-	statusTime      mesh.Time      // the arrival time of the probe that set Uplinks
+	withdrawalTime  mesh.Time      // when withdrawals last changed
+	statusTime      mesh.Time      // the arrival time of the probe that carried it
 	statusTimestamp wire.Timestamp // the send time of that probe
 }
 
-func (p *Prober) setPeerSite(peer *Peer, site *config.Site) {
-	peer.Site, peer.IsRelay, peer.idleRate = site, site.Relay, p.getIdleRate(site)
+// updateFastest makes candidate the fastest tunnel if it is clearly faster, so that noise does not alternate between two.
+func (p *Peer) updateFastest(candidate *Monitor) {
+	if candidate.state != StateAlive || candidate.IsFallback() {
+		return
+	}
+	if current := p.fastest; current == nil || current.state != StateAlive || candidate.roundTrip+candidate.jitterMargin/2 < current.roundTrip {
+		p.fastest = candidate
+	}
+}
+
+// recordPeerStatus applies what probe, which was sent after minSendTime, says about the peer as a whole.
+func (p *Prober) recordPeerStatus(now, arrivalTime, minSendTime mesh.Time, source *Monitor, probe *wire.Probe) {
+	peer := source.Peer
+	if peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < estimator.WindowDuration && probe.SendTime.Sub(peer.statusTimestamp) < 0 {
+		return // A faster path has delivered a newer status.
+	}
+	status := probe.Uplinks
+	if source.unacknowledgedTime == 0 {
+		status.Down = status.Down.With(source.Path.Remote, false) // This round trip refutes it.
+	}
+	newlyDown := status.Down &^ peer.uplinks.Down
+	peer.uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
+	if newlyDown != 0 {
+		p.suspectRemoteUplinks(now, peer, newlyDown)
+	}
+	if !slices.Equal(peer.withdrawals, probe.Withdrawals) {
+		peer.withdrawals, peer.withdrawalTime = probe.Withdrawals, now
+	}
+	source.samples.SetSiteReports(minSendTime, probe.Reports, peer.Site.Relay)
 }
 
 // Monitors returns the monitors of the paths to the peer.
@@ -63,33 +93,38 @@ func (p *Peer) getTunnelSlot(tunnel mesh.Path) **Monitor {
 	return &p.tunnels[tunnel.Local%mesh.MaxUplinks][tunnel.Remote%mesh.MaxUplinks]
 }
 
-// getUplinkStatus returns Uplinks, unless that report has left the window.
+// getUplinkStatus returns uplinks, unless that report has left the window.
 func (p *Peer) getUplinkStatus(now mesh.Time) wire.UplinkStatus {
-	if now.Sub(p.lastProofTime) >= WindowDuration {
+	if now.Sub(p.lastRoundTripTime) >= estimator.WindowDuration {
 		return wire.UplinkStatus{}
 	}
-	return p.Uplinks
+	return p.uplinks
+}
+
+// ownsFlows reports whether the peer owns flows to the local site, or is a relay, whose estimates inform other sites.
+func (p *Peer) ownsFlows() bool {
+	return p.Site.Relay || slices.ContainsFunc(p.monitors, func(monitor *Monitor) bool { return monitor.demand.isInUseByPeer })
 }
 
 // IsReachable reports whether any path to the peer is alive.
 func (p *Peer) IsReachable() bool { return p != nil && p.aliveCount > 0 }
 
-// LastProofTime returns the start of the latest completed round trip on any path to the peer.
-func (p *Peer) LastProofTime() mesh.Time { return p.lastProofTime }
+// LastRoundTripTime returns the start of the latest completed round trip on any path to the peer.
+func (p *Peer) LastRoundTripTime() mesh.Time { return p.lastRoundTripTime }
 
 // MeasuredTime returns since when the window has held a round trip on some path to the peer, without interruption.
 func (p *Peer) MeasuredTime() mesh.Time { return p.measuredTime }
 
 // WasMeasuredAt reports whether the peer has had fresh measurements from startTime until now.
 func (p *Peer) WasMeasuredAt(now, startTime mesh.Time) bool {
-	return p != nil && p.measuredTime != 0 && p.measuredTime <= startTime && now.Sub(p.lastProofTime) < WindowDuration
+	return p != nil && p.measuredTime != 0 && p.measuredTime <= startTime && now.Sub(p.lastRoundTripTime) < estimator.WindowDuration
 }
 
-func (p *Peer) recordMeasurement(now, proofTime mesh.Time) {
+func (p *Peer) recordMeasurement(now, startTime mesh.Time) {
 	if !p.WasMeasuredAt(now, now) {
 		p.measuredTime = now
 	}
-	p.lastProofTime = max(p.lastProofTime, proofTime)
+	p.lastRoundTripTime = max(p.lastRoundTripTime, startTime)
 }
 
 // Peers returns every peer. The slice is valid until the next Tick or SetConfig.
@@ -110,7 +145,7 @@ func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) 
 	if peer = p.peersByID.Get(site); peer != nil {
 		peer.activeUntil = until
 		for _, monitor := range peer.monitors {
-			p.advanceSchedule(monitor, monitor.localRate(now))
+			p.advanceSchedule(monitor, monitor.getLocalRate(now))
 		}
 	}
 	return peer
@@ -124,13 +159,12 @@ func (p *Prober) addUnmeteredTunnels(site *config.Site) {
 	}
 }
 
-// HandlePeerReady repeats the checks of the paths to site that are not alive,
-// because the transport may have dropped their probes until now.
+// HandlePeerReady tests the paths to site that are not alive again, because the transport may have dropped their probes until now.
 func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 	for _, monitor := range p.peersByID.Get(site).Monitors() {
-		isNeeded := monitor.localRate(now) != RateNone || now.Sub(monitor.lastCheckTime) < mesh.MaxProofAge
+		isNeeded := monitor.getLocalRate(now) != RateNone || now.Sub(monitor.lastTestTime) < mesh.MaxRoundTripAge
 		if monitor.state != StateAlive && isNeeded {
-			p.repeatCheck(now, monitor)
+			p.retestPath(now, monitor)
 		}
 	}
 }
@@ -141,12 +175,9 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 	if peer == nil {
 		return
 	}
-	peer.Uplinks, peer.appliedVerdicts, peer.statusTime = wire.UplinkStatus{}, 0, 0
+	peer.uplinks, peer.statusTime = wire.UplinkStatus{}, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
-		if last := monitor.Delay.Last(); last != nil {
-			last.PrecedesRestart = true
-		}
 	}
 }
 
@@ -155,11 +186,11 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
 	live := make([]*Monitor, 0, 16)
 	for _, monitor := range p.peersByID.Get(site).Monitors() {
-		if monitor.state != StateAlive || now.Sub(monitor.proofTime) > 2*mesh.MaxProofAge {
+		if monitor.state != StateAlive || now.Sub(monitor.lastRoundTripTime) > 2*mesh.MaxRoundTripAge {
 			continue
 		}
 		live = append(live, monitor)
-		if last := len(live) - 1; monitor.controlCost(now) < live[0].controlCost(now) {
+		if last := len(live) - 1; monitor.getControlCost(now) < live[0].getControlCost(now) {
 			live[0], live[last] = live[last], live[0]
 		}
 	}
@@ -170,8 +201,8 @@ func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int)
 	return selected.Path, selected.roundTrip, true
 }
 
-// controlCost ranks responsive paths before overdue ones, unmetered before metered, and then by round-trip time.
-func (m *Monitor) controlCost(now mesh.Time) time.Duration {
+// getControlCost ranks responsive paths before overdue ones, unmetered before metered, and then by round-trip time.
+func (m *Monitor) getControlCost(now mesh.Time) time.Duration {
 	cost := m.roundTrip + time.Duration(m.MeteredCount)*time.Minute
 	if m.IsOverdue(now) {
 		cost += time.Hour

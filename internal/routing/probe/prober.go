@@ -1,28 +1,32 @@
 // Package probe measures paths and decides whether they deliver.
 //
-// Both ends of a path send probes on their own schedules. Each probe echoes the
-// newest one received and announces when the next is due, so one packet per
-// interval in each direction gives both ends latency, jitter, loss and a proof of
-// liveness. A probe that is overdue or unacknowledged starts a check, a train of
-// requests that ends in a proof or a verdict (check.go). Misses on several paths
-// of one uplink give a verdict for the whole uplink (uplink.go).
+// Both ends of a path send probes on their own schedules (schedule.go). Each probe echoes the newest one received and announces
+// when the next is due, so one packet per interval and direction gives both ends latency, jitter, loss and a completed round
+// trip (exchange.go). A data plane's counters add hundreds of samples a second at no cost (data.go). The samples go to
+// package estimator.
+//
+// A packet that is overdue or unacknowledged starts a test, a sequence of requests that ends in a round trip or in a change of
+// state. One state machine (detector.go) runs the tests of each path (check.go) and of each local uplink (uplink.go).
 //
 // The package does no I/O and is not safe for concurrent use.
 package probe
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // maxTickBatchSize bounds the probes that share one clock reading. The time until the last of them leaves looks like latency.
 const maxTickBatchSize = 256
+
+// DeadlineGranularity is the least time between two wake-ups for timeouts, because a hub's paths time out one by one.
+const DeadlineGranularity = 5 * time.Millisecond
 
 // maxBufferedStall is the longest stall after which the socket buffers are assumed to have dropped nothing.
 const maxBufferedStall = time.Second
@@ -32,79 +36,68 @@ type Sender interface {
 	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
 }
 
-// PathObserver pools the samples of one path, and produces and consumes the reports that its probes carry.
-type PathObserver interface {
-	ObserveDelay(now mesh.Time, roundTrip time.Duration)
-	ObserveLoss(sampleTime mesh.Time, sample LossSample)
-	// ObserveReport receives the peer's report, which was sent after minSendTime.
-	ObserveReport(minSendTime mesh.Time, report wire.Report)
-	BuildReport(now mesh.Time) wire.Report
-}
-
-// Options configures a Prober. Every field but Conventional and IdleProbeInterval is required.
+// Options configures a Prober. Every field but IdleProbeInterval is required.
 type Options struct {
 	Site         mesh.SiteID
 	Config       *config.Config
 	TickInterval time.Duration
 	Random       *rand.Rand
 	Sender       Sender
-	// Conventional starts a check after three missed probes instead of one, and gives no uplink verdicts.
-	Conventional bool
-	// WaitsForTrain gives no verdict on a path in use before its whole train has timed out.
-	WaitsForTrain bool
-	// IdleProbeInterval applies to the unmetered tunnels without flows to sites that are not relays. 0 selects
-	// MinIdleProbeInterval. The maximum saves over a quarter of a branch's packets, but a new flow then often waits
-	// a round trip or takes a costlier path. It is for hosts that are short of CPU (journal/scale.md).
+	Estimator    *estimator.Estimator
+	// MissCount missed probes start a test. A value above 1 is for the baseline strategies, whose paths also share no evidence.
+	MissCount int
+	// IdleProbeInterval is that of the unmetered tunnels at RateIdle. If it is 0, it depends on whether a data plane is set.
 	IdleProbeInterval time.Duration
 
-	NewObserver func(monitor *Monitor) PathObserver
 	// The callbacks must not call the Prober.
 	OnStateChange  func(now mesh.Time, monitor *Monitor)
-	OnCheckPassed  func()
+	OnTestPassed   func()
 	OnUplinkChange func(now mesh.Time, uplink mesh.UplinkIndex, isUp bool)
 	OnPeerVersion  func(now mesh.Time, site mesh.SiteID, version uint64)
 }
 
 // Prober schedules the probes of one gateway and holds their results.
 type Prober struct {
-	options Options
-	config  *config.Config
-	site    *config.Site
+	options   Options
+	config    *config.Config
+	site      *config.Site
+	estimator *estimator.Estimator
+	dataPlane mesh.DataPlane // may be nil
 
-	peersByID   mesh.SiteMap[Peer]
-	peers       []*Peer
-	monitors    []*Monitor
-	dueTimes    []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
-	uplinks     [mesh.MaxUplinks]uplinkState
-	status      wire.UplinkStatus
-	withdrawals []wire.Withdrawal // of the local site, the most severe first
-	isolation   isolationTest
+	peersByID mesh.SiteMap[Peer]
+	peers     []*Peer
+	monitors  []*Monitor
+	workTimes []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
 
-	watchedMonitors []*Monitor // those that cannot wait for a tick: they are being checked, or streaming
-	budget          budget
-	checkDeadline   mesh.Time
+	uplinks         [mesh.MaxUplinks]uplinkState
+	announcedStatus wire.UplinkStatus
+	withdrawals     []wire.Withdrawal // of the local site, the most severe first
+
+	testedMonitors []*Monitor // those with a running test, which cannot wait for a tick
+	testDeadline   mesh.Time
+	budget         budget
+	lateness       lateness
+	isolation      isolationTest
 
 	tickTime        mesh.Time // the scheduled time of the latest tick
 	tickCursor      int       // the index of the next monitor that the tick visits
 	hasRemovals     bool
 	lastContactTime mesh.Time
-	stallTime       mesh.Time      // the end of the latest stall
-	resumeTime      mesh.Time      // the start, or the end of the latest stall beyond maxBufferedStall
-	dataPlane       mesh.DataPlane // nil without a forwarder
-	buffer          []byte
+	stallTime       mesh.Time // the end of the latest stall
+	resumeTime      mesh.Time // the start, or the end of the latest stall beyond maxBufferedStall
+
+	buffer       []byte
+	reportBuffer []wire.Report
 }
 
 // New returns a Prober whose first tick is at now. options.Config must contain options.Site.
 func New(now mesh.Time, options Options) *Prober {
-	options.IdleProbeInterval = cmp.Or(options.IdleProbeInterval, MinIdleProbeInterval)
-	return &Prober{
-		options:       options,
-		config:        options.Config,
-		site:          options.Config.Site(options.Site),
-		checkDeadline: mesh.Never,
-		tickTime:      now,
-		resumeTime:    now,
+	p := &Prober{
+		options: options, config: options.Config, site: options.Config.Site(options.Site), estimator: options.Estimator,
+		testDeadline: mesh.Never, tickTime: now, resumeTime: now,
 	}
+	p.budget.refill(0, 0)
+	return p
 }
 
 // Site returns the inventory entry of the local site.
@@ -132,7 +125,7 @@ func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	}
 	p.deleteRemovedMonitors(now)
 	for _, peer := range p.peers {
-		p.setPeerSite(peer, next.Site(peer.Site.ID))
+		peer.Site = next.Site(peer.Site.ID)
 		if peer.activeUntil > now {
 			p.addUnmeteredTunnels(peer.Site)
 		}
@@ -148,97 +141,115 @@ func (p *Prober) StartTick(tickTime mesh.Time) {
 // ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
 // A tick that has overrun its interval is finished at once. It reports whether the tick is complete.
 func (p *Prober) ContinueTick(now mesh.Time) bool {
-	for batchSize := 0; p.tickCursor < len(p.dueTimes); p.tickCursor++ {
-		if now < p.dueTimes[p.tickCursor] {
+	for batchSize := 0; p.tickCursor < len(p.workTimes); p.tickCursor++ {
+		if now < p.workTimes[p.tickCursor] {
 			continue
 		}
 		if batchSize++; batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
 			return false
 		}
-		monitor := p.monitors[p.tickCursor]
-		if now > monitor.overdueTime {
-			p.handleOverdueProbe(now, monitor)
-		}
-		if now >= monitor.nextSendTime {
-			p.sendScheduledProbe(now, monitor)
-			p.hasRemovals = p.hasRemovals || monitor.isRemoved
-		}
-		if now >= monitor.inbound.settleTime {
-			monitor.recordLoss(now, LossSample{Inbound: monitor.inbound.settleGaps()})
-		}
-		p.updateDueTime(monitor)
+		p.serviceMonitor(now, p.monitors[p.tickCursor])
 	}
 	if p.hasRemovals {
 		p.deleteRemovedMonitors(now)
 	}
+	if p.estimator.Update(now) {
+		p.sendNews(now)
+	}
 	return true
 }
 
-// updateDueTime must follow every change that gives monitor earlier work in a tick.
-func (p *Prober) updateDueTime(monitor *Monitor) {
-	p.dueTimes[monitor.index] = min(monitor.nextSendTime, monitor.overdueTime, monitor.inbound.settleTime)
+// serviceMonitor does the routine work of one path that is due.
+func (p *Prober) serviceMonitor(now mesh.Time, monitor *Monitor) {
+	p.sampleData(now, monitor)
+	if now >= monitor.inbound.settleTime {
+		lostCount := monitor.inbound.settleGaps()
+		monitor.recordInboundLoss(now, monitor.inbound.gapStartTime, lostCount, lostCount)
+		monitor.inbound.startSettling(now.Add(monitor.getReorderTime()))
+	}
+	if now > monitor.dueTime {
+		p.reviewArrival(now, monitor)
+	}
+	if now >= monitor.nextSendTime {
+		p.sendScheduledProbe(now, monitor)
+		p.hasRemovals = p.hasRemovals || monitor.isRemoved
+	}
+	p.updateWorkTime(monitor)
 }
 
-// Advance runs the checks that are due.
+// sendNews sends the estimates that have risen to the peers whose flows they may steer.
+func (p *Prober) sendNews(now mesh.Time) {
+	for _, monitor := range p.monitors {
+		if monitor.demand.announcedRate == RateNone {
+			continue
+		}
+		ofSite, ofPath := monitor.samples.HasNews(now)
+		if ofPath && monitor.Peer.ownsFlows() || ofSite && (monitor.demand.isInUseByPeer || monitor == monitor.Peer.fastest) {
+			p.sendNotice(now, monitor)
+		}
+	}
+}
+
+// updateWorkTime must follow every change that gives monitor earlier work in a tick.
+func (p *Prober) updateWorkTime(monitor *Monitor) {
+	workTime := min(monitor.nextSendTime, monitor.dueTime, monitor.inbound.settleTime)
+	if monitor.data != nil {
+		workTime = min(workTime, monitor.data.nextReadTime)
+	} else if p.dataPlane != nil && monitor.CarriesFlows() {
+		workTime = 0
+	}
+	p.workTimes[monitor.index] = workTime
+}
+
+// Advance runs the tests that are due.
 func (p *Prober) Advance(now mesh.Time) {
-	if now < p.checkDeadline {
+	if now < p.testDeadline {
 		return
 	}
 	deadline := mesh.Never
-	for index := range p.uplinks {
-		deadline = min(deadline, p.advanceUplinkCheck(now, mesh.UplinkIndex(index)))
+	for index := range mesh.UplinkIndex(len(p.uplinks)) {
+		deadline = min(deadline, p.advanceUplinkTest(now, index))
 	}
-	p.watchedMonitors = slices.DeleteFunc(p.watchedMonitors, func(monitor *Monitor) bool {
-		isStreaming := monitor.isStreaming(now) && !monitor.isRemoved
-		if isStreaming {
-			deadline = min(deadline, p.handleOverdueProbe(now, monitor))
+	p.testedMonitors = slices.DeleteFunc(p.testedMonitors, func(monitor *Monitor) bool {
+		if monitor.isTesting() {
+			deadline = min(deadline, p.advanceTest(now, monitor))
 		}
-		if monitor.IsChecking() {
-			deadline = min(deadline, p.advanceCheck(now, monitor))
-		}
-		monitor.isListed = isStreaming || monitor.IsChecking()
+		monitor.isListed = monitor.isTesting()
 		return !monitor.isListed
 	})
-	p.checkDeadline = max(deadline, now.Add(checkGranularity))
-	if p.isOverloaded() {
-		p.checkDeadline = max(deadline, p.tickTime.Add(p.options.TickInterval))
+	p.testDeadline = max(deadline, now.Add(DeadlineGranularity))
+	if p.TimeoutMargin(now) > 2*p.options.TickInterval {
+		p.testDeadline = max(deadline, p.tickTime.Add(p.options.TickInterval))
 	}
 }
 
 // NextDeadline returns when Advance next has work.
-func (p *Prober) NextDeadline() mesh.Time { return p.checkDeadline }
+func (p *Prober) NextDeadline() mesh.Time { return p.testDeadline }
 
-// HandleStall keeps verdicts from resting on the duration in which the gateway
-// did not run. Call it before the queued packets are handled.
+// HandleStall keeps timeouts from counting the duration in which the gateway did not run. It must precede the queued packets.
 func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
 	p.stallTime = now
-	p.budget.falseSuspicions += toleratedSuspicions / 2
 	for index := range p.uplinks {
-		p.uplinks[index].check = uplinkCheck{}
+		p.uplinks[index].postpone(duration)
 	}
-	if duration >= maxBufferedStall {
-		p.discardEvidence(now)
+	if duration < maxBufferedStall {
+		// The socket buffers have kept every answer, but the last requests may have left late.
+		for _, monitor := range p.testedMonitors {
+			monitor.postpone(duration)
+		}
 		return
 	}
-	// The socket buffers have kept every answer, but the last requests may have left late.
-	for _, monitor := range p.watchedMonitors {
-		monitor.check.postpone(duration)
-	}
-}
-
-func (p *Prober) discardEvidence(now mesh.Time) {
 	p.resumeTime = now
 	for _, monitor := range p.monitors {
-		monitor.overdueTime, monitor.unacknowledgedTime = mesh.Never, 0
+		monitor.dueTime, monitor.unacknowledgedTime, monitor.data = mesh.Never, 0, nil
 		monitor.inbound.discardGaps()
-		if monitor.state == StateFailed {
-			p.setState(now, monitor, StateDown)
-		}
-		monitor.check = check{} // the selector or the next miss starts another
+		previous := monitor.state
+		monitor.discardEvidence() // A flow or the next miss starts another test.
+		p.handleTransition(now, monitor, previous)
 	}
 }
 
-// RecordContact notes an authenticated packet of any protocol.
+// RecordContact notes a packet of any peer.
 func (p *Prober) RecordContact(now mesh.Time) { p.lastContactTime = now }
 
 // ProbingDuration returns for how long after since the gateway has probed without a stall.
@@ -251,8 +262,9 @@ func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
 	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
 	for _, monitor := range p.monitors {
 		if monitor.isRemoved {
-			p.setState(now, monitor, StateUnknown)
-			monitor.check = check{}
+			previous := monitor.state
+			monitor.detector = detector{}
+			p.handleTransition(now, monitor, previous)
 			monitor.Peer.monitors = slices.DeleteFunc(monitor.Peer.monitors, isRemoved)
 			if !monitor.Path.IsRelayed() {
 				*monitor.Peer.getTunnelSlot(monitor.Path) = nil
@@ -261,9 +273,9 @@ func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
 	}
 	p.monitors = slices.DeleteFunc(p.monitors, isRemoved)
 	for index, monitor := range p.monitors {
-		p.dueTimes[index], monitor.index = p.dueTimes[monitor.index], index
+		p.workTimes[index], monitor.index = p.workTimes[monitor.index], index
 	}
-	p.dueTimes = p.dueTimes[:len(p.monitors)]
+	p.workTimes = p.workTimes[:len(p.monitors)]
 	p.peers = slices.DeleteFunc(p.peers, func(peer *Peer) bool {
 		if len(peer.monitors) == 0 {
 			p.peersByID.Delete(peer.Site.ID)

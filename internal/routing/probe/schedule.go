@@ -1,29 +1,34 @@
 package probe
 
 import (
-	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
 // Rate is a class of probe frequency. Both ends of a path send at the higher of their two rates.
 type Rate uint8
 
 const (
-	// RateNone is for paths that are only checked on demand.
+	// RateNone is for paths that are only tested on demand.
 	RateNone Rate = iota
-	// RateKeepalive keeps the tunnels from an idle metered uplink to the home relays usable. On an
-	// unmetered tunnel it means Options.IdleProbeInterval, and is used only if that exceeds the interval of RateNormal.
-	RateKeepalive
-	// RateNormal is for every path in use and, by default, every unmetered tunnel to an active peer.
+	// RateIdle is for tunnels that a flow would take only after a test: those to an active peer that are
+	// neither its fastest nor recently used, and those that keep an idle metered uplink connected to the home relays.
+	RateIdle
+	// RateNormal keeps a path ready for a new flow (P3), and measures a path in use once a second.
 	RateNormal
-	// RateFast is for paths with critical flows.
+	// RateStreaming is for paths with critical flows whose data packets show loss and silence.
+	RateStreaming
+	// RateFast is for other paths with critical flows.
 	RateFast
 	// RateIntense is for paths whose SLA is in doubt, and for the tunnels between relays.
 	RateIntense
+	// RateBurst sends burstProbeCount probes at a time. It shows within a second whether a path has the light loss of another.
+	RateBurst
 )
+
+const burstProbeCount = 8
 
 // The range of Options.IdleProbeInterval. A probe cannot announce a longer interval.
 const (
@@ -31,20 +36,22 @@ const (
 	MaxIdleProbeInterval = 2500 * time.Millisecond
 )
 
-// On a slow path, a peer can restart before its missing probes are noticed. The owner's
-// next probe then reveals the restart, and slowPathInterval leaves P6's second a margin for jitter.
-const (
-	slowRoundTrip    = 150 * time.Millisecond
-	slowPathInterval = 850 * time.Millisecond
-)
+// recentUseDuration is how long a path stays at RateNormal after its last flow, because another is likely.
+const recentUseDuration = time.Minute
 
 var probeIntervals = [...]time.Duration{
 	RateNone:      time.Second, // how often an idle monitor is tested for removal
-	RateKeepalive: 2 * time.Second,
+	RateIdle:      2400 * time.Millisecond,
 	RateNormal:    time.Second,
+	RateStreaming: 200 * time.Millisecond,
 	RateFast:      150 * time.Millisecond,
 	RateIntense:   50 * time.Millisecond,
+	RateBurst:     50 * time.Millisecond,
 }
+
+// inUseInterval replaces that of RateNormal on a path in use. The next probe reveals a restart of
+// the peer within P6's second, and a one-way failure in time for a test and a move within 3 s.
+const inUseInterval = 800 * time.Millisecond
 
 // demand records who needs a path to be probed, and how often.
 type demand struct {
@@ -52,8 +59,10 @@ type demand struct {
 	flowRate      Rate // see SetFlowRate
 	boostRate     Rate // see BoostRate
 	peerRate      Rate // requested by the peer's latest probe
+	announcedRate Rate // by the latest probe sent
 	isInUseByPeer bool
 	boostEndTime  mesh.Time
+	lastUseTime   mesh.Time // when the last owned flow left
 }
 
 // SetBaseRate sets the rate at which the path is probed regardless of traffic.
@@ -63,56 +72,62 @@ func (p *Prober) SetBaseRate(monitor *Monitor, rate Rate) {
 }
 
 // SetFlowRate sets the rate that the flows owned on the path need. RateNone means that there are none.
-func (p *Prober) SetFlowRate(monitor *Monitor, rate Rate) {
-	monitor.demand.flowRate = rate
-	p.advanceSchedule(monitor, rate)
+func (p *Prober) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
+	monitor.demand.flowRate, monitor.demand.lastUseTime = rate, now
+	p.advanceSchedule(monitor, monitor.getLocalRate(now))
+	p.updateWorkTime(monitor)
 }
 
-// BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace an active boost of a higher rate.
+// BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace a boost of a higher rate.
 func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
-	// A boost wakes nobody, so it is allowed under local overload, which a burst of jitter resembles.
-	if !p.budget.hasSpareRequests() || monitor.isPeerOverloaded(now) || now < monitor.demand.boostEndTime && rate < monitor.demand.boostRate {
-		return
-	}
-	monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration+p.options.TickInterval)
-	p.advanceSchedule(monitor, rate)
-}
-
-// Expedite sends an additional probe now, so that the peer gets a changed report without delay.
-// A peer that owns no flow to this site can wait, unless either is a relay, whose pools inform other sites.
-func (p *Prober) Expedite(now mesh.Time, monitor *Monitor) {
-	isNeeded := p.site.Relay || monitor.Peer.IsRelay ||
-		slices.ContainsFunc(monitor.Peer.monitors, func(other *Monitor) bool { return other.demand.isInUseByPeer })
-	if isNeeded && monitor.state == StateAlive && monitor.rate(now) >= RateNormal && p.budget.reports < reportBurst && p.budget.latenessMargin == 0 {
-		p.budget.reports += p.budget.pathShare
-		p.sendProbe(now, monitor, mesh.Routine, false)
+	if p.mayProbeOptionally(now, monitor) && (now >= monitor.demand.boostEndTime || rate >= monitor.demand.boostRate) {
+		monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration+3*p.options.TickInterval/2)
+		p.advanceSchedule(monitor, rate)
 	}
 }
 
-func (m *Monitor) isInUse() bool { return m.demand.flowRate != RateNone }
+func (m *Monitor) isInUse() bool    { return m.demand.flowRate != RateNone }
+func (m *Monitor) isCritical() bool { return m.demand.flowRate > RateNormal }
 
 // CarriesFlows reports whether either end owns flows on the path.
 func (m *Monitor) CarriesFlows() bool { return m.isInUse() || m.demand.isInUseByPeer }
 
-// localRate returns the rate that this end needs.
-func (m *Monitor) localRate(now mesh.Time) Rate {
-	rate := max(m.demand.baseRate, m.demand.flowRate)
+// CarriesFlows reports whether either end owns flows on path.
+func (p *Prober) CarriesFlows(path mesh.Path) bool {
+	monitor := p.FindPeer(path.Site).findMonitor(path)
+	return monitor != nil && monitor.CarriesFlows()
+}
+
+func (m *Monitor) carriesCriticalFlows() bool {
+	return m.isCritical() || m.demand.isInUseByPeer && m.demand.peerRate > RateNormal
+}
+
+// IsFallback reports whether the path is metered or relayed, and so measured only on demand.
+func (m *Monitor) IsFallback() bool { return m.MeteredCount > 0 || m.Path.IsRelayed() }
+
+// getLocalRate returns the rate that this end needs.
+func (m *Monitor) getLocalRate(now mesh.Time) Rate {
+	rate := m.demand.flowRate
+	if rate == RateFast && m.data.isStreaming(now) {
+		rate = RateStreaming
+	}
+	rate = max(rate, m.demand.baseRate)
 	if now < m.demand.boostEndTime {
 		rate = max(rate, m.demand.boostRate)
 	}
-	if m.isStreaming(now) {
-		return RateIntense
+	switch {
+	case rate >= RateNormal || m.IsFallback() || now >= m.Peer.activeUntil:
+		return rate
+	case m == m.Peer.fastest || m.demand.lastUseTime != 0 && now.Sub(m.demand.lastUseTime) < recentUseDuration:
+		return RateNormal
 	}
-	if rate < RateNormal && m.MeteredCount == 0 && !m.Path.IsRelayed() && now < m.Peer.activeUntil {
-		return m.Peer.idleRate
-	}
-	return rate
+	return RateIdle
 }
 
-// rate returns the rate at which this end sends.
-func (m *Monitor) rate(now mesh.Time) Rate {
-	rate := m.localRate(now)
-	if now.Sub(m.inbound.arrivalTime) < WindowDuration {
+// getRate returns the rate at which this end sends.
+func (m *Monitor) getRate(now mesh.Time) Rate {
+	rate := m.getLocalRate(now)
+	if now.Sub(m.inbound.arrivalTime) < estimator.WindowDuration {
 		rate = max(rate, m.demand.peerRate)
 	}
 	if m.state != StateAlive && rate != RateNone && (!m.isInUse() || m.state == StateFailed) {
@@ -125,7 +140,7 @@ func (m *Monitor) rate(now mesh.Time) Rate {
 func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
 	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > p.getInterval(monitor, rate) {
 		monitor.nextSendTime = p.findSendTime(monitor, rate)
-		p.updateDueTime(monitor)
+		p.updateWorkTime(monitor)
 	}
 }
 
@@ -133,55 +148,48 @@ func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
 // phases, which spread an uplink's probes evenly, so that its failure is noticed early. The paths
 // to one peer share their ticks, so that each end loads the peer's state into its cache once.
 func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
-	tickCount := p.countTicks(monitor, rate)
-	tickNumber := int64(p.tickTime)/int64(p.options.TickInterval) + int64(monitor.Peer.phase)
-	return p.tickTime.Add(time.Duration(tickCount-tickNumber%tickCount) * p.options.TickInterval)
+	interval, tickInterval := p.getInterval(monitor, rate), p.options.TickInterval
+	if rate > RateNormal {
+		interval += tickInterval / 2 // Only the fast rates may be rounded up.
+	}
+	tickCount := max(1, int64(interval/tickInterval))
+	tickNumber := int64(p.tickTime)/int64(tickInterval) + int64(monitor.Peer.phase)
+	return p.tickTime.Add(time.Duration(tickCount-tickNumber%tickCount) * tickInterval)
 }
 
 func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
 	switch {
-	case rate == RateKeepalive && monitor.MeteredCount == 0:
+	case rate == RateNormal && monitor.CarriesFlows() && p.options.MissCount == 1:
+		return inUseInterval
+	case rate != RateIdle || monitor.MeteredCount > 0:
+		return probeIntervals[rate]
+	case p.options.IdleProbeInterval != 0:
 		return p.options.IdleProbeInterval
-	case rate == RateNormal && monitor.isInUse() && monitor.roundTrip > slowRoundTrip:
-		return slowPathInterval
+	case p.dataPlane == nil || p.options.MissCount > 1:
+		return probeIntervals[RateNormal] // Probes are then the only samples of the risk groups.
 	}
-	return probeIntervals[rate]
-}
-
-// getIdleRate returns the rate of the unmetered tunnels without flows to an active peer.
-func (p *Prober) getIdleRate(site *config.Site) Rate {
-	if site.Relay || p.options.IdleProbeInterval == MinIdleProbeInterval {
-		return RateNormal
-	}
-	return RateKeepalive
-}
-
-// countTicks returns the interval of rate in whole ticks. Only the fast rates are rounded up.
-func (p *Prober) countTicks(monitor *Monitor, rate Rate) int64 {
-	interval := p.getInterval(monitor, rate)
-	if rate > RateNormal {
-		interval += p.options.TickInterval / 2
-	}
-	return max(1, int64(interval/p.options.TickInterval))
+	return probeIntervals[RateIdle]
 }
 
 // sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
 func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
-	rate := monitor.rate(now)
+	monitor.Peer.updateFastest(monitor)
+	rate := monitor.getRate(now)
 	monitor.nextSendTime = p.findSendTime(monitor, rate)
 	if now < monitor.demand.boostEndTime {
-		p.budget.chargeRequest(monitor)
+		p.budget.spentCount++
 	}
-	switch {
-	case rate != RateNone || monitor.outbound.rate != RateNone: // the last probe announces that none follows
-		p.sendProbe(now, monitor, mesh.Routine, false)
-		if requested := monitor.localRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.IsChecking() {
-			// The peer adopts the requested rate at its next tick, whatever it has announced.
-			answerDelay := monitor.roundTrip + 2*p.options.TickInterval + p.getInterval(monitor, requested)
-			monitor.overdueTime = min(monitor.overdueTime, now.Add(answerDelay+p.missAllowance(now, monitor)+schedulingMargin))
-		}
-	default:
-		lastUseTime := max(monitor.inbound.arrivalTime, monitor.lastCheckTime)
-		monitor.isRemoved = now.Sub(lastUseTime) > WindowDuration
+	if rate == RateNone && monitor.demand.announcedRate == RateNone { // The last probe has announced that none follows.
+		monitor.isRemoved = now.Sub(max(monitor.inbound.arrivalTime, monitor.lastTestTime)) > estimator.WindowDuration
+		return
+	}
+	p.sendProbe(now, monitor, mesh.Routine, false)
+	for count := 1; rate == RateBurst && count < burstProbeCount; count++ {
+		p.sendNotice(now, monitor)
+	}
+	if requested := monitor.getLocalRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.isTesting() {
+		// The peer adopts the requested rate at its next tick, whatever it has announced. Its idle interval may be the longest.
+		interval := max(p.getInterval(monitor, requested), probeIntervals[requested])
+		monitor.dueTime = min(monitor.dueTime, now.Add(monitor.roundTrip+2*p.options.TickInterval+interval))
 	}
 }

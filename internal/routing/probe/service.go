@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (p *Prober) listWithdrawals() []wire.Withdrawal {
 
 // ServiceState returns the state of service that the peer reported within the window. p may be nil.
 func (p *Peer) ServiceState(now mesh.Time, service mesh.ServiceID) mesh.ServiceState {
-	if p == nil || now.Sub(p.lastProofTime) >= WindowDuration {
+	if p == nil || now.Sub(p.lastRoundTripTime) >= estimator.WindowDuration {
 		return mesh.ServiceAvailable
 	}
 	for _, withdrawal := range p.withdrawals {

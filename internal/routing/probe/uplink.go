@@ -1,289 +1,248 @@
 package probe
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-const (
-	// verdictPeerCount peers must be overdue for a verdict on an uplink, or all if it has fewer, but never one alone.
-	verdictPeerCount = 3
-	// uplinkSpikeTolerance is spikeTolerance with less margin, because any of an uplink's many packets ends its silence.
-	uplinkSpikeTolerance = 104 * time.Millisecond
-	// uplinkTestLead is how long before the earliest verdict the paths are tested. Until then routine probes can end the check.
-	uplinkTestLead = 90 * time.Millisecond
-)
+// maxUplinkSampleCount bounds the paths that the last round of an uplink's test covers. It exceeds those of a branch's uplink.
+const maxUplinkSampleCount = 128
 
-// uplinkState pools the liveness evidence of all paths on one local uplink.
+// uplinkState is the risk group of all paths on one local uplink. Its detector has the events of all of them, so it suspects a
+// failure after the first miss on any, and a request is a round of tests: first of the paths with flows, and then of the others.
+//
+// It moves no flow. Each path with flows needs its own test to time out, so a wrong guess about the cause costs only packets.
 type uplinkState struct {
+	detector
 	lastArrivalTime mesh.Time
-	lastProofTime   mesh.Time
-	downTime        mesh.Time // of the latest verdict
-	check           uplinkCheck
-}
-
-// uplinkCheck tests whether the miss on one path has its cause in the local uplink. The zero value is inactive.
-type uplinkCheck struct {
-	evidenceTime mesh.Time // a round trip that begins after it, on any path, ends the check
-	verdictTime  mesh.Time // the earliest
-	isSilent     bool      // the evidence is a missed arrival, so any arrival ends the check
-	isWide       bool      // see wideTestCount
-	tested       []*Monitor
-	disjointTime mesh.Time // when the requests of testDisjointPaths time out
-
-	// The probe that started the check may have been lost at random. By corroborationTime,
-	// a packet of another peer or the answer to a test has been missing for corroborationTolerance.
-	firstPeer         *Peer
-	firstMissTime     mesh.Time
-	corroborationTime mesh.Time
-}
-
-// recordMiss notes that a packet of peer has been missing since missTime.
-func (c *uplinkCheck) recordMiss(peer *Peer, missTime mesh.Time) {
-	switch {
-	case c.firstPeer == nil:
-		c.firstPeer, c.firstMissTime, c.corroborationTime = peer, missTime, mesh.Never
-	case peer != c.firstPeer:
-		c.corroborationTime = min(c.corroborationTime, max(missTime, c.firstMissTime).Add(corroborationTolerance))
-	}
+	timeout         time.Duration // the longest of the paths in the current test
 }
 
 // UplinkStatus returns the local uplinks that are down or drained.
-func (p *Prober) UplinkStatus() wire.UplinkStatus { return p.status }
-
-// IsUplinkSuspect reports whether a check is testing the paths of uplink.
-func (p *Prober) IsUplinkSuspect(uplink mesh.UplinkIndex) bool {
-	return len(p.uplinks[uplink].check.tested) > 0
+func (p *Prober) UplinkStatus() wire.UplinkStatus {
+	status := wire.UplinkStatus{Drained: p.announcedStatus.Drained}
+	for index := range p.uplinks {
+		status.Down = status.Down.With(mesh.UplinkIndex(index), p.uplinks[index].state >= StateDown)
+	}
+	return status
 }
 
 // SetUplinkDrained announces to all peers whether uplink is being drained.
 func (p *Prober) SetUplinkDrained(uplink mesh.UplinkIndex, isDrained bool) {
-	p.status.Drained = p.status.Drained.With(uplink, isDrained)
+	p.announcedStatus.Drained = p.announcedStatus.Drained.With(uplink, isDrained)
 }
 
 // SetUplinkPresent applies the kernel's link state of uplink.
-func (p *Prober) SetUplinkPresent(now mesh.Time, uplink mesh.UplinkIndex, isPresent bool) {
-	if !isPresent {
-		p.setUplinkDown(now, uplink)
+func (p *Prober) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresent bool) {
+	if uplink := &p.uplinks[index]; !isPresent && uplink.state < StateDown {
+		uplink.detector = detector{state: StateDown, suspicionTime: now, lastRoundTripTime: now}
+		p.handleUplinkDown(now, index)
 	}
 	for _, monitor := range p.monitors {
-		switch {
-		case monitor.Path.Local != uplink:
-		case !isPresent:
-			p.setState(now, monitor, StateFailed)
-		case monitor.rate(now) != RateNone:
+		if monitor.Path.Local != index {
+			continue
+		}
+		if previous := monitor.state; !isPresent {
+			monitor.state, monitor.suspicionTime, monitor.failureTime, monitor.test = StateFailed, now, now, test{}
+			monitor.lastTestTime = now
+			p.handleTransition(now, monitor, previous)
+		} else if monitor.getRate(now) != RateNone {
 			p.sendRequest(now, monitor)
 		}
 	}
 }
 
-// FindUplinkStatus returns whether any uplink on the path of monitor is down, and whether any is drained.
-func (p *Prober) FindUplinkStatus(monitor *Monitor) (isDown, isDrained bool) {
-	path := monitor.Path
-	addUplink := func(status wire.UplinkStatus, uplink mesh.UplinkIndex) {
-		isDown, isDrained = isDown || status.Down.Contains(uplink), isDrained || status.Drained.Contains(uplink)
+// GroupStatus is the state of the uplinks on a path, at both ends and at its relay.
+type GroupStatus struct {
+	// IsSuspect is true if an uplink has been silent since before the path's last round trip began.
+	IsSuspect bool
+	// IsLocalSilent is true if that is the local uplink.
+	IsLocalSilent bool
+	IsDrained     bool
+}
+
+// GetGroupStatus returns the state of the uplinks on the path of monitor.
+func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
+	path, local := monitor.Path, &p.uplinks[monitor.Path.Local]
+	status := GroupStatus{IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.announcedStatus.Drained.Contains(path.Local)}
+	status.IsSuspect = status.IsLocalSilent
+	addUplink := func(peer *Peer, uplink mesh.UplinkIndex) {
+		reported := peer.getUplinkStatus(p.tickTime)
+		status.IsSuspect = status.IsSuspect || reported.Down.Contains(uplink) && monitor.LastRoundTripTime() <= peer.downTimes[uplink]
+		status.IsDrained = status.IsDrained || reported.Drained.Contains(uplink)
 	}
-	addUplink(p.status, path.Local)
-	addUplink(monitor.Peer.getUplinkStatus(p.tickTime), path.Remote)
-	if path.IsRelayed() {
-		if relay := p.peersByID.Get(path.Relay); relay != nil {
-			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayIn)
-			addUplink(relay.getUplinkStatus(p.tickTime), path.RelayOut)
-		}
+	addUplink(monitor.Peer, path.Remote)
+	if relay := p.peersByID.Get(path.Relay); relay != nil {
+		addUplink(relay, path.RelayIn)
+		addUplink(relay, path.RelayOut)
 	}
-	return isDown, isDrained
+	return status
 }
 
 func (p *Prober) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Time) {
 	uplink := &p.uplinks[index]
 	uplink.lastArrivalTime = max(uplink.lastArrivalTime, arrivalTime)
-	if uplink.check.isSilent {
-		uplink.check = uplinkCheck{}
+	if arrivalTime >= uplink.test.silenceTime {
+		uplink.recordArrival()
 	}
 }
 
-func (p *Prober) recordUplinkProof(now mesh.Time, index mesh.UplinkIndex, proofTime mesh.Time) {
+func (p *Prober) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, startTime, latestStartTime mesh.Time) {
 	uplink := &p.uplinks[index]
-	uplink.lastProofTime = max(uplink.lastProofTime, proofTime)
-	if uplink.check.verdictTime != 0 && proofTime > uplink.check.evidenceTime {
-		uplink.check = uplinkCheck{}
-	}
-	if p.status.Down.Contains(index) && proofTime > uplink.downTime {
-		p.status.Down = p.status.Down.With(index, false)
-		p.options.OnUplinkChange(now, index, true)
-	}
-}
-
-// suspectUplink starts an uplink check if nothing on the uplink contradicts the evidence of monitor's check.
-func (p *Prober) suspectUplink(now mesh.Time, monitor *Monitor) {
-	uplink, c := &p.uplinks[monitor.Path.Local], &monitor.check
-	isSilent := c.silenceTime != 0
-	isContradicted := uplink.lastProofTime > c.evidenceTime || isSilent && uplink.lastArrivalTime > c.silenceTime
-	if p.options.Conventional || isContradicted || p.status.Down.Contains(monitor.Path.Local) {
+	wasDown, wasTesting := uplink.state >= StateDown, uplink.isTesting()
+	uplink.recordRoundTrip(startTime, latestStartTime)
+	if uplink.state != StateAlive || uplink.isTesting() {
 		return
 	}
-	tolerance := uplinkSpikeTolerance + monitor.delayMargin(now) - schedulingMargin
-	verdictTime := c.computeDownTime(monitor.roundTrip, tolerance)
-	if uplink.check.verdictTime == 0 || !uplink.check.isWide && verdictTime < uplink.check.verdictTime {
-		uplink.check.evidenceTime, uplink.check.verdictTime, uplink.check.isSilent = c.evidenceTime, verdictTime, isSilent
+	p.announcedStatus.Down = p.announcedStatus.Down.With(index, false)
+	if wasDown {
+		p.options.OnUplinkChange(now, index, true)
+	} else if wasTesting {
+		p.options.OnTestPassed()
 	}
-	uplink.check.recordMiss(monitor.Peer, c.computeDownTime(monitor.roundTrip, 0))
-	p.checkDeadline = now
 }
 
-// advanceUplinkCheck tests paths or gives the verdict when it is due, and returns the check's next deadline.
-func (p *Prober) advanceUplinkCheck(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
-	c := &p.uplinks[index].check
-	if c.verdictTime == 0 {
+// suspectUplink starts a test of the uplink at index, unless another of its paths contradicts the miss.
+func (p *Prober) suspectUplink(now mesh.Time, index mesh.UplinkIndex, suspicionTime, silenceTime mesh.Time) {
+	uplink := &p.uplinks[index]
+	isContradicted := uplink.lastRoundTripTime >= suspicionTime || silenceTime != 0 && uplink.lastArrivalTime >= silenceTime
+	if p.options.MissCount == 1 && !isContradicted && uplink.state == StateAlive && !uplink.isTesting() && p.HasSpareBudget(now) {
+		uplink.timeout, p.testDeadline = 0, now
+		uplink.startTest(now, suspicionTime, cause{isMiss: true, silenceTime: silenceTime})
+	}
+}
+
+// advanceUplinkTest runs the round or makes the transition that is due, and returns the test's next deadline.
+func (p *Prober) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
+	uplink := &p.uplinks[index]
+	if !uplink.isTesting() {
 		return mesh.Never
 	}
-	if len(c.tested) == 0 {
-		if testTime := c.verdictTime.Add(-uplinkTestLead); now < testTime {
-			return testTime
-		}
-		if c.tested = p.testPaths(now, index, randomTestCount); len(c.tested) < 2 {
-			*c = uplinkCheck{}
+	getLimits := func() limits {
+		return limits{timeout: uplink.timeout, spikeTolerance: 2 * spikeTolerance, downCount: 2}
+	}
+	for uplink.getRequestTime(getLimits()) <= now {
+		if uplink.test.requestCount == 0 {
+			p.testPathsWithFlows(now, index)
+		} else if !p.testScheduledPaths(now, index) {
+			uplink.test = test{}
+			p.announcedStatus.Down = p.announcedStatus.Down.With(index, false)
 			return mesh.Never
 		}
-		c.disjointTime = now.Add(p.testDisjointPaths(now, c.tested[0]))
-		c.corroborationTime = min(c.corroborationTime, now.Add(c.tested[0].roundTrip+corroborationTolerance))
+		uplink.recordRequest(now, getLimits())
 	}
-	overdueTimes := make([]mesh.Time, 0, nearestTestCount+randomTestCount)
-	for _, monitor := range c.tested {
-		sendTime := monitor.lastCheckTime
-		if monitor.IsChecking() {
-			if sendTime = monitor.check.startTime; monitor.check.probeCount == 0 {
-				sendTime = now
+	deadline := min(uplink.advance(now, getLimits()), uplink.getRequestTime(getLimits()))
+	if uplink.state == StateDown {
+		p.handleUplinkDown(now, index)
+	}
+	return deadline
+}
+
+// testPathsWithFlows tests the paths with flows on a suspect uplink, and asks the peers that own some to do the same.
+func (p *Prober) testPathsWithFlows(now mesh.Time, index mesh.UplinkIndex) {
+	uplink := &p.uplinks[index]
+	p.announcedStatus.Down = p.announcedStatus.Down.With(index, true)
+	for _, peer := range p.peers {
+		isAffected := false
+		for _, monitor := range peer.monitors {
+			if monitor.Path.Local == index && monitor.state == StateAlive && monitor.CarriesFlows() {
+				isAffected = isAffected || monitor.demand.isInUseByPeer
+				p.suspectPath(now, monitor, uplink.suspicionTime, uplink.test.silenceTime)
+				uplink.timeout = min(cmp.Or(uplink.timeout, initialTimeout), monitor.Timeout(now))
 			}
 		}
-		overdueTimes = append(overdueTimes, sendTime.Add(monitor.Timeout(now)))
-	}
-	// The nearest peers are the most likely to be on the same side of a partition, so all of them must be overdue.
-	c.verdictTime = max(c.verdictTime, c.disjointTime, slices.Max(overdueTimes[:min(nearestTestCount, len(overdueTimes))]))
-	slices.Sort(overdueTimes)
-	if verdictTime := max(c.verdictTime, c.corroborationTime, overdueTimes[min(verdictPeerCount, len(overdueTimes))-1]); now < verdictTime {
-		return verdictTime
-	}
-	// A partition can hide all tested peers, and leaves few packets to outlast a spike in the delay of the others.
-	if !c.isWide && p.hasMissesOnOtherUplinks(now, index) {
-		c.isWide, c.verdictTime = true, now.Add(2*uplinkSpikeTolerance)
-		for _, monitor := range p.testPaths(now, index, wideTestCount) {
-			c.verdictTime = max(c.verdictTime, now.Add(monitor.Timeout(now)))
-		}
-		return c.verdictTime
-	}
-	p.setUplinkDown(now, index)
-	return mesh.Never
-}
-
-// hasMissesOnOtherUplinks reports whether a remote fault may explain the misses on the uplink at index: the other
-// uplinks have at least half as many paths with a miss, or several of their scheduled tunnels are down.
-func (p *Prober) hasMissesOnOtherUplinks(now mesh.Time, index mesh.UplinkIndex) bool {
-	var ownCount, otherCount, downCount int
-	for _, monitor := range p.monitors {
-		switch isOwn, hasMiss := monitor.Path.Local == index, monitor.IsOverdue(now) || monitor.IsSuspect(); {
-		case p.status.Down.Contains(monitor.Path.Local):
-		case hasMiss && isOwn:
-			ownCount++
-		case hasMiss:
-			otherCount++
-		case monitor.state >= StateDown && monitor.outbound.rate != RateNone && !isOwn:
-			downCount++
+		if isAffected {
+			p.notifyPeer(now, peer, index, mesh.Urgent)
 		}
 	}
-	return otherCount > 0 && 2*otherCount >= ownCount || downCount > 1
 }
 
-// setUplinkDown gives the verdict on a local uplink and tells the peers over the surviving paths.
-func (p *Prober) setUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
-	p.uplinks[index].check, p.uplinks[index].downTime = uplinkCheck{}, now
-	if p.status.Down.Contains(index) {
-		return
+// testScheduledPaths tests the live paths on a suspect uplink, so that one that avoids a remote fault can answer.
+// It reports whether they lead to more than one peer, without which the fault may as well be remote.
+func (p *Prober) testScheduledPaths(now mesh.Time, index mesh.UplinkIndex) bool {
+	uplink, testedCount, peerCount := &p.uplinks[index], 0, 0
+	firstIndex := p.options.Random.IntN(max(len(p.peers), 1))
+	for offset := 0; offset < len(p.peers) && testedCount < maxUplinkSampleCount; offset++ {
+		previousCount := testedCount
+		for _, monitor := range p.peers[(firstIndex+offset)%len(p.peers)].monitors {
+			isLive := monitor.state == StateAlive || monitor.outageStartTime >= uplink.test.startTime
+			if monitor.Path.Local == index && isLive && !monitor.Path.IsRelayed() && monitor.demand.announcedRate != RateNone {
+				testedCount++
+				p.Test(now, monitor)
+				p.sendRequest(now, monitor) // so that one lost packet does not decide
+				uplink.timeout = max(uplink.timeout, monitor.Timeout(now))
+			}
+		}
+		peerCount += min(testedCount-previousCount, 1)
 	}
-	p.status.Down = p.status.Down.With(index, true)
+	return peerCount > 1
+}
+
+// handleUplinkDown marks the paths of a local uplink as down, and tells every peer that has one.
+func (p *Prober) handleUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
+	p.announcedStatus.Down = p.announcedStatus.Down.With(index, true)
 	p.options.OnUplinkChange(now, index, false)
 	for _, peer := range p.peers {
 		urgency, isAffected := mesh.Routine, false
 		for _, monitor := range peer.monitors {
-			if monitor.Path.Local == index {
-				isAffected = true
-				if monitor.demand.isInUseByPeer || peer.IsRelay {
-					urgency = mesh.Urgent
-				}
-				p.applyUplinkVerdict(now, monitor)
+			if monitor.Path.Local != index {
+				continue
 			}
+			isAffected = true
+			if monitor.demand.isInUseByPeer {
+				urgency = mesh.Urgent
+			}
+			previous := monitor.state
+			monitor.markDown(now)
+			p.handleTransition(now, monitor, previous)
 		}
 		if isAffected {
-			p.notifyPeer(now, peer, urgency)
+			p.notifyPeer(now, peer, index, urgency)
 		}
 	}
 }
 
-// notifyPeer sends the uplink status on every live path to peer. If there is none, and the peer is
-// a relay or has critical flows that depend on the notice, it tries the tunnels that are not normally probed.
-func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, urgency mesh.Urgency) {
-	isNoticeNeeded := peer.IsRelay
+// notifyPeer sends the uplink status to peer on the live paths that avoid the uplink at index. If there is
+// none, and the peer is a relay or has critical flows here, it tries the tunnels that are not normally probed.
+func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, index mesh.UplinkIndex, urgency mesh.Urgency) {
+	isNoticeNeeded, isSent := peer.Site.Relay, false
 	for _, monitor := range peer.monitors {
-		if monitor.state == StateAlive {
+		if monitor.state == StateAlive && !p.announcedStatus.Down.Contains(monitor.Path.Local) {
 			p.sendProbe(now, monitor, urgency, false)
+			isSent = true
 		}
-		isNoticeNeeded = isNoticeNeeded || monitor.demand.isInUseByPeer && monitor.demand.peerRate >= RateFast
+		isNoticeNeeded = isNoticeNeeded || monitor.demand.isInUseByPeer && monitor.carriesCriticalFlows()
 	}
-	if peer.IsReachable() || !isNoticeNeeded {
+	if isSent || !isNoticeNeeded {
 		return
 	}
 	for path := range p.Tunnels(peer.Site) {
-		if !p.status.Down.Contains(path.Local) {
-			p.Check(now, p.MonitorPath(path))
+		if path.Local != index {
+			p.Test(now, p.MonitorPath(path))
 		}
 	}
 }
 
-// applyUplinkVerdict marks a path over a dead uplink as down, and starts the train that its flows need for StateFailed.
-func (p *Prober) applyUplinkVerdict(now mesh.Time, monitor *Monitor) {
-	p.markDown(now, monitor, now)
-	if monitor.CarriesFlows() && monitor.state == StateDown {
-		// Each end that knows of the flows sends requests from now on, so after a step in delay the silence ends within that step.
-		p.startCheck(now, monitor, check{evidenceTime: now, silenceTime: now})
-	}
-}
-
-// recordPeerStatus applies what probe says about the peer's own uplinks. It affects only paths that end at the peer or cross it.
-func (p *Prober) recordPeerStatus(now, arrivalTime mesh.Time, source *Monitor, probe *wire.Probe) {
-	peer := source.Peer
-	if peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < WindowDuration && probe.SendTime.Sub(peer.statusTimestamp) < 0 {
-		return // a faster path has delivered a newer status
-	}
-	status := probe.Uplinks
-	if source.unacknowledgedTime == 0 {
-		status.Down = status.Down.With(source.Path.Remote, false) // this round trip refutes it
-	}
-	// Each verdict is applied once. The peer repeats it until it has a proof, which can be later than this end.
-	newlyDown := status.Down &^ peer.appliedVerdicts
-	peer.appliedVerdicts = peer.appliedVerdicts&probe.Uplinks.Down | newlyDown
-	// A verdict from a time without contact rests on no path to this site, so those paths get their own.
-	hadContact := peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < mesh.MaxProofAge && peer.statusTime >= p.resumeTime
-	peer.Uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
-	if !slices.Equal(peer.withdrawals, probe.Withdrawals) {
-		peer.withdrawals, peer.withdrawalTime = probe.Withdrawals, now
-	}
-	if newlyDown == 0 || !hadContact {
-		return
-	}
-	for _, monitor := range peer.monitors {
-		if newlyDown.Contains(monitor.Path.Remote) {
-			p.applyUplinkVerdict(now, monitor)
+// suspectRemoteUplinks tests the paths in use over the uplinks of peer that it has newly reported. A report alone fails no path.
+func (p *Prober) suspectRemoteUplinks(now mesh.Time, peer *Peer, uplinks mesh.UplinkSet) {
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		if uplinks.Contains(index) {
+			peer.downTimes[index] = now
 		}
 	}
-	if !peer.IsRelay {
-		return
+	candidates := peer.monitors
+	if peer.Site.Relay {
+		candidates = p.monitors
 	}
-	for _, monitor := range p.monitors {
-		if path := monitor.Path; path.Relay == peer.Site.ID && (newlyDown.Contains(path.RelayIn) || newlyDown.Contains(path.RelayOut)) {
-			p.applyUplinkVerdict(now, monitor)
+	for _, monitor := range candidates {
+		path := monitor.Path
+		isAffected := monitor.Peer == peer && uplinks.Contains(path.Remote) ||
+			path.Relay == peer.Site.ID && (uplinks.Contains(path.RelayIn) || uplinks.Contains(path.RelayOut))
+		if isAffected && monitor.isInUse() {
+			p.suspectPath(now, monitor, now, now)
 		}
 	}
 }

@@ -1,32 +1,23 @@
 package selector
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/linkstate"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Critical flows leave a bad path at once. The others leave at uniformly distributed times, within
-// one more step for each priority level, so that the queue feedback can direct them.
 const (
-	breachExitStep  = 540 * time.Millisecond
-	failureExitStep = 400 * time.Millisecond
-	// slowStartPeriod is how long after a breach flows leave at half their rate. The first queue feedback takes that long.
-	slowStartPeriod = 500 * time.Millisecond
-	// lateExitStep applies to flows that had nowhere to go within exitGrace after their period. Flows of
-	// other gateways are then waiting too, and all see the next good path at the same moment.
-	lateExitStep = 5 * time.Second
-	exitGrace    = 2 * time.Second
-
-	// pacedFlowRate is the flow rate below which the exit period shrinks in proportion.
-	pacedFlowRate = 128 * units.Kbit
-
-	// minBulkMoveCount is the group size from which flows that all leave at once share one decision.
-	minBulkMoveCount = 8
+	// Critical flows leave a bad path at once. The others leave at uniformly distributed times, within one more
+	// exitStep for each priority level. That is about the lag of the queue reports, which can then direct them.
+	exitStep = 450 * time.Millisecond
+	// minMoveRate is the rate that any path may hand to others per second. A path with little traffic is then left sooner.
+	minMoveRate = 400 * units.Kbit
+	// Flows that had nowhere to go for lateExitFactor times the longest exit period leave that much slower.
+	// Those of other gateways are then waiting too, and all see the next good path at the same moment.
+	lateExitFactor = 2
 
 	// congestionDelayMs is the queue growth at which the lowest priority yields. Each higher level tolerates as much again.
 	congestionDelayMs = 10
@@ -34,73 +25,47 @@ const (
 	yieldRate = 0.5
 )
 
-func computeExitPeriod(flowPolicy *policy.Policy, step time.Duration) time.Duration {
-	return time.Duration(max(0, flowPolicy.Priority-policy.LowestCriticalPriority)) * step
+func computeExitPeriod(priority int) time.Duration {
+	return time.Duration(max(0, priority-policy.LowestCriticalPriority)) * exitStep
 }
 
-// computeBreachExitTime returns within how long the flows of flowPolicy are to leave a path whose breach began breachAge ago.
-func computeBreachExitTime(flowPolicy *policy.Policy, breachAge time.Duration) time.Duration {
-	remainingTime := computeExitPeriod(flowPolicy, breachExitStep) - breachAge
-	switch {
-	case breachAge < slowStartPeriod:
-		return 2 * remainingTime
-	case remainingTime < -exitGrace:
-		return computeExitPeriod(flowPolicy, lateExitStep)
-	}
-	return remainingTime
-}
-
-// computeExitProbability returns the probability that a flow of group leaves in this tick, if all are to leave within remainingTime.
-func (s *Selector) computeExitProbability(group *flow.Group, remainingTime time.Duration) float64 {
-	if meanRate := group.Rate() / units.Rate(group.Len()); 0 < meanRate && meanRate < pacedFlowRate {
-		remainingTime = max(remainingTime, 0) * time.Duration(meanRate) / time.Duration(pacedFlowRate)
-	}
-	if s.strategy != StrategyDefault || remainingTime <= s.elapsed {
+// computeExitShare returns the probability that a flow of group leaves now, if its exit period began at startTime.
+// isLocalFault is true if the local uplink is to blame, so that no other gateway has the same reason to move.
+func (p *Planner) computeExitShare(now mesh.Time, group *Group, startTime mesh.Time, isLocalFault bool) float64 {
+	if p.strategy != StrategyDefault || isLocalFault && group.IsLocalLoadLight {
 		return 1
 	}
-	return float64(s.elapsed) / float64(remainingTime)
+	period, age := computeExitPeriod(group.Policy.Priority), now.Sub(startTime)
+	remainingTime := period - age
+	if age > lateExitFactor*computeExitPeriod(policy.LowestPriority) {
+		remainingTime = lateExitFactor * period
+	}
+	if group.PathRate > 0 {
+		remainingTime = min(remainingTime, time.Duration(float64(group.PathRate)/float64(minMoveRate)*float64(time.Second)))
+	}
+	if remainingTime <= group.Elapsed {
+		return 1
+	}
+	return float64(group.Elapsed) / float64(remainingTime)
 }
 
-// moveFlows moves each flow of group that is outside its dwell time, with probability, to a path drawn from ranked.
-func (s *Selector) moveFlows(now mesh.Time, group *flow.Group, ranked ranking, reason mesh.Reason, probability float64) {
-	if probability == 0 || len(ranked.candidates) == 0 {
-		return
-	}
-	mode := spreadEvenly
-	if reason == mesh.ReasonLowerCost {
-		mode = preferLowestCost
-	}
-	if probability == 1 && group.Len() >= minBulkMoveCount {
-		target := s.choosePath(ranked.candidates, group.Policy, mode)
-		if admits(target, group.Policy, reason) {
-			s.moveBudget -= group.Len()
-			s.table.MoveMovable(now, group, target.decide(now, reason, ranked.oldestTime))
-		}
-		return
-	}
-	for movable := range group.Movable(now) {
-		s.moveBudget--
-		if probability < 1 && s.random.Float64() >= probability {
-			continue
-		}
-		if target := s.choosePath(ranked.candidates, group.Policy, mode); admits(target, group.Policy, reason) {
-			s.table.Move(now, movable, target.decide(now, reason, ranked.oldestTime))
-		}
+// planYield moves flows off a congested path, slowly, and only to paths that do not cost the flows their own SLA or money.
+func (p *Planner) planYield(group *Group, plan *Plan) {
+	isSevere := group.Current.Estimate.QueueDelayMs >= 3*computeCongestionLimit(group.Policy)
+	plan.Targets = slices.DeleteFunc(plan.Targets, func(c Candidate) bool {
+		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && !isSevere
+	})
+	if len(plan.Targets) > 0 {
+		plan.Reason, plan.Share = mesh.ReasonCongestion, yieldRate*group.Elapsed.Seconds()
 	}
 }
 
-// admits reports whether a flow may move to target for reason. A flow stays, even out of
-// its SLA, rather than add to a queue that higher priorities are waiting in.
-func admits(target *candidate, flowPolicy *policy.Policy, reason mesh.Reason) bool {
-	if reason == mesh.ReasonCongestion && (isFallback(target.monitor) || target.tier == tierDrained) {
-		return false
-	}
-	return target.tier >= tierOutOfSLA || reason == mesh.ReasonPolicyChange || !isCongested(target.estimate, flowPolicy)
-}
+// MayCongest reports whether the queue of path has grown so much that the lowest priority yields.
+func MayCongest(path *PathState) bool { return path.Estimate.QueueDelayMs > congestionDelayMs }
 
-// isCongested reports whether the path's queue has grown so much that flows of flowPolicy should yield.
-func isCongested(estimate *linkstate.Estimate, flowPolicy *policy.Policy) bool {
-	return !flowPolicy.IsCritical() && estimate.QueueDelayMs > computeCongestionLimit(flowPolicy)
+// isCongested reports whether the queue of path has grown so much that flows of flowPolicy should yield.
+func isCongested(path *PathState, flowPolicy *policy.Policy) bool {
+	return !flowPolicy.IsCritical() && path.Estimate.QueueDelayMs > computeCongestionLimit(flowPolicy)
 }
 
 func computeCongestionLimit(flowPolicy *policy.Policy) (delayMs float64) {

@@ -6,98 +6,79 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/probe"
 )
 
-const (
-	// placementTimeout is how long a new flow waits for any path to answer.
-	// It allows for a handshake and a hole punch over a link with a round-trip time of 900 ms.
-	placementTimeout = 4 * time.Second
-	// betterPathTimeout is how long a flow that has a path waits for the answer of a better one.
-	betterPathTimeout = 150 * time.Millisecond
-)
+// betterPathTimeout is how long a flow that has a path waits for the answer of a better one. It covers a cellular round trip.
+const betterPathTimeout = 150 * time.Millisecond
 
-// PlaceFlow implements flow.Selector.
-func (s *Selector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
-	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
-	if decision, ok := s.findCachedDecision(now, cacheKey); ok {
-		return decision
-	}
-	for _, site := range s.listSites(destination) {
-		s.prober.ActivatePeer(now, site, now.Add(PeerIdleTimeout))
-	}
-	sites := s.listServingSites(now, destination)
-	isMeasured := slices.ContainsFunc(sites, func(site mesh.SiteID) bool {
-		return s.prober.FindPeer(site).WasMeasuredAt(now, max(requestTime, s.enableTime))
-	})
-	if !s.isEnabled {
-		return mesh.Decision{Reason: mesh.ReasonPending}
-	}
-	waitTime := s.prober.ProbingDuration(now, max(requestTime, s.enableTime))
-	ranked := s.rankPaths(now, sites, flowPolicy, 0)
-	if !isMeasured {
-		s.checkPreferredTunnels(now, sites, flowPolicy, requestTime)
-	}
-	if !isMeasured || !ranked.isSatisfactory() || ranked.hasUnproven {
-		isWaiting := s.checkUnproven(now, sites, flowPolicy, 0)
-		if !ranked.isSatisfactory() && !isWaiting {
-			s.explore(now, sites, flowPolicy, len(ranked.candidates) == 0)
-		}
-		switch {
-		case len(ranked.candidates) == 0:
-			return s.placeWithoutProof(now, sites, flowPolicy, requestTime)
-		case !isMeasured:
-			return s.placeByDefaultOrder(now, sites, flowPolicy, ranked.candidates)
-		case isWaiting && waitTime < betterPathTimeout && (!ranked.isSatisfactory() || isFallback(ranked.candidates[0].monitor)):
-			return mesh.Decision{Reason: mesh.ReasonPending}
-		}
-	}
-	s.services.storeChoice(now, cacheKey, &ranked)
-	chosen, reason := s.choosePlacement(ranked.candidates, flowPolicy)
-	if reason == mesh.ReasonShed {
-		return mesh.Decision{Reason: reason, MeasurementAge: now.Sub(ranked.oldestTime)}
-	}
-	return chosen.decide(now, reason, ranked.oldestTime)
+// Request describes a new flow.
+type Request struct {
+	Policy *policy.Policy
+	// Paths lead to the sites that may take the flow.
+	Paths    []PathState
+	WaitTime time.Duration
+	// FirstAnswerTime is 0 if those sites had fresh measurements when the flow arrived. Otherwise it is when one first answered.
+	FirstAnswerTime mesh.Time
 }
 
-// choosePlacement draws the path of a new flow from candidates, which must be ranked and not empty.
-func (s *Selector) choosePlacement(candidates []candidate, flowPolicy *policy.Policy) (*candidate, mesh.Reason) {
-	chosen := s.choosePath(candidates, flowPolicy, preferLowestCost)
-	mustYield := isCongested(chosen.estimate, flowPolicy)
-	if flowPolicy.AllowShed && (mustYield || chosen.estimate.LowerBound.LossPercent > flowPolicy.SLA.LossPercent) {
-		return nil, mesh.ReasonShed
+// Place plans the first path of a flow. If the plan has a reason other than pending or shed, its only target is the flow's path.
+func (p *Planner) Place(now mesh.Time, request Request) *Plan {
+	plan, ranked := p.startPlan(), p.rankPaths(now, request.Paths, request.Policy, 0)
+	isMeasured := request.FirstAnswerTime == 0
+	if isMeasured && ranked.isWithinSLA() && ranked.candidates[0].Tier == TierGood && !ranked.candidates[0].isFallback() {
+		p.testCheaperPaths(now, plan, &ranked)
+		plan.IsRepeatable = len(plan.Tests) == 0 && ranked.candidates[0].Estimate.QueueDelayMs == 0
+		return p.choosePlacement(plan, &ranked)
 	}
-	if mustYield && chosen.tier < tierOutOfSLA {
+	isWaiting := p.testUnranked(now, plan, &ranked)
+	switch {
+	case len(ranked.candidates) == 0:
+		if !isWaiting {
+			plan.Search = SearchBlocked
+		}
+		return plan
+	case !isMeasured:
+		return placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime)
+	// A search tests its paths together, however long the flow has waited for it.
+	case isWaiting && (request.WaitTime < betterPathTimeout || ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
+		return plan
+	case !ranked.isWithinSLA():
+		plan.Search = SearchBetter
+	}
+	return p.choosePlacement(plan, &ranked)
+}
+
+// testCheaperPaths adds a test of each idle tunnel that would have ranked first, so that it is ready for the next flow.
+func (p *Planner) testCheaperPaths(now mesh.Time, plan *Plan, ranked *ranking) {
+	for index := range ranked.paths {
+		path := &ranked.paths[index]
+		if path.Liveness > LivenessUp || path.IsReady(now) || path.isFallback() || !path.IsPermittedBy(ranked.policy) {
+			continue
+		}
+		if candidate := p.Evaluate(path, ranked.policy); candidate.isBetterThan(&ranked.candidates[0]) {
+			plan.Tests = append(plan.Tests, path)
+		}
+	}
+}
+
+func (p *Planner) choosePlacement(plan *Plan, ranked *ranking) *Plan {
+	flowPolicy, index := ranked.policy, p.drawCandidate(ranked.candidates, ranked.policy, preferLowestCost)
+	chosen := &ranked.candidates[index]
+	plan.OldestTime = ranked.oldestTime
+	mustYield := isCongested(chosen.PathState, flowPolicy)
+	if flowPolicy.AllowShed && (mustYield || chosen.Estimate.Lower.LossPercent > flowPolicy.SLA.LossPercent) {
+		plan.Reason = mesh.ReasonShed
+		return plan
+	}
+	if mustYield && chosen.Tier < TierBad {
 		// Demand exceeds the good paths, so the flow leaves them to higher priorities.
-		if index := slices.IndexFunc(candidates, func(c candidate) bool { return c.tier == tierOutOfSLA && !isFallback(c.monitor) }); index >= 0 {
-			chosen = &candidates[index]
+		if badIndex := slices.IndexFunc(ranked.candidates, func(c Candidate) bool { return c.Tier == TierBad && !c.isFallback() }); badIndex >= 0 {
+			index = badIndex
 		}
 	}
-	return chosen, chosen.getPlacementReason(flowPolicy)
-}
-
-func (c *candidate) getPlacementReason(flowPolicy *policy.Policy) mesh.Reason {
-	if c.tier < tierOutOfSLA || flowPolicy.SLA.IsMetBy(&c.estimate.Metrics) {
-		return mesh.ReasonWithinSLA
+	plan.Reason, plan.Targets = mesh.ReasonBestEffort, ranked.candidates[index:index+1]
+	if flowPolicy.SLA.IsMetBy(&plan.Targets[0].Estimate.Mean) {
+		plan.Reason = mesh.ReasonWithinSLA
 	}
-	return mesh.ReasonBestEffort
-}
-
-// isFallback reports whether the path is of a kind that is measured only on demand.
-func isFallback(monitor *probe.Monitor) bool {
-	return monitor.MeteredCount > 0 || monitor.Path.IsRelayed()
-}
-
-// placeWithoutProof decides for a flow that was requested at requestTime and that no path has answered.
-func (s *Selector) placeWithoutProof(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
-	if s.prober.ConfirmIsolation(now, requestTime) {
-		if path, ok := s.findDefaultTunnel(sites, flowPolicy); ok {
-			return mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}
-		}
-	}
-	waitTime := s.prober.ProbingDuration(now, max(requestTime, s.enableTime))
-	if waitTime+s.prober.TickInterval() <= placementTimeout { // The next tick is the next attempt.
-		return mesh.Decision{Reason: mesh.ReasonPending}
-	}
-	return mesh.Decision{Reason: mesh.ReasonUnreachable}
+	return plan
 }

@@ -1,173 +1,133 @@
-// Package selector chooses the path of every flow that a gateway owns.
+// Package selector decides which path a flow takes. It sees only values: the states of some paths go in, and a Plan comes out.
 //
-// A new flow takes the lowest-cost proven path within its SLA, unless that path's
-// queue is growing (place.go). An existing flow stays until its path fails
-// (failover.go), or until the path breaks its SLA, congests or costs much more than
-// another (steer.go). Flows leave a path in priority order, at random times and
-// towards random good paths, so that thousands of gateways that see the same
-// measurements do not overload one alternative. Metered and relayed paths are
-// measured only when no other path will do (explore.go).
+// Paths are ranked by how surely they meet the SLA, and then by the policy's cost (rank.go). A new flow takes the first, unless
+// its queue is growing (place.go). An existing flow stays until its path stops delivering (failover.go), or breaks its SLA,
+// congests or costs much more than another (review.go). Flows leave in priority order, at random times and towards random good
+// paths (pace.go, spread.go), so that thousands of gateways with the same measurements do not overload one alternative.
 //
-// The package does no I/O and is not safe for concurrent use.
+// The selector keeps nothing between calls, sends nothing and moves nothing: package steering executes the plans.
+// So an explanation or a dry run is the same call as a decision.
 package selector
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/linkstate"
-	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
-// PeerIdleTimeout is how long a peer stays active after its last flow.
-const PeerIdleTimeout = 5 * time.Minute
+// Liveness is whether a path delivers.
+type Liveness uint8
 
-// deadlineGranularity batches the failovers of a hub, whose paths time out one by one.
-const deadlineGranularity = 5 * time.Millisecond
+const (
+	// LivenessUnknown means that the path has neither answered nor timed out.
+	LivenessUnknown Liveness = iota
+	// LivenessUp means that no packet of the path or of its uplinks is missing.
+	LivenessUp
+	// LivenessSuspect means that one is, and that a test is running.
+	LivenessSuspect
+	// LivenessDown means that a test has timed out. Flows outside their dwell time leave.
+	LivenessDown
+	// LivenessFailed overrides the dwell time (P5).
+	LivenessFailed
+)
 
-// FlowTable is the part of flow.Table that a Selector calls.
-type FlowTable interface {
-	Move(now mesh.Time, flow *flow.Flow, decision mesh.Decision) bool
-	MoveGroup(now mesh.Time, group *flow.Group, decision mesh.Decision)
-	MoveMovable(now mesh.Time, group *flow.Group, decision mesh.Decision)
-	RetryPending(now mesh.Time)
+// PathState is all that the selector knows about a path.
+type PathState struct {
+	Path         mesh.Path
+	Transports   policy.TransportSet // of every uplink on the path
+	MeteredCount uint8
+	Liveness     Liveness
+
+	IsTesting   bool // a request is unanswered
+	IsOverdue   bool // for longer than Timeout
+	IsOnSilence bool // an uplink of the path is silent, so no answer is expected
+	IsDrained   bool
+	HadOutage   bool // within the window
+
+	LastRoundTripTime mesh.Time // its start
+	AnswerTime        mesh.Time // the remote site had read every request that was sent before it
+	LastArrivalTime   mesh.Time
+	LastTestTime      mesh.Time
+	Timeout           time.Duration
+	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
+
+	Estimate *estimator.Estimate
+	// Comparison tells whether an alternative has the loss or the jitter that puts a group's path in breach.
+	Comparison estimator.Comparison
 }
 
-// Options configures a Selector.
-type Options struct {
-	Strategy Strategy
-	Config   *config.Config
-	Random   *rand.Rand
-	Prober   *probe.Prober
-	Database *linkstate.Database
-	Sender   probe.Sender
+// isFallback reports whether the path is of a kind that is measured only on demand.
+func (p *PathState) isFallback() bool { return p.MeteredCount > 0 || p.Path.IsRelayed() }
+
+// IsPermittedBy reports whether flowPolicy allows the path.
+func (p *PathState) IsPermittedBy(flowPolicy *policy.Policy) bool {
+	return flowPolicy.Transports.ContainsAll(p.Transports) && (flowPolicy.AllowRelay || !p.Path.IsRelayed())
 }
 
-// Selector implements flow.Selector.
-type Selector struct {
+// IsReady reports whether the path may take a flow at now (P3).
+func (p *PathState) IsReady(now mesh.Time) bool {
+	return p.Liveness == LivenessUp && now.Sub(p.LastRoundTripTime) < mesh.MaxRoundTripAge
+}
+
+// Search is the need for metered and relayed paths, which nothing measures otherwise.
+type Search uint8
+
+// The needs, in rising order.
+const (
+	SearchNone    Search = iota
+	SearchBetter         // a path delivers, but none meets the SLA
+	SearchBlocked        // no path delivers
+)
+
+// Plan is the result of a decision. Its slices and pointers are valid until the Planner's next call.
+type Plan struct {
+	// Reason is mesh.ReasonPending if no flow is to be placed or moved yet.
+	Reason mesh.Reason
+	// OldestTime is that of the oldest sample behind the decision.
+	OldestTime mesh.Time
+	// Targets are the paths that ChooseTarget draws from, best first.
+	Targets []Candidate
+	// IsRepeatable is true if a placement involved no random draw and no compromise.
+	IsRepeatable bool
+	// Share is the probability with which each flow that is outside its dwell time moves now.
+	Share float64
+	// IsForced moves flows into a congested target too.
+	IsForced bool
+	// OverridesDwell also moves the flows within their dwell time, all together with probability Share.
+	OverridesDwell bool
+
+	// Tests are the paths that need a round trip now, and Boosts those that need many samples at once.
+	Tests, Boosts []*PathState
+	Search        Search
+	// RetryTime is when a wait ends, if that is before the next tick or answer. Otherwise it is 0.
+	RetryTime mesh.Time
+}
+
+// Planner makes plans. It holds a random source and scratch space, and no state.
+type Planner struct {
 	strategy Strategy
-	config   *config.Config
+	site     mesh.SiteID
 	random   *rand.Rand
-	prober   *probe.Prober
-	database *linkstate.Database
-	sender   probe.Sender
-	table    FlowTable
 
-	isEnabled    bool
-	enableTime   mesh.Time
-	usagesByPath map[mesh.Path]*usage
-	usages       []*usage
-	services     serviceCache
-	explorations map[explorationKey]*exploration
-
-	lastTickTime mesh.Time
-	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
-	failing      []*usage      // the usages that Advance revisits: their path is down or being checked
-	hasNewInput  bool          // a verdict or a proof arrived since the last Advance
-	deadline     mesh.Time     // when the earliest failover stops waiting for an answer
-	moveBudget   int           // how many flows may still be moved one by one in this wake-up
-
-	// Scratch space.
-	candidates []candidate
-	groups     []*flow.Group
-	singleSite [1]mesh.SiteID
+	plan       Plan
+	candidates []Candidate
 }
 
-// New returns a Selector that defers every decision until SetEnabled(true).
-// SetFlowTable must be called before any other method.
-func New(now mesh.Time, options Options) *Selector {
-	return &Selector{
-		strategy: options.Strategy, config: options.Config, random: options.Random,
-		prober: options.Prober, database: options.Database, sender: options.Sender,
-		usagesByPath: make(map[mesh.Path]*usage),
-		explorations: make(map[explorationKey]*exploration),
-		services:     make(serviceCache),
-		lastTickTime: now,
-		deadline:     mesh.Never,
-	}
+// NewPlanner returns the Planner of the local site.
+func NewPlanner(strategy Strategy, site mesh.SiteID, random *rand.Rand) *Planner {
+	return &Planner{strategy: strategy, site: site, random: random}
 }
 
-// SetFlowTable sets the table whose flows the selector moves.
-func (s *Selector) SetFlowTable(table FlowTable) { s.table = table }
-
-// SetEnabled sets whether the selector decides. It does not while the configuration may be out of date.
-func (s *Selector) SetEnabled(now mesh.Time, isEnabled bool) {
-	if isEnabled != s.isEnabled {
-		s.isEnabled, s.enableTime, s.hasNewInput = isEnabled, now, true
-	}
+// startPlan returns an empty plan.
+func (p *Planner) startPlan() *Plan {
+	p.plan = Plan{Tests: p.plan.Tests[:0], Boosts: p.plan.Boosts[:0]}
+	return &p.plan
 }
 
-// SetConfig activates next. The prober must have activated it before.
-func (s *Selector) SetConfig(next *config.Config) {
-	s.config = next
-	clear(s.services)
-	for _, u := range s.usages {
-		s.attachMonitor(u)
-	}
-}
-
-// HandleStateChange notes a new verdict on the path of monitor.
-func (s *Selector) HandleStateChange(monitor *probe.Monitor) {
-	s.hasNewInput = true
-	clear(s.services)
-	if u := s.usagesByPath[monitor.Path]; u != nil {
-		s.markFailing(u)
-	}
-}
-
-// HandleCheckPassed notes a new proof, for which flows may be waiting.
-func (s *Selector) HandleCheckPassed() { s.hasNewInput = true }
-
-// Tick reviews every path in use. Advance must follow it.
-func (s *Selector) Tick(now mesh.Time) {
-	// A stall must not release the moves of its whole duration at once.
-	s.elapsed = min(now.Sub(s.lastTickTime), 250*time.Millisecond)
-	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
-	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
-	s.expireExplorations(now)
-	clear(s.services)
-	if !s.isEnabled {
-		return
-	}
-	for _, u := range s.usages {
-		if !u.isAlive() || u.monitor.IsChecking() {
-			s.markFailing(u)
-		}
-		if u.isAlive() {
-			s.steerUsage(now, u)
-		}
-	}
-}
-
-// Advance moves flows off failed paths and decides the flows that were waiting for a proof.
-func (s *Selector) Advance(now mesh.Time) {
-	if now >= s.deadline {
-		s.hasNewInput, s.deadline = true, mesh.Never
-	}
-	if !s.hasNewInput || !s.isEnabled {
-		return
-	}
-	s.hasNewInput = false
-	s.failOver(now)
-	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(deadlineGranularity))
-	s.table.RetryPending(now)
-}
-
-// NextDeadline returns when Advance has work that cannot wait for a tick.
-func (s *Selector) NextDeadline() mesh.Time { return s.deadline }
-
-// listSites returns the remote sites that serve destination. The slice is valid until the next call.
-func (s *Selector) listSites(destination mesh.Destination) []mesh.SiteID {
-	if destination.Service == 0 {
-		s.singleSite[0] = destination.Site
-		return s.singleSite[:]
-	}
-	if service := s.config.Service(destination.Service); service != nil {
-		return service.Sites
-	}
-	return nil
+// Decide returns the decision of plan for target.
+func (plan *Plan) Decide(now mesh.Time, target *Candidate) mesh.Decision {
+	return mesh.Decision{Path: target.Path, Reason: plan.Reason, MeasurementAge: now.Sub(plan.OldestTime)}
 }

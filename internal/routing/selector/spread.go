@@ -7,94 +7,78 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// A path's weight falls by a factor of e for each queue scale by which its queue has grown
-// more than the least grown one. Critical flows are few and small, so the others yield first.
 const (
+	// A path's weight falls by a factor of e for each queue scale by which its queue has grown
+	// more than the least grown one. Critical flows are few and small, so the others yield first.
 	queueScaleMs         = 1.0
 	criticalQueueScaleMs = 8.0
+	// sharedUplinkWeight applies for each uplink that a path shares with the lowest-cost one.
+	// Critical flows take that one, so a first overload then hits a link that they do not use.
+	sharedUplinkWeight = 0.5
 )
 
-// choiceMode selects how choosePath treats paths whose queues are equal.
-type choiceMode uint8
+// drawMode selects how drawCandidate treats paths whose queues are equal.
+type drawMode uint8
 
 const (
-	// preferLowestCost is for flows that arrive one at a time, slowly enough for the queue feedback.
-	preferLowestCost choiceMode = iota
+	// preferLowestCost is for flows that arrive one at a time, slowly enough for the queue reports.
+	preferLowestCost drawMode = iota
 	// spreadEvenly is for flows that leave a path together, before any queue shows which alternative is small.
 	spreadEvenly
 )
 
-// choosePath draws one of the candidates that are comparable to the best. candidates must be ranked and not empty.
-func (s *Selector) choosePath(candidates []candidate, flowPolicy *policy.Policy, mode choiceMode) *candidate {
-	best := &candidates[0]
-	if s.strategy == StrategyTuned && mode == spreadEvenly {
-		return s.chooseUniformly(candidates)
-	}
-	if flowPolicy.IsCritical() {
+// ChooseTarget draws the target of one move of plan, which must have a reason. ok is false if the
+// flow should stay, even out of its SLA, rather than add to a queue that higher priorities are waiting in.
+func (p *Planner) ChooseTarget(plan *Plan, flowPolicy *policy.Policy) (target *Candidate, ok bool) {
+	mode := spreadEvenly
+	if plan.Reason == mesh.ReasonLowerCost {
 		mode = preferLowestCost
 	}
-	if s.strategy != StrategyDefault || best.tier >= tierOutOfSLA || mode == preferLowestCost && best.estimate.QueueDelayMs == 0 {
-		return best
+	target = &plan.Targets[p.drawCandidate(plan.Targets, flowPolicy, mode)]
+	return target, plan.IsForced || target.Tier >= TierBad || !isCongested(target.PathState, flowPolicy)
+}
+
+// drawCandidate returns the index of one of the candidates that are comparable to the first.
+func (p *Planner) drawCandidate(candidates []Candidate, flowPolicy *policy.Policy, mode drawMode) (chosenIndex int) {
+	best, scaleMs := &candidates[0], queueScaleMs
+	if flowPolicy.IsCritical() && p.strategy == StrategyDefault {
+		mode, scaleMs = preferLowestCost, criticalQueueScaleMs
 	}
-	scaleMs, minQueueMs := queueScaleMs, best.estimate.QueueDelayMs
-	if flowPolicy.IsCritical() {
-		scaleMs = criticalQueueScaleMs
+	if p.strategy == StrategyConventional || best.Tier >= TierBad || mode == preferLowestCost && best.Estimate.QueueDelayMs == 0 {
+		return 0
 	}
+	minQueueMs := best.Estimate.QueueDelayMs
 	for index := range candidates {
 		if candidates[index].isComparableTo(best) {
-			minQueueMs = min(minQueueMs, candidates[index].estimate.QueueDelayMs)
+			minQueueMs = min(minQueueMs, candidates[index].Estimate.QueueDelayMs)
 		}
 	}
-	chosen, weightSum := best, 0.0
+	weightSum := 0.0
 	for index := range candidates {
 		option := &candidates[index]
 		if !option.isComparableTo(best) {
 			continue
 		}
-		weight := math.Exp((minQueueMs - option.estimate.QueueDelayMs) / scaleMs)
-		if mode == spreadEvenly {
-			weight *= computeSeparationWeight(option.monitor.Path, best.monitor.Path)
+		weight := math.Exp((minQueueMs - option.Estimate.QueueDelayMs) / scaleMs)
+		if mode == preferLowestCost {
+			if p.random.Float64() < weight {
+				return index
+			}
+			continue
+		}
+		if p.strategy == StrategyDefault {
+			weight *= math.Pow(sharedUplinkWeight, float64(countSharedUplinks(option.Path, best.Path)))
 		}
 		weightSum += weight
-		switch draw := s.random.Float64(); {
-		case mode == preferLowestCost && draw < weight:
-			return option
-		case mode == spreadEvenly && draw*weightSum < weight:
-			chosen = option
+		if p.random.Float64()*weightSum < weight {
+			chosenIndex = index
 		}
 	}
-	return chosen
-}
-
-// chooseUniformly draws one of the candidates that are comparable to the best, with equal probabilities.
-func (s *Selector) chooseUniformly(candidates []candidate) *candidate {
-	chosen, count := &candidates[0], 0
-	for index := range candidates {
-		if candidates[index].isComparableTo(&candidates[0]) && candidates[0].tier < tierOutOfSLA {
-			count++
-			if s.random.IntN(count) == 0 {
-				chosen = &candidates[index]
-			}
-		}
-	}
-	return chosen
-}
-
-// computeSeparationWeight lowers the weight of path for each uplink that it shares with the lowest-cost
-// path. Critical flows take that one, so a first overload then hits a link that they do not use.
-func computeSeparationWeight(path, lowestCost mesh.Path) float64 {
-	const sharedUplinkWeight = 0.5
-	weight := 1.0
-	for _, isShared := range [...]bool{path.Local == lowestCost.Local, path.Remote == lowestCost.Remote} {
-		if isShared {
-			weight *= sharedUplinkWeight
-		}
-	}
-	return weight
+	return chosenIndex
 }
 
 // isComparableTo reports whether c may take load from best: it is in the same tier, and uses no more metered uplinks or relays.
-func (c *candidate) isComparableTo(best *candidate) bool {
-	return c.tier == best.tier && c.monitor.MeteredCount <= best.monitor.MeteredCount &&
-		c.monitor.Path.Site == best.monitor.Path.Site && (best.monitor.Path.IsRelayed() || !c.monitor.Path.IsRelayed())
+func (c *Candidate) isComparableTo(best *Candidate) bool {
+	return c.Tier == best.Tier && c.MeteredCount <= best.MeteredCount &&
+		c.Path.Site == best.Path.Site && (best.Path.IsRelayed() || !c.Path.IsRelayed())
 }

@@ -13,14 +13,22 @@ const (
 	// StrategyDefault pools measurements, detects failures from the first missed probe, and paces and spreads moves.
 	StrategyDefault Strategy = iota
 	// StrategyConventional is the reference for comparisons: 1 Hz probes on each tunnel,
-	// three misses confirmed by a probe train, and the lowest cost within the SLA with 20% hysteresis.
+	// three misses confirmed by a test, and the lowest cost within the SLA with 20% hysteresis.
 	StrategyConventional
 	// StrategyTuned is StrategyConventional at its best, within the same control traffic as StrategyDefault: 150 ms probes
-	// for critical flows, a failover without waiting for the train, random spreading, and no moves for a small saving.
+	// for critical flows, random spreading, and no moves for a small saving.
 	StrategyTuned
 )
 
 var strategyNames = []string{"default", "conventional", "tuned"}
+
+// MissCount returns the number of missed probes after which a path is tested.
+func (s Strategy) MissCount() int {
+	if s == StrategyDefault {
+		return 1
+	}
+	return 3
+}
 
 func (s Strategy) String() string { return strategyNames[s] }
 

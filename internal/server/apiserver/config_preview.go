@@ -12,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
 // previewFlows returns the owned flows that next would move or leave without a path, and all that it would deny, largest group first.
@@ -110,14 +110,14 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 // else one that is not monitored, such as an idle metered or relayed path, or else the zero path.
 func (s *configService) findRemainingPath(now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Path {
 	monitored := g.ExplainFlow(now, mesh.Destination{Site: site}, flowPolicy)
-	slices.SortFunc(monitored, func(a, b selector.Candidate) int { return cmp.Compare(a.Cost, b.Cost) })
+	slices.SortFunc(monitored, func(a, b steering.Candidate) int { return cmp.Compare(a.Cost, b.Cost) })
 	for _, candidate := range monitored {
 		if candidate.IsPermitted && candidate.State == probe.StateAlive && next.HasPath(s.localSite, candidate.Path) {
 			return candidate.Path
 		}
 	}
 	for path := range next.PermittedPaths(s.localSite, site, flowPolicy) {
-		if !slices.ContainsFunc(monitored, func(candidate selector.Candidate) bool { return candidate.Path == path }) {
+		if !slices.ContainsFunc(monitored, func(candidate steering.Candidate) bool { return candidate.Path == path }) {
 			return path
 		}
 	}

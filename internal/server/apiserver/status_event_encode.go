@@ -8,7 +8,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
 var stallSummaries = map[gateway.StallCause]string{
@@ -42,7 +42,7 @@ func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pen
 				return e.encodePathStatus(&status)
 			}
 		}
-		return e.encodePathStatus(&selector.PathStatus{Path: path})
+		return e.encodePathStatus(&steering.PathStatus{Path: path})
 	}
 	first := e.encodeFlow(&pending.first.Info)
 	move := &pathmeshv1.FlowMove{

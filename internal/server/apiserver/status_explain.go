@@ -13,7 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -71,7 +71,7 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 	return explainSubject{destination: destination, policy: cmp.Or(policies.ByID(info.Policy), policies.Default()), liveFlow: liveFlow}, nil
 }
 
-func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candidates []selector.Candidate) *pathmeshv1.ExplainFlowResponse {
+func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candidates []steering.Candidate) *pathmeshv1.ExplainFlowResponse {
 	sla := subject.policy.SLA
 	response := &pathmeshv1.ExplainFlowResponse{
 		Policy: subject.policy.Name, Priority: uint32(subject.policy.Priority),
@@ -111,11 +111,11 @@ func encodeOptional(value float64, isPresent bool) *float64 {
 }
 
 // isScored is false for a path that stopped answering, whose samples predate that verdict.
-func isScored(candidate *selector.Candidate) bool {
+func isScored(candidate *steering.Candidate) bool {
 	return candidate.SampleCount > 0 && candidate.State == probe.StateAlive
 }
 
-func describeExclusion(candidate *selector.Candidate) string {
+func describeExclusion(candidate *steering.Candidate) string {
 	switch {
 	case !candidate.IsPermitted:
 		return "not permitted by the policy"
@@ -125,13 +125,13 @@ func describeExclusion(candidate *selector.Candidate) string {
 		return "withdrawn from the service"
 	case candidate.IsDrained:
 		return "drained"
-	case !candidate.IsProven:
+	case !candidate.IsReady:
 		return "needs a probe first"
 	}
 	return ""
 }
 
-func listSLABreaches(sla policy.SLA, candidate *selector.Candidate) (breaches []string) {
+func listSLABreaches(sla policy.SLA, candidate *steering.Candidate) (breaches []string) {
 	checkLimit := func(name string, metrics policy.Metrics) {
 		if isScored(candidate) && !sla.IsMetBy(&metrics) {
 			breaches = append(breaches, name)

@@ -9,7 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -27,11 +27,11 @@ func (s *StatusService) ListPeers(ctx context.Context, _ *pathmeshv1.ListPeersRe
 			PathCount: uint32(peer.PathCount), LivePathCount: uint32(peer.LivePathCount),
 			OwnedFlowCount: uint32(ownedCount), InboundFlowCount: uint32(inboundCount),
 		}
-		livePaths := slices.DeleteFunc(g.ListPaths(now, peer.Site), func(path selector.PathStatus) bool {
+		livePaths := slices.DeleteFunc(g.ListPaths(now, peer.Site), func(path steering.PathStatus) bool {
 			return path.State != probe.StateAlive || path.SampleCount == 0
 		})
 		if len(livePaths) > 0 {
-			fastest := slices.MinFunc(livePaths, func(a, b selector.PathStatus) int { return cmp.Compare(a.Metrics.LatencyMs, b.Metrics.LatencyMs) })
+			fastest := slices.MinFunc(livePaths, func(a, b steering.PathStatus) int { return cmp.Compare(a.Metrics.LatencyMs, b.Metrics.LatencyMs) })
 			message.FastestPath = encoder{g.Config(), s.localSite}.encodePathStatus(&fastest)
 		}
 		response.Peers = append(response.Peers, message)
@@ -44,7 +44,7 @@ func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListP
 	var livePaths []listedPath
 	appendPaths := func(now mesh.Time, g *gateway.Gateway, site mesh.SiteID) {
 		paths := g.ListPaths(now, site)
-		slices.SortStableFunc(paths, func(a, b selector.PathStatus) int {
+		slices.SortStableFunc(paths, func(a, b steering.PathStatus) int {
 			return cmp.Or(cmp.Compare(a.Path.Relay, b.Path.Relay), cmp.Compare(a.Path.Local, b.Path.Local), cmp.Compare(a.Path.Remote, b.Path.Remote))
 		})
 		for _, status := range paths {
@@ -97,7 +97,7 @@ func (s *StatusService) visitPeers(ctx context.Context, visit func(now mesh.Time
 	return err
 }
 
-func (e encoder) encodePathStatus(status *selector.PathStatus) *pathmeshv1.PathStatus {
+func (e encoder) encodePathStatus(status *steering.PathStatus) *pathmeshv1.PathStatus {
 	message := &pathmeshv1.PathStatus{Path: e.encodePath(status.Path), State: status.State.String()}
 	if metrics := &status.Metrics; status.SampleCount > 0 {
 		message.Measurements = &pathmeshv1.PathMeasurements{

@@ -1,0 +1,153 @@
+// Package estimator turns the samples of probes and data packets into interval estimates of path quality.
+//
+// One path yields too few samples to test a loss limit, and a path that is not in use yields almost none.
+// So each sample also counts for the risk groups that it crossed:
+//
+//	uplink   every path on one local uplink
+//	trunk    those of them that leave the uplink's region or carrier
+//	route    those of them that end behind one remote trunk
+//
+// A group is blamed only for the loss that its members have in common (group.go). A path inherits the worst estimate of its
+// groups at both ends (path.go), for which each site reports its own in its probes (report.go). All of it expires with its
+// oldest sample (series.go). None of it can declare a path down.
+//
+// A Path holds all per-path state, and the groups hold only sums. The package does no I/O and is not safe for concurrent use.
+package estimator
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// An uplink whose flows exceed loadThreshold of its capacity counts as queueing, with fullLoadDelayMs at its capacity,
+// because an access line goes from no queue to a full one between two reports.
+const (
+	loadThreshold   = 0.8
+	fullLoadDelayMs = 20
+)
+
+// Trunk identifies the link that all uplinks of one carrier in one region share.
+type Trunk struct {
+	Region  config.RegionID
+	Carrier config.CarrierID
+}
+
+// Estimator holds the risk groups of one gateway, and the estimates that its peers report of theirs.
+type Estimator struct {
+	isPooled bool
+	uplinks  [mesh.MaxUplinks]uplinkGroups
+	reports  mesh.SiteMap[siteReport] // only of the sites that report a fault
+
+	hasFaults      bool      // some local group has a valid estimate
+	hasLoss        bool      // one of them is of loss
+	lossStartTime  mesh.Time // when the latest of those began
+	nextExpiryTime mesh.Time
+	scratch        []memberLoss
+}
+
+// uplinkGroups holds the groups of the direct paths on one local uplink.
+type uplinkGroups struct {
+	uplink, trunk lossGroup
+	routes        []*route
+	localRoute    *route        // the paths that do not cross the trunk; nil if there have been none
+	reportedTrunk groupEstimate // from a relay behind the same trunk
+
+	trunkQueue, localQueue queueGroup // of the paths that cross the trunk, and of the others
+	loadDelayMs            float64
+}
+
+type route struct {
+	remoteTrunk Trunk
+	lossGroup
+	trunkMember member
+}
+
+// New returns an empty Estimator. Unless isPooled is true, a path's estimate is the plain mean of its own samples.
+func New(isPooled bool) *Estimator { return &Estimator{isPooled: isPooled} }
+
+// SetUtilization sets the share of a local uplink's capacity that its flows take.
+func (e *Estimator) SetUtilization(uplink mesh.UplinkIndex, utilization float64) {
+	e.uplinks[uplink].loadDelayMs = max(0, utilization-loadThreshold) / (1 - loadThreshold) * fullLoadDelayMs
+}
+
+// Update recomputes the estimates of the local groups, and reports whether any shows a fault. Call it in every tick.
+func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
+	if !e.isPooled {
+		return false
+	}
+	if now >= e.nextExpiryTime {
+		e.nextExpiryTime = now.Add(WindowDuration)
+		e.expireReports(now)
+	}
+	e.hasFaults, e.hasLoss = false, false
+	for index := range e.uplinks {
+		groups := &e.uplinks[index]
+		if len(groups.routes) == 0 {
+			continue
+		}
+		e.updateLoss(now, groups)
+		groups.trunkQueue.update(now)
+		groups.localQueue.update(now)
+		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) || groups.loadDelayMs > 0
+	}
+	e.hasFaults = e.hasFaults || e.hasLoss
+	for index := range e.uplinks {
+		e.updateRecentCount(now, &e.uplinks[index].uplink)
+		for _, existing := range e.uplinks[index].routes {
+			e.updateRecentCount(now, &existing.lossGroup)
+		}
+	}
+	return e.hasFaults
+}
+
+func (e *Estimator) updateRecentCount(now mesh.Time, group *lossGroup) {
+	group.recentCount = lossCount{}
+	if e.hasLoss {
+		group.recentCount = group.series.countLoss(now, e.lossStartTime)
+	}
+}
+
+func (e *Estimator) updateLoss(now mesh.Time, groups *uplinkGroups) {
+	updateGroup := func(group *lossGroup) {
+		e.scratch = group.update(now, e.scratch)
+		if !group.estimate.isValid(now) {
+			return
+		}
+		if now.Sub(group.lossTime) > time.Second {
+			e.lossStartTime = now
+		}
+		e.hasLoss, group.lossTime = true, now
+	}
+	for _, existing := range groups.routes {
+		updateGroup(&existing.lossGroup)
+	}
+	updateGroup(&groups.trunk)
+	updateGroup(&groups.uplink)
+
+	// The uplink is to blame only if the paths on both sides of the trunk lose packets.
+	estimate := &groups.uplink.estimate
+	isContradictedBy := func(group *lossGroup) bool {
+		groupRuns := group.series.sumRuns(now, maxReportedAge)
+		return groupRuns[estimate.span].countLoss().contradicts(estimate.Mean)
+	}
+	if estimate.isValid(now) && (isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup)) {
+		*estimate = groupEstimate{}
+	}
+}
+
+func (u *uplinkGroups) findRoute(localTrunk, remoteTrunk Trunk) *route {
+	for _, existing := range u.routes {
+		if existing.remoteTrunk == remoteTrunk {
+			return existing
+		}
+	}
+	created := &route{remoteTrunk: remoteTrunk}
+	created.trunkMember = member{source: uint32(remoteTrunk.Region), series: &created.series}
+	u.routes = append(u.routes, created)
+	if remoteTrunk == localTrunk {
+		u.localRoute = created
+	}
+	return created
+}

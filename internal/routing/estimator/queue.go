@@ -1,0 +1,99 @@
+package estimator
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// A round trip's growth is its excess over the path's mean between these two ages. Flows leave a path within the first.
+	minBaselineAge = 3 * time.Second
+	maxBaselineAge = 2 * minBaselineAge
+	// minQueueDelayMs is the smallest growth that the timestamps resolve.
+	minQueueDelayMs = 0.3
+	// The histogram's bins widen by a factor of the square root of 2, from minQueueDelayMs to 600 ms.
+	binCount = 24
+	// A queueGroup keeps the histograms of the last slotCount updates.
+	slotCount = 12
+)
+
+// histogram counts round trips by growth. Bin 0 has those below minQueueDelayMs.
+type histogram [binCount]int32
+
+// queueGroup estimates by how much the queue of a shared link has grown: the median growth
+// of the paths that cross it. Unlike a mean, it ignores the delay of a minority of them.
+type queueGroup struct {
+	slots     [slotCount]histogram
+	slotTimes [slotCount]mesh.Time // of the oldest baseline sample; 0 if the slot is empty
+	slotIndex int
+	estimate  groupEstimate
+}
+
+func (g *queueGroup) addGrowth(growthMs float64, oldestTime mesh.Time) {
+	bin := 0
+	if growthMs >= minQueueDelayMs {
+		bin = min(1+int(2*math.Log2(growthMs/minQueueDelayMs)), binCount-1)
+	}
+	g.slots[g.slotIndex][bin]++
+	if slotTime := &g.slotTimes[g.slotIndex]; *slotTime == 0 || oldestTime < *slotTime {
+		*slotTime = oldestTime
+	}
+}
+
+// update recomputes the estimate as the highest lower bound over the runs of newest slots, and starts a new slot.
+func (g *queueGroup) update(now mesh.Time) {
+	g.estimate = groupEstimate{}
+	var total histogram
+	oldestTime := now
+	for age := range slotCount {
+		index := (g.slotIndex + slotCount - age) % slotCount
+		if now.Sub(g.slotTimes[index]) >= WindowDuration || g.slotTimes[index] == 0 {
+			continue
+		}
+		for bin, count := range g.slots[index] {
+			total[bin] += count
+		}
+		oldestTime = min(oldestTime, g.slotTimes[index])
+		if delayMs := total.boundMedian(); delayMs > g.estimate.Lower {
+			g.estimate = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: oldestTime}
+		}
+	}
+	g.slotIndex = (g.slotIndex + 1) % slotCount
+	g.slots[g.slotIndex], g.slotTimes[g.slotIndex] = histogram{}, 0
+}
+
+// boundMedian returns a lower confidence bound of the median: the order statistic three standard deviations below the middle.
+func (h *histogram) boundMedian() (delayMs float64) {
+	var sampleCount int32
+	for _, count := range h {
+		sampleCount += count
+	}
+	rank := float64(sampleCount)/2 - 1.5*math.Sqrt(float64(sampleCount)) - float64(h[0])
+	if rank <= 0 {
+		return 0
+	}
+	bin := 1
+	for ; rank > float64(h[bin]); bin++ {
+		rank -= float64(h[bin])
+	}
+	return minQueueDelayMs * math.Exp2((float64(bin-1)+rank/float64(h[bin]))/2)
+}
+
+// sumBaseline returns the round trips of the baseline period.
+func (s *series) sumBaseline(now mesh.Time) (baseline sum, oldestTime mesh.Time) {
+	oldestTime = now
+	for index := range s.buckets {
+		existing := &s.buckets[index]
+		age := now.Sub(existing.startTime)
+		if age < minBaselineAge {
+			break
+		}
+		if age < maxBaselineAge && existing.roundTrip.count > 0 && now.Sub(existing.oldestTime) < maxReportedAge {
+			baseline.add(existing.roundTrip)
+			oldestTime = min(oldestTime, existing.oldestTime)
+		}
+	}
+	return baseline, oldestTime
+}

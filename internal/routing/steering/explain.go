@@ -1,0 +1,87 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// PathStatus is the state of a path and its measurements.
+type PathStatus struct {
+	Path           mesh.Path
+	State          probe.State
+	IsDrained      bool
+	Metrics        policy.Metrics // void if SampleCount is 0
+	SampleCount    int
+	MeasurementAge time.Duration // of the oldest sample
+}
+
+// Candidate is a path as one policy sees it.
+type Candidate struct {
+	PathStatus
+	IsPermitted bool
+	IsReady     bool // it may take a flow without a test
+	IsWithdrawn bool // its site takes no new flows of the service
+	Cost        float64
+}
+
+// DescribePath returns the status of the path of monitor. Its loss is the plain share of lost packets, however few.
+func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
+	state := s.describeMonitor(now, monitor)
+	status := PathStatus{
+		Path: monitor.Path, State: monitor.State(), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
+		SampleCount: state.Estimate.SampleCount, MeasurementAge: now.Sub(state.Estimate.OldestTime),
+	}
+	status.Metrics.LossPercent = state.Estimate.Upper.LossPercent
+	return status
+}
+
+// Explain returns the paths to destination: first those that a new flow of flowPolicy
+// could take, in the order of their rank, and then the others. It sends no probe and moves no flow.
+func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) (candidates []Candidate) {
+	servingSites := s.listServingSites(now, destination)
+	addCandidate := func(evaluated selector.Candidate) {
+		candidate := Candidate{
+			PathStatus:  s.DescribePath(now, s.prober.MonitorPath(evaluated.Path)),
+			IsPermitted: evaluated.IsPermittedBy(flowPolicy), IsReady: evaluated.IsReady(now),
+			IsWithdrawn: !slices.Contains(servingSites, evaluated.Path.Site), Cost: evaluated.Cost,
+		}
+		candidate.Metrics = evaluated.Estimate.Mean // what the cost was computed from
+		candidates = append(candidates, candidate)
+	}
+	for _, ranked := range s.planner.Rank(now, s.describePaths(now, servingSites, nil), flowPolicy) {
+		addCandidate(ranked)
+	}
+	for _, state := range s.describePaths(now, s.listSites(destination), nil) {
+		if !slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Path == state.Path }) {
+			addCandidate(s.planner.Evaluate(&state, flowPolicy))
+		}
+	}
+	return candidates
+}
+
+// PreviewMove returns what would become of a flow on path if its policy were flowPolicy.
+// ok is false if it would stay. The reason is mesh.ReasonUnreachable if flowPolicy permits no path to its site.
+func (s *Steering) PreviewMove(now mesh.Time, path mesh.Path, flowPolicy *policy.Policy) (decision mesh.Decision, ok bool) {
+	u := s.usagesByPath[path]
+	if u == nil || u.monitor == nil {
+		return mesh.Decision{}, false
+	}
+	current, sites := s.describeUsage(now, u), []mesh.SiteID{path.Site}
+	described := selector.Group{Policy: flowPolicy, Current: &current, Alternatives: s.describePaths(now, sites, u.monitor), IsReviewDue: true}
+	s.comparePaths(now, &described)
+	if plan := s.planner.Review(now, &described); plan.Reason != mesh.ReasonPending && plan.Reason != mesh.ReasonCongestion {
+		return plan.Decide(now, &plan.Targets[0]), true
+	}
+	if current.IsPermittedBy(flowPolicy) {
+		return mesh.Decision{}, false
+	}
+	if unmeasured, exists := s.findDefaultTunnel(sites, flowPolicy); exists {
+		return mesh.Decision{Path: unmeasured, Reason: mesh.ReasonPolicyChange}, true
+	}
+	return mesh.Decision{Reason: mesh.ReasonUnreachable}, true
+}

@@ -1,0 +1,107 @@
+package steering
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// placementTimeout is how long a new flow waits for any path to answer.
+// It allows for a handshake and a hole punch over a link with a round-trip time of 900 ms.
+const placementTimeout = 4 * time.Second
+
+// PlaceFlow implements flow.Selector.
+func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
+	cacheKey := serviceKey{destination.Service, flowPolicy.ID}
+	if decision, ok := s.findCachedDecision(now, cacheKey); ok {
+		return decision
+	}
+	for _, site := range s.listSites(destination) {
+		s.prober.ActivatePeer(now, site, now.Add(PeerIdleTimeout))
+	}
+	if !s.isEnabled {
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
+	sites, startTime := s.listServingSites(now, destination), max(requestTime, s.enableTime)
+	request := selector.Request{
+		Policy: flowPolicy, WaitTime: s.prober.ProbingDuration(now, startTime), FirstAnswerTime: s.findFirstAnswerTime(now, sites, startTime),
+	}
+	if request.FirstAnswerTime != 0 {
+		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)
+	}
+	request.Paths = s.describePaths(now, sites, nil)
+	plan := s.planner.Place(now, request)
+	s.requestSamples(now, plan, sites, flowPolicy)
+	switch plan.Reason {
+	case mesh.ReasonPending:
+		return s.placeWithoutAnswer(now, sites, flowPolicy, requestTime, request.WaitTime)
+	case mesh.ReasonShed:
+		return mesh.Decision{Reason: plan.Reason, MeasurementAge: now.Sub(plan.OldestTime)}
+	}
+	s.cacheDecision(now, cacheKey, plan)
+	return plan.Decide(now, &plan.Targets[0])
+}
+
+// findFirstAnswerTime returns 0 if one of sites had fresh measurements at startTime. Otherwise it returns when one answered, or now.
+func (s *Steering) findFirstAnswerTime(now mesh.Time, sites []mesh.SiteID, startTime mesh.Time) mesh.Time {
+	answerTime := now
+	for _, site := range sites {
+		switch peer := s.prober.FindPeer(site); {
+		case peer.WasMeasuredAt(now, startTime):
+			return 0
+		case peer.WasMeasuredAt(now, now):
+			answerTime = min(answerTime, peer.MeasuredTime())
+		}
+	}
+	return answerTime
+}
+
+// placeWithoutAnswer decides for a flow that has waited for waitTime without a path.
+func (s *Steering) placeWithoutAnswer(
+	now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time, waitTime time.Duration,
+) mesh.Decision {
+	if s.prober.ConfirmIsolation(now, requestTime) {
+		if path, ok := s.findDefaultTunnel(sites, flowPolicy); ok {
+			return mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}
+		}
+	}
+	if waitTime+s.prober.TickInterval() <= placementTimeout { // The next tick is the next attempt.
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
+	return mesh.Decision{Reason: mesh.ReasonUnreachable}
+}
+
+// findDefaultTunnel returns the first tunnel to sites in default order, without regard to measurements.
+func (s *Steering) findDefaultTunnel(sites []mesh.SiteID, flowPolicy *policy.Policy) (best mesh.Path, ok bool) {
+	bestRank := selector.NoDefaultRank
+	for _, site := range sites {
+		for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
+			if rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes)); rank < bestRank {
+				best, bestRank = path, rank
+			}
+		}
+	}
+	return best, bestRank != selector.NoDefaultRank
+}
+
+// testPreferredTunnels tests, once after requestTime, the metered tunnels that the default order
+// puts before an unmetered one. Nothing else would measure them.
+func (s *Steering) testPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time) {
+	for _, site := range sites {
+		tunnels, lastUnmeteredRank := s.prober.Tunnels(s.config.Site(site)), 0
+		for path, attributes := range tunnels {
+			rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes))
+			if attributes.MeteredCount == 0 && rank != selector.NoDefaultRank {
+				lastUnmeteredRank = max(lastUnmeteredRank, rank)
+			}
+		}
+		for path, attributes := range tunnels {
+			rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes))
+			if attributes.MeteredCount > 0 && rank < lastUnmeteredRank && s.prober.MonitorPath(path).LastTestTime() < requestTime {
+				s.testUnlessReady(now, path)
+			}
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package steering
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	// The interval between the rounds of a search doubles from one tick to maxRoundInterval.
+	maxRoundInterval = 6400 * time.Millisecond
+	// maxBlockedRoundInterval applies while a flow has no path, so that it leaves within 3 s once one delivers.
+	maxBlockedRoundInterval = 800 * time.Millisecond
+	// urgentSearchDuration is the age of a search until which it asks many relays, and wakes them.
+	urgentSearchDuration = 700 * time.Millisecond
+	// searchIdleTimeout is how long a search is kept after a flow last needed it, and a relay stays an active peer.
+	searchIdleTimeout = 3 * time.Second
+	// maxRelaySampleCount relays besides the home relays are asked in an urgent round for a blocked flow.
+	maxRelaySampleCount = 10
+)
+
+// searchKey identifies the policies that share a search, because they permit the same paths.
+type searchKey struct {
+	site       mesh.SiteID
+	transports policy.TransportSet
+	allowRelay bool
+}
+
+// search finds the metered and relayed paths to one site.
+type search struct {
+	flowPolicy    *policy.Policy // of the highest priority that needed it
+	startTime     mesh.Time
+	lastNeedTime  mesh.Time
+	lastRoundTime mesh.Time
+	isBlocked     bool // a flow that needs it has no path that delivers
+	sampleIndex   int  // where in the list of all relays the next sample starts
+
+	// The regions of the relays that have no leg to the site. With two, and none that has one, asking more is futile.
+	failedRegions []config.RegionID
+	hasLegs       bool
+}
+
+func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
+	return searchKey{site, flowPolicy.Transports, flowPolicy.AllowRelay}
+}
+
+// searchPaths measures the metered tunnels to site and asks relays for their legs, in rounds that become rarer while the need lasts.
+func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
+	key := newSearchKey(site, flowPolicy)
+	current := s.searches[key]
+	if current == nil {
+		current = &search{flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
+		s.searches[key] = current
+	}
+	current.lastNeedTime, current.isBlocked = now, isBlocked
+	if flowPolicy.Priority <= current.flowPolicy.Priority {
+		current.flowPolicy = flowPolicy
+	}
+	interval := min(s.prober.TickInterval()+2*s.prober.TimeoutMargin(now)+current.lastRoundTime.Sub(current.startTime), maxRoundInterval)
+	if isBlocked {
+		interval = min(interval, maxBlockedRoundInterval)
+	}
+	if now.Sub(current.lastRoundTime) >= interval && (isBlocked || flowPolicy.IsCritical() || s.prober.HasSpareBudget(now)) {
+		current.lastRoundTime = now
+		s.runRound(now, site, current)
+	}
+}
+
+// restartSearch discards a search that began before changeTime, when the paths to site changed.
+func (s *Steering) restartSearch(site mesh.SiteID, flowPolicy *policy.Policy, changeTime mesh.Time) {
+	key := newSearchKey(site, flowPolicy)
+	if current := s.searches[key]; current != nil && current.startTime < changeTime {
+		delete(s.searches, key)
+	}
+}
+
+func (s *Steering) expireSearches(now mesh.Time) {
+	for key, current := range s.searches {
+		if now.Sub(current.lastNeedTime) > searchIdleTimeout {
+			delete(s.searches, key)
+		}
+	}
+}
+
+func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
+	s.testTunnels(now, site, current.flowPolicy, true)
+	if !current.flowPolicy.AllowRelay {
+		return
+	}
+	urgency := mesh.Urgent
+	if now.Sub(current.startTime) > urgentSearchDuration {
+		urgency = mesh.Routine
+	}
+	for _, relay := range s.listRelays(now, site, current) {
+		s.prober.ActivatePeer(now, relay, now.Add(searchIdleTimeout))
+		path, _, isReachable := s.prober.SelectControlPath(now, relay, 0)
+		if isReachable {
+			s.sender.Send(now, path, urgency, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
+		}
+		if !isReachable || current.isBlocked {
+			s.testTunnels(now, relay, current.flowPolicy, !isReachable && urgency == mesh.Routine)
+		}
+	}
+}
+
+// testTunnels tests the permitted tunnels to site that are not ready.
+func (s *Steering) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool) {
+	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
+		if describeUnmeasured(path, attributes).IsPermittedBy(flowPolicy) && (includesMetered || attributes.MeteredCount == 0) {
+			s.testUnlessReady(now, path)
+		}
+	}
+}
+
+func (s *Steering) testUnlessReady(now mesh.Time, path mesh.Path) {
+	monitor := s.prober.MonitorPath(path)
+	if state := s.describeMonitor(now, monitor); !state.IsReady(now) {
+		s.prober.Test(now, monitor)
+	}
+}
+
+// listRelays returns the relays to ask for legs to site: the home relays of both ends, which
+// have one leg measured already, and from the third round on a random sample of the others.
+func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *search) []mesh.SiteID {
+	localSite, age, all := s.prober.Site().ID, now.Sub(current.startTime), s.config.Relays()
+	relays := slices.Concat(s.config.HomeRelays(localSite), s.config.HomeRelays(site))
+	if age > 2*s.prober.TickInterval() && (current.hasLegs || len(current.failedRegions) < 2) {
+		sampleCount := 1
+		if age < urgentSearchDuration && current.isBlocked {
+			sampleCount = maxRelaySampleCount
+		}
+		// A relay is sampled in two successive rounds, because the first may only establish a tunnel to it.
+		current.sampleIndex++
+		for offset := range min(sampleCount, len(all)) {
+			relays = append(relays, all[(current.sampleIndex/2+offset)%len(all)])
+		}
+	}
+	slices.Sort(relays)
+	return slices.DeleteFunc(slices.Compact(relays), func(relay mesh.SiteID) bool { return relay == site || relay == localSite })
+}
+
+// HandleLegReport tests, end to end, the most promising path through relay for each search for the reported site.
+// The report only selects what to measure. No decision uses it.
+func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire.LegMessage) {
+	for transports := range policy.AllTransports + 1 {
+		current := s.searches[searchKey{report.Site, transports, true}]
+		if current == nil {
+			continue
+		}
+		current.hasLegs = current.hasLegs || len(report.Legs) > 0
+		if region := s.config.Site(relay).RegionID; len(report.Legs) == 0 && !slices.Contains(current.failedRegions, region) {
+			current.failedRegions = append(current.failedRegions, region)
+		}
+		// The first path to answer gets a blocked flow, so a poor one is tested only after the good ones had their time.
+		acceptsPoorPath := current.isBlocked && now.Sub(current.startTime) > urgentSearchDuration/2
+		predictions := s.composeRelayedPaths(now, relay, report, current.flowPolicy)
+		// What blocks a flow may have taken other local uplinks too, which their idle tunnels do not show yet.
+		if !current.isBlocked && len(predictions) > 0 {
+			predictions = predictions[:1]
+		}
+		for _, predicted := range predictions {
+			if acceptsPoorPath || !predicted.isPoor {
+				s.testUnlessReady(now, predicted.path)
+			}
+		}
+	}
+}
+
+// prediction is what the two legs of a relayed path suggest about it.
+type prediction struct {
+	path   mesh.Path
+	cost   float64
+	isPoor bool
+}
+
+func comparePredictions(a, b prediction) int {
+	if a.isPoor == b.isPoor {
+		return cmp.Compare(a.cost, b.cost)
+	}
+	if a.isPoor {
+		return 1
+	}
+	return -1
+}
+
+// composeRelayedPaths returns, for each local uplink, the best combination of a live tunnel to relay and a reported leg, best first.
+func (s *Steering) composeRelayedPaths(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy) []prediction {
+	var predictions []prediction
+	for _, monitor := range s.prober.FindPeer(relay).Monitors() {
+		first, isUsable := s.prober.EstimateLeg(now, monitor)
+		if !isUsable || monitor.Path.IsRelayed() {
+			continue
+		}
+		for _, leg := range report.Legs {
+			path := mesh.JoinLegs(monitor.Path, mesh.Path{Site: report.Site, Local: leg.RelayOut, Remote: leg.Remote})
+			attributes, exists := s.prober.DescribePath(path)
+			if !exists || !describeUnmeasured(path, attributes).IsPermittedBy(flowPolicy) {
+				continue
+			}
+			metrics := first
+			metrics.LatencyMs += float64(leg.LatencyMs)
+			metrics.JitterMs = max(metrics.JitterMs, float64(leg.JitterMs))
+			metrics.LossPercent += float64(leg.LossPercent)
+			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
+			isPoor := !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent >= probe.OutageLossPercent
+			predictions = append(predictions, prediction{path, flowPolicy.Cost(&metrics), isPoor})
+		}
+	}
+	slices.SortStableFunc(predictions, comparePredictions)
+	var covered mesh.UplinkSet
+	return slices.DeleteFunc(predictions, func(predicted prediction) bool {
+		isCovered := covered.Contains(predicted.path.Local)
+		covered = covered.With(predicted.path.Local, true)
+		return isCovered
+	})
+}

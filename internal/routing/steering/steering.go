@@ -1,0 +1,143 @@
+// Package steering connects the flow table to the prober and the selector.
+//
+// It describes paths and flows to the selector as values (state.go), and executes the plans that come back (execute.go): for
+// new flows (place.go), and for the flows on each path in use (usage.go). It also finds the metered and relayed paths that
+// nothing measures until a plan asks for them (search.go). It holds every timer, and makes no choice between paths.
+//
+// The package does no I/O and is not safe for concurrent use.
+package steering
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+const (
+	// PeerIdleTimeout is how long a peer stays active after its last flow.
+	PeerIdleTimeout = 5 * time.Minute
+	// maxMovesPerTick bounds the flows that are moved one by one between two ticks, so that probing never stalls.
+	maxMovesPerTick = 100_000
+)
+
+// Options configures a Steering.
+type Options struct {
+	Strategy selector.Strategy
+	Config   *config.Config
+	Random   *rand.Rand
+	Prober   *probe.Prober
+	Sender   probe.Sender
+}
+
+// Steering implements flow.Selector.
+type Steering struct {
+	strategy selector.Strategy
+	config   *config.Config
+	random   *rand.Rand
+	prober   *probe.Prober
+	sender   probe.Sender
+	planner  *selector.Planner
+	table    *flow.Table
+
+	isEnabled    bool
+	enableTime   mesh.Time
+	usagesByPath map[mesh.Path]*usage
+	usages       []*usage
+	failing      []*usage // those whose path is not up, which cannot wait for a tick
+	services     map[serviceKey]serviceChoice
+	searches     map[searchKey]*search
+
+	lastTickTime mesh.Time
+	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
+	hasNewInput  bool          // a path changed state or passed a test since the last Advance
+	deadline     mesh.Time     // the earliest RetryTime of a plan
+	moveBudget   int           // how many flows may still be moved one by one in this tick
+
+	// Scratch space.
+	states     []selector.PathState
+	groups     []*flow.Group
+	singleSite [1]mesh.SiteID
+}
+
+// New returns a Steering that defers every decision until SetEnabled(true). SetFlowTable must be called before any other method.
+func New(now mesh.Time, options Options) *Steering {
+	return &Steering{
+		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
+		planner:      selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		usagesByPath: make(map[mesh.Path]*usage),
+		services:     make(map[serviceKey]serviceChoice),
+		searches:     make(map[searchKey]*search),
+		lastTickTime: now, deadline: mesh.Never,
+	}
+}
+
+// SetFlowTable sets the table whose flows are steered.
+func (s *Steering) SetFlowTable(table *flow.Table) { s.table = table }
+
+// SetEnabled sets whether decisions are made. They are not while the configuration may be out of date.
+func (s *Steering) SetEnabled(now mesh.Time, isEnabled bool) {
+	if isEnabled != s.isEnabled {
+		s.isEnabled, s.enableTime, s.hasNewInput = isEnabled, now, true
+		clear(s.services)
+	}
+}
+
+// SetConfig activates next. The prober must have activated it before.
+func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
+	s.config = next
+	clear(s.services)
+	for _, u := range s.usages {
+		s.attachMonitor(now, u)
+	}
+}
+
+// HandleStateChange notes a new state of the path of monitor.
+func (s *Steering) HandleStateChange(monitor *probe.Monitor) {
+	s.hasNewInput = true
+	clear(s.services)
+	if u := s.usagesByPath[monitor.Path]; u != nil {
+		s.markFailing(u)
+	}
+}
+
+// HandleTestPassed notes a new round trip, for which flows may be waiting.
+func (s *Steering) HandleTestPassed() { s.hasNewInput = true }
+
+// Tick reviews every path in use. Advance must follow it.
+func (s *Steering) Tick(now mesh.Time) {
+	// A stall must not release the moves of its whole duration at once.
+	s.elapsed = min(now.Sub(s.lastTickTime), 2*s.prober.TickInterval())
+	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
+	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
+	s.expireSearches(now)
+	clear(s.services)
+	if !s.isEnabled {
+		return
+	}
+	for _, u := range s.usages {
+		s.reviewUsage(now, u)
+	}
+}
+
+// Advance moves flows off the paths that have stopped delivering, and decides the flows that were waiting for an answer.
+func (s *Steering) Advance(now mesh.Time) {
+	if now >= s.deadline {
+		s.hasNewInput, s.deadline = true, mesh.Never
+	}
+	if !s.hasNewInput || !s.isEnabled {
+		return
+	}
+	s.hasNewInput = false
+	s.failOver(now)
+	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(probe.DeadlineGranularity))
+	s.table.RetryPending(now)
+}
+
+// NextDeadline returns when Advance has work that cannot wait for a tick.
+func (s *Steering) NextDeadline() mesh.Time { return s.deadline }
