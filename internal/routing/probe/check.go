@@ -15,7 +15,7 @@ const (
 	// spikeTolerance is the sudden rise in one-way delay that causes no StateDown. Wireless links have such spikes.
 	spikeTolerance = 115 * time.Millisecond
 	// A path of unknown round-trip time fails as late as a failover within 3 s allows, and at the limit if packets arrive on it.
-	silentFailureAge = 2400 * time.Millisecond
+	silentFailureAge = 2000 * time.Millisecond
 	oneWayFailureAge = 2900 * time.Millisecond
 	// minRetestInterval limits how often a path that is down is tested on demand.
 	minRetestInterval = 250 * time.Millisecond
@@ -193,8 +193,8 @@ func (p *Prober) RetestPeer(now mesh.Time, peer *Peer) (timeout time.Duration) {
 	return timeout
 }
 
-// retestPath requests a round trip on a path that may have recovered, without discarding the evidence for a failure.
-func (p *Prober) retestPath(now mesh.Time, monitor *Monitor) {
+// Retest requests a round trip on a path that may have recovered, without discarding the evidence for a failure.
+func (p *Prober) Retest(now mesh.Time, monitor *Monitor) {
 	if monitor.isInUse() {
 		p.sendRequest(now, monitor)
 		return

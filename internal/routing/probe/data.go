@@ -63,10 +63,13 @@ func (d *dataState) isActive(now mesh.Time) bool {
 	return d != nil && now.Sub(d.arrivalTime) < time.Second
 }
 
-// isStreaming reports whether data has been arriving so regularly that its silence shows a failure sooner than probes do. d may be nil.
-func (d *dataState) isStreaming(now mesh.Time) bool {
-	return d.isActive(now) && d.showsMisses && d.getSilenceLimit() < probeIntervals[RateFast]
+// showsSilence reports whether data has been arriving so regularly that a silence of duration is a miss. d may be nil.
+func (d *dataState) showsSilence(now mesh.Time, duration time.Duration) bool {
+	return d.isActive(now) && d.showsMisses && !d.isMissed && d.getSilenceLimit() < duration
 }
+
+// isStreaming reports whether data shows a failure sooner than fast probes do. d may be nil.
+func (d *dataState) isStreaming(now mesh.Time) bool { return d.showsSilence(now, probeIntervals[RateFast]) }
 
 // sampleData reads the counters of a path that carries flows.
 func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {

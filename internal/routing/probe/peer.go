@@ -109,6 +109,9 @@ func (p *Peer) ownsFlows() bool {
 // IsReachable reports whether any path to the peer is alive.
 func (p *Peer) IsReachable() bool { return p != nil && p.aliveCount > 0 }
 
+// ReachableTime returns when a path to the peer last came alive while no other was.
+func (p *Peer) ReachableTime() mesh.Time { return p.reachableTime }
+
 // LastRoundTripTime returns the start of the latest completed round trip on any path to the peer.
 func (p *Peer) LastRoundTripTime() mesh.Time { return p.lastRoundTripTime }
 
@@ -164,7 +167,7 @@ func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 	for _, monitor := range p.peersByID.Get(site).Monitors() {
 		isNeeded := monitor.getLocalRate(now) != RateNone || now.Sub(monitor.lastTestTime) < mesh.MaxRoundTripAge
 		if monitor.state != StateAlive && isNeeded {
-			p.retestPath(now, monitor)
+			p.Retest(now, monitor)
 		}
 	}
 }

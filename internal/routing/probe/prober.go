@@ -244,8 +244,11 @@ func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
 		monitor.dueTime, monitor.unacknowledgedTime, monitor.data = mesh.Never, 0, nil
 		monitor.inbound.discardGaps()
 		previous := monitor.state
-		monitor.discardEvidence() // A flow or the next miss starts another test.
+		monitor.discardEvidence()
 		p.handleTransition(now, monitor, previous)
+		if monitor.isInUse() {
+			p.Test(now, monitor)
+		}
 	}
 }
 

@@ -49,9 +49,9 @@ var probeIntervals = [...]time.Duration{
 	RateBurst:     50 * time.Millisecond,
 }
 
-// inUseInterval replaces that of RateNormal on a path in use. The next probe reveals a restart of
-// the peer within P6's second, and a one-way failure in time for a test and a move within 3 s.
-const inUseInterval = 800 * time.Millisecond
+// inUseInterval replaces that of RateNormal on a path in use, unless its data shows a silence sooner. The next probe
+// reveals a restart of the peer within P6's second, and a one-way failure in time for a test and a move within 3 s.
+const inUseInterval = 500 * time.Millisecond
 
 // demand records who needs a path to be probed, and how often.
 type demand struct {
@@ -159,7 +159,7 @@ func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
 
 func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
 	switch {
-	case rate == RateNormal && monitor.CarriesFlows() && p.options.MissCount == 1:
+	case rate == RateNormal && monitor.CarriesFlows() && p.options.MissCount == 1 && !monitor.data.showsSilence(p.tickTime, inUseInterval):
 		return inUseInterval
 	case rate != RateIdle || monitor.MeteredCount > 0:
 		return probeIntervals[rate]
@@ -188,7 +188,7 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 		p.sendNotice(now, monitor)
 	}
 	if requested := monitor.getLocalRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.isTesting() {
-		// The peer adopts the requested rate at its next tick, whatever it has announced. Its idle interval may be the longest.
+		// The peer adopts the requested rate at its next tick, whatever it has announced. It may have the longest interval of that rate.
 		interval := max(p.getInterval(monitor, requested), probeIntervals[requested])
 		monitor.dueTime = min(monitor.dueTime, now.Add(monitor.roundTrip+2*p.options.TickInterval+interval))
 	}

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -9,8 +10,8 @@ import (
 
 const (
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
-	// the alternatives are. It leaves the binding more than half a second of the 3 s that a failover may take.
-	maxEvacuationTime = 2300 * time.Millisecond
+	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
+	maxEvacuationTime = 2100 * time.Millisecond
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
 	searchTimeout = 700 * time.Millisecond
 )
@@ -44,16 +45,11 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	if current.Liveness == LivenessDown && group.IsGreedy && !isLate {
 		return plan // Its own queue can delay a path by more than a second.
 	}
-	if current.Liveness == LivenessDown {
-		// A peer that was stalled or busy answers one uplink after another, so the answer on this path may follow.
-		answerTime := ranked.candidates[0].AnswerTime
-		if group.FirstAnswerTime != 0 {
-			answerTime = group.FirstAnswerTime
-		}
-		if retryTime := answerTime.Add(current.DownTimeout); now < retryTime || !current.IsOverdue {
-			plan.RetryTime = retryTime
-			return plan
-		}
+	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
+	answerTime := cmp.Or(group.FirstAnswerTime, ranked.candidates[0].AnswerTime)
+	if retryTime := answerTime.Add(current.DownTimeout); now < retryTime && minTime != 0 || current.Liveness == LivenessDown && !current.IsOverdue {
+		plan.RetryTime = retryTime
+		return plan
 	}
 	if !isLate && expectsBetterPath(now, group, plan, &ranked, isWaiting) {
 		return plan

@@ -140,7 +140,7 @@ func (p *Planner) testUnranked(now mesh.Time, plan *Plan, ranked *ranking) (isWa
 		}
 		plan.Tests = append(plan.Tests, path)
 		// An answer that takes longer than mesh.MaxRoundTripAge is of no use, nor is one from a path that is known to be worse.
-		isExpected := !path.IsOverdue && !path.IsOnSilence && path.Timeout < mesh.MaxRoundTripAge
+		isExpected := !path.IsOverdue && path.Timeout < mesh.MaxRoundTripAge
 		isWaiting = isWaiting || isExpected && p.mayBeatBest(path, ranked)
 	}
 	return isWaiting

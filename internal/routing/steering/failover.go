@@ -2,6 +2,7 @@ package steering
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -52,12 +53,10 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	if u.monitor != nil && u.monitor.State() != probe.StateFailed {
 		s.prober.Test(now, u.monitor)
 	}
+	s.retestAfterOutage(now, u)
 	plan := s.planFailover(now, u, group, []mesh.SiteID{u.path.Site})
 	if len(plan.Targets) > 0 {
-		u.failure.reachableTime, u.failure.retestTime = now, 0
-		if u.failure.firstAnswerTime == 0 {
-			u.failure.firstAnswerTime = plan.Targets[0].AnswerTime
-		}
+		s.recordAnswer(now, u, plan.Targets[0].AnswerTime)
 	} else if s.mayChangeSite(now, u, group) {
 		otherSites := slices.DeleteFunc(slices.Clone(s.listServingSites(now, group.Destination)), func(site mesh.SiteID) bool {
 			return site == u.path.Site
@@ -72,6 +71,22 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 		plan.OverridesDwell = false
 	}
 	s.moveFlows(now, plan, group)
+}
+
+// retestAfterOutage gives the path of u one more timeout when its site answers again, because whatever repaired another path may have repaired it.
+func (s *Steering) retestAfterOutage(now mesh.Time, u *usage) {
+	if u.monitor != nil && u.monitor.Peer.ReachableTime() > max(u.failure.startTime.Add(time.Second), u.failure.firstAnswerTime) {
+		u.failure.firstAnswerTime = now
+		s.prober.Retest(now, u.monitor)
+	}
+}
+
+// recordAnswer notes that another path to the site of u is ready, which the site answered at answerTime.
+func (s *Steering) recordAnswer(now mesh.Time, u *usage, answerTime mesh.Time) {
+	if u.failure.firstAnswerTime == 0 {
+		u.failure.firstAnswerTime = answerTime
+	}
+	u.failure.reachableTime, u.failure.retestTime = now, 0
 }
 
 // planFailover plans the move of group to a path to one of sites, and requests the samples that the plan needs.

@@ -208,7 +208,8 @@ func (s *Steering) composeRelayedPaths(now mesh.Time, relay mesh.SiteID, report 
 			metrics.JitterMs = max(metrics.JitterMs, float64(leg.JitterMs))
 			metrics.LossPercent += float64(leg.LossPercent)
 			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
-			isPoor := !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent >= probe.OutageLossPercent
+			isRelayMetered := monitor.Peer.Site.Uplinks[leg.RelayOut].Metered // Another relay's line is likely to work.
+			isPoor := isRelayMetered || !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent >= probe.OutageLossPercent
 			predictions = append(predictions, prediction{path, flowPolicy.Cost(&metrics), isPoor})
 		}
 	}
