@@ -69,7 +69,9 @@ func (d *dataState) showsSilence(now mesh.Time, duration time.Duration) bool {
 }
 
 // isStreaming reports whether data shows a failure sooner than fast probes do. d may be nil.
-func (d *dataState) isStreaming(now mesh.Time) bool { return d.showsSilence(now, probeIntervals[RateFast]) }
+func (d *dataState) isStreaming(now mesh.Time) bool {
+	return d.showsSilence(now, probeIntervals[RateFast])
+}
 
 // sampleData reads the counters of a path that carries flows.
 func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {

@@ -31,6 +31,9 @@ type Group struct {
 	// SearchTime is when the first plan after StartTime asked for a search, or 0.
 	SearchTime mesh.Time
 
+	// ExitTime is when the first plan after StartTime moved flows that are not critical, or 0.
+	ExitTime mesh.Time
+
 	// Elapsed is the time for which this plan releases paced moves.
 	Elapsed time.Duration
 	// IsReviewDue is true about once a second.

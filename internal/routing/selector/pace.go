@@ -37,6 +37,9 @@ func (p *Planner) computeExitShare(now mesh.Time, group *Group, startTime mesh.T
 	}
 	period, age := computeExitPeriod(group.Policy.Priority), now.Sub(startTime)
 	remainingTime := period - age
+	if age < exitStep {
+		remainingTime *= 2 // No queue report reflects the first moves yet.
+	}
 	if age > lateExitFactor*computeExitPeriod(policy.LowestPriority) {
 		remainingTime = lateExitFactor * period
 	}

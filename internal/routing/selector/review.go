@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func (p *Planner) Review(now mesh.Time, group *Group) *Plan {
 	switch best := &ranked.candidates[0]; {
 	case cause == mesh.ReasonPolicyChange || mustLeave && best.Tier < current.Tier:
 		plan.Reason, plan.IsForced = cause, cause == mesh.ReasonPolicyChange
-		plan.Share = p.computeExitShare(now, group, group.StartTime, current.Estimate.LossScope == estimator.ScopeLocalUplink)
+		plan.Share = p.computeExitShare(now, group, cmp.Or(group.ExitTime, now), current.Estimate.LossScope == estimator.ScopeLocalUplink)
 	case cause == mesh.ReasonCongestion:
 		p.planYield(group, plan)
 	case group.IsReviewDue && p.isWorthDrifting(&current, best, group.Policy, cause):

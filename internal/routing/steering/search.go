@@ -54,7 +54,8 @@ func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
 func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
 	key := newSearchKey(site, flowPolicy)
 	current := s.searches[key]
-	if current == nil {
+	// A flow that is newly blocked must not wait for the rare rounds of an earlier search.
+	if current == nil || isBlocked && now.Sub(current.lastNeedTime) > 4*s.prober.TickInterval() {
 		current = &search{flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
 		s.searches[key] = current
 	}

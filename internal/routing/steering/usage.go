@@ -38,6 +38,7 @@ type usage struct {
 	emptyTime          mesh.Time // when the last group left
 	nextActivationTime mesh.Time
 	breachTime         mesh.Time // since when the path is drained, forbidden or in breach of strictest; 0 if it is not
+	exitTime           mesh.Time // see selector.Group
 	failure            failure
 }
 
@@ -163,7 +164,7 @@ func (s *Steering) reviewUsage(now mesh.Time, u *usage) {
 	}
 	isInBreach := s.planner.IsInBreach(current.Estimate, u.strictest, u.breachTime != 0)
 	if u.isPermitted && !current.IsDrained && !isInBreach {
-		u.breachTime = 0
+		u.breachTime, u.exitTime = 0, 0
 	} else if u.breachTime == 0 {
 		u.breachTime = now
 	}
@@ -181,11 +182,14 @@ func (s *Steering) reviewUsage(now mesh.Time, u *usage) {
 			continue
 		}
 		described, sites := s.describeGroup(u, &current, group), []mesh.SiteID{u.path.Site}
-		described.StartTime, described.IsReviewDue = u.breachTime, isReviewDue
+		described.StartTime, described.ExitTime, described.IsReviewDue = u.breachTime, u.exitTime, isReviewDue
 		described.Alternatives = s.describePaths(now, sites, u.monitor)
 		s.comparePaths(now, &described)
 		plan := s.planner.Review(now, &described)
 		s.requestSamples(now, plan, sites, group.Policy)
+		if u.exitTime == 0 && u.breachTime != 0 && plan.Reason != mesh.ReasonPending && !group.Policy.IsCritical() {
+			u.exitTime = now
+		}
 		s.moveFlows(now, plan, group)
 	}
 }
