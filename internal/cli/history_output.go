@@ -31,8 +31,7 @@ func writeQualityHistory(output *textOutput, address string, history *pathmeshv1
 	if address != "" {
 		writeFlowExplanations(output, address, history)
 	} else {
-		breached := slices.DeleteFunc(slices.Clone(history.Flows), func(stay *pathmeshv1.Stay) bool { return stay.OutOfSla == nil })
-		writeSection(output, "Flows out of SLA; give an address for an explanation", breached,
+		writeSection(output, "Flows out of SLA; give an address for an explanation", history.Flows,
 			[]string{"FLOW", "POLICY", "PATH", "PERIOD", "OUT OF SLA", "CAUSE"}, formatStayRow)
 	}
 	writeSection(output, "Moves", history.Moves, []string{"TIME", "FLOW", "POLICY", "REASON", "FROM", "TO"}, formatRecordedMove)

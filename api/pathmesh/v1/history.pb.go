@@ -116,6 +116,7 @@ type GetHistoryResponse struct {
 	Site   string  `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Period *Period `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
 	// Each stay of a flow on a path, worst first. Flows of priority 0 and 1 are always recorded, and others while out of SLA.
+	// Without an address, it lists only stays out of SLA.
 	Flows []*Stay `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The paths that broke the SLA of a policy while they carried its flows, worst first.
 	// With an address, this list and paths cover the remote sites of the flows found, or else the site of that address.

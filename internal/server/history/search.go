@@ -37,7 +37,7 @@ func (i *Interval) getPeriod(first, last Offset) Period {
 // Query selects records. A zero field selects everything.
 type Query struct {
 	Period
-	// Prefix and Port select the flows with such a source or destination.
+	// Prefix and Port select the flows with such a source or destination. Without them, only stays out of SLA are selected.
 	Prefix netip.Prefix
 	Port   uint16
 	Site   mesh.SiteID // the remote site
@@ -190,7 +190,8 @@ func (s *Search) addStays(interval *Interval) {
 	compareStarts := func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }
 	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), compareStarts) {
 		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: 1}
-		if !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow) {
+		isRelevant := record.Incident != nil || s.query.Prefix.IsValid()
+		if !isRelevant || !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow) {
 			continue
 		}
 		if !s.flows.addStay(&added, interval, record.Incident) {
