@@ -65,7 +65,7 @@ func (o fleetOutput) writeFleet(fleet *pathmeshv1.GetFleetResponse) {
 	writeFleetTable(o, "Sites that did not answer", fleet.UnansweredSites, []string{"SITE", "REGION", "STATE"},
 		func(site *pathmeshv1.UnansweredSite) []string {
 			if site.Heard {
-				return []string{site.Site, site.Region, "heard by a hub, but slow"}
+				return []string{site.Site, site.Region, "slow, or down for only seconds"}
 			}
 			return []string{site.Site, site.Region, "down or cut off"}
 		})
@@ -101,18 +101,18 @@ func (o fleetOutput) writeCarriers(carriers []*pathmeshv1.CarrierSummary) {
 	if !o.showsAll {
 		title += " with impaired uplinks"
 		carriers = slices.DeleteFunc(slices.Clone(carriers), func(carrier *pathmeshv1.CarrierSummary) bool {
-			return carrier.DegradedCount+carrier.DownCount+carrier.DrainedCount == 0 && carrier.SuspectedSymptom == ""
+			return carrier.DegradedCount+carrier.DownCount+carrier.UnknownCount+carrier.DrainedCount == 0 && carrier.SuspectedSymptom == ""
 		})
 		slices.SortStableFunc(carriers, func(a, b *pathmeshv1.CarrierSummary) int {
 			return int(b.DegradedCount+b.DownCount) - int(a.DegradedCount+a.DownCount)
 		})
 	}
-	columns := []string{"REGION", "CARRIER", "UPLINKS", "UP", "DEGRADED", "DOWN", "DRAINED", "FLOWS", "RATE", "SUSPECTED"}
+	columns := []string{"REGION", "CARRIER", "UPLINKS", "UP", "DEGRADED", "DOWN", "UNKNOWN", "DRAINED", "FLOWS", "RATE", "SUSPECTED"}
 	writeFleetTable(o, title, carriers, columns, func(carrier *pathmeshv1.CarrierSummary) []string {
 		return []string{
 			carrier.Region, carrier.Carrier, formatCount(carrier.UplinkCount), formatCount(carrier.UpCount), formatCount(carrier.DegradedCount),
-			formatCount(carrier.DownCount), formatCount(carrier.DrainedCount), formatCount(carrier.FlowCount),
-			formatRoundedRate(carrier.FlowRateBps), carrier.SuspectedSymptom,
+			formatCount(carrier.DownCount), formatCount(carrier.UnknownCount), formatCount(carrier.DrainedCount),
+			formatCount(carrier.FlowCount), formatRoundedRate(carrier.FlowRateBps), carrier.SuspectedSymptom,
 		}
 	})
 }

@@ -62,28 +62,37 @@ func (s querySource) BuildReport(now mesh.Time) fleet.Report {
 		}
 		entry.Observations, entry.Symptom = observer.Observe(index)
 		// Tunnels that all lead to dead peers are no evidence against their uplink.
-		entry.IsDown = uplink.IsDown || uplink.LivePathCount == 0 && entry.Symptom == fleet.SymptomDown
+		entry.IsUnknown = uplink.IsDown && len(entry.Observations) == 0
+		entry.IsDown = !entry.IsUnknown && (uplink.IsDown || uplink.LivePathCount == 0 && entry.Symptom == fleet.SymptomDown)
 		report.Uplinks = append(report.Uplinks, entry)
 	}
 	return report
 }
 
 func (s querySource) observeTunnels(now mesh.Time, local *config.Site) *fleet.Observer {
-	observer, peers := fleet.NewObserver(local), s.prober.Peers()
-	var tunnels []fleet.Tunnel
+	observer, peers := fleet.NewObserver(local, s.Config().Policies), s.prober.Peers()
 	for index := 0; index < len(peers); index += 1 + len(peers)/maxObservedPeerCount {
-		tunnels = tunnels[:0]
-		for _, path := range s.ListPaths(now, peers[index].Site.ID) {
-			isDown := path.State >= probe.StateDown
-			if !path.Path.IsRelayed() && (isDown || path.State == probe.StateAlive && path.SampleCount > 0) {
-				tunnels = append(tunnels, fleet.Tunnel{
-					Local: path.Path.Local, Remote: path.Path.Remote, IsDown: isDown, Metrics: path.Metrics, SampleCount: path.SampleCount,
-				})
-			}
-		}
-		observer.AddPeer(peers[index].Site, tunnels)
+		observer.AddPeer(peers[index].Site, listTunnels(now, peers[index]))
 	}
 	return observer
+}
+
+// listTunnels returns the direct paths to peer that are measured or down.
+func listTunnels(now mesh.Time, peer *probe.Peer) (tunnels []fleet.Tunnel) {
+	for _, monitor := range peer.Monitors() {
+		estimate, isDown := monitor.Estimate(now), monitor.State() >= probe.StateDown
+		isMeasured := monitor.State() == probe.StateAlive && estimate.SampleCount > 0
+		if monitor.Path.IsRelayed() || !isDown && !isMeasured {
+			continue
+		}
+		tunnel := fleet.Tunnel{
+			Local: monitor.Path.Local, Remote: monitor.Path.Remote, IsDown: isDown, RoundTripTime: monitor.LastRoundTripTime(),
+			LatencyMs: estimate.Mean.LatencyMs, JitterMs: estimate.Mean.JitterMs,
+		}
+		tunnel.PacketCount, tunnel.LostCount = monitor.Samples().CountOwnPackets(now)
+		tunnels = append(tunnels, tunnel)
+	}
+	return tunnels
 }
 
 func (s querySource) countOwnedFlows(now mesh.Time) map[policy.ID]fleet.FlowCounts {

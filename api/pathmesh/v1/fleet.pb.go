@@ -219,7 +219,7 @@ type SuspectedFault struct {
 	RemoteCarrier string `protobuf:"bytes,5,opt,name=remote_carrier,json=remoteCarrier,proto3" json:"remote_carrier,omitempty"`
 	// down, loss, delay or jitter.
 	Symptom string `protobuf:"bytes,6,opt,name=symptom,proto3" json:"symptom,omitempty"`
-	// The mean over the impaired tunnels: a percentage for loss, and milliseconds for jitter and for
+	// A mean: the percentage of both directions for loss, and milliseconds for jitter and for
 	// the round-trip time in excess of the fastest tunnel to the same peer.
 	Magnitude float64 `protobuf:"fixed64,7,opt,name=magnitude,proto3" json:"magnitude,omitempty"`
 	// Uplinks, or sites for the scope region.
@@ -406,10 +406,11 @@ type CarrierSummary struct {
 	Carrier string                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	// In the inventory.
 	UplinkCount uint32 `protobuf:"varint,3,opt,name=uplink_count,json=uplinkCount,proto3" json:"uplink_count,omitempty"`
-	// Each uplink of a site that answered is up, degraded or down. It may also be drained.
+	// Each uplink of a site that answered is in one state of ImpairedUplink. It may also be drained.
 	UpCount       uint32 `protobuf:"varint,4,opt,name=up_count,json=upCount,proto3" json:"up_count,omitempty"`
 	DegradedCount uint32 `protobuf:"varint,5,opt,name=degraded_count,json=degradedCount,proto3" json:"degraded_count,omitempty"`
 	DownCount     uint32 `protobuf:"varint,6,opt,name=down_count,json=downCount,proto3" json:"down_count,omitempty"`
+	UnknownCount  uint32 `protobuf:"varint,11,opt,name=unknown_count,json=unknownCount,proto3" json:"unknown_count,omitempty"`
 	DrainedCount  uint32 `protobuf:"varint,7,opt,name=drained_count,json=drainedCount,proto3" json:"drained_count,omitempty"`
 	// A flow counts on the uplinks at both of its ends.
 	FlowCount   uint32 `protobuf:"varint,8,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
@@ -488,6 +489,13 @@ func (x *CarrierSummary) GetDegradedCount() uint32 {
 func (x *CarrierSummary) GetDownCount() uint32 {
 	if x != nil {
 		return x.DownCount
+	}
+	return 0
+}
+
+func (x *CarrierSummary) GetUnknownCount() uint32 {
+	if x != nil {
+		return x.UnknownCount
 	}
 	return 0
 }
@@ -717,7 +725,7 @@ type UnhealthySite struct {
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	// As in GetStatusResponse.
 	NotReadyCauses []string `protobuf:"bytes,3,rep,name=not_ready_causes,json=notReadyCauses,proto3" json:"not_ready_causes,omitempty"`
-	// Only those that are down, degraded or drained.
+	// Only those that are not up, or are drained.
 	Uplinks           []*ImpairedUplink `protobuf:"bytes,4,rep,name=uplinks,proto3" json:"uplinks,omitempty"`
 	OutOfSlaFlowCount uint32            `protobuf:"varint,5,opt,name=out_of_sla_flow_count,json=outOfSlaFlowCount,proto3" json:"out_of_sla_flow_count,omitempty"`
 	// The details as one line of text.
@@ -802,7 +810,7 @@ type ImpairedUplink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Carrier string                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	// up, degraded or down.
+	// up, degraded, down, or unknown (it gets no answer, but its only peers are dead).
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// As in SuspectedFault, for the state degraded.
 	Symptom       string `protobuf:"bytes,4,opt,name=symptom,proto3" json:"symptom,omitempty"`
@@ -880,7 +888,7 @@ type UnansweredSite struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	// A hub still receives its packets, so it runs, but is slow or overloaded.
+	// A hub received its packets in the last seconds, so it is slow, or has only just failed.
 	Heard         bool `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -978,7 +986,7 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"site_count\x18\x02 \x01(\rR\tsiteCount\x12.\n" +
 	"\x13answered_site_count\x18\x03 \x01(\rR\x11answeredSiteCount\x120\n" +
-	"\x14unhealthy_site_count\x18\x04 \x01(\rR\x12unhealthySiteCount\"\xdb\x02\n" +
+	"\x14unhealthy_site_count\x18\x04 \x01(\rR\x12unhealthySiteCount\"\x80\x03\n" +
 	"\x0eCarrierSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12!\n" +
@@ -987,6 +995,7 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\x0edegraded_count\x18\x05 \x01(\rR\rdegradedCount\x12\x1d\n" +
 	"\n" +
 	"down_count\x18\x06 \x01(\rR\tdownCount\x12#\n" +
+	"\runknown_count\x18\v \x01(\rR\funknownCount\x12#\n" +
 	"\rdrained_count\x18\a \x01(\rR\fdrainedCount\x12\x1d\n" +
 	"\n" +
 	"flow_count\x18\b \x01(\rR\tflowCount\x12\"\n" +

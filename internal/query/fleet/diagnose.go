@@ -36,7 +36,7 @@ type Fault struct {
 	// Group has no carrier for ScopeRegion. Remote is set for ScopeRoute.
 	Group, Remote Group
 	Symptom       Symptom
-	// Magnitude is the mean over the impaired observations: a percentage for SymptomLoss, or milliseconds.
+	// Magnitude is a mean over the observations: a percentage for SymptomLoss, or milliseconds.
 	Magnitude float64
 	// AffectedCount of TotalCount uplinks show the fault, or sites for ScopeRegion.
 	AffectedCount, TotalCount uint64
@@ -52,6 +52,9 @@ func (e Evidence) countAll() (count uint64) {
 func (e Evidence) countImpaired() uint64 { return e.countAll() - uint64(e.Counts[SymptomNone]) }
 
 func (e Evidence) showsFault() bool {
+	if symptom, magnitude := e.findSymptom(); symptom == SymptomLoss && magnitude < maxLossPercent {
+		return false
+	}
 	return e.countImpaired() >= minWitnessCount && minImpairedShare*e.countImpaired() >= e.countAll()
 }
 
@@ -64,11 +67,11 @@ func (e Evidence) showsClearFault() bool {
 func (e Evidence) findSymptom() (Symptom, float64) {
 	impairedCounts := e.Counts[SymptomDown:]
 	symptom := SymptomDown + Symptom(slices.Index(impairedCounts, slices.Max(impairedCounts)))
-	magnitude := float64(e.Magnitudes[symptom]) / float64(max(e.Counts[symptom], 1))
 	if symptom == SymptomLoss {
-		magnitude /= 100
+		// The observations that lost nothing are samples of the same rate.
+		return symptom, float64(e.Magnitudes[symptom]) / 100 / max(float64(e.Counts[symptom])+float64(e.Counts[SymptomNone]), 1)
 	}
-	return symptom, magnitude
+	return symptom, float64(e.Magnitudes[symptom]) / float64(max(e.Counts[symptom], 1))
 }
 
 // FindFaults returns the smallest set of shared faults that explains s, the widest first. active has the inventory.
@@ -84,8 +87,8 @@ func (s *Summary) FindFaults(active *config.Config) []Fault {
 	groups := slices.SortedFunc(maps.Keys(s.Groups), compareGroups)
 	for _, group := range groups {
 		counts := s.Groups[group]
-		if counts.ProvenDown >= minWitnessCount && minDownShare*counts.ProvenDown >= counts.Answered {
-			blameGroup(Fault{Group: group, Symptom: SymptomDown, AffectedCount: counts.ProvenDown, TotalCount: counts.Answered})
+		if counts.Down >= minWitnessCount && minDownShare*counts.Down >= counts.Answered {
+			blameGroup(Fault{Group: group, Symptom: SymptomDown, AffectedCount: counts.Down, TotalCount: counts.Answered})
 		}
 	}
 	for {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -18,12 +18,15 @@ type impairFunc func(local, remote *config.Site, tunnel *Tunnel)
 
 // buildReport returns the report of a site with tunnels on two carriers to each of the first peerCount sites.
 func buildReport(active *config.Config, site *config.Site, peerCount mesh.SiteID, impair impairFunc) *Report {
-	observer, report := NewObserver(site), &Report{}
+	observer, report := NewObserver(site, active.Policies), &Report{}
 	for id := range peerCount {
 		var tunnels []Tunnel
 		for uplink := range isp + 1 {
-			tunnel := Tunnel{Local: uplink, Remote: uplink, Metrics: policy.Metrics{LatencyMs: 40}, SampleCount: 50}
+			tunnel := Tunnel{Local: uplink, Remote: uplink, LatencyMs: 40, PacketCount: 50}
 			impair(site, active.Site(id+1), &tunnel)
+			if !tunnel.IsDown && tunnel.RoundTripTime == 0 {
+				tunnel.RoundTripTime = mesh.Time(time.Hour)
+			}
 			tunnels = append(tunnels, tunnel)
 		}
 		observer.AddPeer(active.Site(id+1), tunnels)
@@ -45,22 +48,26 @@ func impairTrunk(change func(tunnel *Tunnel)) impairFunc {
 }
 
 func TestFindFaults(t *testing.T) {
-	active := configtest.New(t, 50)
-	addLoss := func(tunnel *Tunnel) { tunnel.Metrics.LossPercent = 4 }
+	active := configtest.ApplyText(t, configtest.New(t, 50), "create policy payment sla.latency=80ms")
+	addLoss := func(tunnel *Tunnel) { tunnel.LostCount = 2 }
 	for name, testCase := range map[string]struct {
 		impair                 impairFunc
 		peerCount              mesh.SiteID
 		expectedFaults         []string
 		expectedUnhealthyCount int
 	}{
-		"healthy":       {func(*config.Site, *config.Site, *Tunnel) {}, 5, nil, 0},
-		"lossy trunk":   {impairTrunk(addLoss), 5, []string{"0 2/2 loss 4 10/10"}, 10},
-		"failed trunk":  {impairTrunk(func(tunnel *Tunnel) { tunnel.IsDown = true }), 5, []string{"0 2/2 down 0 10/10"}, 10},
-		"slow trunk":    {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.LatencyMs = 91 }), 5, []string{"0 2/2 delay 51 10/10"}, 10},
-		"longer route":  {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.LatencyMs = 90 }), 5, nil, 0},
-		"jittery trunk": {impairTrunk(func(tunnel *Tunnel) { tunnel.Metrics.JitterMs = 20 }), 5, []string{"0 2/2 jitter 20 10/10"}, 10},
-		"only two hubs": {impairTrunk(addLoss), 2, []string{"0 2/2 loss 4 10/10"}, 0},
-		"dead hubs":     {func(_, remote *config.Site, tunnel *Tunnel) { tunnel.IsDown = remote.ID <= 4 }, 5, nil, 0},
+		"healthy":                      {func(*config.Site, *config.Site, *Tunnel) {}, 5, nil, 0},
+		"lossy trunk":                  {impairTrunk(addLoss), 5, []string{"0 2/2 loss 4 10/10"}, 10},
+		"failed trunk":                 {impairTrunk(func(tunnel *Tunnel) { tunnel.IsDown = true }), 5, []string{"0 2/2 down 0 10/10"}, 10},
+		"slow trunk":                   {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 91 }), 5, []string{"0 2/2 delay 51 10/10"}, 10},
+		"longer route":                 {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 90 }), 5, nil, 0},
+		"slower, but within every SLA": {func(_, _ *config.Site, tunnel *Tunnel) { tunnel.LatencyMs = 5 + 75*float64(tunnel.Local) }, 5, nil, 0},
+		"jittery trunk":                {impairTrunk(func(tunnel *Tunnel) { tunnel.JitterMs = 20 }), 5, []string{"0 2/2 jitter 20 10/10"}, 10},
+		"only two hubs":                {impairTrunk(addLoss), 2, []string{"0 2/2 loss 4 10/10"}, 0},
+		"dead hubs":                    {func(_, remote *config.Site, tunnel *Tunnel) { tunnel.IsDown = remote.ID <= 4 }, 5, nil, 0},
+		"hubs that have just died": {func(_, _ *config.Site, tunnel *Tunnel) {
+			tunnel.IsDown, tunnel.RoundTripTime = tunnel.Local == isp, mesh.Time(time.Hour)
+		}, 5, nil, 0},
 		"uplink of a hub": {func(local, remote *config.Site, tunnel *Tunnel) {
 			tunnel.IsDown = tunnel.Local == isp && (local.ID == 2 || remote.ID == 2)
 		}, 5, nil, 1},
@@ -90,17 +97,17 @@ func TestFindFaults(t *testing.T) {
 
 func TestDownUplinksWithoutLivePeersBlameNoCarrier(t *testing.T) {
 	active := configtest.New(t, 50)
-	for expectedCount, observations := range [][]Observation{nil, {{Remote: Group{Region: 1, Carrier: 2}, Symptom: SymptomDown}}} {
+	for expectedCount, silent := range []UplinkReport{{Index: isp, IsUnknown: true}, {Index: isp, IsDown: true}} {
 		var summary Summary
 		for site := range active.Sites() {
 			uplink := UplinkReport{Index: isp}
 			if site.RegionID == 2 && site.ID <= 15 {
-				uplink.IsDown, uplink.Observations = true, observations
+				uplink = silent
 			}
 			summary.AddReport(site, &Report{Uplinks: []UplinkReport{uplink}})
 		}
 		if faults := summary.FindFaults(active); len(faults) != expectedCount {
-			t.Errorf("observations %v: faults %v, expected %d", observations, faults, expectedCount)
+			t.Errorf("3 of 10 uplinks are %+v: faults %v, expected %d", silent, faults, expectedCount)
 		}
 	}
 }

@@ -5,14 +5,16 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Tunnels are impaired beyond these limits. They are independent of the policies, because a tunnel
-// that is too long for a strict policy has no fault. Loss and jitter are the usual limits of a call.
+// Tunnels are impaired beyond these limits. Breaking an SLA is not enough, because a tunnel that
+// is too long for a strict policy has no fault. Those for loss and jitter are the usual limits of a call.
 const (
 	maxLossPercent = 1
 	maxJitterMs    = 15
@@ -20,10 +22,16 @@ const (
 	// Carriers differ in the length of their routes, by a factor, and in their access lines, by a constant.
 	maxDelayFactor = 1.5
 	maxExtraMs     = 30
+	// A carrier that is slower but meets every SLA does no harm. This is the latency limit if no policy has a lower one.
+	maxHarmlessLatency = 150 * time.Millisecond
 	// These are added to the limits for each cellular end of a tunnel.
 	cellularExtraMs, cellularJitterMs = 60, 15
 
-	// minLostCount lost probes are needed to call one uplink degraded. Fewer happen by chance somewhere in a large mesh.
+	// The idle tunnels of a peer that has just died still look alive. So a tunnel that is down counts only
+	// if the peer answered on another one this much later, which is the probe interval of a tunnel in use.
+	minSurvivalTime = time.Second
+
+	// minLostCount lost packets are needed to call one uplink degraded. Fewer happen by chance somewhere in a large mesh.
 	minLostCount = 4
 )
 
@@ -31,33 +39,42 @@ const (
 type Tunnel struct {
 	Local, Remote mesh.UplinkIndex
 	IsDown        bool
-	Metrics       policy.Metrics // void if IsDown is set
-	SampleCount   int
+	RoundTripTime mesh.Time // when its latest round trip began
+	// The remaining fields are void if IsDown is set. The counts cover both directions.
+	LatencyMs, JitterMs    float64
+	PacketCount, LostCount float64
 }
 
 // Observer turns the tunnels of one site into observations.
 type Observer struct {
-	site   *config.Site
-	totals [mesh.MaxUplinks]map[Group]*tunnelTotals
+	site              *config.Site
+	harmlessLatencyMs float64
+	totals            [mesh.MaxUplinks]map[Group]*tunnelTotals
 }
 
 // tunnelTotals holds sums over the tunnels of one observation.
 type tunnelTotals struct {
-	tunnelCount, downCount, sampleCount int
-	lostCount                           float64
-	slowCount, jitteryCount             int
-	extraDelayMs, jitterMs              float64 // of the slow and of the jittery tunnels
+	tunnelCount, downCount  int
+	packetCount, lostCount  float64
+	slowCount, jitteryCount int
+	extraDelayMs, jitterMs  float64 // of the slow and of the jittery tunnels
 }
 
 // NewObserver returns an Observer for the local site.
-func NewObserver(site *config.Site) *Observer { return &Observer{site: site} }
+func NewObserver(site *config.Site, policies *policy.Set) *Observer {
+	harmlessLatency := maxHarmlessLatency
+	for _, entry := range policies.All() {
+		harmlessLatency = min(harmlessLatency, entry.SLA.Latency)
+	}
+	return &Observer{site: site, harmlessLatencyMs: units.ToMilliseconds(harmlessLatency)}
+}
 
 // AddPeer adds the tunnels to peer. It ignores a peer without a live one, whose silence says nothing about a carrier.
 func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
-	fastestMs := math.Inf(1)
+	fastestMs, aliveTime := math.Inf(1), mesh.Time(0)
 	for _, tunnel := range tunnels {
 		if !tunnel.IsDown {
-			fastestMs = min(fastestMs, tunnel.Metrics.LatencyMs)
+			fastestMs, aliveTime = min(fastestMs, tunnel.LatencyMs), max(aliveTime, tunnel.RoundTripTime)
 		}
 	}
 	if math.IsInf(fastestMs, 1) {
@@ -65,7 +82,8 @@ func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
 	}
 	for _, tunnel := range tunnels {
 		local, remote := o.site.Uplink(tunnel.Local), peer.Uplink(tunnel.Remote)
-		if local == nil || remote == nil {
+		isPeerInDoubt := tunnel.IsDown && aliveTime.Sub(tunnel.RoundTripTime) < minSurvivalTime
+		if local == nil || remote == nil || isPeerInDoubt {
 			continue
 		}
 		cellularCount := 0.0
@@ -74,7 +92,7 @@ func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
 				cellularCount++
 			}
 		}
-		o.ensureTotals(tunnel.Local, GetGroup(peer, remote)).addTunnel(tunnel, fastestMs, cellularCount)
+		o.ensureTotals(tunnel.Local, GetGroup(peer, remote)).addTunnel(tunnel, fastestMs, o.harmlessLatencyMs, cellularCount)
 	}
 }
 
@@ -88,27 +106,26 @@ func (o *Observer) ensureTotals(uplink mesh.UplinkIndex, remote Group) *tunnelTo
 	return o.totals[uplink][remote]
 }
 
-func (t *tunnelTotals) addTunnel(tunnel Tunnel, fastestMs, cellularCount float64) {
+func (t *tunnelTotals) addTunnel(tunnel Tunnel, fastestMs, harmlessMs, cellularCount float64) {
 	t.tunnelCount++
 	if tunnel.IsDown {
 		t.downCount++
 		return
 	}
-	t.sampleCount += tunnel.SampleCount
-	t.lostCount += tunnel.Metrics.LossPercent / 100 * float64(tunnel.SampleCount)
-	if tunnel.Metrics.LatencyMs > maxDelayFactor*fastestMs+maxExtraMs+cellularCount*cellularExtraMs {
+	t.packetCount, t.lostCount = t.packetCount+tunnel.PacketCount, t.lostCount+tunnel.LostCount
+	if tunnel.LatencyMs > max(harmlessMs, maxDelayFactor*fastestMs+maxExtraMs+cellularCount*cellularExtraMs) {
 		t.slowCount++
-		t.extraDelayMs += tunnel.Metrics.LatencyMs - fastestMs
+		t.extraDelayMs += tunnel.LatencyMs - fastestMs
 	}
-	if tunnel.Metrics.JitterMs > maxJitterMs+cellularCount*cellularJitterMs {
+	if tunnel.JitterMs > maxJitterMs+cellularCount*cellularJitterMs {
 		t.jitteryCount++
-		t.jitterMs += tunnel.Metrics.JitterMs
+		t.jitterMs += tunnel.JitterMs
 	}
 }
 
 // findSymptom returns the gravest symptom of most of the tunnels, and its magnitude. Jitter precedes delay, which it also raises.
 func (t *tunnelTotals) findSymptom() (Symptom, float64) {
-	liveCount, lossPercent := t.tunnelCount-t.downCount, 100*t.lostCount/float64(max(t.sampleCount, 1))
+	liveCount, lossPercent := t.tunnelCount-t.downCount, 100*t.lostCount/max(t.packetCount, 1)
 	switch {
 	case t.downCount > liveCount:
 		return SymptomDown, 0

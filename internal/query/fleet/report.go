@@ -48,6 +48,8 @@ type UplinkReport struct {
 	Rate      uint64  `cbor:"6,keyasint,omitempty"` // of those flows, in bit/s
 	// Observations has one element for each group to which the uplink has measured tunnels.
 	Observations []Observation `cbor:"7,keyasint,omitempty"`
+	// IsUnknown is set instead of IsDown if the uplink gets no answer, but has tunnels only to peers that are dead.
+	IsUnknown bool `cbor:"8,keyasint,omitempty"`
 }
 
 // FlowCounts counts the flows that sites own, so each flow counts once in the mesh.

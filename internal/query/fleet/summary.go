@@ -46,14 +46,13 @@ type UplinkCounts struct {
 	Affected  uint64 `cbor:"5,keyasint,omitempty"`
 	FlowCount uint64 `cbor:"6,keyasint,omitempty"`
 	Rate      uint64 `cbor:"7,keyasint,omitempty"`
-	// ProvenDown uplinks are down and affected. One without observations may only have had tunnels to dead peers.
-	ProvenDown uint64 `cbor:"8,keyasint,omitempty"`
+	Unknown   uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 func (c UplinkCounts) add(other UplinkCounts) UplinkCounts {
 	return UplinkCounts{
 		c.Answered + other.Answered, c.Down + other.Down, c.Degraded + other.Degraded, c.Drained + other.Drained,
-		c.Affected + other.Affected, c.FlowCount + other.FlowCount, c.Rate + other.Rate, c.ProvenDown + other.ProvenDown,
+		c.Affected + other.Affected, c.FlowCount + other.FlowCount, c.Rate + other.Rate, c.Unknown + other.Unknown,
 	}
 }
 
@@ -77,7 +76,7 @@ func (e Evidence) add(other Evidence) Evidence {
 	return e
 }
 
-// SiteDetail describes a site that is not ready, has flows out of SLA, or has an uplink that is down, degraded or drained.
+// SiteDetail describes a site that is not ready, has flows out of SLA, or has an uplink that is not up, or is drained.
 type SiteDetail struct {
 	Site     mesh.SiteID `cbor:"1,keyasint"`
 	Problems []string    `cbor:"2,keyasint,omitempty"`
@@ -118,8 +117,9 @@ func (s *Summary) AddReport(site *config.Site, report *Report) {
 		}
 		added = added.With(uplink.Index, true)
 		s.addUplink(GetGroup(site, entry), &uplink)
-		if uplink.IsDown || uplink.IsDrained || uplink.Symptom != SymptomNone {
-			state := UplinkReport{Index: uplink.Index, IsDown: uplink.IsDown, IsDrained: uplink.IsDrained, Symptom: uplink.Symptom}
+		if uplink.IsDown || uplink.IsUnknown || uplink.IsDrained || uplink.Symptom != SymptomNone {
+			state := uplink
+			state.FlowCount, state.Rate, state.Observations = 0, 0, nil
 			detail.Uplinks = append(detail.Uplinks, state)
 		}
 		if entry.Metered {
@@ -140,9 +140,12 @@ func (s *Summary) AddReport(site *config.Site, report *Report) {
 
 func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
 	counts := UplinkCounts{Answered: 1, FlowCount: uplink.FlowCount, Rate: uplink.Rate}
-	if uplink.IsDown {
+	switch {
+	case uplink.IsDown:
 		counts.Down = 1
-	} else if uplink.Symptom != SymptomNone {
+	case uplink.IsUnknown:
+		counts.Unknown = 1
+	case uplink.Symptom != SymptomNone:
 		counts.Degraded = 1
 	}
 	if uplink.IsDrained {
@@ -156,7 +159,7 @@ func (s *Summary) addUplink(group Group, uplink *UplinkReport) {
 		evidence.Counts[observation.Symptom], evidence.Magnitudes[observation.Symptom] = 1, uint32(observation.Magnitude)
 		addEntry(&s.Routes, Route{Local: group, Remote: observation.Remote}, evidence, Evidence.add)
 		if observation.Symptom != SymptomNone {
-			counts.Affected, counts.ProvenDown = 1, counts.Down
+			counts.Affected = 1
 		}
 	}
 	addEntry(&s.Groups, group, counts, UplinkCounts.add)

@@ -130,9 +130,9 @@ func (e *encoder) encodeCarriers(faults []fleet.Fault) (messages []*pathmeshv1.C
 	for group, uplinkCount := range uplinkCounts {
 		counts := e.summary.Groups[group]
 		message := &pathmeshv1.CarrierSummary{
-			UplinkCount: uplinkCount, UpCount: uint32(counts.Answered - counts.Down - counts.Degraded),
+			UplinkCount: uplinkCount, UpCount: uint32(counts.Answered - counts.Down - counts.Degraded - counts.Unknown),
 			DegradedCount: uint32(counts.Degraded), DownCount: uint32(counts.Down), DrainedCount: uint32(counts.Drained),
-			FlowCount: uint32(counts.FlowCount), FlowRateBps: counts.Rate,
+			UnknownCount: uint32(counts.Unknown), FlowCount: uint32(counts.FlowCount), FlowRateBps: counts.Rate,
 		}
 		message.Region, message.Carrier = e.getGroupNames(group)
 		isSuspected := func(fault fleet.Fault) bool { return fault.Scope == fleet.ScopeCarrier && fault.Group == group }

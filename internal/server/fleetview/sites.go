@@ -47,9 +47,12 @@ func encodeUnhealthySite(site *config.Site, detail fleet.SiteDetail) *pathmeshv1
 
 func encodeImpairedUplink(entry *config.Uplink, report fleet.UplinkReport) *pathmeshv1.ImpairedUplink {
 	message := &pathmeshv1.ImpairedUplink{Name: entry.Name, Carrier: entry.Carrier, State: "up", Drained: report.IsDrained}
-	if report.IsDown {
+	switch {
+	case report.IsDown:
 		message.State = "down"
-	} else if report.Symptom != fleet.SymptomNone {
+	case report.IsUnknown:
+		message.State = "unknown"
+	case report.Symptom != fleet.SymptomNone:
 		message.State, message.Symptom = "degraded", report.Symptom.String()
 	}
 	return message
@@ -57,9 +60,12 @@ func encodeImpairedUplink(entry *config.Uplink, report fleet.UplinkReport) *path
 
 func describeUplink(uplink *pathmeshv1.ImpairedUplink) string {
 	text := uplink.Name + " " + uplink.State
-	if uplink.Symptom == fleet.SymptomDown.String() {
+	switch {
+	case uplink.State == "unknown":
+		text += " (its only peers are down)"
+	case uplink.Symptom == fleet.SymptomDown.String():
 		text += " (most tunnels down)"
-	} else if uplink.Symptom != "" {
+	case uplink.Symptom != "":
 		text += " (" + uplink.Symptom + ")"
 	}
 	if uplink.Drained {

@@ -4,6 +4,8 @@ package browsertest
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/url"
 	"os/exec"
 	"testing"
 	"time"
@@ -27,7 +29,7 @@ func Open(tb testing.TB, url string) *Page {
 	tb.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(tb)),
 		chromedp.StartTimeout(pageTimeout), chromedp.WindowSize(1280, 900),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1"))
+		chromedp.Flag("host-resolver-rules", formatResolverRules(url)))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), pageTimeout)
 	tb.Cleanup(cancelTimeout)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
@@ -55,6 +57,15 @@ func Open(tb testing.TB, url string) *Page {
 	page := &Page{tb: tb, ctx: ctx}
 	runAction(page, "load "+url, chromedp.Navigate(url))
 	return page
+}
+
+// formatResolverRules confines the browser to the loopback interface, on which each gateway of a lab has its own address.
+func formatResolverRules(pageURL string) string {
+	rules := "MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1"
+	if parsed, err := url.Parse(pageURL); err == nil && net.ParseIP(parsed.Hostname()).IsLoopback() {
+		rules += ", EXCLUDE " + parsed.Hostname()
+	}
+	return rules
 }
 
 func findBrowser(tb testing.TB) string {

@@ -23,7 +23,7 @@ function describeHealth() {
 
 function describeCarrier(carrier) {
   if (!carrier) return null;
-  const counts = { down: carrier.downCount, degraded: carrier.degradedCount, drained: carrier.drainedCount };
+  const counts = { down: carrier.downCount, degraded: carrier.degradedCount, unknown: carrier.unknownCount, drained: carrier.drainedCount };
   const phrases = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${count} ${state}`);
   const text = [`${carrier.upCount} of ${carrier.uplinkCount} up`, ...phrases].join(", ");
   if (carrier.suspectedSymptom) return createState(`Suspected (${carrier.suspectedSymptom}): ${text}`, "bad suspected");
@@ -51,7 +51,7 @@ function renderSiteLists() {
     filter ? "No site matches." : "None.");
   renderList("unhealthy", [{ title: "Problems", getCell: ({ summary }) => summary }], fleet.unhealthySites);
   renderList("unanswered", [
-    { title: "State", getCell: ({ heard }) => heard ? "heard by a hub, but slow" : "down or cut off" },
+    { title: "State", getCell: ({ heard }) => heard ? "slow, or down for only seconds" : "down or cut off" },
   ], fleet.unansweredSites);
   renderList("metered", [
     { title: "Flows", numeric: true, getCell: (site) => site.flowCount },

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"regexp"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/testing/browsertest"
+)
+
+var isFullFleet = flag.Bool("full-fleet", false, "run TestFleet on 300 gateways of the scenario veltora")
+
+// TestFleet names a degraded carrier with the command and on the page while all replicas are dead, and then drains it at one site.
+func TestFleet(t *testing.T) {
+	scenario, scale, region, carrier, site := "testdata/fleet.yaml", "1", "west", "mpls", "east-1"
+	if *isFullFleet {
+		scenario, scale, region, carrier, site = "veltora", "0.1", "southeast", "mpls", "northeast-1"
+	}
+	runProcessTests(t, map[string]func(*testing.T, string){"degraded carrier": func(t *testing.T, binary string) {
+		session := operatorSession{t: t, binary: binary, directory: t.TempDir()}.selectSite(site)
+		up := startLabCommand(t, "up", scenario, "--scale", scale, "--gateway-binary", binary,
+			"--directory", session.directory, "--listen", "127.0.0.1:0")
+		waitForText(t, "Press Ctrl-C", up.readOutput)
+		session.waitForOutput("fleet", `Suspected shared faults: none.*Sites that did not answer: none`)
+		session.injectFault("kill --sites role=replica")
+		session.injectFault(fmt.Sprintf("degrade --trunk region=%s,carrier=%s --loss 10%%", region, carrier))
+
+		fault := fmt.Sprintf("Carrier %s in region %s: ", carrier, region)
+		session.waitForOutput("fleet", `Suspected shared faults: 1\n  `+fault+`about \d+% loss.*Sites that did not answer: 5\n`)
+		target := region + "-1"
+		session.expectResult(fmt.Sprintf("uplink drain %s --force --gateway %s", carrier, target), exitSuccess, "is drained")
+		session.expectResult("status --gateway "+target, exitSuccess, fmt.Sprintf(`Site: +%s .*\n%s +up, drained`, target, carrier))
+
+		pageURL := regexp.MustCompile(`Page and metrics of gateway \S+ (\S+)`).FindStringSubmatch(up.readOutput())[1]
+		page := browsertest.Open(t, pageURL+"fleet.html")
+		page.WaitUntil(`!document.querySelector("#refresh").disabled`)
+		faults := page.ListTexts("#faults li")
+		if t.Logf("the page shows %q", faults); !regexp.MustCompile(fault).MatchString(fmt.Sprint(faults)) {
+			t.Errorf("expected %q on the page", fault)
+		}
+	}})
+}
