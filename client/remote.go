@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
@@ -17,7 +18,8 @@ import (
 func NewRemote(socketPath, site string, operator *Operator) *Client {
 	local := New(socketPath)
 	gatewayClient := newClient(&remoteTransport{
-		service: pathmeshv1connect.NewRemoteServiceClient(local.httpClient, baseURL, newClientOptions()), site: site, operator: operator,
+		service: pathmeshv1connect.NewRemoteServiceClient(local.httpClient, baseURL, newClientOptions()),
+		site:    site, operator: operator, limiter: rate.NewLimiter(remote.MaxCallRate, remote.MaxCallRate),
 	})
 	gatewayClient.httpClient = local.httpClient
 	return gatewayClient
@@ -32,6 +34,7 @@ type remoteTransport struct {
 	service  pathmeshv1connect.RemoteServiceClient
 	site     string
 	operator *Operator
+	limiter  *rate.Limiter // keeps a long listing of pages within the site's limit
 }
 
 func (t *remoteTransport) Do(request *http.Request) (*http.Response, error) {
@@ -44,6 +47,9 @@ func (t *remoteTransport) Do(request *http.Request) (*http.Response, error) {
 	var err error
 	if call.Request, err = io.ReadAll(request.Body); err != nil {
 		return nil, err
+	}
+	if err := t.limiter.Wait(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	challenge, err := t.service.CreateChallenge(ctx, &pathmeshv1.CreateChallengeRequest{Site: t.site})
 	if err != nil {

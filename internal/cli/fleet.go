@@ -56,7 +56,8 @@ func (o fleetOutput) writeFleet(fleet *pathmeshv1.GetFleetResponse) {
 	o.writeLinef("")
 	o.writeRow("REGION", "SITES", "ANSWERED", "UNHEALTHY")
 	for _, region := range fleet.Regions {
-		o.writeRow(region.Region, formatCount(region.SiteCount), formatCount(region.AnsweredSiteCount), formatCount(region.UnhealthySiteCount))
+		o.writeRow(region.Region,
+			formatCount(region.SiteCount), formatCount(region.AnsweredSiteCount), formatCount(region.UnhealthySiteCount))
 	}
 	o.writeCarriers(fleet.Carriers)
 	o.writePolicies(fleet.Policies)
@@ -110,9 +111,9 @@ func (o fleetOutput) writeCarriers(carriers []*pathmeshv1.CarrierSummary) {
 	columns := []string{"REGION", "CARRIER", "UPLINKS", "UP", "DEGRADED", "DOWN", "UNKNOWN", "DRAINED", "FLOWS", "RATE", "SUSPECTED"}
 	writeFleetTable(o, title, carriers, columns, func(carrier *pathmeshv1.CarrierSummary) []string {
 		return []string{
-			carrier.Region, carrier.Carrier, formatCount(carrier.UplinkCount), formatCount(carrier.UpCount), formatCount(carrier.DegradedCount),
-			formatCount(carrier.DownCount), formatCount(carrier.UnknownCount), formatCount(carrier.DrainedCount),
-			formatCount(carrier.FlowCount), formatRoundedRate(carrier.FlowRateBps), carrier.SuspectedSymptom,
+			carrier.Region, carrier.Carrier, formatCount(carrier.UplinkCount), formatCount(carrier.UpCount),
+			formatCount(carrier.DegradedCount), formatCount(carrier.DownCount), formatCount(carrier.UnknownCount),
+			formatCount(carrier.DrainedCount), formatCount(carrier.FlowCount), formatRoundedRate(carrier.FlowRateBps), carrier.SuspectedSymptom,
 		}
 	})
 }
@@ -121,7 +122,9 @@ func (o fleetOutput) writePolicies(policies []*pathmeshv1.PolicySummary) {
 	title := "Policies with flows"
 	if !o.showsAll {
 		title += " out of SLA"
-		policies = slices.DeleteFunc(slices.Clone(policies), func(policy *pathmeshv1.PolicySummary) bool { return policy.OutOfSlaFlowCount == 0 })
+		policies = slices.DeleteFunc(slices.Clone(policies), func(policy *pathmeshv1.PolicySummary) bool {
+			return policy.OutOfSlaFlowCount == 0
+		})
 	}
 	writeFleetTable(o, title, policies, []string{"POLICY", "FLOWS", "OUT OF SLA"}, func(policy *pathmeshv1.PolicySummary) []string {
 		return []string{policy.Policy, formatCount(policy.FlowCount), formatCount(policy.OutOfSlaFlowCount)}

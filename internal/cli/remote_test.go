@@ -2,9 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
@@ -16,6 +19,21 @@ func writeOperatorKey(t *testing.T, key config.PrivateKey) (path string) {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// expectUninterruptedCalls requires that one client can make more consecutive calls than the burst of the site's rate limit.
+func expectUninterruptedCalls(t *testing.T, socketPath, site string) {
+	operator, err := client.LoadOperator(os.Getenv(operatorKeyVariable))
+	if err != nil {
+		t.Fatal(err)
+	}
+	remoteClient := client.NewRemote(socketPath, site, operator)
+	defer remoteClient.Close()
+	for index := range 70 {
+		if _, err := remoteClient.Flows.ListFlows(t.Context(), &pathmeshv1.ListFlowsRequest{}); err != nil {
+			t.Fatalf("call %d: %v", index, err)
+		}
+	}
 }
 
 func TestCommandsAtRemoteSite(t *testing.T) {
@@ -62,6 +80,8 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 		expectCommandOutput(t, commandLine, 1, pattern)
 	}
 	expectCommandOutput(t, "policy set default priority=5"+asViewer, 2, `operator "viewer" is read-only`)
+
+	expectUninterruptedCalls(t, gateways[5].Settings.APISocket, "site-7")
 
 	expectCommandOutput(t, "service drain service-1 --gateway site-2", 0, "is draining")
 	if !gateways[1].GetStatus().Services[0].Drained {

@@ -98,7 +98,8 @@ func listTunnels(now mesh.Time, peer *probe.Peer) (tunnels []fleet.Tunnel) {
 func (s querySource) countOwnedFlows(now mesh.Time) map[policy.ID]fleet.FlowCounts {
 	counts := map[policy.ID]fleet.FlowCounts{}
 	for flowPolicy, count := range s.CountFlowsBySLA(now) {
-		counts[flowPolicy.ID] = counts[flowPolicy.ID].Add(fleet.FlowCounts{Total: uint64(count.FlowCount), OutOfSLA: uint64(count.OutOfSLACount)})
+		added := fleet.FlowCounts{Total: uint64(count.FlowCount), OutOfSLA: uint64(count.OutOfSLACount)}
+		counts[flowPolicy.ID] = counts[flowPolicy.ID].Add(added)
 	}
 	return counts
 }

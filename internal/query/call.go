@@ -33,7 +33,7 @@ var ErrNoAnswer = errors.New("no answer")
 
 // CallHandler executes a call that operator has signed. It must not block. Unless it returns false
 // because too many calls are running, it must call reply once, serialized with the calls into the Service.
-type CallHandler func(operator string, sender mesh.SiteID, call *remote.Call, reply func(now mesh.Time, response remote.Response)) bool
+type CallHandler func(operator string, sender mesh.SiteID, call *remote.Call, reply func(mesh.Time, remote.Response)) bool
 
 type callState struct {
 	handler      CallHandler

@@ -31,7 +31,8 @@ type callFixture struct {
 }
 
 func newCallFixture(t *testing.T) *callFixture {
-	active := configtest.ApplyText(t, configtest.New(t, 8), fmt.Sprint("create operator viewer read_only=true public_key=", viewerKey.Public()))
+	addition := fmt.Sprint("create operator viewer read_only=true public_key=", viewerKey.Public())
+	active := configtest.ApplyText(t, configtest.New(t, 8), addition)
 	f := &callFixture{testNetwork: newTestNetwork(active), t: t, sender: originSite}
 	f.startTarget(1)
 	challenge, err := f.requestChallenge(targetSite)
@@ -60,7 +61,9 @@ func (f *callFixture) requestChallenge(site mesh.SiteID) (challenge []byte, err 
 }
 
 func (f *callFixture) sendCall() (response remote.Response, err error) {
-	f.nodes[f.sender].SendCall(f.now, targetSite, &f.call, func(result remote.Response, resultErr error) { response, err = result, resultErr })
+	f.nodes[f.sender].SendCall(f.now, targetSite, &f.call, func(result remote.Response, resultErr error) {
+		response, err = result, resultErr
+	})
 	f.runUntil(f.t, callTimeout, func() bool { return response.Message != nil || err != nil })
 	return response, err
 }

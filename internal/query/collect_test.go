@@ -140,7 +140,8 @@ func TestSurveyFindsHighestKnownVersions(t *testing.T) {
 func FuzzPayload(f *testing.F) {
 	genesis := configtest.New(f, 8)
 	report, summary := fleet.Report{Problems: []string{"disk"}}, fleet.Summary{}
-	report.Uplinks = []fleet.UplinkReport{{Index: 2, IsDown: true, FlowCount: 1, Observations: []fleet.Observation{{Symptom: fleet.SymptomLoss}}}}
+	observations := []fleet.Observation{{Symptom: fleet.SymptomLoss}}
+	report.Uplinks = []fleet.UplinkReport{{Index: 2, IsDown: true, FlowCount: 1, Observations: observations}}
 	summary.AddReport(genesis.Site(7), &report)
 	f.Add(encodePayload(report))
 	f.Add(encodePayload(summary))
@@ -161,7 +162,8 @@ func FuzzPayload(f *testing.F) {
 			}
 		}
 		for kind := range kindCall + 2 {
-			relay.HandleMessage(network.now, untrusted.site, wire.QueryMessage{Type: wire.MessageQueryRequest, Kind: kind, Payload: payload}.Encode())
+			message := wire.QueryMessage{Type: wire.MessageQueryRequest, Kind: kind, Payload: payload}
+			relay.HandleMessage(network.now, untrusted.site, message.Encode())
 		}
 		relay.SendCall(network.now, untrusted.site, &remote.Call{}, func(remote.Response, error) {})
 		result := network.collectFleet(t, originSite, hubTimeout+collectTimeout)

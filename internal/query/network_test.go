@@ -71,7 +71,8 @@ func (n *testNode) ListHeardSites(mesh.Time) (heard []HeardSite) {
 func (n *testNode) BuildReport(mesh.Time) fleet.Report {
 	n.reportCount++
 	observations := []fleet.Observation{{Remote: fleet.Group{Region: 1, Carrier: 1}}}
-	return fleet.Report{Software: fleet.Software{Version: n.config.Version}, Uplinks: []fleet.UplinkReport{{FlowCount: 1, Observations: observations}}}
+	uplink := fleet.UplinkReport{FlowCount: 1, Observations: observations}
+	return fleet.Report{Software: fleet.Software{Version: n.config.Version}, Uplinks: []fleet.UplinkReport{uplink}}
 }
 
 func (n *testNetwork) runFor(duration time.Duration) {

@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query/fleet"
+	"pathmesh.example/pathmesh/internal/query/remote"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -51,8 +52,8 @@ func New(site mesh.SiteID, gateway Gateway, seed [32]byte) *Service {
 		kindSurvey:    newResponder(s.answerSurvey, rateLimits{perSender: 5, total: 50}),
 		kindCollect:   newResponder(s.answerCollect, rateLimits{perSender: 1, total: 3}),
 		kindReport:    newResponder(s.answerReport, rateLimits{perSender: 3, total: 15}),
-		kindChallenge: newResponder(s.answerChallenge, rateLimits{perSender: 20, total: 100}),
-		kindCall:      newResponder(s.answerCall, rateLimits{perSender: 20, total: 100}),
+		kindChallenge: newResponder(s.answerChallenge, rateLimits{perSender: remote.MaxCallRate, total: 5 * remote.MaxCallRate}),
+		kindCall:      newResponder(s.answerCall, rateLimits{perSender: remote.MaxCallRate, total: 5 * remote.MaxCallRate}),
 	}
 	return s
 }

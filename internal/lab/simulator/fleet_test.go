@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,16 +52,29 @@ func queryFleet(t *testing.T, sim *simulation, name string) (response *pathmeshv
 		g.Queries().CollectFleet(now, func(result *query.Fleet) { response = fleetview.Encode(site, result) })
 	})
 	sim.requestVisit(site, sim.now)
+	var eventLog strings.Builder
+	sim.options.EventLog = &eventLog
 	advanceTo(t, sim, sim.now+maxFleetDelay)
 	if response == nil {
 		t.Fatalf("%s has no result after %v", name, maxFleetDelay)
 	}
+	t.Logf("%d paths went down during the query", strings.Count(eventLog.String(), " path_down "))
+	if count := strings.Count(eventLog.String(), " stall "); count > 0 {
+		t.Errorf("%d stalls during the query, expected none", count)
+	}
 	return response
 }
 
+func formatSilentRegions(regions ...string) (faults []string) {
+	for _, region := range regions {
+		faults = append(faults, "region "+region+"  down")
+	}
+	return faults
+}
+
 func TestFleetQuery(t *testing.T) {
-	silentWest := []string{"region south  down", "region plains  down", "region mountain  down", "region northwest  down", "region southwest  down"}
-	silentEast := []string{"region northeast  down", "region southeast  down", "region midwest  down", "region britain  down", "region europe  down"}
+	silentWest := formatSilentRegions("south", "plains", "mountain", "northwest", "southwest")
+	silentEast := formatSilentRegions("northeast", "southeast", "midwest", "britain", "europe")
 	for name, testCase := range map[string]struct {
 		events string
 		// expectedFaults holds "SCOPE REGION CARRIER SYMPTOM" as seen from the east, and from the west unless westernFaults is set.
@@ -88,8 +102,11 @@ func TestFleetQuery(t *testing.T) {
 			t.Parallel()
 			text := fmt.Sprintf(fleetScenario, *fleetPeerCount, testCase.events)
 			s, err := scenario.Parse("fleet.yaml", []byte(text), scenario.Options{Scale: *fleetScale, Seed: fleetSeed})
+			if err != nil {
+				t.Fatal(err)
+			}
 			options := Options{WorkerCount: *fleetWorkers}
-			if err != nil || options.applyDefaults(len(s.Topology.Sites)) != nil {
+			if err := options.applyDefaults(len(s.Topology.Sites)); err != nil {
 				t.Fatal(err)
 			}
 			sim, err := newSimulation(s, options)
@@ -121,7 +138,7 @@ func checkFleet(t *testing.T, sim *simulation, response *pathmeshv1.GetFleetResp
 		t.Errorf("%s: faults %q, expected %q", response.Site, faults, expectedFaults)
 	}
 	for _, site := range response.UnansweredSites {
-		isCutOff := slices.Contains(expectedFaults, "region "+site.Region+"  down")
+		isCutOff := slices.Contains(expectedFaults, formatSilentRegions(site.Region)[0])
 		if !isCutOff && sim.getNode(sim.genesis.SiteByName(site.Site).ID).isRunning() {
 			t.Errorf("%s: no answer from the running site %v", response.Site, site)
 		}

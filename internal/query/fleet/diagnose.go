@@ -58,7 +58,8 @@ func (e Evidence) showsFault() bool {
 	return e.countImpaired() >= minWitnessCount && minImpairedShare*e.countImpaired() >= e.countAll()
 }
 
-// showsClearFault is the stricter test for a route. Routes are many and have few observations each, so some pass showsFault by chance.
+// showsClearFault is the stricter test for a route. Routes are many and have few
+// observations each, so some pass showsFault by chance.
 func (e Evidence) showsClearFault() bool {
 	return e.showsFault() && 3*e.countImpaired() >= 2*e.countAll()
 }
@@ -82,7 +83,9 @@ func (s *Summary) FindFaults(active *config.Config) []Fault {
 	faults, unexplained := s.findSilentRegions(active), maps.Clone(s.Routes)
 	blameGroup := func(fault Fault) {
 		faults = append(faults, fault)
-		maps.DeleteFunc(unexplained, func(route Route, _ Evidence) bool { return route.Local == fault.Group || route.Remote == fault.Group })
+		maps.DeleteFunc(unexplained, func(route Route, _ Evidence) bool {
+			return route.Local == fault.Group || route.Remote == fault.Group
+		})
 	}
 	groups := slices.SortedFunc(maps.Keys(s.Groups), compareGroups)
 	for _, group := range groups {

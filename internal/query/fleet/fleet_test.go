@@ -56,15 +56,15 @@ func TestFindFaults(t *testing.T) {
 		expectedFaults         []string
 		expectedUnhealthyCount int
 	}{
-		"healthy":                      {func(*config.Site, *config.Site, *Tunnel) {}, 5, nil, 0},
-		"lossy trunk":                  {impairTrunk(addLoss), 5, []string{"0 2/2 loss 4 10/10"}, 10},
-		"failed trunk":                 {impairTrunk(func(tunnel *Tunnel) { tunnel.IsDown = true }), 5, []string{"0 2/2 down 0 10/10"}, 10},
-		"slow trunk":                   {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 91 }), 5, []string{"0 2/2 delay 51 10/10"}, 10},
-		"longer route":                 {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 90 }), 5, nil, 0},
-		"slower, but within every SLA": {func(_, _ *config.Site, tunnel *Tunnel) { tunnel.LatencyMs = 5 + 75*float64(tunnel.Local) }, 5, nil, 0},
-		"jittery trunk":                {impairTrunk(func(tunnel *Tunnel) { tunnel.JitterMs = 20 }), 5, []string{"0 2/2 jitter 20 10/10"}, 10},
-		"only two hubs":                {impairTrunk(addLoss), 2, []string{"0 2/2 loss 4 10/10"}, 0},
-		"dead hubs":                    {func(_, remote *config.Site, tunnel *Tunnel) { tunnel.IsDown = remote.ID <= 4 }, 5, nil, 0},
+		"healthy":        {func(*config.Site, *config.Site, *Tunnel) {}, 5, nil, 0},
+		"lossy trunk":    {impairTrunk(addLoss), 5, []string{"0 2/2 loss 4 10/10"}, 10},
+		"failed trunk":   {impairTrunk(func(tunnel *Tunnel) { tunnel.IsDown = true }), 5, []string{"0 2/2 down 0 10/10"}, 10},
+		"slow trunk":     {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 91 }), 5, []string{"0 2/2 delay 51 10/10"}, 10},
+		"longer route":   {impairTrunk(func(tunnel *Tunnel) { tunnel.LatencyMs = 90 }), 5, nil, 0},
+		"within the SLA": {func(_, _ *config.Site, tunnel *Tunnel) { tunnel.LatencyMs = 5 + 75*float64(tunnel.Local) }, 5, nil, 0},
+		"jittery trunk":  {impairTrunk(func(tunnel *Tunnel) { tunnel.JitterMs = 20 }), 5, []string{"0 2/2 jitter 20 10/10"}, 10},
+		"only two hubs":  {impairTrunk(addLoss), 2, []string{"0 2/2 loss 4 10/10"}, 0},
+		"dead hubs":      {func(_, remote *config.Site, tunnel *Tunnel) { tunnel.IsDown = remote.ID <= 4 }, 5, nil, 0},
 		"hubs that have just died": {func(_, _ *config.Site, tunnel *Tunnel) {
 			tunnel.IsDown, tunnel.RoundTripTime = tunnel.Local == isp, mesh.Time(time.Hour)
 		}, 5, nil, 0},

@@ -154,7 +154,8 @@ func (o *Observer) Observe(uplink mesh.UplinkIndex) (observations []Observation,
 	for _, remote := range slices.SortedFunc(maps.Keys(o.totals[uplink]), compareGroups) {
 		totals := o.totals[uplink][remote]
 		symptom, magnitude := totals.findSymptom()
-		observations = append(observations, Observation{Remote: remote, Symptom: symptom, Magnitude: uint16(min(magnitude, math.MaxUint16))})
+		observation := Observation{Remote: remote, Symptom: symptom, Magnitude: uint16(min(magnitude, math.MaxUint16))}
+		observations = append(observations, observation)
 		allRegions = append(allRegions, remote.Region)
 		if symptom != SymptomNone {
 			impairedRegions = append(impairedRegions, remote.Region)

@@ -19,6 +19,8 @@ const (
 	MaxResponseSize = 4 << 20
 	// MaxOverhead limits the other fields of an encoded Call or Response, in bytes.
 	MaxOverhead = 4 << 10
+	// MaxCallRate limits the calls per second from one gateway to another.
+	MaxCallRate = 20
 	// MaxExecutionTime ends a method that waits, such as ListEvents, because the target does not learn that its client has gone.
 	MaxExecutionTime = 10 * time.Second
 

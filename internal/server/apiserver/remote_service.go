@@ -45,9 +45,13 @@ func convertQueryError(site string, err error) error {
 	if err == nil {
 		return nil
 	}
+	if errors.Is(err, query.ErrNoAnswer) {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("site %s: %w; 'pathmesh fleet' shows which sites are reachable", site, err))
+	}
 	refusal, isRefusal := errors.AsType[*query.RefusalError](err)
 	if !isRefusal {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("site %s: %w", site, err))
+		return connect.NewError(connect.CodeInternal, fmt.Errorf("site %s sent a malformed response: %w", site, err))
 	}
 	code := connect.CodeInvalidArgument
 	switch refusal.Code {
@@ -62,15 +66,19 @@ func convertQueryError(site string, err error) error {
 func (s remoteService) CreateChallenge(
 	ctx context.Context, request *pathmeshv1.CreateChallengeRequest,
 ) (*pathmeshv1.CreateChallengeResponse, error) {
-	challenge, err := askSite(ctx, s.loop, request.Site, func(now mesh.Time, queries *query.Service, site mesh.SiteID, complete func([]byte, error)) {
-		queries.RequestChallenge(now, site, complete)
-	})
+	challenge, err := askSite(ctx, s.loop, request.Site,
+		func(now mesh.Time, queries *query.Service, site mesh.SiteID, complete func([]byte, error)) {
+			queries.RequestChallenge(now, site, complete)
+		})
 	return &pathmeshv1.CreateChallengeResponse{Challenge: challenge}, err
 }
 
-func (s remoteService) CallGateway(ctx context.Context, request *pathmeshv1.CallGatewayRequest) (*pathmeshv1.CallGatewayResponse, error) {
+func (s remoteService) CallGateway(
+	ctx context.Context, request *pathmeshv1.CallGatewayRequest,
+) (*pathmeshv1.CallGatewayResponse, error) {
 	call := &remote.Call{
-		Site: request.Site, Procedure: request.Procedure, Request: request.Request, Challenge: request.Challenge, Signature: request.Signature,
+		Site: request.Site, Procedure: request.Procedure, Request: request.Request,
+		Challenge: request.Challenge, Signature: request.Signature,
 	}
 	if err := call.Operator.UnmarshalText([]byte(request.OperatorPublicKey)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("operator_public_key: %w", err))

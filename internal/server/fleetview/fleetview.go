@@ -76,7 +76,8 @@ func (e *encoder) encodeFault(fault fleet.Fault) *pathmeshv1.SuspectedFault {
 	switch fault.Scope {
 	case fleet.ScopeCarrier:
 		message.Scope = "carrier"
-		message.Summary = fmt.Sprintf("Carrier %s in region %s: %s on %s uplinks", message.Carrier, message.Region, describeSymptom(fault), share)
+		message.Summary = fmt.Sprintf("Carrier %s in region %s: %s on %s uplinks",
+			message.Carrier, message.Region, describeSymptom(fault), share)
 	case fleet.ScopeRoute:
 		message.Scope = "route"
 		message.RemoteRegion, message.RemoteCarrier = e.getGroupNames(fault.Remote)
@@ -158,7 +159,8 @@ func (e *encoder) encodePolicies() (messages []*pathmeshv1.PolicySummary) {
 		messages = append(messages, message)
 	}
 	slices.SortFunc(messages, func(a, b *pathmeshv1.PolicySummary) int {
-		return cmp.Or(cmp.Compare(b.OutOfSlaFlowCount, a.OutOfSlaFlowCount), cmp.Compare(b.FlowCount, a.FlowCount), cmp.Compare(a.Policy, b.Policy))
+		return cmp.Or(cmp.Compare(b.OutOfSlaFlowCount, a.OutOfSlaFlowCount),
+			cmp.Compare(b.FlowCount, a.FlowCount), cmp.Compare(a.Policy, b.Policy))
 	})
 	return messages
 }

@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"net/http/httptest"
-	"slices"
 	"testing"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -41,9 +40,7 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 
 	source.update(func() { source.status.Uplinks[0].State = "down" })
 	page.WaitUntil(`document.querySelector("#age").textContent.startsWith("2 s")`)
-	if texts := page.ListTexts("#faults li"); !slices.Equal(texts, []string{"None."}) {
-		t.Errorf("faults %q before the click, expected no further query", texts)
-	}
+	page.ExpectTexts("#faults li", "None.") // The page makes no further query by itself.
 	page.Click("#refresh")
 	page.WaitUntil(`document.querySelector("#health .bad")`)
 	for selector, expected := range map[string][]string{
@@ -54,13 +51,11 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 		"#unanswered td:first-child": {"west-4"},
 		"#software td":               {"7", "v1", "1", "east-1"},
 	} {
-		if texts := page.ListTexts(selector); !slices.Equal(texts, expected) {
-			t.Errorf("%s: texts %q, expected %q", selector, texts, expected)
-		}
+		page.ExpectTexts(selector, expected...)
 	}
 	browsertest.Evaluate[bool](page,
 		`Object.assign(document.querySelector("#site-filter"), {value: "Degraded"}).dispatchEvent(new Event("input"))`)
-	if texts := page.ListTexts("#unhealthy td:first-child"); !slices.Equal(texts, []string{"west-2"}) {
-		t.Errorf("filtered sites %q, expected west-2", texts)
-	}
+	page.ExpectTexts("#unhealthy td:first-child", "west-2")
+	page.SetViewportWidth(390)
+	page.ExpectNoneCutOff("#faults li, #regions .suspected, #unhealthy td, #unanswered td, #policies td, #refresh")
 }

@@ -12,6 +12,7 @@ let receiveTime;
 const getElement = (id) => document.getElementById(id);
 const createState = (text, className) => createElement("span", { className: `state ${className}` }, text);
 const sumField = (items, field) => items.reduce((sum, item) => sum + Number(item[field]), 0);
+const formatSiteNames = (names) => names.slice(0, maxSiteNameCount).join(", ") + (names.length > maxSiteNameCount ? ", …" : "");
 const siteColumns = [{ title: "Site", getCell: ({ site }) => site }, { title: "Region", getCell: ({ region }) => region }];
 
 function describeHealth() {
@@ -23,7 +24,9 @@ function describeHealth() {
 
 function describeCarrier(carrier) {
   if (!carrier) return null;
-  const counts = { down: carrier.downCount, degraded: carrier.degradedCount, unknown: carrier.unknownCount, drained: carrier.drainedCount };
+  const counts = {
+    down: carrier.downCount, degraded: carrier.degradedCount, unknown: carrier.unknownCount, drained: carrier.drainedCount,
+  };
   const phrases = Object.entries(counts).filter(([, count]) => count > 0).map(([state, count]) => `${count} ${state}`);
   const text = [`${carrier.upCount} of ${carrier.uplinkCount} up`, ...phrases].join(", ");
   if (carrier.suspectedSymptom) return createState(`Suspected (${carrier.suspectedSymptom}): ${text}`, "bad suspected");
@@ -49,7 +52,7 @@ function renderSiteLists() {
   const renderList = (id, columns, sites) => renderTable(getElement(id), [...siteColumns, ...columns],
     sites.filter(({ site, region, summary = "" }) => `${site} ${region} ${summary}`.toLowerCase().includes(filter)),
     filter ? "No site matches." : "None.");
-  renderList("unhealthy", [{ title: "Problems", getCell: ({ summary }) => summary }], fleet.unhealthySites);
+  renderList("unhealthy", [{ title: "Problems", wrapped: true, getCell: ({ summary }) => summary }], fleet.unhealthySites);
   renderList("unanswered", [
     { title: "State", getCell: ({ heard }) => heard ? "slow, or down for only seconds" : "down or cut off" },
   ], fleet.unansweredSites);
@@ -87,7 +90,7 @@ function renderFleet() {
     { title: "Version", getCell: ({ version }) => Number(version) || "catching up" },
     { title: "Release", getCell: ({ release }) => release },
     { title: "Sites", numeric: true, getCell: ({ sites }) => sites.length },
-    { title: "Names", getCell: ({ sites }) => sites.slice(0, maxSiteNameCount).join(", ") + (sites.length > maxSiteNameCount ? ", …" : "") },
+    { title: "Names", wrapped: true, getCell: ({ sites }) => formatSiteNames(sites) },
   ], fleet.software, "");
   renderAge();
 }
