@@ -116,6 +116,7 @@ linters:
             - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
             - pathmesh.example/pathmesh/internal/wire
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/query

@@ -53,7 +53,7 @@ func TestFleetCoversReachableSites(t *testing.T) {
 			for _, node := range network.nodes[1:] {
 				applyFault(node)
 			}
-			network.expectReachableSites(t, network.collectFleet(t, originSite, maxFleetDelay+3*stepDuration))
+			network.expectReachableSites(t, network.collectFleet(t, maxFleetDelay+3*stepDuration))
 		})
 	}
 }
@@ -66,20 +66,20 @@ func TestFleetIsMergedAtRelaysAndSendsNothingOtherwise(t *testing.T) {
 	}
 	origin := network.nodes[originSite]
 	origin.CollectFleet(network.now, func(*Fleet) {})
-	result := network.collectFleet(t, originSite, maxFleetDelay)
+	result := network.collectFleet(t, maxFleetDelay)
 	network.expectReachableSites(t, result)
 	if origin.receivedByteCount > siteCount || origin.sentCount > 10 {
 		t.Errorf("the origin received %d bytes and sent %d messages, expected at most a byte for each site and two messages for each hub",
 			origin.receivedByteCount, origin.sentCount)
 	}
 	messageCount := network.messageCount
-	if network.collectFleet(t, originSite, 0) != result {
+	if network.collectFleet(t, 0) != result {
 		t.Error("an immediate second query did not reuse the result")
 	}
 	if network.runFor(3 * time.Second); network.messageCount != messageCount || origin.NextDeadline() != mesh.Never {
 		t.Errorf("%d messages after the query, expected none and no deadline", network.messageCount-messageCount)
 	}
-	if network.collectFleet(t, originSite, maxFleetDelay) == result {
+	if network.collectFleet(t, maxFleetDelay) == result {
 		t.Error("a later query reused the result")
 	}
 }
@@ -91,7 +91,7 @@ func TestIsolatedBranchLimitsItsHandshakes(t *testing.T) {
 			node.side = 1
 		}
 	}
-	network.expectReachableSites(t, network.collectFleet(t, originSite, maxFleetDelay+3*stepDuration))
+	network.expectReachableSites(t, network.collectFleet(t, maxFleetDelay+3*stepDuration))
 	if count, limit := network.nodes[originSite].sentCount, maxUnheardPerBranch+5; count > limit {
 		t.Errorf("%d messages, expected at most %d", count, limit)
 	}
@@ -120,7 +120,7 @@ func TestRelayLimitsPollsOfOneSender(t *testing.T) {
 	if polled := network.nodes[7]; polled.sentCount != burstSeconds || polled.reportCount != 1 {
 		t.Errorf("site 7 sent %d replies from %d reports, expected %d from 1", polled.sentCount, polled.reportCount, burstSeconds)
 	}
-	network.expectReachableSites(t, network.collectFleet(t, originSite, maxFleetDelay))
+	network.expectReachableSites(t, network.collectFleet(t, maxFleetDelay))
 }
 
 func TestSurveyFindsHighestKnownVersions(t *testing.T) {
@@ -166,7 +166,7 @@ func FuzzPayload(f *testing.F) {
 			relay.HandleMessage(network.now, untrusted.site, message.Encode())
 		}
 		relay.SendCall(network.now, untrusted.site, &remote.Call{}, func(remote.Response, error) {})
-		result := network.collectFleet(t, originSite, hubTimeout+collectTimeout)
+		result := network.collectFleet(t, hubTimeout+collectTimeout)
 		if !result.Summary.HasAnswered(originSite) || !result.Summary.HasAnswered(relay.site) {
 			t.Error("the reports of the origin and of the other relay are missing")
 		}

@@ -102,9 +102,9 @@ func (n *testNetwork) runUntil(tb testing.TB, timeout time.Duration, isDone func
 	}
 }
 
-func (n *testNetwork) collectFleet(tb testing.TB, site mesh.SiteID, timeout time.Duration) (result *Fleet) {
+func (n *testNetwork) collectFleet(tb testing.TB, timeout time.Duration) (result *Fleet) {
 	tb.Helper()
-	n.nodes[site].CollectFleet(n.now, func(collected *Fleet) { result = collected })
+	n.nodes[originSite].CollectFleet(n.now, func(collected *Fleet) { result = collected })
 	n.runUntil(tb, timeout, func() bool { return result != nil })
 	return result
 }
