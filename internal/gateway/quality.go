@@ -10,7 +10,7 @@ import (
 type PathQuality struct {
 	Path               mesh.Path
 	IsDown, IsMeasured bool // at most one is set
-	// The metrics are 0 unless IsMeasured is set.
+	// The metrics are 0 unless IsMeasured is set. They are the estimates that routing uses, in which one lost probe is no loss rate.
 	LatencyMs, JitterMs, LossPercent float64
 }
 
@@ -60,14 +60,16 @@ func newPathQuality(path mesh.Path, state probe.State, sampleCount int, metrics 
 	return quality
 }
 
+func getMonitorQuality(now mesh.Time, monitor *probe.Monitor) PathQuality {
+	estimate := monitor.Estimate(now)
+	return newPathQuality(monitor.Path, monitor.State(), estimate.SampleCount, &estimate.Mean)
+}
+
 // GetPathQuality returns the quality of path. It starts no measurement.
 func (g *Gateway) GetPathQuality(now mesh.Time, path mesh.Path) PathQuality {
-	if path.Site == 0 {
-		return PathQuality{}
-	}
-	for _, status := range g.ListPaths(now, path.Site) {
-		if status.Path == path {
-			return newPathQuality(path, status.State, status.SampleCount, &status.Metrics)
+	for _, monitor := range g.prober.FindPeer(path.Site).Monitors() {
+		if monitor.Path == path {
+			return getMonitorQuality(now, monitor)
 		}
 	}
 	return PathQuality{Path: path}
@@ -78,8 +80,8 @@ func (g *Gateway) GetPathQuality(now mesh.Time, path mesh.Path) PathQuality {
 func (g *Gateway) ScanPaths(now mesh.Time, cursor, pathCount int, visit func(PathQuality)) int {
 	peers := g.prober.Peers()
 	for ; cursor < len(peers) && pathCount > 0; cursor++ {
-		for _, status := range g.ListPaths(now, peers[cursor].Site.ID) {
-			visit(newPathQuality(status.Path, status.State, status.SampleCount, &status.Metrics))
+		for _, monitor := range peers[cursor].Monitors() {
+			visit(getMonitorQuality(now, monitor))
 			pathCount--
 		}
 	}

@@ -178,6 +178,32 @@ func TestCallThatLosesPacketsWithoutMovingIsExplainedAtBothEnds(t *testing.T) {
 	}
 }
 
+func TestBackgroundLossIsRarelyABreach(t *testing.T) {
+	f := newFixture(t, 7)
+	f.source.Impairments[mpls] = addLoss(0.001) // a tenth of the limit
+	f.startCall("private")
+	f.RunFor(20 * time.Minute)
+	for _, seconds := range f.source.recorder.FlowSeconds() {
+		expectRange(t, "the seconds out of SLA", seconds.OutOfSLA, 0, seconds.Total/200)
+	}
+}
+
+func TestSamplingAllocatesNothingPerPathOrFlow(t *testing.T) {
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	f.RunFor(RecentDuration + 40*time.Second) // to 10 s into an interval
+	recorder := f.source.recorder
+	allocationCount := testing.AllocsPerRun(5, func() {
+		recorder.unsampledDuration, recorder.roundTime = minRoundInterval, 0
+		for isDue := true; isDue; isDue = recorder.phase != phaseIdle {
+			recorder.stepTime = 0
+			recorder.Advance(f.Now, f.source.Gateway)
+		}
+	})
+	statusAllocationCount := testing.AllocsPerRun(5, func() { f.source.GetStatus(f.Now) })
+	expectRange(t, "the allocations of a round", allocationCount, 0, statusAllocationCount)
+}
+
 func TestFlowStaysBecauseEveryPathToTheSiteIsSlow(t *testing.T) {
 	f := newFixture(t, 7)
 	f.startCall("bulk")
