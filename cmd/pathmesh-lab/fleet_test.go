@@ -11,7 +11,8 @@ import (
 
 var isFullFleet = flag.Bool("full-fleet", false, "run TestFleet on 300 gateways of the scenario veltora")
 
-// TestFleet names a degraded carrier with the command and on the page while all replicas are dead, and then drains it at one site.
+// TestFleet names a degraded carrier with the command and on the page while all replicas are dead.
+// From the same gateway it then explains a call that suffered at another site, and drains the carrier there.
 func TestFleet(t *testing.T) {
 	scenario, scale, region, carrier, site := "testdata/fleet.yaml", "1", "west", "mpls", "east-1"
 	if *isFullFleet {
@@ -23,12 +24,14 @@ func TestFleet(t *testing.T) {
 			"--directory", session.directory, "--listen", "127.0.0.1:0")
 		waitForText(t, "Press Ctrl-C", up.readOutput)
 		session.waitForOutput("fleet", `Suspected shared faults: none.*Sites that did not answer: none`)
+		target := region + "-1"
+		callID := openCall(session, target, site)
 		session.injectFault("kill --sites role=replica")
 		session.injectFault(fmt.Sprintf("degrade --trunk region=%s,carrier=%s --loss 10%%", region, carrier))
 
 		fault := fmt.Sprintf("Carrier %s in region %s: ", carrier, region)
 		session.waitForOutput("fleet", `Suspected shared faults: 1\n  `+fault+`about \d+% loss.*Sites that did not answer: 5\n`)
-		target := region + "-1"
+		checkBadCall(session, target, site, callID)
 		session.expectResult(fmt.Sprintf("uplink drain %s --force --gateway %s", carrier, target), exitSuccess, "is drained")
 		session.expectResult("status --gateway "+target, exitSuccess, fmt.Sprintf(`Site: +%s .*\n%s +up, drained`, target, carrier))
 

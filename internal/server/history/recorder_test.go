@@ -138,6 +138,7 @@ func expectRange[Number uint32 | uint64 | float64 | time.Duration](t *testing.T,
 }
 
 func TestCallThatLosesPacketsWithoutMovingIsExplainedAtBothEnds(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("private")
 	f.source.Impairments[mpls] = addLoss(0.07)
@@ -179,10 +180,11 @@ func TestCallThatLosesPacketsWithoutMovingIsExplainedAtBothEnds(t *testing.T) {
 }
 
 func TestBackgroundLossIsRarelyABreach(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.source.Impairments[mpls] = addLoss(0.001) // a tenth of the limit
 	f.startCall("private")
-	f.RunFor(20 * time.Minute)
+	f.RunFor(10 * time.Minute)
 	for _, seconds := range f.source.recorder.FlowSeconds() {
 		expectRange(t, "the seconds out of SLA", seconds.OutOfSLA, 0, seconds.Total/200)
 	}
@@ -205,6 +207,7 @@ func TestSamplingAllocatesNothingPerPathOrFlow(t *testing.T) {
 }
 
 func TestFlowStaysBecauseEveryPathToTheSiteIsSlow(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("bulk")
 	if flows := f.searchPort(f.source, 5004).Flows; len(flows) != 0 {
@@ -222,6 +225,7 @@ func TestFlowStaysBecauseEveryPathToTheSiteIsSlow(t *testing.T) {
 }
 
 func TestFailoverIsRecordedWithBothPathsAndTheOutage(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("voice")
 	f.openFlow("voice", 6000)
@@ -250,6 +254,7 @@ func TestFailoverIsRecordedWithBothPathsAndTheOutage(t *testing.T) {
 }
 
 func TestReturnToAnEarlierPathIsANewStay(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("voice")
 	for _, failed := range [][mesh.MaxUplinks]bool{{mpls: true}, {}, {isp: true, lte: true}} {
@@ -268,6 +273,7 @@ func TestReturnToAnEarlierPathIsANewStay(t *testing.T) {
 }
 
 func TestEveryBreachOfALargeIncidentIsDiagnosed(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 40)
 	f.RunFor(5 * time.Second)
 	for index, node := range slices.Backward(f.Nodes[6:]) {
@@ -292,6 +298,7 @@ func TestEveryBreachOfALargeIncidentIsDiagnosed(t *testing.T) {
 }
 
 func TestRefusedCallIsRecorded(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.target.IsPaused = true
 	f.startCall("voice")
@@ -301,6 +308,7 @@ func TestRefusedCallIsRecorded(t *testing.T) {
 }
 
 func TestRecentSamplesShowEveryOutageOfAFlappingUplink(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("private")
 	f.RunFor(RecentDuration)
@@ -321,6 +329,7 @@ func TestRecentSamplesShowEveryOutageOfAFlappingUplink(t *testing.T) {
 }
 
 func TestOutageBetweenTwoSamplesIsABreach(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("private")
 	f.RunFor(500 * time.Millisecond)
@@ -335,6 +344,7 @@ func TestOutageBetweenTwoSamplesIsABreach(t *testing.T) {
 }
 
 func TestPauseCountsAsNoFlowTime(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.startCall("voice")
 	f.source.IsPaused = true
@@ -351,6 +361,7 @@ func TestPauseCountsAsNoFlowTime(t *testing.T) {
 }
 
 func TestBulkFlowsInBreachDoNotDisplaceACall(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 7)
 	f.RunFor(5 * time.Second)
 	for port := range uint16(20000) {

@@ -143,6 +143,7 @@ func TestRestartAppendsAfterATornWrite(t *testing.T) {
 }
 
 func TestHubInAnOutageKeepsEveryMinuteWithinItsFile(t *testing.T) {
+	t.Parallel()
 	if maxFileCount*maxFileSize > 100e6 {
 		t.Errorf("%d files of %d bytes exceed 100 MB", maxFileCount, maxFileSize)
 	}
