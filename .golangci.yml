@@ -48,6 +48,7 @@ linters:
             - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
+            - pathmesh.example/pathmesh/internal/units
         config:
           list-mode: lax
           files:

@@ -13,6 +13,8 @@ type DataCounters struct {
 	DelayCount uint32 // sampled packets
 	DelaySum   uint32 // of their transit times, modulo 2^32
 	JitterSum  uint32 // of the absolute differences between consecutive transit times, modulo 2^32
+	// LatestTransit is the transit time of the latest sampled packet. It tells how often DelaySum has wrapped.
+	LatestTransit uint32
 
 	// ReadTime is when the data plane read the counts. It is 0 if they are current.
 	ReadTime Time

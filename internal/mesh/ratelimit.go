@@ -20,8 +20,10 @@ type RateLimiter interface {
 // The counts are cumulative, and may restart from 0 while the path has no flow.
 type SentBytes [PriorityCount]uint64
 
-// RateMeter is a RateLimiter that measures what it sends. Without one, the routing core relies on the flows' declared rates.
+// RateMeter is a RateLimiter that measures what it sends. Without one, or while a path's
+// counts are all 0, the routing core relies on the flows' declared rates.
 type RateMeter interface {
 	RateLimiter
+	// ReadSentBytes returns the counts as of the ReadTime of the path's DataCounters.
 	ReadSentBytes(path Path) SentBytes
 }

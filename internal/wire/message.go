@@ -24,6 +24,7 @@ const (
 	ProtocolGossip    Protocol = 0x40
 	ProtocolReplica   Protocol = 0x50
 	ProtocolQuery     Protocol = 0x60
+	ProtocolRate      Protocol = 0x70
 )
 
 // Protocol returns the protocol that owns t.

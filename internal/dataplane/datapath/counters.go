@@ -40,6 +40,7 @@ func (c *pathCounters) sampleDelayLocked(sendTime timestamp, arrivalTime mesh.Ti
 	}
 	transitTime := newTimestamp(arrivalTime) - sendTime
 	c.inbound.DelayCount++
+	c.inbound.LatestTransit = uint32(transitTime)
 	c.inbound.DelaySum += uint32(transitTime)
 	if c.sampleTime != 0 {
 		change := int32(transitTime - c.transitTime)

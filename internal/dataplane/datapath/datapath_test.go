@@ -137,7 +137,10 @@ func TestDelayIsSampledEndToEndOncePerMillisecond(t *testing.T) {
 			m.transferPayload(path)
 		}
 		const expectedDelaySum = (69_000 + 3*clockOffset/time.Microsecond) % (1 << 32)
-		expected := mesh.DataCounters{Received: 4, Expected: 4, DelayCount: 3, DelaySum: uint32(expectedDelaySum), JitterSum: 12_000}
+		expected := mesh.DataCounters{
+			Received: 4, Expected: 4, DelayCount: 3, DelaySum: uint32(expectedDelaySum), JitterSum: 12_000,
+			LatestTransit: uint32((22_000 + clockOffset/time.Microsecond) % (1 << 32)),
+		}
 		if counters := m.codecs[target].ReadCounters(path.Reverse(source)); counters != expected {
 			t.Errorf("counters of %+v are %+v, expected %+v", path, counters, expected)
 		}

@@ -1,0 +1,42 @@
+package flow
+
+import (
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// maxLoadSampleCount bounds the inbound bindings that MeasureLoad visits. It estimates a larger set from a sample.
+const maxLoadSampleCount = 2048
+
+// Load describes the owned flows and inbound bindings on one path.
+type Load struct {
+	Rates               [mesh.PriorityCount]units.Rate // in each direction, by priority
+	HasFlows            bool
+	HasNonCriticalFlows bool
+}
+
+// MeasureLoad returns the load of path.
+func (t *Table) MeasureLoad(path mesh.Path) (load Load) {
+	peer := t.peerBySite[path.Site]
+	if peer == nil {
+		return load
+	}
+	for _, group := range peer.groups {
+		if group.Path == path {
+			load.addFlows(group.Policy, group.rate)
+		}
+	}
+	stride := 1 + len(peer.inbound)/maxLoadSampleCount
+	for index := 0; index < len(peer.inbound); index += stride {
+		if flow := peer.inbound[index]; flow.path == path {
+			load.addFlows(t.resolvePolicy(flow.policy), flow.rate*units.Rate(stride))
+		}
+	}
+	return load
+}
+
+func (l *Load) addFlows(flowPolicy *policy.Policy, rate units.Rate) {
+	l.Rates[flowPolicy.Priority] += rate
+	l.HasFlows, l.HasNonCriticalFlows = true, l.HasNonCriticalFlows || !flowPolicy.IsCritical()
+}

@@ -1,0 +1,151 @@
+package ratecontrol
+
+import (
+	"cmp"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// minSourceCount sites must show congestion before a link that their paths share is blamed.
+const minSourceCount = 3
+
+// groupKey identifies a link that several paths cross: a local uplink, its trunk, or the trunk at the other end of the first leg.
+type groupKey struct {
+	kind    groupKind
+	uplink  mesh.UplinkIndex // unless kind is remoteTrunk
+	region  config.RegionID  // if kind is remoteTrunk, as is carrier
+	carrier config.CarrierID
+}
+
+type groupKind uint8
+
+const (
+	// localUplink has the paths that stay within the uplink's region and carrier. Its other paths are in localTrunk.
+	localUplink groupKind = iota
+	localTrunk
+	remoteTrunk
+)
+
+// riskGroup pools the evidence of its paths, for those that are too new or carry too few packets to have their own.
+type riskGroup struct {
+	key groupKey
+	// The members that were added in the current step.
+	inbound, outbound vote
+	signals           []signal
+
+	inboundLoss lossCount // of all members, cumulative
+
+	// The results of the latest step.
+	isInboundCongested bool
+	outboundSignal     signal // the median of the members' reports; zero unless most have one
+}
+
+// membership is a path's part in a riskGroup.
+type membership struct {
+	*riskGroup
+	previousLoss lossCount // the group's inboundLoss at the end of the path's previous period
+}
+
+// poolLoss adds the loss of latest to the path's groups, and reports whether one is congested. It then replaces
+// that loss with the group's. Otherwise thin paths, which seldom lose a packet, would take a policer from the others.
+func (s *pathState) poolLoss(latest *period) (isGroupCongested bool) {
+	own := latest.lossCount
+	for index := range s.groups {
+		group := &s.groups[index]
+		group.inboundLoss.add(own)
+		pooled := lossCount{
+			expectedCount: group.inboundLoss.expectedCount - group.previousLoss.expectedCount,
+			lostCount:     group.inboundLoss.lostCount - group.previousLoss.lostCount,
+		}
+		group.previousLoss = group.inboundLoss
+		if group.isInboundCongested && (!isGroupCongested || pooled.getBound(0) > latest.getBound(0)) {
+			isGroupCongested, latest.lossCount = true, pooled
+		}
+	}
+	// A path that loses more than its group has a bottleneck of its own.
+	if own.getBound(-1.5) > latest.getBound(0) {
+		latest.lossCount = own
+	}
+	return isGroupCongested
+}
+
+// vote counts the members of a group that are congested in one direction.
+type vote struct {
+	memberCount, congestedCount int
+	sources                     []mesh.SiteID // of congested members; at most minSourceCount
+}
+
+func (v *vote) addMember(site mesh.SiteID, isCongested bool) {
+	v.memberCount++
+	if !isCongested {
+		return
+	}
+	v.congestedCount++
+	if len(v.sources) < minSourceCount && !slices.Contains(v.sources, site) {
+		v.sources = append(v.sources, site)
+	}
+}
+
+// takeResult reports whether most members are congested, and starts the next vote.
+func (v *vote) takeResult() bool {
+	isCongested := len(v.sources) == minSourceCount && 2*v.congestedCount > v.memberCount
+	*v = vote{sources: v.sources[:0]}
+	return isCongested
+}
+
+func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
+	g.inbound.addMember(member.path.Site, member.detector.isCongested(now))
+	// A receiver does not report a path with critical flows alone.
+	if !member.load.HasNonCriticalFlows {
+		return
+	}
+	hasReports := member.limiter.hasOwnReports(now)
+	g.outbound.addMember(member.path.Site, hasReports)
+	if hasReports {
+		g.signals = append(g.signals, member.limiter.getSignal(now))
+	}
+}
+
+func (g *riskGroup) summarizeMembers() {
+	g.isInboundCongested, g.outboundSignal = g.inbound.takeResult(), signal{}
+	if silentCount := g.outbound.memberCount - g.outbound.congestedCount; g.outbound.takeResult() {
+		slices.SortFunc(g.signals, compareSignals)
+		g.outboundSignal = g.signals[(len(g.signals)-silentCount-1)/2]
+	}
+	g.signals = g.signals[:0]
+}
+
+func compareSignals(a, b signal) int {
+	return cmp.Or(cmp.Compare(a.queueDelay, b.queueDelay), cmp.Compare(a.loss, b.loss))
+}
+
+// findGroups returns the groups of path, which it creates if necessary. A path that the inventory lacks has none.
+func (c *Controller) findGroups(path mesh.Path) []membership {
+	leg := path.FirstLeg()
+	local, isLocalKnown := c.findTrunk(c.options.Site, leg.Local)
+	remote, isRemoteKnown := c.findTrunk(leg.Site, leg.Remote)
+	switch {
+	case !isLocalKnown || !isRemoteKnown:
+		return nil
+	case local == remote:
+		return []membership{c.joinGroup(groupKey{kind: localUplink, uplink: path.Local})}
+	}
+	return []membership{c.joinGroup(groupKey{kind: localTrunk, uplink: path.Local}), c.joinGroup(remote)}
+}
+
+func (c *Controller) findTrunk(id mesh.SiteID, uplink mesh.UplinkIndex) (key groupKey, ok bool) {
+	site := c.options.Config.Site(id)
+	if site == nil || int(uplink) >= len(site.Uplinks) {
+		return groupKey{}, false
+	}
+	return groupKey{kind: remoteTrunk, region: site.RegionID, carrier: site.Uplinks[uplink].CarrierID}, true
+}
+
+func (c *Controller) joinGroup(key groupKey) membership {
+	if c.groups[key] == nil {
+		c.groups[key] = &riskGroup{key: key}
+	}
+	return membership{riskGroup: c.groups[key], previousLoss: c.groups[key].inboundLoss}
+}

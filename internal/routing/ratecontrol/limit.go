@@ -1,0 +1,117 @@
+package ratecontrol
+
+import (
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const firstLimitedPriority = policy.LowestCriticalPriority + 1
+
+// delayTargets holds the queue delay above which each priority yields. The lowest is above the
+// queue of a busy link that is not overloaded, and the highest leaves a call most of its SLA.
+var delayTargets = [mesh.PriorityCount]time.Duration{
+	2: 16 * time.Millisecond, 3: 14 * time.Millisecond, 4: 12 * time.Millisecond,
+	5: 10 * time.Millisecond, 6: 8 * time.Millisecond, 7: 6 * time.Millisecond,
+}
+
+const (
+	// minFeedbackDelay is the time from a change of rate to its report without queues: a period, a round trip and two ticks.
+	minFeedbackDelay = 250 * time.Millisecond
+	// drainTime is the time constant with which a queue drains. One below minFeedbackDelay would oscillate.
+	drainTime = 300 * time.Millisecond
+	// backoffShare leaves an estimate below the link's rate, so that the queue drains completely and baselines stay true.
+	backoffShare = 0.03
+	// The growth of a queue is a link's overload only within these bounds. Beyond them it is a step or noise.
+	minQueueGrowth, maxQueueGrowth = -0.9, 0.5
+
+	// An estimate rises by minRiseRate of itself per second after congestion. That fraction doubles every riseDoublingTime
+	// up to maxRiseRate, which overshoots a link's rate by a sixth within minFeedbackDelay.
+	minRiseRate      = 0.03
+	maxRiseRate      = 0.7
+	riseDoublingTime = 600 * time.Millisecond
+	// policerRiseDelay postpones that after loss without a queue. Each test of a policer's rate costs critical packets too.
+	policerRiseDelay = 2 * time.Second
+	// riseOffset is added to an estimate before it rises by a fraction, so that small senders gain on large ones.
+	riseOffset = float64(50 * units.Kbit)
+
+	// A limit is at least floorShare of the rate that it first met, within these bounds. The upper keeps TCP out of timeouts.
+	floorShare         = 0.02
+	minFloor, maxFloor = float64(4 * units.Kbit), float64(128 * units.Kbit)
+
+	// A limit stops rising at headroomFactor times the demand and at minIdleRate. It ends releaseDelay after the last
+	// congestion. Until then, the next transfer starts near the link's rate, and does not fill the buffer to find it.
+	headroomFactor = 2
+	minIdleRate    = float64(units.Mbit)
+	releaseDelay   = 30 * time.Second
+)
+
+// signal is the congestion of an outbound direction. The zero value is none.
+type signal struct {
+	queueDelay time.Duration
+	growth     float64 // of queueDelay, per second: the fraction by which the link is overloaded
+	loss       float64
+}
+
+// classLimit is the limit of one priority on one path. The zero value is no limit. Rates are in bit/s.
+//
+// It is a proportional-integral controller. The estimate is the rate that the path can sustain, and falls at most once per
+// feedback delay. The limit is below the estimate only while a queue drains, so a deep buffer does not cost a slow recovery.
+type classLimit struct {
+	rate, estimate, floor float64
+	congestionTime        mesh.Time // of the latest signal above the priority's target
+	riseTime              mesh.Time // since when the estimate has been rising
+	nextCutTime           mesh.Time
+}
+
+// getYieldWeight returns how much more a priority cuts, and how much slower it rises, than the default
+// priority. That keeps the priorities in order when a report exceeds several targets, and when it has only loss.
+func getYieldWeight(priority int) float64 {
+	return float64(priority-policy.LowestCriticalPriority) / (policy.DefaultPriority - policy.LowestCriticalPriority)
+}
+
+// adjust applies congestion to the limit. demand is the measured or the declared rate of the class.
+func (c *classLimit) adjust(now mesh.Time, elapsedTime time.Duration, priority int, congestion signal, demand float64) {
+	weight := getYieldWeight(priority)
+	excessDelay := max(congestion.queueDelay-delayTargets[priority], 0)
+	if excessDelay == 0 && congestion.loss == 0 {
+		c.raise(now, elapsedTime, weight, demand)
+		return
+	}
+	if c.rate == 0 {
+		if demand == 0 {
+			return
+		}
+		c.rate, c.estimate = demand, demand
+	}
+	if usedRate := min(c.rate, demand); now >= c.nextCutTime && usedRate > 0 {
+		drainedRate := usedRate / (1 + min(max(congestion.growth, minQueueGrowth), maxQueueGrowth))
+		c.floor = min(max(c.floor, floorShare*usedRate, minFloor), maxFloor)
+		c.estimate = max(min(c.estimate, drainedRate*math.Exp(-weight*(backoffShare+congestion.loss))), c.floor)
+		// The data and its report may each wait in a queue.
+		c.nextCutTime = now.Add(minFeedbackDelay + 2*congestion.queueDelay)
+	}
+	c.rate = max(c.estimate*math.Exp(-excessDelay.Seconds()/drainTime.Seconds()), c.floor)
+	c.congestionTime, c.riseTime = now, now
+	if congestion.queueDelay <= delayTargets[mesh.PriorityCount-1] {
+		c.riseTime = now.Add(policerRiseDelay)
+	}
+}
+
+func (c *classLimit) raise(now mesh.Time, elapsedTime time.Duration, weight, demand float64) {
+	switch {
+	case c.rate == 0:
+		return
+	case c.estimate < max(headroomFactor*demand, minIdleRate):
+		doublingCount := now.Sub(c.riseTime).Seconds() / riseDoublingTime.Seconds()
+		c.estimate += (c.estimate + riseOffset) * min(minRiseRate/weight*math.Exp2(doublingCount), maxRiseRate) * elapsedTime.Seconds()
+	case now.Sub(c.congestionTime) >= releaseDelay:
+		*c = classLimit{}
+	default:
+		c.riseTime = now
+	}
+	c.rate = c.estimate
+}

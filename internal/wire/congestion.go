@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// MessageCongestionReport carries a CongestionReport.
+const MessageCongestionReport = MessageType(ProtocolRate)
+
+const (
+	queueDelayUnit = 100 * time.Microsecond
+	// probeSendTimeOffset is the number of bytes before the send time in the layout of Probe.
+	probeSendTimeOffset = 4
+
+	congestionFlagUnresponsive = 1
+)
+
+// CongestionReport describes the data packets that arrived on the path that carries it. Its layout, with sizes in bytes:
+//
+//	type 1, flags 1, period 2, queue delay 2, previous queue delay 2, loss 2
+type CongestionReport struct {
+	// IsUnresponsive means that lower rates did not reduce the delay or the loss, so the limits are of no use.
+	IsUnresponsive bool
+	Period         time.Duration // that the measurement covers
+	// QueueDelay is the one-way delay above the path's baseline in this period, and PreviousQueueDelay in the one before.
+	QueueDelay, PreviousQueueDelay time.Duration
+	Loss                           float64 // above the path's baseline, 0 to 1
+}
+
+// Append appends the encoding of r to buffer. Durations saturate at about 6.5 s.
+func (r CongestionReport) Append(buffer []byte) []byte {
+	var flags byte
+	if r.IsUnresponsive {
+		flags = congestionFlagUnresponsive
+	}
+	buffer = append(buffer, byte(MessageCongestionReport), flags)
+	for _, duration := range [...]time.Duration{r.Period, r.QueueDelay, r.PreviousQueueDelay} {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(max(duration/queueDelayUnit, 0), math.MaxUint16)))
+	}
+	return binary.BigEndian.AppendUint16(buffer, uint16(math.Round(min(max(r.Loss, 0), 1)*math.MaxUint16)))
+}
+
+// ParseCongestionReport decodes a MessageCongestionReport.
+func ParseCongestionReport(message []byte) (CongestionReport, error) {
+	reader := NewReader(message)
+	reader.ReadUint8()
+	report := CongestionReport{IsUnresponsive: reader.ReadUint8()&congestionFlagUnresponsive != 0}
+	for _, duration := range [...]*time.Duration{&report.Period, &report.QueueDelay, &report.PreviousQueueDelay} {
+		*duration = time.Duration(reader.ReadUint16()) * queueDelayUnit
+	}
+	report.Loss = float64(reader.ReadUint16()) / math.MaxUint16
+	return report, reader.Err()
+}
+
+// ReadProbeSendTime returns the SendTime of an encoded Probe. ok is false for any other message.
+func ReadProbeSendTime(message []byte) (sendTime Timestamp, ok bool) {
+	reader := NewReader(message)
+	header := reader.ReadBytes(probeSendTimeOffset)
+	sendTime = reader.readTimestamp()
+	return sendTime, reader.Err() == nil && (MessageType(header[0]) == MessageProbe || MessageType(header[0]) == MessageProbeRequest)
+}
