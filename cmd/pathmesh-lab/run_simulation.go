@@ -43,6 +43,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		Strategy:          f.settings.strategy,
 		TickInterval:      f.settings.tickInterval,
 		IdleProbeInterval: f.settings.idleProbeInterval,
+		DisabledFeatures:  f.settings.disabledFeatures,
 		DataPlane:         f.dataPlane,
 		Window:            f.simulation.window,
 		CPUSpeed:          f.simulation.cpuSpeed,

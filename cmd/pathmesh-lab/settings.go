@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -17,6 +18,7 @@ type settingsFlags struct {
 	strategy          selector.Strategy
 	tickInterval      time.Duration
 	idleProbeInterval time.Duration
+	disabledFeatures  history.Features
 }
 
 // addSettingsFlags also makes command validate them before it runs.
@@ -26,6 +28,7 @@ func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
 	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", 0,
 		"the `interval` at which gateways probe tunnels without flows, except those to relays")
+	command.Flags().Var(&flags.disabledFeatures, "disable", "the `features` to switch off, separated by commas: rate-control")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.checkRanges() }
 	return flags
 }
@@ -42,5 +45,6 @@ func (f *settingsFlags) checkRanges() error {
 
 func (f *settingsFlags) completeOptions(options launcher.Options) launcher.Options {
 	options.Strategy, options.TickInterval, options.IdleProbeInterval = f.strategy.String(), f.tickInterval, f.idleProbeInterval
+	options.DisabledFeatures = f.disabledFeatures
 	return options
 }

@@ -79,6 +79,7 @@ func (f *suiteFlags) runSuite(command *cobra.Command) error {
 	}
 	options.Simulation.Strategy = f.settings.strategy
 	options.Simulation.TickInterval, options.Simulation.IdleProbeInterval = f.settings.tickInterval, f.settings.idleProbeInterval
+	options.Simulation.DisabledFeatures = f.settings.disabledFeatures
 	startTime := time.Now()
 	progressTime := startTime
 	options.OnProgress = func(run suite.Run, finishedCount, totalCount int) {

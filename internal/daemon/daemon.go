@@ -172,7 +172,8 @@ func (d *daemon) createGateway() (err error) {
 	options := gateway.Options{
 		Site: d.site, Key: d.key, Genesis: d.genesis,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
-		Storage: d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
+		DisableRateControl: d.settings.DisableRateControl,
+		Storage:            d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 		Release: buildinfo.Version(), ListProblems: d.listProblemCauses,
 	}

@@ -17,6 +17,9 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	switch wire.MessageType(message[0]).Protocol() {
 	case wire.ProtocolProbe:
 		d.prober.HandleMessage(now, arrivalTime, path, message)
+		d.rates.HandleProbe(arrivalTime, path, message)
+	case wire.ProtocolRate:
+		d.rates.HandleMessage(now, path, message)
 	case wire.ProtocolLinkState:
 		d.handleLegMessage(now, path, message)
 	case wire.ProtocolFlow:
@@ -49,6 +52,7 @@ func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 func (d *dispatcher) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	d.prober.HandlePeerRestart(site)
 	d.flows.HandlePeerRestart(now, site)
+	d.rates.HandlePeerRestart(site)
 }
 
 func (d *dispatcher) EncodeEarlyMessages(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {

@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 	"pathmesh.example/pathmesh/internal/routing/steering"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -39,6 +40,8 @@ type Options struct {
 	Strategy          selector.Strategy
 	TickInterval      time.Duration // 0 selects DefaultTickInterval
 	IdleProbeInterval time.Duration // see probe.Options
+	// DisableRateControl stops congestion reports and rate limits. The baseline strategies never have them.
+	DisableRateControl bool
 	// Seed determines all randomness but the session keys. It must differ at every start.
 	Seed [32]byte
 
@@ -63,6 +66,8 @@ type Gateway struct {
 	tickInterval time.Duration
 	onEvent      func(Event)
 
+	hasRateControl bool
+
 	queries   *query.Service
 	plane     *replication.Plane
 	transport *transport.Transport
@@ -70,6 +75,7 @@ type Gateway struct {
 	estimator *estimator.Estimator
 	steering  *steering.Steering
 	flows     *flow.Table
+	rates     *ratecontrol.Controller
 
 	startTime          mesh.Time
 	lastRunTime        mesh.Time
@@ -85,6 +91,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
 		tickInterval: cmp.Or(options.TickInterval, DefaultTickInterval),
 		startTime:    now, lastRunTime: now, stallEndTime: now, nextTickTime: now,
+		hasRateControl: !options.DisableRateControl && options.Strategy == selector.StrategyDefault,
 	}
 	source := rand.NewChaCha8(options.Seed)
 	random, links := rand.New(source), (*dispatcher)(g)
@@ -131,8 +138,9 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g.flows = flow.NewTable(now, flow.Options{
 		Storage: options.Storage, Executor: options.Executor,
 		Site: options.Site, Config: active, Random: source,
-		Selector: g.steering, Sender: g.transport, Router: g.prober, OnEvent: options.OnFlowEvent,
+		Selector: g.steering, Sender: g.transport, Router: g.prober, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})
+	g.rates = ratecontrol.New(ratecontrol.Options{Site: options.Site, Config: active, Flows: g.flows, Sender: g.transport})
 	g.steering.SetFlowTable(g.flows)
 	g.applyState(now, g.plane.State())
 	g.setStandingProbes(active)
@@ -181,6 +189,7 @@ func (g *Gateway) Advance(now mesh.Time) {
 		g.nextTickTime, g.isInTick = tickTime.Add(g.tickInterval), true
 		g.transport.MaintainReachability(now)
 		g.updateUtilization()
+		g.rates.Tick(now)
 		g.prober.StartTick(tickTime)
 	}
 	if g.isInTick && g.prober.ContinueTick(now) {
@@ -229,13 +238,18 @@ func (g *Gateway) SetServiceState(_ mesh.Time, service mesh.ServiceID, state mes
 }
 
 // SetDataPlane makes the packets of a forwarder loss and liveness samples of their paths.
-func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) { g.prober.SetDataPlane(dataPlane) }
+// If dataPlane is a mesh.RateLimiter, it also receives rate limits.
+func (g *Gateway) SetDataPlane(dataPlane mesh.DataPlane) {
+	g.prober.SetDataPlane(dataPlane)
+	g.attachRateLimiter(dataPlane)
+}
 
 func (g *Gateway) applyConfig(now mesh.Time, next *config.Config) {
 	g.transport.SetConfig(now, next)
 	g.prober.SetConfig(now, next)
 	g.steering.SetConfig(now, next)
 	g.flows.SetConfig(now, next)
+	g.rates.SetConfig(next)
 	g.setStandingProbes(next)
 	g.emitEvent(Event{Kind: EventVersionApplied, Time: now, Version: next.Version})
 }

@@ -503,7 +503,9 @@ type Flow struct {
 	Tuple   *FiveTuple `protobuf:"bytes,6,opt,name=tuple,proto3" json:"tuple,omitempty"`
 	RateBps uint64     `protobuf:"varint,7,opt,name=rate_bps,json=rateBps,proto3" json:"rate_bps,omitempty"`
 	// The latest placement or move.
-	Decision      *Decision `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
+	Decision *Decision `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
+	// The policy's priority, 0 (highest) to 7, which selects the flow's rate limit.
+	Priority      uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +594,13 @@ func (x *Flow) GetDecision() *Decision {
 		return x.Decision
 	}
 	return nil
+}
+
+func (x *Flow) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type Decision struct {
@@ -1214,7 +1223,12 @@ type PathCounters struct {
 	// The sum of those transit times.
 	DelaySumUs uint32 `protobuf:"varint,6,opt,name=delay_sum_us,json=delaySumUs,proto3" json:"delay_sum_us,omitempty"`
 	// The sum of the absolute differences between consecutive ones.
-	JitterSumUs   uint32 `protobuf:"varint,7,opt,name=jitter_sum_us,json=jitterSumUs,proto3" json:"jitter_sum_us,omitempty"`
+	JitterSumUs uint32 `protobuf:"varint,7,opt,name=jitter_sum_us,json=jitterSumUs,proto3" json:"jitter_sum_us,omitempty"`
+	// The transit time of the latest sampled packet. Required with delay_count, because it tells how often the sum has wrapped.
+	LatestTransitUs uint32 `protobuf:"varint,8,opt,name=latest_transit_us,json=latestTransitUs,proto3" json:"latest_transit_us,omitempty"`
+	// Optional: the bytes sent, with headers, by priority. At most 8 elements, which do not wrap. Without
+	// them, rate limits start from the declared rates of the flows, and take longer to find a link's rate.
+	SentBytes     []uint64 `protobuf:"varint,9,rep,packed,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1312,20 @@ func (x *PathCounters) GetJitterSumUs() uint32 {
 	return 0
 }
 
+func (x *PathCounters) GetLatestTransitUs() uint32 {
+	if x != nil {
+		return x.LatestTransitUs
+	}
+	return 0
+}
+
+func (x *PathCounters) GetSentBytes() []uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return nil
+}
+
 // Asks the data plane for full-size packets that the remote site counts and discards.
 // They test a path whose own traffic has stalled. A data plane may ignore the request.
 type PaddingRequest struct {
@@ -1352,6 +1380,62 @@ func (x *PaddingRequest) GetPacketCount() uint32 {
 	return 0
 }
 
+// The highest rates at which the data plane may send on one path, whichever end owns the flows. They replace
+// the path's previous limits, and hold until its next message or the end of the stream. The gateway derives them
+// from the congestion that the remote site's data plane counts.
+type PathRateLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  *Path                  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// By priority, in bit/s with headers. A missing element or 0 means no limit. Priorities 0 and 1 never have one.
+	LimitsBps     []uint64 `protobuf:"varint,2,rep,packed,name=limits_bps,json=limitsBps,proto3" json:"limits_bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathRateLimits) Reset() {
+	*x = PathRateLimits{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathRateLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathRateLimits) ProtoMessage() {}
+
+func (x *PathRateLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathRateLimits.ProtoReflect.Descriptor instead.
+func (*PathRateLimits) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PathRateLimits) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathRateLimits) GetLimitsBps() []uint64 {
+	if x != nil {
+		return x.LimitsBps
+	}
+	return nil
+}
+
 type StreamFlowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4096.
@@ -1364,7 +1448,7 @@ type StreamFlowsRequest struct {
 
 func (x *StreamFlowsRequest) Reset() {
 	*x = StreamFlowsRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1460,7 @@ func (x *StreamFlowsRequest) String() string {
 func (*StreamFlowsRequest) ProtoMessage() {}
 
 func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1473,7 @@ func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
@@ -1416,14 +1500,16 @@ type StreamFlowsResponse struct {
 	// A gateway reports none while it is catching up or provisional.
 	Versions []*AppliedVersion `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Only for the stream that reports counters.
-	Padding       []*PaddingRequest `protobuf:"bytes,4,rep,name=padding,proto3" json:"padding,omitempty"`
+	Padding []*PaddingRequest `protobuf:"bytes,4,rep,name=padding,proto3" json:"padding,omitempty"`
+	// Only for the stream that reports counters, in the order in which they took effect.
+	RateLimits    []*PathRateLimits `protobuf:"bytes,5,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamFlowsResponse) Reset() {
 	*x = StreamFlowsResponse{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1521,7 @@ func (x *StreamFlowsResponse) String() string {
 func (*StreamFlowsResponse) ProtoMessage() {}
 
 func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1534,7 @@ func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamFlowsResponse) GetEvents() []*FlowEvent {
@@ -1479,6 +1565,13 @@ func (x *StreamFlowsResponse) GetPadding() []*PaddingRequest {
 	return nil
 }
 
+func (x *StreamFlowsResponse) GetRateLimits() []*PathRateLimits {
+	if x != nil {
+		return x.RateLimits
+	}
+	return nil
+}
+
 // A command failed and changed nothing. The stream continues.
 type FlowCommandError struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1492,7 +1585,7 @@ type FlowCommandError struct {
 
 func (x *FlowCommandError) Reset() {
 	*x = FlowCommandError{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1597,7 @@ func (x *FlowCommandError) String() string {
 func (*FlowCommandError) ProtoMessage() {}
 
 func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1610,7 @@ func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCommandError.ProtoReflect.Descriptor instead.
 func (*FlowCommandError) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FlowCommandError) GetRequestId() uint64 {
@@ -1554,7 +1647,7 @@ type AppliedVersion struct {
 
 func (x *AppliedVersion) Reset() {
 	*x = AppliedVersion{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1659,7 @@ func (x *AppliedVersion) String() string {
 func (*AppliedVersion) ProtoMessage() {}
 
 func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1672,7 @@ func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedVersion.ProtoReflect.Descriptor instead.
 func (*AppliedVersion) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AppliedVersion) GetVersion() uint64 {
@@ -1630,7 +1723,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\v2\x11.pathmesh.v1.FlowR\x04flow\"\"\n" +
 	"\x10CloseFlowRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x13\n" +
-	"\x11CloseFlowResponse\"\xfb\x01\n" +
+	"\x11CloseFlowResponse\"\x97\x02\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x16\n" +
@@ -1639,7 +1732,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\aservice\x18\x05 \x01(\tR\aservice\x12,\n" +
 	"\x05tuple\x18\x06 \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x19\n" +
 	"\brate_bps\x18\a \x01(\x04R\arateBps\x121\n" +
-	"\bdecision\x18\b \x01(\v2\x15.pathmesh.v1.DecisionR\bdecision\"\xd4\x01\n" +
+	"\bdecision\x18\b \x01(\v2\x15.pathmesh.v1.DecisionR\bdecision\x12\x1a\n" +
+	"\bpriority\x18\t \x01(\rR\bpriority\"\xd4\x01\n" +
 	"\bDecision\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1686,7 +1780,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\vboottime_ns\x18\x01 \x01(\x03R\n" +
 	"boottimeNs\x12/\n" +
 	"\x05paths\x18\x02 \x03(\v2\x19.pathmesh.v1.PathCountersR\x05paths\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xe8\x01\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xb3\x02\n" +
 	"\fPathCounters\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\rR\x04sent\x12\x1a\n" +
@@ -1696,18 +1790,27 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"delayCount\x12 \n" +
 	"\fdelay_sum_us\x18\x06 \x01(\rR\n" +
 	"delaySumUs\x12\"\n" +
-	"\rjitter_sum_us\x18\a \x01(\rR\vjitterSumUs\"Z\n" +
+	"\rjitter_sum_us\x18\a \x01(\rR\vjitterSumUs\x12*\n" +
+	"\x11latest_transit_us\x18\b \x01(\rR\x0flatestTransitUs\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\t \x03(\x04R\tsentBytes\"Z\n" +
 	"\x0ePaddingRequest\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12!\n" +
-	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\"u\n" +
+	"\fpacket_count\x18\x02 \x01(\rR\vpacketCount\"V\n" +
+	"\x0ePathRateLimits\x12%\n" +
+	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x1d\n" +
+	"\n" +
+	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"u\n" +
 	"\x12StreamFlowsRequest\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.pathmesh.v1.FlowCommandR\bcommands\x12)\n" +
-	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\"\xec\x01\n" +
+	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\"\xaa\x02\n" +
 	"\x13StreamFlowsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\x125\n" +
 	"\x06errors\x18\x02 \x03(\v2\x1d.pathmesh.v1.FlowCommandErrorR\x06errors\x127\n" +
 	"\bversions\x18\x03 \x03(\v2\x1b.pathmesh.v1.AppliedVersionR\bversions\x125\n" +
-	"\apadding\x18\x04 \x03(\v2\x1b.pathmesh.v1.PaddingRequestR\apadding\"_\n" +
+	"\apadding\x18\x04 \x03(\v2\x1b.pathmesh.v1.PaddingRequestR\apadding\x12<\n" +
+	"\vrate_limits\x18\x05 \x03(\v2\x1b.pathmesh.v1.PathRateLimitsR\n" +
+	"rateLimits\"_\n" +
 	"\x10FlowCommandError\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -1750,7 +1853,7 @@ func file_pathmesh_v1_flow_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_flow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(FlowEventKind)(0),            // 0: pathmesh.v1.FlowEventKind
 	(*FiveTuple)(nil),             // 1: pathmesh.v1.FiveTuple
@@ -1771,11 +1874,12 @@ var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(*ReportCountersRequest)(nil), // 16: pathmesh.v1.ReportCountersRequest
 	(*PathCounters)(nil),          // 17: pathmesh.v1.PathCounters
 	(*PaddingRequest)(nil),        // 18: pathmesh.v1.PaddingRequest
-	(*StreamFlowsRequest)(nil),    // 19: pathmesh.v1.StreamFlowsRequest
-	(*StreamFlowsResponse)(nil),   // 20: pathmesh.v1.StreamFlowsResponse
-	(*FlowCommandError)(nil),      // 21: pathmesh.v1.FlowCommandError
-	(*AppliedVersion)(nil),        // 22: pathmesh.v1.AppliedVersion
-	(*Path)(nil),                  // 23: pathmesh.v1.Path
+	(*PathRateLimits)(nil),        // 19: pathmesh.v1.PathRateLimits
+	(*StreamFlowsRequest)(nil),    // 20: pathmesh.v1.StreamFlowsRequest
+	(*StreamFlowsResponse)(nil),   // 21: pathmesh.v1.StreamFlowsResponse
+	(*FlowCommandError)(nil),      // 22: pathmesh.v1.FlowCommandError
+	(*AppliedVersion)(nil),        // 23: pathmesh.v1.AppliedVersion
+	(*Path)(nil),                  // 24: pathmesh.v1.Path
 }
 var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	1,  // 0: pathmesh.v1.OpenFlowRequest.tuple:type_name -> pathmesh.v1.FiveTuple
@@ -1783,10 +1887,10 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	8,  // 2: pathmesh.v1.SetFlowRateResponse.flow:type_name -> pathmesh.v1.Flow
 	1,  // 3: pathmesh.v1.Flow.tuple:type_name -> pathmesh.v1.FiveTuple
 	9,  // 4: pathmesh.v1.Flow.decision:type_name -> pathmesh.v1.Decision
-	23, // 5: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
+	24, // 5: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
 	0,  // 6: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
 	8,  // 7: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
-	23, // 8: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
+	24, // 8: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
 	8,  // 9: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
 	10, // 10: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
 	2,  // 11: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
@@ -1794,30 +1898,32 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	6,  // 13: pathmesh.v1.FlowCommand.close:type_name -> pathmesh.v1.CloseFlowRequest
 	16, // 14: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
 	17, // 15: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
-	23, // 16: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
-	23, // 17: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
-	15, // 18: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
-	10, // 19: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	21, // 20: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
-	22, // 21: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
-	18, // 22: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
-	2,  // 23: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
-	4,  // 24: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
-	6,  // 25: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
-	11, // 26: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
-	13, // 27: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
-	19, // 28: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
-	3,  // 29: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
-	5,  // 30: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
-	7,  // 31: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
-	12, // 32: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
-	14, // 33: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
-	20, // 34: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
-	29, // [29:35] is the sub-list for method output_type
-	23, // [23:29] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 16: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
+	24, // 17: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
+	24, // 18: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
+	15, // 19: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
+	10, // 20: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	22, // 21: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
+	23, // 22: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
+	18, // 23: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
+	19, // 24: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
+	2,  // 25: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
+	4,  // 26: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
+	6,  // 27: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
+	11, // 28: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
+	13, // 29: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
+	20, // 30: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
+	3,  // 31: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
+	5,  // 32: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
+	7,  // 33: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
+	12, // 34: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
+	14, // 35: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
+	21, // 36: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
+	31, // [31:37] is the sub-list for method output_type
+	25, // [25:31] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_flow_proto_init() }
@@ -1838,7 +1944,7 @@ func file_pathmesh_v1_flow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_flow_proto_rawDesc), len(file_pathmesh_v1_flow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

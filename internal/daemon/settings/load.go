@@ -38,6 +38,7 @@ type fileSpec struct {
 	Strategy          selector.Strategy `yaml:"strategy"`
 	TickInterval      *units.Duration   `yaml:"tick_interval"`
 	IdleProbeInterval *units.Duration   `yaml:"idle_probe_interval"`
+	RateControl       *bool             `yaml:"rate_control"`
 	LogLevel          slog.Level        `yaml:"log_level"`
 	LogFormat         string            `yaml:"log_format"`
 	Uplinks           []uplinkSpec      `yaml:"uplinks"`
@@ -63,6 +64,7 @@ func Load(path string) (*Settings, error) {
 		return nil, err
 	}
 	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
+	s.DisableRateControl = spec.RateControl != nil && !*spec.RateControl
 	err = cmp.Or(
 		s.setPaths(&spec, baseDirectory),
 		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),

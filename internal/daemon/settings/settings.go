@@ -25,20 +25,21 @@ const (
 // Settings is a validated settings file with defaults applied and absolute paths.
 // The gateway's site is the one in the genesis file whose public key matches KeyFile.
 type Settings struct {
-	KeyFile           string
-	GenesisFile       string
-	DataDirectory     string
-	RuntimeDirectory  string // must be emptied by a reboot and by nothing else
-	APISocket         string
-	HTTPListen        netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
-	Strategy          selector.Strategy
-	TickInterval      time.Duration // 0 for the gateway's default
-	IdleProbeInterval time.Duration // 0 for the gateway's default
-	LogLevel          slog.Level
-	LogJSON           bool
-	Uplinks           []Uplink
-	Services          []Service
-	Forwarder         Forwarder
+	KeyFile            string
+	GenesisFile        string
+	DataDirectory      string
+	RuntimeDirectory   string // must be emptied by a reboot and by nothing else
+	APISocket          string
+	HTTPListen         netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
+	Strategy           selector.Strategy
+	TickInterval       time.Duration // 0 for the gateway's default
+	IdleProbeInterval  time.Duration // 0 for the gateway's default
+	DisableRateControl bool
+	LogLevel           slog.Level
+	LogJSON            bool
+	Uplinks            []Uplink
+	Services           []Service
+	Forwarder          Forwarder
 }
 
 // Uplink binds one of the site's inventory uplinks to a local address, an interface or both.

@@ -28,7 +28,6 @@ type inboundStream struct {
 	counters      mesh.DataCounters // without Sent
 	expectedCount int64             // counters.Expected, without wrapping
 	sampleTime    time.Duration     // of the latest delay sample; 0 before the first
-	transitTime   uint32            // of the latest delay sample
 }
 
 func (s *inboundStream) addArrival(added arrival) {
@@ -56,10 +55,10 @@ func (s *inboundStream) countArrivals(now time.Duration) {
 
 func (s *inboundStream) sampleDelay(arrived *arrival) {
 	if s.sampleTime != 0 {
-		difference := int32(arrived.transitTime - s.transitTime)
+		difference := int32(arrived.transitTime - s.counters.LatestTransit)
 		s.counters.JitterSum += uint32(max(difference, -difference))
 	}
 	s.counters.DelayCount++
 	s.counters.DelaySum += arrived.transitTime
-	s.sampleTime, s.transitTime = arrived.time, arrived.transitTime
+	s.sampleTime, s.counters.LatestTransit = arrived.time, arrived.transitTime
 }

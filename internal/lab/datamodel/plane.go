@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -28,6 +29,8 @@ type Options struct {
 	StepInterval time.Duration
 	// SendSchedule passes schedule to the ReceiveSchedule method of the site schedule.Path.Site.
 	SendSchedule func(schedule Schedule)
+	// OnLimitChange passes the limits that the site obeys to the link model.
+	OnLimitChange func(change shaping.LimitChange)
 }
 
 // Plane is the data plane of one site, across restarts of its gateway.
@@ -83,7 +86,7 @@ func (p *Plane) ensureStream(path mesh.Path) *stream {
 func (p *Plane) SetClockOffset(clockOffset time.Duration) { p.clockOffset = clockOffset }
 
 // SetProcessState follows the gateway's process, of which a forwarder is a part. A paused
-// plane sends nothing and buffers what it receives. A stopped one loses its flows and counters.
+// plane sends nothing and buffers what it receives. A stopped one loses its flows, limits and counters.
 func (p *Plane) SetProcessState(now time.Duration, state history.ProcessState) {
 	wasStopped := p.state == history.ProcessStopped
 	p.state, p.bufferedCount = state, 0
@@ -98,7 +101,10 @@ func (p *Plane) SetProcessState(now time.Duration, state history.ProcessState) {
 		case wasStopped:
 			s.resetCounters()
 		case state == history.ProcessStopped:
-			s.outbound.demand = demand{}
+			s.outbound.classes = nil
+			if s.outbound.limits != nil {
+				p.SetRateLimits(now, s.path, mesh.RateLimits{})
+			}
 			p.updateSchedule(now, s, 0)
 		default:
 			p.updateSchedule(now, s, 0)

@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -20,6 +21,7 @@ const (
 
 	voiceRate       = 96 * units.Kbit // 50 packets a second
 	westClockOffset = time.Hour
+	flowPriority    = 5
 )
 
 // Paths from east to west.
@@ -33,11 +35,12 @@ var (
 // fixture is the planes of east and west.
 type fixture struct {
 	testing.TB
-	scenario    *scenario.Scenario
-	environment *Environment
-	transmitter *underlay.Transmitter
-	planes      map[mesh.SiteID]*Plane
-	now         time.Duration // of the latest step
+	scenario     *scenario.Scenario
+	environment  *Environment
+	transmitter  *underlay.Transmitter
+	planes       map[mesh.SiteID]*Plane
+	now          time.Duration // of the latest step
+	limitChanges []shaping.LimitChange
 }
 
 func newFixture(tb testing.TB) *fixture {
@@ -50,7 +53,8 @@ func newFixture(tb testing.TB) *fixture {
 	for site, clockOffset := range map[mesh.SiteID]time.Duration{east: 0, west: westClockOffset} {
 		f.planes[site] = NewPlane(Options{
 			Site: site, Environment: f.environment, Random: s.NewRandom("test", int(site)), StepInterval: underlay.StepInterval,
-			SendSchedule: func(schedule Schedule) { f.planes[schedule.Path.Site].ReceiveSchedule(schedule) },
+			SendSchedule:  func(schedule Schedule) { f.planes[schedule.Path.Site].ReceiveSchedule(schedule) },
+			OnLimitChange: func(change shaping.LimitChange) { f.limitChanges = append(f.limitChanges, change) },
 		}, clockOffset)
 	}
 	return f
@@ -64,7 +68,7 @@ func (f *fixture) bindFlow(site mesh.SiteID, path mesh.Path, rate units.Rate, el
 	} else if site == west {
 		event.Path = path.Reverse(east)
 	}
-	f.planes[site].HandleFlowEvent(event, rate, elastic)
+	f.planes[site].HandleFlowEvent(event, Traffic{Rate: rate, Elastic: elastic, Priority: flowPriority})
 }
 
 func (f *fixture) advance(duration time.Duration) {
@@ -107,7 +111,8 @@ func TestPacketIsCountedOnlyAfterItArrives(t *testing.T) {
 		t.Errorf("counters %+v and %+v after 20 ms, expected one packet in flight", sender, receiver)
 	}
 	f.advance(10 * time.Millisecond)
-	expected := mesh.DataCounters{Received: 1, Expected: 1, DelayCount: 1, DelaySum: uint32((westClockOffset + 22*time.Millisecond).Microseconds())}
+	transitTime := uint32((westClockOffset + 22*time.Millisecond).Microseconds())
+	expected := mesh.DataCounters{Received: 1, Expected: 1, DelayCount: 1, DelaySum: transitTime, LatestTransit: transitTime}
 	if _, receiver := f.readCounters(privatePath); receiver != expected {
 		t.Errorf("counters %+v after 30 ms, expected %+v", receiver, expected)
 	}

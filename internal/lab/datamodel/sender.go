@@ -24,17 +24,24 @@ const (
 	elasticRateResolution = 0.2
 )
 
+// Traffic describes what a flow sends in each direction.
+type Traffic struct {
+	Rate     units.Rate
+	Elastic  bool
+	Priority uint8
+}
+
 // flowEnd is the local end of a flow. The zero value sends nothing.
 type flowEnd struct {
-	path    mesh.Path
-	rate    units.Rate
-	elastic bool
+	path mesh.Path
+	Traffic
 }
 
 // sender is the part of a Plane that sends.
 type sender struct {
 	flows          map[history.FlowID]flowEnd
 	elasticStreams []*stream // a superset of the streams with elastic flows
+	limitSequence  uint64    // of the latest shaping.LimitChange
 }
 
 // demand is what the flows of one path offer. The rates are integers, so that removing a flow leaves no rounding error.
@@ -45,8 +52,19 @@ type demand struct {
 
 const demandRateScale = 1000
 
+func (d *demand) add(elastic bool, flowCount, packetRate int64) {
+	if elastic {
+		d.elasticRate += flowCount * packetRate
+		d.elasticFlowCount += flowCount
+	} else {
+		d.inelasticRate += flowCount * packetRate
+	}
+}
+
 type outboundStream struct {
-	demand demand
+	classes []classDemand
+	meter   *byteMeter       // nil until the first ReadSentBytes with a flow that a limit can apply to
+	limits  *mesh.RateLimits // nil if there is none
 	// previousSchedule applies until schedule.Time.
 	schedule, previousSchedule Schedule
 	isListedElastic            bool // in sender.elasticStreams
@@ -60,10 +78,10 @@ func (o *outboundStream) countSentPackets(now time.Duration) int64 {
 }
 
 // HandleFlowEvent makes the site send a flow's packets on the path that its own gateway has decided or mirrored.
-func (p *Plane) HandleFlowEvent(event history.FlowEvent, rate units.Rate, elastic bool) {
+func (p *Plane) HandleFlowEvent(event history.FlowEvent, sent Traffic) {
 	previous, flow := p.flows[event.FlowID], flowEnd{}
 	if event.HasPath() {
-		flow = flowEnd{path: event.Path, rate: rate, elastic: elastic}
+		flow = flowEnd{path: event.Path, Traffic: sent}
 		p.flows[event.FlowID] = flow
 	} else {
 		delete(p.flows, event.FlowID)
@@ -80,14 +98,8 @@ func (p *Plane) addDemand(now time.Duration, flow flowEnd, flowCount int64) {
 	}
 	s := p.ensureStream(flow.path)
 	outbound := &s.outbound
-	rate := flowCount * int64(traffic.GetPacketRate(flow.rate, flow.elastic)*demandRateScale)
-	if flow.elastic {
-		outbound.demand.elasticRate += rate
-		outbound.demand.elasticFlowCount += flowCount
-	} else {
-		outbound.demand.inelasticRate += rate
-	}
-	if flow.elastic && !outbound.isListedElastic {
+	outbound.addClassDemand(flow, flowCount, int64(traffic.GetPacketRate(flow.Rate, flow.Elastic)*demandRateScale))
+	if flow.Elastic && !outbound.isListedElastic {
 		outbound.isListedElastic = true
 		p.elasticStreams = append(p.elasticStreams, s)
 	}
@@ -128,7 +140,7 @@ func (p *Plane) computePacketRate(s *stream) float64 {
 	if p.state != history.ProcessRunning {
 		return 0
 	}
-	offered := s.outbound.demand
+	offered := s.outbound.sumAdmittedDemand()
 	elasticRate := float64(offered.elasticRate) / demandRateScale
 	if offered.elasticFlowCount > 0 {
 		quality := p.options.Environment.Network.MeasurePath(p.options.Site, s.path, underlay.CurrentQueues)
@@ -151,7 +163,7 @@ func (p *Plane) adaptElasticRates(now time.Duration) {
 		return
 	}
 	p.elasticStreams = slices.DeleteFunc(p.elasticStreams, func(s *stream) bool {
-		s.outbound.isListedElastic = s.outbound.demand.elasticFlowCount > 0
+		s.outbound.isListedElastic = s.outbound.sumAdmittedDemand().elasticFlowCount > 0
 		return !s.outbound.isListedElastic
 	})
 	for _, s := range p.elasticStreams {

@@ -39,6 +39,7 @@ type Model struct {
 	pathEpochs timeline[Epoch]                       // see GetPathEpoch
 
 	elasticBackoffs map[underlay.LinkID]*timeline[float64]
+	throttles       map[history.TrafficClass]*timeline[history.Withheld]
 }
 
 // NewModel indexes h, which must not change afterwards.
@@ -66,6 +67,7 @@ func NewModel(h *history.History) (*Model, error) {
 	}
 	m.links = buildLinkTimelines(h.Links, m.HealthyNetwork.LinkCount())
 	m.elasticBackoffs = buildElasticBackoffs(h.Links)
+	m.throttles = buildThrottles(h.Throttles)
 	m.buildActivations()
 	m.buildNetworks()
 	m.buildRebinds()

@@ -24,6 +24,7 @@ const (
 type runFile struct {
 	FormatVersion int     `json:"format_version"`
 	Scale         float64 `json:"scale"`
+	HasThrottles  bool    `json:"has_throttles,omitempty"`
 	Run
 }
 
@@ -33,7 +34,7 @@ type recordFile struct {
 	write, read func(path string) error
 }
 
-func (h *History) listRecordFiles() []recordFile {
+func (h *History) listRecordFiles(hasThrottles bool) []recordFile {
 	files := []recordFile{
 		newGlobalFile("faults", &h.Faults),
 		newGlobalFile("links", &h.Links),
@@ -47,6 +48,9 @@ func (h *History) listRecordFiles() []recordFile {
 		newSiteFile(h, "deliveries", func(site *Site) *[]DeliveryPeriod { return &site.Deliveries }),
 		newSiteFile(h, "traffic", func(site *Site) *[]TrafficSample { return &site.Traffic }),
 		newSiteFile(h, "usage", func(site *Site) *[]UsageSample { return &site.Usage }),
+	}
+	if hasThrottles {
+		files = append(files, newGlobalFile("throttles", &h.Throttles))
 	}
 	if h.Run.DataPlane == DataPlanePackets {
 		files = append(files, newSiteFile(h, "endpoints", func(site *Site) *[]EndpointSample { return &site.Endpoints }))
@@ -108,14 +112,16 @@ func (h *History) Write(directory string) error {
 	if err := cmp.Or(os.MkdirAll(directory, 0o755), os.RemoveAll(runPath)); err != nil {
 		return err
 	}
-	errs := parallel.Map(h.listRecordFiles(), func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })
+	run := runFile{FormatVersion: formatVersion, Scale: h.Scenario.Scale, HasThrottles: len(h.Throttles) > 0, Run: h.Run}
+	files := h.listRecordFiles(run.HasThrottles)
+	errs := parallel.Map(files, func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })
 	errs = append(errs,
 		jsonfile.WriteLines(getRecordPath(directory, "sites"), h.describeSites()),
 		os.WriteFile(filepath.Join(directory, scenarioFileName), h.Scenario.Source(), 0o644))
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	return jsonfile.Write(runPath, runFile{FormatVersion: formatVersion, Scale: h.Scenario.Scale, Run: h.Run}, "  ")
+	return jsonfile.Write(runPath, run, "  ")
 }
 
 // siteDescription tells a reader of the files what a site ID and its uplink indexes mean. Read does not need it.
@@ -153,7 +159,8 @@ func Read(directory string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Run: run.Run, Scenario: expanded, Sites: make([]Site, len(expanded.Topology.Sites))}
-	errs := parallel.Map(h.listRecordFiles(), func(file recordFile) error { return file.read(getRecordPath(directory, file.name)) })
+	files := h.listRecordFiles(run.HasThrottles)
+	errs := parallel.Map(files, func(file recordFile) error { return file.read(getRecordPath(directory, file.name)) })
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}

@@ -20,12 +20,13 @@ import (
 
 // History is the complete record of one run. Each slice of records is in time order.
 type History struct {
-	Run      Run
-	Scenario *scenario.Scenario
-	Faults   []Fault
-	Links    []LinkSample
-	Leaders  []LeaderSample
-	Sites    []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
+	Run       Run
+	Scenario  *scenario.Scenario
+	Faults    []Fault
+	Links     []LinkSample
+	Leaders   []LeaderSample
+	Throttles []Throttle
+	Sites     []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
 }
 
 // Site returns the records of the site with the given ID, which must exist.
@@ -72,7 +73,9 @@ type Run struct {
 	Strategy string `json:"strategy"`
 	// DataPlane is empty in a history from before there was a choice, which means DataPlaneNone.
 	DataPlane DataPlane `json:"data_plane,omitempty"`
-	HostCount int       `json:"host_count"`
+	// DisabledFeatures names the features that were switched off in the gateways.
+	DisabledFeatures Features `json:"disabled_features,omitempty"`
+	HostCount        int      `json:"host_count"`
 	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
 	// StartupTime is the time from the launch of the first gateway until all were ready.

@@ -33,6 +33,7 @@ func (h *History) Validate() error {
 	return cmp.Or(
 		validateRecords("fault", h.Faults, v.validateFault),
 		validateRecords("link sample", h.Links, v.validateLinkSample),
+		validateRecords("throttle", h.Throttles, v.validateThrottle),
 		validateRecords("leader sample", h.Leaders, func(sample *LeaderSample) (time.Duration, error) {
 			return sample.Time, v.validateSiteID(max(sample.Leader, 1))
 		}),

@@ -10,6 +10,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -37,6 +38,7 @@ type settingsFile struct {
 	Strategy          string            `json:"strategy,omitzero"`
 	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
 	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
+	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
 	Forwarder         forwarderSettings `json:"forwarder,omitzero"`
@@ -76,6 +78,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 		HTTPListen: cmp.Or(l.options.HTTPAddresses[site.Name], "off"),
 		Strategy:   l.options.Strategy, LogLevel: l.options.LogLevel, Forwarder: forwarderSettings{Enabled: l.options.Forwarder},
 		TickInterval: units.Duration(l.options.TickInterval), IdleProbeInterval: units.Duration(l.options.IdleProbeInterval),
+	}
+	if l.options.DisabledFeatures.Contains(history.FeatureRateControl) {
+		file.RateControl = new(false)
 	}
 	for index, uplink := range site.Uplinks {
 		address := underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})

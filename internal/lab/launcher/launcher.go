@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
@@ -36,6 +37,7 @@ type Options struct {
 	TickInterval      time.Duration
 	IdleProbeInterval time.Duration
 	LogLevel          string
+	DisabledFeatures  history.Features
 	// HTTPAddresses enables the web page and metrics of some gateways, by site name.
 	HTTPAddresses map[string]string
 	// Forwarder enables the gateways' data plane. Each gateway then needs its own Gateway.Namespace.

@@ -92,11 +92,14 @@ func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Rou
 	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}
 	for _, span := range groundtruth.Trace(a.Model, route, interval, getDeliveries) {
 		for direction, sender := range senders {
-			path, sendingTime := paths[direction], span.Length()
-			if flow.Elastic {
-				sendingTime = a.IntegrateElasticShare(sender, path, span.Interval)
+			path, sent := paths[direction], 0.0
+			for part, withheld := range a.SplitByThrottle(flow.Flow, route, span.Interval) {
+				sendingTime := part.Length()
+				if flow.Elastic {
+					sendingTime = a.IntegrateElasticShare(sender, path, part)
+				}
+				sent += getByteRate(flow) * sendingTime.Seconds() * (1 - withheld[direction])
 			}
-			sent := getByteRate(flow) * sendingTime.Seconds()
 			delivered := sent * span.Class[direction] / deliverySteps
 			volume.delivered += delivered
 			volume.metered += delivered * float64(a.countMeteredUplinks(sender, path))

@@ -27,10 +27,11 @@ const (
 	CauseLoss       Cause = "loss"
 	CauseLatency    Cause = "latency"
 	CauseJitter     Cause = "jitter"
+	CauseRateLimit  Cause = "rate_limit"
 )
 
 // AvoidableCauses lists the causes of avoidable time.
-var AvoidableCauses = []Cause{CauseWaiting, CauseRefused, CauseDeadPath, CauseLoss, CauseLatency, CauseJitter}
+var AvoidableCauses = []Cause{CauseWaiting, CauseRefused, CauseDeadPath, CauseLoss, CauseLatency, CauseJitter, CauseRateLimit}
 
 // classifyQuality returns why a path with the given quality breaks sla. It is monotonic, as groundtruth.Trace requires.
 func classifyQuality(sla policy.SLA, quality underlay.Quality) Cause {
@@ -89,7 +90,7 @@ type breach struct {
 	cause        Cause
 	avoidability avoidability
 	isReachable  bool              // some permitted path delivers
-	route        groundtruth.Route // zero unless the cause is a path's quality
+	route        groundtruth.Route // zero unless the cause is a path's quality or rate limit
 }
 
 // flowEvaluator finds the breaches of flows. It is not safe for concurrent use.
@@ -140,11 +141,29 @@ func (e flowEvaluator) evaluateState(flow *evaluatedFlow, state history.FlowStat
 			for _, span := range groundtruth.Trace(e.Model, route, part, classify) {
 				if span.Class != causeNone {
 					e.addBreach(flow, state, breach{Interval: span.Interval, cause: span.Class, route: route})
+				} else if !flow.Elastic {
+					e.addRateLimitBreaches(flow, state, span.Interval)
 				}
 			}
 		}
 		interval.Start = part.End
 	}
+}
+
+// addRateLimitBreaches appends the parts of interval in which a rate limit holds either direction of flow below its rate.
+func (e flowEvaluator) addRateLimitBreaches(flow *evaluatedFlow, state history.FlowState, interval history.Interval) {
+	next := breach{cause: CauseRateLimit, route: getRoute(flow.Source, state)}
+	for part, withheld := range e.SplitByThrottle(flow.Flow, next.route, interval) {
+		if withheld == [2]float64{} {
+			continue
+		}
+		if part.Start != next.End {
+			e.addBreach(flow, state, next)
+			next.Start = part.Start
+		}
+		next.End = part.End
+	}
+	e.addBreach(flow, state, next)
 }
 
 func getRoute(source mesh.SiteID, state history.FlowState) groundtruth.Route {

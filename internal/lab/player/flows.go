@@ -1,13 +1,16 @@
 package player
 
 import (
+	"cmp"
 	"container/heap"
 	"maps"
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -162,9 +165,19 @@ func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
 	if flow.path == (mesh.Path{}) {
 		return
 	}
-	site := s.options.Site
-	s.options.OnFlowLoad(FlowLoad{Source: site, Path: flow.path, Rate: rate, Elastic: flow.planned.Elastic})
-	s.options.OnFlowLoad(FlowLoad{Source: flow.path.Site, Path: flow.path.Reverse(site), Rate: rate, Elastic: flow.planned.Elastic})
+	load := shaping.FlowLoad{
+		Source: s.options.Site, Path: flow.path, Rate: rate, Elastic: flow.planned.Elastic,
+		Priority: uint8(s.options.Genesis.Policies.ByName(flow.planned.Policy).Priority),
+	}
+	s.options.OnFlowLoad(load)
+	load.Source, load.Path = flow.path.Site, flow.path.Reverse(s.options.Site)
+	s.options.OnFlowLoad(load)
+}
+
+// GetPriority returns the priority by which the lab limits the flows of a policy: that of the first version.
+func (s *Site) GetPriority(id policy.ID) uint8 {
+	policies := s.options.Genesis.Policies
+	return uint8(cmp.Or(policies.ByID(id), policies.Default()).Priority)
 }
 
 // flowEndHeap implements heap.Interface, ordered by planned end. It keeps deleted flows until their end.

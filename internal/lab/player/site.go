@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -38,14 +39,6 @@ type OpenRequest struct {
 	Rate        units.Rate
 }
 
-// FlowLoad is a change of the load in one direction of a path: the arguments of underlay.Dynamics.AddFlowLoad.
-type FlowLoad struct {
-	Source  mesh.SiteID
-	Path    mesh.Path
-	Rate    units.Rate // negative when load is removed
-	Elastic bool
-}
-
 // SiteOptions are the dependencies of a Site. All but OnFlowPath are required.
 type SiteOptions struct {
 	Scenario *scenario.Scenario
@@ -54,7 +47,7 @@ type SiteOptions struct {
 	Client   Client
 	Recorder *history.Recorder
 	// OnFlowLoad receives the load of the site's own flows. Both directions follow the owner's path.
-	OnFlowLoad func(FlowLoad)
+	OnFlowLoad func(shaping.FlowLoad)
 	// OnFlowPath receives each path of the site's own flows, and the zero Path when a flow has none any more.
 	OnFlowPath func(number uint32, path mesh.Path)
 }

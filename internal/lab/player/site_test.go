@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -54,7 +55,7 @@ func newSiteFixture(t *testing.T, events string) *siteFixture {
 		t.Fatal(err)
 	}
 	f.site, err = NewSite(SiteOptions{Scenario: s, Genesis: f.genesis, Site: testSite, Client: f, Recorder: &f.recorder,
-		OnFlowLoad: func(load FlowLoad) {
+		OnFlowLoad: func(load shaping.FlowLoad) {
 			if f.loads[load.Path] += load.Rate; f.loads[load.Path] == 0 {
 				delete(f.loads, load.Path)
 			}

@@ -32,7 +32,8 @@ func WriteComparison(output io.Writer, reports []*Report) error {
 }
 
 func (r *Report) describeSetup() string {
-	return fmt.Sprintf("%s, %s, strategy %s, data plane %s", r.Scenario, r.describeCluster(), r.Strategy, r.DataPlane)
+	return fmt.Sprintf("%s, %s, strategy %s, data plane %s", r.Scenario, r.describeCluster(), r.Strategy, r.DataPlane) +
+		r.DisabledFeatures.DescribeDisabled()
 }
 
 // canPool reports whether two runs have the same setup and event schedule. The targets of events vary with the seed.

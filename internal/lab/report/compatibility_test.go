@@ -29,6 +29,9 @@ func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
 	}
 	options := cmp.Options{
 		cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.IgnoreFields(metrics.Series{}, "Recovered"),
+		cmpopts.IgnoreMapEntries(func(cause metrics.Cause, seconds float64) bool {
+			return cause == metrics.CauseRateLimit && seconds == 0
+		}),
 		cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0),
 	}
 	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options) + cmp.Diff(expected.Series, actual.Series, options); difference != "" {

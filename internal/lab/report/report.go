@@ -37,6 +37,7 @@ type Report struct {
 	Strategy           string            `json:"strategy"`
 	Mode               history.Mode      `json:"mode"`
 	DataPlane          history.DataPlane `json:"data_plane"`
+	DisabledFeatures   history.Features  `json:"disabled_features,omitempty"`
 	Valid              bool              `json:"valid"`
 	InvalidReasons     []string          `json:"invalid_reasons"`
 	GatewayCount       int               `json:"gateway_count"`
@@ -80,6 +81,7 @@ func Build(h *history.History) (*Report, error) {
 		Strategy:           h.Run.Strategy,
 		Mode:               h.Run.Mode,
 		DataPlane:          cmp.Or(h.Run.DataPlane, history.DataPlaneNone),
+		DisabledFeatures:   h.Run.DisabledFeatures,
 		Valid:              len(h.Run.InvalidReasons) == 0,
 		InvalidReasons:     append([]string{}, h.Run.InvalidReasons...),
 		GatewayCount:       len(h.Sites),

@@ -120,7 +120,7 @@ func (c *Cluster) Now() time.Duration { return c.group.Now() - c.origin }
 func (c *Cluster) computeRunDigest() [sha256.Size]byte {
 	gateways := c.options.Gateways
 	return sha256.Sum256(fmt.Appendln(c.scenario.Source(), c.scenario.Scale, gateways.Strategy,
-		gateways.TickInterval, gateways.IdleProbeInterval, c.options.DataPlane, len(c.options.Hosts)))
+		gateways.TickInterval, gateways.IdleProbeInterval, gateways.DisabledFeatures, c.options.DataPlane, len(c.options.Hosts)))
 }
 
 // startWorker runs work in a goroutine. An error stops the cluster.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
-	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -15,20 +15,26 @@ import (
 // recordCountSize is the size of the count that precedes a list of fixed-size big-endian records.
 const recordCountSize = 4
 
-// loadUpdate is the change of load in one subtree of hosts. Its frame holds the two lists in order.
+// loadUpdate is the change of load in one subtree of hosts. Its frame holds the three lists in order.
 type loadUpdate struct {
-	flowLoads    []player.FlowLoad
+	flowLoads    []shaping.FlowLoad
+	limitChanges []shaping.LimitChange
 	controlBytes []underlay.LinkBytes
 }
 
 func (u loadUpdate) encode() []byte {
-	return appendRecords(appendRecords(nil, u.flowLoads), u.controlBytes)
+	return appendRecords(appendRecords(appendRecords(nil, u.flowLoads), u.limitChanges), u.controlBytes)
 }
 
 func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpdate, err error) {
-	update.flowLoads, payload, err = decodeRecords(payload, func(load player.FlowLoad) bool {
-		return hasPath(network.Topology(), load.Source, load.Path)
+	update.flowLoads, payload, err = decodeRecords(payload, func(load shaping.FlowLoad) bool {
+		return hasPath(network.Topology(), load.Source, load.Path) && load.Priority < mesh.PriorityCount
 	})
+	if err == nil {
+		update.limitChanges, payload, err = decodeRecords(payload, func(change shaping.LimitChange) bool {
+			return hasPath(network.Topology(), change.Source, change.Path) && slices.Min(change.Limits[:]) >= 0
+		})
+	}
 	if err == nil {
 		update.controlBytes, _, err = decodeRecords(payload, func(count underlay.LinkBytes) bool { return hasLink(network, count.Link) })
 	}
@@ -52,7 +58,7 @@ func hasLink(network *underlay.Network, link underlay.LinkID) bool {
 }
 
 type record interface {
-	player.FlowLoad | underlay.LinkBytes | underlay.LinkState | datamodel.Schedule
+	shaping.FlowLoad | shaping.LimitChange | underlay.LinkBytes | underlay.LinkState | datamodel.Schedule
 }
 
 func appendRecords[R record](payload []byte, records []R) []byte {

@@ -6,14 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 var sampleUpdate = loadUpdate{
-	flowLoads:    []player.FlowLoad{{Source: 1, Path: mesh.Path{Site: 2, Relay: 3, Remote: 1, RelayOut: 1}, Rate: -64000, Elastic: true}},
+	flowLoads:    []shaping.FlowLoad{{Source: 1, Path: mesh.Path{Site: 2, Relay: 3, Remote: 1, RelayOut: 1}, Rate: -64000, Elastic: true}},
+	limitChanges: []shaping.LimitChange{{Source: 1, Path: mesh.Path{Site: 2}, Limits: mesh.RateLimits{7: 32000}, Sequence: 5}},
 	controlBytes: []underlay.LinkBytes{{Link: 7, ByteCount: 1500}},
 }
 
@@ -36,7 +37,7 @@ func TestFramesRoundTrip(t *testing.T) {
 func FuzzDecodeLoadUpdate(f *testing.F) {
 	network := underlay.NewNetwork(underlaytest.NewScenario(f, 1).Topology)
 	f.Add(sampleUpdate.encode())
-	f.Add(loadUpdate{flowLoads: []player.FlowLoad{{Source: 99}}}.encode())
+	f.Add(loadUpdate{flowLoads: []shaping.FlowLoad{{Source: 99}}}.encode())
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		update, err := decodeLoadUpdate(payload, network)
@@ -44,9 +45,7 @@ func FuzzDecodeLoadUpdate(f *testing.F) {
 			return
 		}
 		dynamics := underlay.NewDynamics(network, nil)
-		for _, load := range update.flowLoads {
-			dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
-		}
+		shaping.NewShaper(dynamics).Apply(time.Second, update.flowLoads, update.limitChanges, nil)
 		dynamics.AddControlBytes(update.controlBytes)
 		dynamics.Step(time.Second)
 	})

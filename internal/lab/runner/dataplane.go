@@ -13,9 +13,11 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -47,6 +49,7 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 		site.dataPlane = datamodel.NewPlane(datamodel.Options{
 			Site: id, Environment: d.environment, StepInterval: dataStepInterval,
 			Random: c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
+			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
 		}, 0)
 	}
 	return d
@@ -134,6 +137,19 @@ func (d *modelledDataPlane) sendPaddingLocked(s *site, request *pathmeshv1.Paddi
 	})
 }
 
+// setRateLimitsLocked obeys a gateway's limits. It ignores a path to a site that an operator added.
+func (d *modelledDataPlane) setRateLimitsLocked(s *site, message *pathmeshv1.PathRateLimits) {
+	d.usePlaneLocked(s, func(plane *datamodel.Plane) {
+		var limits mesh.RateLimits
+		for priority := range limits {
+			limits[priority] = units.Rate(client.GetRateLimit(message, priority))
+		}
+		if c, path := d.cluster, decodePath(message.Path); hasPath(c.scenario.Topology, s.spec.ID, path) {
+			plane.SetRateLimits(c.Now(), path, limits)
+		}
+	})
+}
+
 // start begins the steps, which continue until the cluster stops. The run time must have its origin.
 func (d *modelledDataPlane) start() {
 	if d == nil {
@@ -179,6 +195,7 @@ func (d *modelledDataPlane) reportCountersLocked(s *site, readTime time.Duration
 		paths = append(paths, &pathmeshv1.PathCounters{
 			Path: encodePath(path), Sent: counters.Sent, Received: counters.Received, Expected: counters.Expected,
 			DelayCount: counters.DelayCount, DelaySumUs: counters.DelaySum, JitterSumUs: counters.JitterSum,
+			LatestTransitUs: counters.LatestTransit, SentBytes: encodeSentBytes(s.dataPlane.ReadSentBytes(readTime, path)),
 		})
 	}
 	// The run time follows another host's clock, so it may drift ahead.
@@ -186,4 +203,11 @@ func (d *modelledDataPlane) reportCountersLocked(s *site, readTime time.Duration
 	for _, command := range client.NewReportCountersCommands(countersRequestID, int64(gatewayTime), paths) {
 		s.session.queueCommandLocked(command)
 	}
+}
+
+func encodeSentBytes(counts mesh.SentBytes) []uint64 {
+	if counts == (mesh.SentBytes{}) {
+		return nil
+	}
+	return counts[:]
 }

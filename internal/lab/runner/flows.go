@@ -85,6 +85,9 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 	for _, request := range response.Padding {
 		c.dataModel.sendPaddingLocked(site, request)
 	}
+	for _, limits := range response.RateLimits {
+		c.dataModel.setRateLimitsLocked(site, limits)
+	}
 	for _, failure := range response.Errors {
 		if failure.RequestId == countersRequestID {
 			return fmt.Errorf("report the data plane's counters (an older gateway needs --data-plane none): %s", failure.Message)
@@ -126,7 +129,10 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 		}
 	}
 	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) {
-		plane.HandleFlowEvent(record, units.Rate(event.Flow.RateBps), event.Flow.Tuple.Protocol == player.ElasticProtocol.String())
+		plane.HandleFlowEvent(record, datamodel.Traffic{
+			Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
+			Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
+		})
 	})
 	deadline := s.player.NextDeadline()
 	s.player.HandleFlowEvent(record, event.Flow.Id)

@@ -7,8 +7,8 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts"
-	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
@@ -19,15 +19,18 @@ type linkFeedback struct {
 	cluster *Cluster
 
 	loadMutex    sync.Mutex // guards the load since the last step
-	flowLoads    []player.FlowLoad
+	flowLoads    []shaping.FlowLoad
+	limitChanges []shaping.LimitChange
 	controlBytes map[underlay.LinkID]int64
 
 	// mutex guards the fields below. network is a copy of the emulator's, so that a step does not stall packets.
-	mutex    sync.Mutex
-	network  *underlay.Network
-	dynamics *underlay.Dynamics   // nil unless this host is the root
-	states   []underlay.LinkState // the latest, by link
-	samples  []history.LinkSample // in lab time
+	mutex     sync.Mutex
+	network   *underlay.Network
+	dynamics  *underlay.Dynamics   // nil unless this host is the root
+	shaper    *shaping.Shaper      // likewise
+	throttles []history.Throttle   // in lab time
+	states    []underlay.LinkState // the latest, by link
+	samples   []history.LinkSample // in lab time
 }
 
 func newLinkFeedback(c *Cluster) *linkFeedback {
@@ -38,6 +41,7 @@ func newLinkFeedback(c *Cluster) *linkFeedback {
 	}
 	if c.group.IsRoot() {
 		l.dynamics = underlay.NewDynamics(network, c.scenario.NewRandom("loss bursts", 0))
+		l.shaper = shaping.NewShaper(l.dynamics)
 	}
 	return l
 }
@@ -59,21 +63,26 @@ func (l *linkFeedback) run() error {
 		}
 		if update := l.drainLoad(); c.group.IsRoot() {
 			l.stepDynamics(update)
-		} else if len(update.flowLoads)+len(update.controlBytes) > 0 {
+		} else if len(update.flowLoads)+len(update.limitChanges)+len(update.controlBytes) > 0 {
 			c.group.SendToParent(hosts.KindLoad, update.encode())
 		}
 		c.monitor.observeLag(queueLag, c.group.Now()-stepTime)
 	}
 }
 
-func (l *linkFeedback) addFlowLoad(load player.FlowLoad) {
-	l.addLoad(loadUpdate{flowLoads: []player.FlowLoad{load}})
+func (l *linkFeedback) addFlowLoad(load shaping.FlowLoad) {
+	l.addLoad(loadUpdate{flowLoads: []shaping.FlowLoad{load}})
+}
+
+func (l *linkFeedback) addLimitChange(change shaping.LimitChange) {
+	l.addLoad(loadUpdate{limitChanges: []shaping.LimitChange{change}})
 }
 
 func (l *linkFeedback) addLoad(update loadUpdate) {
 	l.loadMutex.Lock()
 	defer l.loadMutex.Unlock()
 	l.flowLoads = append(l.flowLoads, update.flowLoads...)
+	l.limitChanges = append(l.limitChanges, update.limitChanges...)
 	for _, count := range update.controlBytes {
 		l.controlBytes[count.Link] += count.ByteCount
 	}
@@ -82,11 +91,13 @@ func (l *linkFeedback) addLoad(update loadUpdate) {
 func (l *linkFeedback) drainLoad() loadUpdate {
 	l.loadMutex.Lock()
 	defer l.loadMutex.Unlock()
-	update := loadUpdate{flowLoads: l.flowLoads, controlBytes: make([]underlay.LinkBytes, 0, len(l.controlBytes))}
+	update := loadUpdate{
+		flowLoads: l.flowLoads, limitChanges: l.limitChanges, controlBytes: make([]underlay.LinkBytes, 0, len(l.controlBytes)),
+	}
 	for link, byteCount := range l.controlBytes {
 		update.controlBytes = append(update.controlBytes, underlay.LinkBytes{Link: link, ByteCount: byteCount})
 	}
-	l.flowLoads = nil
+	l.flowLoads, l.limitChanges = nil, nil
 	clear(l.controlBytes)
 	return update
 }
@@ -95,8 +106,9 @@ func (l *linkFeedback) stepDynamics(update loadUpdate) {
 	c := l.cluster
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, load := range update.flowLoads {
-		l.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
+	l.throttles = l.shaper.Apply(c.group.Now(), update.flowLoads, update.limitChanges, l.throttles)
+	if c.options.Interactive {
+		l.throttles = l.throttles[:0]
 	}
 	l.dynamics.AddControlBytes(update.controlBytes)
 	states := l.dynamics.Step(c.group.Now())

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/hosts"
-	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/lab/underlay/underlaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -24,7 +24,7 @@ func TestFlowLoadReachesTheEmulatorAndTheStatus(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.network.Close()
-		c.links.addFlowLoad(player.FlowLoad{Source: underlaytest.East, Path: mesh.Path{Site: underlaytest.West}, Rate: 200e6})
+		c.links.addFlowLoad(shaping.FlowLoad{Source: underlaytest.East, Path: mesh.Path{Site: underlaytest.West}, Rate: 200e6})
 		time.Sleep(time.Second)
 		c.links.stepDynamics(c.links.drainLoad())
 

@@ -127,6 +127,12 @@ func (c *Cluster) buildHistory() *history.History {
 	for index := range h.Links {
 		h.Links[index].Time -= c.origin
 	}
+	if c.dataModel != nil {
+		h.Throttles = c.links.throttles
+	}
+	for index := range h.Throttles {
+		h.Throttles[index].Time -= c.origin
+	}
 	health := c.results.mergeInto(h, c.group.HostCount())
 	c.options.Logf("the emulator carried %d packets with a mean lag of %v; %d were late", health.Packets.PacketCount,
 		(health.Packets.TotalLag / time.Duration(max(health.Packets.PacketCount, 1))).Round(10*time.Microsecond), health.Packets.LateCount)
@@ -134,6 +140,7 @@ func (c *Cluster) buildHistory() *history.History {
 		Mode:             history.ModeProcess,
 		Strategy:         c.options.Gateways.Strategy,
 		DataPlane:        c.options.DataPlane,
+		DisabledFeatures: c.options.Gateways.DisabledFeatures,
 		HostCount:        c.group.HostCount(),
 		InvalidReasons:   health.ListInvalidReasons(),
 		StartupTime:      c.startupTime,

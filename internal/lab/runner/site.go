@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 )
 
 // requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
@@ -57,7 +58,7 @@ func (s *site) createGateway() (err error) {
 	}
 	if c.packets != nil {
 		s.gateway.Namespace, options.OnFlowPath = c.packets.Namespace(id), s.setPacketFlowPath
-		options.OnFlowLoad = func(player.FlowLoad) {} // The packets are the load.
+		options.OnFlowLoad = func(shaping.FlowLoad) {} // The packets are the load.
 	}
 	s.player, err = player.NewSite(options)
 	return err

@@ -5,6 +5,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -77,7 +78,9 @@ func (n *node) handleFlowEvent(event flow.Event) {
 		Provisional: decision.Provisional, Version: decision.Version, MeasurementAge: decision.MeasurementAge,
 	}
 	if n.dataPlane != nil {
-		n.dataPlane.HandleFlowEvent(record, event.Rate, player.IsElastic(event.Tuple.FiveTuple()))
+		n.dataPlane.HandleFlowEvent(record, datamodel.Traffic{
+			Rate: event.Rate, Elastic: player.IsElastic(event.Tuple.FiveTuple()), Priority: n.player.GetPriority(event.Policy),
+		})
 	}
 	n.player.HandleFlowEvent(record, uint64(event.ID))
 }

@@ -4,6 +4,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -18,17 +19,36 @@ func (n *node) createDataPlane() {
 	}
 	n.dataPlane = datamodel.NewPlane(datamodel.Options{
 		Site: n.site.ID, Environment: sim.dataEnvironment, StepInterval: underlay.StepInterval,
-		Random:       sim.scenario.NewRandom("data packets", int(n.site.ID)),
-		SendSchedule: func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
+		Random:        sim.scenario.NewRandom("data packets", int(n.site.ID)),
+		SendSchedule:  func(schedule datamodel.Schedule) { sim.getNode(schedule.Path.Site).dataPlane.ReceiveSchedule(schedule) },
+		OnLimitChange: n.addLimitChange,
 	}, n.clockOffset)
 }
 
-// modelledForwarder implements mesh.DataPlane at the node's current time.
+func (n *node) addLimitChange(change shaping.LimitChange) {
+	if n.worker == nil {
+		n.simulation.links.limitChanges = append(n.simulation.links.limitChanges, change)
+	} else {
+		n.worker.limitChanges = append(n.worker.limitChanges, change)
+	}
+}
+
+// modelledForwarder implements mesh.DataPlane and mesh.RateMeter at the node's current time.
 type modelledForwarder struct{ node *node }
 
 // ReadCounters implements mesh.DataPlane.
 func (f modelledForwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
 	return f.node.dataPlane.ReadCounters(f.node.now, path)
+}
+
+// SetRateLimits implements mesh.RateLimiter.
+func (f modelledForwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
+	f.node.dataPlane.SetRateLimits(f.node.now, path, limits)
+}
+
+// ReadSentBytes implements mesh.RateMeter.
+func (f modelledForwarder) ReadSentBytes(path mesh.Path) mesh.SentBytes {
+	return f.node.dataPlane.ReadSentBytes(f.node.now, path)
 }
 
 // SendPadding implements mesh.DataPlane. Padding loads the links as control packets do.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
-	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
@@ -12,11 +12,14 @@ import (
 // window that begins at the step's time, and its states take effect when that window ends.
 // It is not safe for concurrent use.
 type linkStepper struct {
-	network  *underlay.Network
-	dynamics *underlay.Dynamics
+	network   *underlay.Network
+	dynamics  *underlay.Dynamics
+	shaper    *shaping.Shaper
+	throttles []history.Throttle // of the whole run
 
 	stepTime     time.Duration
-	flowLoads    []player.FlowLoad       // not added to dynamics yet
+	flowLoads    []shaping.FlowLoad      // not added to dynamics yet
+	limitChanges []shaping.LimitChange   // likewise
 	paddingBytes []underlay.LinkBytes    // likewise
 	transmitters []*underlay.Transmitter // by worker index: the one that the worker does not use at present
 	linkBytes    []underlay.LinkBytes    // reused by runWindow
@@ -24,7 +27,7 @@ type linkStepper struct {
 }
 
 func newLinkStepper(network *underlay.Network, dynamics *underlay.Dynamics, workerCount int) *linkStepper {
-	stepper := &linkStepper{network: network, dynamics: dynamics}
+	stepper := &linkStepper{network: network, dynamics: dynamics, shaper: shaping.NewShaper(dynamics)}
 	for range workerCount {
 		stepper.transmitters = append(stepper.transmitters, underlay.NewTransmitter(network))
 	}
@@ -37,6 +40,8 @@ func (l *linkStepper) collectLoad(stepTime time.Duration, workers []*worker) {
 	for index, worker := range workers {
 		l.flowLoads = append(l.flowLoads, worker.flowLoads...)
 		worker.flowLoads = worker.flowLoads[:0]
+		l.limitChanges = append(l.limitChanges, worker.limitChanges...)
+		worker.limitChanges = worker.limitChanges[:0]
 		l.paddingBytes = append(l.paddingBytes, worker.paddingBytes...)
 		worker.paddingBytes = worker.paddingBytes[:0]
 		if stepTime%underlay.SampleInterval == 0 {
@@ -47,11 +52,9 @@ func (l *linkStepper) collectLoad(stepTime time.Duration, workers []*worker) {
 
 // runWindow implements task. It only reads the network. Queues stay empty until run time 0.
 func (l *linkStepper) runWindow(*worker) error {
-	for _, load := range l.flowLoads {
-		l.dynamics.AddFlowLoad(load.Source, load.Path, load.Rate, load.Elastic)
-	}
+	l.throttles = l.shaper.Apply(l.stepTime, l.flowLoads, l.limitChanges, l.throttles)
 	l.dynamics.AddControlBytes(l.paddingBytes)
-	l.flowLoads, l.paddingBytes = l.flowLoads[:0], l.paddingBytes[:0]
+	l.flowLoads, l.limitChanges, l.paddingBytes = l.flowLoads[:0], l.limitChanges[:0], l.paddingBytes[:0]
 	for _, transmitter := range l.transmitters {
 		l.linkBytes = transmitter.DrainBytes(l.linkBytes[:0])
 		if l.stepTime > 0 {

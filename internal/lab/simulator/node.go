@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
@@ -147,7 +148,7 @@ func (n *node) processEvents() error {
 	return nil
 }
 
-func (n *node) addFlowLoad(load player.FlowLoad) {
+func (n *node) addFlowLoad(load shaping.FlowLoad) {
 	if n.worker == nil {
 		n.simulation.links.flowLoads = append(n.simulation.links.flowLoads, load)
 	} else {

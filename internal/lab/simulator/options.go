@@ -30,6 +30,7 @@ const (
 type Options struct {
 	Strategy                        selector.Strategy
 	TickInterval, IdleProbeInterval time.Duration // of every gateway
+	DisabledFeatures                history.Features
 	// DataPlane is history.DataPlaneModel, the default, or history.DataPlaneNone.
 	DataPlane history.DataPlane
 	// CPUSpeed is the speed of every gateway's core, relative to the one on which the costs were measured. The default is 1.

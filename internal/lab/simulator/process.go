@@ -54,18 +54,19 @@ func (n *node) startProcess() error {
 	n.process = p
 	var err error
 	p.gateway, err = gateway.New(n.convertTime(n.now), gateway.Options{
-		Site:              n.site.ID,
-		Key:               sim.scenario.SiteKey(n.site.ID),
-		Genesis:           sim.genesis,
-		Strategy:          sim.options.Strategy,
-		TickInterval:      sim.options.TickInterval,
-		IdleProbeInterval: sim.options.IdleProbeInterval,
-		Seed:              sim.scenario.DeriveSeed("gateway started at "+n.now.String(), int(n.site.ID)),
-		Storage:           &p.executor.storage,
-		Executor:          &p.executor,
-		Sender:            n,
-		OnFlowEvent:       n.handleFlowEvent,
-		OnEvent:           n.logGatewayEvent,
+		Site:               n.site.ID,
+		Key:                sim.scenario.SiteKey(n.site.ID),
+		Genesis:            sim.genesis,
+		Strategy:           sim.options.Strategy,
+		TickInterval:       sim.options.TickInterval,
+		IdleProbeInterval:  sim.options.IdleProbeInterval,
+		DisableRateControl: sim.options.DisabledFeatures.Contains(history.FeatureRateControl),
+		Seed:               sim.scenario.DeriveSeed("gateway started at "+n.now.String(), int(n.site.ID)),
+		Storage:            &p.executor.storage,
+		Executor:           &p.executor,
+		Sender:             n,
+		OnFlowEvent:        n.handleFlowEvent,
+		OnEvent:            n.logGatewayEvent,
 	})
 	if err != nil {
 		return fmt.Errorf("start the gateway: %w", err)

@@ -97,7 +97,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 			Scenario: s,
 			Run: history.Run{
 				Mode: history.ModeSimulated, Strategy: options.Strategy.String(), DataPlane: options.DataPlane,
-				HostCount: 1, StartupTime: startupTime,
+				DisabledFeatures: options.DisabledFeatures, HostCount: 1, StartupTime: startupTime,
 			},
 		},
 		arrivals:   make([]packetStack, len(s.Topology.Sites)),
@@ -148,7 +148,7 @@ func (s *simulation) runUntil(ctx context.Context, endTime time.Duration) error 
 			return fmt.Errorf("simulate run time %v: %w", s.now, err)
 		}
 		s.now = s.windowEnd
-		s.history.Links = s.links.publishStates(s.now, s.history.Links)
+		s.history.Links, s.history.Throttles = s.links.publishStates(s.now, s.history.Links), s.links.throttles
 		if s.now%time.Second == 0 && s.now >= 0 && s.now <= s.scenario.EndTime() {
 			s.recordSamples()
 		}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pathmesh.example/pathmesh/internal/lab/player"
+	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
@@ -22,8 +22,9 @@ type worker struct {
 	transmitter *underlay.Transmitter
 	// dataTransmitter draws data packets. Its byte counts are not used, because flows are load already.
 	dataTransmitter *underlay.Transmitter
-	flowLoads       []player.FlowLoad    // since the last linkStepper.collectLoad
-	paddingBytes    []underlay.LinkBytes // likewise
+	flowLoads       []shaping.FlowLoad    // since the last linkStepper.collectLoad
+	limitChanges    []shaping.LimitChange // likewise
+	paddingBytes    []underlay.LinkBytes  // likewise
 }
 
 // workerPool runs the tasks of each window in parallel. The calling goroutine is workers[0].

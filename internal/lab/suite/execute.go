@@ -81,6 +81,7 @@ func describeSubject(options simulator.Options) Subject {
 	return Subject{
 		Version: buildinfo.Version(), Strategy: options.Strategy.String(), DataPlane: options.DataPlane,
 		TickInterval: options.TickInterval, IdleProbeInterval: options.IdleProbeInterval,
+		DisabledFeatures: options.DisabledFeatures.String(),
 	}
 }
 

@@ -33,10 +33,15 @@ type Subject struct {
 	DataPlane         history.DataPlane `json:"data_plane"`
 	TickInterval      time.Duration     `json:"tick_interval_ns"`
 	IdleProbeInterval time.Duration     `json:"idle_probe_interval_ns"`
+	DisabledFeatures  string            `json:"disabled_features,omitempty"` // separated by commas
 }
 
 func (s Subject) String() string {
-	return fmt.Sprintf("strategy %s, data plane %s, version %s", s.Strategy, s.DataPlane, s.Version)
+	text := fmt.Sprintf("strategy %s, data plane %s, version %s", s.Strategy, s.DataPlane, s.Version)
+	if s.DisabledFeatures != "" {
+		text += ", without " + s.DisabledFeatures
+	}
+	return text
 }
 
 // Run holds the figures of one simulation.

@@ -44,17 +44,18 @@ type LinkState struct {
 // link is one direction of a link, with its active faults applied.
 // The fields that every packet reads come first, to share a cache line.
 type link struct {
-	delay        time.Duration
-	queueDelay   time.Duration
-	jitter       time.Duration
-	jitterTail   float64
-	loss         float64 // independent per packet; 1 on a failed link
-	overflowLoss float64
-	outage       bool
-	impairments  *impairments
-	capacity     units.Rate // 0 means unlimited
-	foreignLoad  units.Rate
-	queue        *scenario.Queue
+	delay          time.Duration
+	queueDelay     time.Duration
+	jitter         time.Duration
+	jitterTail     float64
+	loss           float64 // independent per packet; 1 on a failed link
+	overflowLoss   float64
+	outage         bool
+	impairments    *impairments
+	elasticBackoff float64    // see LinkState
+	capacity       units.Rate // 0 means unlimited
+	foreignLoad    units.Rate
+	queue          *scenario.Queue
 }
 
 // impairments are the effects that only a degraded link has.

@@ -93,6 +93,17 @@ func (n *Network) Queue(id LinkID) *scenario.Queue { return n.links[id].queue }
 func (n *Network) SetLinkState(state LinkState) {
 	link := &n.links[state.Link]
 	link.queueDelay, link.overflowLoss, link.outage = state.QueueDelay, state.OverflowLoss, state.Outage
+	link.elasticBackoff = state.ElasticBackoff
+}
+
+// GetElasticShare returns the fraction of their demand that elastic flows send from source on path.
+func (n *Network) GetElasticShare(source mesh.SiteID, path mesh.Path) float64 {
+	var buffer [2 * maxTunnelLinks]LinkID
+	share := 1.0
+	for _, id := range n.AppendPathLinks(buffer[:0], source, path) {
+		share = min(share, 1-n.links[id].elasticBackoff)
+	}
+	return share
 }
 
 // SetFault activates or deactivates a fail, degrade or partition event, which
@@ -161,7 +172,7 @@ func (n *Network) rebuildLink(id LinkID) {
 		next.addDegradation(fault.Degradation)
 		next.foreignLoad += units.Rate(fault.Degradation.ForeignLoad * float64(healthyCapacity))
 	}
-	next.queueDelay, next.overflowLoss = previous.queueDelay, previous.overflowLoss
+	next.queueDelay, next.overflowLoss, next.elasticBackoff = previous.queueDelay, previous.overflowLoss, previous.elasticBackoff
 	next.outage = previous.outage && next.hasLossBursts()
 	n.links[id] = next
 }

@@ -31,7 +31,8 @@ type paddingRequest struct {
 type countersReading struct {
 	readTime  mesh.Time
 	paths     []mesh.Path
-	counters  []mesh.DataCounters // by the index in paths
+	counters  []mesh.DataCounters          // by the index in paths
+	sentBytes map[mesh.Path]mesh.SentBytes // of the paths that have any
 	isPartial bool
 }
 
@@ -41,10 +42,11 @@ type externalDataPlane struct {
 	hasForwarder bool // the core reads the built-in forwarder instead
 	isAttached   bool // to the core; only the loop's goroutine accesses it
 
-	mutex    sync.Mutex
-	reporter *flowSubscriber // nil while no stream reports
-	readTime mesh.Time       // of the latest complete reading
-	counters map[mesh.Path]mesh.DataCounters
+	mutex     sync.Mutex
+	reporter  *flowSubscriber // nil while no stream reports
+	readTime  mesh.Time       // of the latest complete reading
+	counters  map[mesh.Path]mesh.DataCounters
+	sentBytes map[mesh.Path]mesh.SentBytes // its keys are in counters
 }
 
 // decodeReading validates a report that arrived at now.
@@ -65,9 +67,13 @@ func decodeReading(now mesh.Time, request *pathmeshv1.ReportCountersRequest) (co
 		if err != nil {
 			return reading, newInvalidArgumentf("paths[%d].path: %v", index, err)
 		}
+		if err := reading.addSentBytes(path, entry.GetSentBytes()); err != nil {
+			return reading, newInvalidArgumentf("paths[%d].sent_bytes: %v", index, err)
+		}
 		reading.paths[index], reading.counters[index] = path, mesh.DataCounters{
 			Sent: entry.GetSent(), Received: entry.GetReceived(), Expected: entry.GetExpected(),
 			DelayCount: entry.GetDelayCount(), DelaySum: entry.GetDelaySumUs(), JitterSum: entry.GetJitterSumUs(),
+			LatestTransit: entry.GetLatestTransitUs(),
 		}
 	}
 	return reading, nil
@@ -105,12 +111,18 @@ func (d *externalDataPlane) handleReport(now mesh.Time, subscriber *flowSubscrib
 	}
 	if d.reporter == nil {
 		d.reporter, d.counters = subscriber, make(map[mesh.Path]mesh.DataCounters)
+		d.sentBytes = make(map[mesh.Path]mesh.SentBytes)
 	}
 	for index, path := range reading.paths {
 		if counters := reading.counters[index]; counters == (mesh.DataCounters{}) {
 			delete(d.counters, path)
 		} else {
 			d.counters[path] = counters
+		}
+		if sentBytes, ok := reading.sentBytes[path]; ok && reading.counters[index] != (mesh.DataCounters{}) {
+			d.sentBytes[path] = sentBytes
+		} else {
+			delete(d.sentBytes, path)
 		}
 	}
 	if !reading.isPartial {
@@ -152,7 +164,7 @@ func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
 	defer d.mutex.Unlock()
 	subscriber.hasEnded = true
 	if d.reporter == subscriber {
-		d.reporter, d.readTime, d.counters = nil, 0, nil
+		d.reporter, d.readTime, d.counters, d.sentBytes = nil, 0, nil, nil
 	}
 }
 

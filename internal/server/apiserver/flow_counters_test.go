@@ -72,7 +72,10 @@ func TestInvalidReportChangesNothing(t *testing.T) {
 		"the report has 8193 paths":            newReport(reportTime, listSentCounters(maxPathsPerReport+1)...),
 		"paths[2].path: site_id is missing":    withPath(&pathmeshv1.Path{Site: "site-1"}),
 		"an uplink index is 256":               withPath(&pathmeshv1.Path{SiteId: 1, LocalUplinkIndex: 256}),
-		"relay_id is missing":                  withPath(&pathmeshv1.Path{SiteId: 1, RelayOutUplinkIndex: 1}),
+		"paths[0].sent_bytes: 9 elements": newReport(reportTime, &pathmeshv1.PathCounters{
+			Path: &pathmeshv1.Path{SiteId: 2}, SentBytes: make([]uint64, 9),
+		}),
+		"relay_id is missing": withPath(&pathmeshv1.Path{SiteId: 1, RelayOutUplinkIndex: 1}),
 	} {
 		dataPlane, subscriber := newReportingFixture(t)
 		err := dataPlane.handleReport(reportTime, subscriber, request)

@@ -66,7 +66,9 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 	}
 	*message = pathmeshv1.Flow{Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate), Decision: &storage.decision}
 	if flowPolicy := e.config.Policies.ByID(info.Policy); flowPolicy != nil {
-		message.Policy = flowPolicy.Name
+		message.Policy, message.Priority = flowPolicy.Name, uint32(flowPolicy.Priority)
+	} else {
+		message.Priority = uint32(e.config.Policies.Default().Priority)
 	}
 	if service := e.config.Service(info.Service); service != nil {
 		message.Service = service.Name

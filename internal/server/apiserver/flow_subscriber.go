@@ -30,11 +30,12 @@ type flowBatch struct {
 	errors        []*pathmeshv1.FlowCommandError
 	versions      []*pathmeshv1.AppliedVersion
 	padding       []paddingRequest
+	rateLimits    []pathRateLimits
 }
 
 // getWeight returns the batch's contribution to the backlog.
 func (b *flowBatch) getWeight() int64 {
-	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding))
+	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits))
 }
 
 // flowSubscriber passes batches from the loop's goroutine to the goroutine of one
@@ -194,7 +195,7 @@ func (s *flowSubscriber) takeBatch() *flowBatch {
 		}
 		batch.notifications = append(batch.notifications, next.notifications...)
 		batch.errors, batch.versions = append(batch.errors, next.errors...), append(batch.versions, next.versions...)
-		batch.padding = append(batch.padding, next.padding...)
+		batch.padding, batch.rateLimits = append(batch.padding, next.padding...), append(batch.rateLimits, next.rateLimits...)
 		takenCount++
 	}
 	s.backlog.Add(int64(1 - takenCount))
@@ -249,7 +250,7 @@ func (s *flowService) sendBatch(batch *flowBatch, send func(*pathmeshv1.StreamFl
 	names := encoder{batch.config, s.localSite}
 	return send(&pathmeshv1.StreamFlowsResponse{
 		Events: names.encodeFlowEvents(*storage, batch.notifications), Errors: batch.errors, Versions: batch.versions,
-		Padding: names.encodePadding(batch.padding),
+		Padding: names.encodePadding(batch.padding), RateLimits: names.encodeRateLimits(batch.rateLimits),
 	})
 }
 
