@@ -5,6 +5,7 @@
 //	relayed: session header (9), relay leg (4), direct packet, tag (16)
 //
 // The outer tag of a relayed packet authenticates one leg. It encrypts nothing, because the inner packet is already encrypted.
+// The upper four bits of the relay leg's last byte are the packet's priority plus 1, or 0 for the default priority.
 // The send time is the sender's mesh.Time in microseconds modulo 2^32. A relay leaves it unchanged.
 package datapath
 
@@ -24,6 +25,8 @@ const (
 	directHeaderSize = wire.SessionHeaderSize + timestampSize
 	directOverhead   = directHeaderSize + wire.TagSize
 	legOverhead      = wire.SessionHeaderSize + wire.RelayLegSize + wire.TagSize
+
+	legPriorityShift = 4
 
 	// rekeyCounter is the packet count of one stream at which its session should be replaced.
 	rekeyCounter = math.MaxUint32 / 2

@@ -3,6 +3,7 @@ package datapath
 import (
 	"encoding/binary"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -31,7 +32,7 @@ func (o *Opener) Open(
 	}
 	path, size := header.Tunnel(), len(datagram)
 	if !isEndToEnd(header.Type) {
-		legType := header.Type
+		legType, envelope := header.Type, datagram
 		var otherLeg mesh.Path
 		datagram, otherLeg = o.openLeg(header, datagram)
 		header, ok = wire.ParseSessionHeader(datagram)
@@ -39,7 +40,8 @@ func (o *Opener) Open(
 			return nil, Route{}, false
 		}
 		if legType == wire.PacketDataToRelay {
-			return datagram, Route{Path: otherLeg, InboundLeg: path}, header.Sender == path.Site && otherLeg.Site != path.Site
+			route = Route{Path: otherLeg, InboundLeg: path, Priority: readLegPriority(envelope)}
+			return datagram, route, header.Sender == path.Site && otherLeg.Site != path.Site
 		}
 		path = mesh.JoinLegs(path, otherLeg)
 	}
@@ -53,6 +55,15 @@ func (o *Opener) Open(
 	}
 	stream.mtu.RecordReceived(size)
 	return payload, Route{Path: path, IsProbe: header.Type == wire.PacketPathProbe}, true
+}
+
+// readLegPriority takes a datagram that openLeg has accepted.
+func readLegPriority(datagram []byte) uint8 {
+	code := datagram[wire.SessionHeaderSize+wire.RelayLegSize-1] >> legPriorityShift
+	if code == 0 || code > mesh.PriorityCount {
+		return policy.DefaultPriority
+	}
+	return code - 1
 }
 
 // openLeg returns the packet inside a datagram to or from a relay, or nil.

@@ -17,6 +17,8 @@ type Route struct {
 	InboundLeg mesh.Path
 	// IsProbe marks a packet of path MTU discovery. Those are numbered apart, so that losing one is no loss sample.
 	IsProbe bool
+	// Priority is sent to a relay, which schedules the packet by it. Open returns it only for a transit packet.
+	Priority uint8
 }
 
 // IsTransit reports whether the local site relays the payload for two other sites.
@@ -44,6 +46,7 @@ type Sealer struct {
 	endToEnd *stream // nil for a transit route
 	leg      *stream // nil for a direct path
 	otherLeg mesh.Path
+	priority uint8
 	sendTime timestamp
 	nonce    wire.Nonce
 }
@@ -54,7 +57,7 @@ func (c *Codec) NewSealer() *Sealer { return &Sealer{codec: c} }
 // SetRoute looks up the current sessions and endpoint of route, and reports whether they all exist.
 // Call it again for each batch of packets, so that key rotations and rebinds take effect. now is the batch's send time.
 func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
-	s.sendTime = newTimestamp(now)
+	s.sendTime, s.priority = newTimestamp(now), route.Priority
 	tunnel := route.Path.FirstLeg()
 	state := s.codec.getPeerState(tunnel.Site)
 	if state == nil {
@@ -96,6 +99,7 @@ func (s *Sealer) Seal(buffer, payload []byte) []byte {
 	}
 	packet = wire.AppendRelayLeg(packet, s.otherLeg)
 	headerEnd := len(packet)
+	packet[headerEnd-1] |= (s.priority + 1) << legPriorityShift
 	if s.endToEnd == nil {
 		packet = append(packet, payload...)
 	} else if packet = s.appendEncrypted(packet, payload); len(packet) == headerEnd {

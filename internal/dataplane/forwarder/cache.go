@@ -34,6 +34,7 @@ type entry struct {
 	isDenied    bool     // by a policy; it overrides path
 	heldPackets [][]byte // while not empty, later packets queue behind them
 	activity    activity
+	label       flowLabel // only the core's goroutine changes it
 
 	control entryControl // used only by the core's goroutine
 }
@@ -44,6 +45,7 @@ type firstPacket struct {
 	dscp        policy.DSCP
 	isMidstream bool // it was TCP, and not a SYN
 	isCritical  bool
+	priority    int
 	wasDenied   bool
 }
 
@@ -106,6 +108,7 @@ func (c *flowCache) addEntry(
 		c.hosts[address] = &host{address: address}
 	}
 	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, path: path, isDenied: first.wasDenied}
+	e.label = newFlowLabel(key.FiveTuple(), first.priority)
 	c.entries[key] = e
 	c.quotas.addUsage(resourceEntries, e.owner, 1)
 	c.quotas.addUsage(resourceNewEntries, e.owner, 1)
@@ -134,7 +137,8 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && header.TCPFlags&ippacket.FlagSYN == 0}
 	first.initiator = cmp.Or(path.Site, f.options.Site)
 	first.wasDenied = first.isDeniedBy(active, header.Tuple)
-	first.isCritical = !first.wasDenied && first.selectPolicy(active, header.Tuple).IsCritical()
+	selected := first.selectPolicy(active, header.Tuple)
+	first.priority, first.isCritical = selected.Priority, !first.wasDenied && selected.IsCritical()
 	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, path)
 	if e == nil {
 		f.countDrop(cause)

@@ -60,7 +60,9 @@ func (f *Forwarder) HandleFlowEvent(event flow.Event) {
 // Advance opens flows for new tuples, copies the table's decisions, and reports rates.
 // It must be called on the core's goroutine, at the end of each wake-up.
 func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config) {
-	f.config.Store(active)
+	if f.config.Swap(active) != active {
+		f.configureUplinks(active)
+	}
 	for _, e := range f.control.changedEntries {
 		if !e.control.isDeleted {
 			f.copyDecision(table, e)
@@ -116,7 +118,17 @@ func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
 	case current == nil:
 		f.setPath(e, mesh.Path{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
+		f.copyPriority(e, current.Info().Policy)
 		f.setPath(e, current.Info().Decision.Path)
+	}
+}
+
+// copyPriority gives e the priority of its flow's policy, which its owner or a Flow API client chose, or an edit changed.
+func (f *Forwarder) copyPriority(e *entry, policyID policy.ID) {
+	if current := f.config.Load().Policies.ByID(policyID); current != nil && uint8(current.Priority) != e.label.priority {
+		e.mutex.Lock()
+		e.label.priority = uint8(current.Priority)
+		e.mutex.Unlock()
 	}
 }
 
@@ -179,6 +191,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 		return
 	}
 	info := current.Info()
+	f.copyPriority(e, info.Policy)
 	timeout := selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {

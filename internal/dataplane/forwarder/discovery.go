@@ -91,7 +91,7 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 		t.sendMessage() // In one message, the query would be refused with a probe that exceeds an interface's MTU.
 	}
 	if round != (pmtu.Round{}) {
-		t.sendPayload(route, appendQuery(nil, round.ID))
+		t.sendPayload(route, 0, appendQuery(nil, round.ID))
 	}
 	return round, isActive
 }
@@ -111,7 +111,7 @@ func (w *ingress) handleProbe(now mesh.Time, route datapath.Route, payload []byt
 	}
 	if roundID, ok := parseQuery(payload); ok {
 		var answer [answerSize]byte
-		w.answers.sendPayload(route, appendAnswer(answer[:0], roundID, mtu.TakeReceivedSize()))
+		w.answers.sendPayload(route, 0, appendAnswer(answer[:0], roundID, mtu.TakeReceivedSize()))
 	}
 	if roundID, arrivedSize, ok := parseAnswer(payload); ok {
 		mtu.HandleAnswer(now, roundID, arrivedSize)

@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -86,7 +85,7 @@ func (w *egress) forwardPacket(packet []byte) {
 	}
 	e.activity.sentBytes += uint64(len(packet))
 	e.activity.recordFlags(header.TCPFlags)
-	path, isRefused, isDenied := e.path, e.isRefused, e.isDenied
+	path, label, isRefused, isDenied := e.path, e.label, e.isRefused, e.isDenied
 	isWaiting := !isRefused && (path == mesh.Path{} || len(e.heldPackets) > 0)
 	if isWaiting {
 		w.holdPacket(e, packet)
@@ -94,19 +93,19 @@ func (w *egress) forwardPacket(packet []byte) {
 	e.mutex.Unlock()
 
 	if !isWaiting {
-		w.sendOrRefuse(w.output, path, isDenied, packet)
+		w.sendOrRefuse(w.output, path, label, isDenied, packet)
 	}
 }
 
 // sendOrRefuse takes a packet of a decided flow. path is zero if the flow was refused.
-func (f *Forwarder) sendOrRefuse(output *transmitter, path mesh.Path, isDenied bool, packet []byte) {
+func (f *Forwarder) sendOrRefuse(output *transmitter, path mesh.Path, label flowLabel, isDenied bool, packet []byte) {
 	switch {
 	case isDenied:
 		f.countDrop(DropDenied)
 	case path.Site == 0:
 		f.countDrop(DropUnreachable)
 	default:
-		output.sendPayload(datapath.Route{Path: path}, packet)
+		output.sendPacket(path, label, packet)
 	}
 }
 

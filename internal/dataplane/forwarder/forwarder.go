@@ -5,11 +5,12 @@
 //
 //	egress.go   one goroutine:  read the device, look up the flow, encrypt, send
 //	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
+//	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
 //
-// None of them waits for an uplink: a full one drops (port.go). They share a cache of the flow
+// None of them waits for an uplink: its scheduler queues or drops. They share a cache of the flow
 // table (cache.go), which the core's goroutine keeps current (control.go) and hosts divide (quota.go).
 package forwarder
 
@@ -22,6 +23,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
@@ -45,6 +47,8 @@ type Options struct {
 	Logger     *slog.Logger // nil discards the log
 	// MaxFlows limits the flows that the Forwarder tracks. 0 selects DefaultMaxFlows.
 	MaxFlows int
+	// DSCPRules override the outer DSCP. The first that matches a packet applies.
+	DSCPRules []DSCPRule
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -54,6 +58,7 @@ type Forwarder struct {
 	options      Options
 	config       atomic.Pointer[config.Config]
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
+	uplinks      [mesh.MaxUplinks]uplinkState
 	cache        *flowCache
 	control      controlState
 	counters     counters
@@ -83,6 +88,11 @@ func Start(options Options) *Forwarder {
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.config.Store(options.Config)
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(), make(chan struct{}, 1)
+		f.workers.Go(func() { f.runScheduler(ctx, index) })
+	}
+	f.configureUplinks(options.Config)
 	f.workers.Go(f.runEgress)
 	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runQueueSizer} {
 		f.workers.Go(func() { run(ctx) })
@@ -94,6 +104,9 @@ func Start(options Options) *Forwarder {
 func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	f.collectSocketDrops(f.ports[uplink].Swap(nil))
 	if socket != nil {
+		if err := socket.EnableTrafficClass(); err != nil {
+			f.options.Logger.Warn("the underlay's ECN marks are ignored", "uplink_index", uplink, "error", err)
+		}
 		f.ports[uplink].Store(newPort(socket))
 		f.workers.Go(func() { f.runIngress(uplink, socket) })
 	}

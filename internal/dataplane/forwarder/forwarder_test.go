@@ -115,7 +115,7 @@ func TestAddressesOutsideThePrefixesAreDropped(t *testing.T) {
 	// The server must not rely on the checks of the sending gateway.
 	output := m.client.newTransmitter(new(trafficCounter))
 	for _, packet := range packets {
-		output.sendPayload(datapath.Route{Path: relayedPath}, packet)
+		output.sendPayload(datapath.Route{Path: relayedPath}, 0, packet)
 	}
 	output.flush()
 	for _, site := range []*testSite{m.client, m.server} {
@@ -124,7 +124,7 @@ func TestAddressesOutsideThePrefixesAreDropped(t *testing.T) {
 		}
 	}
 	// Nor does it relay, because it is not a relay.
-	output.sendPayload(datapath.Route{Path: mesh.Path{Site: 1, Relay: 4}}, newPacket(serviceTuple, 0))
+	output.sendPayload(datapath.Route{Path: mesh.Path{Site: 1, Relay: 4}}, 0, newPacket(serviceTuple, 0))
 	output.flush()
 	m.server.expectDrops(DropNoRoute, 2)
 	m.client.transferPackets(m.server, newPacket(serverTuple, 0))

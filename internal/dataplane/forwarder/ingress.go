@@ -23,10 +23,11 @@ type ingress struct {
 	answers     *transmitter
 	reassembler reassembler
 
-	now      mesh.Time // when the current batch was read
-	buffers  [][]byte
-	packets  [][]byte // the filled prefixes of buffers, for the next write to the device
-	received Traffic
+	now        mesh.Time             // when the current batch was read
+	outerClass ippacket.TrafficClass // of the current message
+	buffers    [][]byte
+	packets    [][]byte // the filled prefixes of buffers, for the next write to the device
+	received   Traffic
 
 	// The previous accepted packet of this batch.
 	lastSite  mesh.SiteID
@@ -55,6 +56,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		worker.lastSite, worker.now = 0, arrivals.readTime
 		for _, message := range messages {
 			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
+			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
 			for len(message.Payload) > 0 {
 				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
 			}
@@ -84,6 +86,7 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 		w.relayPayload(route, payload)
 	case route.IsProbe:
 		w.handleProbe(w.now, route, payload[deviceOffset:])
+		w.handleRateProbe(arrivalTime, route, payload[deviceOffset:])
 	case hasKind(payload[deviceOffset:], kindFragment):
 		w.receiveFragment(route.Path, payload)
 	case !hasKind(payload[deviceOffset:], kindPadding):
@@ -114,7 +117,7 @@ func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
 
 func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 	if local := w.config.Load().Site(w.options.Site); local != nil && local.Relay {
-		w.transit.sendPayload(route, payload)
+		w.transit.sendTransit(route, w.outerClass, payload)
 	} else {
 		w.countDrop(DropNoRoute)
 	}
@@ -125,6 +128,10 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	var header ippacket.Header
 	if !header.Parse(packet) {
 		w.countDrop(DropMalformed)
+		return false
+	}
+	if !ippacket.DecapsulateECN(packet, w.outerClass.ECN()) {
+		w.countDrop(DropCongestionMark)
 		return false
 	}
 	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError

@@ -1,6 +1,11 @@
 package forwarder
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
 
 // payloadKind is the first byte of a decrypted payload. An IP packet starts with 0x4 or 0x6 in the upper four bits.
 //
@@ -8,8 +13,10 @@ import "encoding/binary"
 //	fragment: kind, packet ID (4), packet size (2), fragment count (1), fragment index (1), data
 //	query:    kind, round ID (4)
 //	answer:   kind, round ID (4), size of the largest datagram since the previous query (2)
+//	rate probe:  kind, send time (8)
+//	rate answer: kind, that send time (8), its arrival time (8), expected and received data packets of the path (4 each)
 //
-// Queries, answers and the padding that probes a size travel on a datapath.Route with IsProbe.
+// Queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
 
 const (
@@ -17,10 +24,14 @@ const (
 	kindFragment
 	kindQuery
 	kindAnswer
+	kindRateProbe
+	kindRateAnswer
 
 	fragmentHeaderSize = 9
 	querySize          = 5
 	answerSize         = 7
+	rateProbeSize      = 9
+	rateAnswerSize     = 25
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {
@@ -81,4 +92,31 @@ func parseAnswer(payload []byte) (roundID uint32, arrivedSize int, ok bool) {
 		return 0, 0, false
 	}
 	return binary.BigEndian.Uint32(payload[1:]), int(binary.BigEndian.Uint16(payload[querySize:])), true
+}
+
+func appendRateProbe(buffer []byte, sendTime mesh.Time) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(kindRateProbe)), uint64(sendTime))
+}
+
+func parseRateProbe(payload []byte) (sendTime mesh.Time, ok bool) {
+	if len(payload) != rateProbeSize || !hasKind(payload, kindRateProbe) {
+		return 0, false
+	}
+	return mesh.Time(binary.BigEndian.Uint64(payload[1:])), true
+}
+
+func appendRateAnswer(buffer []byte, answer scheduler.Answer) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(kindRateAnswer)), uint64(answer.SendTime))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(answer.ArrivalTime))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, answer.ExpectedCount), answer.ReceivedCount)
+}
+
+func parseRateAnswer(payload []byte) (answer scheduler.Answer, ok bool) {
+	if len(payload) != rateAnswerSize || !hasKind(payload, kindRateAnswer) {
+		return scheduler.Answer{}, false
+	}
+	return scheduler.Answer{
+		SendTime: mesh.Time(binary.BigEndian.Uint64(payload[1:])), ArrivalTime: mesh.Time(binary.BigEndian.Uint64(payload[9:])),
+		ExpectedCount: binary.BigEndian.Uint32(payload[17:]), ReceivedCount: binary.BigEndian.Uint32(payload[21:]),
+	}, true
 }

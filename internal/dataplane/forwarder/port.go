@@ -17,6 +17,8 @@ const (
 	dataHopLimit = 64
 	// neighborQueueSize exceeds what the kernel holds for one next hop that does not answer (unres_qlen_bytes).
 	neighborQueueSize = 256 << 10
+	// neighborCountInterval bounds the rate of netlink requests while a queue stands.
+	neighborCountInterval = 25 * time.Millisecond
 	// neighborCountLifetime is the age from which a count of such next hops is void. One is assumed until the next count.
 	neighborCountLifetime = time.Second
 )
@@ -42,7 +44,7 @@ func newPort(socket *udp.Socket) *port {
 // getUnresolvedSize returns an upper bound of the bytes that wait for address resolution, and refreshes it in the background.
 func (p *port) getUnresolvedSize(now mesh.Time) int {
 	age := now.Sub(mesh.Time(p.unresolvedTime.Load()))
-	if age >= maxQueueDelay && p.isCountingNeighbors.CompareAndSwap(false, true) {
+	if age >= neighborCountInterval && p.isCountingNeighbors.CompareAndSwap(false, true) {
 		go func() {
 			p.unresolvedCount.Store(p.countUnresolvedNeighbors())
 			p.unresolvedTime.Store(int64(now))
@@ -79,18 +81,19 @@ func (w *portWriter) setPort(current *port) {
 	}
 }
 
-// admitMessage reports whether the uplink's queue is short enough for message.
-func (w *portWriter) admitMessage(now mesh.Time, message *udp.Message) bool {
+// hasRoom reports whether the interface's queue is short enough for another message.
+func (w *portWriter) hasRoom(now mesh.Time) bool {
 	queuedSize := w.writer.ReadUnsentSize()
 	if queuedSize > minQueueLimit {
 		queuedSize = max(0, queuedSize-w.port.getUnresolvedSize(now))
 	}
-	return w.port.queue.admitMessage(now, queuedSize, len(message.Payload), message.SegmentSize)
+	return w.port.queue.hasRoom(now, queuedSize)
 }
 
 // writeMessage returns an error unless the kernel accepted every datagram of message.
 func (w *portWriter) writeMessage(message udp.Message) error {
 	message.HopLimit = dataHopLimit
+	w.port.queue.countMessage(len(message.Payload))
 	w.writer.Write(message)
 	err := w.writer.Flush()
 	// The kernel refuses to segment above the interface's MTU, and on some devices without checksum offload.

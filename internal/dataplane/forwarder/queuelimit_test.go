@@ -21,7 +21,8 @@ func (q *fluidQueue) runLoad(linkRate units.Rate, duration time.Duration) (maxDe
 	bytesPerSecond, sentSize := float64(linkRate)/8, 0.0
 	for endTime := q.now.Add(duration); q.now < endTime; {
 		size := q.limit.getMaxMessageSize()
-		if q.limit.admitMessage(q.now, int(q.queuedSize), size, 1400) {
+		if q.limit.hasRoom(q.now, int(q.queuedSize)) {
+			q.limit.countMessage(size)
 			q.queuedSize += float64(size + messageOverhead)
 		}
 		maxDelay = max(maxDelay, time.Duration(q.queuedSize/bytesPerSecond*float64(time.Second)))
@@ -37,8 +38,9 @@ func TestQueueFollowsTheInterfaceRate(t *testing.T) {
 	for _, rate := range []units.Rate{20 * units.Mbit, 1000 * units.Mbit, 100 * units.Mbit, 5 * units.Mbit, 300 * units.Mbit} {
 		queue.runLoad(rate, 2*time.Second)
 		maxDelay, utilization := queue.runLoad(rate, 2*time.Second)
-		if maxDelay < maxQueueDelay/2 || maxDelay > 2*maxQueueDelay || utilization < 0.99 {
-			t.Errorf("at %v: delay %v and utilization %.3f, expected about %v and 1", rate, maxDelay, utilization, maxQueueDelay)
+		expectedDelay := max(maxQueueDelay, time.Duration(8*minQueueLimit/float64(rate)*float64(time.Second)))
+		if maxDelay < expectedDelay/2 || maxDelay > 2*expectedDelay || utilization < 0.99 {
+			t.Errorf("at %v: delay %v and utilization %.3f, expected about %v and 1", rate, maxDelay, utilization, expectedDelay)
 		}
 	}
 }
@@ -49,35 +51,23 @@ func TestLimitRecoversWithoutAQueue(t *testing.T) {
 	// At one message per 100 µs, the sender's rate grows with the size of its messages.
 	for range 1000 {
 		queue.now = queue.now.Add(100 * time.Microsecond)
-		queue.limit.admitMessage(queue.now, 0, queue.limit.getMaxMessageSize(), 1400)
+		queue.limit.hasRoom(queue.now, 0)
+		queue.limit.countMessage(queue.limit.getMaxMessageSize())
 	}
 	if size := queue.limit.getMaxMessageSize(); size != udp.MaxSegmentedSize {
 		t.Errorf("message size %d after 100 ms on a fast interface, expected %d", size, udp.MaxSegmentedSize)
 	}
 }
 
-func TestSmallMessagesJoinAFullQueueWithinTheirShare(t *testing.T) {
-	const linkRate, smallSize = 20 * units.Mbit, 200
-	queue := fluidQueue{limit: &newPort(nil).queue, now: mesh.Time(time.Hour)}
-	queue.runLoad(linkRate, 2*time.Second)
-	admittedCount := 0
-	for admittedCount < 1000 && queue.limit.admitMessage(queue.limit.startTime, maxQueueLimit, smallSize, smallSize) {
-		admittedCount++
-	}
-	expectedCount := int(float64(linkRate) / 8 * maxQueueDelay.Seconds() / smallShareDivisor / (smallSize + messageOverhead))
-	if admittedCount < expectedCount/2 || admittedCount > 2*expectedCount {
-		t.Errorf("%d small messages admitted in one interval, expected about %d", admittedCount, expectedCount)
-	}
-}
-
-func TestPauseOfAFastInterfaceDropsNothing(t *testing.T) {
+func TestPauseOfAFastInterfaceDelaysNothing(t *testing.T) {
 	const messageSize, messageInterval = 1400, time.Millisecond
 	limit, now, queuedSize := &newPort(nil).queue, mesh.Time(time.Hour), 0
 	for index := range 1000 {
 		now = now.Add(messageInterval)
-		if !limit.admitMessage(now, queuedSize, messageSize, messageSize) {
-			t.Fatalf("message %d was dropped with %d bytes queued", index, queuedSize)
+		if !limit.hasRoom(now, queuedSize) {
+			t.Fatalf("message %d had to wait with %d bytes queued", index, queuedSize)
 		}
+		limit.countMessage(messageSize)
 		// The interface sends nothing for 80 ms of every 200 ms.
 		queuedSize += messageSize + messageOverhead
 		if index%200 >= 80 {

@@ -1,6 +1,11 @@
 package forwarder
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
 
 // DropCause states why a packet was not forwarded.
 type DropCause uint8
@@ -17,6 +22,8 @@ const (
 	DropNoTunnel                         // the path has no session, endpoint or socket
 	DropOutputError                      // the kernel refused a write
 	DropUplinkQueue                      // the uplink sends slower than packets arrive for it
+	DropRateLimit                        // the flow's priority exceeded its rate limit on the path
+	DropCongestionMark                   // the underlay marked a packet whose transport does not support ECN
 	DropIncomplete                       // a fragment was lost
 	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
 	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
@@ -27,7 +34,7 @@ const (
 
 var dropCauseNames = [dropCauseCount]string{
 	"malformed", "unauthenticated", "foreign_source", "no_route", "table_full", "queue_full", "unreachable", "no_tunnel", "output_error",
-	"uplink_queue", "incomplete", "overload", "device_queue", "socket_queue", "denied",
+	"uplink_queue", "rate_limit", "congestion_mark", "incomplete", "overload", "device_queue", "socket_queue", "denied",
 }
 
 // String returns the name that metrics use.
@@ -36,8 +43,9 @@ func (c DropCause) String() string { return dropCauseNames[c] }
 // Statistics holds totals since Start.
 type Statistics struct {
 	Sent, Received, Relayed Traffic
-	Drops                   [dropCauseCount]uint64 // by DropCause
-	FlowCount               int                    // currently tracked
+	Drops                   [dropCauseCount]uint64      // by DropCause
+	FlowCount               int                         // currently tracked
+	ShaperRates             [mesh.MaxUplinks]units.Rate // current; 0 for an uplink that the site does not have
 }
 
 // Traffic counts packets, and their bytes without the local site's encapsulation.
@@ -80,6 +88,12 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
+	}
+	for index := range f.uplinks {
+		drops, shaperRate := f.uplinks[index].readStatistics()
+		statistics.Drops[DropUplinkQueue] += drops.Uplink
+		statistics.Drops[DropRateLimit] += drops.RateLimit
+		statistics.ShaperRates[index] = shaperRate
 	}
 	return statistics
 }

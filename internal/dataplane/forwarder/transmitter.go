@@ -7,10 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
+
+// ethernetHeaderSize is counted against an uplink's capacity, as carriers' shapers do.
+const ethernetHeaderSize = 14
 
 // transmitter encrypts consecutive payloads of one route into one buffer, which the kernel
 // splits into datagrams (UDP_SEGMENT). It never blocks, and is not safe for concurrent use.
@@ -30,9 +35,12 @@ type transmitter struct {
 	writer          *portWriter // nil if route is unusable
 	maxDatagramSize int
 	maxMessageSize  int
+	dscps           *dscpTable
+	hasRoom         bool // the interface's queue had room, and no message was sent since
 
 	// The current message.
 	buffer       []byte
+	trafficClass ippacket.TrafficClass
 	segmentSize  int
 	segmentCount int
 	queued       Traffic
@@ -45,12 +53,42 @@ func (f *Forwarder) newTransmitter(total *trafficCounter) *transmitter {
 	}
 }
 
-// sendPayload queues payload, which it does not retain, until the next flush at the latest.
-func (t *transmitter) sendPayload(route datapath.Route, payload []byte) {
+// schedulePayload is sendPayload if the uplink's scheduler admits payload, and otherwise queues a copy there. It sets label.WireSize.
+func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
+	if !t.selectRoute(label.Route) {
+		t.forwarder.countDrop(DropNoTunnel)
+		return
+	}
+	label.WireSize = t.getWireSize(len(payload))
+	uplink := &t.forwarder.uplinks[t.hop.Uplink]
+	t.hasRoom = t.hasRoom || t.writer.hasRoom(t.routeTime)
+	if t.hasRoom && uplink.admitPacket(t.routeTime, label) {
+		t.sendPayload(label.Route, label.TrafficClass, payload)
+		return
+	}
+	t.sendMessage() // so that payload cannot overtake it
+	uplink.enqueuePacket(t.routeTime, label, payload)
+}
+
+// getWireSize returns the bytes that a payload occupies on the uplink of the current route.
+func (t *transmitter) getWireSize(payloadSize int) int {
+	overhead := t.hop.Overhead + getHeadersSize(t.hop) + ethernetHeaderSize
+	if payloadSize+t.hop.Overhead <= t.maxDatagramSize {
+		return payloadSize + overhead
+	}
+	header := newFragmentHeader(0, payloadSize, t.maxDatagramSize-t.hop.Overhead)
+	return header.count * (header.getDataSize() + fragmentHeaderSize + overhead)
+}
+
+// sendPayload bypasses the scheduler. It sends payload, which it does not retain, at the next flush at the latest.
+func (t *transmitter) sendPayload(route datapath.Route, class ippacket.TrafficClass, payload []byte) {
 	isQueued := t.selectRoute(route)
 	if isQueued && len(payload)+t.hop.Overhead > t.maxDatagramSize {
+		// Reassembly would lose the mark of one fragment, so the underlay must drop it instead.
+		t.selectClass(ippacket.NewTrafficClass(class.DSCP(), ippacket.NotECT))
 		isQueued = t.appendFragments(payload)
 	} else if isQueued {
+		t.selectClass(class)
 		isQueued = t.appendDatagram(payload)
 	}
 	if isQueued {
@@ -60,19 +98,27 @@ func (t *transmitter) sendPayload(route datapath.Route, payload []byte) {
 	}
 }
 
+// selectClass sets the outer traffic class of the following datagrams from that of their payloads.
+func (t *transmitter) selectClass(inner ippacket.TrafficClass) {
+	if outer := t.dscps.getOuterClass(t.route.Priority, inner); outer != t.trafficClass {
+		t.sendMessage()
+		t.trafficClass = outer
+	}
+}
+
 // selectRoute makes route current, and reports whether it is usable.
 func (t *transmitter) selectRoute(route datapath.Route) bool {
 	if route == t.route {
 		return t.writer != nil
 	}
 	t.flush()
-	t.route, t.routeTime, t.writer = route, clock.Read(), nil
+	t.route, t.routeTime, t.writer, t.hasRoom = route, clock.Read(), nil, false
 	hop, ok := t.sealer.SetRoute(t.routeTime, route)
 	port := t.forwarder.ports[hop.Uplink].Load()
 	if !ok || port == nil {
 		return false
 	}
-	t.hop, t.writer = hop, &t.writers[hop.Uplink]
+	t.hop, t.writer, t.dscps = hop, &t.writers[hop.Uplink], t.forwarder.uplinks[hop.Uplink].dscps.Load()
 	t.writer.setPort(port)
 	t.maxMessageSize, t.maxDatagramSize = port.queue.getMaxMessageSize(), udp.MaxSegmentedSize
 	if t.isLimitedByMTU() {
@@ -115,8 +161,7 @@ func (t *transmitter) appendDatagram(payload []byte) bool {
 // canAppend reports whether a datagram of size can join the current message, in which only the last may be shorter.
 func (t *transmitter) canAppend(size int) bool {
 	return t.segmentCount > 0 && t.segmentCount < udp.MaxSegmentCount && size <= t.segmentSize &&
-		len(t.buffer) == t.segmentCount*t.segmentSize && len(t.buffer)+size <= t.maxMessageSize &&
-		t.writer.port.queue.canShareMessage(t.segmentSize, size)
+		len(t.buffer) == t.segmentCount*t.segmentSize && len(t.buffer)+size <= t.maxMessageSize
 }
 
 // flush sends the current message and forgets the route, so that the next payload sees key rotations and rebinds.
@@ -129,12 +174,9 @@ func (t *transmitter) sendMessage() {
 	if t.segmentCount == 0 {
 		return
 	}
-	message := udp.Message{Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize}
-	// The datagrams are already numbered, so the remote site measures a drop here as loss on the path.
-	var err error = unix.ENOBUFS // as the kernel reports a full queue
-	if t.route.IsProbe || t.writer.admitMessage(t.routeTime, &message) {
-		err = t.writer.writeMessage(message)
-	}
+	err := t.writer.writeMessage(udp.Message{
+		Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize, TrafficClass: uint8(t.trafficClass),
+	})
 	isQueueFull := errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.EAGAIN)
 	if !isQueueFull && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
 		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
@@ -142,7 +184,7 @@ func (t *transmitter) sendMessage() {
 	if t.total != nil {
 		t.countMessage(err == nil, isQueueFull)
 	}
-	t.buffer, t.segmentCount, t.queued = t.buffer[:0], 0, Traffic{}
+	t.buffer, t.segmentCount, t.queued, t.hasRoom = t.buffer[:0], 0, Traffic{}, false
 }
 
 func (t *transmitter) countMessage(isSent, isQueueFull bool) {

@@ -32,6 +32,8 @@ type Message struct {
 	SegmentSize int
 	// HopLimit, if not 0, is the TTL or hop limit of a sent message.
 	HopLimit uint8
+	// TrafficClass is the DSCP and ECN byte. A received message has it only after Socket.EnableTrafficClass.
+	TrafficClass uint8
 }
 
 // TakeDatagram removes the first datagram from m and returns it.
@@ -50,8 +52,9 @@ type messageHeader struct {
 	length uint32
 }
 
-// controlSize has room for a timestamp (32 bytes) or a hop limit (24), IPv6 packet information (40) and a segment size (24).
-const controlSize = 96
+// controlSize has room for a timestamp (32 bytes) or a hop limit (24),
+// IPv6 packet information (40), a traffic class (24) and a segment size (24).
+const controlSize = 120
 
 // messageStorage is the memory that one messageHeader points to, except for the payload.
 type messageStorage struct {
@@ -83,6 +86,10 @@ func (m *Message) parseControl(control []byte) {
 			m.Local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Addr)
 		case [2]int32{unix.SOL_IPV6, unix.IPV6_PKTINFO}:
 			m.Local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
+		case [2]int32{unix.SOL_IP, unix.IP_TOS}:
+			m.TrafficClass = data[0]
+		case [2]int32{unix.SOL_IPV6, unix.IPV6_TCLASS}:
+			m.TrafficClass = uint8(binary.NativeEndian.Uint32(data))
 		case [2]int32{unix.SOL_UDP, unix.UDP_GRO}:
 			m.SegmentSize = int(binary.NativeEndian.Uint32(data))
 		}
@@ -104,6 +111,12 @@ func (m *Message) encodeControl(control *[controlSize]byte) int {
 		length += putControlMessage(control[length:], unix.SOL_IP, unix.IP_TTL, int32(m.HopLimit))
 	case m.HopLimit != 0:
 		length += putControlMessage(control[length:], unix.SOL_IPV6, unix.IPV6_HOPLIMIT, int32(m.HopLimit))
+	}
+	switch {
+	case m.TrafficClass != 0 && m.Remote.Addr().Is4():
+		length += putControlMessage(control[length:], unix.SOL_IP, unix.IP_TOS, int32(m.TrafficClass))
+	case m.TrafficClass != 0:
+		length += putControlMessage(control[length:], unix.SOL_IPV6, unix.IPV6_TCLASS, int32(m.TrafficClass))
 	}
 	if m.SegmentSize > 0 && m.SegmentSize < len(m.Payload) {
 		length += putControlMessage(control[length:], unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.SegmentSize))

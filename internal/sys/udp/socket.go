@@ -81,6 +81,17 @@ func (s *Socket) Control(operation func(descriptor int) error) error {
 	return operationErr
 }
 
+// EnableTrafficClass makes the socket report Message.TrafficClass.
+func (s *Socket) EnableTrafficClass() error {
+	return s.Control(func(descriptor int) error {
+		err := unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_RECVTOS, 1)
+		if err == nil && s.localAddr.Addr().Is6() {
+			err = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_RECVTCLASS, 1)
+		}
+		return os.NewSyscallError("set IP_RECVTOS or IPV6_RECVTCLASS", err)
+	})
+}
+
 // ReadDropCount returns the number of received messages that were dropped, mainly because the receive buffer was full.
 func (s *Socket) ReadDropCount() (uint32, error) {
 	var memoryInfo [unix.SK_MEMINFO_VARS]uint32

@@ -1,0 +1,84 @@
+package forwarder
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// DSCPRule replaces the outer DSCP, which is otherwise that of the inner packet, on the uplinks of one carrier.
+type DSCPRule struct {
+	Carrier    string
+	Priorities []int // empty for all
+	DSCP       policy.DSCP
+}
+
+// dscpTable holds the outer DSCP of each priority on one uplink. An element is nil if the DSCP is copied.
+type dscpTable [mesh.PriorityCount]*policy.DSCP
+
+// newDSCPTable gives each priority the first rule that matches it.
+func newDSCPTable(rules []DSCPRule, carrier string) *dscpTable {
+	table := new(dscpTable)
+	for priority := range table {
+		index := slices.IndexFunc(rules, func(rule DSCPRule) bool {
+			return strings.EqualFold(rule.Carrier, carrier) && (len(rule.Priorities) == 0 || slices.Contains(rule.Priorities, priority))
+		})
+		if index >= 0 {
+			table[priority] = &rules[index].DSCP
+		}
+	}
+	return table
+}
+
+// getOuterClass keeps the ECN field, as the normal mode of RFC 6040 does.
+func (t *dscpTable) getOuterClass(priority uint8, inner ippacket.TrafficClass) ippacket.TrafficClass {
+	if dscp := t[priority]; dscp != nil {
+		return ippacket.NewTrafficClass(*dscp, inner.ECN())
+	}
+	return inner
+}
+
+// markCongestion marks the inner header if it can, because a carrier may clear the outer one.
+func markCongestion(packet *scheduler.Packet) {
+	if packet.Route.IsTransit() {
+		packet.TrafficClass = ippacket.NewTrafficClass(packet.TrafficClass.DSCP(), ippacket.CE)
+	} else {
+		ippacket.SetECN(packet.Payload, ippacket.CE)
+	}
+}
+
+// labelSeed keeps a sender from choosing addresses or ports that share another's queue.
+var labelSeed = maphash.MakeSeed()
+
+// flowLabel is the part of a scheduler.Label that a flow's packets share.
+type flowLabel struct {
+	hostID, flowID uint64
+	priority       uint8
+}
+
+// newFlowLabel takes a tuple with the local address as its source.
+func newFlowLabel(tuple policy.FiveTuple, priority int) flowLabel {
+	hostID, flowID := maphash.Comparable(labelSeed, tuple.Source.Addr()), maphash.Comparable(labelSeed, tuple)
+	return flowLabel{hostID: hostID, flowID: flowID, priority: uint8(priority)}
+}
+
+// sendPacket schedules an IP packet of a local flow.
+func (t *transmitter) sendPacket(path mesh.Path, label flowLabel, packet []byte) {
+	t.schedulePayload(&scheduler.Label{
+		Route: datapath.Route{Path: path, Priority: label.priority}, HostID: label.hostID, FlowID: label.flowID,
+		TrafficClass: ippacket.ReadTrafficClass(packet),
+	}, packet)
+}
+
+// sendTransit schedules a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.
+func (t *transmitter) sendTransit(route datapath.Route, outer ippacket.TrafficClass, payload []byte) {
+	t.schedulePayload(&scheduler.Label{
+		Route: route, HostID: uint64(route.InboundLeg.Site), FlowID: uint64(route.Path.Site), TrafficClass: outer,
+	}, payload)
+}

@@ -1,0 +1,189 @@
+package forwarder
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// fullQueuePollInterval is how often a full interface queue is checked. The queue then never runs empty.
+const fullQueuePollInterval = maxQueueDelay / 5
+
+// uplinkState outlasts the uplink's sockets. It is safe for concurrent use.
+type uplinkState struct {
+	mutex     sync.Mutex
+	scheduler *scheduler.Scheduler
+	signal    chan struct{} // wakes runScheduler
+	dscps     atomic.Pointer[dscpTable]
+}
+
+// configureUplinks applies the inventory of active.
+func (f *Forwarder) configureUplinks(active *config.Config) {
+	var uplinks [mesh.MaxUplinks]config.Uplink
+	if local := active.Site(f.options.Site); local != nil {
+		copy(uplinks[:], local.Uplinks)
+	}
+	for index := range f.uplinks {
+		uplink := &f.uplinks[index]
+		uplink.dscps.Store(newDSCPTable(f.options.DSCPRules, uplinks[index].Carrier))
+		uplink.mutex.Lock()
+		uplink.scheduler.SetCapacity(clock.Read(), uplinks[index].Capacity)
+		uplink.mutex.Unlock()
+	}
+}
+
+var _ mesh.RateMeter = (*Forwarder)(nil)
+
+// SetRateLimits implements mesh.RateLimiter.
+func (f *Forwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
+	uplink := &f.uplinks[path.Local]
+	uplink.mutex.Lock()
+	defer uplink.mutex.Unlock()
+	uplink.scheduler.SetRateLimits(clock.Read(), path, limits)
+	sendSignal(uplink.signal)
+}
+
+// ReadSentBytes implements mesh.RateMeter.
+func (f *Forwarder) ReadSentBytes(path mesh.Path) mesh.SentBytes {
+	uplink := &f.uplinks[path.Local]
+	uplink.mutex.Lock()
+	defer uplink.mutex.Unlock()
+	return uplink.scheduler.ReadSentBytes(path)
+}
+
+// admitPacket reports whether the caller may send a packet at once.
+func (u *uplinkState) admitPacket(now mesh.Time, label *scheduler.Label) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.scheduler.IsProbeDue(now) {
+		sendSignal(u.signal)
+	}
+	return u.scheduler.Admit(now, label)
+}
+
+func (u *uplinkState) enqueuePacket(now mesh.Time, label *scheduler.Label, payload []byte) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.scheduler.Enqueue(now, label, payload) {
+		sendSignal(u.signal)
+	}
+}
+
+func (u *uplinkState) handleRateAnswer(now mesh.Time, path mesh.Path, answer scheduler.Answer) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.scheduler.HandleAnswer(now, path, answer)
+}
+
+func (u *uplinkState) readStatistics() (scheduler.Drops, units.Rate) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.scheduler.Drops(), u.scheduler.ShaperRate()
+}
+
+// queueSender is the state of the goroutine that sends what had to wait for one uplink.
+type queueSender struct {
+	*uplinkState
+	port                   *atomic.Pointer[port]
+	writer                 portWriter
+	local, transit, probes *transmitter
+	batch                  []*scheduler.Packet
+}
+
+func (f *Forwarder) runScheduler(ctx context.Context, uplink mesh.UplinkIndex) {
+	var worker *queueSender // created at the first backlog, because most sites use few of their uplink indexes
+	timer := time.NewTimer(0)
+	for timer.Stop(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.uplinks[uplink].signal:
+		case <-timer.C:
+		}
+		if worker == nil {
+			worker = &queueSender{
+				uplinkState: &f.uplinks[uplink], port: &f.ports[uplink],
+				local: f.newTransmitter(&f.counters.sent), transit: f.newTransmitter(&f.counters.relayed), probes: f.newTransmitter(nil),
+			}
+		}
+		if delay, hasBacklog := worker.sendBatch(); hasBacklog && delay > 0 {
+			timer.Reset(delay)
+		} else if hasBacklog {
+			sendSignal(worker.signal)
+		}
+	}
+}
+
+// sendBatch returns the delay until the next batch is due, if packets remain.
+func (w *queueSender) sendBatch() (delay time.Duration, hasBacklog bool) {
+	now := clock.Read()
+	maxSize := w.getBatchSize(now)
+	w.mutex.Lock()
+	probePath, isProbeDue := w.scheduler.TakeProbe(now)
+	w.batch = w.scheduler.Dequeue(now, w.batch[:0], maxSize)
+	w.mutex.Unlock()
+
+	if route := (datapath.Route{Path: probePath, IsProbe: true}); isProbeDue && w.probes.selectRoute(route) {
+		var probe [rateProbeSize]byte
+		w.probes.sendPayload(route, 0, appendRateProbe(probe[:0], w.probes.routeTime))
+	}
+	w.probes.flush()
+	for _, packet := range w.batch {
+		if packet.IsMarked {
+			markCongestion(packet)
+		}
+		output := w.local
+		if packet.Route.IsTransit() {
+			output = w.transit
+		}
+		output.sendPayload(packet.Route, packet.TrafficClass, packet.Payload)
+	}
+	w.local.flush()
+	w.transit.flush()
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.scheduler.FinishBatch(w.batch)
+	readyTime, hasBacklog := w.scheduler.GetReadyTime()
+	if maxSize == 0 {
+		return fullQueuePollInterval, hasBacklog
+	}
+	return readyTime.Sub(clock.Read()), hasBacklog
+}
+
+// getBatchSize returns 0 while the interface's queue is full. Without a socket, the packets are dropped as they leave the queue.
+func (w *queueSender) getBatchSize(now mesh.Time) int {
+	current := w.port.Load()
+	if current == nil {
+		return udp.MaxSegmentedSize
+	}
+	w.writer.setPort(current)
+	if !w.writer.hasRoom(now) {
+		return 0
+	}
+	return current.queue.getMaxMessageSize()
+}
+
+// handleRateProbe processes a payload of the scheduler's rate search, and ignores any other.
+func (w *ingress) handleRateProbe(arrivalTime mesh.Time, route datapath.Route, payload []byte) {
+	if sendTime, ok := parseRateProbe(payload); ok {
+		counters := w.ReadCounters(route.Path)
+		var answer [rateAnswerSize]byte
+		w.answers.sendPayload(route, 0, appendRateAnswer(answer[:0], scheduler.Answer{
+			SendTime: sendTime, ArrivalTime: cmp.Or(arrivalTime, w.now), ExpectedCount: counters.Expected, ReceivedCount: counters.Received,
+		}))
+	}
+	if answer, ok := parseRateAnswer(payload); ok {
+		w.uplinks[w.uplink].handleRateAnswer(w.now, route.Path, answer)
+	}
+}

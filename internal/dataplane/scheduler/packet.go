@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"sync"
+
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// packetOverhead is about the memory of a queued Packet besides its payload, with a flow of its own.
+const packetOverhead = 256
+
+// Label is what a Scheduler needs to know of a payload.
+type Label struct {
+	Route datapath.Route
+	// HostID and FlowID are hashes that identify the units of fairness.
+	HostID, FlowID uint64
+	// WireSize is the number of bytes that the payload occupies on the uplink.
+	WireSize     int
+	TrafficClass ippacket.TrafficClass
+}
+
+// Packet is a queued payload.
+type Packet struct {
+	Label
+	Payload []byte
+	// IsMarked means that the sender must set the ECN field to CE, in place of a drop.
+	IsMarked bool
+
+	path        *pathState // nil for a transit packet
+	enqueueTime mesh.Time
+	next        *Packet
+}
+
+var packetPool = sync.Pool{New: func() any { return new(Packet) }}
+
+func newPacket(label *Label, payload []byte, path *pathState) *Packet {
+	packet := packetPool.Get().(*Packet)
+	*packet = Packet{Label: *label, Payload: append(packet.Payload[:0], payload...), path: path}
+	return packet
+}
+
+func (p *Packet) getMemorySize() int { return cap(p.Payload) + packetOverhead }

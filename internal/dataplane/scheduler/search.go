@@ -1,0 +1,168 @@
+package scheduler
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// capacityShare keeps the modem's queue empty, and leaves room for control packets, which bypass the Scheduler.
+	capacityShare = 0.96
+
+	// Probes are at least probeInterval and probeSpacing sent bytes apart, so they cost under 1% of the uplink.
+	probeInterval = 10 * time.Millisecond
+	probeSpacing  = 16 << 10
+	// roundAnswerCount answers judge one rate. Their least delay discounts jitter.
+	roundAnswerCount = 3
+	// answerTimeout gives up a path whose probes get no answer.
+	answerTimeout = time.Second
+
+	// A round is congested beyond maxQueueDelay, which a burst of the shaper does not reach for a whole round,
+	// or, as behind a policer, beyond maxLoss with more than maxLostCount packets.
+	maxQueueDelay = 3 * time.Millisecond
+	maxLoss       = 0.02
+	maxLostCount  = 2
+	// minUtilization of the rate in a round shows that the shaper is what limits the traffic.
+	minUtilization = 0.8
+
+	// The rate rises by a fraction per round, which itself grows. A correct capacity is thus
+	// exceeded by a few percent, and one that is 40 times too low is corrected in about 20 rounds.
+	minGrowth, maxGrowth = 0.01, 0.5
+	growthFactor         = 1.25
+	backoffFactor        = 0.95
+	// The pause after a search doubles between these bounds while searches find no higher rate.
+	minPause, maxPause = time.Second, 32 * time.Second
+)
+
+// Answer is the remote site's reply to a probe of the rate search.
+type Answer struct {
+	SendTime mesh.Time // of the probe
+	// ArrivalTime is on the remote site's clock, so only its changes relative to SendTime have a meaning.
+	ArrivalTime mesh.Time
+	// The counts of the path's data packets, as in mesh.DataCounters.
+	ExpectedCount, ReceivedCount uint32
+}
+
+// rateSearch raises the shaper's rate above the inventory's capacity for as long as that builds no queue beyond the
+// uplink. It never goes below that capacity: the congestion of one path must not slow the others, and has its own limits.
+type rateSearch struct {
+	minRate, rate float64 // bytes per second
+	cleanRate     float64 // of the latest round without congestion
+	startRate     float64 // of this search
+	growth        float64 // 0 between searches
+	pause         time.Duration
+	resumeTime    mesh.Time
+
+	latestPath    mesh.Path // of the latest packet, or its outbound leg at a relay
+	hasBacklog    bool      // the shaper has delayed a packet since the last probe
+	unprobedSize  int       // sent since the last probe
+	nextProbeTime mesh.Time
+
+	path           mesh.Path // that the probes take; zero if there is none
+	unansweredTime mesh.Time // of the first probe since the latest answer, or 0
+	hasBaseline    bool
+	baseTransit    time.Duration
+	queueDelay     time.Duration // of the previous round
+	lastAnswer     Answer        // of the previous round
+	round          searchRound
+}
+
+// searchRound is the time for which one rate is tried.
+type searchRound struct {
+	startTime   mesh.Time
+	sentSize    int
+	answerCount int
+	minTransit  time.Duration
+}
+
+func (r *rateSearch) countSent(label *Label) {
+	r.latestPath = label.Route.Path
+	r.unprobedSize += label.WireSize
+	r.round.sentSize += label.WireSize
+}
+
+// IsProbeDue reports whether TakeProbe would return a path. Above the capacity, probes continue without
+// a backlog, because a TCP sender that a slower link paces never fills the shaper's queue.
+func (s *Scheduler) IsProbeDue(now mesh.Time) bool {
+	r := &s.search
+	return r.unprobedSize >= probeSpacing && now >= r.nextProbeTime && (r.rate > r.minRate || r.hasBacklog && now >= r.resumeTime)
+}
+
+// TakeProbe returns the path on which the caller must send a probe now, if one is due.
+func (s *Scheduler) TakeProbe(now mesh.Time) (path mesh.Path, isDue bool) {
+	if !s.IsProbeDue(now) {
+		return mesh.Path{}, false
+	}
+	r := &s.search
+	hasTimedOut := r.unansweredTime != 0 && now.Sub(r.unansweredTime) >= answerTimeout
+	// A baseline from before an idle time may be that of another route.
+	wasIdle := now.Sub(r.nextProbeTime) >= answerTimeout
+	if r.path == (mesh.Path{}) || hasTimedOut || wasIdle || r.growth == 0 && r.hasBacklog && now >= r.resumeTime {
+		r.path, r.hasBaseline, r.unansweredTime, r.round = r.latestPath, false, 0, searchRound{startTime: now}
+		r.growth, r.startRate, r.cleanRate = minGrowth, r.rate, r.rate
+	}
+	if r.unansweredTime == 0 {
+		r.unansweredTime = now
+	}
+	r.hasBacklog, r.unprobedSize, r.nextProbeTime = false, 0, now.Add(probeInterval)
+	return r.path, true
+}
+
+// HandleAnswer takes the answer to a probe on path.
+func (s *Scheduler) HandleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
+	r := &s.search
+	if path != r.path {
+		return
+	}
+	r.unansweredTime = 0
+	if answer.SendTime < r.round.startTime {
+		return
+	}
+	transit := answer.ArrivalTime.Sub(answer.SendTime)
+	if r.round.answerCount == 0 || transit < r.round.minTransit {
+		r.round.minTransit = transit
+	}
+	r.round.answerCount++
+	if r.round.answerCount == roundAnswerCount {
+		r.finishRound(now, answer)
+		r.lastAnswer, r.round = answer, searchRound{startTime: now}
+		s.shaper.setRate(now, r.rate)
+	}
+}
+
+func (r *rateSearch) finishRound(now mesh.Time, answer Answer) {
+	if !r.hasBaseline {
+		r.hasBaseline, r.baseTransit, r.queueDelay = true, r.round.minTransit, 0
+		return
+	}
+	r.baseTransit = min(r.baseTransit, r.round.minTransit)
+	previousDelay := r.queueDelay
+	r.queueDelay = r.round.minTransit - r.baseTransit
+	expectedCount := int32(answer.ExpectedCount - r.lastAnswer.ExpectedCount)
+	lostCount := expectedCount - int32(answer.ReceivedCount-r.lastAnswer.ReceivedCount)
+	hasLoss := lostCount > maxLostCount && float64(lostCount) > maxLoss*float64(expectedCount)
+	sentRate := float64(r.round.sentSize) / now.Sub(r.round.startTime).Seconds()
+	switch {
+	case hasLoss || r.queueDelay > maxQueueDelay:
+		if hasLoss || r.queueDelay > previousDelay-maxQueueDelay/2 { // Otherwise the queue is draining already.
+			r.rate = max(backoffFactor*min(r.cleanRate, r.rate, sentRate), r.rate/2, r.minRate)
+		}
+		r.endSearch(now)
+	case r.growth != 0 && sentRate >= minUtilization*r.rate:
+		r.cleanRate, r.rate = r.rate, r.rate*(1+r.growth)
+		r.growth = min(r.growth*growthFactor, maxGrowth)
+	case r.growth != 0:
+		r.growth = max(r.growth/growthFactor, minGrowth)
+	}
+}
+
+func (r *rateSearch) endSearch(now mesh.Time) {
+	if r.growth != 0 {
+		r.pause = min(max(2*r.pause, minPause), maxPause)
+		if backoffFactor*r.rate > r.startRate {
+			r.pause = minPause
+		}
+	}
+	r.growth, r.resumeTime = 0, now.Add(r.pause)
+}
