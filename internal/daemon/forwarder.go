@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -27,7 +28,7 @@ func (d *daemon) startForwarder() error {
 	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		Wake: d.wakeLoop,
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.wakeLoop,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.setDataSocket, d.pathMTUs = dataPlane.SetUplinkSocket, dataPlane
@@ -48,6 +49,13 @@ func (d *daemon) startForwarder() error {
 		}
 	})
 	return nil
+}
+
+func convertDSCPRules(specs []settings.DSCPRule) (rules []forwarder.DSCPRule) {
+	for _, spec := range specs {
+		rules = append(rules, forwarder.DSCPRule{Carrier: spec.Carrier, Priorities: spec.Priorities, DSCP: *spec.Value})
+	}
+	return rules
 }
 
 func (d *daemon) wakeLoop() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) }

@@ -175,6 +175,11 @@ func (s *Settings) setForwarder(forwarder Forwarder) error {
 	if forwarder.MTU != 0 && (forwarder.MTU < minMTU || forwarder.MTU > maxMTU) {
 		return yamlfile.Errorf("forwarder.mtu", "%d is out of range, expected %d to %d", forwarder.MTU, minMTU, maxMTU)
 	}
+	for index, rule := range forwarder.DSCP {
+		if err := rule.validate(); err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath("forwarder.dscp", index), err)
+		}
+	}
 	return yamlfile.PrefixPath("forwarder.device", validateInterfaceName(forwarder.Device))
 }
 

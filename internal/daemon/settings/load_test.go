@@ -50,6 +50,12 @@ var expectedErrorsByText = map[string]string{
 	"uplinks:\n- name: a":                  ":2: uplinks[0]: uplink \"a\" needs listen",
 	"uplinks: [{name: a, interface: a/b}]": ":1: uplinks[0].interface",
 
+	"forwarder: {dscp: [{value: ef}]}":                             ":1: forwarder.dscp[0].carrier: required",
+	"forwarder: {dscp: [{carrier: a}]}":                            ":1: forwarder.dscp[0].value: required",
+	"forwarder: {dscp: [{carrier: a, value: 64}]}":                 ":1: forwarder.dscp[0].value: unknown DSCP",
+	"forwarder: {dscp: [{carrier: a, value: 0, priorities: [8]}]}": ":1: forwarder.dscp[0].priorities: 8 is out of range",
+	"forwarder: {dscp: [{carrier: a, value: EF, priorities: []}]}": ":1: forwarder.dscp[0].priorities: an empty list",
+
 	"services:\n- health_check: tcp://a:1":                                 ":2: services[0].name: required",
 	"services:\n- name: a":                                                 ":2: services[0].health_check: invalid health check",
 	"services: [{name: a, health_check: 'tcp://a'}]":                       ":1: services[0].health_check: invalid health check",

@@ -55,7 +55,8 @@ type Forwarder struct {
 	Device  string `yaml:"device"` // name of the TUN device
 	MTU     int    `yaml:"mtu"`    // of the TUN device; 0 for the forwarder's default
 	// GuardFile holds the prefixes that must not reach an uplink, for the time before the gateway has a current configuration.
-	GuardFile string `yaml:"guard_file"`
+	GuardFile string     `yaml:"guard_file"`
+	DSCP      []DSCPRule `yaml:"dscp"`
 }
 
 // GetGuardFile returns the default Forwarder.GuardFile. It is outside dataDirectory, so that it survives emptying that.

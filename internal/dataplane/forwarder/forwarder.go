@@ -93,6 +93,7 @@ func Start(options Options) *Forwarder {
 		f.workers.Go(func() { f.runScheduler(ctx, index) })
 	}
 	f.configureUplinks(options.Config)
+	f.reportUnusedDSCPRules()
 	f.workers.Go(f.runEgress)
 	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runQueueSizer} {
 		f.workers.Go(func() { run(ctx) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
@@ -34,6 +35,16 @@ func newDSCPTable(rules []DSCPRule, carrier string) *dscpTable {
 		}
 	}
 	return table
+}
+
+// reportUnusedDSCPRules only warns, because a later version of the inventory may add the carrier.
+func (f *Forwarder) reportUnusedDSCPRules() {
+	uplinks := f.listUplinks(f.options.Config)
+	for _, rule := range f.options.DSCPRules {
+		if !slices.ContainsFunc(uplinks[:], func(uplink config.Uplink) bool { return strings.EqualFold(uplink.Carrier, rule.Carrier) }) {
+			f.options.Logger.Warn("no uplink of this site in the genesis file has the carrier of a DSCP rule", "carrier", rule.Carrier)
+		}
+	}
 }
 
 // getOuterClass keeps the ECN field, as the normal mode of RFC 6040 does.

@@ -3,7 +3,6 @@ package forwarder
 import (
 	"sync/atomic"
 
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -43,9 +42,9 @@ func (c DropCause) String() string { return dropCauseNames[c] }
 // Statistics holds totals since Start.
 type Statistics struct {
 	Sent, Received, Relayed Traffic
-	Drops                   [dropCauseCount]uint64      // by DropCause
-	FlowCount               int                         // currently tracked
-	ShaperRates             [mesh.MaxUplinks]units.Rate // current; 0 for an uplink that the site does not have
+	Drops                   [dropCauseCount]uint64 // by DropCause
+	FlowCount               int                    // currently tracked
+	ShaperRates             map[string]units.Rate  // current, by uplink name
 }
 
 // Traffic counts packets, and their bytes without the local site's encapsulation.
@@ -84,16 +83,18 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
-		FlowCount: f.cache.countEntries(),
+		FlowCount: f.cache.countEntries(), ShaperRates: make(map[string]units.Rate),
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}
-	for index := range f.uplinks {
+	for index, uplink := range f.listUplinks(f.config.Load()) {
 		drops, shaperRate := f.uplinks[index].readStatistics()
 		statistics.Drops[DropUplinkQueue] += drops.Uplink
 		statistics.Drops[DropRateLimit] += drops.RateLimit
-		statistics.ShaperRates[index] = shaperRate
+		if !uplink.IsVacant() {
+			statistics.ShaperRates[uplink.Name] = shaperRate
+		}
 	}
 	return statistics
 }

@@ -27,12 +27,17 @@ type uplinkState struct {
 	dscps     atomic.Pointer[dscpTable]
 }
 
-// configureUplinks applies the inventory of active.
-func (f *Forwarder) configureUplinks(active *config.Config) {
-	var uplinks [mesh.MaxUplinks]config.Uplink
+// listUplinks returns the local site's uplinks by index. The elements that it does not use are vacant.
+func (f *Forwarder) listUplinks(active *config.Config) (uplinks [mesh.MaxUplinks]config.Uplink) {
 	if local := active.Site(f.options.Site); local != nil {
 		copy(uplinks[:], local.Uplinks)
 	}
+	return uplinks
+}
+
+// configureUplinks applies the inventory of active.
+func (f *Forwarder) configureUplinks(active *config.Config) {
+	uplinks := f.listUplinks(active)
 	for index := range f.uplinks {
 		uplink := &f.uplinks[index]
 		uplink.dscps.Store(newDSCPTable(f.options.DSCPRules, uplinks[index].Carrier))

@@ -22,6 +22,9 @@ type tokenBucket struct {
 
 func (b *tokenBucket) setRate(now mesh.Time, rate float64) {
 	b.refillTokens(now)
+	if b.rate == 0 {
+		b.tokens = fullPacketSize
+	}
 	b.rate = rate
 }
 

@@ -26,9 +26,10 @@ const (
 	// minUtilization of the rate in a round shows that the shaper is what limits the traffic.
 	minUtilization = 0.8
 
-	// The rate rises by a fraction per round, which itself grows. A correct capacity is thus
-	// exceeded by a few percent, and one that is 40 times too low is corrected in about 20 rounds.
+	// The rate rises by a fraction per round, which itself grows beyond cautiousRange, where the previous search ended.
+	// A correct capacity is thus exceeded by a few percent, and one that is 40 times too low is corrected in about 30 rounds.
 	minGrowth, maxGrowth = 0.01, 0.5
+	cautiousRange        = 0.1
 	growthFactor         = 1.25
 	backoffFactor        = 0.95
 	// The pause after a search doubles between these bounds while searches find no higher rate.
@@ -151,7 +152,9 @@ func (r *rateSearch) finishRound(now mesh.Time, answer Answer) {
 		r.endSearch(now)
 	case r.growth != 0 && sentRate >= minUtilization*r.rate:
 		r.cleanRate, r.rate = r.rate, r.rate*(1+r.growth)
-		r.growth = min(r.growth*growthFactor, maxGrowth)
+		if r.rate > (1+cautiousRange)*r.startRate {
+			r.growth = min(r.growth*growthFactor, maxGrowth)
+		}
 	case r.growth != 0:
 		r.growth = max(r.growth/growthFactor, minGrowth)
 	}

@@ -16,6 +16,10 @@ func NewForwarderCollector(readStatistics func() forwarder.Statistics) prometheu
 			sink.addCounter("forwarder_packets_total", "Data packets.", traffic.Packets, labels)
 			sink.addCounter("forwarder_bytes_total", "Bytes of data packets, without this gateway's encapsulation.", traffic.Bytes, labels)
 		}
+		for uplink, rate := range statistics.ShaperRates {
+			sink.addGauge("forwarder_shaper_bits_per_second", "The rate to which the forwarder shapes an uplink.",
+				uint64(rate), prometheus.Labels{"uplink": uplink})
+		}
 		for cause, count := range statistics.Drops {
 			sink.addCounter("forwarder_drops_total", "Data packets that were not forwarded.", count, prometheus.Labels{"cause": forwarder.DropCause(cause).String()})
 		}
