@@ -207,7 +207,7 @@ func TestStandingQueueIsSignalledByMarkOrDrop(t *testing.T) {
 		bulk.TrafficClass = ippacket.NewTrafficClass(0, ecn)
 		link.runSources(time.Second, bulk) // too short to fill the queue
 		if isECT := ecn != ippacket.NotECT; (bulk.markCount > 0) != isECT || (link.Drops().Uplink == 0) != isECT {
-			t.Errorf("ECN field %d: %d marks and drops %+v, expected only marks with ECT and only drops without", ecn, bulk.markCount, link.Drops())
+			t.Errorf("ECN field %d: %d marks and drops %+v, expected marks only if ECN-capable, else drops", ecn, bulk.markCount, link.Drops())
 		}
 	}
 }

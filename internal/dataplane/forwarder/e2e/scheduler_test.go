@@ -97,6 +97,6 @@ func TestOuterHeaderCarriesDSCPAndECN(t *testing.T) {
 	}
 	isAnswered := source.host.tryScript("ping -n -c 1 -W 1 -Q %d %s", ef, target.getHostAddress())
 	if isAnswered || target.sumMetrics(`forwarder_drops_total{cause="congestion_mark"}`) != 1 {
-		t.Error("expected the drop of a marked packet without ECT")
+		t.Error("expected the drop of a marked packet that is not ECN-capable")
 	}
 }
