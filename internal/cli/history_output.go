@@ -132,6 +132,8 @@ func describeLocation(stay *pathmeshv1.Stay) string {
 	switch stay.OutOfSla.Location {
 	case "local_uplink":
 		return fmt.Sprintf("the local uplink %s or its carrier: most of its paths were affected", path.GetLocalUplink())
+	case "local_trunk":
+		return fmt.Sprintf("the carrier of %s in this region: most of its paths to other regions were affected", path.GetLocalUplink())
 	case "remote_site":
 		return fmt.Sprintf("at or near %s: every path to it was affected", path.GetSite())
 	case "remote_uplink":

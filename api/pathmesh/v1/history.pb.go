@@ -546,7 +546,7 @@ type OutOfSLA struct {
 	LatencyLimitMs   *float64 `protobuf:"fixed64,5,opt,name=latency_limit_ms,json=latencyLimitMs,proto3,oneof" json:"latency_limit_ms,omitempty"`
 	JitterLimitMs    *float64 `protobuf:"fixed64,6,opt,name=jitter_limit_ms,json=jitterLimitMs,proto3,oneof" json:"jitter_limit_ms,omitempty"`
 	LossLimitPercent *float64 `protobuf:"fixed64,7,opt,name=loss_limit_percent,json=lossLimitPercent,proto3,oneof" json:"loss_limit_percent,omitempty"`
-	// What the breach had in common with other paths: local_uplink, remote_site, remote_uplink,
+	// What the breach had in common with other paths: local_uplink, local_trunk, remote_site, remote_uplink,
 	// beyond_local_uplink, or empty if there was nothing to compare.
 	Location string `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"`
 	// Why the flow was still on the path: remote_owner, no_alternative, no_better_path, dwell, pending, or empty if unknown.

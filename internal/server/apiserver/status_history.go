@@ -33,7 +33,7 @@ func getWallTime(coreTime mesh.Time) time.Time { return time.Now().Add(coreTime.
 
 func (s *StatusService) startHistory(active *config.Config) {
 	s.history = history.NewRecorder(clock.Read(), active, history.RecorderOptions{
-		GetWallTime: getWallTime, OnInterval: s.host.History.Enqueue, OnTransition: s.recorder.recordTransition,
+		Site: s.localSite, GetWallTime: getWallTime, OnInterval: s.host.History.Enqueue, OnTransition: s.recorder.recordTransition,
 	})
 	s.loop.SubscribeEvents(s.history.HandleEvent)
 	s.loop.SubscribeFlowEvents(s.history.HandleFlowEvent)

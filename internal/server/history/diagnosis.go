@@ -25,12 +25,13 @@ const (
 	LocationRemoteSite            // every path to the remote site
 	LocationRemoteUplink          // every path to the remote uplink
 	LocationBeyondUplink          // most paths on the local uplink were unaffected
+	LocationLocalTrunk            // most of its paths to several other regions
 	locationCount
 )
 
 // String returns the name that the API uses.
 func (l Location) String() string {
-	return getName(l, "", "local_uplink", "remote_site", "remote_uplink", "beyond_local_uplink")
+	return getName(l, "", "local_uplink", "remote_site", "remote_uplink", "beyond_local_uplink", "local_trunk")
 }
 
 // StayCause is why a flow did not leave a path that broke its SLA.
@@ -60,11 +61,10 @@ func getName[Enum ~uint8](value Enum, names ...string) string {
 	return names[value]
 }
 
-// minUplinkPeerCount peers are needed for their median to describe the local uplink rather than one of them.
-const minUplinkPeerCount = 2
-
-// locateBreach compares a path that breaks sla with the alternatives to its site and with its local uplink.
-func locateBreach(current *gateway.PathQuality, sla policy.SLA, alternatives []gateway.Alternative, uplink *uplinkState) Location {
+// locateBreach compares a path that breaks sla with the alternatives to its site and with the other paths on its local uplink.
+func locateBreach(
+	current *gateway.PathQuality, sla policy.SLA, alternatives []gateway.Alternative, uplink *uplinkState, leavesRegion bool,
+) Location {
 	breaches := current.FindBreaches(sla)
 	isAffected := func(other *gateway.PathQuality) bool { return other.IsDown || other.FindBreaches(sla)&breaches != 0 }
 	var knownCount, affectedCount, sameRemoteCount, sameRemoteAffectedCount int
@@ -78,15 +78,16 @@ func locateBreach(current *gateway.PathQuality, sla policy.SLA, alternatives []g
 		sameRemoteCount += countIf(isSameRemote)
 		sameRemoteAffectedCount += countIf(isSameRemote && isAffected(&other.PathQuality))
 	}
-	hasUplinkEvidence := uplink.quality.IsDown || uplink.peerCount >= minUplinkPeerCount
 	switch {
-	case hasUplinkEvidence && isAffected(&uplink.quality):
+	case uplink.all.isShared && isAffected(&uplink.all.quality):
 		return LocationLocalUplink
+	case leavesRegion && uplink.trunk.isShared && isAffected(&uplink.trunk.quality):
+		return LocationLocalTrunk
 	case knownCount > sameRemoteCount && affectedCount == knownCount:
 		return LocationRemoteSite
 	case sameRemoteCount > 0 && sameRemoteAffectedCount == sameRemoteCount:
 		return LocationRemoteUplink
-	case hasUplinkEvidence:
+	case uplink.all.isShared:
 		return LocationBeyondUplink
 	}
 	return LocationUnknown

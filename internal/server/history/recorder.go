@@ -30,6 +30,7 @@ const (
 
 // RecorderOptions configures a Recorder. Its functions run on the core's goroutine and must not block.
 type RecorderOptions struct {
+	Site mesh.SiteID
 	// GetWallTime converts a recent reading of the core's clock.
 	GetWallTime func(mesh.Time) time.Time
 	// OnInterval receives each completed interval, which nothing modifies afterwards.

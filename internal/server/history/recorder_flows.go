@@ -142,7 +142,8 @@ func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, pat
 	} else if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
 		breach.diagnosisTime = now
 		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
-		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local])
+		_, leavesRegion := r.findRemoteRegion(quality.Path.FirstLeg().Site)
+		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local], leavesRegion)
 		diagnosis.StayCause = findStayCause(sla, alternatives)
 	}
 	if usage.IsInbound {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -11,8 +12,6 @@ import (
 const (
 	// RecentDuration is how long the single samples of a path stay in memory, for the charts of the live page.
 	RecentDuration = 5 * time.Minute
-	// maxMedianPathCount paths give the median of an uplink. More would only cost a hub time.
-	maxMedianPathCount = 256
 	// shortOutageSeconds is the length of an outage between two samples: the resolution of the records.
 	shortOutageSeconds = 1
 )
@@ -40,14 +39,10 @@ func (s recentSample) getAge(now mesh.Time) time.Duration {
 	return time.Duration(getClockSecond(now)-s.second) * time.Second
 }
 
-// uplinkState is the newest sample of a local uplink, and the inputs of the next.
+// uplinkState holds the medians of the live direct paths on a local uplink.
 type uplinkState struct {
-	quality   gateway.PathQuality // without a path
-	peerCount int                 // that the median covers
-
-	metrics       [3][]float32 // latency, jitter and loss of each live direct path
-	lastSite      mesh.SiteID
-	nextPeerCount int
+	all   median // whose sources are the peers
+	trunk median // of the paths to other regions, which are its sources
 }
 
 // handlePathEvent makes the next sample show an outage that is shorter than a round.
@@ -84,8 +79,21 @@ func (r *Recorder) samplePath(now mesh.Time, quality *gateway.PathQuality) {
 	}
 	state.addRecentSample(now, sample)
 	if quality.IsMeasured && !quality.Path.IsRelayed() {
-		r.uplinks[quality.Path.Local].addPath(quality)
+		uplink := &r.uplinks[quality.Path.Local]
+		uplink.all.addPath(quality, uint32(quality.Path.Site))
+		if region, isRemote := r.findRemoteRegion(quality.Path.Site); isRemote {
+			uplink.trunk.addPath(quality, uint32(region))
+		}
 	}
+}
+
+// findRemoteRegion returns the region of site, unless that is the local site's or the site has been revoked.
+func (r *Recorder) findRemoteRegion(id mesh.SiteID) (region config.RegionID, isRemote bool) {
+	site, local := r.config.Site(id), r.config.Site(r.options.Site)
+	if site == nil || local == nil {
+		return 0, false
+	}
+	return site.RegionID, site.RegionID != local.RegionID
 }
 
 func (r *Recorder) getPathRecord(state *pathState) *PathRecord {
@@ -126,37 +134,12 @@ func (r *Recorder) detachPaths(now mesh.Time) {
 	}
 }
 
-func (u *uplinkState) addPath(quality *gateway.PathQuality) {
-	if len(u.metrics[0]) == maxMedianPathCount {
-		return
-	}
-	for index, value := range [...]float64{quality.LatencyMs, quality.JitterMs, quality.LossPercent} {
-		u.metrics[index] = append(u.metrics[index], float32(value))
-	}
-	if quality.Path.Site != u.lastSite {
-		u.lastSite = quality.Path.Site
-		u.nextPeerCount++
-	}
-}
-
-// finishRound replaces the uplink's quality with the median of the paths that were added.
-func (u *uplinkState) finishRound(isDown bool) {
-	u.quality = gateway.PathQuality{IsDown: isDown, IsMeasured: !isDown && u.nextPeerCount > 0}
-	for index, median := range [...]*float64{&u.quality.LatencyMs, &u.quality.JitterMs, &u.quality.LossPercent} {
-		if values := u.metrics[index]; u.quality.IsMeasured {
-			slices.Sort(values)
-			*median = float64(values[(len(values)-1)/2]) // the lower median, so that one of two peers is not the uplink's fault
-		}
-		u.metrics[index] = u.metrics[index][:0]
-	}
-	u.peerCount, u.nextPeerCount, u.lastSite = u.nextPeerCount, 0, 0
-}
-
 func (r *Recorder) sampleUplinks(now mesh.Time, g *gateway.Gateway) {
 	status := g.GetStatus(now)
 	for index := range mesh.UplinkIndex(len(status.Uplinks)) {
 		state, uplink := &r.uplinks[index], &status.Uplinks[index]
-		state.finishRound(uplink.IsUnusable())
+		state.all.finishRound(uplink.IsUnusable())
+		state.trunk.finishRound(false)
 		if status.Site.Uplink(index) == nil {
 			continue
 		}
@@ -166,14 +149,14 @@ func (r *Recorder) sampleUplinks(now mesh.Time, g *gateway.Gateway) {
 			r.current.Uplinks = append(r.current.Uplinks, UplinkRecord{Uplink: index})
 		}
 		record := &r.current.Uplinks[recordIndex]
-		record.Summary.addSample(newSample(&state.quality), r.roundSeconds)
+		record.Summary.addSample(newSample(&state.all.quality), r.roundSeconds)
 		record.PeakRate = max(record.PeakRate, uplink.Rate)
 	}
 }
 
 // GetUplinkSample returns the newest sample of a local uplink.
 func (r *Recorder) GetUplinkSample(uplink mesh.UplinkIndex) Sample {
-	return newSample(&r.uplinks[uplink].quality)
+	return newSample(&r.uplinks[uplink].all.quality)
 }
 
 // TimedSample is a Sample with its wall-clock time.

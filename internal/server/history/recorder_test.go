@@ -67,7 +67,7 @@ func (f *fixture) getWallTime(now mesh.Time) time.Time { return testEpoch.Add(no
 func (f *fixture) recordNode(node *gatewaytest.Node) *recordedNode {
 	n := &recordedNode{Node: node, store: newTestStore(f.tb)}
 	n.recorder = NewRecorder(f.Now, node.Config(), RecorderOptions{
-		GetWallTime: f.getWallTime,
+		Site: node.Site.ID, GetWallTime: f.getWallTime,
 		OnInterval: func(interval *Interval) {
 			n.store.Enqueue(interval)
 			n.store.Flush()
