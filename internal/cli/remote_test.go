@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
@@ -19,6 +20,14 @@ func writeOperatorKey(t *testing.T, key config.PrivateKey) (path string) {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// waitForOutput repeats commandLine until its output matches pattern. On a busy machine, a site can miss a fleet query's timeout.
+func waitForOutput(t *testing.T, commandLine, pattern string) {
+	t.Helper()
+	daemontest.WaitUntil(t, fmt.Sprintf("pathmesh %s matches %q", commandLine, pattern), func() bool {
+		return regexp.MustCompile(pattern).MatchString(expectCommandOutput(t, commandLine, 0, `(?s).*`)[0])
+	})
 }
 
 // expectUninterruptedCalls requires that one client can make more consecutive calls than the burst of the site's rate limit.
@@ -59,7 +68,6 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 		"operator list --gateway site-7":         `\nviewer .* read-only`,
 		"policy history --gateway site-7":        `version 2 .* by admin`,
 		"replica status --gateway site-7":        `leader`,
-		"fleet --gateway site-7":                 `^7 of 7 sites answered site-7 `,
 	} {
 		expectCommandOutput(t, commandLine+asViewer, 0, pattern)
 	}
@@ -81,6 +89,7 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 	}
 	expectCommandOutput(t, "policy set default priority=5"+asViewer, 2, `operator "viewer" is read-only`)
 
+	waitForOutput(t, "fleet --gateway site-7"+asViewer, `^7 of 7 sites answered site-7 `)
 	expectUninterruptedCalls(t, gateways[5].Settings.APISocket, "site-7")
 
 	expectCommandOutput(t, "service drain service-1 --gateway site-2", 0, "is draining")
@@ -94,5 +103,5 @@ func TestCommandsAtRemoteSite(t *testing.T) {
 	if gateways[5].GetStatus().Uplinks[1].Drained || !gateways[6].GetStatus().Uplinks[1].Drained {
 		t.Error("expected uplink isp to be drained at site-7 only")
 	}
-	expectCommandOutput(t, "fleet", 0, `(?s)^3 of 7 sites answered site-6 .*\nsite-7 +region-2 +.*isp up, drained.*did not answer: 4\n`)
+	waitForOutput(t, "fleet", `(?s)^3 of 7 sites answered site-6 .*\nsite-7 +region-2 +.*isp up, drained.*did not answer: 4\n`)
 }

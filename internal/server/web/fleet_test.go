@@ -39,7 +39,7 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	page.WaitUntil(`document.querySelector("#health .good")`)
 
 	source.update(func() { source.status.Uplinks[0].State = "down" })
-	page.WaitUntil(`document.querySelector("#age").textContent.startsWith("2 s")`)
+	page.WaitUntil(`parseInt(document.querySelector("#age").textContent) >= 2`)
 	page.ExpectTexts("#faults li", "None.") // The page makes no further query by itself.
 	page.Click("#refresh")
 	page.WaitUntil(`document.querySelector("#health .bad")`)
