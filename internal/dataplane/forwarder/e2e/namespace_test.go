@@ -99,11 +99,10 @@ func (n *namespace) startScript(format string, arguments ...any) *process {
 }
 
 // startServer is startScript for a program that prints readyText when it is ready.
-func (n *namespace) startServer(readyText, format string, arguments ...any) *process {
+func (n *namespace) startServer(readyText, format string, arguments ...any) {
 	n.tb.Helper()
 	p := n.startScript(format, arguments...)
 	waitUntil(n.tb, readyText, func() bool { return strings.Contains(p.readOutput(), readyText) })
-	return p
 }
 
 // runScript returns the output of a script that must succeed.
