@@ -1,0 +1,217 @@
+package probe
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	oneWayDelay  = 10 * time.Millisecond
+	// packetsPerTick data packets arrive at the receiver of a tunnelFixture in each tick.
+	packetsPerTick = 10
+)
+
+type queuedMessage struct {
+	arrivalTime mesh.Time
+	content     []byte
+}
+
+// tunnelEnd is the prober of one site, and its Sender and data plane.
+type tunnelEnd struct {
+	prober   *Prober
+	monitor  *Monitor
+	outbox   []queuedMessage
+	readings []mesh.DataCounters // one per tick
+	lagCount int                 // the age of the reading that ReadCounters returns, in ticks
+}
+
+func (e *tunnelEnd) Send(now mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte) bool {
+	e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+	return true
+}
+
+func (e *tunnelEnd) ReadCounters(mesh.Path) mesh.DataCounters {
+	return e.readings[max(0, len(e.readings)-1-e.lagCount)]
+}
+
+// tunnelFixture joins two probers by a tunnel that loses no probe. The receiver owns a critical flow on it.
+type tunnelFixture struct {
+	now              mesh.Time
+	sender, receiver *tunnelEnd
+	counters         mesh.DataCounters // the true values at the receiver
+	missCount        int               // the ticks in which the receiver suspected the path
+}
+
+// newTunnelFixture returns a fixture in which data has been arriving for a whole window.
+func newTunnelFixture(t *testing.T, initialCounters mesh.DataCounters) *tunnelFixture {
+	t.Helper()
+	genesis := configtest.New(t, 7)
+	newEnd := func(site, peer mesh.SiteID) *tunnelEnd {
+		end := &tunnelEnd{}
+		end.prober = New(startTime, Options{
+			Site: site, Config: genesis, TickInterval: tickInterval, Random: rand.New(rand.NewPCG(1, uint64(site))),
+			Sender: end, Estimator: estimator.New(true), MissCount: 1,
+			OnStateChange: func(mesh.Time, *Monitor) {}, OnTestPassed: func() {},
+			OnUplinkChange: func(mesh.Time, mesh.UplinkIndex, bool) {}, OnPeerVersion: func(mesh.Time, mesh.SiteID, uint64) {},
+		})
+		end.monitor = end.prober.MonitorPath(mesh.Path{Site: peer})
+		return end
+	}
+	f := &tunnelFixture{now: startTime, sender: newEnd(6, 7), receiver: newEnd(7, 6), counters: initialCounters}
+	f.receiver.prober.SetDataPlane(f.receiver)
+	f.receiver.prober.SetFlowRate(f.now, f.receiver.monitor, RateFast)
+	f.streamFor(mesh.MaxMeasurementAge, 0)
+	return f
+}
+
+// runTick adds the two counts to the receiver's counters, and runs both probers for one tick.
+func (f *tunnelFixture) runTick(expectedCount, receivedCount uint32) {
+	f.counters.Expected += expectedCount
+	f.counters.Received += receivedCount
+	f.counters.ReadTime = f.now
+	f.receiver.readings = append(f.receiver.readings, f.counters)
+	for _, end := range []*tunnelEnd{f.sender, f.receiver} {
+		end.prober.StartTick(f.now)
+		end.prober.ContinueTick(f.now)
+	}
+	if f.receiver.monitor.IsSuspect() {
+		f.missCount++
+	}
+	for endTime := f.now.Add(tickInterval); f.now < endTime; f.now = f.now.Add(DeadlineGranularity) {
+		f.deliverMessages(f.sender, f.receiver)
+		f.deliverMessages(f.receiver, f.sender)
+	}
+}
+
+func (f *tunnelFixture) deliverMessages(from, to *tunnelEnd) {
+	for ; len(from.outbox) > 0 && from.outbox[0].arrivalTime <= f.now; from.outbox = from.outbox[1:] {
+		to.prober.HandleMessage(f.now, f.now, to.monitor.Path, from.outbox[0].content)
+	}
+	to.prober.Advance(f.now)
+}
+
+func (f *tunnelFixture) streamFor(duration time.Duration, lostCountPerTick uint32) {
+	for range duration / tickInterval {
+		f.runTick(packetsPerTick, packetsPerTick-lostCountPerTick)
+	}
+}
+
+// expectLoss checks the plain share of lost packets at both ends.
+func (f *tunnelFixture) expectLoss(t *testing.T, minPercent, maxPercent float64) {
+	t.Helper()
+	for name, end := range map[string]*tunnelEnd{"sender": f.sender, "receiver": f.receiver} {
+		if percent := end.monitor.Estimate(f.now).Upper.LossPercent; percent < minPercent || percent > maxPercent {
+			t.Errorf("loss of %.3f%% at the %s, expected %v%% to %v%%", percent, name, minPercent, maxPercent)
+		}
+	}
+}
+
+func TestBothEndsCountDataLoss(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		initialCounters        mesh.DataCounters
+		apply                  func(f *tunnelFixture)
+		minPercent, maxPercent float64
+	}{
+		"no loss": {apply: func(*tunnelFixture) {}},
+		"loss before the first reading": {
+			initialCounters: mesh.DataCounters{Expected: 5000, Received: 100}, apply: func(*tunnelFixture) {},
+		},
+		"one burst": {apply: func(f *tunnelFixture) { f.runTick(30, 10) }, minPercent: 0.9, maxPercent: 1.2},
+		"burst older than the window": {
+			apply: func(f *tunnelFixture) { f.runTick(30, 10); f.streamFor(mesh.MaxMeasurementAge, 0) },
+		},
+		"reordering": {apply: func(f *tunnelFixture) { f.runTick(10, 5); f.runTick(10, 15) }},
+		"late packets retract their loss": {
+			apply: func(f *tunnelFixture) { f.runTick(10, 5); f.streamFor(time.Second, 0); f.runTick(10, 15) },
+		},
+		"late packets retract no more than their loss": {
+			apply:      func(f *tunnelFixture) { f.runTick(10, 110); f.runTick(30, 10) },
+			minPercent: 0.8, maxPercent: 1.2,
+		},
+		"counters restart": {apply: func(f *tunnelFixture) { f.counters = mesh.DataCounters{Expected: 20} }},
+		"only Expected restarts": {
+			initialCounters: mesh.DataCounters{Expected: 1 << 31, Received: 1 << 31},
+			apply:           func(f *tunnelFixture) { f.counters.Expected = 0 },
+		},
+		"loss after a restart of the counters": {
+			apply: func(f *tunnelFixture) {
+				f.counters = mesh.DataCounters{}
+				f.streamFor(time.Second, 0)
+				f.runTick(30, 10)
+			},
+			minPercent: 0.9, maxPercent: 1.2,
+		},
+		"counters wrap during a burst": {
+			initialCounters: mesh.DataCounters{Expected: math.MaxUint32 - 2010, Received: math.MaxUint32 - 2010},
+			apply:           func(f *tunnelFixture) { f.runTick(30, 10) },
+			minPercent:      0.9, maxPercent: 1.2,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTunnelFixture(t, testCase.initialCounters)
+			testCase.apply(f)
+			f.streamFor(500*time.Millisecond, 0)
+			f.expectLoss(t, testCase.minPercent, testCase.maxPercent)
+			if f.missCount != 0 {
+				t.Errorf("%d misses, expected none while data arrives", f.missCount)
+			}
+		})
+	}
+}
+
+func TestSilenceOfAStreamStartsOneTest(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	if !f.receiver.monitor.IsStreaming(f.now) {
+		t.Fatal("a steady stream does not count as streaming")
+	}
+	f.runTick(0, 0)
+	f.runTick(0, 0)
+	if f.missCount != 1 {
+		t.Errorf("%d misses after two silent ticks, expected 1", f.missCount)
+	}
+	for range 100 {
+		f.runTick(0, 0)
+	}
+	if state := f.receiver.monitor.State(); f.missCount != 1 || state != StateAlive || f.receiver.monitor.IsStreaming(f.now) {
+		t.Errorf("%d misses and state %v after the stream ended, expected 1, alive and no streaming", f.missCount, state)
+	}
+	f.expectLoss(t, 0, 0)
+}
+
+func TestDelayedReadingIsNoSilence(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	for f.receiver.lagCount < 10 {
+		f.receiver.lagCount++ // The data plane repeats one reading.
+		f.streamFor(tickInterval, 0)
+	}
+	f.streamFor(time.Second, 0)
+	f.receiver.lagCount = 0
+	f.streamFor(time.Second, 0)
+	if f.missCount != 0 {
+		t.Errorf("%d misses, expected none", f.missCount)
+	}
+	f.expectLoss(t, 0, 0)
+}
+
+func TestLossAgesFromReadTime(t *testing.T) {
+	const lag = 500 * time.Millisecond // the most that the Flow API tolerates
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	f.receiver.lagCount = int(lag / tickInterval)
+	f.streamFor(2*lag, 0)
+	lossTime := f.now
+	f.runTick(30, 10)
+	f.streamFor(2*lag, 0)
+	f.expectLoss(t, 0.5, 2)
+	f.streamFor(lossTime.Add(mesh.MaxMeasurementAge).Sub(f.now), 0)
+	f.expectLoss(t, 0, 0)
+}
+
+func (*tunnelEnd) SendPadding(mesh.Path, int) {}

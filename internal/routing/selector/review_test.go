@@ -1,0 +1,118 @@
+package selector_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+func TestReviewOfAPathInBreach(t *testing.T) {
+	const earlyAge, lateAge = 100 * time.Millisecond, 8 * time.Second
+	uncompared, affected := withComparison(estimator.ComparisonUnknown), withComparison(estimator.ComparisonAffected)
+	sameUplink := mesh.Path{Site: 2, Local: 1, Remote: 2}
+	for name, testCase := range map[string]struct {
+		age          time.Duration
+		alternatives paths
+		expected     outcome
+	}{
+		"unaffected alternative": {earlyAge, paths{newPath(mpls, 90)}, outcome{reason: mesh.ReasonSLABreach, target: mpls}},
+		"its round trip predates the breach": {
+			earlyAge, paths{newPath(mpls, 90, withRoundTripAge(time.Second))}, outcome{tests: []mesh.Path{mpls}},
+		},
+		"it has too few samples": {earlyAge, paths{newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls}}},
+		"that wait ends":         {lateAge, paths{newPath(mpls, 90, uncompared)}, outcome{reason: mesh.ReasonSLABreach, target: mpls}},
+		"disjoint paths are sampled first": {
+			earlyAge, paths{newPath(sameUplink, 10, uncompared), newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls, sameUplink}},
+		},
+		"cheapest alternative has the fault": {
+			earlyAge, paths{newPath(sameUplink, 10, affected), newPath(mpls, 90)}, outcome{reason: mesh.ReasonSLABreach, target: mpls},
+		},
+		"every alternative has the fault": {lateAge, paths{newPath(sameUplink, 10, affected)}, outcome{search: selector.SearchBetter}},
+		"cellular waits for a tunnel":     {earlyAge, paths{newPath(lte, 50), newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls}}},
+		"cellular is the only good path":  {earlyAge, paths{newPath(lte, 50), newPath(mpls, 400)}, outcome{reason: mesh.ReasonSLABreach, target: lte}},
+		"one sample of cellular": {
+			lateAge, paths{newPath(lte, 50, withSampleCount(1))}, outcome{search: selector.SearchBetter, boosts: []mesh.Path{lte}},
+		},
+		"alternative is hardly less bad": {lateAge, paths{newPath(mpls, 175)}, outcome{search: selector.SearchBetter}},
+		"alternative is much less bad": {
+			lateAge, paths{newPath(mpls, 10, withLoss(1.2, 1.2))}, outcome{reason: mesh.ReasonLowerCost, target: mpls, search: selector.SearchBetter},
+		},
+	} {
+		group := newGroup(voice, testCase.age, append(paths{newPath(isp, 30, withHeavyLoss)}, testCase.alternatives...))
+		group.IsReviewDue = true
+		expectOutcome(t, name, newPlanner().Review(now, group), testCase.expected)
+	}
+}
+
+func TestReview(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		policy   *policy.Policy
+		isGreedy bool
+		paths    paths // the first is the current one
+		expected outcome
+	}{
+		"small saving":              {voice, false, paths{newPath(mpls, 90), newPath(isp, 70)}, outcome{}},
+		"large share of a little":   {voice, false, paths{newPath(mpls, 10), newPath(isp, 1)}, outcome{}},
+		"large saving":              {voice, false, paths{newPath(mpls, 140), newPath(isp, 10)}, outcome{reason: mesh.ReasonLowerCost, target: isp}},
+		"saving within the noise":   {voice, false, paths{newPath(mpls, 140, withLatencyBounds(15, 150)), newPath(isp, 10)}, outcome{}},
+		"saving on a doubtful path": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withOutage)}, outcome{}},
+		"saving on a growing queue": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withQueue(5))}, outcome{}},
+		"return from cellular":      {voice, false, paths{newPath(lte, 30), newPath(isp, 140)}, outcome{reason: mesh.ReasonLowerCost, target: isp}},
+		"no drift to a relay":       {voice, false, paths{newPath(mpls, 140), newPath(relayed, 10)}, outcome{}},
+		"loss that may be chance":   {voice, false, paths{newPath(mpls, 30, withLoss(0, 5)), newPath(isp, 30)}, outcome{}},
+
+		"drain":                  {voice, false, paths{newPath(mpls, 30, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp}},
+		"drain of the only path": {voice, false, paths{newPath(mpls, 30, withDrain)}, outcome{search: selector.SearchBetter}},
+		"forbidden path is left for a bad one": {
+			broadbandOnly, false, paths{newPath(mpls, 30), newPath(isp, 400)},
+			outcome{reason: mesh.ReasonPolicyChange, target: isp, search: selector.SearchBetter},
+		},
+
+		"low priority yields": {
+			bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{reason: mesh.ReasonCongestion, target: isp},
+		},
+		"critical flow does not yield":  {voice, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{}},
+		"no yield to cellular or relay": {bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(lte, 30), newPath(relayed, 30)}, outcome{}},
+		"no yield to a drained uplink":  {bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 30, withDrain)}, outcome{}},
+
+		"greedy flow stays in its queue":  {bulk, true, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{}},
+		"greedy flow stays in its breach": {bulk, true, paths{newPath(mpls, 400), newPath(isp, 90)}, outcome{}},
+		"greedy flow obeys a drain": {
+			bulk, true, paths{newPath(mpls, 400, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp},
+		},
+	} {
+		group := newGroup(testCase.policy, 0, testCase.paths)
+		group.IsReviewDue, group.IsGreedy = true, testCase.isGreedy
+		plan := newPlanner().Review(now, group)
+		expectOutcome(t, name, plan, testCase.expected)
+		if isOptional := plan.Reason == mesh.ReasonLowerCost || plan.Reason == mesh.ReasonCongestion; isOptional && (plan.Share <= 0 || plan.Share > 0.5) {
+			t.Errorf("%s: share %v, expected a paced move", name, plan.Share)
+		}
+	}
+}
+
+func TestLeaveTakesOnlySitesThatAnsweredSinceTheWithdrawal(t *testing.T) {
+	otherSite := mesh.Path{Site: 5}
+	for roundTripAge, expected := range map[time.Duration]outcome{
+		time.Millisecond: {reason: mesh.ReasonDrain, target: otherSite},
+		2 * time.Second:  {tests: []mesh.Path{otherSite}},
+	} {
+		group := newGroup(voice, time.Second, paths{newPath(mpls, 30), newPath(otherSite, 30, withRoundTripAge(roundTripAge))})
+		expectOutcome(t, roundTripAge.String(), newPlanner().Leave(now, group), expected)
+	}
+}
+
+// A dry run is a call of Review, so it must neither depend on nor change the planner's random source or its input.
+func TestReviewIsRepeatable(t *testing.T) {
+	planner := selector.NewPlanner(selector.StrategyDefault, 1, nil)
+	group := newGroup(bulk, time.Second, paths{
+		newPath(mpls, 400), newPath(isp, 10, withComparison(estimator.ComparisonAffected)), newPath(isp2, 90, withQueue(1)), newPath(lte, 30),
+	})
+	for range 3 {
+		expectOutcome(t, "repeated review", planner.Review(now, group), outcome{reason: mesh.ReasonSLABreach, target: isp2})
+	}
+}
