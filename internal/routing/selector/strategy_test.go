@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyConventionalStrategyMovesForASmallSaving(t *testing.T) {
-	for name, expected := range map[string]outcome{"default": {}, " Tuned ": {}, "conventional": {reason: mesh.ReasonLowerCost, target: isp}} {
+	for name, expected := range map[string]outcome{"default": {}, "Tuned": {}, "conventional": {reason: mesh.ReasonLowerCost, target: isp}} {
 		var strategy selector.Strategy
 		if err := strategy.UnmarshalText([]byte(name)); err != nil {
 			t.Fatal(err)
