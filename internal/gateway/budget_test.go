@@ -11,13 +11,13 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/probe"
 )
 
-// expectNoVerdict fails the test if node has declared an uplink down, or a path for which isExempt is false.
-func expectNoVerdict(tb testing.TB, node *gatewaytest.Node, isExempt func(path mesh.Path) bool) {
+// expectNothingDown fails the test if node has declared an uplink down, or a path for which isExempt is false.
+func expectNothingDown(tb testing.TB, node *gatewaytest.Node, isExempt func(path mesh.Path) bool) {
 	tb.Helper()
 	for _, event := range node.Events {
-		isPathVerdict := event.Kind == gateway.EventPathDown || event.Kind == gateway.EventPathFailed
-		if event.Kind == gateway.EventUplinkDown || isPathVerdict && !isExempt(event.Path) {
-			tb.Errorf("%s reported %+v, expected no verdict on a link that delivers", node.Site.Name, event)
+		isPathDown := event.Kind == gateway.EventPathDown || event.Kind == gateway.EventPathFailed
+		if event.Kind == gateway.EventUplinkDown || isPathDown && !isExempt(event.Path) {
+			tb.Errorf("%s reported %+v, expected every link that delivers to stay up", node.Site.Name, event)
 			return
 		}
 	}
@@ -38,7 +38,7 @@ func TestFlowsToDeadSitesDoNotDisturbOtherPaths(t *testing.T) {
 		}
 		f.RunFor(3 * time.Second)
 	}
-	expectNoVerdict(t, f.source, func(path mesh.Path) bool { return path.Site > toTarget.Site })
+	expectNothingDown(t, f.source, func(path mesh.Path) bool { return path.Site > toTarget.Site })
 	for _, node := range deadNodes {
 		f.requestFlow(mesh.Destination{Site: node.Site.ID}, 0)
 	}
@@ -48,7 +48,7 @@ func TestFlowsToDeadSitesDoNotDisturbOtherPaths(t *testing.T) {
 	f.waitForUplink(id, lte, mesh.ReasonPathFailed, 3*time.Second)
 }
 
-func TestDifferentTickIntervalsCauseNoVerdict(t *testing.T) {
+func TestDifferentTickIntervalsMarkNothingDown(t *testing.T) {
 	for name, intervals := range map[string][2]time.Duration{
 		"fast source": {5 * time.Millisecond, 250 * time.Millisecond},
 		"slow source": {250 * time.Millisecond, 5 * time.Millisecond},
@@ -58,7 +58,7 @@ func TestDifferentTickIntervalsCauseNoVerdict(t *testing.T) {
 			id := f.openSettledFlow(toTarget, "voice")
 			f.RunFor(20 * time.Second)
 			for _, node := range f.Nodes {
-				expectNoVerdict(t, node, func(mesh.Path) bool { return false })
+				expectNothingDown(t, node, func(mesh.Path) bool { return false })
 			}
 			failUplinks(f.source, mpls)
 			f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)

@@ -124,7 +124,7 @@ func TestLatencySpikesMoveNothing(t *testing.T) {
 	f.expectMoveCount(0)
 }
 
-func TestPausedGatewayGivesNoVerdict(t *testing.T) {
+func TestPausedGatewayMarksNothingDown(t *testing.T) {
 	f := newFixture(t)
 	f.openSettledFlow(toTarget, "voice")
 	f.source.IsPaused, f.source.Events = true, nil
@@ -207,8 +207,8 @@ func TestIsolatedSiteRejoinsWithinThreeSeconds(t *testing.T) {
 	}
 }
 
-// Audit seed 9: a path that answers too late to be proven was awaited for ever, so cellular was never tried.
-func TestPathTooSlowForProofDoesNotHideCellular(t *testing.T) {
+// A path whose round trips are too old for a new flow (P3) must not be awaited.
+func TestPathTooSlowForNewFlowsDoesNotHideCellular(t *testing.T) {
 	f := newFixture(t)
 	id := f.openSettledFlow(toTarget, "voice")
 	f.source.Impairments[isp] = addDelay(1500 * time.Millisecond)
@@ -218,7 +218,7 @@ func TestPathTooSlowForProofDoesNotHideCellular(t *testing.T) {
 	f.expectDecision(f.openFlow(toTarget, "direct"), lte, mesh.ReasonWithinSLA)
 }
 
-func TestPathThatRecoversAfterTheTrainHasNotFailed(t *testing.T) {
+func TestPathThatRecoversLateInItsTestHasNotFailed(t *testing.T) {
 	f := newDwellFixture(t)
 	f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
 		if isOutbound {
@@ -242,7 +242,7 @@ func TestPathSlowerThanTheWindowHasNotFailed(t *testing.T) {
 	f.expectMoveCount(1)
 }
 
-// Audit seed 24: a restarted owner knows no round-trip time, and took a slow path for a failed one.
+// A restarted owner knows no round-trip time, so it must not take a slow path for a failed one.
 func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
 	f := newDwellFixture(t)
 	for _, delay := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
@@ -257,7 +257,7 @@ func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
 	}
 }
 
-// Audit seed 45: a path became slow while the owner was paused, so the owner's timeout was out of date.
+// The owner's timeout is out of date after a pause.
 func TestFlowDwellsOnPathThatBecameSlowDuringPause(t *testing.T) {
 	for delay := 1200 * time.Millisecond; delay <= 2800*time.Millisecond; delay += 400 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {

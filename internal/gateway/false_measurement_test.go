@@ -95,7 +95,7 @@ func TestFalseMeasurementsFailNoPathThatAvoidsTheirSender(t *testing.T) {
 	for step := range 6000 {
 		reporter.runStep(f, max(0, min(1, step%100-30)))
 	}
-	expectNoVerdict(t, f.source, func(path mesh.Path) bool { return path.Site == 1 || path.Relay == 1 })
+	expectNothingDown(t, f.source, func(path mesh.Path) bool { return path.Site == 1 || path.Relay == 1 })
 	f.expectMoveCount(0)
 	if loss := f.source.ListPaths(f.Now, toTarget.Site)[0].Metrics.LossPercent; loss < 99 {
 		t.Errorf("estimated loss of %.1f%%, expected the reported 100%%", loss)

@@ -51,7 +51,7 @@ func TestSlowLinkIsNotDead(t *testing.T) {
 	f.expectMoveCount(0)
 	for _, event := range f.source.Events {
 		if event.Uplink == isp && event.Kind != gateway.EventPathRecovered {
-			t.Errorf("unexpected verdict %+v", event)
+			t.Errorf("unexpected change of state %+v", event)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func TestCleanSlowRelayBeatsFastLossyOne(t *testing.T) {
 		if err := f.source.Flows().Close(f.Now, id); err != nil {
 			t.Fatal(err)
 		}
-		// Long idle times let the proofs expire, so that the relays compete anew.
+		// Long idle times let the round trips expire, so that the relays compete anew.
 		f.RunFor(time.Duration(id%8) * 700 * time.Millisecond)
 	}
 }
@@ -137,7 +137,6 @@ func BenchmarkPathDecision(b *testing.B) {
 	}
 }
 
-// Audit seed 2 at 3,000 processes: the refusal came at the first tick after the timeout.
 func TestUnreachableSiteIsRefusedWithinTimeout(t *testing.T) {
 	f := newFixture(t, func(options *gateway.Options) { options.TickInterval = 200 * time.Millisecond })
 	failUplinks(f.target, mpls, isp, lte)

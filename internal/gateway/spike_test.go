@@ -13,7 +13,7 @@ import (
 )
 
 // One lost probe must not use up the tolerance for a spike that follows it.
-func TestLostProbeAndShortSpikeGiveNoVerdict(t *testing.T) {
+func TestLostProbeAndShortSpikeMarkNothingDown(t *testing.T) {
 	spikeByDirection := map[bool]time.Duration{false: 30 * time.Millisecond, true: 40 * time.Millisecond}
 	for _, tickInterval := range []time.Duration{gateway.DefaultTickInterval, 200 * time.Millisecond} {
 		for _, isLossOutbound := range []bool{false, true} {
@@ -35,7 +35,7 @@ func TestLostProbeAndShortSpikeGiveNoVerdict(t *testing.T) {
 					f.RunFor(2 * time.Second)
 					for _, event := range f.source.Events {
 						if event.Kind == gateway.EventUplinkDown || event.Kind == gateway.EventPathDown {
-							t.Errorf("offset %v: event %+v, expected no verdict", offset, event)
+							t.Errorf("offset %v: event %+v, expected no change of state", offset, event)
 						}
 					}
 				}

@@ -101,7 +101,6 @@ func testStallAfterFirstAnswer(t *testing.T, phase time.Duration) {
 	f.expectDecision(info.ID, mpls, mesh.ReasonDefaultPath)
 }
 
-// Audit seed 2 at 3,000 processes: flows left a hub that had logged no stall.
 func TestStallShorterThanTickIsReportedIfUrgentDatagramWaited(t *testing.T) {
 	for urgency, expectedCount := range map[mesh.Urgency]int{mesh.Routine: 0, mesh.Urgent: 1} {
 		f := newFixture(t, func(options *gateway.Options) { options.TickInterval = 200 * time.Millisecond })

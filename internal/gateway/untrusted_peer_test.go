@@ -94,7 +94,7 @@ func newUntrustedPeerFixture(tb testing.TB) *fixture {
 	return f
 }
 
-// expectUndisturbedMesh requires version 1 everywhere, no verdict on a path that avoids target, and a working flow to the service.
+// expectUndisturbedMesh requires version 1 everywhere, no path down that avoids target, and a working flow to the service.
 func (f *fixture) expectUndisturbedMesh() {
 	f.tb.Helper()
 	// The rates in a peer's bindings count as load, so they may change which path is taken.
@@ -102,7 +102,7 @@ func (f *fixture) expectUndisturbedMesh() {
 		f.tb.Errorf("decision %+v, expected a path within the SLA", decision)
 	}
 	for _, node := range f.Nodes[:len(f.Nodes)-1] {
-		expectNoVerdict(f.tb, node, func(path mesh.Path) bool { return path.Site == toTarget.Site })
+		expectNothingDown(f.tb, node, func(path mesh.Path) bool { return path.Site == toTarget.Site })
 		if version := node.Config().Version; version != 1 {
 			f.tb.Errorf("%s runs version %d, expected 1", node.Site.Name, version)
 		}

@@ -13,7 +13,7 @@ import (
 
 // One remote fault cuts the broadband tunnels from source to all peers but target, which is much further away than they are.
 // The first request to target is lost.
-func TestOneRemoteFaultGivesNoUplinkVerdict(t *testing.T) {
+func TestOneRemoteFaultMarksNoUplinkDown(t *testing.T) {
 	type trunk struct{ region, carrier string }
 	sourceTrunk := trunk{"west", "isp"}
 	for _, testCase := range []struct {
@@ -44,13 +44,13 @@ func TestOneRemoteFaultGivesNoUplinkVerdict(t *testing.T) {
 			setTrunk(5, sourceTrunk)
 			setTrunk(6, testCase.targetTrunk)
 			for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
-				expectVerdictOnlyAfterUplinkFails(t, newFixtureWithInventory(t, inventory), offset)
+				expectDownOnlyAfterUplinkFails(t, newFixtureWithInventory(t, inventory), offset)
 			}
 		})
 	}
 }
 
-func expectVerdictOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Duration) {
+func expectDownOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Duration) {
 	t.Helper()
 	const targetDelay = 150 * time.Millisecond
 	f.target.Impairments[isp] = addDelay(targetDelay)
@@ -69,7 +69,7 @@ func expectVerdictOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Dur
 	for _, node := range nearPeers {
 		failUplinks(node, isp)
 	}
-	if f.RunFor(3 * time.Second); hasUplinkVerdict(f.source, isp) {
+	if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
 		t.Errorf("offset %v: the isp uplink was declared down, although a peer answers on it", offset)
 		return
 	}
@@ -78,10 +78,10 @@ func expectVerdictOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Dur
 	}
 	f.RunFor(mesh.MinDwellTime)
 	failUplinks(f.source, isp)
-	f.waitUntil(time.Second, "the verdict", func() bool { return hasUplinkVerdict(f.source, isp) })
+	f.waitUntil(time.Second, "the uplink to be down", func() bool { return wasUplinkMarkedDown(f.source, isp) })
 }
 
-func TestUplinkVerdictWaitsForSlowerTunnelsOfNearestPeers(t *testing.T) {
+func TestUplinkTestWaitsForSlowerTunnelsOfNearestPeers(t *testing.T) {
 	inventory := configtest.NewInventory(7)
 	for index := range inventory.Sites {
 		inventory.Sites[index].Uplinks[lte].Metered = false
@@ -101,7 +101,7 @@ func TestUplinkVerdictWaitsForSlowerTunnelsOfNearestPeers(t *testing.T) {
 		for _, node := range peers {
 			failUplinks(node, isp)
 		}
-		if f.RunFor(3 * time.Second); hasUplinkVerdict(f.source, isp) {
+		if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
 			t.Errorf("offset %v: the isp uplink was declared down, although every peer answers on it", offset)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-// Audit seed 4: three peers beyond a partition were overdue before the fourth could answer.
-func TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer(t *testing.T) {
+// The peers beyond the partition are overdue before the one within it can answer.
+func TestPartitionLeavesUplinkUpThatReachesANearPeer(t *testing.T) {
 	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
 		f := newFixture(t)
 		f.target.Impairments[mpls], f.target.Impairments[isp] = addDelay(60*time.Millisecond), addDelay(60*time.Millisecond)
@@ -29,14 +29,14 @@ func TestPartitionGivesNoVerdictOnUplinkThatReachesANearPeer(t *testing.T) {
 			failUplinks(node, mpls, isp, lte)
 		}
 		f.RunFor(2 * time.Second)
-		if hasUplinkVerdict(f.source, mpls) {
+		if wasUplinkMarkedDown(f.source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
 }
 
-// Audit seeds 17, 18 and 20: with several peers dead, few packets were left to contradict a short spike.
-func TestSpikeGivesNoUplinkVerdictWhilePeersAreDead(t *testing.T) {
+// With several peers dead, few packets are left to contradict a short spike.
+func TestSpikeMarksNoUplinkDownWhilePeersAreDead(t *testing.T) {
 	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
 		f := newFixture(t)
 		for _, node := range f.Nodes[:5] {
@@ -50,14 +50,14 @@ func TestSpikeGivesNoUplinkVerdictWhilePeersAreDead(t *testing.T) {
 		failUplinks(f.target, mpls)
 		f.source.Impairments[mpls] = addDelay(80 * time.Millisecond)
 		f.RunFor(time.Second)
-		if hasUplinkVerdict(f.source, mpls) {
+		if wasUplinkMarkedDown(f.source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although it only became slower", offset)
 		}
 	}
 }
 
-// Audit seed 5: a gateway that came back heard of a verdict that its own path was about to refute.
-func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
+// A gateway that returns gets a report which its own round trip is about to refute.
+func TestUplinkReportFromBeforeContactMovesNoFlow(t *testing.T) {
 	for offset := time.Duration(0); offset < time.Second; offset += 200 * time.Millisecond {
 		f := newFixture(t)
 		f.openFlow(toTarget, "wired")
@@ -66,9 +66,9 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 		f.source.IsPaused = true
 		failUplinks(f.source, mpls, isp, lte)
 		failUplinks(f.target, mpls)
-		f.waitUntil(5*time.Second, "the verdict", func() bool { return hasUplinkVerdict(f.target, mpls) })
+		f.waitUntil(5*time.Second, "the uplink to be down", func() bool { return wasUplinkMarkedDown(f.target, mpls) })
 		for _, node := range f.Nodes[:5] {
-			failUplinks(node, mpls) // Only source can refute the verdict.
+			failUplinks(node, mpls) // Only source can refute the report.
 		}
 		failUplinks(f.target)
 		f.RunFor(3*time.Second + offset)
@@ -79,14 +79,13 @@ func TestVerdictFromBeforeContactMovesNoFlow(t *testing.T) {
 	}
 }
 
-// Audit seed 16: all tested peers were beyond a partition.
-func TestPartitionGivesNoVerdictOnUplinkThatReachesADistantPeer(t *testing.T) {
+func TestPartitionLeavesUplinkUpThatReachesADistantPeer(t *testing.T) {
 	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
-		t.Run(delay.String(), func(t *testing.T) { expectNoVerdictWithDistantPeer(t, delay) })
+		t.Run(delay.String(), func(t *testing.T) { expectUplinkUpWithDistantPeer(t, delay) })
 	}
 }
 
-func expectNoVerdictWithDistantPeer(t *testing.T, delay time.Duration) {
+func expectUplinkUpWithDistantPeer(t *testing.T, delay time.Duration) {
 	for offset := time.Duration(0); offset < time.Second; offset += 350 * time.Millisecond {
 		m := gatewaytest.NewMesh(t, configtest.New(t, 20))
 		source, distant := m.Nodes[19], m.Nodes[18]
@@ -101,14 +100,14 @@ func expectNoVerdictWithDistantPeer(t *testing.T, delay time.Duration) {
 		for _, node := range m.Nodes[:18] {
 			failUplinks(node, mpls, isp, lte)
 		}
-		if m.RunFor(3 * time.Second); hasUplinkVerdict(source, mpls) {
+		if m.RunFor(3 * time.Second); wasUplinkMarkedDown(source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
 }
 
-// Soak seed 101: the only path that avoided a failed trunk was not the first to its peer, so it was not tested.
-func TestRemoteFailureGivesNoVerdictOnUplinkWithOneWorkingTunnel(t *testing.T) {
+// The only path that avoids the failed trunk is not the first to its peer.
+func TestRemoteFailureLeavesUplinkUpWithOneWorkingTunnel(t *testing.T) {
 	// Only the last uplinks of source and target share a carrier and a region.
 	inventory := configtest.NewInventory(7)
 	inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband})
@@ -137,18 +136,18 @@ func TestRemoteFailureGivesNoVerdictOnUplinkWithOneWorkingTunnel(t *testing.T) {
 				failUplinks(node, isp, lte)
 			}
 			failUplinks(f.target, testCase.failedUplink)
-			if f.RunFor(3 * time.Second); hasUplinkVerdict(f.source, isp) {
+			if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
 				t.Errorf("%s, offset %v: the isp uplink was declared down, although a peer answers on it", name, offset)
 			}
 		}
 	}
 }
 
-func hasUplinkVerdict(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
+func wasUplinkMarkedDown(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
 	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink })
 }
 
-// Simulated seed 350: the peer did not know of the flow yet, and the interval between its probes counted as silence.
+// The peer does not know of the flow yet, so the interval between its probes is no silence.
 func TestInboundDelayStepAtPeerFailsNoPathOfNewFlow(t *testing.T) {
 	broadband := policy.Spec{Name: "broadband", Transports: []policy.Transport{policy.TransportBroadband}}
 	voice := policy.Spec{Name: "voice", Priority: new(1), Transports: []policy.Transport{policy.TransportPrivate}}

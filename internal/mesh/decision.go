@@ -18,7 +18,7 @@ type Decision struct {
 type Reason uint8
 
 const (
-	// ReasonPending means that no path is proven alive yet and probes are in flight.
+	// ReasonPending means that no path has a recent round trip yet and probes are in flight.
 	ReasonPending Reason = iota
 	// ReasonWithinSLA places a new flow on a path that meets its SLA.
 	ReasonWithinSLA
