@@ -89,7 +89,7 @@ func Start(options Options) *Forwarder {
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.config.Store(options.Config)
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
-		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(), make(chan struct{}, 1)
+		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
 		f.workers.Go(func() { f.runScheduler(ctx, index) })
 	}
 	f.configureUplinks(options.Config)

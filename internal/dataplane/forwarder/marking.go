@@ -39,7 +39,7 @@ func newDSCPTable(rules []DSCPRule, carrier string) *dscpTable {
 
 // reportUnusedDSCPRules only warns, because a later version of the inventory may add the carrier.
 func (f *Forwarder) reportUnusedDSCPRules() {
-	uplinks := f.listUplinks(f.options.Config)
+	uplinks := listUplinks(f.options.Config, f.options.Site)
 	for _, rule := range f.options.DSCPRules {
 		if !slices.ContainsFunc(uplinks[:], func(uplink config.Uplink) bool { return strings.EqualFold(uplink.Carrier, rule.Carrier) }) {
 			f.options.Logger.Warn("no uplink of this site in the genesis file has the carrier of a DSCP rule", "carrier", rule.Carrier)

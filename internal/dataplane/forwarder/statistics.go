@@ -21,7 +21,7 @@ const (
 	DropNoTunnel                         // the path has no session, endpoint or socket
 	DropOutputError                      // the kernel refused a write
 	DropUplinkQueue                      // the uplink sends slower than packets arrive for it
-	DropRateLimit                        // the flow's priority exceeded its rate limit on the path
+	DropRateLimit                        // the flow exceeded a rate limit or the remote capacity of its path
 	DropCongestionMark                   // the underlay marked a packet whose transport does not support ECN
 	DropIncomplete                       // a fragment was lost
 	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
@@ -88,10 +88,10 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()
 	}
-	for index, uplink := range f.listUplinks(f.config.Load()) {
+	for index, uplink := range listUplinks(f.config.Load(), f.options.Site) {
 		drops, shaperRate := f.uplinks[index].readStatistics()
 		statistics.Drops[DropUplinkQueue] += drops.Uplink
-		statistics.Drops[DropRateLimit] += drops.RateLimit
+		statistics.Drops[DropRateLimit] += drops.Path
 		if !uplink.IsVacant() {
 			statistics.ShaperRates[uplink.Name] = shaperRate
 		}

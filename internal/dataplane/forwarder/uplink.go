@@ -27,17 +27,17 @@ type uplinkState struct {
 	dscps     atomic.Pointer[dscpTable]
 }
 
-// listUplinks returns the local site's uplinks by index. The elements that it does not use are vacant.
-func (f *Forwarder) listUplinks(active *config.Config) (uplinks [mesh.MaxUplinks]config.Uplink) {
-	if local := active.Site(f.options.Site); local != nil {
-		copy(uplinks[:], local.Uplinks)
+// listUplinks returns a site's uplinks by index. The elements that it does not use are vacant.
+func listUplinks(active *config.Config, id mesh.SiteID) (uplinks [mesh.MaxUplinks]config.Uplink) {
+	if site := active.Site(id); site != nil {
+		copy(uplinks[:], site.Uplinks)
 	}
 	return uplinks
 }
 
 // configureUplinks applies the inventory of active.
 func (f *Forwarder) configureUplinks(active *config.Config) {
-	uplinks := f.listUplinks(active)
+	uplinks := listUplinks(active, f.options.Site)
 	for index := range f.uplinks {
 		uplink := &f.uplinks[index]
 		uplink.dscps.Store(newDSCPTable(f.options.DSCPRules, uplinks[index].Carrier))
@@ -45,6 +45,16 @@ func (f *Forwarder) configureUplinks(active *config.Config) {
 		uplink.scheduler.SetCapacity(clock.Read(), uplinks[index].Capacity)
 		uplink.mutex.Unlock()
 	}
+}
+
+// getPathCapacity returns the capacity of the remote uplink of path if it is below that of the local one, and otherwise 0.
+func (f *Forwarder) getPathCapacity(path mesh.Path) units.Rate {
+	active := f.config.Load()
+	capacity := listUplinks(active, path.Site)[path.Remote].Capacity
+	if capacity >= listUplinks(active, f.options.Site)[path.Local].Capacity {
+		return 0
+	}
+	return capacity
 }
 
 var _ mesh.RateMeter = (*Forwarder)(nil)
@@ -103,6 +113,7 @@ type queueSender struct {
 	writer                 portWriter
 	local, transit, probes *transmitter
 	batch                  []*scheduler.Packet
+	probePaths             []mesh.Path
 }
 
 func (f *Forwarder) runScheduler(ctx context.Context, uplink mesh.UplinkIndex) {
@@ -134,13 +145,13 @@ func (w *queueSender) sendBatch() (delay time.Duration, hasBacklog bool) {
 	now := clock.Read()
 	maxSize := w.getBatchSize(now)
 	w.mutex.Lock()
-	probePath, isProbeDue := w.scheduler.TakeProbe(now)
 	w.batch = w.scheduler.Dequeue(now, w.batch[:0], maxSize)
+	w.probePaths = w.scheduler.TakeProbes(now, w.probePaths[:0])
 	w.mutex.Unlock()
 
-	if route := (datapath.Route{Path: probePath, IsProbe: true}); isProbeDue && w.probes.selectRoute(route) {
+	for _, path := range w.probePaths {
 		var probe [rateProbeSize]byte
-		w.probes.sendPayload(route, 0, appendRateProbe(probe[:0], w.probes.routeTime))
+		w.probes.sendPayload(datapath.Route{Path: path, IsProbe: true}, 0, appendRateProbe(probe[:0], clock.Read()))
 	}
 	w.probes.flush()
 	for _, packet := range w.batch {

@@ -37,8 +37,11 @@ func (b *tokenBucket) refillTokens(now mesh.Time) {
 }
 
 func (b *tokenBucket) hasTokens(now mesh.Time) bool {
+	if b.rate == 0 {
+		return true
+	}
 	b.refillTokens(now)
-	return b.rate == 0 || b.tokens >= 0
+	return b.tokens >= 0
 }
 
 func (b *tokenBucket) takeTokens(size int) {

@@ -1,14 +1,16 @@
 // Package scheduler decides when each packet may leave one uplink, so that the queue forms here and not in a modem.
 //
-//	rate limit of a path and priority (limits.go) -> queue of a priority -> shaper (search.go finds its rate)
+//	stage of the packet's path (path.go) -> stage of the uplink
 //
-// Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
+// A stage (stage.go) is a shaper, whose rate search.go finds, behind a queue for each priority. A path's stage also has its
+// rate limits. Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
 // While nothing has to wait, Admit lets the caller send a packet itself, without a copy.
 //
 // The package does no I/O and is not safe for concurrent use.
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -16,9 +18,7 @@ import (
 )
 
 const (
-	// A priority with queued packets may send one byte for every minShareDivisor bytes of higher priorities.
-	// That carries several calls beside a flood, and seven starved priorities together still take under a third.
-	minShareDivisor = 20
+	neverReady = mesh.Time(math.MaxInt64)
 
 	// A queue holds what its rate sends in queueDuration, which absorbs a TCP slow start,
 	// and at least minQueueSize, which is four offloaded segments of 64 KiB.
@@ -29,94 +29,90 @@ const (
 	reservedQueueSize = 8 << 10
 )
 
-// Drops counts dropped packets by the queue that dropped them.
-type Drops struct{ Uplink, RateLimit uint64 }
+// Drops counts dropped packets by the stage that dropped them.
+type Drops struct{ Uplink, Path uint64 }
 
 // Scheduler orders and paces the packets of one uplink.
 type Scheduler struct {
-	shaper     tokenBucket
-	search     rateSearch
-	queues     [mesh.PriorityCount]fairQueue
-	credits    [mesh.PriorityCount]int // of the minimum share, in bytes of higher priorities
-	queuedSize int                     // in queues
-	memorySize int                     // of all packets between Enqueue and FinishBatch
-	drops      Drops
-
+	uplink              stage
+	memorySize          int // of all packets between Enqueue and FinishBatch
 	pendingTransitCount int // see pathState.pendingCounts
-	backloggedClasses   []*limitedClass
-	paths               map[mesh.Path]*pathState
-	lastPath            mesh.Path
-	lastState           *pathState // of lastPath, or nil
-	nextSweepTime       mesh.Time
+	drops               Drops
+
+	getPathCapacity func(mesh.Path) units.Rate
+	paths           map[mesh.Path]*pathState
+	backloggedPaths []*pathState
+	duePaths        []*pathState // need a probe
+	lastPath        mesh.Path
+	lastState       *pathState // of lastPath, or nil
+	nextSweepTime   mesh.Time
 }
 
-// New returns a Scheduler that does not shape until SetCapacity is called.
-func New() *Scheduler { return &Scheduler{paths: make(map[mesh.Path]*pathState)} }
+// New returns a Scheduler that does not shape the uplink until SetCapacity is called.
+// getPathCapacity returns the capacity of a link on a path that is slower than the uplink, or 0 if none is known.
+func New(getPathCapacity func(mesh.Path) units.Rate) *Scheduler {
+	return &Scheduler{getPathCapacity: getPathCapacity, paths: make(map[mesh.Path]*pathState)}
+}
 
-// SetCapacity sets the rate that the uplink is known to have. 0 turns the shaper off.
+// SetCapacity sets the rate that the uplink is known to have. 0 turns its shaper off.
 func (s *Scheduler) SetCapacity(now mesh.Time, capacity units.Rate) {
-	if minRate := capacityShare * float64(capacity) / 8; minRate != s.search.minRate {
-		s.search = rateSearch{minRate: minRate, rate: minRate}
-		s.shaper.setRate(now, minRate)
-	}
+	s.uplink.search.setCapacity(capacity)
+	s.uplink.shaper.setRate(now, s.uplink.search.rate)
 }
 
 // ShaperRate returns the rate at which the Scheduler sends at most, or 0 if there is no limit.
-func (s *Scheduler) ShaperRate() units.Rate { return units.Rate(8 * s.shaper.rate) }
+func (s *Scheduler) ShaperRate() units.Rate { return units.Rate(8 * s.uplink.shaper.rate) }
 
 // Drops returns the totals since New.
 func (s *Scheduler) Drops() Drops { return s.drops }
 
 // Admit reports whether a packet need not wait, and if so counts it as sent. Otherwise the caller must call Enqueue.
 func (s *Scheduler) Admit(now mesh.Time, label *Label) bool {
-	if s.queuedSize > 0 || !s.shaper.hasTokens(now) {
+	priority := label.Route.Priority
+	if !s.uplink.canBypass(now, priority) {
 		return false
 	}
-	path := s.findPath(now, label)
-	if path == nil && s.pendingTransitCount > 0 || path != nil && path.pendingCounts[label.Route.Priority] > 0 {
+	path := s.preparePath(now, label)
+	if path == nil && s.pendingTransitCount > 0 || path != nil && (path.pendingCounts[priority] > 0 || !path.canBypass(now, priority)) {
 		return false
 	}
-	if class := path.getClass(label.Route.Priority); class != nil {
-		if !class.bucket.hasTokens(now) {
-			return false
-		}
-		class.bucket.takeTokens(label.WireSize)
+	s.uplink.countSent(label)
+	if path != nil {
+		path.countSent(label)
+		path.sentBytes[priority] += uint64(label.WireSize)
+		s.queueProbe(now, path)
 	}
-	s.countSent(label, path)
 	return true
 }
 
 // Enqueue queues a copy of payload, and drops packets of the heaviest sender if its queue is then too long.
 // It reports whether GetReadyTime may have become earlier.
 func (s *Scheduler) Enqueue(now mesh.Time, label *Label, payload []byte) (isEarlier bool) {
-	packet := newPacket(label, payload, s.findPath(now, label))
+	path, priority := s.preparePath(now, label), label.Route.Priority
+	packet := newPacket(label, payload, path)
 	s.countPending(packet, 1)
-	class := packet.path.getClass(label.Route.Priority)
-	if class == nil {
-		isEarlier = s.queuedSize == 0
-		s.pushToUplink(now, packet)
-		return isEarlier
+	if path != nil && !path.canBypass(now, priority) {
+		if !path.isBacklogged {
+			path.isBacklogged, s.backloggedPaths = true, append(s.backloggedPaths, path)
+		}
+		return s.pushPacket(now, &path.stage, packet, &s.drops.Path)
 	}
-	isEarlier = !class.isBacklogged
-	if isEarlier {
-		class.isBacklogged, s.backloggedClasses = true, append(s.backloggedClasses, class)
+	if path != nil {
+		path.countSent(label)
+		s.queueProbe(now, path)
 	}
-	class.queue.pushPacket(now, packet)
-	for class.queue.size > s.getQueueLimit(class.bucket.rate) {
-		s.dropPacket(class.queue.evictPacket(), &s.drops.RateLimit)
-	}
-	return isEarlier
+	return s.pushPacket(now, &s.uplink, packet, &s.drops.Uplink)
 }
 
-func (s *Scheduler) pushToUplink(now mesh.Time, packet *Packet) {
-	queue := &s.queues[packet.Route.Priority]
-	queue.pushPacket(now, packet)
-	s.queuedSize += packet.WireSize
-	for queue.size > s.getQueueLimit(s.shaper.rate) {
-		evicted := queue.evictPacket()
-		s.queuedSize -= evicted.WireSize
-		s.dropPacket(evicted, &s.drops.Uplink)
+// pushPacket reports whether the queue of the packet's priority was empty.
+func (s *Scheduler) pushPacket(now mesh.Time, target *stage, packet *Packet, dropCount *uint64) (wasEmpty bool) {
+	priority := packet.Route.Priority
+	wasEmpty = target.queues[priority].size == 0
+	target.pushPacket(now, packet)
+	for target.queues[priority].size > s.getQueueLimit(target.getRate(priority)) {
+		s.dropPacket(target.evictPacket(priority), dropCount)
 	}
+	return wasEmpty
 }
 
 func (s *Scheduler) getQueueLimit(rate float64) int {
@@ -130,51 +126,22 @@ func (s *Scheduler) getQueueLimit(rate float64) int {
 // Dequeue appends the packets that may leave now to batch, until they reach maxSize wire bytes.
 // The caller must send them and then call FinishBatch.
 func (s *Scheduler) Dequeue(now mesh.Time, batch []*Packet, maxSize int) []*Packet {
-	s.releaseLimitedPackets(now)
-	for maxSize > 0 && s.queuedSize > 0 {
-		if !s.shaper.hasTokens(now) {
-			s.search.hasBacklog = true
+	s.releasePathPackets(now)
+	for maxSize > 0 {
+		packet, mustDrop := s.uplink.popPacket(now)
+		if packet == nil {
 			break
 		}
-		priority, usesCredit := s.selectPriority()
-		packet, mustDrop := s.queues[priority].popPacket(now)
-		s.queuedSize -= packet.WireSize
 		if mustDrop {
 			s.dropPacket(packet, &s.drops.Uplink)
 			continue
 		}
-		s.updateCredits(packet, usesCredit)
-		s.countSent(&packet.Label, packet.path)
+		if packet.path != nil {
+			packet.path.sentBytes[packet.Route.Priority] += uint64(packet.WireSize)
+		}
 		batch, maxSize = append(batch, packet), maxSize-packet.WireSize
 	}
 	return batch
-}
-
-// selectPriority returns the highest priority with packets, unless a lower one is owed its minimum share.
-func (s *Scheduler) selectPriority() (selected int, usesCredit bool) {
-	for s.queues[selected].size == 0 {
-		selected++
-	}
-	for priority := selected + 1; priority < mesh.PriorityCount; priority++ {
-		if s.queues[priority].size > 0 && s.credits[priority] > 0 {
-			return priority, true
-		}
-	}
-	return selected, false
-}
-
-func (s *Scheduler) updateCredits(sent *Packet, usesCredit bool) {
-	if usesCredit {
-		s.credits[sent.Route.Priority] -= minShareDivisor * sent.WireSize
-		return
-	}
-	for priority := int(sent.Route.Priority) + 1; priority < mesh.PriorityCount; priority++ {
-		// An idle priority repays its debt, so that its next packet does not wait, but saves nothing for a burst.
-		s.credits[priority] += sent.WireSize
-		if s.queues[priority].size == 0 {
-			s.credits[priority] = min(s.credits[priority], 0)
-		}
-	}
 }
 
 // FinishBatch releases the packets that Dequeue returned.
@@ -186,22 +153,35 @@ func (s *Scheduler) FinishBatch(batch []*Packet) {
 
 // GetReadyTime returns when Dequeue should be called next. ok is false if no packet is queued.
 func (s *Scheduler) GetReadyTime() (readyTime mesh.Time, ok bool) {
-	if s.queuedSize > 0 {
-		readyTime, ok = s.shaper.getReadyTime(), true
+	readyTime = s.uplink.getReadyTime()
+	for _, path := range s.backloggedPaths {
+		readyTime = min(readyTime, path.getReadyTime())
 	}
-	for _, class := range s.backloggedClasses {
-		if classTime := class.bucket.getReadyTime(); !ok || classTime < readyTime {
-			readyTime, ok = classTime, true
-		}
-	}
-	return readyTime, ok
+	return readyTime, readyTime != neverReady
 }
 
-func (s *Scheduler) countSent(label *Label, path *pathState) {
-	s.shaper.takeTokens(label.WireSize)
-	s.search.countSent(label)
-	if path != nil {
-		path.sentBytes[label.Route.Priority] += uint64(label.WireSize)
+// IsProbeDue reports whether TakeProbes would return a path.
+func (s *Scheduler) IsProbeDue(now mesh.Time) bool {
+	return len(s.duePaths) > 0 || s.uplink.search.isProbeDue(now)
+}
+
+// TakeProbes appends the paths on which the caller must send a probe now.
+func (s *Scheduler) TakeProbes(now mesh.Time, paths []mesh.Path) []mesh.Path {
+	if s.uplink.search.isProbeDue(now) {
+		paths = append(paths, s.uplink.search.takeProbe(now))
+	}
+	for _, state := range s.duePaths {
+		state.isProbeQueued, paths = false, append(paths, state.search.takeProbe(now))
+	}
+	s.duePaths = s.duePaths[:0]
+	return paths
+}
+
+// HandleAnswer takes the answer to a probe on path.
+func (s *Scheduler) HandleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
+	s.uplink.handleAnswer(now, path, answer)
+	if state := s.paths[path]; state != nil {
+		state.handleAnswer(now, path, answer)
 	}
 }
 

@@ -51,6 +51,7 @@ type testLink struct {
 	t   *testing.T
 	now mesh.Time
 
+	pathCapacity                 units.Rate
 	modemRate                    units.Rate // 0 for an infinite rate, with probes that get no answer
 	modemBuffer, modemDelay      time.Duration
 	expectedCount, receivedCount uint32
@@ -58,7 +59,8 @@ type testLink struct {
 }
 
 func newTestLink(t *testing.T) *testLink {
-	link := &testLink{Scheduler: New(), t: t, now: mesh.Time(time.Hour)}
+	link := &testLink{t: t, now: mesh.Time(time.Hour)}
+	link.Scheduler = New(func(mesh.Path) units.Rate { return link.pathCapacity })
 	link.SetCapacity(link.now, testCapacity)
 	return link
 }
@@ -117,7 +119,7 @@ func (l *testLink) transmitPacket(s *source, sendTime mesh.Time, isMarked bool) 
 }
 
 func (l *testLink) exchangeProbes() {
-	if _, isDue := l.TakeProbe(l.now); isDue && l.modemRate != 0 {
+	if len(l.TakeProbes(l.now, nil)) > 0 && l.modemRate != 0 {
 		l.answers = append(l.answers, Answer{
 			SendTime: l.now, ArrivalTime: l.now.Add(l.modemDelay), ExpectedCount: l.expectedCount, ReceivedCount: l.receivedCount,
 		})
@@ -193,7 +195,7 @@ func TestRateLimitAppliesToOnePriorityOfOnePathUntilItEnds(t *testing.T) {
 	if sentBytes := link.ReadSentBytes(testPath); sentBytes != expectedBytes {
 		t.Errorf("sent bytes %v, expected %v", sentBytes, expectedBytes)
 	}
-	if drops := link.Drops(); drops.RateLimit == 0 || drops.Uplink != 0 || limited.maxDelay > maxDelay+stepDuration {
+	if drops := link.Drops(); drops.Path == 0 || drops.Uplink != 0 || limited.maxDelay > maxDelay+stepDuration {
 		t.Errorf("drops %+v and delay %v, expected drops by the limit only, and at most %v", drops, limited.maxDelay, maxDelay)
 	}
 	link.SetRateLimits(link.now, testPath, mesh.RateLimits{})
@@ -232,7 +234,7 @@ func TestMemoryIsBoundedAndEveryPacketIsAccountedFor(t *testing.T) {
 		sentCount += len(batch)
 		link.FinishBatch(batch)
 	}
-	if drops := link.Drops(); sentCount+int(drops.Uplink+drops.RateLimit) != packetCount || link.memorySize != 0 {
+	if drops := link.Drops(); sentCount+int(drops.Uplink+drops.Path) != packetCount || link.memorySize != 0 {
 		t.Errorf("%d sent, drops %+v and %d bytes left, expected %d packets and none left", sentCount, drops, link.memorySize, packetCount)
 	}
 }
@@ -271,6 +273,22 @@ func TestShaperFindsTheRateOfTheLink(t *testing.T) {
 	}
 }
 
+func TestPathIsShapedToItsRemoteCapacityOnlyBesideCriticalTraffic(t *testing.T) {
+	link, voice, flood := newTestLink(t), newVoiceSource(), newSource(7, 1, 1, 15*units.Mbit)
+	link.pathCapacity, link.modemRate, link.modemBuffer = 10*units.Mbit, 10*units.Mbit, time.Second
+	utilization := link.runSources(10*time.Second, flood, voice)[0] / float64(link.modemRate)
+	if utilization < 0.9 || voice.maxDelay > 15*time.Millisecond {
+		t.Errorf("utilization %.3f and voice delay %v, expected at least 0.9 and at most 15 ms", utilization, voice.maxDelay)
+	}
+	link.runSources(shapingDuration+time.Second, flood)
+	expectRates(t, link.runSources(time.Second, flood), float64(flood.rate))
+
+	// The remote capacity is too low.
+	link.modemRate, link.modemDelay = 100*units.Mbit, 0
+	link.runSources(20*time.Second, flood, voice)
+	expectRates(t, link.runSources(time.Second, flood, voice), float64(flood.rate))
+}
+
 func TestShaperFollowsASlowerLinkDownToTheCapacity(t *testing.T) {
 	link, flood := newTestLink(t), newSource(7, 1, 1, 200*units.Mbit)
 	link.modemRate, link.modemBuffer = 100*units.Mbit, 100*time.Millisecond
@@ -286,7 +304,7 @@ func TestShaperFollowsASlowerLinkDownToTheCapacity(t *testing.T) {
 }
 
 func BenchmarkEnqueueAndDequeue(b *testing.B) {
-	s, label, payload := New(), newSource(4, 0, 0, 0).Label, make([]byte, 1400)
+	s, label, payload := New(nil), newSource(4, 0, 0, 0).Label, make([]byte, 1400)
 	var batch []*Packet
 	for b.Loop() {
 		label.FlowID++

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -45,8 +46,8 @@ type Answer struct {
 	ExpectedCount, ReceivedCount uint32
 }
 
-// rateSearch raises the shaper's rate above the inventory's capacity for as long as that builds no queue beyond the
-// uplink. It never goes below that capacity: the congestion of one path must not slow the others, and has its own limits.
+// rateSearch raises a shaper's rate above the inventory's capacity for as long as that builds no queue beyond the
+// gateway. It never goes below that capacity: the congestion of one path must not slow the others, and has its own limits.
 type rateSearch struct {
 	minRate, rate float64 // bytes per second
 	cleanRate     float64 // of the latest round without congestion
@@ -77,25 +78,27 @@ type searchRound struct {
 	minTransit  time.Duration
 }
 
+// setCapacity restarts the search if capacity has changed.
+func (r *rateSearch) setCapacity(capacity units.Rate) {
+	if minRate := capacityShare * float64(capacity) / 8; minRate != r.minRate {
+		*r = rateSearch{minRate: minRate, rate: minRate}
+	}
+}
+
 func (r *rateSearch) countSent(label *Label) {
 	r.latestPath = label.Route.Path
 	r.unprobedSize += label.WireSize
 	r.round.sentSize += label.WireSize
 }
 
-// IsProbeDue reports whether TakeProbe would return a path. Above the capacity, probes continue without
-// a backlog, because a TCP sender that a slower link paces never fills the shaper's queue.
-func (s *Scheduler) IsProbeDue(now mesh.Time) bool {
-	r := &s.search
+// isProbeDue needs no backlog above the capacity,
+// because a TCP sender that a slower link paces never fills the shaper's queue.
+func (r *rateSearch) isProbeDue(now mesh.Time) bool {
 	return r.unprobedSize >= probeSpacing && now >= r.nextProbeTime && (r.rate > r.minRate || r.hasBacklog && now >= r.resumeTime)
 }
 
-// TakeProbe returns the path on which the caller must send a probe now, if one is due.
-func (s *Scheduler) TakeProbe(now mesh.Time) (path mesh.Path, isDue bool) {
-	if !s.IsProbeDue(now) {
-		return mesh.Path{}, false
-	}
-	r := &s.search
+// takeProbe returns the path of a probe that is sent now.
+func (r *rateSearch) takeProbe(now mesh.Time) mesh.Path {
 	hasTimedOut := r.unansweredTime != 0 && now.Sub(r.unansweredTime) >= answerTimeout
 	// A baseline from before an idle time may be that of another route.
 	wasIdle := now.Sub(r.nextProbeTime) >= answerTimeout
@@ -107,12 +110,10 @@ func (s *Scheduler) TakeProbe(now mesh.Time) (path mesh.Path, isDue bool) {
 		r.unansweredTime = now
 	}
 	r.hasBacklog, r.unprobedSize, r.nextProbeTime = false, 0, now.Add(probeInterval)
-	return r.path, true
+	return r.path
 }
 
-// HandleAnswer takes the answer to a probe on path.
-func (s *Scheduler) HandleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
-	r := &s.search
+func (r *rateSearch) handleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
 	if path != r.path {
 		return
 	}
@@ -128,7 +129,6 @@ func (s *Scheduler) HandleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
 	if r.round.answerCount == roundAnswerCount {
 		r.finishRound(now, answer)
 		r.lastAnswer, r.round = answer, searchRound{startTime: now}
-		s.shaper.setRate(now, r.rate)
 	}
 }
 
