@@ -1,4 +1,4 @@
-# Brief 100 ms latency spikes on a trunk and on uplinks. They must cause no failure verdict and hardly any move.
+# Brief 100 ms latency spikes on a trunk and on uplinks. They must cause no failover and hardly any move.
 name: latency-spikes
 extends: veltora.yaml
 duration: 60s
