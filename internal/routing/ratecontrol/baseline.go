@@ -23,6 +23,23 @@ func (t transitTime) sub(other transitTime) time.Duration {
 	return time.Duration((t - other) << (64 - transitTimeBits) >> (64 - transitTimeBits))
 }
 
+// maxSmoothedCount packets have a mean that is exact to about a millisecond on a cellular link.
+const maxSmoothedCount = 64
+
+// smoothedTransit is the mean transit time of about the latest maxSmoothedCount packets. The zero value has none.
+type smoothedTransit struct {
+	mean  transitTime
+	count float64
+}
+
+func (s *smoothedTransit) addSamples(mean transitTime, count float64) {
+	if s.count == 0 {
+		s.mean = mean
+	}
+	s.count = min(s.count, maxSmoothedCount) + count
+	s.mean = s.mean.add(scaleDuration(mean.sub(s.mean), count/s.count))
+}
+
 // windowedMinimum is the lowest transit time of the current and the previous bucket. The zero value has no sample.
 type windowedMinimum struct {
 	current, previous transitTime

@@ -81,6 +81,15 @@ type pathState struct {
 	sent     usage
 }
 
+// getDemand returns the outbound rates: the measured ones of non-critical flows if there are any, and otherwise the declared ones.
+func (s *pathState) getDemand() priorityRates {
+	demand := s.load.Rates
+	if s.sent.bytes != (mesh.SentBytes{}) && s.load.HasNonCriticalFlows {
+		copy(demand[firstLimitedPriority:], s.sent.rates[firstLimitedPriority:])
+	}
+	return demand
+}
+
 // New returns a Controller that does nothing until it has a data plane.
 func New(options Options) *Controller {
 	return &Controller{
@@ -235,17 +244,21 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	if !state.load.HasNonCriticalFlows && !limiter.hasLimits() {
 		return
 	}
-	demand := &state.load.Rates
-	if state.sent.bytes != (mesh.SentBytes{}) && state.load.HasNonCriticalFlows {
-		demand = &state.sent.rates
-	}
 	congestion := limiter.getSignal(now)
 	if !limiter.hasOwnReports(now) {
 		for _, group := range state.groups {
 			congestion = slices.MaxFunc([]signal{congestion, group.outboundSignal}, compareSignals)
 		}
 	}
-	if (congestion != signal{} || limiter.hasLimits()) && limiter.adjustLimits(now, elapsedTime, congestion, demand) {
+	if congestion == (signal{}) && !limiter.hasLimits() {
+		return
+	}
+	demand := state.getDemand()
+	load := &demand
+	if len(state.groups) > 0 {
+		load = &state.groups[len(state.groups)-1].outboundLoad
+	}
+	if limiter.adjustLimits(now, elapsedTime, congestion, &demand, load) {
 		c.dataPlane.SetRateLimits(state.path, limiter.published)
 	}
 }

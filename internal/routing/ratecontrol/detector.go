@@ -20,7 +20,7 @@ const (
 	// surgeFactor is the growth of a path's packet rate that can explain a step of its delay.
 	surgeFactor = 1.5
 	// episodeTimeout ends an episode without a report. It outlasts the senders' pause between two tests of a link's rate.
-	episodeTimeout = 10 * time.Second
+	episodeTimeout = 15 * time.Second
 
 	// maxToleratedDelay covers the variation of a radio link. A longer delay that did not respond is a change of route.
 	maxToleratedDelay = 50 * time.Millisecond
@@ -43,6 +43,7 @@ const (
 type detector struct {
 	periodCounter
 	baseline   windowedMinimum
+	smoothed   smoothedTransit
 	deviation  time.Duration // of one packet's delay
 	queueDelay time.Duration // a lower bound, in the latest period
 
@@ -97,8 +98,9 @@ func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isOnse
 	hasSurged := d.updatePacketRate(latest)
 	isGrowing := d.queueDelay > previousDelay+noise
 	hasLoss := d.loss.getBound(-1) > d.toleratedLoss+onsetLoss
-	return d.delayedCount > 0 && hasSurged ||
-		d.delayedCount >= onsetPeriodCount && (isGrowing || hasLoss && d.lossyCount > 1) ||
+	// The periods of a thin path are longer than a spike.
+	isFull := hasLoss && d.lossyCount > 1 && (d.delayedCount >= onsetPeriodCount || d.delayedCount > 1 && latest.duration > 2*controlInterval)
+	return isFull || d.delayedCount > 0 && hasSurged || d.delayedCount >= onsetPeriodCount && isGrowing ||
 		d.lossyCount >= onsetPeriodCount && hasLoss
 }
 
@@ -109,19 +111,22 @@ func (d *detector) updateQueueDelay(latest period, probeFloor *windowedMinimum) 
 		return 0
 	}
 	if d.baseline.isExpired(latest.endTime) {
-		d.deviation = latest.deviation
+		d.deviation, d.smoothed = latest.deviation, smoothedTransit{}
 	}
 	d.deviation += scaleDuration(latest.deviation-d.deviation, deviationGain)
 	// The minimum of a few hundred means is about three standard errors below their expectation.
 	standardError := scaleDuration(d.deviation, 1/math.Sqrt(latest.delayCount))
 	d.baseline.addSample(latest.endTime, latest.meanTransit.add(3*standardError))
+	// The margin of one short period would hide a queue of that size on a thin path with much jitter.
+	d.smoothed.addSamples(latest.meanTransit, latest.delayCount)
+	d.baseline.addSample(latest.endTime, d.smoothed.mean.add(scaleDuration(d.deviation, 2/math.Sqrt(d.smoothed.count))))
 	excess := d.baseline.getExcess(latest.meanTransit)
 	if probeFloor != nil && !probeFloor.isExpired(latest.endTime) {
 		excess = max(excess, probeFloor.getExcess(latest.meanTransit)-3*d.deviation)
 	}
-	d.queueDelay = max(excess-standardError, 0)
+	d.queueDelay = max(excess-standardError/2, 0)
 	d.delayedCount++
-	if d.queueDelay <= onsetDelay+d.toleratedDelay {
+	if d.queueDelay <= onsetDelay+d.toleratedDelay+standardError {
 		d.delayedCount = 0
 	}
 	return time.Millisecond + 4*standardError
@@ -161,12 +166,15 @@ func (d *detector) adoptBaseline(now mesh.Time, probeFloor *windowedMinimum) {
 	d.toleranceDuration = min(max(2*d.toleranceDuration, minToleranceDuration), maxToleranceDuration)
 	d.toleratedLoss, d.toleranceEndTime = d.overload.late.getBound(1), now.Add(d.toleranceDuration)
 	d.loss = d.overload.late
-	d.toleratedDelay = min(max(d.toleratedDelay, d.overload.queueDelay), maxToleratedDelay)
-	d.baseline, d.queueDelay, d.delayedCount, d.overload = windowedMinimum{}, 0, 0, overload{}
+	if d.queueDelay > delayTargets[firstLimitedPriority] {
+		d.toleratedDelay = min(max(d.toleratedDelay, d.overload.queueDelay), maxToleratedDelay)
+		d.baseline, d.queueDelay, d.delayedCount = windowedMinimum{}, 0, 0
+		if probeFloor != nil {
+			*probeFloor = windowedMinimum{}
+		}
+	}
+	d.overload = overload{}
 	if !d.hasResponded {
 		d.episodeEndTime = 0
-	}
-	if probeFloor != nil {
-		*probeFloor = windowedMinimum{}
 	}
 }

@@ -34,30 +34,39 @@ type riskGroup struct {
 	// The members that were added in the current step.
 	inbound, outbound vote
 	signals           []signal
+	load              priorityRates
 
-	inboundLoss lossCount // of all members, cumulative
+	inboundLoss pooledLoss
 
 	// The results of the latest step.
 	isInboundCongested bool
+	outboundLoad       priorityRates
 	outboundSignal     signal // the median of the members' reports; zero unless most have one
 }
+
+// pooledLoss counts the packets of a group's members, cumulatively: at index 1 those that met a queue, and at 0
+// the others. A thin path reveals the loss of a full buffer late, which must not look like a policer once that has drained.
+type pooledLoss [2]lossCount
 
 // membership is a path's part in a riskGroup.
 type membership struct {
 	*riskGroup
-	previousLoss lossCount // the group's inboundLoss at the end of the path's previous period
+	previousLoss pooledLoss // the group's inboundLoss at the end of the path's previous period
 }
 
 // poolLoss adds the loss of latest to the path's groups, and reports whether one is congested. It then replaces
 // that loss with the group's. Otherwise thin paths, which seldom lose a packet, would take a policer from the others.
 func (s *pathState) poolLoss(latest *period) (isGroupCongested bool) {
-	own := latest.lossCount
+	own, kind := latest.lossCount, 0
+	if s.detector.queueDelay > onsetDelay {
+		kind = 1
+	}
 	for index := range s.groups {
 		group := &s.groups[index]
-		group.inboundLoss.add(own)
+		group.inboundLoss[kind].add(own)
 		pooled := lossCount{
-			expectedCount: group.inboundLoss.expectedCount - group.previousLoss.expectedCount,
-			lostCount:     group.inboundLoss.lostCount - group.previousLoss.lostCount,
+			expectedCount: group.inboundLoss[kind].expectedCount - group.previousLoss[kind].expectedCount,
+			lostCount:     group.inboundLoss[kind].lostCount - group.previousLoss[kind].lostCount,
 		}
 		group.previousLoss = group.inboundLoss
 		if group.isInboundCongested && (!isGroupCongested || pooled.getBound(0) > latest.getBound(0)) {
@@ -97,6 +106,9 @@ func (v *vote) takeResult() bool {
 
 func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
 	g.inbound.addMember(member.path.Site, member.detector.isCongested(now))
+	for priority, rate := range member.getDemand() {
+		g.load[priority] += rate
+	}
 	// A receiver does not report a path with critical flows alone.
 	if !member.load.HasNonCriticalFlows {
 		return
@@ -114,25 +126,37 @@ func (g *riskGroup) summarizeMembers() {
 		slices.SortFunc(g.signals, compareSignals)
 		g.outboundSignal = g.signals[(len(g.signals)-silentCount-1)/2]
 	}
-	g.signals = g.signals[:0]
+	g.signals, g.outboundLoad, g.load = g.signals[:0], g.load, priorityRates{}
 }
 
 func compareSignals(a, b signal) int {
 	return cmp.Or(cmp.Compare(a.queueDelay, b.queueDelay), cmp.Compare(a.loss, b.loss))
 }
 
-// findGroups returns the groups of path, which it creates if necessary. A path that the inventory lacks has none.
-func (c *Controller) findGroups(path mesh.Path) []membership {
+// findGroups returns the groups of path, which it creates if necessary.
+func (c *Controller) findGroups(path mesh.Path) (groups []membership) {
+	keys, keyCount := c.listGroupKeys(path)
+	for _, key := range keys[:keyCount] {
+		if c.groups[key] == nil {
+			c.groups[key] = &riskGroup{key: key}
+		}
+		groups = append(groups, membership{riskGroup: c.groups[key], previousLoss: c.groups[key].inboundLoss})
+	}
+	return groups
+}
+
+// listGroupKeys returns no key for a path that the inventory lacks.
+func (c *Controller) listGroupKeys(path mesh.Path) (keys [2]groupKey, keyCount int) {
 	leg := path.FirstLeg()
 	local, isLocalKnown := c.findTrunk(c.options.Site, leg.Local)
 	remote, isRemoteKnown := c.findTrunk(leg.Site, leg.Remote)
 	switch {
 	case !isLocalKnown || !isRemoteKnown:
-		return nil
+		return keys, 0
 	case local == remote:
-		return []membership{c.joinGroup(groupKey{kind: localUplink, uplink: path.Local})}
+		return [2]groupKey{{kind: localUplink, uplink: path.Local}}, 1
 	}
-	return []membership{c.joinGroup(groupKey{kind: localTrunk, uplink: path.Local}), c.joinGroup(remote)}
+	return [2]groupKey{{kind: localTrunk, uplink: path.Local}, remote}, 2
 }
 
 func (c *Controller) findTrunk(id mesh.SiteID, uplink mesh.UplinkIndex) (key groupKey, ok bool) {
@@ -141,11 +165,4 @@ func (c *Controller) findTrunk(id mesh.SiteID, uplink mesh.UplinkIndex) (key gro
 		return groupKey{}, false
 	}
 	return groupKey{kind: remoteTrunk, region: site.RegionID, carrier: site.Uplinks[uplink].CarrierID}, true
-}
-
-func (c *Controller) joinGroup(key groupKey) membership {
-	if c.groups[key] == nil {
-		c.groups[key] = &riskGroup{key: key}
-	}
-	return membership{riskGroup: c.groups[key], previousLoss: c.groups[key].inboundLoss}
 }

@@ -32,11 +32,11 @@ const (
 	// up to maxRiseRate, which overshoots a link's rate by a sixth within minFeedbackDelay.
 	minRiseRate      = 0.03
 	maxRiseRate      = 0.7
-	riseDoublingTime = 600 * time.Millisecond
+	riseDoublingTime = 750 * time.Millisecond
 	// policerRiseDelay postpones that after loss without a queue. Each test of a policer's rate costs critical packets too.
 	policerRiseDelay = 2 * time.Second
 	// riseOffset is added to an estimate before it rises by a fraction, so that small senders gain on large ones.
-	riseOffset = float64(50 * units.Kbit)
+	riseOffset = float64(16 * units.Kbit)
 
 	// A limit is at least floorShare of the rate that it first met, within these bounds. The upper keeps TCP out of timeouts.
 	floorShare         = 0.02
@@ -74,7 +74,8 @@ func getYieldWeight(priority int) float64 {
 }
 
 // adjust applies congestion to the limit. demand is the measured or the declared rate of the class.
-func (c *classLimit) adjust(now mesh.Time, elapsedTime time.Duration, priority int, congestion signal, demand float64) {
+// gain is the inverse of the share of the link's load that yields with the class.
+func (c *classLimit) adjust(now mesh.Time, elapsedTime time.Duration, priority int, congestion signal, demand, gain float64) {
 	weight := getYieldWeight(priority)
 	excessDelay := max(congestion.queueDelay-delayTargets[priority], 0)
 	if excessDelay == 0 && congestion.loss == 0 {
@@ -88,17 +89,23 @@ func (c *classLimit) adjust(now mesh.Time, elapsedTime time.Duration, priority i
 		c.rate, c.estimate = demand, demand
 	}
 	if usedRate := min(c.rate, demand); now >= c.nextCutTime && usedRate > 0 {
-		drainedRate := usedRate / (1 + min(max(congestion.growth, minQueueGrowth), maxQueueGrowth))
-		c.floor = min(max(c.floor, floorShare*usedRate, minFloor), maxFloor)
-		c.estimate = max(min(c.estimate, drainedRate*math.Exp(-weight*(backoffShare+congestion.loss))), c.floor)
+		c.cutEstimate(usedRate, weight, gain, congestion)
 		// The data and its report may each wait in a queue.
 		c.nextCutTime = now.Add(minFeedbackDelay + 2*congestion.queueDelay)
 	}
-	c.rate = max(c.estimate*math.Exp(-excessDelay.Seconds()/drainTime.Seconds()), c.floor)
+	c.rate = max(c.estimate*math.Exp(-gain*excessDelay.Seconds()/drainTime.Seconds()), c.floor)
 	c.congestionTime, c.riseTime = now, now
 	if congestion.queueDelay <= delayTargets[mesh.PriorityCount-1] {
 		c.riseTime = now.Add(policerRiseDelay)
 	}
+}
+
+// cutEstimate lowers the estimate to what the link delivered of usedRate.
+func (c *classLimit) cutEstimate(usedRate, weight, gain float64, congestion signal) {
+	growth := min(max(congestion.growth, minQueueGrowth), maxQueueGrowth)
+	cut := gain * (math.Log1p(growth) + weight*(backoffShare+congestion.loss))
+	c.floor = min(max(c.floor, floorShare*usedRate, minFloor), maxFloor)
+	c.estimate = max(min(c.estimate, usedRate*math.Exp(-cut)), c.floor)
 }
 
 func (c *classLimit) raise(now mesh.Time, elapsedTime time.Duration, weight, demand float64) {

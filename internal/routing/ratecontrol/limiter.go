@@ -12,6 +12,9 @@ import (
 // publishedResolution is the relative change of a limit that the data plane is told.
 const publishedResolution = 0.01
 
+// maxGain keeps the control loop stable if the local site's traffic is unlike that of the other senders.
+const maxGain = 3
+
 // limiter holds the limits of the outbound direction of a path. The zero value has none.
 type limiter struct {
 	reported   signal    // by the latest report
@@ -47,16 +50,29 @@ func (l *limiter) getSignal(now mesh.Time) signal {
 }
 
 // adjustLimits reports whether l.published has changed.
-func (l *limiter) adjustLimits(now mesh.Time, elapsedTime time.Duration, congestion signal, demand *priorityRates) bool {
+func (l *limiter) adjustLimits(now mesh.Time, elapsedTime time.Duration, congestion signal, demand, load *priorityRates) bool {
 	hasChanged := false
 	for priority := firstLimitedPriority; priority < mesh.PriorityCount; priority++ {
 		class, published := &l.classes[priority], float64(l.published[priority])
-		class.adjust(now, elapsedTime, priority, congestion, float64(demand[priority]))
+		class.adjust(now, elapsedTime, priority, congestion, float64(demand[priority]), computeGain(load, priority))
 		if math.Abs(class.rate-published) > publishedResolution*published {
 			l.published[priority], hasChanged = units.Rate(class.rate), true
 		}
 	}
 	return hasChanged
+}
+
+// computeGain returns by how much more than the link's overload a priority must cut, because the
+// higher priorities of load do not yield. The local site's traffic stands for that of all senders.
+func computeGain(load *priorityRates, priority int) float64 {
+	var total, yielding units.Rate
+	for index, rate := range load {
+		total += rate
+		if index >= priority {
+			yielding += rate
+		}
+	}
+	return min(float64(total+1)/float64(yielding+1), maxGain)
 }
 
 type priorityRates = [mesh.PriorityCount]units.Rate

@@ -12,6 +12,9 @@ const (
 	responseTimeout = 1500 * time.Millisecond
 	// partialResponseTimeout is added once the senders have had some effect, because the load of a mass failover settles later.
 	partialResponseTimeout = 5 * time.Second
+	// fullBufferTimeout is added if there are both delay and loss. That is most likely a full buffer, and the
+	// thin paths that cross it take seconds to notice, while the tests that its loss causes add to its load.
+	fullBufferTimeout = 2500 * time.Millisecond
 	// progressFactor is the fraction to which delay or loss must fall within the timeout if the senders cause it.
 	progressFactor = 0.75
 	// minVerdictLostCount losses estimate a loss rate to within about a quarter.
@@ -68,6 +71,9 @@ func (o *overload) addPeriod(latest period, queueDelay time.Duration, isLossy bo
 	}
 	if o.hasImproved {
 		age -= partialResponseTimeout
+	}
+	if isLossy && queueDelay > onsetDelay {
+		age -= fullBufferTimeout
 	}
 	// A thin path needs longer to count its loss, but not without bound.
 	return age >= responseTimeout && (!isLossy || o.late.lostCount >= minVerdictLostCount) || age >= partialResponseTimeout
