@@ -16,8 +16,7 @@ const (
 // CompareLoss tests whether the path has the loss of faulty, which became known at startTime. It takes only later samples, because
 // the fault may have just begun: the path's own, or those of a risk group that crosses the part of the network where the fault is.
 func (p *Path) CompareLoss(now, startTime mesh.Time, faulty *Estimate) Comparison {
-	// The run that showed the fault first is one that was high by chance.
-	percent := (faulty.Lower.LossPercent + faulty.Mean.LossPercent) / 2
+	percent := faulty.Mean.LossPercent
 	if own := p.series.countLoss(now, startTime).compare(percent); own != ComparisonUnknown || p.path.IsRelayed() {
 		return own
 	}
@@ -33,8 +32,7 @@ func (p *Path) CompareLoss(now, startTime mesh.Time, faulty *Estimate) Compariso
 	if now.Sub(p.reportedCounts.time) > shortestSpan {
 		remote = lossCount{}
 	}
-	// Other paths of the group may miss the fault, so it must show half of the loss absent.
-	if local.compare(percent/2) == ComparisonUnaffected || remote.compare(percent/2) == ComparisonUnaffected {
+	if local.compare(percent) == ComparisonUnaffected || remote.compare(percent) == ComparisonUnaffected {
 		return ComparisonUnaffected
 	}
 	return ComparisonUnknown

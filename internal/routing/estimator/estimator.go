@@ -132,9 +132,24 @@ func (e *Estimator) updateLoss(now mesh.Time, groups *uplinkGroups) {
 		groupRuns := group.series.sumRuns(now, maxReportedAge)
 		return groupRuns[estimate.span].countLoss().contradicts(estimate.Mean)
 	}
-	if estimate.isValid(now) && (isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup)) {
+	if estimate.isValid(now) && (isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup) ||
+		groups.countOtherRoutes(now, estimate.span).contradicts(estimate.Mean)) {
 		*estimate = groupEstimate{}
 	}
+}
+
+// countOtherRoutes returns the packets in span of all routes but the one with the most losses, which a remote trunk may explain.
+func (u *uplinkGroups) countOtherRoutes(now mesh.Time, span int) lossCount {
+	var total, worst lossCount
+	for _, existing := range u.routes {
+		routeRuns := existing.series.sumRuns(now, maxReportedAge)
+		packets := routeRuns[span].countLoss()
+		total = lossCount{total.count + packets.count, total.lostCount + packets.lostCount}
+		if packets.lostCount > worst.lostCount {
+			worst = packets
+		}
+	}
+	return lossCount{total.count - worst.count, total.lostCount - worst.lostCount}
 }
 
 func (u *uplinkGroups) findRoute(localTrunk, remoteTrunk Trunk) *route {

@@ -17,10 +17,14 @@ func TestLossIsBlamedOnTheSmallestGroupThatExplainsIt(t *testing.T) {
 		// expectedScopes is the blame on a path without samples, by the region of its site. A clean path has no loss.
 		expectedScopes map[config.RegionID]estimator.Scope
 	}{
-		"uplink":      {regions{1, 2, 3, 4}, nil, map[config.RegionID]estimator.Scope{1: uplink, 2: uplink, 9: uplink}},
-		"local trunk": {regions{2, 3, 4}, regions{1}, map[config.RegionID]estimator.Scope{1: clean, 2: transit, 9: transit}},
-		"one peer":    {regions{2}, regions{1, 2, 3}, map[config.RegionID]estimator.Scope{1: clean, 2: clean, 9: clean}},
-		"two peers":   {regions{2, 3}, nil, map[config.RegionID]estimator.Scope{1: clean, 2: clean, 9: clean}},
+		"uplink":       {regions{1, 2, 3, 4}, nil, map[config.RegionID]estimator.Scope{1: uplink, 2: uplink, 9: uplink}},
+		"local trunk":  {regions{2, 3, 4}, regions{1}, map[config.RegionID]estimator.Scope{1: clean, 2: transit, 9: transit}},
+		"remote trunk": {regions{2, 2, 2}, regions{1, 3, 4}, map[config.RegionID]estimator.Scope{1: clean, 2: transit, 3: clean, 9: clean}},
+		"remote trunk with most of the data": {
+			regions{2, 2, 2, 2}, regions{3}, map[config.RegionID]estimator.Scope{1: clean, 2: transit, 3: clean, 9: clean},
+		},
+		"one peer":  {regions{2}, regions{1, 2, 3}, map[config.RegionID]estimator.Scope{1: clean, 2: clean, 9: clean}},
+		"two peers": {regions{2, 3}, nil, map[config.RegionID]estimator.Scope{1: clean, 2: clean, 9: clean}},
 		"a minority of the peers": {
 			regions{1, 2, 3}, regions{1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 4}, map[config.RegionID]estimator.Scope{1: clean, 2: clean, 9: clean},
 		},

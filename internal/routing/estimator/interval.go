@@ -4,7 +4,7 @@ import "math"
 
 const (
 	// lossScore is the confidence of a loss bound, as a standard normal score. It is high because
-	// every run of every path is tested ten times a second, and a flow should move falsely once an hour at most.
+	// every run of every path is tested ten times a second, and chance losses must not move flows.
 	lossScore = 3.5
 	// delayScore is the same for latency and jitter, whose runs must also have minRunLength samples.
 	delayScore = 2.0

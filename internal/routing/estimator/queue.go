@@ -13,6 +13,8 @@ const (
 	maxBaselineAge = 2 * minBaselineAge
 	// minQueueDelayMs is the smallest growth that the timestamps resolve.
 	minQueueDelayMs = 0.3
+	// queueScore is low, because a false queue only shifts weights, and a late one overloads a link.
+	queueScore = 1.4
 	// The histogram's bins widen by a factor of the square root of 2, from minQueueDelayMs to 600 ms.
 	binCount = 24
 	// A queueGroup keeps the histograms of the last slotCount updates.
@@ -64,13 +66,13 @@ func (g *queueGroup) update(now mesh.Time) {
 	g.slots[g.slotIndex], g.slotTimes[g.slotIndex] = histogram{}, 0
 }
 
-// boundMedian returns a lower confidence bound of the median: the order statistic three standard deviations below the middle.
+// boundMedian returns a lower confidence bound of the median: the order statistic queueScore standard deviations below the middle.
 func (h *histogram) boundMedian() (delayMs float64) {
 	var sampleCount int32
 	for _, count := range h {
 		sampleCount += count
 	}
-	rank := float64(sampleCount)/2 - 1.5*math.Sqrt(float64(sampleCount)) - float64(h[0])
+	rank := float64(sampleCount)/2 - queueScore*math.Sqrt(float64(sampleCount))/2 - float64(h[0])
 	if rank <= 0 {
 		return 0
 	}

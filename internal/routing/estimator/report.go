@@ -123,9 +123,10 @@ func (p *Path) SetSiteReports(minSendTime mesh.Time, reports []wire.Report, isRe
 	}
 	received, isEmpty := siteReport{site: p.path.Site, time: minSendTime}, true
 	for _, report := range reports {
-		if report.Kind == wire.ReportUplinkLoss {
+		switch report.Kind {
+		case wire.ReportUplinkLoss:
 			received.uplinks[report.Uplink], isEmpty = decodeReport(minSendTime, report), false
-		} else if report.Kind == wire.ReportTrunkLoss {
+		case wire.ReportTrunkLoss:
 			received.trunks[report.Uplink], isEmpty = decodeReport(minSendTime, report), false
 		}
 	}

@@ -147,6 +147,7 @@ func (p *Prober) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.
 		data.missingCount = 0
 	}
 	data.settlingCount = min(data.settlingCount, data.missingCount)
+	missingTime := min(startTime, data.gapStartTime)
 	if data.settlingCount > 0 && now >= data.settleTime {
 		lostCount, startTime = data.settlingCount, data.missingTime
 		data.missingCount, data.settlingCount = data.missingCount-lostCount, 0
@@ -154,7 +155,7 @@ func (p *Prober) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.
 	data.retractableCount += lostCount
 	if data.settlingCount == 0 && data.missingCount > 0 {
 		data.settlingCount, data.settleTime = data.missingCount, now.Add(monitor.getReorderTime())
-		data.missingTime = min(startTime, data.gapStartTime)
+		data.missingTime = missingTime
 	}
 	if receivedCount > 0 || lostCount != 0 {
 		monitor.recordInboundLoss(now, startTime, receivedCount+lostCount, lostCount)

@@ -120,8 +120,8 @@ func TestBothEndsCountDataLoss(t *testing.T) {
 		apply                  func(f *tunnelFixture)
 		minPercent, maxPercent float64
 	}{
-		"no loss":                     {apply: func(*tunnelFixture) {}},
-		"loss for half of the window": {apply: func(f *tunnelFixture) { f.streamFor(5*time.Second, 1) }, minPercent: 4.5, maxPercent: 6},
+		"no loss":     {apply: func(*tunnelFixture) {}},
+		"steady loss": {apply: func(f *tunnelFixture) { f.streamFor(mesh.MaxMeasurementAge, 1) }, minPercent: 8, maxPercent: 10.5},
 		"loss before the first reading": {
 			initialCounters: mesh.DataCounters{Expected: 5000, Received: 100}, apply: func(*tunnelFixture) {},
 		},

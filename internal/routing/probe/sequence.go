@@ -20,8 +20,10 @@ type inboundState struct {
 
 	missing      uint64    // bit i is set if probe sequenceNumber-1-i has not arrived
 	settling     uint64    // those of them that were missing when settleTime was set
-	gapStartTime mesh.Time // the missing probes were due after it
+	gapStartTime mesh.Time // the settling probes were due after it
 	settleTime   mesh.Time // when they count as lost and not as reordered; mesh.Never if there are none
+	// laterGapStartTime is the gapStartTime of the missing probes that are not settling.
+	laterGapStartTime mesh.Time
 
 	packetCount uint32 // of probes and data packets, cumulative
 	lostCount   uint16
@@ -37,8 +39,8 @@ func (s *inboundState) recordProbe(arrivalTime mesh.Time, probe *wire.Probe, cou
 		s.missing &^= 1 << (s.sequenceNumber - 1 - probe.SequenceNumber)
 		return false
 	}
-	if s.missing == 0 {
-		s.gapStartTime = s.arrivalTime
+	if s.missing&^s.settling == 0 {
+		s.laterGapStartTime = s.arrivalTime
 	}
 	if gap := probe.SequenceNumber - s.sequenceNumber - 1; isContinuous && countsGaps && gap <= maxSequenceGap {
 		s.missing, s.settling = s.missing<<(gap+1)|(1<<gap-1), s.settling<<(gap+1)
@@ -60,7 +62,7 @@ func (s *inboundState) isNewerThan(probe *wire.Probe) bool {
 // startSettling starts the reorder time of the missing probes, unless that of earlier ones is running.
 func (s *inboundState) startSettling(settleTime mesh.Time) {
 	if s.missing != 0 && s.settleTime == mesh.Never {
-		s.settling, s.settleTime = s.missing, settleTime
+		s.settling, s.settleTime, s.gapStartTime = s.missing, settleTime, s.laterGapStartTime
 	}
 }
 

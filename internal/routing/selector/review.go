@@ -100,7 +100,7 @@ func (p *Planner) prepareExit(now mesh.Time, group *Group, plan *Plan, ranked *r
 	})
 	for sharedCount := range 3 {
 		for _, c := range ranked.candidates {
-			isEligible := isUncertain(c) && c.Tier < TierBad && !(c.isFallback() && hasUncertainTunnel && age < comparisonTimeout)
+			isEligible := isUncertain(c) && c.Tier < TierBad && (!c.isFallback() || !hasUncertainTunnel || age >= comparisonTimeout)
 			if isEligible && countSharedUplinks(c.Path, group.Current.Path) == sharedCount && len(plan.Boosts) < maxBoostCount {
 				plan.Boosts = append(plan.Boosts, c.PathState)
 			}

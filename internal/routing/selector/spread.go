@@ -10,7 +10,7 @@ import (
 const (
 	// A path's weight falls by a factor of e for each queue scale by which its queue has grown
 	// more than the least grown one. Critical flows are few and small, so the others yield first.
-	queueScaleMs         = 1.0
+	queueScaleMs         = 0.3
 	criticalQueueScaleMs = 8.0
 	// sharedUplinkWeight applies for each uplink that a path shares with the lowest-cost one.
 	// Critical flows take that one, so a first overload then hits a link that they do not use.
