@@ -29,9 +29,11 @@ type entry struct {
 	mutex sync.Mutex
 	// path is the flow table's decision. Until a remote site's binding arrives, it is the
 	// path of that site's first packet. It is zero while a decision is pending and after a refusal.
-	path        mesh.Path
-	isRefused   bool
-	isDenied    bool     // by a policy; it overrides path
+	path      mesh.Path
+	isRefused bool
+	isDenied  bool // by a policy; it overrides path
+	// otherSender is a site other than that of path from which a packet came since the last visit, or 0.
+	otherSender mesh.SiteID
 	heldPackets [][]byte // while not empty, later packets queue behind them
 	activity    activity
 	label       flowLabel // only the core's goroutine changes it

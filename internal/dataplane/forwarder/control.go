@@ -69,6 +69,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 		}
 	}
 	f.control.changedEntries = nil
+	f.followSenders(table)
 
 	entries, hasMore := f.newEntries.takeItems(maxOpensPerStep)
 	for _, e := range entries {
@@ -81,6 +82,19 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if now >= f.control.nextSweepTime {
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
 		f.sweepEntries(now, table)
+	}
+}
+
+// followSenders sends the replies of each inbound flow to the site that its packets now come from, if that site has bound it.
+func (f *Forwarder) followSenders(table *flow.Table) {
+	for _, e := range f.divertedEntries.takeAll() {
+		e.mutex.Lock()
+		sender := e.otherSender
+		e.mutex.Unlock()
+		if e.control.isTracked && !e.control.isDeleted && table.FindByTuple(e.key.FiveTuple()) != nil {
+			table.PreferSender(e.key.FiveTuple(), sender)
+			f.copyDecision(table, e)
+		}
 	}
 }
 
@@ -182,6 +196,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	e.mutex.Lock()
 	latest, previous := e.activity, e.control.visitedActivity
+	e.otherSender = 0
 	e.mutex.Unlock()
 	if e.control.visitedActivity = latest; latest != previous {
 		e.control.activityTime = now

@@ -66,6 +66,7 @@ type Forwarder struct {
 	deviceOutput deviceOutput
 
 	newEntries      workQueue[*entry]     // for Advance
+	divertedEntries workQueue[*entry]     // for Advance; see entry.otherSender
 	decidedEntries  workQueue[*entry]     // for the release goroutine
 	activatedPaths  workQueue[activePath] // for the discovery goroutine
 	discoverySignal chan struct{}

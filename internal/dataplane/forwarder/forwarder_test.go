@@ -200,3 +200,15 @@ func TestServerResumesConnectionUnderItsPolicy(t *testing.T) {
 		t.Errorf("policy %q, expected payment", selected)
 	}
 }
+
+func TestRepliesFollowTheSiteThatSendsForAService(t *testing.T) {
+	m := newTestMesh(t)
+	tuple, gateways := serviceTuple.Reverse(), []*testSite{m.hub, m.addSite(2)}
+	m.advanceTime(2 * time.Minute)
+	for _, gateway := range append(gateways, gateways...) {
+		gateway.decision = m.server.decision
+		gateway.transferPackets(m.client, newPacket(tuple, 0))
+		m.advanceTime(2 * sweepInterval)
+		m.client.transferPackets(gateway, newPacket(tuple.Reverse(), 0))
+	}
+}

@@ -142,8 +142,14 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 		e.mutex.Lock()
 		e.activity.receivedBytes += uint64(len(packet))
 		e.activity.recordFlags(header.TCPFlags)
-		isDenied := e.isDenied
+		isDenied, isDiverted := e.isDenied, e.otherSender == 0 && e.path.Site != path.Site && e.path.Site != 0
+		if isDiverted {
+			e.otherSender = path.Site
+		}
 		e.mutex.Unlock()
+		if isDiverted && w.divertedEntries.pushItem(e, e.isCritical) {
+			w.options.Wake()
+		}
 		if isDenied {
 			w.countDrop(DropDenied)
 			return false

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -51,7 +52,8 @@ func newTupleIndex() tupleIndex {
 	return tupleIndex{seed: maphash.MakeSeed(), chains: make(map[uint64]*Flow)}
 }
 
-// find returns the owned flow with key or, without one, the inbound binding that was updated last.
+// find returns the owned flow with key or, without one, the inbound binding that was updated last
+// among those of the site that comes first in the chain. The sequence numbers of two sites cannot be compared.
 func (x *tupleIndex) find(key TupleKey) *Flow {
 	var newest *Flow
 	for flow := x.chains[maphash.Comparable(x.seed, key)]; flow != nil; flow = flow.tuple.next {
@@ -59,11 +61,24 @@ func (x *tupleIndex) find(key TupleKey) *Flow {
 		case flow.tuple.key != key:
 		case flow.state != stateInbound:
 			return flow
-		case newest == nil || flow.sequence > newest.sequence:
+		case newest == nil || flow.path.Site == newest.path.Site && flow.sequence > newest.sequence:
 			newest = flow
 		}
 	}
 	return newest
+}
+
+// PreferSender makes FindByTuple prefer the inbound binding of site for tuple, if there is one, until a newer one arrives.
+// Two gateways on one LAN can each own a flow with the tuple, and only its packets tell which of them the LAN uses now.
+func (t *Table) PreferSender(tuple policy.FiveTuple, site mesh.SiteID) {
+	key := NewTupleKey(tuple)
+	for flow := t.tuples.chains[maphash.Comparable(t.tuples.seed, key)]; flow != nil; flow = flow.tuple.next {
+		if flow.tuple.key == key && flow.state == stateInbound && flow.path.Site == site {
+			t.tuples.remove(flow)
+			t.tuples.add(flow, key)
+			return
+		}
+	}
 }
 
 // add sets the tuple of flow, which must have none.

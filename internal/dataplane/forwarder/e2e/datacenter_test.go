@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+)
+
+const (
+	maxDataCenterOutage = time.Second
+	// dataCenterSettleTime passes before a fault, so that flows are established and peers know the drain, and again after it.
+	dataCenterSettleTime = 3 * time.Second
+	bulkEchoPort         = 7
+)
+
+// dataCenterTraffic is a TCP connection and UDP streams, of a critical policy and of the default one, between two hosts.
+type dataCenterTraffic struct {
+	connection net.Conn
+	streams    map[string]*echoStream
+}
+
+func startDataCenterTraffic(source *namespace, address string) dataCenterTraffic {
+	bulk := newVoiceOptions(address)
+	bulk.port = bulkEchoPort
+	traffic := dataCenterTraffic{
+		streams: map[string]*echoStream{"voice": source.startStream(newVoiceOptions(address)), "default": source.startStream(bulk)},
+	}
+	source.runInside(func() (err error) {
+		traffic.connection, err = net.DialTimeout("tcp", address+":80", time.Minute)
+		return err
+	})
+	source.tb.Cleanup(func() { _ = traffic.connection.Close() })
+	return traffic
+}
+
+// checkFault applies a fault under new flows in both directions, and checks what it costs each.
+func (d *dataCenter) checkFault(description string, applyFault func()) {
+	time.Sleep(time.Second) // for the peers to learn the states of the service
+	trafficByName := map[string]dataCenterTraffic{
+		"branch to LAN host":    startDataCenterTraffic(d.client.host, lanHostIPv4),
+		"branch to routed host": startDataCenterTraffic(d.client.host, routedHostIPv4),
+		"routed host to branch": startDataCenterTraffic(d.routedHost, d.server.getHostAddress()),
+	}
+	checkConnections := func() {
+		for name, traffic := range trafficByName {
+			if answer := callService(traffic.connection); answer != "ok" {
+				d.tb.Errorf("%s: the connection from %s got %q, expected ok", description, name, answer)
+			}
+		}
+	}
+	checkConnections()
+	time.Sleep(dataCenterSettleTime)
+	applyFault()
+	checkConnections()
+	time.Sleep(dataCenterSettleTime)
+	for _, traffic := range trafficByName {
+		for _, stream := range traffic.streams {
+			stream.stopSending()
+		}
+	}
+	for name, traffic := range trafficByName {
+		for policyName, stream := range traffic.streams {
+			outage := time.Duration(stream.finishStream().LostCount) * newVoiceOptions("").interval
+			d.tb.Logf("%s: %s, policy %s: outage %v", description, name, policyName, outage)
+			if outage >= maxDataCenterOutage {
+				d.tb.Errorf("%s: %s, policy %s: expected an outage below %v", description, name, policyName, maxDataCenterOutage)
+			}
+		}
+	}
+}
+
+func TestDataCenterSurvivesLossOfGatewayOrItsPort(t *testing.T) {
+	t.Parallel()
+	unplugLAN := func(d *dataCenter, site *testSite) { d.lanSwitch.runScript("ip link set dev port%d down", 1+site.id) }
+	crashProcess := func(_ *dataCenter, site *testSite) { _ = site.daemon.stopWithSignal(os.Kill) }
+	cutPower := func(d *dataCenter, site *testSite) {
+		site.gateway.runScript("ip link set dev lan down; ip link set dev mpls down; ip link set dev isp down")
+		crashProcess(d, site)
+	}
+	for name, testCase := range map[string]struct {
+		applyFault func(d *dataCenter, site *testSite)
+		hitsBackup bool
+	}{
+		"master's LAN port": {unplugLAN, false}, "master's process": {crashProcess, false}, "master's power": {cutPower, false},
+		"backup's power": {cutPower, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startDataCenter(t)
+			for _, host := range []*namespace{d.lanHost, d.routedHost, d.server.host} {
+				host.serveEcho(voicePort)
+				host.serveEcho(bulkEchoPort)
+				serveHTTP(host, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "ok") })
+			}
+			victim, backup := d.findMaster()
+			if testCase.hitsBackup {
+				victim = backup
+			}
+			d.checkFault(name, func() { testCase.applyFault(d, victim) })
+		})
+	}
+}
