@@ -43,6 +43,9 @@ Two of 300 random schedules, simulated, ended an edit as unknown where the promi
 | One replica is paused and two stop receiving. For 3 s the leader and its last follower still attract edits; the refusal of one is lost | A referral proved a round trip to the leader, and nothing about its quorum. The pre-votes of the two also counted as contact | Only responses count. After 400 ms without a quorum of them, the leader withdraws all referrals |
 | The leader's private uplink fails inbound, and its other trunk is overloaded. It leads for all 3.6 s of the fault | Raft checks the quorum in fixed periods of 1.5 s, and one stray response from each of two followers passes a period | The leader steps down after any second without a quorum of responses |
 
+A third schedule had a healthy new leader, which the resent edit reached after 1.4 s while its neighbors took 0.1 s. Retransmissions rotate over
+the paths that count as alive, so one loss on the best cost a timeout for each of the others. Each retransmission now also repeats its first fragment on the best path.
+
 Rejected by analysis: a shorter period in Raft, which would depose every new leader whose first round trip is longer; and
 followers that ignore such a leader, which leaves it refusing the vote that a group of three needs.
 

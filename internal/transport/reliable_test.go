@@ -207,3 +207,16 @@ func TestReassemblyMemoryIsBounded(t *testing.T) {
 		t.Errorf("receiver has %d reassemblies, expected one with no buffer", len(inbound))
 	}
 }
+
+func TestOneLossOnBestPathCostsOneTimeout(t *testing.T) {
+	network := newTestNetwork(t)
+	network.measureEcho(branchA, pathToBranchB)
+	sender, deadPath := network.getNode(branchA), mesh.Path{Site: branchB, Local: 2, Remote: 1}
+	sender.routes[branchB], sender.links[2].isDown = []mesh.Path{pathToBranchB, deadPath, deadPath, deadPath}, true
+	network.dropPacket(0)
+	sender.SendReliable(network.now, branchB, []byte{oneWay})
+	network.runFor(3 * roundTrip)
+	if count := network.getNode(branchB).countCopies([]byte{oneWay}); count != 1 {
+		t.Errorf("received %d copies, expected 1", count)
+	}
+}

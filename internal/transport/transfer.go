@@ -125,9 +125,7 @@ func (t *Transport) sendFragments(now mesh.Time, p *peer, x *transfer) {
 			continue
 		}
 		if !isRecent(now, sendTime, x.timeout) {
-			data := x.message[index*wire.FragmentSize : min(len(x.message), (index+1)*wire.FragmentSize)]
-			fragment := wire.Fragment{MessageID: x.id, MessageSize: uint64(len(x.message)), Index: uint64(index), Data: data}
-			if !t.Send(now, x.path, mesh.Urgent, wire.AppendFragment(t.messageBuffer[:0], fragment)) {
+			if !t.sendFragment(now, x.path, x, index) {
 				t.requestDiscovery(now, p)
 				return
 			}
@@ -141,6 +139,21 @@ func (t *Transport) sendFragments(now mesh.Time, p *peer, x *transfer) {
 	}
 	if hasLoss && !isRecent(now, x.reductionTime, x.timeout) {
 		x.window, x.reductionTime = max(x.window/2, initialWindow), now
+	}
+}
+
+func (t *Transport) sendFragment(now mesh.Time, path mesh.Path, x *transfer, index int) bool {
+	data := x.message[index*wire.FragmentSize : min(len(x.message), (index+1)*wire.FragmentSize)]
+	fragment := wire.Fragment{MessageID: x.id, MessageSize: uint64(len(x.message)), Index: uint64(index), Data: data}
+	return t.Send(now, path, mesh.Urgent, wire.AppendFragment(t.messageBuffer[:0], fragment))
+}
+
+// repeatOnBestPath copies the first unacknowledged fragment of x to the best path, while the attempts rotate over the others.
+// Otherwise one random loss there would cost a timeout for each path that has failed and is not yet known to have.
+func (t *Transport) repeatOnBestPath(now mesh.Time, p *peer, x *transfer) {
+	best, _, isMeasured := t.router.SelectControlPath(now, p.site.ID, 0)
+	if isMeasured && best != x.path && t.sendFragment(now, best, x, x.contiguousCount) {
+		t.counters.Retransmissions++
 	}
 }
 
@@ -169,6 +182,7 @@ func (t *Transport) advanceTransfer(now mesh.Time, p *peer, x *transfer) bool {
 			if isMeasured := t.startAttempt(now, p, x); !isMeasured {
 				t.requestDiscovery(now, p)
 			}
+			t.repeatOnBestPath(now, p, x)
 		}
 		t.sendFragments(now, p, x)
 	}

@@ -28,7 +28,7 @@ func TestDenialCutsOffGuestsAlone(t *testing.T) {
 	}
 	checkOutput(callService(connection), "paid")
 
-	const edit = "policy add guests action=deny match.src_prefixes=10.0.6.128/25 match.dst_prefixes=10.0.3.0/24 --allow bypassed-denials"
+	const edit = "policy add guests action=deny match.src_prefixes=10.0.6.128/25 match.dst_prefixes=10.0.3.0/24 --before voice"
 	checkOutput(m.runCommand(m.client, fmt.Sprintf("%s --dry-run --key %q/operator.key", edit, m.directory)), "1 live flow would be denied")
 	m.submitEdit(m.client, edit)
 	waitUntil(t, "the denial of a new flow", func() bool {
