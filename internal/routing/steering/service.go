@@ -2,6 +2,7 @@ package steering
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -41,6 +42,12 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination)
 		return sites
 	}
 	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
+}
+
+// needsFastFailover reports whether the service of group has a failover delay below the time that a failure takes to show at RateNormal.
+func (s *Steering) needsFastFailover(group *flow.Group) bool {
+	service := s.config.Service(group.Destination.Service)
+	return service != nil && service.FailoverDelay < time.Second
 }
 
 // leaveWithdrawnSite moves the flows of group to another site if theirs says that it cannot serve them, and reports whether so.

@@ -86,7 +86,7 @@ func (s *Steering) refreshUsage(now mesh.Time, u *usage) bool {
 	if u.isStale && u.monitor != nil {
 		u.summarizeGroups()
 		rate := probe.RateNormal
-		if u.hasCritical && s.strategy != selector.StrategyConventional {
+		if (u.hasCritical || slices.ContainsFunc(u.groups, s.needsFastFailover)) && s.strategy != selector.StrategyConventional {
 			rate = probe.RateFast
 		}
 		s.prober.SetFlowRate(now, u.monitor, rate)
