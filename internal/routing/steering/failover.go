@@ -62,6 +62,9 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 			return site == u.path.Site
 		})
 		plan = s.planFailover(now, u, group, otherSites)
+		if plan.Reason == mesh.ReasonPathFailed && s.needsFastFailover(group) {
+			plan.Share = 1 // A paced exit would take longer than the delay that the operator chose.
+		}
 	}
 	if len(plan.Targets) == 0 {
 		s.moveToDefaultPath(now, u, group)

@@ -61,9 +61,10 @@ func (d *dataCenter) checkFault(description string, applyFault func()) {
 			stream.stopSending()
 		}
 	}
+	time.Sleep(maxDataCenterOutage) // for the last replies
 	for name, traffic := range trafficByName {
 		for policyName, stream := range traffic.streams {
-			outage := time.Duration(stream.finishStream().LostCount) * newVoiceOptions("").interval
+			outage := time.Duration(stream.sentCount-stream.countReplies()) * newVoiceOptions("").interval
 			d.tb.Logf("%s: %s, policy %s: outage %v", description, name, policyName, outage)
 			if outage >= maxDataCenterOutage {
 				d.tb.Errorf("%s: %s, policy %s: expected an outage below %v", description, name, policyName, maxDataCenterOutage)

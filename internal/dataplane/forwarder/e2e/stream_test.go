@@ -110,7 +110,6 @@ type streamOptions struct {
 // echoStream is one UDP flow that measures its round trips.
 type echoStream struct {
 	stopSignal chan struct{}
-	stopOnce   sync.Once
 	sending    sync.WaitGroup
 	sentCount  int
 
@@ -190,7 +189,7 @@ func (r streamResult) String() string {
 }
 
 func (s *echoStream) stopSending() {
-	s.stopOnce.Do(func() { close(s.stopSignal) })
+	close(s.stopSignal)
 	s.sending.Wait()
 }
 
