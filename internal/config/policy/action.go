@@ -48,7 +48,7 @@ func (s *Set) FindDenial(origin Origin, tuple FiveTuple) *Policy {
 	if !s.hasDenials {
 		return nil
 	}
-	if first := s.findFirstMatch(origin, &tuple, rowWithoutDSCP); first.Denies {
+	if first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, rowWithoutDSCP)]; first.Denies {
 		return first
 	}
 	return nil

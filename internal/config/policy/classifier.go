@@ -14,6 +14,7 @@ import (
 // bit common to all sets is the result. A rule is a policy that has a MatchSpec.
 type classifier struct {
 	policyIndexes                         []int // by rule index
+	defaultIndex                          int
 	byProtocol, byDSCP                    ruleTable
 	bySourcePort, byDestinationPort       portIndex
 	bySourceAddress, byDestinationAddress prefixIndex
@@ -24,7 +25,7 @@ type classifier struct {
 const rowWithoutDSCP = int(MaxDSCP) + 1
 
 func newClassifier(policies []*Policy) *classifier {
-	c := &classifier{}
+	c := &classifier{defaultIndex: len(policies) - 1}
 	var rules []*MatchSpec
 	var specs []*Spec
 	for index, policy := range policies {
@@ -53,7 +54,7 @@ func (m *MatchSpec) acceptsDSCP(dscp DSCP) bool {
 	return m.DSCP == nil || slices.Contains(m.DSCP, dscp)
 }
 
-func (c *classifier) findFirstMatch(origin Origin, tuple *FiveTuple, dscpRow int) (policyIndex int, ok bool) {
+func (c *classifier) findFirstMatch(origin *Origin, tuple *FiveTuple, dscpRow int) (policyIndex int) {
 	protocolRules, dscpRules := c.byProtocol.getRow(int(tuple.Protocol)), c.byDSCP.getRow(dscpRow)
 	sourcePortRules := c.bySourcePort.findRules(tuple.Source.Port())
 	destinationPortRules := c.byDestinationPort.findRules(tuple.Destination.Port())
@@ -61,14 +62,17 @@ func (c *classifier) findFirstMatch(origin Origin, tuple *FiveTuple, dscpRow int
 	destinationRules := c.byDestinationAddress.findRules(tuple.Destination.Addr())
 	for index, word := range protocolRules {
 		word &= dscpRules[index] & sourcePortRules[index] & destinationPortRules[index] & sourceRules[index] & destinationRules[index]
+		if word == 0 {
+			continue
+		}
 		if word&^c.byOrigin.unscopedRules[index] != 0 { // only a flow that a scoped rule matches pays for looking up names
 			word = c.byOrigin.selectRules(origin, index, word)
 		}
 		if word != 0 {
-			return c.policyIndexes[index*64+bits.TrailingZeros64(word)], true
+			return c.policyIndexes[index*64+bits.TrailingZeros64(word)]
 		}
 	}
-	return 0, false
+	return c.defaultIndex
 }
 
 // ruleSet is a bit set of rule indexes.

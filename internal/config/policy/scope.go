@@ -96,7 +96,7 @@ func newScopeIndex(rules []*Spec) scopeIndex {
 }
 
 // selectRules returns those of candidates, the word at wordIndex of a ruleSet, that apply at origin.
-func (i *scopeIndex) selectRules(origin Origin, wordIndex int, candidates uint64) uint64 {
+func (i *scopeIndex) selectRules(origin *Origin, wordIndex int, candidates uint64) uint64 {
 	applicable := i.unscopedRules[wordIndex]
 	if rules := findByName(i.bySite, origin.Site); rules != nil {
 		applicable |= rules[wordIndex]

@@ -159,18 +159,11 @@ func (s *Set) ByID(id ID) *Policy {
 
 // Classify returns the policy that denies the flow that origin opens, or else the first that matches it. It does not allocate.
 func (s *Set) Classify(origin Origin, tuple FiveTuple, dscp DSCP) *Policy {
-	first := s.findFirstMatch(origin, &tuple, int(dscp&MaxDSCP))
+	first := s.policies[s.classifier.findFirstMatch(&origin, &tuple, int(dscp&MaxDSCP))]
 	if s.hasDenials && first.spec.Match != nil && first.spec.Match.DSCP != nil {
 		return cmp.Or(s.FindDenial(origin, tuple), first)
 	}
 	return first
-}
-
-func (s *Set) findFirstMatch(origin Origin, tuple *FiveTuple, dscpRow int) *Policy {
-	if index, ok := s.classifier.findFirstMatch(origin, tuple, dscpRow); ok {
-		return s.policies[index]
-	}
-	return s.Default()
 }
 
 // Digest returns a SHA-256 hash over the policies and their order.
