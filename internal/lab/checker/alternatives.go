@@ -1,9 +1,14 @@
 package checker
 
 import (
+	"iter"
+	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -12,6 +17,61 @@ import (
 func deliversInTime(quality underlay.Quality) bool {
 	return groundtruth.Delivers(quality) && quality.RoundTripDelivery() >= groundtruth.MinDelivery &&
 		quality.Latency() <= maxDetectionTime
+}
+
+// listDeliveringPaths yields the permitted paths of flow to site, once for each maximal part of interval in which they deliver.
+func (c *checker) listDeliveringPaths(
+	flow *history.FlowLog, site mesh.SiteID, interval history.Interval,
+) iter.Seq2[mesh.Path, history.Interval] {
+	return func(yield func(mesh.Path, history.Interval) bool) {
+		for _, path := range c.listPermittedPaths(flow, site, interval) {
+			route := groundtruth.NewSymmetricRoute(flow.Source, path)
+			for _, span := range groundtruth.Trace(c.model, route, interval, deliversInTime) {
+				if !span.Class || !c.isOpen(flow.Source, path, span.Start) {
+					continue
+				}
+				span.Start = c.findServiceStart(route, span.Start)
+				if !span.IsEmpty() && !yield(path, span.Interval) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listPermittedPaths returns the paths of flow to site that exist at some time in interval. The source
+// may run any version so far, so a path counts only if every version of the flow's policy permits it.
+func (c *checker) listPermittedPaths(flow *history.FlowLog, site mesh.SiteID, interval history.Interval) []mesh.Path {
+	var versions []*policy.Policy
+	// A gateway can apply an edit before its reply, from which the ground truth counts it.
+	for instant := -scenario.Forever; instant < interval.End+maxEditTime; {
+		version, end := c.model.GetPolicy(flow.Policy, instant)
+		versions, instant = append(versions, version), end
+	}
+	var paths []mesh.Path
+	visited := map[mesh.Path]bool{}
+	for part := range c.model.SplitByEpoch(interval) {
+		for path := range c.model.GetUnloadedSnapshot(part.Start).Paths(flow.Source, site, versions[0]) {
+			isForbidden := func(version *policy.Policy) bool { return !c.isPermitted(flow.Source, path, version) }
+			if !visited[path] && !slices.ContainsFunc(versions, isForbidden) {
+				paths = append(paths, path)
+			}
+			visited[path] = true
+		}
+	}
+	return paths
+}
+
+func (c *checker) isPermitted(source mesh.SiteID, path mesh.Path, flowPolicy *policy.Policy) bool {
+	tunnels, tunnelCount := underlay.SplitPath(source, path)
+	for _, tunnel := range tunnels[:tunnelCount] {
+		for _, uplink := range [...]scenario.UplinkID{tunnel.From, tunnel.To} {
+			if !flowPolicy.Transports.Contains(c.model.Topology.GetCarrier(uplink).Transport) {
+				return false
+			}
+		}
+	}
+	return flowPolicy.AllowRelay || !path.IsRelayed()
 }
 
 // isOpen reports whether no NAT keeps source's first packet on path from its destination at instant.

@@ -1,4 +1,4 @@
-// Package checker judges a run's history against the six promises.
+// Package checker judges a run's history against the six promises, and the rules for failover and service affinity.
 //
 // A decision may take effect at any time between its request and its reply, and an
 // event may be recorded up to the run's observation delay after it happened. A check
@@ -24,6 +24,9 @@ const (
 	flowsPerChunk = 2048
 )
 
+// baselineStrategies imitate other products, for comparison. They keep P1 to P6, but fail over on their own timers.
+var baselineStrategies = []string{"conventional", "tuned"}
+
 // Promises holds the verdict on each promise.
 type Promises struct {
 	EditDurability Verdict `json:"edit_durability"`
@@ -32,6 +35,9 @@ type Promises struct {
 	MeasurementAge Verdict `json:"measurement_age"`
 	Dwell          Verdict `json:"dwell"`
 	Symmetry       Verdict `json:"symmetry"`
+
+	Failover        Verdict `json:"failover"`
+	ServiceAffinity Verdict `json:"service_affinity"`
 }
 
 // Verdict is the result of the checks of one promise.
@@ -39,6 +45,8 @@ type Verdict struct {
 	Checked    int         `json:"checked"`
 	Violations int         `json:"violations"`
 	Examples   []Violation `json:"examples,omitempty"` // the earliest MaxExamples violations
+	// Informational means that the run's strategy is a baseline that does not make this promise, so violations do not fail the run.
+	Informational bool `json:"informational,omitempty"`
 }
 
 // Violation describes one failed check.
@@ -51,23 +59,28 @@ type Violation struct {
 
 // NamedVerdict is a verdict and the name of its promise.
 type NamedVerdict struct {
-	Name string
+	Number string // such as "P1"; empty for a rule that is not one of the six promises
+	Name   string
 	*Verdict
 }
 
-// List returns the verdicts on P1 to P6, in that order.
+// List returns the verdicts on P1 to P6, in that order, and then those on failover and service affinity.
 func (p *Promises) List() []NamedVerdict {
 	return []NamedVerdict{
-		{"edit_durability", &p.EditDurability}, {"version_order", &p.VersionOrder}, {"failed_link", &p.FailedLink},
-		{"measurement_age", &p.MeasurementAge}, {"dwell", &p.Dwell}, {"symmetry", &p.Symmetry},
+		{"P1", "edit_durability", &p.EditDurability}, {"P2", "version_order", &p.VersionOrder},
+		{"P3", "failed_link", &p.FailedLink}, {"P4", "measurement_age", &p.MeasurementAge},
+		{"P5", "dwell", &p.Dwell}, {"P6", "symmetry", &p.Symmetry},
+		{"", "failover", &p.Failover}, {"", "service_affinity", &p.ServiceAffinity},
 	}
 }
 
-// CountViolations returns the number of violations of all promises.
+// CountViolations returns the number of violations of all promises that the run's strategy makes.
 func (p *Promises) CountViolations() int {
 	count := 0
 	for _, verdict := range p.List() {
-		count += verdict.Violations
+		if !verdict.Informational {
+			count += verdict.Violations
+		}
 	}
 	return count
 }
@@ -84,6 +97,8 @@ func Check(model *groundtruth.Model) Promises {
 			chunk.checkMeasurementAge(&flows[index])
 			chunk.checkDwell(&flows[index])
 			chunk.checkSymmetry(&flows[index])
+			chunk.checkFailover(&flows[index])
+			chunk.checkServiceAffinity(&flows[index])
 		}
 		return chunk.Promises
 	})
@@ -97,6 +112,8 @@ func Check(model *groundtruth.Model) Promises {
 		slices.SortStableFunc(verdict.Examples, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 		verdict.Examples = slices.Clone(verdict.Examples[:min(len(verdict.Examples), MaxExamples)])
 	}
+	isBaseline := slices.Contains(baselineStrategies, model.History.Run.Strategy)
+	total.Failover.Informational, total.ServiceAffinity.Informational = isBaseline, isBaseline
 	return total.Promises
 }
 

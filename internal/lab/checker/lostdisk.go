@@ -68,3 +68,21 @@ func (c *checker) hadIndirectRead(site mesh.SiteID, startTime, endTime time.Dura
 		return len(c.model.ListDeliveries(site, sender)) > 0 && c.countReachableReplicas(sender, interval) >= QuorumSize
 	})
 }
+
+// findDecisionStart returns the first time, from instant on, at which P2 lets site decide: after a start
+// with a lost disk, that is when it reports a version.
+func (c *checker) findDecisionStart(site mesh.SiteID, instant time.Duration) time.Duration {
+	start, versions := instant, c.model.History.Site(site).Versions
+	for index := range c.model.Activations {
+		activation := &c.model.Activations[index]
+		if !losesDisk(activation) || activation.Start > instant || !activation.StopsGateway(site) {
+			continue
+		}
+		firstIndex := slices.IndexFunc(versions, func(applied history.AppliedVersion) bool { return applied.Time >= activation.End })
+		if firstIndex < 0 {
+			return scenario.Forever
+		}
+		start = max(start, versions[firstIndex].Time)
+	}
+	return start
+}

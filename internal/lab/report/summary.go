@@ -58,11 +58,14 @@ func (r *Report) describeOutcome() string {
 func (r *Report) buildVerdictTables(maxViolationCount int) []table {
 	verdicts := table{Title: "Promises", Columns: []string{"promise", "verdict", "checked", "violations"}}
 	violations := table{Title: "Earliest violations", Columns: []string{"promise", "run time", "site", "flow", "detail"}}
-	for index, promise := range r.Promises.List() {
-		name, verdict := fmt.Sprintf("P%d %s", index+1, promise.Name), "held"
-		if promise.Violations > 0 {
+	for _, promise := range r.Promises.List() {
+		name, verdict := strings.TrimSpace(promise.Number+" "+promise.Name), "held"
+		switch {
+		case promise.Violations > 0 && promise.Informational:
+			verdict = "not promised"
+		case promise.Violations > 0:
 			verdict = "VIOLATED"
-		} else if promise.Checked == 0 {
+		case promise.Checked == 0:
 			verdict = "not exercised"
 		}
 		verdicts.addRow(name, verdict, strconv.Itoa(promise.Checked), strconv.Itoa(promise.Violations))

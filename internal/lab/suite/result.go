@@ -67,7 +67,7 @@ type Run struct {
 func (r *Run) copyFigures(figures *report.Report) {
 	r.Violations = map[string]int{}
 	for _, verdict := range figures.Promises.List() {
-		if verdict.Violations > 0 {
+		if verdict.Violations > 0 && !verdict.Informational {
 			r.Violations[verdict.Name] = verdict.Violations
 		}
 	}

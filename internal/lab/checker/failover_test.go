@@ -1,0 +1,61 @@
+package checker
+
+import (
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestFailover(t *testing.T) {
+	const violation = "stayed on [east-1/mpls > dc-west/mpls], which delivered nothing from 20s"
+	leaveAt := func(policyName string, instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Site: fixture.DCWest}, policyName, 1, 90).Place(1, fixture.MPLSPath).
+				Move(instant, fixture.ISPPath, mesh.ReasonPathFailed)
+		}
+	}
+	withUplinkFailure := func(fault string) []string { return []string{failUplink, fault} }
+	failAlternatives := withUplinkFailure("{at: 5s, for: 15s, action: fail, uplinks: {name: dc-west}}")
+	pauseSource := withUplinkFailure("{at: 11s, for: 9s, action: pause, sites: {name: east-1}}")
+	loseDisk := withUplinkFailure("{at: 5s, for: 1s, action: kill, sites: {name: east-1}, disk: empty}")
+	leaveAfterRead := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddVersion(fixture.EastBranch, 20, 1, "11")
+			leaveAt("payment", instant)(b)
+		}
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.Failover }, map[string]promiseCase{
+		"after 3 s":                  {[]string{failUplink}, leaveAt("payment", 13), ""},
+		"1 ms later":                 {[]string{failUplink}, leaveAt("payment", 13.001), violation},
+		"one direction":              {[]string{"{at: 10s, action: fail, trunk: {region: east, carrier: mpls}, direction: in}"}, leaveAt("payment", 14), violation},
+		"delayed alternatives":       {withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, delay: 20ms}"), leaveAt("payment", 14), violation},
+		"no permitted path":          {[]string{failUplink}, leaveAt("backup", 60), ""},
+		"3 s after the first repair": {failAlternatives, leaveAt("payment", 23), ""},
+		"4 s after the first repair": {failAlternatives, leaveAt("payment", 24), "delivered for 4s from 30s"},
+		"3 s after the source wakes": {pauseSource, leaveAt("payment", 23), ""},
+		"4 s after the source wakes": {pauseSource, leaveAt("payment", 24), violation},
+		"3 s after a quorum's read":  {loseDisk, leaveAfterRead(23), ""},
+		"4 s after a quorum's read":  {loseDisk, leaveAfterRead(24), violation},
+		"only a relay delivers":      {[]string{"{at: 10s, action: fail, core: {between: [east, west]}, for: 4s}"}, leaveAt("payment", 14), "dc-north"},
+		"lowest priority": {listEditEvents(failUplink), func(b *fixture.Builder) {
+			b.Scenario.Events[0].Edit.Policy.Priority = new(7)
+			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)
+			leaveAt("payment", 14)(b)
+		}, violation},
+	})
+}
+
+func TestBaselineStrategyDoesNotPromiseFailover(t *testing.T) {
+	for strategy, expectedCount := range map[string]int{"default": 1, "conventional": 0} {
+		builder := fixture.NewBuilder(t, failUplink)
+		builder.Run.Strategy = strategy
+		builder.AddDeliveries(fixture.MPLSPath, 0, 10, 0)
+		builder.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath)
+		promises := checkHistory(t, builder)
+		if promises.Failover.Violations != 1 || promises.CountViolations() != expectedCount {
+			t.Errorf("strategy %s: %+v, expected one violation of failover, of which %d count", strategy, promises, expectedCount)
+		}
+	}
+}
