@@ -64,6 +64,12 @@ func TestDwell(t *testing.T) {
 		"{at: 0s, action: degrade, trunk: {region: east, carrier: isp}, delay: 2s}",
 		"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: isp}}",
 	}
+	restartOnSlowPath := func(delay string) []string {
+		return []string{
+			"{at: 0s, action: degrade, trunk: {region: east, carrier: isp}, direction: out, delay: " + delay + "}",
+			"{at: 15s, for: 4s, action: kill, sites: {name: east-1}}",
+		}
+	}
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
 		"after 30 s":                    {nil, moveTwice(32), ""},
@@ -104,6 +110,9 @@ func TestDwell(t *testing.T) {
 		"30% of packets held for 15 s":  {faultISP("at: 18s, action: degrade, reorder: 30%, reorder_delay: 15s"), moveTwice(20), violation},
 		"slow path after an outage":     {failSlowPath, moveTwice(21), ""},
 		"slow path that answers again":  {failSlowPath, moveTwice(23), violation},
+		"no round trip since a restart": {restartOnSlowPath("1100ms"), moveTwice(21), ""},
+		"round trip after a restart":    {restartOnSlowPath("900ms"), moveTwice(21), violation},
+		"slow path long after restart":  {restartOnSlowPath("1100ms"), moveTwice(24), violation},
 		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
 			moveTwice(20)(b)

@@ -49,6 +49,12 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 	if event.Kind == history.FlowMoved {
 		// A move states the age at its decision, and is reported once the binding has been in flight.
 		maxArrivalAge += maxDetectionTime
+		// The decision precedes the destination's binding, whose acknowledgement a paused source reads late.
+		for _, observed := range listObservations(flow, history.PathChange{SiteFlowEvent: event, To: event.Path}) {
+			if state, pause := c.model.GetProcessState(flow.Source, observed.Time); state == history.ProcessPaused && observed.Time < event.Time {
+				window.Start = min(window.Start, pause.Start)
+			}
+		}
 	}
 	tunnels, tunnelCount := underlay.SplitPath(event.Path.Site, event.Path.Reverse(flow.Source))
 	for _, tunnel := range tunnels[:tunnelCount] {

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
@@ -20,7 +21,19 @@ const (
 func (c *checker) hadSilence(route groundtruth.Route, interval history.Interval) bool {
 	return slices.ContainsFunc(c.model.ListDelayGaps(route, minFailureSilence), func(gap history.Interval) bool {
 		return gap.Length() >= minFailureSilence && gap.Overlaps(interval)
-	}) || c.hadQueueSilence(route, interval) || c.hadSilenceAfterOutage(route, interval)
+	}) || c.hadQueueSilence(route, interval) || c.hadSilenceAfterOutage(route, interval) || c.hadSilenceAfterRestart(route, interval)
+}
+
+// hadSilenceAfterRestart is hadSilence for the first round trip of a restarted source. Its downtime
+// does not count, or any move that closely follows a restart would pass.
+func (c *checker) hadSilenceAfterRestart(route groundtruth.Route, interval history.Interval) bool {
+	_, uptime := c.model.GetProcessState(route.Source, interval.End-1)
+	if uptime.Start == -scenario.Forever {
+		return false
+	}
+	previous, _ := c.model.GetProcessState(route.Source, uptime.Start-1)
+	gap := history.Interval{Start: uptime.Start, End: uptime.Start + c.model.MeasureRoute(route, uptime.Start).Latency()}
+	return previous == history.ProcessStopped && gap.Length() >= minFailureSilence && gap.Overlaps(interval)
 }
 
 // hadSilenceAfterOutage is hadSilence for an outage that ended before interval. No answer arrives for another round trip.

@@ -13,7 +13,7 @@ const dwellTime = mesh.MinDwellTime + 100*time.Millisecond
 // setDwellEnd sets when the dwell time of a placed flow expires.
 func (f *Flow) setDwellEnd(dwellEnd mesh.Time) {
 	f.dwellEnd = dwellEnd
-	f.group.earliestDwellEnd = min(f.group.earliestDwellEnd, dwellEnd)
+	f.group.extendDwellBounds(dwellEnd)
 }
 
 // encodeDwell returns the dwell state of a binding or a hand-back. It never understates the remaining time.

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"iter"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -21,6 +22,7 @@ type Group struct {
 	flows            flowSet
 	rate             units.Rate
 	earliestDwellEnd mesh.Time  // a lower bound over flows
+	latestDwellEnd   mesh.Time  // an upper bound over flows
 	move             *groupMove // nil unless a MoveGroup is unfinished
 }
 
@@ -70,6 +72,19 @@ func (g *Group) HasMovableFlow(now mesh.Time) bool {
 	return false
 }
 
+// HasDwellingFlow reports whether any flow is within its dwell time. Once none is, it is O(1).
+func (g *Group) HasDwellingFlow(now mesh.Time) bool {
+	if now < g.latestDwellEnd && !slices.ContainsFunc(g.flows, func(flow *Flow) bool { return now < flow.dwellEnd }) {
+		g.latestDwellEnd = now
+	}
+	return now < g.latestDwellEnd
+}
+
+// extendDwellBounds must follow every change of a flow's dwellEnd in the group.
+func (g *Group) extendDwellBounds(dwellEnd mesh.Time) {
+	g.earliestDwellEnd, g.latestDwellEnd = min(g.earliestDwellEnd, dwellEnd), max(g.latestDwellEnd, dwellEnd)
+}
+
 // getGroup returns the group with key. A new group is registered when its first flow joins.
 func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
 	group := t.groups[key]
@@ -95,7 +110,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 	flow.group = group
 	group.flows.add(flow)
 	group.rate += flow.rate
-	group.earliestDwellEnd = min(group.earliestDwellEnd, flow.dwellEnd)
+	group.extendDwellBounds(flow.dwellEnd)
 	t.uplinks[group.Path.Local].add(flow)
 	if group.Len() == 1 {
 		t.groups[group.key] = group

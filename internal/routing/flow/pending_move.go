@@ -42,6 +42,9 @@ func (t *Table) newPendingMove(now mesh.Time, flow *Flow, decision *Decision) *p
 	return move
 }
 
+// isFailingOver reports whether the packets of the flow still take a path that has failed.
+func (f *Flow) isFailingOver() bool { return f.move != nil && f.reason == mesh.ReasonPathFailed }
+
 // acknowledgeMove starts the dwell time of a flow whose move the remote site has stored, and confirms it to that site.
 func (t *Table) acknowledgeMove(now mesh.Time, flow *Flow) {
 	if move := flow.move; move != nil {

@@ -30,6 +30,9 @@ const (
 	// maxTimeout leaves time for six retransmissions within P6's second, even if
 	// the measured round trip is outdated or belongs to a slower path than the flow's.
 	maxTimeout = 700 * time.Millisecond
+	// maxFailoverTimeout bounds the first timeout of a move off a failed path. The flows lose every packet until
+	// the acknowledgement, and on a slow path the 3 s of a failover have no room for a round trip per lost message.
+	maxFailoverTimeout = 150 * time.Millisecond
 	// Later timeouts do not depend on the round trip, because P6 allows a fixed second for all attempts.
 	fastAttemptCount = 10
 	fastTimeout      = 45 * time.Millisecond
@@ -179,6 +182,10 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 	if len(flows) > 0 || peer.needsKeepalive {
 		path, roundTrip := t.selectUpdatePath(now, peer, flows)
 		timeout := getTimeout(peer.attempt, header.AckUrgency, roundTrip)
+		// The messages of a large move would delay each other if all were repeated.
+		if peer.inFlightCount < lossWindow && len(peer.urgentQueue) == 0 && slices.ContainsFunc(flows, (*Flow).isFailingOver) {
+			timeout = min(timeout, maxFailoverTimeout)
+		}
 		if path.Site != 0 {
 			t.sender.Send(now, path, header.AckUrgency, t.writer.Bytes()) // A message that cannot be sent times out.
 		}

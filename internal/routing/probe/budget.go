@@ -22,7 +22,8 @@ const (
 	latenessDecayDivisor = 16
 )
 
-// budget is a token bucket. Optional probes leave half of it to the tests of paths with flows. The zero value is full.
+// budget is a token bucket. The zero value is full. Extra samples leave half of it to
+// tests, and the tests of idle paths, which a failover needs too, leave a quarter to those of paths with flows.
 type budget struct {
 	spentCount, capacity float64
 }
@@ -33,8 +34,9 @@ func (b *budget) refill(elapsed time.Duration, pathCount int) {
 	b.spentCount = max(0, min(b.spentCount, b.capacity)-tokensPerSecond*elapsed.Seconds())
 }
 
-func (b *budget) hasTokens() bool      { return b.spentCount < b.capacity }
-func (b *budget) hasSpareTokens() bool { return b.spentCount < b.capacity/2 }
+func (b *budget) hasTokens() bool         { return b.spentCount < b.capacity }
+func (b *budget) hasIdleTestTokens() bool { return b.spentCount < b.capacity*3/4 }
+func (b *budget) hasSpareTokens() bool    { return b.spentCount < b.capacity/2 }
 
 // lateness is the allowance for a host that has recently run late. It falls linearly. The zero value allows nothing.
 type lateness struct {
@@ -76,6 +78,11 @@ func (p *Prober) mayProbeOptionally(now mesh.Time, monitor *Monitor) bool {
 	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor)
 }
 
+// mayStartTest reports whether a miss or an arrival may start a test of the path of monitor.
+func (p *Prober) mayStartTest(now mesh.Time, monitor *Monitor) bool {
+	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor)
+}
+
 // mayContinueTest reports whether the budget allows the next request. A flow that waits for a path always gets the first.
 func (p *Prober) mayContinueTest(monitor *Monitor) bool {
 	switch {
@@ -84,7 +91,7 @@ func (p *Prober) mayContinueTest(monitor *Monitor) bool {
 	case monitor.isInUse():
 		return p.budget.hasTokens()
 	}
-	return p.budget.hasSpareTokens()
+	return p.budget.hasIdleTestTokens()
 }
 
 // getTestUrgency returns the urgency of requests and their replies on the path of monitor.

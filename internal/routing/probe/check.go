@@ -69,7 +69,7 @@ func (p *Prober) scheduleTest(now mesh.Time, monitor *Monitor) {
 
 // suspectPath tests a live path that missed a packet. silenceTime is when that was due, or 0 if it was outbound.
 func (p *Prober) suspectPath(now mesh.Time, monitor *Monitor, suspicionTime, silenceTime mesh.Time) {
-	if monitor.state == StateAlive && (monitor.CarriesFlows() || p.mayProbeOptionally(now, monitor)) {
+	if monitor.state == StateAlive && p.mayStartTest(now, monitor) {
 		p.startTest(now, monitor, suspicionTime, cause{isMiss: true, silenceTime: silenceTime})
 	}
 }

@@ -105,7 +105,7 @@ func (d *detector) getRequestTime(l limits) mesh.Time {
 		return mesh.Never
 	case t.requestCount == 0:
 		return t.startTime
-	case t.requestCount == l.downCount, t.requestCount == 1 && !l.isEager:
+	case t.outageTime == 0 && (t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager): // An answer is still likely.
 		return t.lastRequestTime.Add(min(l.timeout, initialTimeout))
 	case t.requestCount < l.downCount:
 		return t.lastRequestTime

@@ -207,7 +207,7 @@ func (p *Prober) isRecoveryExpected(now mesh.Time, monitor *Monitor) bool {
 		return false
 	}
 	isDown := monitor.state >= StateDown && monitor.getRate(now) != RateNone || p.uplinks[monitor.Path.Local].state >= StateDown
-	return isDown && (monitor.CarriesFlows() || p.mayProbeOptionally(now, monitor))
+	return isDown && p.mayStartTest(now, monitor)
 }
 
 // claimReply reports whether to answer a request, and counts the reply.

@@ -14,6 +14,8 @@ const (
 	initialTimeout = 300 * time.Millisecond
 	// timeoutSampleCount is the number of latest round trips whose range is a path's allowance for jitter.
 	timeoutSampleCount = 8
+	// maxJitterMargin leaves time for a failover within 3 s. The range would otherwise include a step in delay of many seconds.
+	maxJitterMargin = 400 * time.Millisecond
 )
 
 // Monitor holds the probe schedule, the samples and the state of one path. Its exported fields are read-only.
@@ -162,4 +164,5 @@ func (m *Monitor) updateTimeout(roundTrip time.Duration) {
 	if len(recent) < timeoutSampleCount/2 {
 		m.jitterMargin = max(m.jitterMargin, roundTrip/2)
 	}
+	m.jitterMargin = min(m.jitterMargin, maxJitterMargin)
 }

@@ -109,7 +109,8 @@ func (p *Prober) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, st
 func (p *Prober) suspectUplink(now mesh.Time, index mesh.UplinkIndex, suspicionTime, silenceTime mesh.Time) {
 	uplink := &p.uplinks[index]
 	isContradicted := uplink.lastRoundTripTime >= suspicionTime || silenceTime != 0 && uplink.lastArrivalTime >= silenceTime
-	if p.options.MissCount == 1 && !isContradicted && uplink.state == StateAlive && !uplink.isTesting() && p.HasSpareBudget(now) {
+	hasBudget := p.budget.hasIdleTestTokens() && p.TimeoutMargin(now) <= 2*p.options.TickInterval
+	if p.options.MissCount == 1 && !isContradicted && uplink.state == StateAlive && !uplink.isTesting() && hasBudget {
 		uplink.timeout, p.testDeadline = 0, now
 		uplink.startTest(now, suspicionTime, cause{isMiss: true, silenceTime: silenceTime})
 	}

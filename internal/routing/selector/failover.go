@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// maxFailoverTime is the 3 s for which a flow may stay on a dead path, less the scheduling delays of both ends.
+	maxFailoverTime = 2800 * time.Millisecond
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
@@ -41,7 +43,8 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 		return plan
 	}
 
-	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
+	// A slow target needs more of the 3 s for its binding, and is often lossy too.
+	isLate := now.Sub(estimateOnsetTime(group)) >= min(maxEvacuationTime, maxFailoverTime-3*ranked.candidates[0].Timeout)
 	if current.Liveness == LivenessDown && group.IsGreedy && !isLate {
 		return plan // Its own queue can delay a path by more than a second.
 	}

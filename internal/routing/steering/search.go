@@ -16,13 +16,16 @@ const (
 	// The interval between the rounds of a search doubles from one tick to maxRoundInterval.
 	maxRoundInterval = 6400 * time.Millisecond
 	// maxBlockedRoundInterval applies while a flow has no path, so that it leaves within 3 s once one delivers.
-	maxBlockedRoundInterval = 800 * time.Millisecond
+	maxBlockedRoundInterval = 500 * time.Millisecond
 	// urgentSearchDuration is the age of a search until which it asks many relays, and wakes them.
 	urgentSearchDuration = 700 * time.Millisecond
 	// searchIdleTimeout is how long a search is kept after a flow last needed it, and a relay stays an active peer.
 	searchIdleTimeout = 3 * time.Second
 	// maxRelaySampleCount relays besides the home relays are asked in an urgent round for a blocked flow.
 	maxRelaySampleCount = 10
+	// siteOutageDuration is how long relays without legs are taken to show that the site is down. By then the
+	// flows of a service have left it, so a dead data center does not make every branch contact every relay.
+	siteOutageDuration = 5 * time.Second
 )
 
 // searchKey identifies the policies that share a search, because they permit the same paths.
@@ -39,9 +42,10 @@ type search struct {
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
 	isBlocked     bool // a flow that needs it has no path that delivers
-	sampleIndex   int  // where in the list of all relays the next sample starts
+	roundCount    int
+	sampleIndex   int // where in the list of all relays the next sample starts
 
-	// The regions of the relays that have no leg to the site. With two, and none that has one, asking more is futile.
+	// The regions of the relays that have no leg to the site. With two, and none that has one, asking more is probably futile.
 	failedRegions []config.RegionID
 	hasLegs       bool
 }
@@ -70,6 +74,7 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	if now.Sub(current.lastRoundTime) >= interval && (isBlocked || flowPolicy.IsCritical() || s.prober.HasSpareBudget(now)) {
 		current.lastRoundTime = now
 		s.runRound(now, site, current)
+		current.roundCount++
 	}
 }
 
@@ -98,11 +103,16 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
 	if now.Sub(current.startTime) > urgentSearchDuration {
 		urgency = mesh.Routine
 	}
+	query := wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil)
 	for _, relay := range s.listRelays(now, site, current) {
 		s.prober.ActivatePeer(now, relay, now.Add(searchIdleTimeout))
 		path, _, isReachable := s.prober.SelectControlPath(now, relay, 0)
 		if isReachable {
-			s.sender.Send(now, path, urgency, wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil))
+			s.sender.Send(now, path, urgency, query)
+		}
+		// What blocks the flow may have taken the best path to the relay too.
+		if other, _, _ := s.prober.SelectControlPath(now, relay, current.roundCount); current.isBlocked && other != path {
+			s.sender.Send(now, other, urgency, query)
 		}
 		if !isReachable || current.isBlocked {
 			s.testTunnels(now, relay, current.flowPolicy, !isReachable && urgency == mesh.Routine)
@@ -128,10 +138,18 @@ func (s *Steering) testUnlessReady(now mesh.Time, path mesh.Path) {
 
 // listRelays returns the relays to ask for legs to site: the home relays of both ends, which
 // have one leg measured already, and from the third round on a random sample of the others.
+// For a blocked flow it adds the relays that have a live tunnel, which cost only a query.
 func (s *Steering) listRelays(now mesh.Time, site mesh.SiteID, current *search) []mesh.SiteID {
 	localSite, age, all := s.prober.Site().ID, now.Sub(current.startTime), s.config.Relays()
 	relays := slices.Concat(s.config.HomeRelays(localSite), s.config.HomeRelays(site))
-	if age > 2*s.prober.TickInterval() && (current.hasLegs || len(current.failedRegions) < 2) {
+	maxLength := len(relays) + maxRelaySampleCount
+	for _, relay := range all {
+		if current.isBlocked && current.roundCount > 0 && len(relays) < maxLength && s.prober.FindPeer(relay).IsReachable() {
+			relays = append(relays, relay)
+		}
+	}
+	isFutile := !current.hasLegs && len(current.failedRegions) >= 2 && (!current.isBlocked || age < siteOutageDuration)
+	if age > 2*s.prober.TickInterval() && !isFutile {
 		sampleCount := 1
 		if age < urgentSearchDuration && current.isBlocked {
 			sampleCount = maxRelaySampleCount
