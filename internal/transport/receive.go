@@ -68,10 +68,9 @@ func (t *Transport) receiveControlPacket(now mesh.Time, p *peer, from *arrival, 
 	}
 	message, isNewest, ok := t.openMessage(s, streamPath, header.Counter, packet)
 	if !ok {
-		// After a restart, a new session can have the key ID of the one that the peer still uses.
-		if !s.hasReceived {
-			t.recoverSession(now, p, from)
-		}
+		// After a restart, a new session can have the key ID of the one that the peer still uses,
+		// even if it has received early messages: the confirmation may have been lost.
+		t.recoverSession(now, p, from)
 		return
 	}
 	messageType := wire.MessageType(message[0])

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -49,12 +50,7 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 	if event.Kind == history.FlowMoved {
 		// A move states the age at its decision, and is reported once the binding has been in flight.
 		maxArrivalAge += maxDetectionTime
-		// The decision precedes the destination's binding, whose acknowledgement a paused source reads late.
-		for _, observed := range listObservations(flow, history.PathChange{SiteFlowEvent: event, To: event.Path}) {
-			if state, pause := c.model.GetProcessState(flow.Source, observed.Time); state == history.ProcessPaused && observed.Time < event.Time {
-				window.Start = min(window.Start, pause.Start)
-			}
-		}
+		window.Start = min(window.Start, c.findLatestDecisionTime(flow, event))
 	}
 	tunnels, tunnelCount := underlay.SplitPath(event.Path.Site, event.Path.Reverse(flow.Source))
 	for _, tunnel := range tunnels[:tunnelCount] {
@@ -70,6 +66,24 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 		}
 	}
 	return ""
+}
+
+// findLatestDecisionTime returns a time by which the source had decided on move. That is the start of its
+// latest pause if the destination made the move before the pause ended, because the acknowledgement then had to wait.
+func (c *checker) findLatestDecisionTime(flow *history.FlowLog, move history.SiteFlowEvent) time.Duration {
+	_, uptime := c.model.GetProcessState(flow.Source, move.Time)
+	if uptime.Start == -scenario.Forever {
+		return move.Time
+	}
+	state, pause := c.model.GetProcessState(flow.Source, uptime.Start-1)
+	isBinding := func(event history.SiteFlowEvent) bool {
+		return event.Site == move.Path.Site && event.HasPath() && event.GetBinding().Path == move.Path &&
+			event.Time >= pause.Start-maxDetectionTime && event.Time < pause.End
+	}
+	if state == history.ProcessPaused && move.Time-pause.End <= maxDetectionTime && slices.ContainsFunc(flow.Events, isBinding) {
+		return pause.Start
+	}
+	return move.Time
 }
 
 // findUncheckedDefaultProblem returns why site must not start a flow on an unchecked path during window, or "" if it may.

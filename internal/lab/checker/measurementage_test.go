@@ -36,6 +36,14 @@ func TestMeasurementAge(t *testing.T) {
 		b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)
 		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).AddEvent(fixture.EastBranch, 20, history.FlowEvent{Kind: history.FlowRemoved})
 	}
+	const pause = "{at: 10s, for: 15s, action: pause, sites: {name: east-1}}"
+	moveAroundPause := func(bindingTime float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)
+			b.AddDeliveries(fixture.ISPPath, 0, 10, 0)
+			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(bindingTime, fixture.ISPPath).Move(25, fixture.ISPPath, mesh.ReasonLowerCost)
+		}
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
 		"stated age of 10 s":           {nil, placeAfterDeliveries(20, 0, 10*time.Second), ""},
 		"stated age over 10 s":         {nil, placeAfterDeliveries(30, 0, 10*time.Second+1), "exceeds 10s"},
@@ -55,6 +63,8 @@ func TestMeasurementAge(t *testing.T) {
 			b.AddDeliveries(fixture.RelayedPath.FirstLeg(), 0, 90, 0)
 			placeFlow(fixture.RelayedPath, mesh.ReasonWithinSLA, time.Second)(b)
 		}, "never delivered a packet to dc-north"},
+		"acknowledgement read after a pause": {[]string{pause}, moveAroundPause(10.1), ""},
+		"move decided after a pause":         {[]string{pause}, moveAroundPause(25), "was sent 15s earlier"},
 		"move on stale measurements": {nil, func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)
 			b.AddDeliveries(fixture.ISPPath, 0, 10, 0)

@@ -109,8 +109,10 @@ func TestPausedGatewayKeepsABoundedSocketBuffer(t *testing.T) {
 	if len(process.bufferedPackets) != expectedCount || process.readTime >= 0 {
 		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause", len(process.bufferedPackets), process.readTime, expectedCount)
 	}
+	advanceTo(t, sim, time.Second-1)
+	backlogCount := len(process.bufferedPackets) // The other sockets have kept receiving.
 	advanceTo(t, sim, time.Second+wakeUpCost)
-	if len(process.bufferedPackets) >= expectedCount || process.readTime != time.Second {
+	if len(process.bufferedPackets) >= backlogCount || process.readTime != time.Second {
 		t.Errorf("%d buffered packets and a wake-up at %v, expected the backlog to be read at 1s", len(process.bufferedPackets), process.readTime)
 	}
 }

@@ -272,10 +272,19 @@ func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh
 		}
 		livePath, roundTrip = peer.lastPath, defaultRoundTrip
 	}
-	if len(flows) == 0 || (isLive && peer.attempt%2 == 1) {
+	if len(flows) == 0 {
 		return livePath, roundTrip
 	}
 	flow := flows[peer.attempt/2%len(flows)]
+	if peer.attempt%2 == 1 {
+		// P6's second runs while the path that the flow is leaving delivers.
+		if flow.move != nil && !flow.isFailingOver() && flow.move.previous.Path.Site == peer.site {
+			return flow.move.previous.Path, roundTrip
+		}
+		if isLive {
+			return livePath, roundTrip
+		}
+	}
 	if peer.attempt == 0 {
 		flow = slices.MaxFunc(flows, func(a, b *Flow) int { return cmp.Compare(a.decisionTime, b.decisionTime) })
 	}
