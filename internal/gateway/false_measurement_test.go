@@ -117,4 +117,4 @@ func TestProbeFloodUsesBoundedMemory(t *testing.T) {
 	f.expectDecision(f.openFlow(toTarget, "direct"), mpls, mesh.ReasonDefaultPath)
 }
 
-func (*falseReporter) CarriesFlows(mesh.Path) bool { return false }
+func (*falseReporter) ServesFlows(mesh.Path) bool { return false }

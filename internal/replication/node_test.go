@@ -283,4 +283,4 @@ func (p *process) SendReliable(_ mesh.Time, site mesh.SiteID, message []byte) {
 	transmit()
 }
 
-func (*process) CarriesFlows(mesh.Path) bool { return false }
+func (*process) ServesFlows(mesh.Path) bool { return false }

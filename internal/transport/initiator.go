@@ -70,7 +70,7 @@ func (p *peer) cancelHandshake() {
 // paths on which something was to be sent, so it uses a metered uplink only if its caller does.
 func (t *Transport) requestHandshake(now mesh.Time, p *peer, path mesh.Path) {
 	h := &t.ensureSetup(now, p).handshake
-	if t.router.CarriesFlows(path) {
+	if t.router.ServesFlows(path) {
 		h.backoff.flowRequestTime = now
 	}
 	if index := slices.IndexFunc(h.requests, func(request pathRequest) bool { return request.path == path }); index >= 0 {

@@ -68,7 +68,7 @@ func (t *Transport) maintainMapping(now mesh.Time, p *peer, path mesh.Path, tunn
 	if !isSilent && tunnel.isOpen(now) {
 		return
 	}
-	if t.router.CarriesFlows(path) {
+	if t.router.ServesFlows(path) {
 		m.signalBackoff.flowRequestTime = now
 	}
 	if m.signalBackoff.servesFlows(now) {

@@ -365,7 +365,7 @@ func (node *testNode) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt i
 	return mesh.Path{}, 0, false
 }
 
-func (node *testNode) CarriesFlows(mesh.Path) bool { return node.hasFlows }
+func (node *testNode) ServesFlows(mesh.Path) bool { return node.hasFlows }
 
 // newMessage returns a random message that is not answered.
 func (n *testNetwork) newMessage(size int) []byte {

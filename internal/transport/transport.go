@@ -54,8 +54,8 @@ type Handler interface {
 type Router interface {
 	// SelectControlPath returns a live path to site, a different one for each attempt where possible.
 	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
-	// CarriesFlows reports whether flows use path.
-	CarriesFlows(path mesh.Path) bool
+	// ServesFlows reports whether flows use path, or are waiting for any path to its site.
+	ServesFlows(path mesh.Path) bool
 }
 
 // Options configures a Transport. Logger and FormerEndpoints are optional.

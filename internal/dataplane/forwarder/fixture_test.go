@@ -190,4 +190,4 @@ func (s *testSite) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []b
 	return true
 }
 
-func (*testSite) CarriesFlows(mesh.Path) bool { return false }
+func (*testSite) ServesFlows(mesh.Path) bool { return false }

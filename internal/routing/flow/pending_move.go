@@ -136,8 +136,34 @@ func (t *Table) resolveUnacknowledgedMoves(now mesh.Time, peer *peer, roundTrip 
 				t.completeMove(now, flow)
 			}
 		case isSilent && time.Duration(move.pollCount-1)*pollInterval >= moveTimeout+roundTrip && t.hasPath(move.previous.Path):
-			decision := t.stampDecision(now, mesh.Decision{Path: move.previous.Path, Reason: mesh.ReasonPathFailed})
-			t.moveFlow(now, flow, t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service}), &decision)
+			t.revertMove(now, flow)
+		}
+	}
+}
+
+// revertMove returns a flow with a pending move to the path that is still in effect.
+func (t *Table) revertMove(now mesh.Time, flow *Flow) {
+	decision := t.stampDecision(now, mesh.Decision{Path: flow.move.previous.Path, Reason: mesh.ReasonPathFailed})
+	t.moveFlow(now, flow, t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service}), &decision)
+}
+
+// revertMovesFromSite reverts the unacknowledged moves from site to other sites. Their
+// packets still go to site, which has lost their bindings in a restart (P6).
+func (t *Table) revertMovesFromSite(now mesh.Time, site mesh.SiteID) {
+	isLeaving := func(flow *Flow) bool {
+		return flow.state == statePlaced && flow.move != nil && flow.move.previous.Path.Site == site && flow.path.Site != site
+	}
+	var flows []*Flow
+	for _, peer := range t.activePeers {
+		for flow := range t.listUnacknowledgedFlows(peer) {
+			if isLeaving(flow) {
+				flows = append(flows, flow)
+			}
+		}
+	}
+	for _, flow := range flows {
+		if isLeaving(flow) && t.hasPath(flow.move.previous.Path) { // A flow may be listed twice.
+			t.revertMove(now, flow)
 		}
 	}
 }

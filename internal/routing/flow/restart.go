@@ -14,6 +14,7 @@ const handBackTimeout = time.Second
 
 // HandlePeerRestart transmits the owned flows of site again, and hands back those that site owned.
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
+	t.revertMovesFromSite(now, site)
 	peer := t.peerBySite[site]
 	if peer == nil {
 		return

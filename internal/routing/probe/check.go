@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -22,15 +23,23 @@ const (
 )
 
 // Test requests a round trip on the path, unless a test is running. The request leaves in the next Advance.
-// A path that is down and has no flows gets a single request, at most once per minRetestInterval.
+// A path that is down and has no flows gets a single request, at most once per minRetestInterval. So does a test that waits for the budget.
 func (p *Prober) Test(now mesh.Time, monitor *Monitor) {
+	isStarved := monitor.test.requestCount > 0 && !p.mayContinueTest(monitor)
 	switch {
-	case monitor.state < StateDown || monitor.state == StateDown && monitor.isInUse():
+	case !isStarved && (monitor.state < StateDown || monitor.state == StateDown && monitor.isInUse()):
 		p.startTest(now, monitor, now, cause{})
 	case now.Sub(monitor.lastTestTime) >= minRetestInterval:
 		monitor.lastTestTime = now
 		p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), true) // outside the budget, which dead sites must not exhaust
 	}
+}
+
+// ServesFlows reports whether either end owns flows on path, or the local site owns flows on a path to its site that is down.
+func (p *Prober) ServesFlows(path mesh.Path) bool {
+	return slices.ContainsFunc(p.FindPeer(path.Site).Monitors(), func(monitor *Monitor) bool {
+		return monitor.Path == path && monitor.CarriesFlows() || monitor.isInUse() && monitor.state >= StateDown
+	})
 }
 
 // ConfirmFailure reports whether the path's StateFailed is recent enough to justify a move.

@@ -15,7 +15,7 @@ const (
 	// timeoutSampleCount is the number of latest round trips whose range is a path's allowance for jitter.
 	timeoutSampleCount = 8
 	// maxJitterMargin leaves time for a failover within 3 s. The range would otherwise include a step in delay of many seconds.
-	maxJitterMargin = 400 * time.Millisecond
+	maxJitterMargin = 250 * time.Millisecond
 )
 
 // Monitor holds the probe schedule, the samples and the state of one path. Its exported fields are read-only.

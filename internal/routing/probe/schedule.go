@@ -92,12 +92,6 @@ func (m *Monitor) isCritical() bool { return m.demand.flowRate > RateNormal }
 // CarriesFlows reports whether either end owns flows on the path.
 func (m *Monitor) CarriesFlows() bool { return m.isInUse() || m.demand.isInUseByPeer }
 
-// CarriesFlows reports whether either end owns flows on path.
-func (p *Prober) CarriesFlows(path mesh.Path) bool {
-	monitor := p.FindPeer(path.Site).findMonitor(path)
-	return monitor != nil && monitor.CarriesFlows()
-}
-
 func (m *Monitor) carriesCriticalFlows() bool {
 	return m.isCritical() || m.demand.isInUseByPeer && m.demand.peerRate > RateNormal
 }

@@ -70,7 +70,9 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 		s.moveToDefaultPath(now, u, group)
 	}
 	// Flows within their dwell time keep the failure confirmed, so that they can leave as soon as another path answers.
-	if u.monitor != nil && (plan.OverridesDwell || group.HasDwellingFlow(now)) && !s.prober.ConfirmFailure(now, u.monitor) {
+	// That must not use up the budget with which that path is found.
+	needsFailure := plan.OverridesDwell || (len(plan.Targets) > 0 || s.prober.HasSpareBudget(now)) && group.HasDwellingFlow(now)
+	if u.monitor != nil && needsFailure && !s.prober.ConfirmFailure(now, u.monitor) {
 		plan.OverridesDwell = false
 	}
 	s.moveFlows(now, plan, group)
