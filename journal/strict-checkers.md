@@ -86,3 +86,16 @@ The two new mutants, and the two that changed with the confirmation of a restart
   (seed 247), and a site that returned for 8 ms, less than a round trip, seemed to end its outage (seed 158).
 - **A baseline must pass too.** `conventional` needs about 4 s to fail over by design. Its violations of the two new rules are
   reported as informational, or no comparison would have figures.
+
+## Two rules that demanded more than the promises
+
+- **P5 after a restart (seed 85).** A restarted gateway restored a flow on a path with a round trip of 15 s, and left it 2.1 s later.
+  No round trip of the new process could complete for 15 s, so by the promise's words the path had failed. The gateway also cannot tell that path
+  from one that is dead outbound, which `failover` makes it leave within 3 s. The rule now counts the first round trip after a restart, if it takes 1.1 s or more.
+  Counting the downtime too was rejected: every move within 3 s of a restart would pass, even off a healthy path of 20 ms.
+- **P4 across a pause (seeds 23 and 307).** A gateway decided a move on fresh samples, the destination made it, and the gateway was
+  paused for 15 to 26 s before it read the acknowledgement. P4 is about the decision, and P5 forbids undoing the move. The age now counts up to the
+  pause, but only if the history shows the destination's binding before the pause ended.
+
+Not changed: `service_affinity` counts any return of a site that lasts a round trip, although no probe rate sees every one, and `failover` counts alternatives with
+a round trip of up to 3 s, although a move needs two round trips. The promises have no such floor, and one taken from the gateway's timers would check nothing.

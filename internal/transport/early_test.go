@@ -36,6 +36,23 @@ func TestEarlyMessagesArriveWithTheResponse(t *testing.T) {
 	}
 }
 
+func TestLostConfirmationIsRepairedWhenKeyIDsCollide(t *testing.T) {
+	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
+	sender, receiver := network.getNode(branchA), network.getNode(branchB)
+	sender.earlyMessages = [][]byte{network.newMessage(1)}
+	previousKeyID := receiver.peers.Get(branchA).current.keys.ReceiveKeyID
+	receiver.startProcess()
+	network.filter = func(packet *testPacket) bool {
+		return !slices.Contains(receiver.links, packet.sender) || packet.hasType(wire.PacketInitiation)
+	}
+	sender.requestEcho(pathToBranchB)
+	network.runFor(livenessWindow + time.Second)
+	// One session in 256 draws the ID of its predecessor.
+	receiver.peers.Get(branchA).current.keys.ReceiveKeyID = previousKeyID
+	network.filter = nil
+	network.measureEcho(branchA, pathToBranchB)
+}
+
 func TestReplayedInitiationCausesBoundedEarlyMessages(t *testing.T) {
 	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
 	sender, receiver, packets := network.getNode(branchA), network.getNode(branchB), network.recordPackets()

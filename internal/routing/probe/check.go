@@ -20,6 +20,8 @@ const (
 	oneWayFailureAge = 2900 * time.Millisecond
 	// minRetestInterval limits how often a path that is down is tested on demand.
 	minRetestInterval = 250 * time.Millisecond
+	// outageWatchInterval is the shortest change of a path's state that the promises count (P5).
+	outageWatchInterval = 100 * time.Millisecond
 )
 
 // Test requests a round trip on the path, unless a test is running. The request leaves in the next Advance.
@@ -200,6 +202,17 @@ func (p *Prober) RetestPeer(now mesh.Time, peer *Peer) (timeout time.Duration) {
 		}
 	}
 	return timeout
+}
+
+// WatchOutage sends a request every outageWatchInterval on the paths to peer that are down, so that a short return of
+// the peer is noticed. It omits idle metered and relayed paths, and needs spare budget.
+func (p *Prober) WatchOutage(now mesh.Time, peer *Peer) {
+	for _, monitor := range peer.Monitors() {
+		isDue := monitor.state >= StateDown && now.Sub(monitor.lastSendTime) >= outageWatchInterval
+		if isDue && (monitor.isInUse() || !monitor.IsFallback()) && p.mayProbeOptionally(now, monitor) {
+			p.sendRequest(now, monitor)
+		}
+	}
 }
 
 // Retest requests a round trip on a path that may have recovered, without discarding the evidence for a failure.

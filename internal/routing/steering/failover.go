@@ -115,7 +115,11 @@ func (s *Steering) planFailover(now mesh.Time, u *usage, group *flow.Group, site
 // mayChangeSite reports whether the site of a service's flows has been unreachable for so long that they may reset their connections.
 func (s *Steering) mayChangeSite(now mesh.Time, u *usage, group *flow.Group) bool {
 	service := s.config.Service(group.Destination.Service)
-	if service == nil || s.prober.ProbingDuration(now, u.failure.reachableTime) < service.FailoverDelay {
+	if service == nil {
+		return false
+	}
+	if s.prober.ProbingDuration(now, u.failure.reachableTime) < service.FailoverDelay {
+		s.prober.WatchOutage(now, s.prober.FindPeer(u.path.Site))
 		return false
 	}
 	// The site may have returned since the last probe. If it has restarted, its answer follows a handshake.
