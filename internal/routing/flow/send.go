@@ -277,8 +277,8 @@ func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh
 	}
 	flow := flows[peer.attempt/2%len(flows)]
 	if peer.attempt%2 == 1 {
-		// P6's second runs while the path that the flow is leaving delivers.
-		if flow.move != nil && !flow.isFailingOver() && flow.move.previous.Path.Site == peer.site {
+		// P6's second runs while the path that the flow is leaving delivers. One that has failed may recover.
+		if flow.move != nil && flow.move.previous.Path.Site == peer.site && (!flow.isFailingOver() || peer.attempt%4 == 3) {
 			return flow.move.previous.Path, roundTrip
 		}
 		if isLive {

@@ -85,10 +85,13 @@ type limits struct {
 
 func (d *detector) isTesting() bool { return d.test.startTime != 0 }
 
-// startTest starts a test that only a round trip begun after suspicionTime passes. A running test only adopts a miss.
+// startTest starts a test that only a round trip begun after suspicionTime passes. A running test only adopts a miss and a silence.
 func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 	if d.isTesting() {
 		d.test.isMiss = d.test.isMiss || testCause.isMiss
+		if d.test.silenceTime == 0 && testCause.silenceTime != 0 {
+			d.test.silenceTime, d.test.announcedTime = testCause.silenceTime, testCause.announcedTime
+		}
 		return
 	}
 	if d.state < StateDown {
@@ -100,12 +103,14 @@ func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 // getRequestTime returns when the next request is due, or mesh.Never.
 func (d *detector) getRequestTime(l limits) mesh.Time {
 	t := &d.test
+	// Waiting for an answer saves requests, but not in a lasting outage, nor if a slow path in use leaves no time for it.
+	mayWait := t.outageTime == 0 && !(l.mayFail && t.isMiss && l.timeout > 2*initialTimeout)
 	switch {
 	case !d.isTesting(), t.requestCount >= l.downCount && !l.mayFail:
 		return mesh.Never
 	case t.requestCount == 0:
 		return t.startTime
-	case t.outageTime == 0 && (t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager): // An answer is still likely.
+	case mayWait && (t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager):
 		return t.lastRequestTime.Add(min(l.timeout, initialTimeout))
 	case t.requestCount < l.downCount:
 		return t.lastRequestTime
