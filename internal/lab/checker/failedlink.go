@@ -46,7 +46,7 @@ func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (cont
 		senders := c.model.ListSenders(site, history.Interval{Start: part.End - mesh.MaxMeasurementAge, End: part.Start})
 		candidates, snapshot := slices.Concat(c.model.Relays, c.model.Topology.Replicas, senders), c.model.GetUnloadedSnapshot(part.Start)
 		index := slices.IndexFunc(candidates, func(candidate mesh.SiteID) bool {
-			return candidate != site && c.canConfirmPath(snapshot, site, candidate, part.Start)
+			return candidate != site && c.canConfirmPath(snapshot, site, candidate, part)
 		})
 		if index < 0 {
 			return 0, false
@@ -56,10 +56,10 @@ func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (cont
 	return contact, true
 }
 
-// canConfirmPath reports whether some path from site to peer delivers a round trip within maxDetectionTime.
-func (c *checker) canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID, instant time.Duration) bool {
+// canConfirmPath reports whether some path from site to peer delivers a round trip within maxDetectionTime, throughout epoch.
+func (c *checker) canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID, epoch history.Interval) bool {
 	for path, quality := range snapshot.Paths(site, peer, nil) {
-		if deliversInTime(quality) && c.isOpen(site, path, instant) {
+		if deliversInTime(quality) && c.isOpen(site, path, epoch.Start) && c.isOpen(site, path, epoch.End-1) {
 			return true
 		}
 	}
