@@ -73,6 +73,9 @@ func (p *Prober) SetBaseRate(monitor *Monitor, rate Rate) {
 
 // SetFlowRate sets the rate that the flows owned on the path need. RateNone means that there are none.
 func (p *Prober) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
+	if rate != RateNone && monitor.getRate(now) < RateNormal {
+		p.Test(now, monitor) // Until the peer announces its next probe, a failure would show too late for a failover.
+	}
 	monitor.demand.flowRate, monitor.demand.lastUseTime = rate, now
 	p.advanceSchedule(monitor, monitor.getLocalRate(now))
 	p.updateWorkTime(monitor)

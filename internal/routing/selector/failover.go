@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxFailoverTime is the 3 s for which a flow may stay on a dead path, less the scheduling delays of both ends.
-	maxFailoverTime = 2800 * time.Millisecond
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
@@ -35,7 +33,9 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	isWaiting := p.testUnranked(now, plan, &ranked)
 	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
 	isSearchDue := isDown || isCritical && (current.IsOverdue || current.IsOnSilence)
-	if isSearchDue && !ranked.hasReplacement() && (!isWaiting || group.SearchTime != 0) {
+	// It waits for the known paths, but not for a slow one.
+	mayWait := isWaiting && group.SearchTime == 0 && now.Sub(group.StartTime) < 2*betterPathTimeout
+	if isSearchDue && !ranked.hasReplacement() && !mayWait {
 		plan.Search = SearchBlocked
 	}
 	plan.Targets, plan.OldestTime = ranked.candidates, ranked.oldestTime
@@ -43,8 +43,7 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 		return plan
 	}
 
-	// A slow target needs more of the 3 s for its binding, and is often lossy too.
-	isLate := now.Sub(estimateOnsetTime(group)) >= min(maxEvacuationTime, maxFailoverTime-3*ranked.candidates[0].Timeout)
+	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
 	if current.Liveness == LivenessDown && group.IsGreedy && !isLate {
 		return plan // Its own queue can delay a path by more than a second.
 	}
