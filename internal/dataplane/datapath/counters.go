@@ -26,6 +26,16 @@ type pathCounters struct {
 	transitTime timestamp         // of that sample
 }
 
+// raiseSent ignores a slightly lower count, which a concurrent Sealer has overtaken. A much lower one means that the numbering restarted.
+func (c *pathCounters) raiseSent(count uint32) {
+	for {
+		previous := c.sent.Load()
+		if count <= previous && previous-count <= rekeyCounter/2 || c.sent.CompareAndSwap(previous, count) {
+			return
+		}
+	}
+}
+
 func (c *pathCounters) read() mesh.DataCounters {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -114,7 +114,7 @@ func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
 	if !ok {
 		return buffer
 	}
-	s.endToEnd.counters.sent.Store(counter + 1)
+	s.endToEnd.counters.raiseSent(counter + 1)
 	packet = binary.BigEndian.AppendUint32(packet, uint32(s.sendTime))
 	s.nonce = wire.NewNonce(s.endToEnd.packetType, s.endToEnd.path, counter)
 	return s.endToEnd.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])

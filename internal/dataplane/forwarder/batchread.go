@@ -20,7 +20,7 @@ type batchingDevice struct {
 	isReadable bool
 }
 
-func newBatchingDevice(device tun.Device) (Device, error) {
+func newBatchingDevice(device tun.Device) (*batchingDevice, error) {
 	rawConn, err := device.File().SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, device.Close())
@@ -34,7 +34,7 @@ func newBatchingDevice(device tun.Device) (Device, error) {
 	return d, nil
 }
 
-// Read implements Device. Calls must be serialized.
+// Read implements DeviceQueue. Calls must be serialized.
 func (d *batchingDevice) Read(buffers [][]byte, sizes []int, offset int) (packetCount int, err error) {
 	for {
 		count, err := d.Device.Read(buffers[packetCount:], sizes[packetCount:], offset)
@@ -46,7 +46,7 @@ func (d *batchingDevice) Read(buffers [][]byte, sizes []int, offset int) (packet
 	}
 }
 
-// HasQueuedPacket implements Device.
+// HasQueuedPacket implements DeviceQueue.
 func (d *batchingDevice) HasQueuedPacket() bool {
 	return d.rawConn.Control(d.pollInput) == nil && d.isReadable
 }

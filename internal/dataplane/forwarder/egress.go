@@ -15,7 +15,7 @@ const (
 	maxUnflushedReads = 4
 )
 
-// egress is the state of the goroutine that reads the device.
+// egress is the state of the goroutine that reads one queue of the device.
 type egress struct {
 	*Forwarder
 	output         *transmitter
@@ -35,12 +35,14 @@ type firstFragment struct {
 	tuple policy.FiveTuple
 }
 
-func (f *Forwarder) runEgress() {
+func (f *Forwarder) runEgress(queue DeviceQueue) {
 	worker := &egress{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
 	const bufferCount = fullBatchSize + deviceBatchSize
-	buffers, sizes := newDeviceBuffers(bufferCount), make([]int, bufferCount)
+	buffers, freeBuffers := newDeviceBuffers(bufferCount)
+	defer freeBuffers()
+	sizes := make([]int, bufferCount)
 	for {
-		packetCount, err := f.options.Device.Read(buffers, sizes, deviceOffset)
+		packetCount, err := queue.Read(buffers, sizes, deviceOffset)
 		worker.lastEntry = nil
 		if worker.guard.startBatch(packetCount) {
 			sendSignal(f.backlogSignal)
@@ -50,7 +52,7 @@ func (f *Forwarder) runEgress() {
 		}
 		// An encapsulated 64 KiB segment exceeds one message. Its remainder shares the next one if that follows at once.
 		worker.unflushedCount++
-		if err != nil || packetCount == 1 || worker.unflushedCount == maxUnflushedReads || !f.options.Device.HasQueuedPacket() {
+		if err != nil || packetCount == 1 || worker.unflushedCount == maxUnflushedReads || !queue.HasQueuedPacket() {
 			worker.output.flush()
 			worker.unflushedCount = 0
 		}

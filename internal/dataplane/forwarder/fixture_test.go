@@ -48,6 +48,8 @@ func (d *memoryDevice) Write(buffers [][]byte, offset int) (int, error) {
 	return len(buffers), nil
 }
 
+func (d *memoryDevice) Queues() []DeviceQueue { return []DeviceQueue{d} }
+
 func (*memoryDevice) HasQueuedPacket() bool { return false }
 
 func (d *memoryDevice) Close() error {

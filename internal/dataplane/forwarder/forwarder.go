@@ -3,7 +3,7 @@
 //
 // Packets never pass through the routing core. Each goroutine takes a batch from input to output:
 //
-//	egress.go   one goroutine:  read the device, look up the flow, encrypt, send
+//	egress.go   one per queue:  read the device, look up the flow, encrypt, send
 //	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
 //	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
@@ -95,7 +95,9 @@ func Start(options Options) *Forwarder {
 	}
 	f.configureUplinks(options.Config)
 	f.reportUnusedDSCPRules()
-	f.workers.Go(f.runEgress)
+	for _, queue := range options.Device.Queues() {
+		f.workers.Go(func() { f.runEgress(queue) })
+	}
 	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runQueueSizer} {
 		f.workers.Go(func() { run(ctx) })
 	}

@@ -36,10 +36,12 @@ type ingress struct {
 }
 
 func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
+	buffers, freeBuffers := newDeviceBuffers(udp.MaxSegmentCount)
+	defer freeBuffers()
 	worker := &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
 		transit: f.newTransmitter(&f.counters.relayed), answers: f.newTransmitter(nil),
-		buffers: newDeviceBuffers(udp.MaxSegmentCount),
+		buffers: buffers,
 	}
 	arrivals, err := newArrivalClock()
 	if err != nil {

@@ -21,12 +21,18 @@ const (
 	deviceErrorLogInterval = time.Minute
 )
 
-func newDeviceBuffers(count int) [][]byte {
-	buffers, memory := make([][]byte, count), make([]byte, count*deviceBufferStride)
+// newDeviceBuffers allocates outside the heap if it can, because the garbage collector would let garbage grow by the unused pages too.
+func newDeviceBuffers(count int) (buffers [][]byte, freeBuffers func()) {
+	memory, err := unix.Mmap(-1, 0, count*deviceBufferStride, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	buffers, freeBuffers = make([][]byte, count), func() { _ = unix.Munmap(memory) }
+	if err != nil {
+		memory, freeBuffers = make([]byte, count*deviceBufferStride), func() {}
+	}
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // A huge page would back 30 buffers at the first packet.
 	for index := range buffers {
 		buffers[index] = memory[index*deviceBufferStride:][:deviceBufferSize:deviceBufferSize]
 	}
-	return buffers
+	return buffers, freeBuffers
 }
 
 // deviceOutput works around kernels that mishandle coalesced writes. It is safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,14 +25,15 @@ type TUNDevice struct {
 	recreateErr error      // of the last attempt
 }
 
-type tunInterface struct {
-	Device
-	index int
+// tunQueue is the queue with one index in the current interface of a TUNDevice.
+type tunQueue struct {
+	device *TUNDevice
+	index  int
 }
 
-// OpenDevice creates a TUN device with segmentation offloads and brings it up.
+// OpenDevice creates a TUN device with segmentation offloads and a queue for each core, and brings it up.
 func OpenDevice(name string, mtu int) (*TUNDevice, error) {
-	created, err := createInterface(name, mtu)
+	created, err := createInterface(name, mtu, min(runtime.GOMAXPROCS(0), maxQueueCount))
 	if err != nil {
 		return nil, err
 	}
@@ -40,16 +42,25 @@ func OpenDevice(name string, mtu int) (*TUNDevice, error) {
 	return d, nil
 }
 
-// Read implements Device. It fails permanently only after Close. It must not be called concurrently.
-func (d *TUNDevice) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
+// Queues implements Device.
+func (d *TUNDevice) Queues() (queues []DeviceQueue) {
+	for index := range d.current.Load().queues {
+		queues = append(queues, tunQueue{device: d, index: index})
+	}
+	return queues
+}
+
+// Read implements DeviceQueue. It fails permanently only after the device's Close.
+func (q tunQueue) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
 	for {
-		packetCount, err := d.current.Load().Read(buffers, sizes, offset)
+		current := q.device.current.Load()
+		packetCount, err := current.queues[q.index].Read(buffers, sizes, offset)
 		if !isDeviceFailure(err) {
 			return packetCount, err
 		}
-		for d.recreateInterface() != nil {
+		for q.device.replaceInterface(current) != nil {
 			select {
-			case <-d.closed:
+			case <-q.device.closed:
 				return 0, os.ErrClosed
 			case <-time.After(recreateInterval):
 			}
@@ -57,7 +68,8 @@ func (d *TUNDevice) Read(buffers [][]byte, sizes []int, offset int) (int, error)
 	}
 }
 
-func (d *TUNDevice) recreateInterface() error {
+// replaceInterface does nothing if the reader of another queue has already replaced failed.
+func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	select {
@@ -65,8 +77,11 @@ func (d *TUNDevice) recreateInterface() error {
 		return os.ErrClosed
 	default:
 	}
-	_ = d.current.Load().Close() // fails if Repair has closed it
-	created, err := createInterface(d.name, d.mtu)
+	if d.current.Load() != failed {
+		return nil
+	}
+	_ = failed.Close() // fails if Repair has closed it
+	created, err := createInterface(d.name, d.mtu, len(failed.queues))
 	if err == nil {
 		d.current.Store(created)
 	}
@@ -76,11 +91,13 @@ func (d *TUNDevice) recreateInterface() error {
 
 // Write implements Device.
 func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
-	return d.current.Load().Write(buffers, offset)
+	return d.current.Load().output.Write(buffers, offset)
 }
 
-// HasQueuedPacket implements Device.
-func (d *TUNDevice) HasQueuedPacket() bool { return d.current.Load().HasQueuedPacket() }
+// HasQueuedPacket implements DeviceQueue.
+func (q tunQueue) HasQueuedPacket() bool {
+	return q.device.current.Load().queues[q.index].HasQueuedPacket()
+}
 
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
 func (d *TUNDevice) Repair() error {
