@@ -26,7 +26,8 @@ type pathCounters struct {
 	transitTime timestamp         // of that sample
 }
 
-// raiseSent ignores a slightly lower count, which a concurrent Sealer has overtaken. A much lower one means that the numbering restarted.
+// raiseSent ignores a slightly lower count, which a concurrent Sealer has overtaken.
+// A much lower one means that the numbering restarted.
 func (c *pathCounters) raiseSent(count uint32) {
 	for {
 		previous := c.sent.Load()

@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -89,6 +90,7 @@ func TestPacketsOfTheDeviceMTUCrossEveryPathBeforeDiscovery(t *testing.T) {
 func FuzzParsePayload(f *testing.F) {
 	f.Add(splitPacket(1, make([]byte, 30), 25)[0], splitPacket(1, make([]byte, 30), 25)[1])
 	f.Add(appendQuery(nil, 1), appendAnswer(nil, 1, 1400))
+	f.Add(appendRateProbe(nil, 1), appendRateAnswer(nil, scheduler.Answer{SendTime: 1, ArrivalTime: 2, ExpectedCount: 4, ReceivedCount: 3}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var joiner reassembler
 		for _, payload := range [][]byte{first, second} {
@@ -100,6 +102,12 @@ func FuzzParsePayload(f *testing.F) {
 			}
 			if roundID, size, ok := parseAnswer(payload); ok && !bytes.Equal(appendAnswer(nil, roundID, size), payload) {
 				t.Errorf("answer %x does not encode to itself", payload)
+			}
+			if sendTime, ok := parseRateProbe(payload); ok && !bytes.Equal(appendRateProbe(nil, sendTime), payload) {
+				t.Errorf("rate probe %x does not encode to itself", payload)
+			}
+			if answer, ok := parseRateAnswer(payload); ok && !bytes.Equal(appendRateAnswer(nil, answer), payload) {
+				t.Errorf("rate answer %x does not encode to itself", payload)
 			}
 		}
 	})

@@ -1,0 +1,37 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestRateLimitHoldsOnlyItsPriorityUntilItEnds(t *testing.T) {
+	m := newTestMesh(t)
+	path, paymentTuple := m.client.decision.Path, replacePort(serverTuple, paymentPort)
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+	m.client.transferPackets(m.server, newPacket(paymentTuple, ippacket.FlagSYN))
+	initialBytes := m.client.ReadSentBytes(path)
+
+	// At 8 bit/s, the bucket's initial tokens pass two of these packets, and no more within the test.
+	m.client.SetRateLimits(path, mesh.RateLimits{policy.DefaultPriority: 8})
+	bulk, payment := newPacket(serverTuple, 0, make([]byte, 1000)...), newPacket(paymentTuple, 0)
+	m.client.injectPackets(bulk, bulk, bulk)
+	m.server.expectPackets(bulk, bulk)
+	time.Sleep(20 * time.Millisecond) // for the third packet, if it were sent
+	m.client.transferPackets(m.server, payment)
+
+	overhead := datapath.GetOverhead(path) + ipv4HeadersSize + ethernetHeaderSize
+	expectedBytes := initialBytes
+	expectedBytes[0] += uint64(len(payment) + overhead)
+	expectedBytes[policy.DefaultPriority] += uint64(2 * (len(bulk) + overhead))
+	if sentBytes := m.client.ReadSentBytes(path); sentBytes != expectedBytes {
+		t.Errorf("sent bytes %v, expected %v", sentBytes, expectedBytes)
+	}
+	m.client.SetRateLimits(path, mesh.RateLimits{})
+	m.server.expectPackets(bulk)
+}
