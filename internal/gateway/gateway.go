@@ -140,7 +140,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Site: options.Site, Config: active, Random: source,
 		Selector: g.steering, Sender: g.transport, Router: g.prober, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})
-	g.rates = ratecontrol.New(ratecontrol.Options{Site: options.Site, Config: active, Flows: g.flows, Sender: g.transport, UsesGrants: true})
+	g.rates = ratecontrol.New(ratecontrol.Options{Site: options.Site, Config: active, Flows: g.flows, Sender: g.transport})
 	g.steering.SetFlowTable(g.flows)
 	g.applyState(now, g.plane.State())
 	g.setStandingProbes(active)

@@ -50,8 +50,6 @@ type Options struct {
 	Config *config.Config
 	Flows  FlowTable
 	Sender Sender
-	// UsesGrants makes receivers compute the limits. All gateways must agree on it.
-	UsesGrants bool
 }
 
 // Controller is the receiving and the sending half of rate control at one gateway.
@@ -77,11 +75,6 @@ type pathState struct {
 	load         flow.Load
 	loadTime     mesh.Time // when load was summed; 0 after a flow event
 	lastFlowTime mesh.Time
-
-	observed                 limiter // holds the local reports, with UsesGrants
-	grantor                  grantor
-	granted                  mesh.RateLimits
-	grantSendTime, grantTime mesh.Time
 
 	detector detector
 	limiter  limiter
@@ -161,9 +154,6 @@ func (c *Controller) HandleProbe(arrivalTime mesh.Time, path mesh.Path, message 
 func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	report, err := wire.ParseCongestionReport(message)
 	state := c.pathsByKey[path]
-	if state != nil && c.dataPlane != nil && wire.MessageType(message[0]) == messageGrant {
-		c.handleGrant(now, state, message)
-	}
 	if err != nil || wire.MessageType(message[0]) != wire.MessageCongestionReport || state == nil || c.dataPlane == nil {
 		return
 	}
@@ -212,10 +202,6 @@ func (c *Controller) Tick(now mesh.Time) {
 	for _, group := range c.groups {
 		group.summarizeMembers()
 	}
-	if c.options.UsesGrants {
-		c.grantRates(now, elapsedTime)
-		return
-	}
 	for _, state := range c.paths {
 		c.adjustLimits(now, elapsedTime, state)
 	}
@@ -223,7 +209,7 @@ func (c *Controller) Tick(now mesh.Time) {
 
 // measurePath reports the congestion of the inbound direction, and adds the evidence of both directions to the path's groups.
 func (c *Controller) measurePath(now mesh.Time, state *pathState) {
-	if state.limiter.hasLimits() || state.limiter.hasOwnReports(now) || state.detector.isCongested(now) || now.Sub(state.loadTime) >= loadRefreshInterval {
+	if state.limiter.hasLimits() || state.limiter.hasOwnReports(now) || now.Sub(state.loadTime) >= loadRefreshInterval {
 		state.load, state.loadTime = c.options.Flows.MeasureLoad(state.path), now
 	}
 	if !state.load.HasFlows {
@@ -242,12 +228,7 @@ func (c *Controller) measurePath(now mesh.Time, state *pathState) {
 	if period, isComplete := state.detector.addReading(counters); isComplete {
 		isGroupCongested := state.poolLoss(&period)
 		report, isDue := state.detector.judgePeriod(period, c.probeFloors[state.path], isGroupCongested)
-		if isDue && c.options.UsesGrants {
-			state.observed.addReport(now, report)
-			if report.IsUnresponsive {
-				state.grantor = grantor{}
-			}
-		} else if isDue && state.load.HasNonCriticalFlows {
+		if isDue && state.load.HasNonCriticalFlows {
 			c.buffer = report.Append(c.buffer[:0])
 			c.options.Sender.Send(now, state.path, mesh.Routine, c.buffer)
 		}

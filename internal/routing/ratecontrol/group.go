@@ -30,8 +30,7 @@ const (
 
 // riskGroup pools the evidence of its paths, for those that are too new or carry too few packets to have their own.
 type riskGroup struct {
-	key     groupKey
-	grantor grantor
+	key groupKey
 	// The members that were added in the current step.
 	inbound, outbound vote
 	signals           []signal
