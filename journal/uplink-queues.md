@@ -16,7 +16,7 @@ A send buffer sized from the inventory's capacity is wrong whenever a shaper or 
 | 16 streams, before | 18.3 | 3,139 ms | 0% |
 | 16 streams, 25 ms limit | 18.1 | 25 ms | 7.8% |
 
-The drops come after encryption on purpose: they are then loss samples, and the selector sees a full uplink.
+The drops come after encryption on purpose: they are then loss samples, and the selector sees a full uplink. The scheduler later replaced this (`scheduler.md`).
 
 What went wrong on the way:
 

@@ -12,14 +12,24 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // BenchmarkThroughput measures one TCP stream between two hosts, alternately through
 // the forwarder and through wireguard-go on the same gateways and uplinks.
 func BenchmarkThroughput(b *testing.B) {
-	m := startMesh(b)
+	// With a lower capacity, each transfer would start with the shaper's search.
+	m := newMesh(b, meshOptions{editInventory: func(inventory *config.InventorySpec) {
+		for _, site := range inventory.Sites {
+			for index := range site.Uplinks {
+				site.Uplinks[index].Capacity = 100_000 * units.Mbit
+			}
+		}
+	}})
+	m.startDaemons()
 	m.startWireGuard(clientSite, serverSite)
 	m.startWireGuard(serverSite, clientSite)
 	changeWireGuardRoutes := func(verb string) {
