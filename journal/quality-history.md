@@ -20,7 +20,7 @@ Its share of the CPU is then bounded at any size, and a hub samples less often. 
 
 | First version | How it showed | Now |
 |---|---|---|
-| A breach was the plain share of lost packets, as `pathmesh paths` shows it | On a healthy lab of 41 processes, 1,252 of 299,872 flow-seconds were "out of SLA": one lost probe in ten is 10% | Routing's estimate: 0 of 298,427. The routing core was replaced between the two runs; a test on the new core alone gave 58 s of 1,225 with the plain share, and is within its limit of 0.5% now. |
+| A breach was the plain share of lost packets, as `pathmesh paths` shows it | On a healthy lab of 41 processes, 1,252 of 299,872 flow-seconds were "out of SLA": one lost probe in ten is 10% | Routing's estimate: 0 of 298,427. The routing core was replaced between the two runs; a test on the new core alone gave 58 s in 20 minutes with the plain share, and is within its limit of 0.5% now. |
 | Sampling called `ListPaths`, which allocates | A branch had 1.0 to 1.5 MB more PSS than without the recorder | No allocation per path: 0 to 0.4 MB more |
 | 8 diagnoses per step, in scan order | With loss on all uplinks, the same first breaches took them all, and the call had no explanation | Separate budgets for critical flows, half of each reserved for first diagnoses |
 | Stays were merged by flow and path | A call that returned to a path had overlapping stays | Only consecutive stays merge |
