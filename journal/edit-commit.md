@@ -46,6 +46,10 @@ Two of 300 random schedules, simulated, ended an edit as unknown where the promi
 A third schedule had a healthy new leader, which the resent edit reached after 1.4 s while its neighbors took 0.1 s. Retransmissions rotate over
 the paths that count as alive, so one loss on the best cost a timeout for each of the others. Each retransmission now also repeats its first fragment on the best path.
 
+Still open, in 1 of 62 later schedules: the gateway's private path to the leader is down and its Internet path keeps failing, while both reach the other replicas.
+Requests and replies take seconds, and edits end unknown. Sending an unanswered
+request through the follower that named the leader should cure it; that is untried.
+
 Rejected by analysis: a shorter period in Raft, which would depose every new leader whose first round trip is longer; and
 followers that ignore such a leader, which leaves it refusing the vote that a group of three needs.
 
