@@ -25,7 +25,9 @@ func TestMoveIsRepeatedOnThePathThatItLeaves(t *testing.T) {
 	id := owner.openSettledFlow(remote)
 	owner.hasNoLivePath = true
 	previousPath := newPath(remote.id, 0)
-	network.dropMessages(func(message testMessage) bool { return message.isAck() && message.path != previousPath.Reverse(owner.id) })
+	network.dropMessages(func(message testMessage) bool {
+		return message.isAck() && message.path != previousPath.Reverse(owner.id)
+	})
 	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
 	network.runFor(symmetryTimeout)
 	expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 1)

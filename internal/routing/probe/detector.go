@@ -104,7 +104,8 @@ func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 func (d *detector) getRequestTime(l limits) mesh.Time {
 	t := &d.test
 	// Waiting for an answer saves requests, but not in a lasting outage, nor if a slow path in use leaves no time for it.
-	mayWait := t.outageTime == 0 && !(l.mayFail && t.isMiss && l.timeout > 2*initialTimeout)
+	isSlow := l.mayFail && t.isMiss && l.timeout > 2*initialTimeout
+	mayWait := t.outageTime == 0 && !isSlow
 	switch {
 	case !d.isTesting(), t.requestCount >= l.downCount && !l.mayFail:
 		return mesh.Never
