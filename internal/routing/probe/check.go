@@ -164,6 +164,13 @@ func (p *Prober) advanceTest(now mesh.Time, monitor *Monitor) mesh.Time {
 		p.sendRequest(now, monitor)
 		monitor.recordRequest(now, l)
 	}
+	// If the timeout stems from a spike in delay, the last request leaves long before the silence is complete (P5).
+	if monitor.test.requestCount >= failureRequestCount && l.timeout > outageWatchInterval {
+		if now.Sub(monitor.lastSendTime) >= outageWatchInterval && p.mayContinueTest(monitor) {
+			p.sendRequest(now, monitor)
+		}
+		requestTime = max(monitor.lastSendTime.Add(outageWatchInterval), now.Add(outageWatchInterval/2))
+	}
 	deadline := monitor.advance(now, l)
 	p.handleTransition(now, monitor, previous)
 	if !monitor.isTesting() {
