@@ -87,7 +87,7 @@ The two new mutants, and the two that changed with the confirmation of a restart
 - **A baseline must pass too.** `conventional` needs about 4 s to fail over by design. Its violations of the two new rules are
   reported as informational, or no comparison would have figures.
 
-## Two rules that demanded more than the promises
+## Three rules that demanded more than the promises
 
 - **P5 after a restart (seed 85).** A restarted gateway restored a flow on a path with a round trip of 15 s, and left it 2.1 s later.
   No round trip of the new process could complete for 15 s, so by the promise's words the path had failed. The gateway also cannot tell that path
@@ -96,6 +96,8 @@ The two new mutants, and the two that changed with the confirmation of a restart
 - **P4 across a pause (seeds 23 and 307).** A gateway decided a move on fresh samples, the destination made it, and the gateway was
   paused for 15 to 26 s before it read the acknowledgement. P4 is about the decision, and P5 forbids undoing the move. The age now counts up to the
   pause, but only if the history shows the destination's binding before the pause ended.
+- **P3 and a NAT (seed 51).** A tunnel into a NAT counts for 10 s after its last delivery, but the rule tested that only at the start of a
+  flow's wait. The relays were down and both ends were behind a NAT, so for the whole wait the replica received nothing. Both ends of the wait now count.
 
 Not changed: `service_affinity` counts any return of a site that lasts a round trip, although no probe rate sees every one, and `failover` counts alternatives with
 a round trip of up to 3 s, although a move needs two round trips. The promises have no such floor, and one taken from the gateway's timers would check nothing.
