@@ -87,7 +87,7 @@ The two new mutants, and the two that changed with the confirmation of a restart
 - **A baseline must pass too.** `conventional` needs about 4 s to fail over by design. Its violations of the two new rules are
   reported as informational, or no comparison would have figures.
 
-## Three rules that demanded more than the promises
+## Four rules that demanded more than the promises
 
 - **P5 after a restart (seed 85).** A restarted gateway restored a flow on a path with a round trip of 15 s, and left it 2.1 s later.
   No round trip of the new process could complete for 15 s, so by the promise's words the path had failed. The gateway also cannot tell that path
@@ -98,6 +98,8 @@ The two new mutants, and the two that changed with the confirmation of a restart
   pause, but only if the history shows the destination's binding before the pause ended.
 - **P3 and a NAT (seed 51).** A tunnel into a NAT counts for 10 s after its last delivery, but the rule tested that only at the start of a
   flow's wait. The relays were down and both ends were behind a NAT, so for the whole wait the replica received nothing. Both ends of the wait now count.
+- **P5 at a site that missed a close (seed 198).** A flow left hub-r2 in a partition, and returned when its second site had failed. The source crashed
+  before it reported that move, so the rule judged hub-r2's obsolete path. It now judges the path that the source was on.
 
 Not changed: `service_affinity` counts any return of a site that lasts a round trip, although no probe rate sees every one, and `failover` counts alternatives with
 a round trip of up to 3 s, although a move needs two round trips. The promises have no such floor, and one taken from the gateway's timers would check nothing.

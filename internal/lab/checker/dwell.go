@@ -29,6 +29,7 @@ func (c *checker) checkDwell(flow *history.FlowLog) {
 		if !found || change.Time-c.getEarliestTime(previous.Site, previous.Time) >= mesh.MinDwellTime {
 			continue
 		}
+		change.From = findVacatedPath(flow, change)
 		if HadPathFailed(c.model, flow, change) {
 			continue
 		}
@@ -38,6 +39,21 @@ func (c *checker) checkDwell(flow *history.FlowLog) {
 			change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
 			change.Reason, change.Time-previous.Time, 100*delivery))
 	}
+}
+
+// findVacatedPath returns the path that the flow left in change. A site of a service that missed a close keeps an obsolete
+// binding, so if the source was last on a path to another site, that is the one.
+func findVacatedPath(flow *history.FlowLog, change history.PathChange) mesh.Path {
+	sourcePath := change.From
+	for _, event := range flow.Events {
+		if change.Site != flow.Source && event.Site == flow.Source && event.HasPath() && event.Time < change.Time {
+			sourcePath = event.Path
+		}
+	}
+	if sourcePath.Site != change.From.Site {
+		return sourcePath
+	}
+	return change.From
 }
 
 func findLastChange(changes []history.PathChange, matches func(history.PathChange) bool) (history.PathChange, bool) {

@@ -70,6 +70,14 @@ func TestDwell(t *testing.T) {
 			"{at: 15s, for: 4s, action: kill, sites: {name: east-1}}",
 		}
 	}
+	// The first site misses its close, and the source reports no second move.
+	returnToSite := func(b *fixture.Builder) {
+		b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).Bind(2, fixture.ISPPath).
+			Move(2.1, fixture.ISPPath, mesh.ReasonSLABreach).
+			Move(10, mesh.Path{Site: fixture.RelayedPath.Relay}, mesh.ReasonPathFailed).Bind(20, fixture.MPLSPath)
+	}
+	const failFirstPath = "{at: 9s, for: 1500ms, action: fail, trunk: {region: east, carrier: isp}}"
+	const killSecondSite = "{at: 15s, action: kill, sites: {name: dc-north}}"
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
 		"after 30 s":                    {nil, moveTwice(32), ""},
@@ -113,6 +121,8 @@ func TestDwell(t *testing.T) {
 		"no round trip since a restart": {restartOnSlowPath("1100ms"), moveTwice(21), ""},
 		"round trip after a restart":    {restartOnSlowPath("900ms"), moveTwice(21), violation},
 		"slow path long after restart":  {restartOnSlowPath("1100ms"), moveTwice(24), violation},
+		"return from a failed site":     {[]string{failFirstPath, killSecondSite}, returnToSite, ""},
+		"return from a live site":       {[]string{failFirstPath}, returnToSite, "from [east-1/mpls > dc-north/mpls]"},
 		"queue overflow of 60%": {nil, func(b *fixture.Builder) {
 			b.SetLinkState(19, underlay.LinkState{Link: fixture.EastISPTrunkOut, OverflowLoss: 0.6})
 			moveTwice(20)(b)
