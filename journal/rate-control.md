@@ -35,7 +35,7 @@ traffic a branch), and a lost one matters, where a lost report does not.
 | Give up after 1.5 s without improvement | In *cellular*, loss started tests and searches that added 20 Mbit/s as fast as the senders yielded. They gave up, and the trunk stayed collapsed: 22.6% | Wait 2.5 s longer when there are both delay and loss: 10.0% |
 | Raise the gain with each successive cut | *Cellular* 8.0%, but 50 senders behind a 20 ms buffer were bad for 4 s of 60 | A gain from the share of local traffic that does not yield |
 | A baseline from single periods | Its margin for jitter hid 15 ms of queue on cellular paths, and their background loss reset it | Also a mean of 64 packets, and no reset on loss alone: 8.9% to 7.6% |
-| No optional probes or failover searches on congested metered paths | *Cellular* 7.6% to 6.5%, and no gain in `cellular-rush` at scale 0.05 | Not kept: it couples the prober to rate control for little |
+| Leave the prober alone | Holding back optional probes and failover searches on congested metered paths first gained little (*cellular* 7.6% to 6.5%). After unrelated changes to routing, the trunk collapsed again without it (25%), even with a wait of 7.5 s (23%) | Hold them back: 7.9% |
 
 Two details were necessary from the start. A sum of transit times modulo 2³² does not determine their mean, so the counters
 also hold the latest one. And a greedy flow can fill a buffer before the receiver's first reading, so probes bound the baseline.

@@ -118,6 +118,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Site: options.Site, Config: active, TickInterval: g.tickInterval, Random: random, Sender: links,
 		IdleProbeInterval: options.IdleProbeInterval,
 		Estimator:         g.estimator, MissCount: options.Strategy.MissCount(),
+		IsCongested:    func(now mesh.Time, path mesh.Path) bool { return g.rates.IsCongested(now, path) },
 		OnStateChange:  g.handlePathState,
 		OnTestPassed:   func() { g.steering.HandleTestPassed() },
 		OnUplinkChange: g.handleUplinkState,

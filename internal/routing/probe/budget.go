@@ -75,7 +75,13 @@ func (p *Prober) HasSpareBudget(now mesh.Time) bool {
 
 // mayProbeOptionally is HasSpareBudget for one path. A hub's peers each have a budget, and must not spend it on a late hub.
 func (p *Prober) mayProbeOptionally(now mesh.Time, monitor *Monitor) bool {
-	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor)
+	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor) && !p.IsCongestedAndMetered(now, monitor)
+}
+
+// IsCongestedAndMetered reports whether probes on the path of monitor should be few. Sites fall back to a cellular
+// trunk together, and the probes that its loss provokes would add load as fast as rate control removes it.
+func (p *Prober) IsCongestedAndMetered(now mesh.Time, monitor *Monitor) bool {
+	return monitor.MeteredCount > 0 && p.options.IsCongested != nil && p.options.IsCongested(now, monitor.Path)
 }
 
 // mayStartTest reports whether a miss or an arrival may start a test of the path of monitor.

@@ -36,7 +36,7 @@ type Sender interface {
 	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
 }
 
-// Options configures a Prober. Every field but IdleProbeInterval is required.
+// Options configures a Prober. Every field but IdleProbeInterval and IsCongested is required.
 type Options struct {
 	Site         mesh.SiteID
 	Config       *config.Config
@@ -48,6 +48,8 @@ type Options struct {
 	MissCount int
 	// IdleProbeInterval is that of the unmetered tunnels at RateIdle. If it is 0, it depends on whether a data plane is set.
 	IdleProbeInterval time.Duration
+	// IsCongested is optional. It only lowers the rate of probes, so it may remember more than a window (P4).
+	IsCongested func(now mesh.Time, path mesh.Path) bool
 
 	// The callbacks must not call the Prober.
 	OnStateChange  func(now mesh.Time, monitor *Monitor)

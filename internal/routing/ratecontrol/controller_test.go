@@ -154,6 +154,19 @@ func TestPathThatStartsInFullBufferIsLimited(t *testing.T) {
 	}
 }
 
+func TestCongestionOfAGroupCoversItsUnusedPaths(t *testing.T) {
+	n := newCongestedNetwork(t, 20)
+	for path, expected := range map[mesh.Path]bool{
+		outboundPath.Reverse(2):        true,
+		{Site: 2, Local: 1, Remote: 2}: true,
+		{Site: 2}:                      false,
+	} {
+		if isCongested := n.receiver.IsCongested(n.readClock(0), path); isCongested != expected {
+			t.Errorf("path %+v is congested: %t, expected %t", path, isCongested, expected)
+		}
+	}
+}
+
 func TestDetachingDataPlaneEndsLimits(t *testing.T) {
 	s := newCongestedNetwork(t, 1).senders[0]
 	s.SetDataPlane(nil)

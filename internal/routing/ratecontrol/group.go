@@ -145,6 +145,17 @@ func (c *Controller) findGroups(path mesh.Path) (groups []membership) {
 	return groups
 }
 
+// IsCongested reports whether the packets that arrive on path, or on most paths of one of its risk groups, show congestion.
+func (c *Controller) IsCongested(now mesh.Time, path mesh.Path) bool {
+	if state := c.pathsByKey[path]; state != nil && state.detector.isCongested(now) {
+		return true
+	}
+	keys, keyCount := c.listGroupKeys(path)
+	return c.dataPlane != nil && slices.ContainsFunc(keys[:keyCount], func(key groupKey) bool {
+		return c.groups[key] != nil && c.groups[key].isInboundCongested
+	})
+}
+
 // listGroupKeys returns no key for a path that the inventory lacks.
 func (c *Controller) listGroupKeys(path mesh.Path) (keys [2]groupKey, keyCount int) {
 	leg := path.FirstLeg()

@@ -54,6 +54,11 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 		s.prober.Test(now, u.monitor)
 	}
 	s.retestAfterOutage(now, u)
+	// Congestion explains a miss, so the search for another path waits for the test's verdict.
+	if u.monitor != nil && u.monitor.State() == probe.StateAlive && s.prober.IsCongestedAndMetered(now, u.monitor) {
+		u.failure.reachableTime = now
+		return
+	}
 	plan := s.planFailover(now, u, group, []mesh.SiteID{u.path.Site})
 	if len(plan.Targets) > 0 {
 		s.recordAnswer(now, u, plan.Targets[0].AnswerTime)
