@@ -50,4 +50,6 @@ The lab does not model the forwarder's own shapers, so the simulated bufferbloat
 remains there is the first transfer on each path, which fills the buffer once.
 
 A change of the link's rate shows on thin paths only after a second or more, and the probes that loss provokes arrive sooner.
-That is what keeps `cellular-rush` from its target.
+What keeps `cellular-rush` from its target is mostly the queue's periodic peak, for which a payment on a cellular path has no slack.
+
+With the probes held back, `cellular-rush` at scale 0.2 went from 1.55% to 1.20%, and `excess-demand` at scale 0.05 had 0.155% (seed 11).
