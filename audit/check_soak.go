@@ -13,6 +13,8 @@ const (
 	maxKeyAge = 10 * time.Minute
 	// maxUsageGrowth is the factor by which usage may grow from the first fault-free phase to the second.
 	maxUsageGrowth = 1.25
+	// maxHistoryByteCount is the documented limit for the quality history, which grows for a week.
+	maxHistoryByteCount = 100e6
 )
 
 // usageAllowances are added to the limits that maxUsageGrowth gives.
@@ -40,6 +42,10 @@ func (a auditor) checkSoak() {
 		if isSurvivor {
 			summary.SurvivorCount[role]++
 		}
+		_, historyByteCount := s.getUsageRange(metricHistory, interval{0, a.Load.End})
+		a.expect(checkResources, historyByteCount < maxHistoryByteCount, index, a.Load.End, func() string {
+			return fmt.Sprintf("%s reached %.0f, expected less than %.0f", metricHistory, historyByteCount, maxHistoryByteCount)
+		})
 		for metric, allowance := range usageAllowances {
 			_, before := s.getUsageRange(metric, lookBack(phaseEnds[0], usageWindow))
 			lowestAfter, after := s.getUsageRange(metric, lookBack(phaseEnds[1], usageWindow))

@@ -27,7 +27,8 @@ const (
 	metricGoroutines  = "go_goroutines"
 	metricDescriptors = "process_open_fds"
 	metricHandshakes  = "pathmesh_transport_handshakes_total"
-	metricDisk        = "data_directory_bytes" // measured by the audit
+	metricDisk        = "data_directory_bytes"  // measured by the audit, without the quality history
+	metricHistory     = "quality_history_bytes" // measured by the audit
 )
 
 type usageSample struct {
@@ -68,7 +69,7 @@ func (l *lab) sampleUsage(r *record) {
 			urls[s] = l.findMetricsURL(s.Name)
 		}
 		if values, err := scrapeMetrics(urls[s]); err == nil { // checkResources reports missing samples.
-			values[metricDisk] = measureDirectory(filepath.Join(l.getSiteDirectory(s.Name), "data"))
+			values[metricDisk], values[metricHistory] = measureDataDirectory(filepath.Join(l.getSiteDirectory(s.Name), "data"))
 			s.Usage = append(s.Usage, usageSample{readClock(), values})
 		}
 	}
@@ -106,13 +107,18 @@ func scrapeMetrics(url string) (map[string]float64, error) {
 	return values, nil
 }
 
-// measureDirectory skips the files that the gateway renames meanwhile.
-func measureDirectory(directory string) (byteCount float64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+// measureDataDirectory returns the sizes of the files outside and inside history/. It skips those that the gateway renames meanwhile.
+func measureDataDirectory(directory string) (stateByteCount, historyByteCount float64) {
+	historyPrefix := filepath.Join(directory, "history") + string(filepath.Separator)
+	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() {
-			byteCount += float64(info.Size())
+			if strings.HasPrefix(path, historyPrefix) {
+				historyByteCount += float64(info.Size())
+			} else {
+				stateByteCount += float64(info.Size())
+			}
 		}
 		return nil
 	})
-	return byteCount
+	return stateByteCount, historyByteCount
 }
