@@ -46,12 +46,25 @@ Two of 300 random schedules, simulated, ended an edit as unknown where the promi
 A third schedule had a healthy new leader, which the resent edit reached after 1.4 s while its neighbors took 0.1 s. Retransmissions rotate over
 the paths that count as alive, so one loss on the best cost a timeout for each of the others. Each retransmission now also repeats its first fragment on the best path.
 
-Still open, in 1 of 62 later schedules: the gateway's private path to the leader is down and its Internet path keeps failing, while both reach the other replicas.
-Requests and replies take seconds, and edits end unknown. Sending an unanswered
-request through the follower that named the leader should cure it; that is untried.
-
 Rejected by analysis: a shorter period in Raft, which would depose every new leader whose first round trip is longer; and
 followers that ignore such a leader, which leaves it refusing the vote that a group of three needs.
+
+## A gateway that cannot reach the leader
+
+In 1 of 62 later schedules (`random`, seed 272), the gateway's private path to the leader was down and its Internet path kept failing,
+while both reached the other replicas. Requests and replies took seconds. A referral proves the follower's path to the leader, not the gateway's.
+
+After each second without a reply, the gateway now sends another copy through a follower that has just named the leader.
+The delay exceeds an intercontinental commit, so a healthy edit costs nothing extra. No other delay was tried.
+
+| Seed 272, simulated, 25 gateways | Acknowledged | Unknown |
+|---|---|---|
+| Direct requests only | 66 | 18 |
+| With forwarding | 84 | 0 |
+
+The follower keeps no state. If it restarts, it may forward a retransmission again, and the leader may reject one copy and propose the other.
+So once an edit has been forwarded, "unavailable" no longer proves a refusal, and an invalid edit needs a committed one.
+Rejected by analysis: deduplicating requests on the leader, which needs a reply cache and gains only refusals during a loss of the quorum, where unknown is permitted.
 
 ## Heavy loss
 

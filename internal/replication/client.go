@@ -21,6 +21,8 @@ const (
 	replyTimeout   = 4500 * time.Millisecond
 	// readRetryInterval is the time after which an unanswered read is sent to another replica.
 	readRetryInterval = time.Second
+	// forwardDelay is the time after which an unanswered edit is also sent through a follower. It exceeds an intercontinental commit.
+	forwardDelay = time.Second
 	// statusTimeout is the time after which a replica that sent no status counts as unreachable.
 	statusTimeout      = 1500 * time.Millisecond
 	maxConcurrentCalls = 1024
@@ -33,6 +35,8 @@ type call struct {
 	// selectTarget returns the site to send a request to, given the status of one replica, or 0.
 	selectTarget func(now mesh.Time, site mesh.SiteID, status *wire.ReplicaStatus) mesh.SiteID
 	newRequest   func(requestID uint64, status *wire.ReplicaStatus) wire.ConfigMessage
+	// newForwardedRequest returns a request for site to forward to the leader, or nil if none is due. It is nil for reads.
+	newForwardedRequest func(now mesh.Time, site mesh.SiteID, status *wire.ReplicaStatus) *wire.ForwardedEdit
 	// onReply is called once. The code is wire.ReplyUnavailable after a timeout.
 	onReply func(now mesh.Time, reply *wire.ReplicaReply)
 
@@ -43,6 +47,8 @@ type call struct {
 	statuses        [wire.ReplicaCount]*wire.ReplicaStatus
 	unanswered      []sentRequest
 	lastReason      string // of the last wire.ReplyUnavailable
+	// isForwarded means that a wire.ForwardedEdit was sent, which may be proposed even after a wire.ReplyUnavailable.
+	isForwarded bool
 }
 
 type sentRequest struct {
@@ -56,7 +62,7 @@ func (c *call) getTimeout() time.Duration {
 	switch {
 	case c.isStatusQuery():
 		return statusTimeout
-	case len(c.unanswered) > 0:
+	case len(c.unanswered) > 0 || c.isForwarded:
 		return replyTimeout
 	}
 	return requestTimeout
@@ -142,7 +148,20 @@ func (c *client) handleStatus(now mesh.Time, active *call, site mesh.SiteID, sta
 		c.network.SendReliable(now, target, wire.EncodeConfigMessage(active.newRequest(requestID, status)))
 		active.unanswered, active.lastRequestTime = append(active.unanswered, sentRequest{requestID, status.Term}), now
 		active.query.PrecedesEdit = false
+	} else if active.newForwardedRequest != nil {
+		c.forwardRequest(now, active, site, status)
 	}
+}
+
+func (c *client) forwardRequest(now mesh.Time, active *call, follower mesh.SiteID, status *wire.ReplicaStatus) {
+	message := active.newForwardedRequest(now, follower, status)
+	if message == nil {
+		return
+	}
+	message.Request.RequestID = c.drawRequestID()
+	c.network.SendReliable(now, follower, wire.EncodeConfigMessage(message))
+	active.unanswered, active.lastRequestTime = append(active.unanswered, sentRequest{message.Request.RequestID, status.Term}), now
+	active.isForwarded = true
 }
 
 func (c *client) handleReply(now mesh.Time, reply *wire.ReplicaReply) {
@@ -152,7 +171,7 @@ func (c *client) handleReply(now mesh.Time, reply *wire.ReplicaReply) {
 		case index < 0:
 			continue
 		case reply.Code == wire.ReplyUnavailable,
-			reply.Code == wire.ReplyOnlyCopyInvalid && len(active.unanswered) > 1: // a later leader has another copy by now
+			reply.Code == wire.ReplyOnlyCopyInvalid && (len(active.unanswered) > 1 || active.isForwarded): // another copy exists by now
 			active.unanswered, active.lastReason = slices.Delete(active.unanswered, index, index+1), reply.Reason
 		default:
 			c.finishCall(now, active, reply)

@@ -49,7 +49,7 @@ func (p *Plane) RetryEdit(now mesh.Time, edit *config.Edit, onResult func(now me
 
 func (p *Plane) submitEdit(now mesh.Time, edit *config.Edit, isFirstAttempt bool, onResult func(now mesh.Time, result EditResult)) {
 	submission := &call{query: wire.ReplicaQuery{PrecedesEdit: true}}
-	hasNoOtherCopy := func() bool { return isFirstAttempt && len(submission.unanswered) == 0 }
+	hasNoOtherCopy := func() bool { return isFirstAttempt && len(submission.unanswered) == 0 && !submission.isForwarded }
 	submission.selectTarget = func(_ mesh.Time, _ mesh.SiteID, status *wire.ReplicaStatus) mesh.SiteID {
 		if slices.ContainsFunc(submission.unanswered, func(request sentRequest) bool { return request.term >= status.Term }) {
 			return 0
@@ -58,6 +58,14 @@ func (p *Plane) submitEdit(now mesh.Time, edit *config.Edit, isFirstAttempt bool
 	}
 	submission.newRequest = func(requestID uint64, status *wire.ReplicaStatus) wire.ConfigMessage {
 		return &wire.EditRequest{RequestID: requestID, Term: status.Term, Edit: edit.Encode(), IsOnlyCopy: hasNoOtherCopy()}
+	}
+	delay := forwardDelay + wire.EstimateTransferTime(len(edit.Encode()))
+	submission.newForwardedRequest = func(now mesh.Time, site mesh.SiteID, status *wire.ReplicaStatus) *wire.ForwardedEdit {
+		isRemoteFollower := status.Leader != 0 && site != status.Leader && site != p.network.localSite
+		if !isRemoteFollower || now.Sub(submission.lastRequestTime) < delay {
+			return nil
+		}
+		return &wire.ForwardedEdit{Leader: status.Leader, Request: wire.EditRequest{Term: status.Term, Edit: edit.Encode()}}
 	}
 	submission.onReply = func(now mesh.Time, reply *wire.ReplicaReply) {
 		result := newEditResult(reply)

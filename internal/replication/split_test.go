@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -90,4 +91,58 @@ func TestEditReachesSuccessorOfLeaderThatRarelyReceives(t *testing.T) {
 		}
 		c.branch().expectOutcome(replication.OutcomeAcknowledged)
 	}
+}
+
+func TestEditCommitsWithoutPathBetweenGatewayAndLeader(t *testing.T) {
+	for _, direction := range []string{"outbound", "inbound", "both"} {
+		for _, isReplica := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, replica %t", direction, isReplica), func(t *testing.T) {
+				c := newCluster(t, 6)
+				leader, followers := c.waitForLeader()
+				gateway := c.branch()
+				if isReplica {
+					gateway = followers[0]
+				}
+				c.blocked[[2]*node{gateway, leader}] = direction != "inbound"
+				c.blocked[[2]*node{leader, gateway}] = direction != "outbound"
+				checkResult(t, gateway.submitEdit(c.newEdit(99)), replication.OutcomeRefused, "version")
+				gateway.expectOutcome(replication.OutcomeAcknowledged)
+				c.healNetwork()
+				c.runFor(5 * time.Second) // delivers the direct requests
+				c.waitUntilConverged(5 * time.Second)
+				if version, expected := leader.getVersion(), c.genesis.Version+1; version != expected {
+					t.Errorf("version %d, expected %d", version, expected)
+				}
+			})
+		}
+	}
+}
+
+// A follower that restarts may forward one request twice, and the leader may reject one copy and propose the other.
+func TestRejectionOfForwardedEditDoesNotRefuseIt(t *testing.T) {
+	c := newCluster(t, 6)
+	leader, _ := c.waitForLeader()
+	gateway := c.branch()
+	var requestIDs []uint64
+	c.filter = func(_, _ *node, message wire.ConfigMessage) bool {
+		switch message := message.(type) {
+		case *wire.EditRequest:
+			requestIDs = append(requestIDs, message.RequestID)
+			return false
+		case *wire.ForwardedEdit:
+			requestIDs = append(requestIDs, message.Request.RequestID)
+			c.isolateNodes(gateway)
+			c.schedule(c.delay, func() {
+				gateway.wake(func(now mesh.Time) {
+					for _, requestID := range requestIDs {
+						reply := &wire.ReplicaReply{RequestID: requestID, Code: wire.ReplyUnavailable}
+						gateway.plane.HandleMessage(now, mesh.Path{Site: leader.site}, wire.EncodeConfigMessage(reply))
+					}
+				})
+			})
+			return false
+		}
+		return true
+	}
+	gateway.expectOutcome(replication.OutcomeUnknown)
 }

@@ -39,6 +39,8 @@ var configMessageFactories = map[MessageType]func() ConfigMessage{
 	typeLookupRequest:    func() ConfigMessage { return new(LookupRequest) },
 	typeHistoryRequest:   func() ConfigMessage { return new(HistoryRequest) },
 	typeReplicaReply:     func() ConfigMessage { return new(ReplicaReply) },
+	typeForwardedEdit:    func() ConfigMessage { return new(ForwardedEdit) },
+	typeForwardedReply:   func() ConfigMessage { return new(ForwardedReply) },
 }
 
 const typicalConfigMessageSize = 64

@@ -19,6 +19,8 @@ const (
 	typeLookupRequest
 	typeHistoryRequest
 	typeReplicaReply
+	typeForwardedEdit
+	typeForwardedReply
 )
 
 // RaftMessage carries a protobuf raftpb.Message within one incarnation of the replica group.
@@ -162,6 +164,20 @@ type ReplicaReply struct {
 	History   []HistoryEntry `cbor:"5,keyasint,omitempty"`
 }
 
+// ForwardedEdit carries an EditRequest from a gateway through a follower to Leader.
+// A follower that restarts may forward it twice, so a ReplyUnavailable does not prove that it had no effect.
+type ForwardedEdit struct {
+	Leader  mesh.SiteID `cbor:"1,keyasint"`
+	Origin  mesh.SiteID `cbor:"2,keyasint,omitzero"` // the gateway; set by the follower
+	Request EditRequest `cbor:"3,keyasint"`
+}
+
+// ForwardedReply answers a ForwardedEdit. The follower sends Reply on to Origin.
+type ForwardedReply struct {
+	Origin mesh.SiteID  `cbor:"1,keyasint"`
+	Reply  ReplicaReply `cbor:"2,keyasint"`
+}
+
 func (*RaftMessage) messageType() MessageType      { return typeRaftMessage }
 func (*Bootstrap) messageType() MessageType        { return typeBootstrap }
 func (*Eviction) messageType() MessageType         { return typeEviction }
@@ -172,3 +188,5 @@ func (*EditRequest) messageType() MessageType      { return typeEditRequest }
 func (*LookupRequest) messageType() MessageType    { return typeLookupRequest }
 func (*HistoryRequest) messageType() MessageType   { return typeHistoryRequest }
 func (*ReplicaReply) messageType() MessageType     { return typeReplicaReply }
+func (*ForwardedEdit) messageType() MessageType    { return typeForwardedEdit }
+func (*ForwardedReply) messageType() MessageType   { return typeForwardedReply }

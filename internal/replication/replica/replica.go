@@ -85,11 +85,13 @@ func (r *Replica) HandleMessage(now mesh.Time, site mesh.SiteID, message wire.Co
 	case *wire.ReplicaQuery:
 		r.handleQuery(now, site, message)
 	case *wire.EditRequest:
-		r.handleEditRequest(now, requester{site, message.RequestID}, message)
+		r.handleEditRequest(now, requester{site: site, requestID: message.RequestID}, message)
+	case *wire.ForwardedEdit:
+		r.handleForwardedEdit(now, site, message)
 	case *wire.LookupRequest:
-		r.handleLookupRequest(now, requester{site, message.RequestID}, config.EditID(message.EditID))
+		r.handleLookupRequest(now, requester{site: site, requestID: message.RequestID}, config.EditID(message.EditID))
 	case *wire.HistoryRequest:
-		r.handleHistoryRequest(now, requester{site, message.RequestID}, message)
+		r.handleHistoryRequest(now, requester{site: site, requestID: message.RequestID}, message)
 	default:
 		if peerIndex := slices.Index(r.sites, site); peerIndex >= 0 && peerIndex != r.index {
 			r.handlePeerMessage(now, peerIndex, message)
@@ -105,6 +107,8 @@ func (r *Replica) handlePeerMessage(now mesh.Time, peerIndex int, message wire.C
 		}
 	case *wire.ReplicaStatus:
 		r.handleStatus(now, peerIndex, message)
+	case *wire.ForwardedReply:
+		r.handleForwardedReply(now, message)
 	case *wire.Bootstrap:
 		r.handleBootstrap(message)
 	case *wire.Eviction:

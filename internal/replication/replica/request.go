@@ -28,6 +28,7 @@ const (
 // requester is the address of a reply.
 type requester struct {
 	site      mesh.SiteID
+	follower  mesh.SiteID // the replica that forwarded the request, or 0
 	requestID uint64
 }
 
@@ -41,6 +42,10 @@ type proposal struct {
 
 func (r *Replica) sendReply(now mesh.Time, to requester, reply wire.ReplicaReply) {
 	reply.RequestID = to.requestID
+	if to.follower != 0 {
+		r.options.Network.SendReliable(now, to.follower, wire.EncodeConfigMessage(&wire.ForwardedReply{Origin: to.site, Reply: reply}))
+		return
+	}
 	r.options.Network.SendReliable(now, to.site, wire.EncodeConfigMessage(&reply))
 }
 
