@@ -19,6 +19,7 @@ func TestDryRunPredictsTheEffectOfAnEdit(t *testing.T) {
 		"no effect":           {"sla.latency=1s", units.Mbit, mesh.ReasonPending},
 		"forbidden transport": {"transports=[broadband]", units.Mbit, mesh.ReasonPolicyChange},
 		"stricter SLA":        {"sla.latency=75ms", units.Mbit, mesh.ReasonSLABreach},
+		"greedy flow":         {"sla.latency=75ms", 50 * units.Mbit, mesh.ReasonPending},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

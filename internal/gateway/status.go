@@ -120,8 +120,8 @@ func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedM
 	var moves []PredictedMove
 	for group := range g.flows.Groups() {
 		nextPolicy := next.ResolvePolicy(g.site, group.Policy.ID)
-		decision, wouldMove := g.steering.PreviewMove(now, group.Path, nextPolicy)
-		if _, movesAnyway := g.steering.PreviewMove(now, group.Path, group.Policy); wouldMove && !movesAnyway {
+		decision, wouldMove := g.steering.PreviewMove(now, group, nextPolicy)
+		if _, movesAnyway := g.steering.PreviewMove(now, group, group.Policy); wouldMove && !movesAnyway {
 			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})
 		}
 	}

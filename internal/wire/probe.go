@@ -108,9 +108,12 @@ const (
 	ReportTrunkLoss
 	ReportRouteLoss
 	ReportQueueDelay
-	// In the last two, Mean is a scaled count of the group's packets, and Lower counts the lost ones.
+	// In the next two, Mean is a scaled count of the group's packets, and Lower counts the lost ones.
 	ReportUplinkCount
 	ReportRouteCount
+	// ReportDataSilence means that no data packet has arrived for Age, and ReportDataFailure that the path drops all of the sender's.
+	ReportDataSilence
+	ReportDataFailure
 )
 
 // MaxMagnitude is the largest value of Report.Lower and Report.Mean.

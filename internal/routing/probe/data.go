@@ -17,9 +17,11 @@ const (
 
 // dataState turns the data plane's counters of one path into samples.
 type dataState struct {
-	previous     mesh.DataCounters // the latest reading, with its time
-	nextReadTime mesh.Time
-	showsMisses  bool // false under the baseline strategies
+	previous      mesh.DataCounters // the latest reading, with its time
+	firstReadTime mesh.Time
+	nextReadTime  mesh.Time
+	blackhole     blackholeTest
+	showsMisses   bool // false under the baseline strategies
 
 	// The latest packets arrived between arrivalTime and silentSince, and those before them after gapStartTime.
 	gapStartTime, arrivalTime, silentSince mesh.Time
@@ -86,7 +88,7 @@ func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {
 	current.ReadTime = cmp.Or(current.ReadTime, now)
 	if monitor.data == nil || current.Expected-monitor.data.previous.Expected > maxDataCounterStep ||
 		current.Received-monitor.data.previous.Received > maxDataCounterStep {
-		monitor.data = &dataState{previous: current, showsMisses: p.options.MissCount == 1}
+		monitor.data = &dataState{previous: current, firstReadTime: current.ReadTime, showsMisses: p.options.MissCount == 1}
 	}
 	data := monitor.data
 	// The loss of other flows is significant only over several ticks.

@@ -216,3 +216,17 @@ func TestLossAgesFromReadTime(t *testing.T) {
 }
 
 func (*tunnelEnd) SendPadding(mesh.Path, int) {}
+
+func TestPathThatDropsAllDataFailsAtBothEnds(t *testing.T) {
+	for sentCountPerTick, expectedState := range map[uint32]State{0: StateAlive, packetsPerTick: StateFailed} {
+		f := newTunnelFixture(t, mesh.DataCounters{})
+		f.sender.prober.SetDataPlane(f.sender)
+		for tick := range uint32(3 * time.Second / tickInterval) {
+			f.sender.readings = append(f.sender.readings, mesh.DataCounters{Sent: tick * sentCountPerTick})
+			f.runTick(0, 0)
+		}
+		if sender, receiver := f.sender.monitor.State(), f.receiver.monitor.State(); sender != expectedState || receiver != expectedState {
+			t.Errorf("%d packets per tick: states %v and %v after 3 s, expected %v", sentCountPerTick, sender, receiver, expectedState)
+		}
+	}
+}

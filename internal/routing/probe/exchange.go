@@ -30,6 +30,7 @@ func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
 
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
 	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0], monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
+	p.reportBuffer = monitor.data.appendBlackholeReport(now, p.reportBuffer)
 	probe := wire.Probe{
 		IsRequest:      isRequest,
 		IsSuspicious:   isRequest && monitor.test.silenceTime != 0,
@@ -134,6 +135,7 @@ func (p *Prober) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 		monitor.recordOneWaySamples(now, arrivalTime, echoTime, probe)
 		monitor.samples.SetPathReports(now, echoTime.Add(echo.HoldTime), probe.Reports)
 		p.recordPeerStatus(now, arrivalTime, echoTime.Add(echo.HoldTime), monitor, probe)
+		p.reviewBlackhole(now, echoTime, monitor, probe.Reports)
 	}
 }
 

@@ -26,19 +26,27 @@ func ComputeDefaultRank(flowPolicy *policy.Policy, path *PathState) int {
 	return (transportIndex*mesh.MaxUplinks+int(path.Path.Local))*mesh.MaxUplinks + int(path.Path.Remote)
 }
 
+// rankUndrainedFirst is ComputeDefaultRank with the drained paths after all other permitted ones.
+func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
+	if path.IsDrained {
+		return ComputeDefaultRank(flowPolicy, path) + NoDefaultRank/2
+	}
+	return ComputeDefaultRank(flowPolicy, path)
+}
+
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
 func placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time) *Plan {
 	bestIndex, bestRank := 0, NoDefaultRank
 	for index := range ranked.candidates {
-		if rank := ComputeDefaultRank(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
+		if rank := rankUndrainedFirst(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
 			bestIndex, bestRank = index, rank
 		}
 	}
 	best, isWaiting := ranked.candidates[bestIndex].PathState, false
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
-		if ComputeDefaultRank(ranked.policy, preferred) >= bestRank {
+		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
 			continue
 		}
 		switch {

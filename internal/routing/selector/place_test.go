@@ -85,6 +85,7 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 	}{
 		"order before cost":             {0, paths{newPath(mpls, 10), newPath(isp, 400)}, outcome{reason: mesh.ReasonDefaultPath, target: isp}},
 		"first choice has not answered": {0, paths{newPath(mpls, 10), newPath(isp, 0, unknown)}, outcome{tests: []mesh.Path{isp}}},
+		"first choice is drained":       {0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls}},
 		"first choice never answers": {
 			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls, tests: []mesh.Path{isp}},

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -64,15 +65,16 @@ func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPoli
 	return candidates
 }
 
-// PreviewMove returns what would become of a flow on path if its policy were flowPolicy.
-// ok is false if it would stay. The reason is mesh.ReasonUnreachable if flowPolicy permits no path to its site.
-func (s *Steering) PreviewMove(now mesh.Time, path mesh.Path, flowPolicy *policy.Policy) (decision mesh.Decision, ok bool) {
-	u := s.usagesByPath[path]
+// PreviewMove returns what would become of the flows of group if their policy were flowPolicy.
+// ok is false if they would stay. The reason is mesh.ReasonUnreachable if flowPolicy permits no path to their site.
+func (s *Steering) PreviewMove(now mesh.Time, group *flow.Group, flowPolicy *policy.Policy) (decision mesh.Decision, ok bool) {
+	u := s.usagesByPath[group.Path]
 	if u == nil || u.monitor == nil {
 		return mesh.Decision{}, false
 	}
-	current, sites := s.describeUsage(now, u), []mesh.SiteID{path.Site}
+	current, sites := s.describeUsage(now, u), []mesh.SiteID{u.path.Site}
 	described := selector.Group{Policy: flowPolicy, Current: &current, Alternatives: s.describePaths(now, sites, u.monitor), IsReviewDue: true}
+	described.IsGreedy = s.isGreedy(u, group, flowPolicy)
 	s.comparePaths(now, &described)
 	if plan := s.planner.Review(now, &described); plan.Reason != mesh.ReasonPending && plan.Reason != mesh.ReasonCongestion {
 		return plan.Decide(now, &plan.Targets[0]), true

@@ -132,11 +132,17 @@ func (s *Steering) describeGroup(u *usage, current *selector.PathState, group *f
 	for _, other := range u.groups {
 		described.PathRate += other.Rate()
 	}
-	if u.monitor != nil && !group.Policy.IsCritical() {
-		capacity := min(s.prober.Site().Uplinks[u.path.Local].Capacity, u.monitor.Peer.Site.Uplinks[u.path.Remote].Capacity)
-		described.IsGreedy = capacity > 0 && group.Rate()/units.Rate(group.Len()) > units.Rate(lightLoadShare*float64(capacity))
-	}
+	described.IsGreedy = s.isGreedy(u, group, group.Policy)
 	return described
+}
+
+// isGreedy returns selector.Group.IsGreedy for the flows of group under flowPolicy.
+func (s *Steering) isGreedy(u *usage, group *flow.Group, flowPolicy *policy.Policy) bool {
+	if u.monitor == nil || flowPolicy.IsCritical() {
+		return false
+	}
+	capacity := min(s.prober.Site().Uplinks[u.path.Local].Capacity, u.monitor.Peer.Site.Uplinks[u.path.Remote].Capacity)
+	return capacity > 0 && group.Rate()/units.Rate(max(group.Len(), 1)) > units.Rate(lightLoadShare*float64(capacity))
 }
 
 // isLoadLight reports whether the flows on a local uplink would be a light load for every other unmetered one.

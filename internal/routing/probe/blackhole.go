@@ -1,0 +1,86 @@
+package probe
+
+import (
+	"cmp"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// maxReadingLag is how much later than its arrival the counters may show a data packet. A shorter silence is not reported.
+const maxReadingLag = 600 * time.Millisecond
+
+// blackholeTest finds a path that passes probes and drops all data. Only an arrival shows a gap to the
+// receiver, so it reports its silence instead, and the sender counts what it has sent meanwhile. The zero value is inactive.
+type blackholeTest struct {
+	startTime    mesh.Time // when the first report of the silence arrived
+	initialCount uint32    // DataCounters.Sent at that time
+	sendTime     mesh.Time // when a packet had been sent since
+	completeTime mesh.Time // when failureRequestCount had
+	failureTime  mesh.Time
+}
+
+// appendBlackholeReport appends the silence of the inbound data, or the failure of the outbound data. d may be nil.
+func (d *dataState) appendBlackholeReport(now mesh.Time, reports []wire.Report) []wire.Report {
+	if d == nil || now.Sub(d.previous.ReadTime) > maxReadingLag {
+		return reports
+	}
+	if d.blackhole.failureTime != 0 && now.Sub(d.blackhole.failureTime) < maxFailureAge/2 {
+		return append(reports, wire.Report{Kind: wire.ReportDataFailure})
+	}
+	if silence := d.previous.ReadTime.Sub(cmp.Or(d.silentSince, d.firstReadTime)); silence >= maxReadingLag {
+		return append(reports, wire.Report{Kind: wire.ReportDataSilence, Age: silence})
+	}
+	return reports
+}
+
+// reviewBlackhole applies the reports of a probe that echoes the one sent at echoTime.
+func (p *Prober) reviewBlackhole(now, echoTime mesh.Time, monitor *Monitor, reports []wire.Report) {
+	if monitor.data == nil {
+		return
+	}
+	test, sentCount, silence := &monitor.data.blackhole, monitor.data.previous.Sent, time.Duration(0)
+	for _, report := range reports {
+		if report.Kind == wire.ReportDataSilence {
+			silence = report.Age
+		}
+		if report.Kind == wire.ReportDataFailure && now.Sub(echoTime) < mesh.MaxRoundTripAge {
+			p.failBlackhole(now, echoTime, monitor, estimator.Inbound)
+		}
+	}
+	lostCount := sentCount - test.initialCount
+	switch {
+	case silence == 0 || monitor.state != StateAlive:
+		*test = blackholeTest{failureTime: test.failureTime}
+	case test.startTime == 0 || silence < now.Sub(test.startTime) || lostCount > maxDataCounterStep:
+		*test = blackholeTest{startTime: now, initialCount: sentCount}
+	case test.completeTime != 0:
+		if echoTime.Sub(test.completeTime) >= maxReadingLag && echoTime.Sub(test.startTime) >= failureSilence {
+			p.failBlackhole(now, test.startTime, monitor, estimator.Outbound)
+			*test = blackholeTest{failureTime: now}
+		}
+	case lostCount >= failureRequestCount:
+		test.completeTime = now
+	case lostCount > 0 && test.sendTime == 0:
+		test.sendTime = now
+	case lostCount > 0 && echoTime > test.sendTime: // A stalled TCP connection sends too few packets, so padding completes the test.
+		p.dataPlane.SendPadding(monitor.Path, failureRequestCount)
+		test.sendTime = mesh.Never
+	}
+	if test.sendTime != 0 || test.completeTime != 0 {
+		p.BoostRate(now, monitor, RateFast, maxReadingLag)
+	}
+}
+
+// failBlackhole fails a live path. Probes revive it once its flows have left, and the loss then keeps new flows away.
+func (p *Prober) failBlackhole(now, startTime mesh.Time, monitor *Monitor, direction estimator.Direction) {
+	if monitor.state != StateAlive {
+		return
+	}
+	monitor.samples.AddLoss(now, max(startTime, now.Add(-mesh.MaxRoundTripAge)), direction, failureRequestCount, failureRequestCount)
+	monitor.state, monitor.failureTime, monitor.test = StateFailed, now, test{}
+	monitor.suspicionTime = now.Add(mesh.MaxRoundTripAge)
+	p.handleTransition(now, monitor, StateAlive)
+}
