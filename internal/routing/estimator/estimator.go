@@ -81,6 +81,10 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 		e.nextExpiryTime = now.Add(WindowDuration)
 		e.expireReports(now)
 	}
+	queueScore := steadyQueueScore
+	if e.hasLoss {
+		queueScore = lossyQueueScore
+	}
 	e.hasFaults, e.hasLoss = false, false
 	for index := range e.uplinks {
 		groups := &e.uplinks[index]
@@ -88,8 +92,8 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 			continue
 		}
 		e.updateLoss(now, groups)
-		groups.trunkQueue.update(now)
-		groups.localQueue.update(now)
+		groups.trunkQueue.update(now, queueScore)
+		groups.localQueue.update(now, queueScore)
 		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) || groups.loadDelayMs > 0
 	}
 	e.hasFaults = e.hasFaults || e.hasLoss

@@ -13,8 +13,10 @@ const (
 	maxBaselineAge = 2 * minBaselineAge
 	// minQueueDelayMs is the smallest growth that the timestamps resolve.
 	minQueueDelayMs = 0.3
-	// queueScore is low, because a false queue only shifts weights, and a late one overloads a link.
-	queueScore = 1.4
+	// The confidence of a queue's bound, as a standard normal score. A false queue costs reports, and a late
+	// one overloads a link. The second is likely only while flows are leaving a lossy link.
+	steadyQueueScore = 2.2
+	lossyQueueScore  = 1.4
 	// The histogram's bins widen by a factor of the square root of 2, from minQueueDelayMs to 600 ms.
 	binCount = 24
 	// A queueGroup keeps the histograms of the last slotCount updates.
@@ -45,7 +47,7 @@ func (g *queueGroup) addGrowth(growthMs float64, oldestTime mesh.Time) {
 }
 
 // update recomputes the estimate as the highest lower bound over the runs of newest slots, and starts a new slot.
-func (g *queueGroup) update(now mesh.Time) {
+func (g *queueGroup) update(now mesh.Time, score float64) {
 	g.estimate = groupEstimate{}
 	var total histogram
 	oldestTime := now
@@ -58,7 +60,7 @@ func (g *queueGroup) update(now mesh.Time) {
 			total[bin] += count
 		}
 		oldestTime = min(oldestTime, g.slotTimes[index])
-		if delayMs := total.boundMedian(); delayMs > g.estimate.Lower {
+		if delayMs := total.boundMedian(score); delayMs > g.estimate.Lower {
 			g.estimate = groupEstimate{Interval: Interval{delayMs, delayMs, delayMs}, oldestTime: oldestTime}
 		}
 	}
@@ -66,13 +68,13 @@ func (g *queueGroup) update(now mesh.Time) {
 	g.slots[g.slotIndex], g.slotTimes[g.slotIndex] = histogram{}, 0
 }
 
-// boundMedian returns a lower confidence bound of the median: the order statistic queueScore standard deviations below the middle.
-func (h *histogram) boundMedian() (delayMs float64) {
+// boundMedian returns a lower confidence bound of the median: the order statistic score standard deviations below the middle.
+func (h *histogram) boundMedian(score float64) (delayMs float64) {
 	var sampleCount int32
 	for _, count := range h {
 		sampleCount += count
 	}
-	rank := float64(sampleCount)/2 - queueScore*math.Sqrt(float64(sampleCount))/2 - float64(h[0])
+	rank := float64(sampleCount)/2 - score*math.Sqrt(float64(sampleCount))/2 - float64(h[0])
 	if rank <= 0 {
 		return 0
 	}
