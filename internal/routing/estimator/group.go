@@ -116,15 +116,16 @@ func (g *lossGroup) estimateLoss(now mesh.Time, maxAge time.Duration, scratch []
 // again. Loss that all members share survives this. Loss in a minority shrinks to about one packet for each member.
 func extractSharedLoss(members []memberLoss, span, view int, packetCount float32) sum {
 	const iterationCount = 4
-	maxMemberCount, shared := packetCount/minSourceCount, sum{count: packetCount}
+	maxMemberCount, otherCount, shared := packetCount/minSourceCount, packetCount, sum{}
 	sources := make([]uint32, 0, minSourceCount)
 	for index := range members {
 		packets := members[index].views[span][view]
-		shared.count -= max(0, packets.count-maxMemberCount)
+		shared.count, otherCount = shared.count+min(packets.count, maxMemberCount), otherCount-packets.count
 		if packets.total > 0 && len(sources) < minSourceCount && !slices.Contains(sources, members[index].source) {
 			sources = append(sources, members[index].source)
 		}
 	}
+	shared.count += max(0, otherCount) // A member's run can begin before the group's, and so have more packets.
 	if len(sources) < minSourceCount || shared.count <= 0 {
 		return sum{}
 	}
