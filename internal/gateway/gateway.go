@@ -32,6 +32,9 @@ import (
 // DefaultTickInterval is the default interval at which routine work is batched.
 const DefaultTickInterval = 50 * time.Millisecond
 
+// DefaultMeteredCopyBytesPerDay is the default cap on the copies that one metered uplink sends and receives.
+const DefaultMeteredCopyBytesPerDay = 100_000_000
+
 // Options configures a Gateway.
 type Options struct {
 	Site              mesh.SiteID
@@ -42,6 +45,10 @@ type Options struct {
 	IdleProbeInterval time.Duration // see probe.Options
 	// DisableRateControl stops congestion reports and rate limits. The baseline strategies never have them.
 	DisableRateControl bool
+	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
+	DisableRedundancy bool
+	// MeteredCopyBytesPerDay caps the copies on each metered uplink. 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
+	MeteredCopyBytesPerDay int64
 	// Seed determines all randomness but the session keys. It must differ at every start.
 	Seed [32]byte
 
@@ -67,6 +74,8 @@ type Gateway struct {
 	onEvent      func(Event)
 
 	hasRateControl bool
+	hasRedundancy  bool
+	acceptsCopies  bool
 
 	queries   *query.Service
 	plane     *replication.Plane
@@ -91,6 +100,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		site: options.Site, strategy: options.Strategy, onEvent: options.OnEvent,
 		tickInterval: cmp.Or(options.TickInterval, DefaultTickInterval),
 		startTime:    now, lastRunTime: now, stallEndTime: now, nextTickTime: now,
+		hasRedundancy:  !options.DisableRedundancy && options.Strategy == selector.StrategyDefault,
 		hasRateControl: !options.DisableRateControl && options.Strategy == selector.StrategyDefault,
 	}
 	source := rand.NewChaCha8(options.Seed)

@@ -9,6 +9,7 @@ import (
 // Decision is the selector's result for one flow.
 type Decision struct {
 	Path   Path // zero if Reason is ReasonPending, ReasonUnreachable, ReasonShed or ReasonDenied
+	Second SecondPath
 	Reason Reason
 	// MeasurementAge is the age of the oldest measurement used. It is 0 if none was used.
 	MeasurementAge time.Duration

@@ -47,6 +47,7 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 		DefaultPath: completeDefaultPath(spec.DefaultPath, transports),
 		AllowRelay:  yamlfile.GetOrDefault(spec.AllowRelay, true),
 		AllowShed:   yamlfile.GetOrDefault(spec.AllowShed, false),
+		Redundancy:  getDefaultRedundancy(yamlfile.GetOrDefault(spec.Priority, DefaultPriority)),
 		Labels:      spec.Labels,
 		spec:        spec,
 		sites:       newNameSet(spec.Sites),

@@ -35,6 +35,7 @@ type Policy struct {
 	DefaultPath []Transport  // every permitted transport: those of default_path first, in its order
 	AllowRelay  bool
 	AllowShed   bool
+	Redundancy  Redundancy
 	Labels      map[string]string
 
 	spec           Spec

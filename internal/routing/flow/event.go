@@ -50,6 +50,9 @@ const (
 	EventRebound
 	// EventUnbound reports the end of an inbound binding.
 	EventUnbound
+	// EventSecondPathChanged reports that only the second path of an owned flow or an inbound binding
+	// was added, replaced, dropped, paused or resumed. EventMoved and EventRebound may change it too.
+	EventSecondPathChanged
 )
 
 // CloseCause states why a flow or an inbound binding ended.
@@ -78,9 +81,10 @@ func (c CloseCause) String() string {
 // Event reports a change of the table, with the flow's state after the change.
 type Event struct {
 	Info
-	Time         mesh.Time
-	Successor    ID        // with CauseSuperseded, the inbound flow that replaces this one
-	PreviousPath mesh.Path // EventMoved and EventRebound only
-	Kind         EventKind
-	Cause        CloseCause // EventClosed and EventUnbound only
+	Time           mesh.Time
+	Successor      ID              // with CauseSuperseded, the inbound flow that replaces this one
+	PreviousPath   mesh.Path       // EventMoved and EventRebound only
+	PreviousSecond mesh.SecondPath // likewise, and EventSecondPathChanged
+	Kind           EventKind
+	Cause          CloseCause // EventClosed and EventUnbound only
 }

@@ -28,6 +28,8 @@ type Request struct {
 	Urgency mesh.Urgency
 	// IsEstablished means that the connection of Tuple is older than the request, as a TCP segment without SYN shows.
 	IsEstablished bool
+	// SupportsSecondPath means that the flow's data plane can send and receive copies.
+	SupportsSecondPath bool
 }
 
 // pendingKey identifies flows that wait for the same event, so that RetryPending asks only for the oldest.

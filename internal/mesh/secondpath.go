@@ -1,0 +1,23 @@
+package mesh
+
+// SecondPath is the path that carries a copy of each packet of a flow, in both directions.
+// It leads to the same site as the flow's first path. The zero value means that the flow has none.
+type SecondPath struct {
+	Path Path `json:"path"`
+	// IsPaused means that the flow keeps the path but sends no copies. Pausing and resuming are not path changes (P5).
+	IsPaused bool `json:"paused,omitempty"`
+}
+
+// Exists reports whether the flow has a second path, paused or not.
+func (s SecondPath) Exists() bool { return s.Path.Site != 0 }
+
+// IsActive reports whether copies are sent.
+func (s SecondPath) IsActive() bool { return s.Exists() && !s.IsPaused }
+
+// Reverse returns s as the remote site sees it. localSite is the site from which s is seen.
+func (s SecondPath) Reverse(localSite SiteID) SecondPath {
+	if s.Exists() {
+		s.Path = s.Path.Reverse(localSite)
+	}
+	return s
+}
