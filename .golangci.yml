@@ -45,7 +45,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -56,7 +56,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -71,7 +71,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -85,7 +85,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -100,7 +100,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -114,7 +114,7 @@ linters:
             - "**/internal/query/**"
             - "!$test"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -128,7 +128,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
@@ -147,7 +147,7 @@ linters:
             - "!$test"
             - "!**/*test/*.go"
           deny:
-            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/architecture.md}
+            - {pkg: pathmesh.example/pathmesh/internal, desc: see the layers in docs/design/architecture.md}
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units

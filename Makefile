@@ -32,7 +32,7 @@ test-simulation:
 test-real-time:
 	$(GO_TEST) -race -p 1 -count 1 $(REAL_TIME_PACKAGES)
 
-# The short form of the suite; see docs/suite.md.
+# The short form of the suite; see docs/lab/suite.md.
 SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
 SHORT_SUITE_BASELINE := internal/lab/suite/testdata/short.json
 

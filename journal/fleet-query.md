@@ -1,6 +1,6 @@
 # Asking all sites from one gateway
 
-Figures are simulated (`TestFleetQuery`, 130 sites of `veltora`) unless they say otherwise. Current timings are in `docs/fleet.md`.
+Figures are simulated (`TestFleetQuery`, 130 sites of `veltora`) unless they say otherwise. Current timings are in `docs/guide/fleet.md`.
 
 ## The problem
 

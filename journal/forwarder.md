@@ -1,6 +1,6 @@
 # The forwarder's data path
 
-Figures are from real processes: six gateways in network namespaces, on shared virtual AMD EPYC cores. The current ones are in `docs/forwarder.md`.
+Figures are from real processes: six gateways in network namespaces, on shared virtual AMD EPYC cores. The current ones are in `docs/guide/forwarder.md`.
 
 ## Run to completion
 

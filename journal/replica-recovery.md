@@ -1,7 +1,7 @@
 # Raft on disks that can be rolled back
 
 **Problem.** Any two of five replicas may return with an old or empty disk. Raft assumes that never happens. The
-[three-part rule](../docs/replica-recovery.md) was argued, not proven.
+[three-part rule](../docs/guide/replica-recovery.md) was argued, not proven.
 
 ## What the rule needed in addition
 

@@ -8,8 +8,8 @@ it looked clean although it crossed the lossy line, and the dwell time then held
 ## Design
 
 Four packages replace three. `probe` has one detector for paths and uplinks. `estimator` has one interval estimator for paths and
-risk groups. `selector` plans from values alone, and `steering` holds the timers. [Measurement](../docs/measurement.md) and
-[path selection](../docs/path-selection.md) describe them.
+risk groups. `selector` plans from values alone, and `steering` holds the timers. [Measurement](../docs/design/measurement.md) and
+[path selection](../docs/design/path-selection.md) describe them.
 
 ## Steps
 

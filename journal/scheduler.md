@@ -1,7 +1,7 @@
 # The uplink scheduler
 
 Figures are from real packets in network namespaces, on a heavily shared machine with 32 virtual EPYC cores, one run each unless stated.
-The link has 20 Mbit/s and a 30 ms round trip. Delays are a call's added one-way p99. The method is in `docs/forwarder.md`.
+The link has 20 Mbit/s and a 30 ms round trip. Delays are a call's added one-way p99. The method is in `docs/guide/forwarder.md`.
 
 ## Problem
 

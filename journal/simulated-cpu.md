@@ -23,7 +23,7 @@ made them, and the dwell check has no tolerance in a simulation. So a wake-up is
 | Flow event | 3 µs | 351,000 streamed opens a second ([flow-api.md](flow-api.md)) |
 | Wake-up after a short sleep; a step | 10 µs plus a twentieth of the sleep; 2 µs | Estimates. With the full cost, a hub would spend most of its time waking, which its profile rules out. |
 
-They were set before the comparison with real processes in [the manual](../docs/simulator.md#cpu-time), and not adjusted after it.
+They were set before the comparison with real processes in [the manual](../docs/lab/simulator.md#cpu-time), and not adjusted after it.
 Hubs agree within 9%. Branches agree within 6% at 162 gateways, and are 22% too high at 608.
 The real runs without a data plane used commit 255e171.
 

@@ -1,4 +1,4 @@
-# Example of /etc/pathmesh/gateway.yaml. docs/settings.md describes every field.
+# Example of /etc/pathmesh/gateway.yaml. docs/guide/settings.md describes every field.
 # The site's key is site.key and the genesis file is genesis.bin, both beside this file.
 uplinks:
   - {name: mpls, interface: eth1}

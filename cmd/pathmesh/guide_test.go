@@ -34,7 +34,7 @@ func readTextFile(t *testing.T, path string) string {
 
 func readGuideSteps(t *testing.T) (steps []string) {
 	t.Helper()
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t, "../../docs/deployment.md"), -1) {
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t, "../../docs/guide/deployment.md"), -1) {
 		steps = append(steps, match[1])
 	}
 	return steps

@@ -10,7 +10,7 @@ import (
 // An edit that causes one is refused unless Edit.Allow lists it.
 type Hazard string
 
-// The hazards. docs/editing.md defines them.
+// The hazards. docs/guide/editing.md defines them.
 const (
 	HazardStrandedSites        Hazard = "stranded-sites"
 	HazardAddressTakeover      Hazard = "address-takeover"

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// formatVersion identifies the layout of a history directory; docs/history.md describes it.
+	// formatVersion identifies the layout of a history directory; docs/lab/history.md describes it.
 	formatVersion = 1
 
 	runFileName      = "run.json"

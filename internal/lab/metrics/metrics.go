@@ -1,5 +1,5 @@
 // Package metrics computes the performance figures of a run from its history
-// and ground truth. Warmup is not counted. docs/report.md defines each figure.
+// and ground truth. Warmup is not counted. docs/lab/report.md defines each figure.
 package metrics
 
 import (

@@ -1,4 +1,4 @@
-// Package packets is the lab's network for runs with real packets (docs/lab-packets.md).
+// Package packets is the lab's network for runs with real packets (docs/lab/packets.md).
 //
 // Each site is a network namespace that holds the site's gateway, with its forwarder, and the site's
 // applications. The namespaces are connected to nothing; this process carries every packet between them:
@@ -48,7 +48,7 @@ func CheckPrivileges() error {
 	return errors.Join(err, namespace.Close())
 }
 
-// kernelSettings are the files under /proc/sys/net, and their values, that docs/forwarder.md requires of a gateway's host.
+// kernelSettings are the files under /proc/sys/net, and their values, that docs/guide/forwarder.md requires of a gateway's host.
 var kernelSettings = map[string]string{"ipv4/ip_forward": "1", "ipv4/conf/all/rp_filter": "2"}
 
 // configureNamespace applies kernelSettings to the calling thread's namespace, which must

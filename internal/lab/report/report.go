@@ -1,5 +1,5 @@
 // Package report turns a run's history into report.json, report.html and text
-// summaries. docs/report.md describes the files.
+// summaries. docs/lab/report.md describes the files.
 package report
 
 import (

@@ -6,7 +6,7 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// fileSpec is a scenario as written in a file. docs/scenarios.md describes each field.
+// fileSpec is a scenario as written in a file. docs/lab/scenarios.md describes each field.
 type fileSpec struct {
 	Name              string          `json:"name"`
 	Extends           string          `json:"extends,omitzero"`

@@ -1,5 +1,5 @@
 // Package suite simulates many scenarios over many seeds and reduces them to one
-// table, with confidence intervals and a paired comparison. docs/suite.md gives the method.
+// table, with confidence intervals and a paired comparison. docs/lab/suite.md gives the method.
 package suite
 
 import (

@@ -16,7 +16,7 @@ import (
 // This test is not parallel: between fork and exec, a child process holds the directory locks
 // and sockets of every gateway in this process, so a gateway that restarts then fails to start.
 func TestDocumentedCurlAndGrpcurlCommandsOpenFlows(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/flow-api.md")
+	page, err := os.ReadFile("../../../docs/guide/flow-api.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	dataCenterGuide = "../../../../docs/redundant-data-center.md"
+	dataCenterGuide = "../../../../docs/guide/redundant-data-center.md"
 
 	lanHostIPv4    = "10.50.0.10"
 	routedHostIPv4 = "10.51.0.10"

@@ -2,7 +2,7 @@
 // draws the network on which it happens, the traffic, the policies and the fault's parameters.
 //
 // The ranges describe real networks and owe nothing to how gateways behave. Saved suite
-// results are comparable only while the generated files stay the same; see docs/suite.md.
+// results are comparable only while the generated files stay the same; see docs/lab/suite.md.
 package family
 
 import (
