@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,10 +48,24 @@ func (c *Client) openMessageStream(ctx context.Context) (messageStream, error) {
 // OpenFlowStream starts a stream that lasts until Close is called or ctx ends.
 // With includeExisting, the gateway first reports every flow that it already has.
 func (c *Client) OpenFlowStream(ctx context.Context, includeExisting bool) (*FlowStream, error) {
+	return c.OpenFlowStreamWithOptions(ctx, StreamOptions{IncludeExisting: includeExisting})
+}
+
+// StreamOptions configures a FlowStream.
+type StreamOptions struct {
+	// IncludeExisting makes the gateway first report every flow that it already has.
+	IncludeExisting bool
+	// SupportsSecondPath declares that the site's data plane sends copies on
+	// Decision.SecondPath, and delivers only the first of a packet and its copy.
+	SupportsSecondPath bool
+}
+
+// OpenFlowStreamWithOptions starts a stream that lasts until Close is called or ctx ends.
+func (c *Client) OpenFlowStreamWithOptions(ctx context.Context, options StreamOptions) (*FlowStream, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := c.openMessageStream(ctx)
 	if err == nil {
-		err = stream.Send(&pathmeshv1.StreamFlowsRequest{IncludeExisting: includeExisting})
+		err = stream.Send(&pathmeshv1.StreamFlowsRequest{IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath})
 		if errors.Is(err, io.EOF) {
 			_, err = stream.Receive() // Receive returns the cause of a failed Send.
 		}
@@ -70,7 +85,8 @@ func (s *FlowStream) Send(commands ...*pathmeshv1.FlowCommand) error {
 	for len(commands) > 0 {
 		commandCount := 0
 		for elementCount := 0; commandCount < len(commands) && elementCount < elementsPerRequest; commandCount++ {
-			elementCount += 1 + len(commands[commandCount].GetReportCounters().GetPaths())
+			command := commands[commandCount]
+			elementCount += 1 + len(command.GetReportCounters().GetPaths()) + len(command.GetReportCopies().GetFlows())
 		}
 		if err := s.stream.Send(&pathmeshv1.StreamFlowsRequest{Commands: commands[:commandCount]}); err != nil {
 			return err
@@ -112,6 +128,17 @@ func NewReportCountersCommands(requestID uint64, boottimeNs int64, paths []*path
 		request := &pathmeshv1.ReportCountersRequest{BoottimeNs: boottimeNs, Paths: paths[:pathCount], Partial: pathCount < len(paths)}
 		report := &pathmeshv1.FlowCommand_ReportCounters{ReportCounters: request}
 		commands, paths = append(commands, &pathmeshv1.FlowCommand{RequestId: requestID, Command: report}), paths[pathCount:]
+	}
+	return commands
+}
+
+// NewReportCopiesCommands returns the commands that report what the second paths of flows
+// have cost and saved since the previous report. Only an error answers a command.
+func NewReportCopiesCommands(requestID uint64, flows []*pathmeshv1.FlowCopies) []*pathmeshv1.FlowCommand {
+	var commands []*pathmeshv1.FlowCommand
+	for chunk := range slices.Chunk(flows, elementsPerRequest) {
+		report := &pathmeshv1.FlowCommand_ReportCopies{ReportCopies: &pathmeshv1.ReportCopiesRequest{Flows: chunk}}
+		commands = append(commands, &pathmeshv1.FlowCommand{RequestId: requestID, Command: report})
 	}
 	return commands
 }

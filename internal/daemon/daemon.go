@@ -52,8 +52,9 @@ type daemon struct {
 	// collectors provide the metrics that the status API does not.
 	collectors []prometheus.Collector
 	// setDataSocket is nil without a forwarder.
-	setDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
-	pathMTUs      apiserver.PathMTUs // nil without a forwarder
+	setDataSocket   func(uplink mesh.UplinkIndex, socket *udp.Socket)
+	pathMTUs        apiserver.PathMTUs        // nil without a forwarder
+	forwarderCopies apiserver.ForwarderCopies // nil without a forwarder
 
 	key      config.PrivateKey
 	genesis  *config.Config
@@ -172,8 +173,9 @@ func (d *daemon) createGateway() (err error) {
 	options := gateway.Options{
 		Site: d.site, Key: d.key, Genesis: d.genesis,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
-		DisableRateControl: d.settings.DisableRateControl,
-		Storage:            d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
+		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy,
+		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay,
+		Storage:                d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 		Release: buildinfo.Version(), ListProblems: d.listProblemCauses,
 	}

@@ -25,6 +25,7 @@ type pageSource struct {
 }
 
 func (d *daemon) startServers() error {
+	copies := apiserver.NewCopyAccounting(d.loop, d.forwarderCopies)
 	host := apiserver.Host{Uplinks: d.uplinks, Services: d.services, Problems: d.problems, History: d.openHistory()}
 	statusService := apiserver.NewStatusService(d.loop, d.site, d.gateway.Config(), host, d.logger)
 	d.addCleanup(statusService.CloseHistory)
@@ -35,7 +36,7 @@ func (d *daemon) startServers() error {
 	}
 	fleetService := apiserver.NewFleetService(d.loop, d.site)
 	apiServer := apiserver.New(
-		apiserver.NewFlowService(d.loop, d.site, d.settings.Forwarder.Enabled),
+		apiserver.NewFlowService(d.loop, d.site, d.settings.Forwarder.Enabled, copies),
 		apiserver.NewConfigService(d.loop, d.site),
 		statusService.NewHandler,
 		fleetService.NewHandler,

@@ -1,4 +1,4 @@
-// Package units parses and formats the quantities of the file formats: durations, rates and percentages.
+// Package units parses and formats the quantities of the file formats: durations, rates, sizes and percentages.
 //
 // A quantity is a non-negative decimal number and a unit. Letter case and white
 // space between the two are ignored. Formatting and parsing round-trip exactly.

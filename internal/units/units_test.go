@@ -36,6 +36,12 @@ func TestParseRate(t *testing.T) {
 		"", "100", "100M", "100MB/s", "100MBps", "-1bit", "1e3kbit", "1,000kbit", "1001Tbit")
 }
 
+func TestParseSize(t *testing.T) {
+	checkParser(t, ParseSize,
+		map[string]Size{"100MB": 100_000_000, "1.5 gb": 1_500_000_000, "7B": 7, "0": 0, "1000TB": MaxSize},
+		"", "100", "100M", "100MiB", "100Mbit", "-1MB", "1001TB")
+}
+
 func TestParsePercent(t *testing.T) {
 	checkParser(t, ParsePercent, map[string]Percent{"0.5%": 0.5, ".5 %": 0.5, "100%": 100, "0": 0}, "", "0.5", "0,5%", "101%", "-1%", "NaN%")
 }
@@ -60,12 +66,13 @@ func checkRoundTrip[T comparable](t *testing.T, parse func(string) (T, error), t
 }
 
 func FuzzParse(f *testing.F) {
-	for _, seed := range []string{"80ms", "1.5us", "2.3 Gbit/s", "0.05%"} {
+	for _, seed := range []string{"80ms", "1.5us", "2.3 Gbit/s", "0.05%", "1.5GB"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		checkRoundTrip(t, ParseDuration, text)
 		checkRoundTrip(t, ParseRate, text)
+		checkRoundTrip(t, ParseSize, text)
 		checkRoundTrip(t, ParsePercent, text)
 	})
 }

@@ -42,6 +42,9 @@ const (
 	FlowEventKind_FLOW_EVENT_KIND_UNBOUND FlowEventKind = 7
 	// The current state of a flow, sent for include_existing.
 	FlowEventKind_FLOW_EVENT_KIND_EXISTING FlowEventKind = 8
+	// Only the second path of an owned flow or an inbound binding was added, replaced, dropped, paused
+	// or resumed. MOVED and REBOUND may change it too. Sent only to streams that asked for second paths.
+	FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED FlowEventKind = 9
 )
 
 // Enum value maps for FlowEventKind.
@@ -56,17 +59,19 @@ var (
 		6: "FLOW_EVENT_KIND_REBOUND",
 		7: "FLOW_EVENT_KIND_UNBOUND",
 		8: "FLOW_EVENT_KIND_EXISTING",
+		9: "FLOW_EVENT_KIND_SECOND_PATH_CHANGED",
 	}
 	FlowEventKind_value = map[string]int32{
-		"FLOW_EVENT_KIND_UNSPECIFIED": 0,
-		"FLOW_EVENT_KIND_DECIDED":     1,
-		"FLOW_EVENT_KIND_MOVED":       2,
-		"FLOW_EVENT_KIND_CLOSED":      3,
-		"FLOW_EVENT_KIND_RESTORED":    4,
-		"FLOW_EVENT_KIND_BOUND":       5,
-		"FLOW_EVENT_KIND_REBOUND":     6,
-		"FLOW_EVENT_KIND_UNBOUND":     7,
-		"FLOW_EVENT_KIND_EXISTING":    8,
+		"FLOW_EVENT_KIND_UNSPECIFIED":         0,
+		"FLOW_EVENT_KIND_DECIDED":             1,
+		"FLOW_EVENT_KIND_MOVED":               2,
+		"FLOW_EVENT_KIND_CLOSED":              3,
+		"FLOW_EVENT_KIND_RESTORED":            4,
+		"FLOW_EVENT_KIND_BOUND":               5,
+		"FLOW_EVENT_KIND_REBOUND":             6,
+		"FLOW_EVENT_KIND_UNBOUND":             7,
+		"FLOW_EVENT_KIND_EXISTING":            8,
+		"FLOW_EVENT_KIND_SECOND_PATH_CHANGED": 9,
 	}
 )
 
@@ -505,7 +510,9 @@ type Flow struct {
 	// The latest placement or move.
 	Decision *Decision `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The policy's priority, 0 (highest) to 7, which selects the flow's rate limit.
-	Priority      uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	// ListFlows only: what the second path has cost and saved at this gateway. Absent if nothing was counted.
+	Copies        *CopyCounters `protobuf:"bytes,10,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +610,13 @@ func (x *Flow) GetPriority() uint32 {
 	return 0
 }
 
+func (x *Flow) GetCopies() *CopyCounters {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if reason is pending, unreachable, shed or denied.
@@ -617,9 +631,14 @@ type Decision struct {
 	// The owner could not confirm that its version was current.
 	Provisional bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// When the decision took effect at this gateway.
-	BoottimeNs    int64 `protobuf:"varint,6,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BoottimeNs int64 `protobuf:"varint,6,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	// The path that carries a copy of each packet, in both directions. Absent if the flow has none,
+	// and on a stream that has not asked for second paths.
+	SecondPath *Path `protobuf:"bytes,7,opt,name=second_path,json=secondPath,proto3" json:"second_path,omitempty"`
+	// The flow keeps second_path but sends no copies on it.
+	SecondPathPaused bool `protobuf:"varint,8,opt,name=second_path_paused,json=secondPathPaused,proto3" json:"second_path_paused,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -694,6 +713,20 @@ func (x *Decision) GetBoottimeNs() int64 {
 	return 0
 }
 
+func (x *Decision) GetSecondPath() *Path {
+	if x != nil {
+		return x.SecondPath
+	}
+	return nil
+}
+
+func (x *Decision) GetSecondPathPaused() bool {
+	if x != nil {
+		return x.SecondPathPaused
+	}
+	return false
+}
+
 type FlowEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  FlowEventKind          `protobuf:"varint,1,opt,name=kind,proto3,enum=pathmesh.v1.FlowEventKind" json:"kind,omitempty"`
@@ -707,9 +740,12 @@ type FlowEvent struct {
 	// CLOSED and UNBOUND only: closed, expired, site_revoked, peer_table_full, superseded or denied.
 	CloseCause string `protobuf:"bytes,6,opt,name=close_cause,json=closeCause,proto3" json:"close_cause,omitempty"`
 	// With superseded: both ends opened the tuple, and the flow continues as the inbound flow with this ID.
-	SuccessorId   uint64 `protobuf:"varint,7,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuccessorId uint64 `protobuf:"varint,7,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// MOVED, REBOUND and SECOND_PATH_CHANGED only.
+	PreviousSecondPath       *Path `protobuf:"bytes,8,opt,name=previous_second_path,json=previousSecondPath,proto3" json:"previous_second_path,omitempty"`
+	PreviousSecondPathPaused bool  `protobuf:"varint,9,opt,name=previous_second_path_paused,json=previousSecondPathPaused,proto3" json:"previous_second_path_paused,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *FlowEvent) Reset() {
@@ -789,6 +825,20 @@ func (x *FlowEvent) GetSuccessorId() uint64 {
 		return x.SuccessorId
 	}
 	return 0
+}
+
+func (x *FlowEvent) GetPreviousSecondPath() *Path {
+	if x != nil {
+		return x.PreviousSecondPath
+	}
+	return nil
+}
+
+func (x *FlowEvent) GetPreviousSecondPathPaused() bool {
+	if x != nil {
+		return x.PreviousSecondPathPaused
+	}
+	return false
 }
 
 type ListFlowsRequest struct {
@@ -929,8 +979,10 @@ type WatchFlowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also send an EXISTING event for every current flow.
 	IncludeExisting bool `protobuf:"varint,1,opt,name=include_existing,json=includeExisting,proto3" json:"include_existing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Also send second paths and their changes.
+	IncludeSecondPaths bool `protobuf:"varint,2,opt,name=include_second_paths,json=includeSecondPaths,proto3" json:"include_second_paths,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchFlowsRequest) Reset() {
@@ -966,6 +1018,13 @@ func (*WatchFlowsRequest) Descriptor() ([]byte, []int) {
 func (x *WatchFlowsRequest) GetIncludeExisting() bool {
 	if x != nil {
 		return x.IncludeExisting
+	}
+	return false
+}
+
+func (x *WatchFlowsRequest) GetIncludeSecondPaths() bool {
+	if x != nil {
+		return x.IncludeSecondPaths
 	}
 	return false
 }
@@ -1025,6 +1084,7 @@ type FlowCommand struct {
 	//	*FlowCommand_SetRate
 	//	*FlowCommand_Close
 	//	*FlowCommand_ReportCounters
+	//	*FlowCommand_ReportCopies
 	Command       isFlowCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1110,6 +1170,15 @@ func (x *FlowCommand) GetReportCounters() *ReportCountersRequest {
 	return nil
 }
 
+func (x *FlowCommand) GetReportCopies() *ReportCopiesRequest {
+	if x != nil {
+		if x, ok := x.Command.(*FlowCommand_ReportCopies); ok {
+			return x.ReportCopies
+		}
+	}
+	return nil
+}
+
 type isFlowCommand_Command interface {
 	isFlowCommand_Command()
 }
@@ -1130,6 +1199,10 @@ type FlowCommand_ReportCounters struct {
 	ReportCounters *ReportCountersRequest `protobuf:"bytes,5,opt,name=report_counters,json=reportCounters,proto3,oneof"`
 }
 
+type FlowCommand_ReportCopies struct {
+	ReportCopies *ReportCopiesRequest `protobuf:"bytes,6,opt,name=report_copies,json=reportCopies,proto3,oneof"`
+}
+
 func (*FlowCommand_Open) isFlowCommand_Command() {}
 
 func (*FlowCommand_SetRate) isFlowCommand_Command() {}
@@ -1137,6 +1210,118 @@ func (*FlowCommand_SetRate) isFlowCommand_Command() {}
 func (*FlowCommand_Close) isFlowCommand_Command() {}
 
 func (*FlowCommand_ReportCounters) isFlowCommand_Command() {}
+
+func (*FlowCommand_ReportCopies) isFlowCommand_Command() {}
+
+// What second paths have cost and saved since the previous report. The gateway only displays
+// the sums, so a report every few seconds is enough. The stream must have set
+// supports_second_path, and cannot report while the built-in forwarder is enabled.
+type ReportCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 8192.
+	Flows         []*FlowCopies `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportCopiesRequest) Reset() {
+	*x = ReportCopiesRequest{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportCopiesRequest) ProtoMessage() {}
+
+func (x *ReportCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportCopiesRequest.ProtoReflect.Descriptor instead.
+func (*ReportCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReportCopiesRequest) GetFlows() []*FlowCopies {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+type FlowCopies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is 0, or the flow has ended, the counts add only to the gateway's totals.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For an inbound flow, the site_id of its path. 0 for an owned flow.
+	OwnerSiteId   uint32        `protobuf:"varint,2,opt,name=owner_site_id,json=ownerSiteId,proto3" json:"owner_site_id,omitempty"`
+	Increments    *CopyCounters `protobuf:"bytes,3,opt,name=increments,proto3" json:"increments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlowCopies) Reset() {
+	*x = FlowCopies{}
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlowCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlowCopies) ProtoMessage() {}
+
+func (x *FlowCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlowCopies.ProtoReflect.Descriptor instead.
+func (*FlowCopies) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FlowCopies) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FlowCopies) GetOwnerSiteId() uint32 {
+	if x != nil {
+		return x.OwnerSiteId
+	}
+	return 0
+}
+
+func (x *FlowCopies) GetIncrements() *CopyCounters {
+	if x != nil {
+		return x.Increments
+	}
+	return nil
+}
 
 // One reading of an external data plane's packet counters, from which the gateway learns
 // loss and delay. Report every 100 ms, even if no path changed: the gateway ignores the
@@ -1156,7 +1341,7 @@ type ReportCountersRequest struct {
 
 func (x *ReportCountersRequest) Reset() {
 	*x = ReportCountersRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1353,7 @@ func (x *ReportCountersRequest) String() string {
 func (*ReportCountersRequest) ProtoMessage() {}
 
 func (x *ReportCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1366,7 @@ func (x *ReportCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCountersRequest.ProtoReflect.Descriptor instead.
 func (*ReportCountersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportCountersRequest) GetBoottimeNs() int64 {
@@ -1235,7 +1420,7 @@ type PathCounters struct {
 
 func (x *PathCounters) Reset() {
 	*x = PathCounters{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1432,7 @@ func (x *PathCounters) String() string {
 func (*PathCounters) ProtoMessage() {}
 
 func (x *PathCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1445,7 @@ func (x *PathCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCounters.ProtoReflect.Descriptor instead.
 func (*PathCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PathCounters) GetPath() *Path {
@@ -1338,7 +1523,7 @@ type PaddingRequest struct {
 
 func (x *PaddingRequest) Reset() {
 	*x = PaddingRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1535,7 @@ func (x *PaddingRequest) String() string {
 func (*PaddingRequest) ProtoMessage() {}
 
 func (x *PaddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1548,7 @@ func (x *PaddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaddingRequest.ProtoReflect.Descriptor instead.
 func (*PaddingRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PaddingRequest) GetPath() *Path {
@@ -1394,7 +1579,7 @@ type PathRateLimits struct {
 
 func (x *PathRateLimits) Reset() {
 	*x = PathRateLimits{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1591,7 @@ func (x *PathRateLimits) String() string {
 func (*PathRateLimits) ProtoMessage() {}
 
 func (x *PathRateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1604,7 @@ func (x *PathRateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRateLimits.ProtoReflect.Descriptor instead.
 func (*PathRateLimits) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PathRateLimits) GetPath() *Path {
@@ -1442,13 +1627,17 @@ type StreamFlowsRequest struct {
 	Commands []*FlowCommand `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Send an EXISTING event for every current flow before executing commands.
 	IncludeExisting bool `protobuf:"varint,2,opt,name=include_existing,json=includeExisting,proto3" json:"include_existing,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Declares, until the stream ends, that the site's data plane sends copies on a flow's second
+	// path and delivers only the first to arrive. The flows that the stream opens from then on may
+	// get a second path, and so may all inbound flows. Set it in the first request.
+	SupportsSecondPath bool `protobuf:"varint,3,opt,name=supports_second_path,json=supportsSecondPath,proto3" json:"supports_second_path,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamFlowsRequest) Reset() {
 	*x = StreamFlowsRequest{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1649,7 @@ func (x *StreamFlowsRequest) String() string {
 func (*StreamFlowsRequest) ProtoMessage() {}
 
 func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1662,7 @@ func (x *StreamFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
@@ -1486,6 +1675,13 @@ func (x *StreamFlowsRequest) GetCommands() []*FlowCommand {
 func (x *StreamFlowsRequest) GetIncludeExisting() bool {
 	if x != nil {
 		return x.IncludeExisting
+	}
+	return false
+}
+
+func (x *StreamFlowsRequest) GetSupportsSecondPath() bool {
+	if x != nil {
+		return x.SupportsSecondPath
 	}
 	return false
 }
@@ -1509,7 +1705,7 @@ type StreamFlowsResponse struct {
 
 func (x *StreamFlowsResponse) Reset() {
 	*x = StreamFlowsResponse{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1717,7 @@ func (x *StreamFlowsResponse) String() string {
 func (*StreamFlowsResponse) ProtoMessage() {}
 
 func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1730,7 @@ func (x *StreamFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFlowsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamFlowsResponse) GetEvents() []*FlowEvent {
@@ -1585,7 +1781,7 @@ type FlowCommandError struct {
 
 func (x *FlowCommandError) Reset() {
 	*x = FlowCommandError{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1793,7 @@ func (x *FlowCommandError) String() string {
 func (*FlowCommandError) ProtoMessage() {}
 
 func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1806,7 @@ func (x *FlowCommandError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowCommandError.ProtoReflect.Descriptor instead.
 func (*FlowCommandError) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FlowCommandError) GetRequestId() uint64 {
@@ -1647,7 +1843,7 @@ type AppliedVersion struct {
 
 func (x *AppliedVersion) Reset() {
 	*x = AppliedVersion{}
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1855,7 @@ func (x *AppliedVersion) String() string {
 func (*AppliedVersion) ProtoMessage() {}
 
 func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_flow_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_flow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1868,7 @@ func (x *AppliedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedVersion.ProtoReflect.Descriptor instead.
 func (*AppliedVersion) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_flow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AppliedVersion) GetVersion() uint64 {
@@ -1723,7 +1919,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x04flow\x18\x01 \x01(\v2\x11.pathmesh.v1.FlowR\x04flow\"\"\n" +
 	"\x10CloseFlowRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x13\n" +
-	"\x11CloseFlowResponse\"\x97\x02\n" +
+	"\x11CloseFlowResponse\"\xca\x02\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x16\n" +
@@ -1733,7 +1929,9 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x05tuple\x18\x06 \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x19\n" +
 	"\brate_bps\x18\a \x01(\x04R\arateBps\x121\n" +
 	"\bdecision\x18\b \x01(\v2\x15.pathmesh.v1.DecisionR\bdecision\x12\x1a\n" +
-	"\bpriority\x18\t \x01(\rR\bpriority\"\xd4\x01\n" +
+	"\bpriority\x18\t \x01(\rR\bpriority\x121\n" +
+	"\x06copies\x18\n" +
+	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\xb6\x02\n" +
 	"\bDecision\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1741,7 +1939,10 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x12measurement_age_ns\x18\x04 \x01(\x03R\x10measurementAgeNs\x12 \n" +
 	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12\x1f\n" +
 	"\vboottime_ns\x18\x06 \x01(\x03R\n" +
-	"boottimeNs\"\x9e\x02\n" +
+	"boottimeNs\x122\n" +
+	"\vsecond_path\x18\a \x01(\v2\x11.pathmesh.v1.PathR\n" +
+	"secondPath\x12,\n" +
+	"\x12second_path_paused\x18\b \x01(\bR\x10secondPathPaused\"\xa2\x03\n" +
 	"\tFlowEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.pathmesh.v1.FlowEventKindR\x04kind\x12\x1f\n" +
 	"\vboottime_ns\x18\x02 \x01(\x03R\n" +
@@ -1752,7 +1953,9 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\rprevious_path\x18\x05 \x01(\v2\x11.pathmesh.v1.PathR\fpreviousPath\x12\x1f\n" +
 	"\vclose_cause\x18\x06 \x01(\tR\n" +
 	"closeCause\x12!\n" +
-	"\fsuccessor_id\x18\a \x01(\x04R\vsuccessorId\"z\n" +
+	"\fsuccessor_id\x18\a \x01(\x04R\vsuccessorId\x12C\n" +
+	"\x14previous_second_path\x18\b \x01(\v2\x11.pathmesh.v1.PathR\x12previousSecondPath\x12=\n" +
+	"\x1bprevious_second_path_paused\x18\t \x01(\bR\x18previousSecondPathPaused\"z\n" +
 	"\x10ListFlowsRequest\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1b\n" +
@@ -1763,19 +1966,30 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x05flows\x18\x01 \x03(\v2\x11.pathmesh.v1.FlowR\x05flows\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\rR\rnextPageToken\x12\x1f\n" +
 	"\vboottime_ns\x18\x03 \x01(\x03R\n" +
-	"boottimeNs\">\n" +
+	"boottimeNs\"p\n" +
 	"\x11WatchFlowsRequest\x12)\n" +
-	"\x10include_existing\x18\x01 \x01(\bR\x0fincludeExisting\"D\n" +
+	"\x10include_existing\x18\x01 \x01(\bR\x0fincludeExisting\x120\n" +
+	"\x14include_second_paths\x18\x02 \x01(\bR\x12includeSecondPaths\"D\n" +
 	"\x12WatchFlowsResponse\x12.\n" +
-	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\"\xaf\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\"\xf8\x02\n" +
 	"\vFlowCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x122\n" +
 	"\x04open\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\x04open\x12<\n" +
 	"\bset_rate\x18\x03 \x01(\v2\x1f.pathmesh.v1.SetFlowRateRequestH\x00R\asetRate\x125\n" +
 	"\x05close\x18\x04 \x01(\v2\x1d.pathmesh.v1.CloseFlowRequestH\x00R\x05close\x12M\n" +
-	"\x0freport_counters\x18\x05 \x01(\v2\".pathmesh.v1.ReportCountersRequestH\x00R\x0ereportCountersB\t\n" +
-	"\acommand\"\x83\x01\n" +
+	"\x0freport_counters\x18\x05 \x01(\v2\".pathmesh.v1.ReportCountersRequestH\x00R\x0ereportCounters\x12G\n" +
+	"\rreport_copies\x18\x06 \x01(\v2 .pathmesh.v1.ReportCopiesRequestH\x00R\freportCopiesB\t\n" +
+	"\acommand\"D\n" +
+	"\x13ReportCopiesRequest\x12-\n" +
+	"\x05flows\x18\x01 \x03(\v2\x17.pathmesh.v1.FlowCopiesR\x05flows\"{\n" +
+	"\n" +
+	"FlowCopies\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
+	"\rowner_site_id\x18\x02 \x01(\rR\vownerSiteId\x129\n" +
+	"\n" +
+	"increments\x18\x03 \x01(\v2\x19.pathmesh.v1.CopyCountersR\n" +
+	"increments\"\x83\x01\n" +
 	"\x15ReportCountersRequest\x12\x1f\n" +
 	"\vboottime_ns\x18\x01 \x01(\x03R\n" +
 	"boottimeNs\x12/\n" +
@@ -1800,10 +2014,11 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x0ePathRateLimits\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x1d\n" +
 	"\n" +
-	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"u\n" +
+	"limits_bps\x18\x02 \x03(\x04R\tlimitsBps\"\xa7\x01\n" +
 	"\x12StreamFlowsRequest\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.pathmesh.v1.FlowCommandR\bcommands\x12)\n" +
-	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\"\xaa\x02\n" +
+	"\x10include_existing\x18\x02 \x01(\bR\x0fincludeExisting\x120\n" +
+	"\x14supports_second_path\x18\x03 \x01(\bR\x12supportsSecondPath\"\xaa\x02\n" +
 	"\x13StreamFlowsResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.pathmesh.v1.FlowEventR\x06events\x125\n" +
 	"\x06errors\x18\x02 \x03(\v2\x1d.pathmesh.v1.FlowCommandErrorR\x06errors\x127\n" +
@@ -1820,7 +2035,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vboottime_ns\x18\x03 \x01(\x03R\n" +
-	"boottimeNs*\x95\x02\n" +
+	"boottimeNs*\xbe\x02\n" +
 	"\rFlowEventKind\x12\x1f\n" +
 	"\x1bFLOW_EVENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17FLOW_EVENT_KIND_DECIDED\x10\x01\x12\x19\n" +
@@ -1830,7 +2045,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\x15FLOW_EVENT_KIND_BOUND\x10\x05\x12\x1b\n" +
 	"\x17FLOW_EVENT_KIND_REBOUND\x10\x06\x12\x1b\n" +
 	"\x17FLOW_EVENT_KIND_UNBOUND\x10\a\x12\x1c\n" +
-	"\x18FLOW_EVENT_KIND_EXISTING\x10\b2\xe7\x03\n" +
+	"\x18FLOW_EVENT_KIND_EXISTING\x10\b\x12'\n" +
+	"#FLOW_EVENT_KIND_SECOND_PATH_CHANGED\x10\t2\xe7\x03\n" +
 	"\vFlowService\x12G\n" +
 	"\bOpenFlow\x12\x1c.pathmesh.v1.OpenFlowRequest\x1a\x1d.pathmesh.v1.OpenFlowResponse\x12P\n" +
 	"\vSetFlowRate\x12\x1f.pathmesh.v1.SetFlowRateRequest\x1a .pathmesh.v1.SetFlowRateResponse\x12J\n" +
@@ -1853,7 +2069,7 @@ func file_pathmesh_v1_flow_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_flow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_pathmesh_v1_flow_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(FlowEventKind)(0),            // 0: pathmesh.v1.FlowEventKind
 	(*FiveTuple)(nil),             // 1: pathmesh.v1.FiveTuple
@@ -1871,15 +2087,18 @@ var file_pathmesh_v1_flow_proto_goTypes = []any{
 	(*WatchFlowsRequest)(nil),     // 13: pathmesh.v1.WatchFlowsRequest
 	(*WatchFlowsResponse)(nil),    // 14: pathmesh.v1.WatchFlowsResponse
 	(*FlowCommand)(nil),           // 15: pathmesh.v1.FlowCommand
-	(*ReportCountersRequest)(nil), // 16: pathmesh.v1.ReportCountersRequest
-	(*PathCounters)(nil),          // 17: pathmesh.v1.PathCounters
-	(*PaddingRequest)(nil),        // 18: pathmesh.v1.PaddingRequest
-	(*PathRateLimits)(nil),        // 19: pathmesh.v1.PathRateLimits
-	(*StreamFlowsRequest)(nil),    // 20: pathmesh.v1.StreamFlowsRequest
-	(*StreamFlowsResponse)(nil),   // 21: pathmesh.v1.StreamFlowsResponse
-	(*FlowCommandError)(nil),      // 22: pathmesh.v1.FlowCommandError
-	(*AppliedVersion)(nil),        // 23: pathmesh.v1.AppliedVersion
-	(*Path)(nil),                  // 24: pathmesh.v1.Path
+	(*ReportCopiesRequest)(nil),   // 16: pathmesh.v1.ReportCopiesRequest
+	(*FlowCopies)(nil),            // 17: pathmesh.v1.FlowCopies
+	(*ReportCountersRequest)(nil), // 18: pathmesh.v1.ReportCountersRequest
+	(*PathCounters)(nil),          // 19: pathmesh.v1.PathCounters
+	(*PaddingRequest)(nil),        // 20: pathmesh.v1.PaddingRequest
+	(*PathRateLimits)(nil),        // 21: pathmesh.v1.PathRateLimits
+	(*StreamFlowsRequest)(nil),    // 22: pathmesh.v1.StreamFlowsRequest
+	(*StreamFlowsResponse)(nil),   // 23: pathmesh.v1.StreamFlowsResponse
+	(*FlowCommandError)(nil),      // 24: pathmesh.v1.FlowCommandError
+	(*AppliedVersion)(nil),        // 25: pathmesh.v1.AppliedVersion
+	(*CopyCounters)(nil),          // 26: pathmesh.v1.CopyCounters
+	(*Path)(nil),                  // 27: pathmesh.v1.Path
 }
 var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	1,  // 0: pathmesh.v1.OpenFlowRequest.tuple:type_name -> pathmesh.v1.FiveTuple
@@ -1887,43 +2106,49 @@ var file_pathmesh_v1_flow_proto_depIdxs = []int32{
 	8,  // 2: pathmesh.v1.SetFlowRateResponse.flow:type_name -> pathmesh.v1.Flow
 	1,  // 3: pathmesh.v1.Flow.tuple:type_name -> pathmesh.v1.FiveTuple
 	9,  // 4: pathmesh.v1.Flow.decision:type_name -> pathmesh.v1.Decision
-	24, // 5: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
-	0,  // 6: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
-	8,  // 7: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
-	24, // 8: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
-	8,  // 9: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
-	10, // 10: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	2,  // 11: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
-	4,  // 12: pathmesh.v1.FlowCommand.set_rate:type_name -> pathmesh.v1.SetFlowRateRequest
-	6,  // 13: pathmesh.v1.FlowCommand.close:type_name -> pathmesh.v1.CloseFlowRequest
-	16, // 14: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
-	17, // 15: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
-	24, // 16: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
-	24, // 17: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
-	24, // 18: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
-	15, // 19: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
-	10, // 20: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
-	22, // 21: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
-	23, // 22: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
-	18, // 23: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
-	19, // 24: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
-	2,  // 25: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
-	4,  // 26: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
-	6,  // 27: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
-	11, // 28: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
-	13, // 29: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
-	20, // 30: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
-	3,  // 31: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
-	5,  // 32: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
-	7,  // 33: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
-	12, // 34: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
-	14, // 35: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
-	21, // 36: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
-	31, // [31:37] is the sub-list for method output_type
-	25, // [25:31] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 5: pathmesh.v1.Flow.copies:type_name -> pathmesh.v1.CopyCounters
+	27, // 6: pathmesh.v1.Decision.path:type_name -> pathmesh.v1.Path
+	27, // 7: pathmesh.v1.Decision.second_path:type_name -> pathmesh.v1.Path
+	0,  // 8: pathmesh.v1.FlowEvent.kind:type_name -> pathmesh.v1.FlowEventKind
+	8,  // 9: pathmesh.v1.FlowEvent.flow:type_name -> pathmesh.v1.Flow
+	27, // 10: pathmesh.v1.FlowEvent.previous_path:type_name -> pathmesh.v1.Path
+	27, // 11: pathmesh.v1.FlowEvent.previous_second_path:type_name -> pathmesh.v1.Path
+	8,  // 12: pathmesh.v1.ListFlowsResponse.flows:type_name -> pathmesh.v1.Flow
+	10, // 13: pathmesh.v1.WatchFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	2,  // 14: pathmesh.v1.FlowCommand.open:type_name -> pathmesh.v1.OpenFlowRequest
+	4,  // 15: pathmesh.v1.FlowCommand.set_rate:type_name -> pathmesh.v1.SetFlowRateRequest
+	6,  // 16: pathmesh.v1.FlowCommand.close:type_name -> pathmesh.v1.CloseFlowRequest
+	18, // 17: pathmesh.v1.FlowCommand.report_counters:type_name -> pathmesh.v1.ReportCountersRequest
+	16, // 18: pathmesh.v1.FlowCommand.report_copies:type_name -> pathmesh.v1.ReportCopiesRequest
+	17, // 19: pathmesh.v1.ReportCopiesRequest.flows:type_name -> pathmesh.v1.FlowCopies
+	26, // 20: pathmesh.v1.FlowCopies.increments:type_name -> pathmesh.v1.CopyCounters
+	19, // 21: pathmesh.v1.ReportCountersRequest.paths:type_name -> pathmesh.v1.PathCounters
+	27, // 22: pathmesh.v1.PathCounters.path:type_name -> pathmesh.v1.Path
+	27, // 23: pathmesh.v1.PaddingRequest.path:type_name -> pathmesh.v1.Path
+	27, // 24: pathmesh.v1.PathRateLimits.path:type_name -> pathmesh.v1.Path
+	15, // 25: pathmesh.v1.StreamFlowsRequest.commands:type_name -> pathmesh.v1.FlowCommand
+	10, // 26: pathmesh.v1.StreamFlowsResponse.events:type_name -> pathmesh.v1.FlowEvent
+	24, // 27: pathmesh.v1.StreamFlowsResponse.errors:type_name -> pathmesh.v1.FlowCommandError
+	25, // 28: pathmesh.v1.StreamFlowsResponse.versions:type_name -> pathmesh.v1.AppliedVersion
+	20, // 29: pathmesh.v1.StreamFlowsResponse.padding:type_name -> pathmesh.v1.PaddingRequest
+	21, // 30: pathmesh.v1.StreamFlowsResponse.rate_limits:type_name -> pathmesh.v1.PathRateLimits
+	2,  // 31: pathmesh.v1.FlowService.OpenFlow:input_type -> pathmesh.v1.OpenFlowRequest
+	4,  // 32: pathmesh.v1.FlowService.SetFlowRate:input_type -> pathmesh.v1.SetFlowRateRequest
+	6,  // 33: pathmesh.v1.FlowService.CloseFlow:input_type -> pathmesh.v1.CloseFlowRequest
+	11, // 34: pathmesh.v1.FlowService.ListFlows:input_type -> pathmesh.v1.ListFlowsRequest
+	13, // 35: pathmesh.v1.FlowService.WatchFlows:input_type -> pathmesh.v1.WatchFlowsRequest
+	22, // 36: pathmesh.v1.FlowService.StreamFlows:input_type -> pathmesh.v1.StreamFlowsRequest
+	3,  // 37: pathmesh.v1.FlowService.OpenFlow:output_type -> pathmesh.v1.OpenFlowResponse
+	5,  // 38: pathmesh.v1.FlowService.SetFlowRate:output_type -> pathmesh.v1.SetFlowRateResponse
+	7,  // 39: pathmesh.v1.FlowService.CloseFlow:output_type -> pathmesh.v1.CloseFlowResponse
+	12, // 40: pathmesh.v1.FlowService.ListFlows:output_type -> pathmesh.v1.ListFlowsResponse
+	14, // 41: pathmesh.v1.FlowService.WatchFlows:output_type -> pathmesh.v1.WatchFlowsResponse
+	23, // 42: pathmesh.v1.FlowService.StreamFlows:output_type -> pathmesh.v1.StreamFlowsResponse
+	37, // [37:43] is the sub-list for method output_type
+	31, // [31:37] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_flow_proto_init() }
@@ -1937,6 +2162,7 @@ func file_pathmesh_v1_flow_proto_init() {
 		(*FlowCommand_SetRate)(nil),
 		(*FlowCommand_Close)(nil),
 		(*FlowCommand_ReportCounters)(nil),
+		(*FlowCommand_ReportCopies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1944,7 +2170,7 @@ func file_pathmesh_v1_flow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_flow_proto_rawDesc), len(file_pathmesh_v1_flow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

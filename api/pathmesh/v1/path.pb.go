@@ -160,6 +160,93 @@ func (x *Path) GetRelayOutUplinkIndex() uint32 {
 	return 0
 }
 
+// The copies on second paths, as one gateway's data plane counts them.
+type CopyCounters struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SentPackets     uint64                 `protobuf:"varint,1,opt,name=sent_packets,json=sentPackets,proto3" json:"sent_packets,omitempty"`
+	SentBytes       uint64                 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReceivedPackets uint64                 `protobuf:"varint,3,opt,name=received_packets,json=receivedPackets,proto3" json:"received_packets,omitempty"`
+	ReceivedBytes   uint64                 `protobuf:"varint,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// Packets that were sent without a copy although the second path was active, as in a large transfer.
+	SkippedPackets uint64 `protobuf:"varint,5,opt,name=skipped_packets,json=skippedPackets,proto3" json:"skipped_packets,omitempty"`
+	// Packets that arrived only as a copy.
+	SavedPackets  uint64 `protobuf:"varint,6,opt,name=saved_packets,json=savedPackets,proto3" json:"saved_packets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyCounters) Reset() {
+	*x = CopyCounters{}
+	mi := &file_pathmesh_v1_path_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyCounters) ProtoMessage() {}
+
+func (x *CopyCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_path_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyCounters.ProtoReflect.Descriptor instead.
+func (*CopyCounters) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_path_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CopyCounters) GetSentPackets() uint64 {
+	if x != nil {
+		return x.SentPackets
+	}
+	return 0
+}
+
+func (x *CopyCounters) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *CopyCounters) GetReceivedPackets() uint64 {
+	if x != nil {
+		return x.ReceivedPackets
+	}
+	return 0
+}
+
+func (x *CopyCounters) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *CopyCounters) GetSkippedPackets() uint64 {
+	if x != nil {
+		return x.SkippedPackets
+	}
+	return 0
+}
+
+func (x *CopyCounters) GetSavedPackets() uint64 {
+	if x != nil {
+		return x.SavedPackets
+	}
+	return 0
+}
+
 var File_pathmesh_v1_path_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_path_proto_rawDesc = "" +
@@ -178,7 +265,15 @@ const file_pathmesh_v1_path_proto_rawDesc = "" +
 	"\brelay_id\x18\n" +
 	" \x01(\rR\arelayId\x121\n" +
 	"\x15relay_in_uplink_index\x18\v \x01(\rR\x12relayInUplinkIndex\x123\n" +
-	"\x16relay_out_uplink_index\x18\f \x01(\rR\x13relayOutUplinkIndexB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
+	"\x16relay_out_uplink_index\x18\f \x01(\rR\x13relayOutUplinkIndex\"\xf0\x01\n" +
+	"\fCopyCounters\x12!\n" +
+	"\fsent_packets\x18\x01 \x01(\x04R\vsentPackets\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12)\n" +
+	"\x10received_packets\x18\x03 \x01(\x04R\x0freceivedPackets\x12%\n" +
+	"\x0ereceived_bytes\x18\x04 \x01(\x04R\rreceivedBytes\x12'\n" +
+	"\x0fskipped_packets\x18\x05 \x01(\x04R\x0eskippedPackets\x12#\n" +
+	"\rsaved_packets\x18\x06 \x01(\x04R\fsavedPacketsB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
 var (
 	file_pathmesh_v1_path_proto_rawDescOnce sync.Once
@@ -192,9 +287,10 @@ func file_pathmesh_v1_path_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_path_proto_rawDescData
 }
 
-var file_pathmesh_v1_path_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_pathmesh_v1_path_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_pathmesh_v1_path_proto_goTypes = []any{
-	(*Path)(nil), // 0: pathmesh.v1.Path
+	(*Path)(nil),         // 0: pathmesh.v1.Path
+	(*CopyCounters)(nil), // 1: pathmesh.v1.CopyCounters
 }
 var file_pathmesh_v1_path_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -215,7 +311,7 @@ func file_pathmesh_v1_path_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_path_proto_rawDesc), len(file_pathmesh_v1_path_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,21 +29,23 @@ const (
 
 // fileSpec is the file form of Settings.
 type fileSpec struct {
-	KeyFile           string            `yaml:"key_file"`
-	GenesisFile       string            `yaml:"genesis_file"`
-	DataDirectory     string            `yaml:"data_directory"`
-	RuntimeDirectory  string            `yaml:"runtime_directory"`
-	APISocket         string            `yaml:"api_socket"`
-	HTTPListen        string            `yaml:"http_listen"`
-	Strategy          selector.Strategy `yaml:"strategy"`
-	TickInterval      *units.Duration   `yaml:"tick_interval"`
-	IdleProbeInterval *units.Duration   `yaml:"idle_probe_interval"`
-	RateControl       *bool             `yaml:"rate_control"`
-	LogLevel          slog.Level        `yaml:"log_level"`
-	LogFormat         string            `yaml:"log_format"`
-	Uplinks           []uplinkSpec      `yaml:"uplinks"`
-	Services          []serviceSpec     `yaml:"services"`
-	Forwarder         Forwarder         `yaml:"forwarder"`
+	KeyFile             string            `yaml:"key_file"`
+	GenesisFile         string            `yaml:"genesis_file"`
+	DataDirectory       string            `yaml:"data_directory"`
+	RuntimeDirectory    string            `yaml:"runtime_directory"`
+	APISocket           string            `yaml:"api_socket"`
+	HTTPListen          string            `yaml:"http_listen"`
+	Strategy            selector.Strategy `yaml:"strategy"`
+	TickInterval        *units.Duration   `yaml:"tick_interval"`
+	IdleProbeInterval   *units.Duration   `yaml:"idle_probe_interval"`
+	RateControl         *bool             `yaml:"rate_control"`
+	Redundancy          *bool             `yaml:"redundancy"`
+	MeteredCopiesPerDay *units.Size       `yaml:"metered_copies_per_day"`
+	LogLevel            slog.Level        `yaml:"log_level"`
+	LogFormat           string            `yaml:"log_format"`
+	Uplinks             []uplinkSpec      `yaml:"uplinks"`
+	Services            []serviceSpec     `yaml:"services"`
+	Forwarder           Forwarder         `yaml:"forwarder"`
 }
 
 type uplinkSpec struct {
@@ -65,6 +67,8 @@ func Load(path string) (*Settings, error) {
 	}
 	s := &Settings{Strategy: spec.Strategy, LogLevel: spec.LogLevel, Forwarder: spec.Forwarder}
 	s.DisableRateControl = spec.RateControl != nil && !*spec.RateControl
+	s.DisableRedundancy = spec.Redundancy != nil && !*spec.Redundancy
+	s.MeteredCopyBytesPerDay = convertMeteredCopyCap(spec.MeteredCopiesPerDay)
 	err = cmp.Or(
 		s.setPaths(&spec, baseDirectory),
 		s.setHTTPListen(cmp.Or(spec.HTTPListen, "127.0.0.1:7471")),
@@ -79,6 +83,14 @@ func Load(path string) (*Settings, error) {
 		return nil, source.Locate(err)
 	}
 	return s, nil
+}
+
+// convertMeteredCopyCap returns Settings.MeteredCopyBytesPerDay for size, which is nil if the file omits it.
+func convertMeteredCopyCap(size *units.Size) int64 {
+	if size == nil {
+		return 0
+	}
+	return cmp.Or(int64(*size), -1)
 }
 
 func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {

@@ -44,6 +44,8 @@ var expectedErrorsByText = map[string]string{
 	"idle_probe_interval: 3 s":             ":1: idle_probe_interval: 3s is out of range",
 	"tick_interval: 0ms":                   ":1: tick_interval",
 	"http_listen: 7471":                    ":1: http_listen: invalid address",
+	"metered_copies_per_day: 100":          ":1: metered_copies_per_day: invalid size",
+	"redundancy: auto":                     ":1: redundancy",
 	"log_format: xml":                      ":1: log_format",
 	"forwarder: {mtu: 500}":                ":1: forwarder.mtu",
 	"uplinks:\n- interface: eth0":          ":2: uplinks[0].name: required",
@@ -71,6 +73,23 @@ func TestLoadErrorNamesLineAndField(t *testing.T) {
 	for text, expected := range expectedErrorsByText {
 		if _, err := loadText(t, t.TempDir(), text); err == nil || !strings.Contains(err.Error(), "gateway.yaml"+expected) {
 			t.Errorf("%q: error %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestLoadReadsRedundancySettings(t *testing.T) {
+	for text, expected := range map[string]struct {
+		isDisabled  bool
+		bytesPerDay int64
+	}{
+		"redundancy: true":              {},
+		"redundancy: false":             {isDisabled: true},
+		"metered_copies_per_day: 1.5GB": {bytesPerDay: 1_500_000_000},
+		"metered_copies_per_day: 0":     {bytesPerDay: -1},
+	} {
+		loaded, err := loadText(t, t.TempDir(), text)
+		if err != nil || loaded.DisableRedundancy != expected.isDisabled || loaded.MeteredCopyBytesPerDay != expected.bytesPerDay {
+			t.Errorf("%q: settings %+v (error %v), expected %+v", text, loaded, err, expected)
 		}
 	}
 }

@@ -35,11 +35,15 @@ type Settings struct {
 	TickInterval       time.Duration // 0 for the gateway's default
 	IdleProbeInterval  time.Duration // 0 for the gateway's default
 	DisableRateControl bool
+	DisableRedundancy  bool
 	LogLevel           slog.Level
 	LogJSON            bool
 	Uplinks            []Uplink
 	Services           []Service
 	Forwarder          Forwarder
+
+	// MeteredCopyBytesPerDay is 0 for the gateway's default, and negative if metered uplinks carry no copies.
+	MeteredCopyBytesPerDay int64
 }
 
 // Uplink binds one of the site's inventory uplinks to a local address, an interface or both.

@@ -34,6 +34,14 @@ func (e encoder) encodePathInto(message *pathmeshv1.Path, path mesh.Path) *pathm
 	return message
 }
 
+// encodeSecondPath allocates nothing for a flow without a second path.
+func (e encoder) encodeSecondPath(second mesh.SecondPath) (path *pathmeshv1.Path, isPaused bool) {
+	if !second.Exists() {
+		return nil, false
+	}
+	return e.encodePath(second.Path), second.IsPaused
+}
+
 // getUplinkNames returns an empty name for what the configuration does not define.
 func (e encoder) getUplinkNames(id mesh.SiteID, index mesh.UplinkIndex) (siteName, uplinkName string) {
 	site := e.config.Site(id)
@@ -64,6 +72,7 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 		Path: e.encodePathInto(&storage.path, decision.Path), Version: decision.Version, Reason: decision.Reason.String(),
 		MeasurementAgeNs: int64(decision.MeasurementAge), Provisional: decision.Provisional, BoottimeNs: int64(decision.Time),
 	}
+	storage.decision.SecondPath, storage.decision.SecondPathPaused = e.encodeSecondPath(decision.Second)
 	*message = pathmeshv1.Flow{Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate), Decision: &storage.decision}
 	if flowPolicy := e.config.Policies.ByID(info.Policy); flowPolicy != nil {
 		message.Policy, message.Priority = flowPolicy.Name, uint32(flowPolicy.Priority)
@@ -90,6 +99,8 @@ var flowEventKinds = [...]pathmeshv1.FlowEventKind{
 	flow.EventBound:    pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_BOUND,
 	flow.EventRebound:  pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_REBOUND,
 	flow.EventUnbound:  pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND,
+
+	flow.EventSecondPathChanged: pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED,
 }
 
 // flowNotification is a flow event addressed to one subscriber.
@@ -111,6 +122,7 @@ func (e encoder) encodeFlowEventInto(storage *flowEventStorage, notification *fl
 		Kind: flowEventKinds[notification.Kind], BoottimeNs: int64(notification.Time), RequestId: notification.requestID,
 		Flow: e.encodeFlowInto(&storage.flow, &notification.Info), PreviousPath: e.encodePathInto(&storage.previousPath, notification.PreviousPath),
 	}
+	message.PreviousSecondPath, message.PreviousSecondPathPaused = e.encodeSecondPath(notification.PreviousSecond)
 	switch {
 	case notification.isExisting:
 		message.Kind = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING

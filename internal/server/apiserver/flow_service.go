@@ -30,6 +30,7 @@ type flowService struct {
 	loop      *loop.Loop
 	localSite mesh.SiteID
 	dataPlane externalDataPlane
+	copies    *CopyAccounting
 
 	// Only the loop's goroutine accesses these fields.
 	subscribers   []*flowSubscriber
@@ -40,8 +41,8 @@ type flowService struct {
 
 // NewFlowService returns the Flow API of the gateway that coreLoop runs.
 // A gateway that has the built-in forwarder accepts no counters of another data plane.
-func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder bool) Service {
-	service := &flowService{loop: coreLoop, localSite: localSite, waiters: make(map[flow.ID][]func(flow.Event))}
+func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder bool, copies *CopyAccounting) Service {
+	service := &flowService{loop: coreLoop, localSite: localSite, copies: copies, waiters: make(map[flow.ID][]func(flow.Event))}
 	service.dataPlane.hasForwarder = hasForwarder
 	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
@@ -59,7 +60,8 @@ func (s *flowService) OpenFlow(ctx context.Context, request *pathmeshv1.OpenFlow
 	tuple := parseRequestTuple(request)
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) (err error) {
 		active = g.Config()
-		if info, err = s.openFlow(now, g, 0, request, &tuple); err == nil && info.Decision.Reason == mesh.ReasonPending {
+		info, err = s.openFlow(now, g, nil, request, &tuple)
+		if err == nil && info.Decision.Reason == mesh.ReasonPending {
 			outcome = make(chan flow.Event, 1)
 			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) { outcome <- event })
 		}
@@ -100,11 +102,17 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 	}
 }
 
-// openFlow executes an open. If the flow is pending, the caller may add one waiter.
-func (s *flowService) openFlow(now mesh.Time, g *gateway.Gateway, client flow.ClientID, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple) (flow.Info, error) {
+// openFlow executes an open. holder is nil for a unary call. If the flow is pending, the caller may add one waiter.
+func (s *flowService) openFlow(
+	now mesh.Time, g *gateway.Gateway, holder *flowSubscriber, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
+) (flow.Info, error) {
 	request, err := resolveOpenRequest(g.Config(), s.localSite, message, tuple)
 	if err != nil {
 		return flow.Info{}, err
+	}
+	var client flow.ClientID
+	if holder != nil {
+		client, request.SupportsSecondPath = holder.client, holder.seesSecondPaths
 	}
 	if request.Lease, err = resolveLease(client, message.GetLeaseSeconds()); err != nil {
 		return flow.Info{}, err
@@ -149,6 +157,7 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 	pageSize := int(min(cmp.Or(request.GetPageSize(), maxFlowPageSize), maxFlowPageSize))
 	response := &pathmeshv1.ListFlowsResponse{}
 	var page []flow.Info
+	var copies []mesh.CopyCounters // by the index in page
 	var active *config.Config
 	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		active = g.Config()
@@ -159,14 +168,16 @@ func (s *flowService) ListFlows(ctx context.Context, request *pathmeshv1.ListFlo
 		response.BoottimeNs = int64(now)
 		response.NextPageToken = uint32(g.Flows().Scan(int(request.GetPageToken()), func(entry *flow.Flow) bool {
 			if info := entry.Info(); filter.matches(&info) {
-				page = append(page, info)
+				page, copies = append(page, info), append(copies, s.copies.readFlowCounters(&info))
 			}
 			return len(page) < pageSize
 		}))
 		return nil
 	})
 	for index := range page {
-		response.Flows = append(response.Flows, encoder{active, s.localSite}.encodeFlow(&page[index]))
+		message := encoder{active, s.localSite}.encodeFlow(&page[index])
+		message.Copies = encodeCopyCounters(copies[index])
+		response.Flows = append(response.Flows, message)
 	}
 	return response, err
 }

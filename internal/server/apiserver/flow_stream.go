@@ -32,7 +32,7 @@ type flowStream interface {
 }
 
 func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchFlowsRequest, stream *connect.ServerStream[pathmeshv1.WatchFlowsResponse]) error {
-	ctx, subscriber, err := s.subscribe(ctx, false)
+	ctx, subscriber, err := s.subscribe(ctx, subscriptionOptions{seesSecondPaths: request.GetIncludeSecondPaths()})
 	defer subscriber.cancel(nil)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (s *flowService) StreamFlows(ctx context.Context, stream *connect.BidiStrea
 
 // runStream returns the error that ended stream, which is never nil.
 func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
-	ctx, subscriber, err := s.subscribe(ctx, true)
+	ctx, subscriber, err := s.subscribe(ctx, subscriptionOptions{holdsFlows: true})
 	defer subscriber.cancel(nil)
 	if err != nil {
 		return err
@@ -79,6 +79,9 @@ func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubsc
 		}
 		task := s.prepareCommands(subscriber, commands)
 		execution.Wait()
+		if request.GetSupportsSecondPath() {
+			s.declareSecondPathSupport(ctx, subscriber)
+		}
 		if request.GetIncludeExisting() {
 			s.reportExistingFlows(ctx, subscriber)
 		}
@@ -141,7 +144,7 @@ func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flow
 func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple) error {
 	switch operation := command.GetCommand().(type) {
 	case *pathmeshv1.FlowCommand_Open:
-		info, err := s.openFlow(now, g, subscriber.client, operation.Open, tuple)
+		info, err := s.openFlow(now, g, subscriber, operation.Open, tuple)
 		if err != nil {
 			return err
 		}
@@ -161,8 +164,13 @@ func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscrib
 		err := g.Flows().Close(now, subscriber.closingFlow)
 		subscriber.closingFlow = 0
 		return convertTableError(err)
+	case *pathmeshv1.FlowCommand_ReportCopies:
+		if !subscriber.seesSecondPaths {
+			return connect.NewError(connect.CodeFailedPrecondition, errors.New("report_copies requires a stream with supports_second_path"))
+		}
+		return s.copies.addReport(operation.ReportCopies)
 	}
-	return newInvalidArgumentf("the command is empty, expected open, set_rate, close or report_counters")
+	return newInvalidArgumentf("the command is empty, expected open, set_rate, close, report_counters or report_copies")
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {

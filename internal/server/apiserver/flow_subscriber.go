@@ -56,6 +56,7 @@ type flowSubscriber struct {
 	progressTime     mesh.Time // when backlog was last 0 or had shrunk
 	publishedBacklog int64     // what backlog would be if nothing had been sent since recordProgress
 	isEvicted        bool
+	seesSecondPaths  bool    // for a stream, its data plane also supports them
 	closingFlow      flow.ID // the flow that the subscriber's own command is closing
 
 	hasEnded bool // guarded by externalDataPlane.mutex
@@ -64,8 +65,13 @@ type flowSubscriber struct {
 	readyBatches []*flowBatch
 }
 
+type subscriptionOptions struct {
+	holdsFlows      bool
+	seesSecondPaths bool
+}
+
 // subscribe registers a subscriber until the returned context ends. The caller must call its cancel function.
-func (s *flowService) subscribe(ctx context.Context, holdsFlows bool) (context.Context, *flowSubscriber, error) {
+func (s *flowService) subscribe(ctx context.Context, options subscriptionOptions) (context.Context, *flowSubscriber, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	abortWriteAfter(ctx)
 	subscriber := &flowSubscriber{cancel: cancel, readable: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
@@ -74,7 +80,8 @@ func (s *flowService) subscribe(ctx context.Context, holdsFlows bool) (context.C
 		if len(s.subscribers) >= maxFlowSubscribers {
 			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the gateway already serves the maximum of %d flow streams", maxFlowSubscribers))
 		}
-		if holdsFlows {
+		subscriber.seesSecondPaths = options.seesSecondPaths
+		if options.holdsFlows {
 			subscriber.client = g.Flows().AddClient()
 		}
 		subscriber.getOpenBatch() // The first response confirms the subscription.
@@ -91,6 +98,7 @@ func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
 		s.dataPlane.removeSubscriber(subscriber)
 		s.dataPlane.updateAttachment(now, g)
 		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
+		s.updateAcceptsCopies(g)
 		subscriber.discardBatches()
 	})
 }
@@ -151,6 +159,12 @@ func (s *flowSubscriber) getOpenBatch() *flowBatch {
 func (s *flowSubscriber) addNotification(notification flowNotification) {
 	if s.isEvicted {
 		return
+	}
+	if !s.seesSecondPaths {
+		if notification.Kind == flow.EventSecondPathChanged {
+			return
+		}
+		notification.Decision.Second, notification.PreviousSecond = mesh.SecondPath{}, mesh.SecondPath{}
 	}
 	batch := s.getOpenBatch()
 	if len(batch.notifications) == smallBatchLength {
