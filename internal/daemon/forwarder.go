@@ -31,7 +31,7 @@ func (d *daemon) startForwarder() error {
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.wakeLoop,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
-	d.setDataSocket, d.pathMTUs = dataPlane.SetUplinkSocket, dataPlane
+	d.setDataSocket, d.pathMTUs, d.forwarderCopies = dataPlane.SetUplinkSocket, dataPlane, dataPlane
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
@@ -40,6 +40,7 @@ func (d *daemon) startForwarder() error {
 			observePeer(site, state)
 		})
 		g.SetDataPlane(dataPlane)
+		g.SetAcceptsCopies(true)
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {

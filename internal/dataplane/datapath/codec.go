@@ -6,6 +6,7 @@
 //
 // The outer tag of a relayed packet authenticates one leg. It encrypts nothing, because the inner packet is already encrypted.
 // The upper four bits of the relay leg's last byte are the packet's priority plus 1, or 0 for the default priority.
+// For a copy, whose priority is at least 2, they are its priority plus 7.
 // The send time is the sender's mesh.Time in microseconds modulo 2^32. A relay leaves it unchanged.
 package datapath
 
@@ -13,7 +14,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -27,6 +30,7 @@ const (
 	legOverhead      = wire.SessionHeaderSize + wire.RelayLegSize + wire.TagSize
 
 	legPriorityShift = 4
+	legCopyOffset    = 7
 
 	// rekeyCounter is the packet count of one stream at which its session should be replaced.
 	rekeyCounter = math.MaxUint32 / 2
@@ -39,6 +43,8 @@ type Codec struct {
 	mutex      sync.RWMutex // guards the fields below, and every peer and session
 	peers      map[mesh.SiteID]*peer
 	rekeySites []mesh.SiteID
+	// sequences outlast the sessions with a site, because its duplicate.Filter may.
+	sequences map[mesh.SiteID]*atomic.Uint32
 }
 
 type peer struct {
@@ -50,7 +56,13 @@ type peer struct {
 type session struct {
 	keys    *transport.SessionKeys
 	streams map[streamKey]*stream
-	paths   map[mesh.Path]*pathState // shared by the sessions with one process of the peer
+	*peerProcess
+}
+
+// peerProcess is shared by the sessions with one process of the peer.
+type peerProcess struct {
+	paths      map[mesh.Path]*pathState
+	duplicates duplicate.Filter
 }
 
 // pathState is what outlasts a key rotation.
@@ -61,7 +73,7 @@ type pathState struct {
 
 // NewCodec returns a Codec for the local site, with no sessions.
 func NewCodec(site mesh.SiteID) *Codec {
-	return &Codec{site: site, peers: make(map[mesh.SiteID]*peer)}
+	return &Codec{site: site, peers: make(map[mesh.SiteID]*peer), sequences: make(map[mesh.SiteID]*atomic.Uint32)}
 }
 
 // SetPeerState is a transport.PeerObserver.
@@ -77,24 +89,43 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 		p = new(peer)
 		c.peers[site] = p
 	}
-	p.state = state
-	p.sessions = slices.DeleteFunc(p.sessions, func(s *session) bool { return !slices.Contains(state.Sessions, s.keys) })
-	for _, keys := range state.Sessions {
-		if p.findSession(keys.ReceiveKeyID) == nil {
-			paths := p.selectPaths(keys.PeerBootNonce)
-			p.sessions = append(p.sessions, &session{keys: keys, streams: make(map[streamKey]*stream), paths: paths})
-		}
+	if c.sequences[site] == nil {
+		c.sequences[site] = new(atomic.Uint32)
 	}
+	p.state = state
+	sessions := make([]*session, len(state.Sessions))
+	for index, keys := range state.Sessions {
+		s := p.findSession(keys.ReceiveKeyID)
+		if s == nil || s.keys != keys {
+			s = &session{keys: keys, streams: make(map[streamKey]*stream)}
+			s.peerProcess = selectProcess(slices.Concat(p.sessions, sessions[:index]), keys.PeerBootNonce)
+		}
+		sessions[index] = s
+	}
+	p.sessions = sessions
 }
 
-// selectPaths returns the paths for a new session. Their counters start from 0 if the peer has restarted, as its own do.
-func (p *peer) selectPaths(bootNonce uint64) map[mesh.Path]*pathState {
-	for _, s := range p.sessions {
+// selectProcess returns the shared state for a new session. Its counters start from 0 if the peer has restarted, as its own do.
+func selectProcess(sessions []*session, bootNonce uint64) *peerProcess {
+	for _, s := range sessions {
 		if s.keys.PeerBootNonce == bootNonce {
-			return s.paths
+			return s.peerProcess
 		}
 	}
-	return make(map[mesh.Path]*pathState)
+	return &peerProcess{paths: make(map[mesh.Path]*pathState)}
+}
+
+// TakeSequence numbers a packet that is sent twice to site, and returns the Route.PeerBootNonce for both. That is 0 without a session.
+func (c *Codec) TakeSequence(site mesh.SiteID) (sequence duplicate.Sequence, peerBootNonce uint64) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if counter := c.sequences[site]; counter != nil {
+		sequence = duplicate.Sequence(counter.Add(1))
+	}
+	if p := c.peers[site]; p != nil && p.state.Current != nil {
+		peerBootNonce = p.state.Current.PeerBootNonce
+	}
+	return sequence, peerBootNonce
 }
 
 // ReadCounters returns the packet counts and delay sums of path. They exclude packets that the local site relays.

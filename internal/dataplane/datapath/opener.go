@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Opener authenticates and decapsulates datagrams. It is not safe for concurrent use.
 type Opener struct {
-	codec *Codec
-	nonce wire.Nonce
+	codec      *Codec
+	nonce      wire.Nonce
+	duplicates *duplicate.Filter
 }
 
 // NewOpener returns an Opener.
@@ -40,7 +42,8 @@ func (o *Opener) Open(
 			return nil, Route{}, false
 		}
 		if legType == wire.PacketDataToRelay {
-			route = Route{Path: otherLeg, InboundLeg: path, Priority: readLegPriority(envelope)}
+			route = Route{Path: otherLeg, InboundLeg: path}
+			route.Priority, route.IsCopy = readLegClass(envelope)
 			return datagram, route, header.Sender == path.Site && otherLeg.Site != path.Site
 		}
 		path = mesh.JoinLegs(path, otherLeg)
@@ -54,16 +57,23 @@ func (o *Opener) Open(
 		return nil, Route{}, false
 	}
 	stream.mtu.RecordReceived(size)
+	o.duplicates = stream.duplicates
 	return payload, Route{Path: path, IsProbe: header.Type == wire.PacketPathProbe}, true
 }
 
-// readLegPriority takes a datagram that openLeg has accepted.
-func readLegPriority(datagram []byte) uint8 {
-	code := datagram[wire.SessionHeaderSize+wire.RelayLegSize-1] >> legPriorityShift
-	if code == 0 || code > mesh.PriorityCount {
-		return policy.DefaultPriority
+// DuplicateFilter returns the filter for the process that sent the last plaintext that Open returned.
+func (o *Opener) DuplicateFilter() *duplicate.Filter { return o.duplicates }
+
+// readLegClass takes a datagram that openLeg has accepted.
+func readLegClass(datagram []byte) (priority uint8, isCopy bool) {
+	switch code := datagram[wire.SessionHeaderSize+wire.RelayLegSize-1] >> legPriorityShift; {
+	case code == 0 || code >= legCopyOffset+mesh.PriorityCount:
+		return policy.DefaultPriority, false
+	case code > mesh.PriorityCount:
+		return code - legCopyOffset, true
+	default:
+		return code - 1, false
 	}
-	return code - 1
 }
 
 // openLeg returns the packet inside a datagram to or from a relay, or nil.

@@ -19,6 +19,10 @@ type Route struct {
 	IsProbe bool
 	// Priority is sent to a relay, which schedules the packet by it. Open returns it only for a transit packet.
 	Priority uint8
+	// IsCopy marks a packet on its flow's second path, and is sent to a relay likewise. Priority must not be critical.
+	IsCopy bool
+	// PeerBootNonce, unless it is 0, makes the route usable only while the remote site runs the process with that nonce.
+	PeerBootNonce uint64
 }
 
 // IsTransit reports whether the local site relays the payload for two other sites.
@@ -46,7 +50,7 @@ type Sealer struct {
 	endToEnd *stream // nil for a transit route
 	leg      *stream // nil for a direct path
 	otherLeg mesh.Path
-	priority uint8
+	legClass uint8 // see encodeLegClass
 	sendTime timestamp
 	nonce    wire.Nonce
 }
@@ -57,7 +61,7 @@ func (c *Codec) NewSealer() *Sealer { return &Sealer{codec: c} }
 // SetRoute looks up the current sessions and endpoint of route, and reports whether they all exist.
 // Call it again for each batch of packets, so that key rotations and rebinds take effect. now is the batch's send time.
 func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
-	s.sendTime, s.priority = newTimestamp(now), route.Priority
+	s.sendTime, s.legClass = newTimestamp(now), encodeLegClass(route)
 	tunnel := route.Path.FirstLeg()
 	state := s.codec.getPeerState(tunnel.Site)
 	if state == nil {
@@ -83,8 +87,17 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 	}
 	if s.endToEnd != nil {
 		hop.MTU = s.endToEnd.mtu
+		ok = ok && (route.PeerBootNonce == 0 || route.PeerBootNonce == s.endToEnd.keys.PeerBootNonce)
 	}
 	return hop, ok && hop.Endpoint.IsValid()
+}
+
+// encodeLegClass returns the four bits that tell a relay how to schedule a packet of route.
+func encodeLegClass(route Route) uint8 {
+	if route.IsCopy {
+		return route.Priority + legCopyOffset
+	}
+	return route.Priority + 1
 }
 
 // Seal appends the datagram for payload to buffer, which must not overlap it. The last SetRoute must have succeeded.
@@ -99,7 +112,7 @@ func (s *Sealer) Seal(buffer, payload []byte) []byte {
 	}
 	packet = wire.AppendRelayLeg(packet, s.otherLeg)
 	headerEnd := len(packet)
-	packet[headerEnd-1] |= (s.priority + 1) << legPriorityShift
+	packet[headerEnd-1] |= s.legClass << legPriorityShift
 	if s.endToEnd == nil {
 		packet = append(packet, payload...)
 	} else if packet = s.appendEncrypted(packet, payload); len(packet) == headerEnd {

@@ -6,6 +6,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/replay"
 
+	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -28,6 +29,7 @@ type stream struct {
 	keys        *transport.SessionKeys
 	counters    *pathCounters // reported only for wire.PacketData
 	mtu         *pmtu.Path    // nil for a relay leg
+	duplicates  *duplicate.Filter
 	sendCounter atomic.Uint64
 
 	// counters.mutex guards these fields.
@@ -38,7 +40,7 @@ type stream struct {
 // newStream continues the numbering of the path's previous session, so that the
 // receiver can count the packets that were lost at the end of that session.
 func (s *session) newStream(key streamKey) *stream {
-	created := &stream{streamKey: key, keys: s.keys, counters: new(pathCounters)}
+	created := &stream{streamKey: key, keys: s.keys, counters: new(pathCounters), duplicates: &s.duplicates}
 	if isEndToEnd(key.packetType) {
 		created.mtu = &s.ensurePath(key.path).mtu
 	}

@@ -27,18 +27,25 @@ type entry struct {
 	firstPacket
 
 	mutex sync.Mutex
-	// path is the flow table's decision. Until a remote site's binding arrives, it is the
-	// path of that site's first packet. It is zero while a decision is pending and after a refusal.
-	path      mesh.Path
-	isRefused bool
-	isDenied  bool // by a policy; it overrides path
+	forwardingState
 	// otherSender is a site other than that of path from which a packet came since the last visit, or 0.
 	otherSender mesh.SiteID
 	heldPackets [][]byte // while not empty, later packets queue behind them
 	activity    activity
-	label       flowLabel // only the core's goroutine changes it
+	copies      *flowCopies // nil until a packet is duplicated
 
 	control entryControl // used only by the core's goroutine
+}
+
+// forwardingState determines how the packets of a flow are sent. Only the core's goroutine changes it.
+type forwardingState struct {
+	// path is the flow table's decision. Until a remote site's binding arrives, it is the
+	// path of that site's first packet. It is zero while a decision is pending and after a refusal.
+	path      mesh.Path
+	copyPath  mesh.Path // the second path; zero if there is none or it is paused
+	label     flowLabel
+	isRefused bool
+	isDenied  bool // by a policy; it overrides path
 }
 
 // firstPacket is what the classifier needs of a flow's first packet, and its verdict.
@@ -109,8 +116,8 @@ func (c *flowCache) addEntry(
 	if c.hosts[address] == nil {
 		c.hosts[address] = &host{address: address}
 	}
-	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, path: path, isDenied: first.wasDenied}
-	e.label = newFlowLabel(key.FiveTuple(), first.priority)
+	e = &entry{key: key, owner: c.hosts[address], firstPacket: first}
+	e.forwardingState = forwardingState{path: path, label: newFlowLabel(key.FiveTuple(), first.priority), isDenied: first.wasDenied}
 	c.entries[key] = e
 	c.quotas.addUsage(resourceEntries, e.owner, 1)
 	c.quotas.addUsage(resourceNewEntries, e.owner, 1)

@@ -112,7 +112,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.
 		// After an error the table has no such flow, which copyDecision treats as a refusal.
 		_, _ = table.Open(now, flow.Request{
 			Destination: destination, Policy: e.selectPolicy(active, tuple), Tuple: tuple,
-			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, IsEstablished: e.isMidstream,
+			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, IsEstablished: e.isMidstream, SupportsSecondPath: true,
 		})
 		f.copyDecision(table, e)
 	}
@@ -126,14 +126,14 @@ func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
 	f.updateDenial(e, current)
 	switch {
 	case e.isDenied:
-		f.setPath(e, mesh.Path{})
+		f.setPaths(e, mesh.Decision{})
 	case current == nil && e.path != mesh.Path{}:
 		f.deleteEntry(e)
 	case current == nil:
-		f.setPath(e, mesh.Path{})
+		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
 		f.copyPriority(e, current.Info().Policy)
-		f.setPath(e, current.Info().Decision.Path)
+		f.setPaths(e, current.Info().Decision.Decision)
 	}
 }
 
@@ -146,10 +146,13 @@ func (f *Forwarder) copyPriority(e *entry, policyID policy.ID) {
 	}
 }
 
-// setPath decides e, and refuses it if path is zero.
-func (f *Forwarder) setPath(e *entry, path mesh.Path) {
+// setPaths decides e, and refuses it if decision has no path.
+func (f *Forwarder) setPaths(e *entry, decision mesh.Decision) {
 	e.mutex.Lock()
-	e.path, e.isRefused = path, path == mesh.Path{}
+	e.path, e.copyPath, e.isRefused = decision.Path, mesh.Path{}, decision.Path == mesh.Path{}
+	if decision.Second.IsActive() {
+		e.copyPath = decision.Second.Path
+	}
 	hasHeldPackets := len(e.heldPackets) > 0
 	e.mutex.Unlock()
 	if hasHeldPackets && f.decidedEntries.pushItem(e, e.isCritical) {
@@ -159,7 +162,7 @@ func (f *Forwarder) setPath(e *entry, path mesh.Path) {
 
 func (f *Forwarder) deleteEntry(e *entry) {
 	if e.path == (mesh.Path{}) {
-		f.setPath(e, mesh.Path{}) // releases the packets that still wait
+		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
 	e.control.isDeleted = true
 	f.cache.deleteEntry(e)
@@ -173,6 +176,7 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 		}
 		e := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
+		f.countSavedPackets(e)
 		if !e.control.isDeleted {
 			f.visitEntry(now, table, e)
 			e.control.visitTime = now

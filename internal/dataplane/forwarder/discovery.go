@@ -83,7 +83,7 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 	isUsable := t.selectRoute(route)
 	maxSize := ethernetMTU - ipv6HeadersSize
 	if isUsable {
-		maxSize = max(ethernetMTU-getHeadersSize(t.hop), t.forwarder.options.MTU+t.hop.Overhead)
+		maxSize = max(ethernetMTU-getHeadersSize(t.hop), t.forwarder.options.MTU+duplicateHeaderSize+t.hop.Overhead)
 	}
 	round, isActive = active.mtu.Advance(t.routeTime, maxSize)
 	if isUsable && round.ProbeSize != 0 {

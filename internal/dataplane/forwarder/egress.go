@@ -87,27 +87,29 @@ func (w *egress) forwardPacket(packet []byte) {
 	}
 	e.activity.sentBytes += uint64(len(packet))
 	e.activity.recordFlags(header.TCPFlags)
-	path, label, isRefused, isDenied := e.path, e.label, e.isRefused, e.isDenied
-	isWaiting := !isRefused && (path == mesh.Path{} || len(e.heldPackets) > 0)
+	state := e.forwardingState
+	isWaiting := !state.isRefused && (state.path == mesh.Path{} || len(e.heldPackets) > 0)
 	if isWaiting {
 		w.holdPacket(e, packet)
 	}
 	e.mutex.Unlock()
 
 	if !isWaiting {
-		w.sendOrRefuse(w.output, path, label, isDenied, packet)
+		w.sendOrRefuse(w.output, e, &state, packet)
 	}
 }
 
-// sendOrRefuse takes a packet of a decided flow. path is zero if the flow was refused.
-func (f *Forwarder) sendOrRefuse(output *transmitter, path mesh.Path, label flowLabel, isDenied bool, packet []byte) {
+// sendOrRefuse takes a packet of the decided flow e, and a snapshot of its state.
+func (f *Forwarder) sendOrRefuse(output *transmitter, e *entry, state *forwardingState, packet []byte) {
 	switch {
-	case isDenied:
+	case state.isDenied:
 		f.countDrop(DropDenied)
-	case path.Site == 0:
+	case state.path.Site == 0:
 		f.countDrop(DropUnreachable)
+	case state.copyPath.Site != 0:
+		output.sendDuplicated(e, state, packet)
 	default:
-		output.sendPacket(path, label, packet)
+		output.sendPacket(state.path, state.label, packet)
 	}
 }
 

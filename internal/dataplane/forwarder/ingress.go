@@ -106,9 +106,13 @@ func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
 	}
 }
 
-// receivePacket takes a device buffer that holds an IP packet.
+// receivePacket takes a device buffer that holds an IP packet, with or without a duplicateHeader.
 func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
-	if !w.acceptPacket(path, buffer[deviceOffset:]) {
+	var duplicated *duplicateHeader
+	if header, ok := parseDuplicateHeader(buffer[deviceOffset:]); ok {
+		duplicated, buffer = &header, buffer[duplicateHeaderSize:]
+	}
+	if !w.acceptPacket(path, duplicated, buffer[deviceOffset:]) {
 		return
 	}
 	w.packets = append(w.packets, buffer)
@@ -126,7 +130,8 @@ func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 }
 
 // acceptPacket reports whether the site at the end of path may send packet to the local site, and accounts for it.
-func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
+// duplicated is nil if the packet was sent once.
+func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, packet []byte) bool {
 	var header ippacket.Header
 	if !header.Parse(packet) {
 		w.countDrop(DropMalformed)
@@ -138,6 +143,9 @@ func (w *ingress) acceptPacket(path mesh.Path, packet []byte) bool {
 	}
 	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError
 	if !isSameFlow && !w.acceptFlow(path, &header, packet) {
+		return false
+	}
+	if duplicated != nil && !w.acceptDuplicated(w.opener.DuplicateFilter(), w.lastEntry, *duplicated, len(packet)) {
 		return false
 	}
 	if e := w.lastEntry; e != nil {

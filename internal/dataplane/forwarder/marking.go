@@ -60,7 +60,7 @@ func markCongestion(packet *scheduler.Packet) {
 	if packet.Route.IsTransit() {
 		packet.TrafficClass = ippacket.NewTrafficClass(packet.TrafficClass.DSCP(), ippacket.CE)
 	} else {
-		ippacket.SetECN(packet.Payload, ippacket.CE)
+		ippacket.SetECN(trimDuplicateHeader(packet.Payload), ippacket.CE)
 	}
 }
 
@@ -79,16 +79,25 @@ func newFlowLabel(tuple policy.FiveTuple, priority int) flowLabel {
 	return flowLabel{hostID: hostID, flowID: flowID, priority: uint8(priority)}
 }
 
+func (l flowLabel) newPacketLabel(path mesh.Path, packet []byte) scheduler.Label {
+	return scheduler.Label{
+		Route: datapath.Route{Path: path, Priority: l.priority}, HostID: l.hostID, FlowID: l.flowID,
+		TrafficClass: ippacket.ReadTrafficClass(packet),
+	}
+}
+
 // sendPacket schedules an IP packet of a local flow.
 func (t *transmitter) sendPacket(path mesh.Path, label flowLabel, packet []byte) {
-	t.schedulePayload(&scheduler.Label{
-		Route: datapath.Route{Path: path, Priority: label.priority}, HostID: label.hostID, FlowID: label.flowID,
-		TrafficClass: ippacket.ReadTrafficClass(packet),
-	}, packet)
+	packetLabel := label.newPacketLabel(path, packet)
+	t.schedulePayload(&packetLabel, packet)
 }
 
 // sendTransit schedules a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.
 func (t *transmitter) sendTransit(route datapath.Route, outer ippacket.TrafficClass, payload []byte) {
+	if route.IsCopy && t.selectRoute(route) && !t.forwarder.uplinks[t.hop.Uplink].reserveCopy(t.routeTime, len(payload)+t.hop.Overhead) {
+		t.forwarder.counters.copies.skipped.Add(1)
+		return
+	}
 	t.schedulePayload(&scheduler.Label{
 		Route: route, HostID: uint64(route.InboundLeg.Site), FlowID: uint64(route.Path.Site), TrafficClass: outer,
 	}, payload)

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"encoding/binary"
 
+	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -15,6 +16,7 @@ import (
 //	answer:   kind, round ID (4), size of the largest datagram since the previous query (2)
 //	rate probe:  kind, send time (8)
 //	rate answer: kind, that send time (8), its arrival time (8), expected and received data packets of the path (4 each)
+//	original, copy: kind, sequence number (4), IP packet; as a whole, it may be the packet of fragments
 //
 // Queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
@@ -26,16 +28,49 @@ const (
 	kindAnswer
 	kindRateProbe
 	kindRateAnswer
+	kindOriginal
+	kindCopy
 
-	fragmentHeaderSize = 9
-	querySize          = 5
-	answerSize         = 7
-	rateProbeSize      = 9
-	rateAnswerSize     = 25
+	duplicateHeaderSize = 5
+	fragmentHeaderSize  = 9
+	querySize           = 5
+	answerSize          = 7
+	rateProbeSize       = 9
+	rateAnswerSize      = 25
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {
 	return len(payload) > 0 && payloadKind(payload[0]) == kind
+}
+
+// duplicateHeader precedes an IP packet that is sent on two paths.
+type duplicateHeader struct {
+	sequence duplicate.Sequence
+	isCopy   bool
+}
+
+func appendDuplicated(buffer []byte, header duplicateHeader, packet []byte) []byte {
+	kind := kindOriginal
+	if header.isCopy {
+		kind = kindCopy
+	}
+	return append(binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(header.sequence)), packet...)
+}
+
+func parseDuplicateHeader(payload []byte) (header duplicateHeader, ok bool) {
+	isCopy := hasKind(payload, kindCopy)
+	if len(payload) < duplicateHeaderSize || !isCopy && !hasKind(payload, kindOriginal) {
+		return duplicateHeader{}, false
+	}
+	return duplicateHeader{sequence: duplicate.Sequence(binary.BigEndian.Uint32(payload[1:])), isCopy: isCopy}, true
+}
+
+// trimDuplicateHeader returns the IP packet of a local flow's payload.
+func trimDuplicateHeader(payload []byte) []byte {
+	if _, ok := parseDuplicateHeader(payload); ok {
+		return payload[duplicateHeaderSize:]
+	}
+	return payload
 }
 
 // fragmentHeader is what all fragments of one packet have in common.

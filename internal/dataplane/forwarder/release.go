@@ -63,18 +63,18 @@ func (w *releaser) releasePackets(e *entry) {
 		if e.heldPackets = e.heldPackets[sentCount:]; len(e.heldPackets) == 0 {
 			e.heldPackets = nil
 		}
-		packets, path, label, isRefused, isDenied := e.heldPackets, e.path, e.label, e.isRefused, e.isDenied
+		packets, state := e.heldPackets, e.forwardingState
 		e.mutex.Unlock()
 		if sentCount = len(packets); sentCount == 0 {
 			return
 		}
 		for _, packet := range packets {
 			w.cache.quotas.addUsage(resourceHeldBytes, e.owner, -len(packet)-heldPacketOverhead)
-			w.sendOrRefuse(w.output, path, label, isDenied, packet)
+			w.sendOrRefuse(w.output, e, &state, packet)
 		}
 		w.output.flush()
-		if isRefused && w.allowError(e.owner) {
-			w.reportRefusal(packets[0], isDenied)
+		if state.isRefused && w.allowError(e.owner) {
+			w.reportRefusal(packets[0], state.isDenied)
 		}
 	}
 }

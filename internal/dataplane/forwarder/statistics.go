@@ -3,6 +3,7 @@ package forwarder
 import (
 	"sync/atomic"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -41,7 +42,8 @@ func (c DropCause) String() string { return dropCauseNames[c] }
 
 // Statistics holds totals since Start.
 type Statistics struct {
-	Sent, Received, Relayed Traffic
+	Sent, Received, Relayed Traffic // Sent and Received count a duplicated packet once
+	Copies                  mesh.CopyCounters
 	Drops                   [dropCauseCount]uint64 // by DropCause
 	FlowCount               int                    // currently tracked
 	ShaperRates             map[string]units.Rate  // current, by uplink name
@@ -64,10 +66,16 @@ func (t *Traffic) flushTo(total *trafficCounter) {
 
 type counters struct {
 	sent, received, relayed trafficCounter
+	copies                  copyTotals
 	drops                   [dropCauseCount]atomic.Uint64
 }
 
 type trafficCounter struct{ packets, bytes atomic.Uint64 }
+
+func (c *trafficCounter) addPacket(size int) {
+	c.packets.Add(1)
+	c.bytes.Add(uint64(size))
+}
 
 func (c *trafficCounter) loadTraffic() Traffic {
 	return Traffic{Packets: c.packets.Load(), Bytes: c.bytes.Load()}
@@ -83,7 +91,7 @@ func (f *Forwarder) ReadStatistics() Statistics {
 	c := &f.counters
 	statistics := Statistics{
 		Sent: c.sent.loadTraffic(), Received: c.received.loadTraffic(), Relayed: c.relayed.loadTraffic(),
-		FlowCount: f.cache.countEntries(), ShaperRates: make(map[string]units.Rate),
+		Copies: f.ReadTotalCopies(), FlowCount: f.cache.countEntries(), ShaperRates: make(map[string]units.Rate),
 	}
 	for cause := range c.drops {
 		statistics.Drops[cause] = c.drops[cause].Load()

@@ -27,6 +27,7 @@ type transmitter struct {
 
 	fragmentID uint32
 	scratch    []byte // for a fragment or padding
+	duplicated []byte // for a packet with its duplicateHeader
 
 	// The current route, which is zero if there is none.
 	route           datapath.Route
@@ -56,7 +57,7 @@ func (f *Forwarder) newTransmitter(total *trafficCounter) *transmitter {
 // schedulePayload is sendPayload if the uplink's scheduler admits payload, and otherwise queues a copy there. It sets label.WireSize.
 func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	if !t.selectRoute(label.Route) {
-		t.forwarder.countDrop(DropNoTunnel)
+		t.countUnusableRoute()
 		return
 	}
 	label.WireSize = t.getWireSize(len(payload))
@@ -91,9 +92,23 @@ func (t *transmitter) sendPayload(route datapath.Route, class ippacket.TrafficCl
 		t.selectClass(class)
 		isQueued = t.appendDatagram(payload)
 	}
-	if isQueued {
+	switch {
+	case !isQueued:
+		t.countUnusableRoute()
+	case route.IsTransit():
 		t.queued.addPacket(payload)
-	} else if t.total != nil {
+	default:
+		t.queued.addPacket(trimDuplicateHeader(payload))
+	}
+}
+
+// isCounted reports whether the payloads of the current route count as traffic or drops. Copies have their own counters.
+func (t *transmitter) isCounted() bool {
+	return t.total != nil && (!t.route.IsCopy || t.route.IsTransit())
+}
+
+func (t *transmitter) countUnusableRoute() {
+	if t.isCounted() {
 		t.forwarder.countDrop(DropNoTunnel)
 	}
 }
@@ -181,7 +196,7 @@ func (t *transmitter) sendMessage() {
 	if !isQueueFull && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
 		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
 	}
-	if t.total != nil {
+	if t.isCounted() {
 		t.countMessage(err == nil, isQueueFull)
 	}
 	t.buffer, t.segmentCount, t.queued, t.hasRoom = t.buffer[:0], 0, Traffic{}, false

@@ -5,6 +5,7 @@
 // A stage (stage.go) is a shaper, whose rate search.go finds, behind a queue for each priority. A path's stage also has its
 // rate limits. Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
 // While nothing has to wait, Admit lets the caller send a packet itself, without a copy.
+// The packets of second paths need room in a budget first (copybudget.go).
 //
 // The package does no I/O and is not safe for concurrent use.
 package scheduler
@@ -29,7 +30,7 @@ const (
 	reservedQueueSize = 8 << 10
 )
 
-// Drops counts dropped packets by the stage that dropped them.
+// Drops counts dropped packets by the stage that dropped them. A dropped copy is no lost packet, and is not counted.
 type Drops struct{ Uplink, Path uint64 }
 
 // Scheduler orders and paces the packets of one uplink.
@@ -38,6 +39,7 @@ type Scheduler struct {
 	memorySize          int // of all packets between Enqueue and FinishBatch
 	pendingTransitCount int // see pathState.pendingCounts
 	drops               Drops
+	copyBudget          copyBudget
 
 	getPathCapacity func(mesh.Path) units.Rate
 	paths           map[mesh.Path]*pathState
@@ -77,6 +79,7 @@ func (s *Scheduler) Admit(now mesh.Time, label *Label) bool {
 		return false
 	}
 	s.uplink.countSent(label)
+	s.chargeCopyBudget(now, label)
 	if path != nil {
 		path.countSent(label)
 		path.sentBytes[priority] += uint64(label.WireSize)
@@ -91,6 +94,7 @@ func (s *Scheduler) Enqueue(now mesh.Time, label *Label, payload []byte) (isEarl
 	path, priority := s.preparePath(now, label), label.Route.Priority
 	packet := newPacket(label, payload, path)
 	s.countPending(packet, 1)
+	s.chargeCopyBudget(now, label)
 	if path != nil && !path.canBypass(now, priority) {
 		if !path.isBacklogged {
 			path.isBacklogged, s.backloggedPaths = true, append(s.backloggedPaths, path)
@@ -195,7 +199,9 @@ func (s *Scheduler) countPending(packet *Packet, change int) {
 }
 
 func (s *Scheduler) dropPacket(packet *Packet, dropCount *uint64) {
-	*dropCount++
+	if !packet.Route.IsCopy {
+		*dropCount++
+	}
 	s.releasePacket(packet)
 }
 

@@ -94,6 +94,9 @@ func (l *testLink) offerPackets(index int, s *source) {
 		if s.hasManyFlows {
 			s.FlowID++
 		}
+		if s.Route.IsCopy && !l.ReserveCopy(l.now, s.WireSize) {
+			continue
+		}
 		if l.Admit(l.now, &s.Label) {
 			l.transmitPacket(s, l.now, false)
 		} else {
