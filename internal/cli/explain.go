@@ -62,11 +62,13 @@ func writeExplanation(output *textOutput, explanation *pathmeshv1.ExplainFlowRes
 	}
 	output.writeRow("Policy:", fmt.Sprintf("%s, priority %d", explanation.Policy, explanation.Priority))
 	output.writeRow("SLA:", formatSLALimits(explanation))
+	output.writeRow("Redundancy:", explanation.Redundancy)
 	output.writeRow("Destination:", explanation.Destination)
 	if decision := explanation.Flow.GetDecision(); decision != nil {
 		output.writeRow("Decision:", fmt.Sprintf("%s, %s ago, under version %s",
 			decision.Reason, formatSeconds(explanation.DecisionAgeSeconds), formatDecisionVersion(decision)))
 	}
+	writeFlowRedundancy(output, explanation.Flow)
 	if move := explanation.LastMove; move != nil {
 		output.writeRow("Moved from:", move.From.Format())
 		output.writeRow("Moved to:", move.To.Format())
@@ -109,6 +111,8 @@ func formatCandidate(candidate *pathmeshv1.Candidate) []string {
 	note := candidate.Exclusion
 	if candidate.Current {
 		note = appendQualifier("current", candidate.Exclusion, candidate.Exclusion != "")
+	} else if candidate.Second {
+		note = appendQualifier("second", candidate.Exclusion, candidate.Exclusion != "")
 	}
 	return append(formatPathStatus(candidate.Status), verdict, cost, note)
 }

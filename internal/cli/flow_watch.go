@@ -14,7 +14,7 @@ import (
 
 func newFlowWatchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "watch", Short: "Print decisions, moves and inbound bindings until interrupted", Args: cobra.NoArgs}
-	request := &pathmeshv1.WatchFlowsRequest{}
+	request := &pathmeshv1.WatchFlowsRequest{IncludeSecondPaths: true}
 	command.Flags().BoolVar(&request.IncludeExisting, "existing", false, "also print every current flow")
 	command.RunE = func(*cobra.Command, []string) error {
 		stream, err := options.newClient().Flows.WatchFlows(command.Context(), request)
@@ -45,6 +45,9 @@ func writeFlowEvent(output *textOutput, event *pathmeshv1.FlowEvent) {
 	}
 	if event.GetPreviousPath() != nil {
 		details += fmt.Sprintf(" previous=%q", event.GetPreviousPath().Format())
+	}
+	if decision.GetSecondPath() != nil {
+		details += fmt.Sprintf(" second=%q", formatSecondPath(decision))
 	}
 	wallTime := time.Now().Add(mesh.Time(event.GetBoottimeNs()).Sub(clock.Read()))
 	kind := strings.ToLower(strings.TrimPrefix(event.GetKind().String(), "FLOW_EVENT_KIND_"))

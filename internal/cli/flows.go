@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,8 +53,13 @@ func listFlows(ctx context.Context, gateway *client.Client, request *pathmeshv1.
 	}
 }
 
+// writeFlowTable omits the columns of second paths if they would be empty, because the table is wide.
 func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) {
-	output.writeRow("ID", "OWNER", "POLICY", "PATH", "ON PATH", "REASON", "VERSION", "RATE", "SERVICE", "TUPLE")
+	headings := []string{"ID", "OWNER", "POLICY", "PATH", "ON PATH", "REASON", "VERSION", "RATE", "SERVICE", "TUPLE"}
+	if slices.ContainsFunc(response.GetFlows(), hasRedundancy) {
+		headings = append(headings, "SECOND PATH", "COPIES")
+	}
+	output.writeRow(headings...)
 	for _, flow := range response.GetFlows() {
 		decision, owner, timeOnPath := flow.GetDecision(), "local", ""
 		if flow.GetInbound() {
@@ -62,7 +68,15 @@ func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) 
 		if decision.GetPath() != nil {
 			timeOnPath = time.Duration(response.GetBoottimeNs() - decision.GetBoottimeNs()).Round(time.Second).String()
 		}
-		output.writeRow(formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, decision.GetReason(),
-			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), flow.GetTuple().Format())
+		cells := []string{
+			formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, decision.GetReason(),
+			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), flow.GetTuple().Format(),
+			formatSecondPath(decision), formatCopyCounters(flow.GetCopies()),
+		}
+		output.writeRow(cells[:len(headings)]...)
 	}
+}
+
+func hasRedundancy(flow *pathmeshv1.Flow) bool {
+	return flow.GetDecision().GetSecondPath() != nil || flow.GetCopies() != nil
 }

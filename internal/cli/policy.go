@@ -17,11 +17,12 @@ func newPolicyEntryCommands(options *globalOptions) entryCommands[policy.Spec] {
 	return entryCommands[policy.Spec]{
 		options: options, kind: config.KindPolicy,
 		listSpecs: func(current *config.Config) []policy.Spec { return current.Policies.Specs() },
-		columns:   []string{"NAME", "PRIORITY", "MATCH", "SLA", "ACTION", "SCOPE"},
+		columns:   []string{"NAME", "PRIORITY", "MATCH", "SLA", "ACTION", "SCOPE", "REDUNDANCY"},
 		formatRow: func(current *config.Config, spec policy.Spec) []string {
 			return []string{
 				spec.Name, strconv.Itoa(current.Policies.ByName(spec.Name).Priority), formatFields(spec.Match), formatFields(spec.SLA),
 				string(cmp.Or(spec.Action, policy.ActionAllow)), formatFields(&policy.Spec{Sites: spec.Sites, Regions: spec.Regions}),
+				current.Policies.ByName(spec.Name).Redundancy.String(),
 			}
 		},
 	}

@@ -64,6 +64,7 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	}
 	output.writeRow("Peers:", fmt.Sprintf("%d of %d reachable", status.ReachablePeerCount, status.PeerCount))
 	output.writeRow("Flows:", fmt.Sprintf("%d owned, %d inbound", status.OwnedFlowCount, status.InboundFlowCount))
+	writeRedundancyStatus(output, status.Redundancy)
 	output.writeRow("Process:", fmt.Sprintf("pathmesh %s, strategy %s, up %s", status.SoftwareVersion, status.Strategy, formatSeconds(status.UptimeSeconds)))
 	output.writeLinef("")
 	output.writeRow("UPLINK", "STATE", "TRANSPORT", "FLOWS", "LOAD", "CAPACITY", "INTERFACE", "SOCKET")

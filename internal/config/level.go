@@ -17,7 +17,7 @@ import (
 type FeatureLevel uint8
 
 // MaxFeatureLevel is the highest level that this release supports. A new mesh starts there.
-const MaxFeatureLevel FeatureLevel = 2
+const MaxFeatureLevel FeatureLevel = 3
 
 // KindMesh is the one entry, without a name, that holds the feature level.
 const KindMesh Kind = "mesh"

@@ -511,7 +511,7 @@ type Flow struct {
 	Decision *Decision `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The policy's priority, 0 (highest) to 7, which selects the flow's rate limit.
 	Priority uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
-	// ListFlows only: what the second path has cost and saved at this gateway. Absent if nothing was counted.
+	// ListFlows and ExplainFlow only: what the second path has cost and saved at this gateway. Absent if nothing was counted.
 	Copies        *CopyCounters `protobuf:"bytes,10,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

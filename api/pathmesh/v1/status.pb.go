@@ -92,7 +92,8 @@ type GetStatusResponse struct {
 	// The policies that have had an owned flow since the process started.
 	Policies []*PolicyStatus `protobuf:"bytes,40,rep,name=policies,proto3" json:"policies,omitempty"`
 	// Minutes of history that could not be saved since the process started.
-	DroppedHistoryIntervals uint64 `protobuf:"varint,41,opt,name=dropped_history_intervals,json=droppedHistoryIntervals,proto3" json:"dropped_history_intervals,omitempty"`
+	DroppedHistoryIntervals uint64            `protobuf:"varint,41,opt,name=dropped_history_intervals,json=droppedHistoryIntervals,proto3" json:"dropped_history_intervals,omitempty"`
+	Redundancy              *RedundancyStatus `protobuf:"bytes,42,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -288,6 +289,75 @@ func (x *GetStatusResponse) GetDroppedHistoryIntervals() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetRedundancy() *RedundancyStatus {
+	if x != nil {
+		return x.Redundancy
+	}
+	return nil
+}
+
+type RedundancyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owned and inbound flows whose second path carries copies, and those whose second path is paused.
+	ActiveFlowCount uint32 `protobuf:"varint,1,opt,name=active_flow_count,json=activeFlowCount,proto3" json:"active_flow_count,omitempty"`
+	PausedFlowCount uint32 `protobuf:"varint,2,opt,name=paused_flow_count,json=pausedFlowCount,proto3" json:"paused_flow_count,omitempty"`
+	// Totals since the process started. Absent if nothing was counted.
+	Copies        *CopyCounters `protobuf:"bytes,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedundancyStatus) Reset() {
+	*x = RedundancyStatus{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedundancyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedundancyStatus) ProtoMessage() {}
+
+func (x *RedundancyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedundancyStatus.ProtoReflect.Descriptor instead.
+func (*RedundancyStatus) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RedundancyStatus) GetActiveFlowCount() uint32 {
+	if x != nil {
+		return x.ActiveFlowCount
+	}
+	return 0
+}
+
+func (x *RedundancyStatus) GetPausedFlowCount() uint32 {
+	if x != nil {
+		return x.PausedFlowCount
+	}
+	return 0
+}
+
+func (x *RedundancyStatus) GetCopies() *CopyCounters {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type ServiceStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -304,7 +374,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +386,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +399,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -381,7 +451,7 @@ type EventCounters struct {
 
 func (x *EventCounters) Reset() {
 	*x = EventCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +463,7 @@ func (x *EventCounters) String() string {
 func (*EventCounters) ProtoMessage() {}
 
 func (x *EventCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +476,7 @@ func (x *EventCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounters.ProtoReflect.Descriptor instead.
 func (*EventCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EventCounters) GetFlowDecisions() map[string]uint64 {
@@ -466,7 +536,7 @@ type UplinkStatus struct {
 
 func (x *UplinkStatus) Reset() {
 	*x = UplinkStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +548,7 @@ func (x *UplinkStatus) String() string {
 func (*UplinkStatus) ProtoMessage() {}
 
 func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +561,7 @@ func (x *UplinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStatus.ProtoReflect.Descriptor instead.
 func (*UplinkStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UplinkStatus) GetName() string {
@@ -612,7 +682,7 @@ type PacketCounters struct {
 
 func (x *PacketCounters) Reset() {
 	*x = PacketCounters{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +694,7 @@ func (x *PacketCounters) String() string {
 func (*PacketCounters) ProtoMessage() {}
 
 func (x *PacketCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +707,7 @@ func (x *PacketCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketCounters.ProtoReflect.Descriptor instead.
 func (*PacketCounters) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PacketCounters) GetPackets() uint64 {
@@ -680,7 +750,7 @@ type PathMeasurements struct {
 
 func (x *PathMeasurements) Reset() {
 	*x = PathMeasurements{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +762,7 @@ func (x *PathMeasurements) String() string {
 func (*PathMeasurements) ProtoMessage() {}
 
 func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +775,7 @@ func (x *PathMeasurements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathMeasurements.ProtoReflect.Descriptor instead.
 func (*PathMeasurements) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PathMeasurements) GetLatencyMs() float64 {
@@ -781,7 +851,7 @@ type PathStatus struct {
 
 func (x *PathStatus) Reset() {
 	*x = PathStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +863,7 @@ func (x *PathStatus) String() string {
 func (*PathStatus) ProtoMessage() {}
 
 func (x *PathStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +876,7 @@ func (x *PathStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathStatus.ProtoReflect.Descriptor instead.
 func (*PathStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathStatus) GetPath() *Path {
@@ -845,7 +915,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +927,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +940,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 type ListPeersResponse struct {
@@ -882,7 +952,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +964,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +977,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPeersResponse) GetPeers() []*PeerStatus {
@@ -936,7 +1006,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1018,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1031,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerStatus) GetSite() string {
@@ -1037,7 +1107,7 @@ type ListPathsRequest struct {
 
 func (x *ListPathsRequest) Reset() {
 	*x = ListPathsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1119,7 @@ func (x *ListPathsRequest) String() string {
 func (*ListPathsRequest) ProtoMessage() {}
 
 func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[11]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1132,7 @@ func (x *ListPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListPathsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPathsRequest) GetSite() string {
@@ -1081,7 +1151,7 @@ type ListPathsResponse struct {
 
 func (x *ListPathsResponse) Reset() {
 	*x = ListPathsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1163,7 @@ func (x *ListPathsResponse) String() string {
 func (*ListPathsResponse) ProtoMessage() {}
 
 func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1176,7 @@ func (x *ListPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListPathsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPathsResponse) GetPaths() []*PathStatus {
@@ -1129,7 +1199,7 @@ type ExplainFlowRequest struct {
 
 func (x *ExplainFlowRequest) Reset() {
 	*x = ExplainFlowRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1211,7 @@ func (x *ExplainFlowRequest) String() string {
 func (*ExplainFlowRequest) ProtoMessage() {}
 
 func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1224,7 @@ func (x *ExplainFlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowRequest.ProtoReflect.Descriptor instead.
 func (*ExplainFlowRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainFlowRequest) GetSubject() isExplainFlowRequest_Subject {
@@ -1220,14 +1290,16 @@ type ExplainFlowResponse struct {
 	// Eligible candidates first, then those within the SLA, then by cost.
 	Candidates []*Candidate `protobuf:"bytes,11,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The policy denies the flow. Only policy and destination are then set.
-	Denied        bool `protobuf:"varint,12,opt,name=denied,proto3" json:"denied,omitempty"`
+	Denied bool `protobuf:"varint,12,opt,name=denied,proto3" json:"denied,omitempty"`
+	// The policy's redundancy: none, auto or always.
+	Redundancy    string `protobuf:"bytes,13,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainFlowResponse) Reset() {
 	*x = ExplainFlowResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1311,7 @@ func (x *ExplainFlowResponse) String() string {
 func (*ExplainFlowResponse) ProtoMessage() {}
 
 func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1324,7 @@ func (x *ExplainFlowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainFlowResponse.ProtoReflect.Descriptor instead.
 func (*ExplainFlowResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainFlowResponse) GetPolicy() string {
@@ -1339,6 +1411,13 @@ func (x *ExplainFlowResponse) GetDenied() bool {
 	return false
 }
 
+func (x *ExplainFlowResponse) GetRedundancy() string {
+	if x != nil {
+		return x.Redundancy
+	}
+	return ""
+}
+
 type Candidate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *PathStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -1349,14 +1428,16 @@ type Candidate struct {
 	// Absent unless the path is alive and measured.
 	Cost *float64 `protobuf:"fixed64,4,opt,name=cost,proto3,oneof" json:"cost,omitempty"`
 	// The live flow uses this path.
-	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	// This is the live flow's second path.
+	Second        bool `protobuf:"varint,6,opt,name=second,proto3" json:"second,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1449,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1462,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Candidate) GetStatus() *PathStatus {
@@ -1419,6 +1500,13 @@ func (x *Candidate) GetCurrent() bool {
 	return false
 }
 
+func (x *Candidate) GetSecond() bool {
+	if x != nil {
+		return x.Second
+	}
+	return false
+}
+
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Return only events with a higher sequence number.
@@ -1431,7 +1519,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1531,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1544,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -1482,7 +1570,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1582,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1595,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -1523,7 +1611,7 @@ type Event struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	// version_applied, uplink_up, uplink_down, uplink_drained, uplink_undrained,
-	// path_down, path_failed, path_recovered, stall, flows_moved, sla_breach or sla_breach_ended.
+	// path_down, path_failed, path_recovered, stall, flows_moved, second_path_changed, sla_breach or sla_breach_ended.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The details as one line of text.
 	Summary string `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -1535,6 +1623,7 @@ type Event struct {
 	//	*Event_StallSeconds
 	//	*Event_Move
 	//	*Event_Breach
+	//	*Event_SecondPathChange
 	Detail isEvent_Detail `protobuf_oneof:"detail"`
 	// Set for a stall: late_wakeup if routing did not run for a tick plus 50 ms, otherwise backlog,
 	// if an urgent packet waited 100 ms. Overload or a lack of CPU can cause either.
@@ -1545,7 +1634,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1646,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1659,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -1662,6 +1751,15 @@ func (x *Event) GetBreach() *SLABreach {
 	return nil
 }
 
+func (x *Event) GetSecondPathChange() *SecondPathChange {
+	if x != nil {
+		if x, ok := x.Detail.(*Event_SecondPathChange); ok {
+			return x.SecondPathChange
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetStallCause() string {
 	if x != nil {
 		return x.StallCause
@@ -1697,6 +1795,10 @@ type Event_Breach struct {
 	Breach *SLABreach `protobuf:"bytes,20,opt,name=breach,proto3,oneof"`
 }
 
+type Event_SecondPathChange struct {
+	SecondPathChange *SecondPathChange `protobuf:"bytes,21,opt,name=second_path_change,json=secondPathChange,proto3,oneof"`
+}
+
 func (*Event_Version) isEvent_Detail() {}
 
 func (*Event_Uplink) isEvent_Detail() {}
@@ -1708,6 +1810,8 @@ func (*Event_StallSeconds) isEvent_Detail() {}
 func (*Event_Move) isEvent_Detail() {}
 
 func (*Event_Breach) isEvent_Detail() {}
+
+func (*Event_SecondPathChange) isEvent_Detail() {}
 
 // Flows of one policy that moved together.
 type FlowMove struct {
@@ -1726,14 +1830,16 @@ type FlowMove struct {
 	// The tuple of the first flow, if it has one.
 	Tuple *FiveTuple `protobuf:"bytes,8,opt,name=tuple,proto3" json:"tuple,omitempty"`
 	// As in Decision.
-	BoottimeNs    int64 `protobuf:"varint,9,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	BoottimeNs int64 `protobuf:"varint,9,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	// The flows' second path after the move, if they have one.
+	SecondPath    *Path `protobuf:"bytes,10,opt,name=second_path,json=secondPath,proto3" json:"second_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlowMove) Reset() {
 	*x = FlowMove{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1851,7 @@ func (x *FlowMove) String() string {
 func (*FlowMove) ProtoMessage() {}
 
 func (x *FlowMove) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1864,7 @@ func (x *FlowMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowMove.ProtoReflect.Descriptor instead.
 func (*FlowMove) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FlowMove) GetPolicy() string {
@@ -1824,6 +1930,118 @@ func (x *FlowMove) GetBoottimeNs() int64 {
 	return 0
 }
 
+func (x *FlowMove) GetSecondPath() *Path {
+	if x != nil {
+		return x.SecondPath
+	}
+	return nil
+}
+
+// Flows of one policy whose second path changed together, while their first path stayed.
+type SecondPathChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in FlowMove.
+	Policy    string     `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	FlowCount uint32     `protobuf:"varint,2,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
+	FlowIds   []uint64   `protobuf:"varint,3,rep,packed,name=flow_ids,json=flowIds,proto3" json:"flow_ids,omitempty"`
+	Inbound   bool       `protobuf:"varint,4,opt,name=inbound,proto3" json:"inbound,omitempty"`
+	Tuple     *FiveTuple `protobuf:"bytes,5,opt,name=tuple,proto3" json:"tuple,omitempty"`
+	// added, replaced, dropped, paused or resumed.
+	Change string `protobuf:"bytes,6,opt,name=change,proto3" json:"change,omitempty"`
+	// The second path after the change, or the one that was dropped.
+	Path *Path `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
+	// The flows have the path but send no copies on it.
+	Paused        bool `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecondPathChange) Reset() {
+	*x = SecondPathChange{}
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecondPathChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecondPathChange) ProtoMessage() {}
+
+func (x *SecondPathChange) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecondPathChange.ProtoReflect.Descriptor instead.
+func (*SecondPathChange) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SecondPathChange) GetPolicy() string {
+	if x != nil {
+		return x.Policy
+	}
+	return ""
+}
+
+func (x *SecondPathChange) GetFlowCount() uint32 {
+	if x != nil {
+		return x.FlowCount
+	}
+	return 0
+}
+
+func (x *SecondPathChange) GetFlowIds() []uint64 {
+	if x != nil {
+		return x.FlowIds
+	}
+	return nil
+}
+
+func (x *SecondPathChange) GetInbound() bool {
+	if x != nil {
+		return x.Inbound
+	}
+	return false
+}
+
+func (x *SecondPathChange) GetTuple() *FiveTuple {
+	if x != nil {
+		return x.Tuple
+	}
+	return nil
+}
+
+func (x *SecondPathChange) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
+func (x *SecondPathChange) GetPath() *Path {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SecondPathChange) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
 type SetUplinkDrainedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Uplink  string                 `protobuf:"bytes,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
@@ -1836,7 +2054,7 @@ type SetUplinkDrainedRequest struct {
 
 func (x *SetUplinkDrainedRequest) Reset() {
 	*x = SetUplinkDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2066,7 @@ func (x *SetUplinkDrainedRequest) String() string {
 func (*SetUplinkDrainedRequest) ProtoMessage() {}
 
 func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2079,7 @@ func (x *SetUplinkDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetUplinkDrainedRequest) GetUplink() string {
@@ -1894,7 +2112,7 @@ type SetUplinkDrainedResponse struct {
 
 func (x *SetUplinkDrainedResponse) Reset() {
 	*x = SetUplinkDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2124,7 @@ func (x *SetUplinkDrainedResponse) String() string {
 func (*SetUplinkDrainedResponse) ProtoMessage() {}
 
 func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2137,7 @@ func (x *SetUplinkDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUplinkDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetUplinkDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetUplinkDrainedResponse) GetUplink() *UplinkStatus {
@@ -1941,7 +2159,7 @@ type SetServiceDrainedRequest struct {
 
 func (x *SetServiceDrainedRequest) Reset() {
 	*x = SetServiceDrainedRequest{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2171,7 @@ func (x *SetServiceDrainedRequest) String() string {
 func (*SetServiceDrainedRequest) ProtoMessage() {}
 
 func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2184,7 @@ func (x *SetServiceDrainedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedRequest.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetServiceDrainedRequest) GetService() string {
@@ -1999,7 +2217,7 @@ type SetServiceDrainedResponse struct {
 
 func (x *SetServiceDrainedResponse) Reset() {
 	*x = SetServiceDrainedResponse{}
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2229,7 @@ func (x *SetServiceDrainedResponse) String() string {
 func (*SetServiceDrainedResponse) ProtoMessage() {}
 
 func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_status_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2242,7 @@ func (x *SetServiceDrainedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServiceDrainedResponse.ProtoReflect.Descriptor instead.
 func (*SetServiceDrainedResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetServiceDrainedResponse) GetService() *ServiceStatus {
@@ -2039,7 +2257,7 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x89\a\n" +
+	"\x10GetStatusRequest\"\xc8\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2065,7 +2283,14 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\bservices\x18\x1f \x03(\v2\x1a.pathmesh.v1.ServiceStatusR\bservices\x12'\n" +
 	"\x0frelease_warning\x18\x13 \x01(\tR\x0ereleaseWarning\x125\n" +
 	"\bpolicies\x18( \x03(\v2\x19.pathmesh.v1.PolicyStatusR\bpolicies\x12:\n" +
-	"\x19dropped_history_intervals\x18) \x01(\x04R\x17droppedHistoryIntervals\"\x8a\x01\n" +
+	"\x19dropped_history_intervals\x18) \x01(\x04R\x17droppedHistoryIntervals\x12=\n" +
+	"\n" +
+	"redundancy\x18* \x01(\v2\x1d.pathmesh.v1.RedundancyStatusR\n" +
+	"redundancy\"\x9d\x01\n" +
+	"\x10RedundancyStatus\x12*\n" +
+	"\x11active_flow_count\x18\x01 \x01(\rR\x0factiveFlowCount\x12*\n" +
+	"\x11paused_flow_count\x18\x02 \x01(\rR\x0fpausedFlowCount\x121\n" +
+	"\x06copies\x18\x03 \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\x8a\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2145,7 +2370,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x12ExplainFlowRequest\x12\x19\n" +
 	"\aflow_id\x18\x01 \x01(\x04H\x00R\x06flowId\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.pathmesh.v1.OpenFlowRequestH\x00R\arequestB\t\n" +
-	"\asubject\"\xcf\x04\n" +
+	"\asubject\"\xef\x04\n" +
 	"\x13ExplainFlowResponse\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12-\n" +
@@ -2161,22 +2386,26 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\v \x03(\v2\x16.pathmesh.v1.CandidateR\n" +
 	"candidates\x12\x16\n" +
-	"\x06denied\x18\f \x01(\bR\x06deniedB\x13\n" +
+	"\x06denied\x18\f \x01(\bR\x06denied\x12\x1e\n" +
+	"\n" +
+	"redundancy\x18\r \x01(\tR\n" +
+	"redundancyB\x13\n" +
 	"\x11_latency_limit_msB\x12\n" +
 	"\x10_jitter_limit_msB\x15\n" +
-	"\x13_loss_limit_percent\"\xb9\x01\n" +
+	"\x13_loss_limit_percent\"\xd1\x01\n" +
 	"\tCandidate\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.pathmesh.v1.PathStatusR\x06status\x12\x1c\n" +
 	"\texclusion\x18\x02 \x01(\tR\texclusion\x12!\n" +
 	"\fsla_breaches\x18\x03 \x03(\tR\vslaBreaches\x12\x17\n" +
 	"\x04cost\x18\x04 \x01(\x01H\x00R\x04cost\x88\x01\x01\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrentB\a\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
+	"\x06second\x18\x06 \x01(\bR\x06secondB\a\n" +
 	"\x05_cost\"N\n" +
 	"\x11ListEventsRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"@\n" +
 	"\x12ListEventsResponse\x12*\n" +
-	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\x91\x03\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\xe0\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -2187,11 +2416,12 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x04path\x18\a \x01(\v2\x11.pathmesh.v1.PathH\x00R\x04path\x12%\n" +
 	"\rstall_seconds\x18\b \x01(\x01H\x00R\fstallSeconds\x12+\n" +
 	"\x04move\x18\t \x01(\v2\x15.pathmesh.v1.FlowMoveH\x00R\x04move\x120\n" +
-	"\x06breach\x18\x14 \x01(\v2\x16.pathmesh.v1.SLABreachH\x00R\x06breach\x12\x1f\n" +
+	"\x06breach\x18\x14 \x01(\v2\x16.pathmesh.v1.SLABreachH\x00R\x06breach\x12M\n" +
+	"\x12second_path_change\x18\x15 \x01(\v2\x1d.pathmesh.v1.SecondPathChangeH\x00R\x10secondPathChange\x12\x1f\n" +
 	"\vstall_cause\x18\n" +
 	" \x01(\tR\n" +
 	"stallCauseB\b\n" +
-	"\x06detail\"\xb3\x02\n" +
+	"\x06detail\"\xe7\x02\n" +
 	"\bFlowMove\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1d\n" +
 	"\n" +
@@ -2203,7 +2433,20 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x02to\x18\a \x01(\v2\x17.pathmesh.v1.PathStatusR\x02to\x12,\n" +
 	"\x05tuple\x18\b \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x1f\n" +
 	"\vboottime_ns\x18\t \x01(\x03R\n" +
-	"boottimeNs\"a\n" +
+	"boottimeNs\x122\n" +
+	"\vsecond_path\x18\n" +
+	" \x01(\v2\x11.pathmesh.v1.PathR\n" +
+	"secondPath\"\x83\x02\n" +
+	"\x10SecondPathChange\x12\x16\n" +
+	"\x06policy\x18\x01 \x01(\tR\x06policy\x12\x1d\n" +
+	"\n" +
+	"flow_count\x18\x02 \x01(\rR\tflowCount\x12\x19\n" +
+	"\bflow_ids\x18\x03 \x03(\x04R\aflowIds\x12\x18\n" +
+	"\ainbound\x18\x04 \x01(\bR\ainbound\x12,\n" +
+	"\x05tuple\x18\x05 \x01(\v2\x16.pathmesh.v1.FiveTupleR\x05tuple\x12\x16\n" +
+	"\x06change\x18\x06 \x01(\tR\x06change\x12%\n" +
+	"\x04path\x18\a \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x16\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\"a\n" +
 	"\x17SetUplinkDrainedRequest\x12\x16\n" +
 	"\x06uplink\x18\x01 \x01(\tR\x06uplink\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\x12\x14\n" +
@@ -2241,100 +2484,109 @@ func file_pathmesh_v1_status_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_status_proto_rawDescData
 }
 
-var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_pathmesh_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_pathmesh_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: pathmesh.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: pathmesh.v1.GetStatusResponse
-	(*ServiceStatus)(nil),             // 2: pathmesh.v1.ServiceStatus
-	(*EventCounters)(nil),             // 3: pathmesh.v1.EventCounters
-	(*UplinkStatus)(nil),              // 4: pathmesh.v1.UplinkStatus
-	(*PacketCounters)(nil),            // 5: pathmesh.v1.PacketCounters
-	(*PathMeasurements)(nil),          // 6: pathmesh.v1.PathMeasurements
-	(*PathStatus)(nil),                // 7: pathmesh.v1.PathStatus
-	(*ListPeersRequest)(nil),          // 8: pathmesh.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),         // 9: pathmesh.v1.ListPeersResponse
-	(*PeerStatus)(nil),                // 10: pathmesh.v1.PeerStatus
-	(*ListPathsRequest)(nil),          // 11: pathmesh.v1.ListPathsRequest
-	(*ListPathsResponse)(nil),         // 12: pathmesh.v1.ListPathsResponse
-	(*ExplainFlowRequest)(nil),        // 13: pathmesh.v1.ExplainFlowRequest
-	(*ExplainFlowResponse)(nil),       // 14: pathmesh.v1.ExplainFlowResponse
-	(*Candidate)(nil),                 // 15: pathmesh.v1.Candidate
-	(*ListEventsRequest)(nil),         // 16: pathmesh.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),        // 17: pathmesh.v1.ListEventsResponse
-	(*Event)(nil),                     // 18: pathmesh.v1.Event
-	(*FlowMove)(nil),                  // 19: pathmesh.v1.FlowMove
-	(*SetUplinkDrainedRequest)(nil),   // 20: pathmesh.v1.SetUplinkDrainedRequest
-	(*SetUplinkDrainedResponse)(nil),  // 21: pathmesh.v1.SetUplinkDrainedResponse
-	(*SetServiceDrainedRequest)(nil),  // 22: pathmesh.v1.SetServiceDrainedRequest
-	(*SetServiceDrainedResponse)(nil), // 23: pathmesh.v1.SetServiceDrainedResponse
-	nil,                               // 24: pathmesh.v1.EventCounters.FlowDecisionsEntry
-	nil,                               // 25: pathmesh.v1.EventCounters.FlowMovesEntry
-	(*PolicyStatus)(nil),              // 26: pathmesh.v1.PolicyStatus
-	(*Quality)(nil),                   // 27: pathmesh.v1.Quality
-	(*Path)(nil),                      // 28: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 29: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 30: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 32: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 33: pathmesh.v1.FiveTuple
-	(*GetHistoryRequest)(nil),         // 34: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 35: pathmesh.v1.ListPathSamplesRequest
-	(*GetHistoryResponse)(nil),        // 36: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 37: pathmesh.v1.ListPathSamplesResponse
+	(*RedundancyStatus)(nil),          // 2: pathmesh.v1.RedundancyStatus
+	(*ServiceStatus)(nil),             // 3: pathmesh.v1.ServiceStatus
+	(*EventCounters)(nil),             // 4: pathmesh.v1.EventCounters
+	(*UplinkStatus)(nil),              // 5: pathmesh.v1.UplinkStatus
+	(*PacketCounters)(nil),            // 6: pathmesh.v1.PacketCounters
+	(*PathMeasurements)(nil),          // 7: pathmesh.v1.PathMeasurements
+	(*PathStatus)(nil),                // 8: pathmesh.v1.PathStatus
+	(*ListPeersRequest)(nil),          // 9: pathmesh.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),         // 10: pathmesh.v1.ListPeersResponse
+	(*PeerStatus)(nil),                // 11: pathmesh.v1.PeerStatus
+	(*ListPathsRequest)(nil),          // 12: pathmesh.v1.ListPathsRequest
+	(*ListPathsResponse)(nil),         // 13: pathmesh.v1.ListPathsResponse
+	(*ExplainFlowRequest)(nil),        // 14: pathmesh.v1.ExplainFlowRequest
+	(*ExplainFlowResponse)(nil),       // 15: pathmesh.v1.ExplainFlowResponse
+	(*Candidate)(nil),                 // 16: pathmesh.v1.Candidate
+	(*ListEventsRequest)(nil),         // 17: pathmesh.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 18: pathmesh.v1.ListEventsResponse
+	(*Event)(nil),                     // 19: pathmesh.v1.Event
+	(*FlowMove)(nil),                  // 20: pathmesh.v1.FlowMove
+	(*SecondPathChange)(nil),          // 21: pathmesh.v1.SecondPathChange
+	(*SetUplinkDrainedRequest)(nil),   // 22: pathmesh.v1.SetUplinkDrainedRequest
+	(*SetUplinkDrainedResponse)(nil),  // 23: pathmesh.v1.SetUplinkDrainedResponse
+	(*SetServiceDrainedRequest)(nil),  // 24: pathmesh.v1.SetServiceDrainedRequest
+	(*SetServiceDrainedResponse)(nil), // 25: pathmesh.v1.SetServiceDrainedResponse
+	nil,                               // 26: pathmesh.v1.EventCounters.FlowDecisionsEntry
+	nil,                               // 27: pathmesh.v1.EventCounters.FlowMovesEntry
+	(*PolicyStatus)(nil),              // 28: pathmesh.v1.PolicyStatus
+	(*CopyCounters)(nil),              // 29: pathmesh.v1.CopyCounters
+	(*Quality)(nil),                   // 30: pathmesh.v1.Quality
+	(*Path)(nil),                      // 31: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 32: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 33: pathmesh.v1.Flow
+	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 35: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 36: pathmesh.v1.FiveTuple
+	(*GetHistoryRequest)(nil),         // 37: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 38: pathmesh.v1.ListPathSamplesRequest
+	(*GetHistoryResponse)(nil),        // 39: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 40: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
-	4,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
-	3,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
-	2,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
-	26, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
-	24, // 4: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	25, // 5: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	5,  // 6: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	5,  // 7: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	27, // 8: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
-	28, // 9: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	6,  // 10: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	10, // 11: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	7,  // 12: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	7,  // 13: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	29, // 14: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	30, // 15: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	19, // 16: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	15, // 17: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	7,  // 18: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	18, // 19: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	31, // 20: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	28, // 21: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	19, // 22: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	32, // 23: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	7,  // 24: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	7,  // 25: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	33, // 26: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	4,  // 27: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	2,  // 28: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 29: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	8,  // 30: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	11, // 31: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	13, // 32: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	16, // 33: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	34, // 34: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	35, // 35: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	20, // 36: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	22, // 37: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 38: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	9,  // 39: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	12, // 40: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	14, // 41: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	17, // 42: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	36, // 43: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	37, // 44: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	21, // 45: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	23, // 46: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	38, // [38:47] is the sub-list for method output_type
-	29, // [29:38] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
+	4,  // 1: pathmesh.v1.GetStatusResponse.counters:type_name -> pathmesh.v1.EventCounters
+	3,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
+	28, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
+	2,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
+	29, // 5: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
+	26, // 6: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	27, // 7: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	6,  // 8: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	6,  // 9: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	30, // 10: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	31, // 11: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	7,  // 12: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	11, // 13: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	8,  // 14: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	8,  // 15: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	32, // 16: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	33, // 17: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	20, // 18: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	16, // 19: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	8,  // 20: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	19, // 21: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	34, // 22: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	31, // 23: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	20, // 24: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	35, // 25: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	21, // 26: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	8,  // 27: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	8,  // 28: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	36, // 29: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	31, // 30: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	36, // 31: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	31, // 32: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	5,  // 33: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	3,  // 34: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 35: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	9,  // 36: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	12, // 37: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	14, // 38: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	17, // 39: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	37, // 40: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	38, // 41: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	22, // 42: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	24, // 43: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 44: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	10, // 45: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	13, // 46: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	15, // 47: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	18, // 48: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	39, // 49: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	40, // 50: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	23, // 51: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	25, // 52: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	44, // [44:53] is the sub-list for method output_type
+	35, // [35:44] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2345,19 +2597,20 @@ func file_pathmesh_v1_status_proto_init() {
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()
-	file_pathmesh_v1_status_proto_msgTypes[13].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{
 		(*ExplainFlowRequest_FlowId)(nil),
 		(*ExplainFlowRequest_Request)(nil),
 	}
-	file_pathmesh_v1_status_proto_msgTypes[14].OneofWrappers = []any{}
 	file_pathmesh_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
-	file_pathmesh_v1_status_proto_msgTypes[18].OneofWrappers = []any{
+	file_pathmesh_v1_status_proto_msgTypes[16].OneofWrappers = []any{}
+	file_pathmesh_v1_status_proto_msgTypes[19].OneofWrappers = []any{
 		(*Event_Version)(nil),
 		(*Event_Uplink)(nil),
 		(*Event_Path)(nil),
 		(*Event_StallSeconds)(nil),
 		(*Event_Move)(nil),
 		(*Event_Breach)(nil),
+		(*Event_SecondPathChange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2365,7 +2618,7 @@ func file_pathmesh_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_status_proto_rawDesc), len(file_pathmesh_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

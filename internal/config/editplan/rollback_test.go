@@ -66,7 +66,7 @@ func drawEdit(random *rand.Rand) string {
 		fmt.Sprintf("set service %s sites=site-%d failover_delay=%ds", name, site, number),
 		"delete service " + name,
 		fmt.Sprintf("set policy %s priority=%d labels.%[2]d=x match={}", name, number),
-		fmt.Sprintf("update policy %s match.dst_ports=%d", name, number),
+		fmt.Sprintf("update policy %s match.dst_ports=%d redundancy=%s", name, number, []string{"none", "auto", "always"}[number-1]),
 		"delete policy " + name,
 	}
 	return edits[random.IntN(len(edits))]

@@ -117,7 +117,7 @@ func Review(previous, next *config.Config, edit *config.Edit) ([]Finding, error)
 }
 
 // harmlessPolicyFields rank paths or describe a policy. They affect neither which paths it permits nor which flows it matches.
-var harmlessPolicyFields = []string{"priority", "sla", "cost", "default_path", "allow_shed", "labels"}
+var harmlessPolicyFields = []string{"priority", "sla", "cost", "default_path", "allow_shed", "redundancy", "labels"}
 
 // NeedsReview reports whether edit can cause a hazard. One that cannot does not alter the review of any other edit either.
 func NeedsReview(edit *config.Edit) bool {

@@ -28,6 +28,10 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 	if err != nil {
 		return nil, yamlfile.PrefixPath("cost", err)
 	}
+	redundancy, err := spec.resolveRedundancy()
+	if err != nil {
+		return nil, err
+	}
 	transports := AllTransports
 	if spec.Transports != nil {
 		transports = NewTransportSet(spec.Transports...)
@@ -47,7 +51,7 @@ func Compile(id ID, spec Spec) (*Policy, error) {
 		DefaultPath: completeDefaultPath(spec.DefaultPath, transports),
 		AllowRelay:  yamlfile.GetOrDefault(spec.AllowRelay, true),
 		AllowShed:   yamlfile.GetOrDefault(spec.AllowShed, false),
-		Redundancy:  getDefaultRedundancy(yamlfile.GetOrDefault(spec.Priority, DefaultPriority)),
+		Redundancy:  redundancy,
 		Labels:      spec.Labels,
 		spec:        spec,
 		sites:       newNameSet(spec.Sites),

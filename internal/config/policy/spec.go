@@ -21,6 +21,7 @@ type Spec struct {
 	DefaultPath []Transport       `json:"default_path,omitempty"`
 	AllowRelay  *bool             `json:"allow_relay,omitempty"`
 	AllowShed   *bool             `json:"allow_shed,omitempty"`
+	Redundancy  *Redundancy       `json:"redundancy,omitempty" level:"3"`
 	Labels      map[string]string `json:"labels,omitempty"`
 }
 

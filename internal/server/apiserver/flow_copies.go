@@ -35,33 +35,62 @@ func getFlowKey(info *flow.Info) flowKey {
 	return flowKey{id: info.ID}
 }
 
+// redundantFlow is an open flow that has had a second path.
+type redundantFlow struct {
+	second   mesh.SecondPath
+	reported mesh.CopyCounters
+}
+
 // CopyAccounting provides what second paths have cost and saved, from the built-in forwarder
 // or else from the reports of external data planes. Only the loop's goroutine accesses it.
 type CopyAccounting struct {
 	forwarder     ForwarderCopies
 	reportedTotal mesh.CopyCounters
-	// reportedByFlow has an entry for each open flow that has had a second path. Reports add no entries.
-	reportedByFlow map[flowKey]mesh.CopyCounters
+	flows         map[flowKey]*redundantFlow // Reports add no entries, so the flow table bounds the size.
+
+	activeFlowCount, pausedFlowCount int
 }
 
 // NewCopyAccounting returns the accounting of the gateway that coreLoop runs. forwarder is nil if the gateway has none.
 func NewCopyAccounting(coreLoop *loop.Loop, forwarder ForwarderCopies) *CopyAccounting {
-	accounting := &CopyAccounting{forwarder: forwarder, reportedByFlow: make(map[flowKey]mesh.CopyCounters)}
-	if forwarder == nil {
-		coreLoop.SubscribeFlowEvents(accounting.handleFlowEvent)
-	}
+	accounting := &CopyAccounting{forwarder: forwarder, flows: make(map[flowKey]*redundantFlow)}
+	coreLoop.SubscribeFlowEvents(accounting.handleFlowEvent)
 	return accounting
 }
 
 func (a *CopyAccounting) handleFlowEvent(event flow.Event) {
-	key := getFlowKey(&event.Info)
-	switch {
-	case event.Kind == flow.EventClosed || event.Kind == flow.EventUnbound:
-		delete(a.reportedByFlow, key)
-	case event.Decision.Second.Exists():
-		if _, isKnown := a.reportedByFlow[key]; !isKnown {
-			a.reportedByFlow[key] = mesh.CopyCounters{}
-		}
+	key, second := getFlowKey(&event.Info), event.Decision.Second
+	entry := a.flows[key]
+	if entry != nil {
+		a.addFlowCount(entry.second, -1)
+	}
+	if event.Kind == flow.EventClosed || event.Kind == flow.EventUnbound {
+		delete(a.flows, key)
+		return
+	}
+	a.addFlowCount(second, 1)
+	if entry != nil {
+		entry.second = second
+	} else if second.Exists() {
+		a.flows[key] = &redundantFlow{second: second}
+	}
+}
+
+func (a *CopyAccounting) addFlowCount(second mesh.SecondPath, increment int) {
+	if second.IsActive() {
+		a.activeFlowCount += increment
+	} else if second.Exists() {
+		a.pausedFlowCount += increment
+	}
+}
+
+func (a *CopyAccounting) encodeStatus() *pathmeshv1.RedundancyStatus {
+	total := a.reportedTotal
+	if a.forwarder != nil {
+		total = a.forwarder.ReadTotalCopies()
+	}
+	return &pathmeshv1.RedundancyStatus{
+		ActiveFlowCount: uint32(a.activeFlowCount), PausedFlowCount: uint32(a.pausedFlowCount), Copies: encodeCopyCounters(total),
 	}
 }
 
@@ -76,18 +105,22 @@ func (a *CopyAccounting) addReport(request *pathmeshv1.ReportCopiesRequest) erro
 	for _, entry := range request.GetFlows() {
 		a.reportedTotal = addCopyIncrements(a.reportedTotal, entry.GetIncrements())
 		key := flowKey{owner: mesh.SiteID(entry.GetOwnerSiteId()), id: flow.ID(entry.GetId())}
-		if counters, isKnown := a.reportedByFlow[key]; isKnown {
-			a.reportedByFlow[key] = addCopyIncrements(counters, entry.GetIncrements())
+		if known := a.flows[key]; known != nil {
+			known.reported = addCopyIncrements(known.reported, entry.GetIncrements())
 		}
 	}
 	return nil
 }
 
 func (a *CopyAccounting) readFlowCounters(info *flow.Info) mesh.CopyCounters {
+	entry := a.flows[getFlowKey(info)]
+	if entry == nil {
+		return mesh.CopyCounters{}
+	}
 	if a.forwarder != nil {
 		return a.forwarder.ReadFlowCopies(info.Tuple)
 	}
-	return a.reportedByFlow[getFlowKey(info)]
+	return entry.reported
 }
 
 func addCopyIncrements(counters mesh.CopyCounters, increments *pathmeshv1.CopyCounters) mesh.CopyCounters {

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -47,7 +48,7 @@ func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pen
 	first := e.encodeFlow(&pending.first.Info)
 	move := &pathmeshv1.FlowMove{
 		Policy: first.Policy, FlowCount: pending.flowCount, FlowIds: pending.flowIDs, Inbound: first.Inbound, Tuple: first.Tuple,
-		Reason: first.Decision.Reason, BoottimeNs: first.Decision.BoottimeNs,
+		Reason: first.Decision.Reason, BoottimeNs: first.Decision.BoottimeNs, SecondPath: first.Decision.SecondPath,
 		From: describePath(pending.first.PreviousPath), To: describePath(pending.first.Decision.Path),
 	}
 	return &pathmeshv1.Event{Kind: "flows_moved", Summary: summarizeMove(move), Detail: &pathmeshv1.Event_Move{Move: move}}
@@ -55,7 +56,42 @@ func (e encoder) encodeMoveEvent(now mesh.Time, g *gateway.Gateway, pending *pen
 
 func summarizeMove(move *pathmeshv1.FlowMove) string {
 	subject := describeFlows(move.Policy, move.Inbound, move.FlowCount, move.Tuple, move.FlowIds[0])
-	return fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
+	summary := fmt.Sprintf("%s, %s: from %s to %s", subject, move.Reason, move.From.Format(), move.To.Format())
+	if move.SecondPath != nil {
+		summary += ", second path " + move.SecondPath.Format()
+	}
+	return summary
+}
+
+func (e encoder) encodeSecondPathEvent(pending *pendingMove) *pathmeshv1.Event {
+	first, previous, current := e.encodeFlow(&pending.first.Info), pending.first.PreviousSecond, pending.first.Decision.Second
+	change := &pathmeshv1.SecondPathChange{
+		Policy: first.Policy, FlowCount: pending.flowCount, FlowIds: pending.flowIDs, Inbound: first.Inbound, Tuple: first.Tuple,
+		Change: describeSecondPathChange(previous, current), Path: e.encodePath(cmp.Or(current.Path, previous.Path)),
+		Paused: current.IsPaused,
+	}
+	subject := describeFlows(change.Policy, change.Inbound, change.FlowCount, change.Tuple, change.FlowIds[0])
+	summary := fmt.Sprintf("%s: %s %s", subject, change.Change, change.Path.Format())
+	if current.IsPaused && current.Path != previous.Path {
+		summary += " (paused)"
+	}
+	return &pathmeshv1.Event{
+		Kind: "second_path_changed", Summary: summary, Detail: &pathmeshv1.Event_SecondPathChange{SecondPathChange: change},
+	}
+}
+
+func describeSecondPathChange(previous, current mesh.SecondPath) string {
+	switch {
+	case !current.Exists():
+		return "dropped"
+	case !previous.Exists():
+		return "added"
+	case current.Path != previous.Path:
+		return "replaced"
+	case current.IsPaused:
+		return "paused"
+	}
+	return "resumed"
 }
 
 // describeFlows names a single flow by its tuple, or else by its ID.
@@ -84,6 +120,12 @@ func listLogAttributes(event *pathmeshv1.Event) []slog.Attr {
 		return []slog.Attr{slog.Float64("seconds", detail.StallSeconds), slog.String("cause", event.StallCause)}
 	case *pathmeshv1.Event_Breach:
 		return listBreachAttributes(detail.Breach)
+	case *pathmeshv1.Event_SecondPathChange:
+		change := detail.SecondPathChange
+		return []slog.Attr{
+			slog.String("policy", change.Policy), slog.String("change", change.Change), slog.String("path", change.Path.Format()),
+			slog.Bool("inbound", change.Inbound), slog.Uint64("flow_count", uint64(change.FlowCount)),
+		}
 	case *pathmeshv1.Event_Move:
 		move := detail.Move
 		attributes := []slog.Attr{

@@ -110,33 +110,52 @@ func (r *eventRecorder) handleFlowEvent(event flow.Event) {
 		r.moveCounts[event.Decision.Reason]++
 		r.addMove(&event)
 	case flow.EventRebound:
-		if event.PreviousPath != event.Decision.Path {
+		if event.PreviousPath != event.Decision.Path || event.PreviousSecond != event.Decision.Second {
 			r.addMove(&event)
 		}
+	case flow.EventSecondPathChanged:
+		r.addMove(&event)
 	default:
 	}
 }
 
 func (r *eventRecorder) addMove(event *flow.Event) {
 	if len(r.pendingMoves) == 0 || !isSameMove(&r.pendingMoves[len(r.pendingMoves)-1].first, event) {
-		category := eventlog.CategoryMove
-		if flowPolicy := r.config.Policies.ByID(event.Policy); flowPolicy != nil && flowPolicy.IsCritical() {
-			category = eventlog.CategoryCriticalMove
-		}
+		category := r.getMoveCategory(event)
 		if !r.admitEvent(category) {
 			return
 		}
 		r.pendingMoves = append(r.pendingMoves, pendingMove{first: *event, category: category})
 	}
 	move := &r.pendingMoves[len(r.pendingMoves)-1]
-	if move.flowCount++; move.flowCount <= maxMoveFlowIDCount {
+	move.flowCount++
+	if move.flowCount <= maxMoveFlowIDCount {
 		move.flowIDs = append(move.flowIDs, uint64(event.ID))
 	}
 }
 
+func (r *eventRecorder) getMoveCategory(event *flow.Event) eventlog.Category {
+	if event.Kind == flow.EventSecondPathChanged || event.PreviousPath == event.Decision.Path {
+		return eventlog.CategorySecondPath
+	}
+	if flowPolicy := r.config.Policies.ByID(event.Policy); flowPolicy != nil && flowPolicy.IsCritical() {
+		return eventlog.CategoryCriticalMove
+	}
+	return eventlog.CategoryMove
+}
+
+// getChangeTime returns when the paths of event changed. A change of only the second path need not renew the decision's time.
+func getChangeTime(event *flow.Event) mesh.Time {
+	if event.Kind == flow.EventSecondPathChanged {
+		return event.Time
+	}
+	return event.Decision.Time
+}
+
 func isSameMove(a, b *flow.Event) bool {
 	return a.Policy == b.Policy && a.Inbound == b.Inbound && a.Decision.Reason == b.Decision.Reason &&
-		a.Decision.Time == b.Decision.Time && a.PreviousPath == b.PreviousPath && a.Decision.Path == b.Decision.Path
+		getChangeTime(a) == getChangeTime(b) && a.PreviousPath == b.PreviousPath && a.Decision.Path == b.Decision.Path &&
+		a.PreviousSecond == b.PreviousSecond && a.Decision.Second == b.Decision.Second
 }
 
 func (r *eventRecorder) admitEvent(category eventlog.Category) bool {
@@ -153,7 +172,11 @@ func (r *eventRecorder) recordPendingEvents(now mesh.Time, g *gateway.Gateway) {
 	}
 	for index := range r.pendingMoves {
 		move := &r.pendingMoves[index]
-		r.recordEvent(move.first.Decision.Time, move.category, names.encodeMoveEvent(now, g, move))
+		if move.category == eventlog.CategorySecondPath {
+			r.recordEvent(move.first.Time, move.category, names.encodeSecondPathEvent(move))
+		} else {
+			r.recordEvent(move.first.Decision.Time, move.category, names.encodeMoveEvent(now, g, move))
+		}
 	}
 	for category, count := range r.pendingCounts {
 		if count > maxPendingEventCount {
@@ -187,6 +210,9 @@ func (r *eventRecorder) recordEvent(eventTime mesh.Time, category eventlog.Categ
 	level, attributes := slog.LevelInfo, listLogAttributes(event)
 	if kind := gateway.EventKind(event.Kind); kind == gateway.EventUplinkDown || kind == gateway.EventStall {
 		level = slog.LevelWarn
+	}
+	if category == eventlog.CategorySecondPath {
+		level = slog.LevelDebug // Second paths change routinely on a healthy network.
 	}
 	if r.omittedCounts[category] > 0 {
 		attributes = append(attributes, slog.Uint64("omitted_event_count", r.omittedCounts[category]))

@@ -29,10 +29,15 @@ type explainSubject struct {
 func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.ExplainFlowRequest) (response *pathmeshv1.ExplainFlowResponse, err error) {
 	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		subject, err := s.resolveExplainSubject(g, request)
-		if err == nil {
-			response = encoder{g.Config(), s.localSite}.encodeExplanation(now, subject, g.ExplainFlow(now, subject.destination, subject.policy))
+		if err != nil {
+			return err
 		}
-		return err
+		candidates := g.ExplainFlow(now, subject.destination, subject.policy)
+		response = encoder{g.Config(), s.localSite}.encodeExplanation(now, subject, candidates)
+		if subject.liveFlow != nil {
+			response.Flow.Copies = encodeCopyCounters(s.host.Copies.readFlowCounters(new(subject.liveFlow.Info())))
+		}
+		return nil
 	})
 	if err == nil && response.Flow != nil {
 		response.LastMove, err = s.recorder.findLastMove(response.Flow)
@@ -74,7 +79,7 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candidates []steering.Candidate) *pathmeshv1.ExplainFlowResponse {
 	sla := subject.policy.SLA
 	response := &pathmeshv1.ExplainFlowResponse{
-		Policy: subject.policy.Name, Priority: uint32(subject.policy.Priority),
+		Policy: subject.policy.Name, Priority: uint32(subject.policy.Priority), Redundancy: subject.policy.Redundancy.String(),
 		LatencyLimitMs:   encodeOptional(units.ToMilliseconds(sla.Latency), sla.Latency != policy.NoDurationLimit),
 		JitterLimitMs:    encodeOptional(units.ToMilliseconds(sla.Jitter), sla.Jitter != policy.NoDurationLimit),
 		LossLimitPercent: encodeOptional(sla.LossPercent, sla.LossPercent != policy.NoLossLimit),
@@ -98,6 +103,7 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candid
 		response.Candidates = append(response.Candidates, &pathmeshv1.Candidate{
 			Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
 			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,
+			Second: candidate.Path == info.Decision.Second.Path,
 		})
 	}
 	return response

@@ -31,6 +31,7 @@ type Host struct {
 	Services Services
 	Problems *readiness.Tracker
 	History  *history.Store
+	Copies   *CopyAccounting
 }
 
 // Drains stores and applies an operator's drains.
@@ -96,6 +97,7 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		PeerCount: uint32(status.PeerCount), ReachablePeerCount: uint32(status.ReachablePeerCount),
 		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
 		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(), Services: s.encodeServices(active),
+		Redundancy: s.host.Copies.encodeStatus(),
 	}
 	response.ReleaseWarning = g.Transport().DescribeVersionMismatch(now)
 	if err := plane.CheckUpgrade(); err != nil {

@@ -29,6 +29,7 @@ const (
 	CategoryMove
 	CategoryCriticalBreach
 	CategoryBreach
+	CategorySecondPath
 	CategoryCount
 )
 

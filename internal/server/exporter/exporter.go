@@ -52,6 +52,7 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addUplinkQuality(uplink)
 	}
 	sink.addHistory(status)
+	sink.addRedundancy(status.Redundancy)
 }
 
 type metricSink chan<- prometheus.Metric

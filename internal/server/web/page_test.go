@@ -48,6 +48,20 @@ func TestPageFollowsGateway(t *testing.T) {
 	}
 }
 
+func TestPageShowsGainAndCostOfSecondPaths(t *testing.T) {
+	source := newFakeSource()
+	source.status.Redundancy = &pathmeshv1.RedundancyStatus{
+		ActiveFlowCount: 3, PausedFlowCount: 1, Copies: &pathmeshv1.CopyCounters{SavedPackets: 12, SentBytes: 2_500_000},
+	}
+	source.addEvents(1, &pathmeshv1.Event{
+		Kind: "second_path_changed", Summary: "2 voice flows: resumed lte > hub:isp",
+		Detail: &pathmeshv1.Event_SecondPathChange{SecondPathChange: &pathmeshv1.SecondPathChange{}},
+	})
+	page := openLivePage(t, source)
+	page.WaitForText("#second-path-events", "resumed lte > hub:isp")
+	page.ExpectTexts("#redundancy td, #events td", "3", "1", "12", "2.5 MB", "0 B")
+}
+
 func TestPageShowsEarlierOutagesAsGapsWithClockTimes(t *testing.T) {
 	source := newFakeSource()
 	source.pathState, source.isDownAt = "failed", func(second int) bool { return second%12 >= 7 }

@@ -1,9 +1,12 @@
 // Formats quantities for the pages.
 
-export function formatRate(bitsPerSecond) {
-  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, bitsPerSecond)) / 3));
-  return `${Number((bitsPerSecond / 1000 ** exponent).toFixed(1))} ${["", "k", "M", "G"][exponent]}bit/s`;
+function formatQuantity(value, unit) {
+  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return `${Number((value / 1000 ** exponent).toFixed(1))} ${["", "k", "M", "G"][exponent]}${unit}`;
 }
+
+export const formatRate = (bitsPerSecond) => formatQuantity(bitsPerSecond, "bit/s");
+export const formatSize = (byteCount) => formatQuantity(byteCount, "B");
 
 export function formatDuration(seconds) {
   const [unitSeconds, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];

@@ -1,7 +1,7 @@
 // Polls the gateway's read-only JSON endpoints and renders the page.
 
 import { renderChart } from "./chart.js";
-import { formatClockTime, formatDuration, formatRate } from "./format.js";
+import { formatClockTime, formatDuration, formatRate, formatSize } from "./format.js";
 import { describeHealth, maxUplinkLossPercent } from "./health.js";
 import { fetchJSON, startPolling } from "./poll.js";
 import { createElement, renderTable } from "./table.js";
@@ -78,6 +78,16 @@ function renderStatus(status) {
     { title: "Load", numeric: true, getCell: (uplink) => formatRate(uplink.flowRateBps) },
     { title: "Capacity", numeric: true, getCell: (uplink) => formatRate(uplink.capacityBps) },
   ], status.uplinks, "This site has no uplinks in the inventory.");
+}
+
+function renderRedundancy({ redundancy }) {
+  renderTable(getElement("redundancy"), [
+    { title: "Flows with copies", numeric: true, getCell: ({ activeFlowCount }) => activeFlowCount },
+    { title: "Paused", numeric: true, getCell: ({ pausedFlowCount }) => pausedFlowCount },
+    { title: "Packets saved", numeric: true, getCell: ({ copies }) => copies?.savedPackets ?? 0 },
+    { title: "Copies sent", numeric: true, getCell: ({ copies }) => formatSize(copies?.sentBytes ?? 0) },
+    { title: "Copies received", numeric: true, getCell: ({ copies }) => formatSize(copies?.receivedBytes ?? 0) },
+  ], redundancy ? [redundancy] : [], "No flow has a second path.");
 }
 
 function renderPeers() {
@@ -163,7 +173,9 @@ function renderEvents() {
     { title: "Details", wrapped: true, getCell: (event) => event.summary },
   ];
   renderTable(getElement("breaches"), columns, events.filter((event) => event.breach), "No flow has been out of SLA.");
-  renderTable(getElement("events"), columns, events.filter((event) => !event.move && !event.breach && !event.path), "No events.");
+  renderTable(getElement("second-path-events"), columns, events.filter((event) => event.secondPathChange), "No second path has changed.");
+  const hasOwnTable = (event) => event.move || event.breach || event.path || event.secondPathChange;
+  renderTable(getElement("events"), columns, events.filter((event) => !hasOwnTable(event)), "No events.");
   renderTable(getElement("path-events"), columns, events.filter((event) => event.path), "No path has gone down.");
 }
 
@@ -200,6 +212,7 @@ async function refreshPage() {
   try {
     const status = await fetchJSON("status");
     renderStatus(status);
+    renderRedundancy(status);
     ({ peers } = await fetchJSON("peers"));
     renderPeers();
     await Promise.all([refreshPaths(), refreshEvents(status.uptimeSeconds)]);
