@@ -31,7 +31,7 @@ func (p *Plane) SetRateLimits(now time.Duration, path mesh.Path, limits mesh.Rat
 }
 
 // addClassDemand adds to the demand of one priority, and deletes the class once it offers nothing.
-func (o *outboundStream) addClassDemand(flow flowEnd, flowCount, packetRate int64) {
+func (o *outboundStream) addClassDemand(flow Traffic, flowCount, packetRate int64) {
 	index := slices.IndexFunc(o.classes, func(class classDemand) bool { return class.priority == flow.Priority })
 	if index < 0 {
 		index, o.classes = len(o.classes), append(o.classes, classDemand{priority: flow.Priority})

@@ -33,7 +33,8 @@ type Traffic struct {
 
 // flowEnd is the local end of a flow. The zero value sends nothing.
 type flowEnd struct {
-	path mesh.Path
+	path     mesh.Path
+	copyPath mesh.Path // zero unless the flow sends copies
 	Traffic
 }
 
@@ -77,26 +78,28 @@ func (o *outboundStream) countSentPackets(now time.Duration) int64 {
 	return o.schedule.countPackets(now)
 }
 
-// HandleFlowEvent makes the site send a flow's packets on the path that its own gateway has decided or mirrored.
+// HandleFlowEvent makes the site send a flow's packets on the paths that its own gateway has decided or mirrored.
 func (p *Plane) HandleFlowEvent(event history.FlowEvent, sent Traffic) {
 	previous, flow := p.flows[event.FlowID], flowEnd{}
 	if event.HasPath() {
-		flow = flowEnd{path: event.Path, Traffic: sent}
+		flow = flowEnd{path: event.Path, copyPath: history.GetCopyPath(event.Second), Traffic: sent}
 		p.flows[event.FlowID] = flow
 	} else {
 		delete(p.flows, event.FlowID)
 	}
-	if flow != previous {
-		p.addDemand(event.Time, previous, -1)
-		p.addDemand(event.Time, flow, 1)
+	for _, paths := range [...]struct{ previous, next mesh.Path }{{previous.path, flow.path}, {previous.copyPath, flow.copyPath}} {
+		if paths.next != paths.previous || flow.Traffic != previous.Traffic {
+			p.addDemand(event.Time, paths.previous, previous.Traffic, -1)
+			p.addDemand(event.Time, paths.next, flow.Traffic, 1)
+		}
 	}
 }
 
-func (p *Plane) addDemand(now time.Duration, flow flowEnd, flowCount int64) {
-	if flow.path == (mesh.Path{}) {
+func (p *Plane) addDemand(now time.Duration, path mesh.Path, flow Traffic, flowCount int64) {
+	if path == (mesh.Path{}) {
 		return
 	}
-	s := p.ensureStream(flow.path)
+	s := p.ensureStream(path)
 	outbound := &s.outbound
 	outbound.addClassDemand(flow, flowCount, int64(traffic.GetPacketRate(flow.Rate, flow.Elastic)*demandRateScale))
 	if flow.Elastic && !outbound.isListedElastic {

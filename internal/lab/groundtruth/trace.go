@@ -8,25 +8,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// Route is the two paths of a round trip, both as Source sees them.
-type Route struct {
-	Source          mesh.SiteID
-	Forward, Return mesh.Path
-}
-
-// NewSymmetricRoute returns the route that uses source's path in both directions.
-func NewSymmetricRoute(source mesh.SiteID, path mesh.Path) Route {
-	return Route{Source: source, Forward: path, Return: path}
-}
-
-// AppendTunnels appends the tunnels of r in the order in which a round trip crosses
-// them. It also returns how many of them belong to the forward direction.
-func (r Route) AppendTunnels(tunnels []underlay.Tunnel) (result []underlay.Tunnel, forwardCount int) {
-	forwardTunnels, forwardCount := underlay.SplitPath(r.Source, r.Forward)
-	returnTunnels, returnCount := underlay.SplitPath(r.Return.Site, r.Return.Reverse(r.Source))
-	return append(append(tunnels, forwardTunnels[:forwardCount]...), returnTunnels[:returnCount]...), forwardCount
-}
-
 // appendTunnelLinks appends the links that a packet crosses in tunnel.
 func (m *Model) appendTunnelLinks(links []underlay.LinkID, tunnel underlay.Tunnel) []underlay.LinkID {
 	path := mesh.Path{Site: tunnel.To.Site, Local: tunnel.From.Index, Remote: tunnel.To.Index}
@@ -42,7 +23,7 @@ type Span[Class comparable] struct {
 // Trace divides interval, exactly, into the spans in which classify returns one
 // class for the route's true quality. A route delivers nothing while its
 // destination or a relay is not running, or while a NAT rebind blocks it. The
-// state of the source gateway is disregarded.
+// state of the source gateway is disregarded. A route with copies has the quality of the first copy to arrive.
 //
 // classify must be monotonic: if it gives two qualities the same class, it must give
 // that class to every quality between them. Trace then bisects only where the best and
@@ -51,14 +32,16 @@ type Span[Class comparable] struct {
 func Trace[Class comparable](m *Model, route Route, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
 	var spans []Span[Class]
 	for !interval.IsEmpty() {
-		segment := m.findSegment(route, interval.Start)
+		segment := m.findPairSegment(route, interval.Start)
 		spans = appendSpans(spans, &segment, history.Interval{Start: interval.Start, End: min(interval.End, segment.end)}, classify)
 		interval.Start = segment.end
 	}
 	return spans
 }
 
-func appendSpans[Class comparable](spans []Span[Class], segment *routeSegment, interval history.Interval, classify func(underlay.Quality) Class) []Span[Class] {
+func appendSpans[Class comparable](
+	spans []Span[Class], segment *pairSegment, interval history.Interval, classify func(underlay.Quality) Class,
+) []Span[Class] {
 	best, worst, splitTime := segment.computeBounds(interval)
 	class := classify(worst)
 	if splitTime != interval.Start && classify(best) != class {
@@ -74,12 +57,12 @@ func appendSpans[Class comparable](spans []Span[Class], segment *routeSegment, i
 
 // MeasureRoute returns the true quality of route at instant, by the rules of Trace.
 func (m *Model) MeasureRoute(route Route, instant time.Duration) underlay.Quality {
-	segment := m.findSegment(route, instant)
+	segment := m.findPairSegment(route, instant)
 	quality, _, _ := segment.computeBounds(history.NewClosedInterval(instant, instant))
 	return quality
 }
 
-// routeSegment is a route during a period in which only its links' queues and loss bursts change.
+// routeSegment is a route without copies during a period in which only its links' queues and loss bursts change.
 type routeSegment struct {
 	model     *Model
 	network   *underlay.Network
@@ -106,23 +89,27 @@ func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 	return segment
 }
 
-// computeBounds returns bounds on the route's quality during interval. splitTime is the median
-// change of the link that changes most often, or interval.Start if no link changes.
-func (s *routeSegment) computeBounds(interval history.Interval) (best, worst underlay.Quality, splitTime time.Duration) {
+// intervalSplit is the median change of the link that changes most often in an interval, or the interval's start if none changes.
+type intervalSplit struct {
+	time        time.Duration
+	changeCount int
+}
+
+// computeBounds returns bounds on the route's quality during interval.
+func (s *routeSegment) computeBounds(interval history.Interval) (best, worst underlay.Quality, split intervalSplit) {
 	initial := linkEffect{}.getQuality()
 	if !s.isBlocked {
 		best = underlay.Quality{Forward: initial, Reverse: initial}
 	}
-	worst, splitTime = best, interval.Start
-	maxChangeCount := 0
+	worst, split.time = best, interval.Start
 	tunnels, forwardCount := s.route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
 	for index, tunnel := range tunnels {
 		bestLoad, worstLoad := initial, initial
 		for _, id := range s.model.appendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
 			link := &s.model.links[id]
 			first, last := link.findIndex(interval.Start), link.findIndex(interval.End-1)
-			if last-first > maxChangeCount {
-				maxChangeCount, splitTime = last-first, link.starts[(first+last+1)/2]
+			if last-first > split.changeCount {
+				split = intervalSplit{time: link.starts[(first+last+1)/2], changeCount: last - first}
 			}
 			bounds := link.computeRange(first, last)
 			bestLoad, worstLoad = bestLoad.Append(bounds.best.getQuality()), worstLoad.Append(bounds.worst.getQuality())
@@ -134,5 +121,5 @@ func (s *routeSegment) computeBounds(interval history.Interval) (best, worst und
 		*bestDirection = bestDirection.Append(s.network.MeasureLoadedTunnel(tunnel, bestLoad))
 		*worstDirection = worstDirection.Append(s.network.MeasureLoadedTunnel(tunnel, worstLoad))
 	}
-	return best, worst, splitTime
+	return best, worst, split
 }

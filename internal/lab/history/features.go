@@ -9,10 +9,14 @@ import (
 // Feature names a part of the gateways that a run can switch off, to measure what it gains.
 type Feature string
 
-// FeatureRateControl is congestion reports and rate limits.
-const FeatureRateControl Feature = "rate-control"
+const (
+	// FeatureRateControl is congestion reports and rate limits.
+	FeatureRateControl Feature = "rate-control"
+	// FeatureRedundancy is copies on a second path.
+	FeatureRedundancy Feature = "redundancy"
+)
 
-var knownFeatures = []Feature{FeatureRateControl}
+var knownFeatures = []Feature{FeatureRateControl, FeatureRedundancy}
 
 // Features is a sorted set of features. A pointer to it is a command-line flag.
 type Features []Feature

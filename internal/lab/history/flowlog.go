@@ -28,15 +28,23 @@ type SiteFlowEvent struct {
 
 // HasPath reports whether the event gives the flow a path.
 func (e *FlowEvent) HasPath() bool {
-	return e.Kind == FlowPlaced || e.Kind == FlowMoved || e.Kind == FlowBound
+	return e.Kind == FlowPlaced || e.Kind == FlowMoved || e.Kind == FlowBound || e.Kind == FlowSecondPathChanged
 }
 
-// GetBinding returns the event's path, as the flow's source sees it, and its version.
+// GetCopyPath returns the path of second if it carries copies, and otherwise the zero Path.
+func GetCopyPath(second mesh.SecondPath) mesh.Path {
+	if !second.IsActive() {
+		return mesh.Path{}
+	}
+	return second.Path
+}
+
+// GetBinding returns the event's paths, as the flow's source sees them, and its version.
 func (e SiteFlowEvent) GetBinding() Binding {
 	if e.Site == e.Source {
-		return Binding{Path: e.Path, Version: e.Version}
+		return Binding{Path: e.Path, Second: e.Second, Version: e.Version}
 	}
-	return Binding{Path: e.Path.Reverse(e.Site), Version: e.Version}
+	return Binding{Path: e.Path.Reverse(e.Site), Second: e.Second.Reverse(e.Site), Version: e.Version}
 }
 
 // JoinFlows returns every flow with its events, in order of source and number. It adds

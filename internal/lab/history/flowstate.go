@@ -20,7 +20,8 @@ const (
 
 // Binding is the decision that one end of a flow follows. The zero value means none.
 type Binding struct {
-	Path    mesh.Path // as the source sees it
+	Path    mesh.Path       // as the source sees it
+	Second  mesh.SecondPath // likewise
 	Version uint64
 }
 
@@ -31,7 +32,8 @@ type FlowState struct {
 	Peer  Binding // what the site Owner.Path.Site holds
 	// ReturnPath carries the return traffic, as the source sees it. It is the most
 	// recent Peer.Path, or Owner.Path until the first binding arrives.
-	ReturnPath mesh.Path
+	ReturnPath   mesh.Path
+	ReturnSecond mesh.SecondPath // likewise
 	// SiteChoiceTime is when the source chose the site Owner.Path.Site.
 	SiteChoiceTime time.Duration
 }
@@ -99,10 +101,11 @@ func (e *flowEnds) applyEvent(event SiteFlowEvent) {
 	e.state.Peer = Binding{}
 	for _, binding := range e.peerBindings {
 		if binding.Path.Site == e.state.Owner.Path.Site {
-			e.state.Peer, e.state.ReturnPath, e.wasBound = binding, binding.Path, true
+			e.state.Peer, e.wasBound = binding, true
+			e.state.ReturnPath, e.state.ReturnSecond = binding.Path, binding.Second
 		}
 	}
 	if !e.wasBound {
-		e.state.ReturnPath = e.state.Owner.Path
+		e.state.ReturnPath, e.state.ReturnSecond = e.state.Owner.Path, e.state.Owner.Second
 	}
 }

@@ -55,6 +55,8 @@ const (
 	FlowMoved FlowEventKind = "moved"
 	// FlowBound is a binding that the destination installed or changed, or that a restarted source got back.
 	FlowBound FlowEventKind = "bound"
+	// FlowSecondPathChanged means that either end added, replaced, dropped, paused or resumed the second path, and kept the first.
+	FlowSecondPathChanged FlowEventKind = "second_path_changed"
 	// FlowRemoved means that the gateway no longer holds the flow. It need not be recorded after the flow's EndTime.
 	FlowRemoved FlowEventKind = "removed"
 	// FlowAborted means that the client abandoned the request, because the source gateway was stopped.
@@ -65,12 +67,13 @@ const (
 type FlowEvent struct {
 	Time time.Duration `json:"time_ns"` // read after it was received
 	FlowID
-	Kind           FlowEventKind `json:"kind"`
-	Path           mesh.Path     `json:"path,omitzero"` // as the recording site sees it
-	Reason         mesh.Reason   `json:"reason,omitzero"`
-	Provisional    bool          `json:"provisional,omitempty"`
-	Version        uint64        `json:"version,omitempty"`
-	MeasurementAge time.Duration `json:"measurement_age_ns,omitempty"`
+	Kind           FlowEventKind   `json:"kind"`
+	Path           mesh.Path       `json:"path,omitzero"`   // as the recording site sees it
+	Second         mesh.SecondPath `json:"second,omitzero"` // likewise
+	Reason         mesh.Reason     `json:"reason,omitzero"`
+	Provisional    bool            `json:"provisional,omitempty"`
+	Version        uint64          `json:"version,omitempty"`
+	MeasurementAge time.Duration   `json:"measurement_age_ns,omitempty"`
 }
 
 // AppliedVersion is a gateway's report of its applied version: one after each

@@ -137,9 +137,9 @@ func (v validator) validateFlow(flow *Flow, expectedNumber uint32) error {
 
 func (v validator) validateFlowEvent(site mesh.SiteID, event *FlowEvent) error {
 	err := cmp.Or(v.validateSiteID(event.Source),
-		validateChoice("kind", event.Kind, FlowPlaced, FlowRefused, FlowMoved, FlowBound, FlowRemoved, FlowAborted))
+		validateChoice("kind", event.Kind, FlowPlaced, FlowRefused, FlowMoved, FlowBound, FlowSecondPathChanged, FlowRemoved, FlowAborted))
 	if event.HasPath() {
-		err = cmp.Or(err, v.validatePath(site, event.Path))
+		err = cmp.Or(err, v.validatePath(site, event.Path), v.validateSecondPath(site, event))
 	}
 	switch {
 	case err != nil:
@@ -149,7 +149,17 @@ func (v validator) validateFlowEvent(site mesh.SiteID, event *FlowEvent) error {
 	case event.HasPath() && event.Path.Site != event.Source:
 		return fmt.Errorf("path ends at site %d, expected the flow's source %d", event.Path.Site, event.Source)
 	}
-	return validateChoice("kind at a destination", event.Kind, FlowBound, FlowRemoved)
+	return validateChoice("kind at a destination", event.Kind, FlowBound, FlowSecondPathChanged, FlowRemoved)
+}
+
+func (v validator) validateSecondPath(site mesh.SiteID, event *FlowEvent) error {
+	if !event.Second.Exists() {
+		return nil
+	}
+	if event.Second.Path.Site != event.Path.Site {
+		return fmt.Errorf("second path ends at site %d, expected the first path's site %d", event.Second.Path.Site, event.Path.Site)
+	}
+	return v.validatePath(site, event.Second.Path)
 }
 
 func validateSourceEvent(flows []Flow, event *FlowEvent) error {

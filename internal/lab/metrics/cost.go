@@ -141,8 +141,18 @@ func (a *analysis) measureCostRatio(snapshot groundtruth.Snapshot, sample costSa
 	if !best.exists() || best.cost <= 0 {
 		return 0, false
 	}
-	variables := a.getCostVariables(flow.Source, state.Owner.Path, a.MeasureRoute(getRoute(flow.Source, state), sample.instant))
-	return flowPolicy.Cost(&variables) / best.cost, true
+	return a.measureRouteCost(getRoute(flow.Source, state), flowPolicy, sample.instant) / best.cost, true
+}
+
+// measureRouteCost returns the true cost of route at instant. Of two paths that carry packets, the cheaper
+// counts: the cost of the first copy can be below that of the best path, which would hide other flows' excess in a mean.
+func (a *analysis) measureRouteCost(route groundtruth.Route, flowPolicy *policy.Policy, instant time.Duration) float64 {
+	if route.HasCopies() {
+		first := a.measureRouteCost(route.WithoutCopies(), flowPolicy, instant)
+		return min(first, a.measureRouteCost(route.GetSecondRoute(), flowPolicy, instant))
+	}
+	variables := a.getCostVariables(route.Source, route.Forward, a.MeasureRoute(route, instant))
+	return flowPolicy.Cost(&variables)
 }
 
 // costedPath is a path and its true cost, or the zero path with an infinite cost.

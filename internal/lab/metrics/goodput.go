@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/parallel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -25,15 +26,26 @@ type Goodput struct {
 
 // dataVolume holds byte counts of both directions of flows.
 type dataVolume struct {
-	offered, delivered float64
-	metered            float64 // counted once for each metered uplink
+	offered, sent, delivered float64 // each packet counted once
+	metered                  float64 // counted once for each metered uplink, copies included
+	copies, meteredCopies    float64
+	savedPacketCount         float64 // the packets of which only the second copy arrived
 }
 
 func (v *dataVolume) add(other dataVolume) {
 	v.offered, v.delivered, v.metered = v.offered+other.offered, v.delivered+other.delivered, v.metered+other.metered
+	v.sent, v.copies, v.meteredCopies = v.sent+other.sent, v.copies+other.copies, v.meteredCopies+other.meteredCopies
+	v.savedPacketCount += other.savedPacketCount
 }
 
-func (a *analysis) computeGoodput() (goodput Goodput, meteredDataGB float64) {
+// scale multiplies all but the offered bytes by factor.
+func (v *dataVolume) scale(factor float64) {
+	for _, field := range [...]*float64{&v.sent, &v.delivered, &v.metered, &v.copies, &v.meteredCopies, &v.savedPacketCount} {
+		*field *= factor
+	}
+}
+
+func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume) {
 	endpointSamples := a.groupEndpointSamples(a.window)
 	volumes := slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, func(flows []evaluatedFlow) []dataVolume {
 		volumes := make([]dataVolume, len(flows))
@@ -42,7 +54,6 @@ func (a *analysis) computeGoodput() (goodput Goodput, meteredDataGB float64) {
 		}
 		return volumes
 	})...)
-	var total dataVolume
 	var byPriority [len(goodput.ByPriority)]dataVolume
 	for index, volume := range volumes {
 		flowPolicy, _ := a.GetPolicy(a.flows[index].Policy, a.flows[index].counted.Start)
@@ -55,8 +66,13 @@ func (a *analysis) computeGoodput() (goodput Goodput, meteredDataGB float64) {
 			goodput.ByPriority[priority] = new(roundToThousandths(computePercent(volume.delivered, volume.offered)))
 		}
 	}
+	return goodput, total
+}
+
+// convertToGigabytes rounds byteCount to kilobytes.
+func convertToGigabytes(byteCount float64) float64 {
 	const bytesPerKilobyte = 1000
-	return goodput, math.Round(total.metered/bytesPerKilobyte) * bytesPerKilobyte / bytesPerGigabyte
+	return math.Round(byteCount/bytesPerKilobyte) * bytesPerKilobyte / bytesPerGigabyte
 }
 
 func (a *analysis) measureVolume(flow *evaluatedFlow, endpointSamples map[history.FlowID][]history.EndpointSample) dataVolume {
@@ -73,7 +89,7 @@ func (a *analysis) measureVolume(flow *evaluatedFlow, endpointSamples map[histor
 	// Only its endpoints show how far a real TCP connection backed off.
 	if flow.Elastic && a.History.Run.DataPlane == history.DataPlanePackets && volume.delivered > 0 {
 		share := min(1, sumReceivedBytes(flow.collectEndpointSamples(endpointSamples))/volume.delivered)
-		volume.delivered, volume.metered = share*volume.delivered, share*volume.metered
+		volume.scale(share)
 	}
 	return volume
 }
@@ -81,9 +97,26 @@ func (a *analysis) measureVolume(flow *evaluatedFlow, endpointSamples map[histor
 // getByteRate returns the bytes per second that flow offers in each direction.
 func getByteRate(flow *evaluatedFlow) float64 { return float64(flow.Rate) / 8 }
 
-// measureRouteVolume returns what flow delivered on route during interval. A metered
-// uplink counts all that its own site sends, and otherwise what is delivered.
-func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) (volume dataVolume) {
+// measureRouteVolume returns what flow sent and delivered on route during interval.
+func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Route, interval history.Interval) dataVolume {
+	volume := a.measureDirections(flow, route.WithoutCopies(), interval, [2]bool{true, true})
+	if !route.HasCopies() {
+		return volume
+	}
+	copies := a.measureDirections(flow, route.GetSecondRoute(), interval, [2]bool{route.ForwardCopy.Site != 0, route.ReturnCopy.Site != 0})
+	savedBytes := a.measureDirections(flow, route, interval, [2]bool{true, true}).delivered - volume.delivered
+	volume.add(dataVolume{delivered: savedBytes, metered: copies.metered, copies: copies.sent, meteredCopies: copies.metered})
+	if savedBytes > 0 {
+		volume.savedPacketCount = savedBytes / getByteRate(flow) * traffic.GetPacketRate(flow.Rate, flow.Elastic)
+	}
+	return volume
+}
+
+// measureDirections returns the volume of the forward and the return direction of route, where isIncluded is true.
+// A metered uplink of the first paths counts all that its own site sends, and otherwise what is delivered.
+func (a *analysis) measureDirections(
+	flow *evaluatedFlow, route groundtruth.Route, interval history.Interval, isIncluded [2]bool,
+) (volume dataVolume) {
 	getDeliveries := func(quality underlay.Quality) [2]float64 {
 		forward, reverse := quality.Forward.MeanDelivery, quality.Reverse.MeanDelivery
 		return [2]float64{math.Round(forward * deliverySteps), math.Round(reverse * deliverySteps)}
@@ -92,6 +125,9 @@ func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Rou
 	paths := [2]mesh.Path{route.Forward, route.Return.Reverse(route.Source)}
 	for _, span := range groundtruth.Trace(a.Model, route, interval, getDeliveries) {
 		for direction, sender := range senders {
+			if !isIncluded[direction] {
+				continue
+			}
 			path, sent := paths[direction], 0.0
 			for part, withheld := range a.SplitByThrottle(flow.Flow, route, span.Interval) {
 				sendingTime := part.Length()
@@ -101,6 +137,7 @@ func (a *analysis) measureRouteVolume(flow *evaluatedFlow, route groundtruth.Rou
 				sent += getByteRate(flow) * sendingTime.Seconds() * (1 - withheld[direction])
 			}
 			delivered := sent * span.Class[direction] / deliverySteps
+			volume.sent += sent
 			volume.delivered += delivered
 			volume.metered += delivered * float64(a.countMeteredUplinks(sender, path))
 			if a.Topology.Uplink(scenario.UplinkID{Site: sender, Index: path.Local}).Metered && a.IsRunning(sender, span.Start) {

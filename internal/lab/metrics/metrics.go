@@ -19,6 +19,7 @@ type Metrics struct {
 	AllRoutingMs  float64 `json:"all_routing_ms"`
 	FlowMetrics
 	GoodputPercent Goodput                `json:"goodput_percent"`
+	Redundancy     Redundancy             `json:"redundancy"`
 	MeteredDataGB  float64                `json:"metered_data_gb"`
 	Policies       map[string]FlowMetrics `json:"policies"`
 	Decisions      Decisions              `json:"decisions"`
@@ -49,7 +50,11 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 		metrics.MeanPeerCount, metrics.AllRoutingMs = a.computeMeanPeerCount(), a.computeAllRoutingTime()
 	})
 	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
-	tasks.Go(func() { metrics.GoodputPercent, metrics.MeteredDataGB = a.computeGoodput() })
+	tasks.Go(func() {
+		goodput, volume := a.computeGoodput()
+		metrics.GoodputPercent, metrics.MeteredDataGB = goodput, convertToGigabytes(volume.metered)
+		metrics.Redundancy = a.computeRedundancy(volume)
+	})
 	tasks.Go(func() { metrics.Decisions = a.computeDecisions() })
 	tasks.Go(func() { metrics.Events, series.Recoveries, series.Recovered = a.computeEvents() })
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
@@ -82,17 +83,22 @@ func (f *evaluatedFlow) isReachableUntil(onsetIndex int, instant time.Duration) 
 func (a *analysis) findResponsibleFault(flow *evaluatedFlow, onset breach) *groundtruth.Activation {
 	route := onset.route
 	flowPolicy, _ := a.GetPolicy(flow.Policy, onset.Start)
-	healthyQuality := underlay.Quality{
-		Forward: a.HealthyNetwork.MeasurePath(route.Source, route.Forward, underlay.EmptyQueues).Forward,
-		Reverse: a.HealthyNetwork.MeasurePath(route.Source, route.Return, underlay.EmptyQueues).Reverse,
-	}
-	if classifyQuality(flowPolicy.SLA, healthyQuality) != causeNone {
+	if !a.meetsSLAWhenHealthy(route, flowPolicy.SLA) {
 		return nil
 	}
 	if fault := a.findEarlyProcessFault(route, onset.Start); fault != nil {
 		return fault
 	}
 	return a.FindLatestActivation(route, onset.Start)
+}
+
+// meetsSLAWhenHealthy reports whether the first or the second paths of route meet sla without faults and load.
+func (a *analysis) meetsSLAWhenHealthy(route groundtruth.Route, sla policy.SLA) bool {
+	quality := underlay.Quality{
+		Forward: a.HealthyNetwork.MeasurePath(route.Source, route.Forward, underlay.EmptyQueues).Forward,
+		Reverse: a.HealthyNetwork.MeasurePath(route.Source, route.Return, underlay.EmptyQueues).Reverse,
+	}
+	return classifyQuality(sla, quality) == causeNone || route.HasCopies() && a.meetsSLAWhenHealthy(route.GetSecondRoute(), sla)
 }
 
 // findEarlyProcessFault returns the kill or pause that had stopped a gateway on route at instant although its

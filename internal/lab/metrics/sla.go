@@ -167,5 +167,8 @@ func (e flowEvaluator) addRateLimitBreaches(flow *evaluatedFlow, state history.F
 }
 
 func getRoute(source mesh.SiteID, state history.FlowState) groundtruth.Route {
-	return groundtruth.Route{Source: source, Forward: state.Owner.Path, Return: state.ReturnPath}
+	return groundtruth.Route{
+		Source: source, Forward: state.Owner.Path, Return: state.ReturnPath,
+		ForwardCopy: history.GetCopyPath(state.Owner.Second), ReturnCopy: history.GetCopyPath(state.ReturnSecond),
+	}
 }

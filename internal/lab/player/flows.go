@@ -29,6 +29,7 @@ type liveFlow struct {
 	number        uint32
 	state         flowState
 	path          mesh.Path // zero unless state is flowPlaced
+	copyPath      mesh.Path // zero unless the flow also sends copies
 	gatewayFlowID uint64
 	planned       traffic.Flow
 	requestTime   time.Duration
@@ -87,7 +88,7 @@ func (s *Site) HandleFlowEvent(event history.FlowEvent, gatewayFlowID uint64) {
 	if event.Kind == history.FlowBound {
 		s.options.Client.ClaimFlow(gatewayFlowID, flow.planned.Rate)
 	}
-	s.setFlowPath(flow, event.Path)
+	s.setFlowPaths(flow, event.Path, history.GetCopyPath(event.Second))
 }
 
 // endDueFlows closes the flows whose planned end has passed. A pending flow is closed when its decision arrives.
@@ -116,7 +117,7 @@ func (s *Site) abortFlow(now time.Duration, flow *liveFlow) {
 }
 
 func (s *Site) deleteFlow(flow *liveFlow) {
-	s.setFlowPath(flow, mesh.Path{})
+	s.setFlowPaths(flow, mesh.Path{}, mesh.Path{})
 	delete(s.flows, flow.number)
 }
 
@@ -129,7 +130,7 @@ func (s *Site) markFlowsLost(now time.Duration) {
 		case flowPlaced:
 			flow.state = flowLost
 			s.recordOwnEvent(now, flow, history.FlowRemoved)
-			s.setFlowPath(flow, mesh.Path{})
+			s.setFlowPaths(flow, mesh.Path{}, mesh.Path{})
 		case flowLost:
 		}
 	}
@@ -151,10 +152,10 @@ func (s *Site) recordOwnEvent(now time.Duration, flow *liveFlow, kind history.Fl
 	s.options.Recorder.RecordFlowEvent(history.FlowEvent{Time: now, FlowID: id, Kind: kind})
 }
 
-// setFlowPath moves the load of flow to path, which is zero for no path.
-func (s *Site) setFlowPath(flow *liveFlow, path mesh.Path) {
+// setFlowPaths moves the load of flow to path, and that of its copies to copyPath. Each is zero for no path.
+func (s *Site) setFlowPaths(flow *liveFlow, path, copyPath mesh.Path) {
 	s.reportLoad(flow, -flow.planned.Rate)
-	flow.path = path
+	flow.path, flow.copyPath = path, copyPath
 	if s.options.OnFlowPath != nil {
 		s.options.OnFlowPath(flow.number, path)
 	}
@@ -162,15 +163,20 @@ func (s *Site) setFlowPath(flow *liveFlow, path mesh.Path) {
 }
 
 func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
-	if flow.path == (mesh.Path{}) {
+	s.reportPathLoad(flow, flow.path, rate)
+	s.reportPathLoad(flow, flow.copyPath, rate)
+}
+
+func (s *Site) reportPathLoad(flow *liveFlow, path mesh.Path, rate units.Rate) {
+	if path == (mesh.Path{}) {
 		return
 	}
 	load := shaping.FlowLoad{
-		Source: s.options.Site, Path: flow.path, Rate: rate, Elastic: flow.planned.Elastic,
+		Source: s.options.Site, Path: path, Rate: rate, Elastic: flow.planned.Elastic,
 		Priority: uint8(s.options.Genesis.Policies.ByName(flow.planned.Policy).Priority),
 	}
 	s.options.OnFlowLoad(load)
-	load.Source, load.Path = flow.path.Site, flow.path.Reverse(s.options.Site)
+	load.Source, load.Path = path.Site, path.Reverse(s.options.Site)
 	s.options.OnFlowLoad(load)
 }
 

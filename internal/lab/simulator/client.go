@@ -25,7 +25,7 @@ func (c apiClient) OpenFlow(request player.OpenRequest) {
 	c.node.process.queueCall(func(now mesh.Time, g *gateway.Gateway) {
 		_, err := g.Flows().Open(now, flow.Request{
 			Destination: request.Destination, Policy: g.Config().Policies.ByName(request.Policy),
-			Rate: request.Rate, Tuple: request.Tuple,
+			Rate: request.Rate, Tuple: request.Tuple, SupportsSecondPath: c.node.simulation.options.hasRedundancy(),
 		})
 		if err != nil {
 			id := history.FlowID{Source: c.node.site.ID, Number: request.Number}
@@ -74,7 +74,7 @@ func (n *node) handleFlowEvent(event flow.Event) {
 	}
 	decision := event.Decision
 	record := history.FlowEvent{
-		Time: n.now, FlowID: id, Kind: convertEventKind(event), Path: decision.Path, Reason: decision.Reason,
+		Time: n.now, FlowID: id, Kind: convertEventKind(event), Path: decision.Path, Second: decision.Second, Reason: decision.Reason,
 		Provisional: decision.Provisional, Version: decision.Version, MeasurementAge: decision.MeasurementAge,
 	}
 	if n.dataPlane != nil {
@@ -96,6 +96,8 @@ func convertEventKind(event flow.Event) history.FlowEventKind {
 		return history.FlowMoved
 	case flow.EventRestored, flow.EventBound, flow.EventRebound:
 		return history.FlowBound
+	case flow.EventSecondPathChanged:
+		return history.FlowSecondPathChanged
 	default:
 		return history.FlowRemoved
 	}

@@ -66,3 +66,7 @@ func (o *Options) applyDefaults(siteCount int) error {
 	}
 	return nil
 }
+
+func (o *Options) hasRedundancy() bool {
+	return !o.DisabledFeatures.Contains(history.FeatureRedundancy)
+}

@@ -61,6 +61,7 @@ func (n *node) startProcess() error {
 		TickInterval:       sim.options.TickInterval,
 		IdleProbeInterval:  sim.options.IdleProbeInterval,
 		DisableRateControl: sim.options.DisabledFeatures.Contains(history.FeatureRateControl),
+		DisableRedundancy:  !sim.options.hasRedundancy(),
 		Seed:               sim.scenario.DeriveSeed("gateway started at "+n.now.String(), int(n.site.ID)),
 		Storage:            &p.executor.storage,
 		Executor:           &p.executor,
@@ -71,6 +72,7 @@ func (n *node) startProcess() error {
 	if err != nil {
 		return fmt.Errorf("start the gateway: %w", err)
 	}
+	p.gateway.SetAcceptsCopies(sim.options.hasRedundancy())
 	if n.dataPlane != nil {
 		p.gateway.SetDataPlane(modelledForwarder{n})
 	}
