@@ -75,7 +75,6 @@ type Gateway struct {
 
 	hasRateControl bool
 	hasRedundancy  bool
-	acceptsCopies  bool
 
 	queries   *query.Service
 	plane     *replication.Plane
@@ -145,6 +144,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g.steering = steering.New(now, steering.Options{
 		Strategy: options.Strategy, Config: active, Random: random,
 		Prober: g.prober, Sender: g.transport,
+		MeteredCopyBytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay),
 	})
 	g.flows = flow.NewTable(now, flow.Options{
 		Storage: options.Storage, Executor: options.Executor,
@@ -153,6 +153,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	})
 	g.rates = ratecontrol.New(ratecontrol.Options{Site: options.Site, Config: active, Flows: g.flows, Sender: g.transport})
 	g.steering.SetFlowTable(g.flows)
+	g.SetAcceptsCopies(false)
 	g.applyState(now, g.plane.State())
 	g.setStandingProbes(active)
 	g.activateServiceSites(now, active)

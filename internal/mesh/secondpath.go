@@ -21,3 +21,20 @@ func (s SecondPath) Reverse(localSite SiteID) SecondPath {
 	}
 	return s
 }
+
+// CopyState is what a site tells its peers about the copies that one of its uplinks may carry.
+type CopyState uint8
+
+const (
+	// CopiesAccepted means that more flows may send copies on the uplink.
+	CopiesAccepted CopyState = iota
+	// CopiesFull means that copies take their whole share of the uplink's capacity. Those that are being sent continue.
+	CopiesFull
+	// CopiesCapped means that a metered uplink has reached its daily cap, which applies to policies with automatic redundancy.
+	CopiesCapped
+	// CopiesRefused means that the site's data plane cannot send or discard copies.
+	CopiesRefused
+)
+
+// CopyStates holds the CopyState of each uplink of a site.
+type CopyStates [MaxUplinks]CopyState

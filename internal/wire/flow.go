@@ -17,7 +17,7 @@ const (
 )
 
 // MaxFlowRecordSize bounds the encoded length of one FlowRecord.
-const MaxFlowRecordSize = 96
+const MaxFlowRecordSize = 102
 
 // FlowUpdate is the header of a message that carries the current state of some flows.
 //
@@ -48,6 +48,7 @@ const (
 //
 //	kind and field mask (1) | ID - previous ID (signed)
 //	decision: relay | four uplink indexes (1) | reason and flags (1) | version | site epoch (1), unless it is 0
+//	          | relay and uplink indexes of the second path, if there is one
 //	class:    policy | service
 //	rate
 //	dwell:    flags and default uplink indexes (1) | remaining time in units of FlowDwellUnit
@@ -69,7 +70,9 @@ type FlowRecord struct {
 // FlowDecision is the part of a FlowRecord that a move changes.
 type FlowDecision struct {
 	Version     uint64
-	Path        mesh.Path // Site is 0: the remote site is the receiver
+	Path        mesh.Path       // Site is 0: the remote site is the receiver
+	Second      mesh.SecondPath // likewise; zero unless HasSecond
+	HasSecond   bool
 	Reason      mesh.Reason
 	Provisional bool
 	SiteEpoch   uint8 // the number of moves to another site, modulo 256
@@ -106,7 +109,9 @@ const (
 	flowHasDefaultPath = 0x10
 	flowIsUnconfirmed  = 0x20
 
-	flowReasonMask    = 0x3f
+	flowReasonMask    = 0x0f
+	flowHasSecondPath = 0x10
+	flowIsPaused      = 0x20
 	flowIsProvisional = 0x40
 	flowHasSiteEpoch  = 0x80
 
@@ -175,20 +180,39 @@ func (w *FlowUpdateWriter) appendTuple(tuple *FlowTuple) byte {
 }
 
 func appendFlowDecision(message []byte, decision FlowDecision) []byte {
-	path, reason := decision.Path, byte(decision.Reason)
+	reason := byte(decision.Reason)
+	if decision.HasSecond {
+		reason |= flowHasSecondPath
+	}
+	if decision.Second.IsPaused {
+		reason |= flowIsPaused
+	}
 	if decision.Provisional {
 		reason |= flowIsProvisional
 	}
 	if decision.SiteEpoch != 0 {
 		reason |= flowHasSiteEpoch
 	}
-	message = binary.AppendUvarint(message, uint64(path.Relay))
-	message = append(message, byte(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut), reason)
+	message = append(appendFlowPath(message, decision.Path), reason)
 	message = binary.AppendUvarint(message, decision.Version)
 	if decision.SiteEpoch != 0 {
 		message = append(message, decision.SiteEpoch)
 	}
+	if decision.HasSecond {
+		message = appendFlowPath(message, decision.Second.Path)
+	}
 	return message
+}
+
+func appendFlowPath(message []byte, path mesh.Path) []byte {
+	message = binary.AppendUvarint(message, uint64(path.Relay))
+	return append(message, byte(path.Local<<6|path.Remote<<4|path.RelayIn<<2|path.RelayOut))
+}
+
+func readFlowPath(reader *Reader) mesh.Path {
+	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
+	uplinks := mesh.UplinkIndex(reader.ReadUint8())
+	return mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3}
 }
 
 func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
@@ -249,16 +273,19 @@ func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
 }
 
 func readFlowDecision(reader *Reader) FlowDecision {
-	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
-	uplinks, reason := mesh.UplinkIndex(reader.ReadUint8()), reader.ReadUint8()
+	path, reason := readFlowPath(reader), reader.ReadUint8()
 	decision := FlowDecision{
-		Path:        mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3},
+		Path:        path,
+		HasSecond:   reason&flowHasSecondPath != 0,
 		Reason:      mesh.Reason(reason & flowReasonMask),
 		Provisional: reason&flowIsProvisional != 0,
 		Version:     reader.ReadUvarint(),
 	}
 	if reason&flowHasSiteEpoch != 0 {
 		decision.SiteEpoch = reader.ReadUint8()
+	}
+	if decision.HasSecond {
+		decision.Second = mesh.SecondPath{Path: readFlowPath(reader), IsPaused: reason&flowIsPaused != 0}
 	}
 	return decision
 }

@@ -46,7 +46,7 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 //
 //	type 1, flags 1, sequence number 2, send time 3, next interval 1, version varint
 //	echo, optional:          send time 3, hold time 3, packet count 3, lost count 2
-//	uplink status, optional: drained set (high four bits) and down set 1
+//	uplink status, optional: drained set (high four bits) and down set 1, copy states (two bits each) 1
 //	reports, optional:       count 1; each has kind (three bits), uplink (two) and span (three) 1, age 1, lower bound 1, mean 1
 //	each withdrawal:         varint of the service ID times 4, plus the state
 type Probe struct {
@@ -88,6 +88,7 @@ const PacketCountModulus = 1 << 24
 // UplinkStatus lists the sender's uplinks whose paths must be tested before they take flows, and those that must not take any.
 type UplinkStatus struct {
 	Down, Drained mesh.UplinkSet
+	Copies        mesh.CopyStates
 }
 
 // Report is the sender's estimate of one of its risk groups. A group without a fault has none.
@@ -156,6 +157,8 @@ func (p *Probe) Append(buffer []byte) []byte {
 	if p.Uplinks != (UplinkStatus{}) {
 		buffer[flagsIndex] |= probeFlagUplinks
 		buffer = append(buffer, byte(p.Uplinks.Drained<<mesh.MaxUplinks|p.Uplinks.Down))
+		copies := p.Uplinks.Copies
+		buffer = append(buffer, byte(copies[0]|copies[1]<<2|copies[2]<<4|copies[3]<<6))
 	}
 	if len(p.Reports) > 0 {
 		buffer[flagsIndex] |= probeFlagReports
@@ -197,6 +200,8 @@ func ParseProbe(message []byte) (Probe, error) {
 	if flags&probeFlagUplinks != 0 {
 		sets := mesh.UplinkSet(reader.ReadUint8())
 		probe.Uplinks = UplinkStatus{Down: sets & mesh.AllUplinks, Drained: sets >> mesh.MaxUplinks}
+		copies := mesh.CopyState(reader.ReadUint8())
+		probe.Uplinks.Copies = mesh.CopyStates{copies & 3, copies >> 2 & 3, copies >> 4 & 3, copies >> 6}
 	}
 	if flags&probeFlagReports != 0 {
 		for range min(int(reader.ReadUint8()), reader.Len()+1) {

@@ -179,7 +179,11 @@ func (s *testSite) PlaceFlow(mesh.Time, mesh.Destination, *policy.Policy, mesh.T
 	return s.decision
 }
 
-func (s *testSite) AddGroup(mesh.Time, *flow.Group)    {}
+func (*testSite) AddSecondPath(_ mesh.Time, decision mesh.Decision, _ *policy.Policy) mesh.Decision {
+	return decision
+}
+
+func (*testSite) AddGroup(mesh.Time, *flow.Group)      {}
 func (s *testSite) RemoveGroup(mesh.Time, *flow.Group) {}
 
 func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {

@@ -42,7 +42,7 @@ const (
 	sequenceAcknowledged = math.MaxUint64
 )
 
-// Flow is an owned flow or an inbound binding. Its 112 bytes fill an allocator size class.
+// Flow is an owned flow or an inbound binding. Its 128 bytes fill an allocator size class.
 type Flow struct {
 	id           ID
 	group        *Group       // nil unless statePlaced
@@ -56,6 +56,7 @@ type Flow struct {
 	// state and, for an inbound binding, that of the last message applied.
 	sequence     uint64
 	path         mesh.Path
+	secondPath   mesh.Path
 	policy       policy.ID
 	service      mesh.ServiceID
 	client       ClientID
@@ -66,6 +67,10 @@ type Flow struct {
 	siteEpoch    uint8 // the number of moves to another site, modulo 256
 	state        flowState
 	reason       mesh.Reason
+
+	isCopyingPaused    bool
+	supportsSecondPath bool // see Request
+	mayHaveSecondPath  bool // see updateEligibility
 }
 
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before
@@ -102,7 +107,7 @@ func (f *Flow) getEffectiveDecision() Decision {
 		return f.move.previous
 	}
 	return Decision{
-		Decision: mesh.Decision{Path: f.path, Reason: f.reason},
+		Decision: mesh.Decision{Path: f.path, Second: f.getSecondPath(), Reason: f.reason},
 		Version:  f.version, Provisional: f.hasFlag(flagProvisional), Time: f.decisionTime,
 	}
 }
@@ -112,6 +117,7 @@ func (f *Flow) hasFlag(flags flowFlags) bool { return f.flags&flags != 0 }
 
 func (f *Flow) setDecision(decision *Decision) {
 	f.path, f.reason, f.version, f.decisionTime = decision.Path, decision.Reason, decision.Version, decision.Time
+	f.secondPath, f.isCopyingPaused = decision.Second.Path, decision.Second.IsPaused
 	f.flags &^= flagProvisional
 	if decision.Provisional {
 		f.flags |= flagProvisional

@@ -9,10 +9,11 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Group is a non-empty set of owned flows with one path, destination and policy. Only the table
+// Group is a non-empty set of owned flows with the same paths, destination and policy. Only the table
 // modifies its fields. Flows whose policy or service was deleted keep a group of their own.
 type Group struct {
 	Path        mesh.Path
+	Second      mesh.SecondPath
 	Destination mesh.Destination
 	Policy      *policy.Policy
 
@@ -27,10 +28,14 @@ type Group struct {
 }
 
 type groupKey struct {
-	path    mesh.Path
-	policy  policy.ID
-	service mesh.ServiceID
+	paths             pathPair
+	policy            policy.ID
+	service           mesh.ServiceID
+	mayHaveSecondPath bool
 }
+
+// MayHaveSecondPath reports whether the data plane and the rate of each flow allow a second path.
+func (g *Group) MayHaveSecondPath() bool { return g.key.mayHaveSecondPath }
 
 // Len returns the number of flows.
 func (g *Group) Len() int { return len(g.flows) }
@@ -89,7 +94,8 @@ func (g *Group) extendDwellBounds(dwellEnd mesh.Time) {
 func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
 	group := t.groups[key]
 	if group == nil {
-		group = &Group{Path: key.path, key: key, peer: t.getPeer(now, key.path.Site), earliestDwellEnd: mesh.Never}
+		group = &Group{Path: key.paths.first, Second: key.paths.second, key: key, earliestDwellEnd: mesh.Never}
+		group.peer = t.getPeer(now, group.Path.Site)
 		group.Destination, group.Policy = t.resolveGroupKey(key)
 	}
 	return group
@@ -99,7 +105,7 @@ func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy)
 	if key.service != 0 && t.config.Service(key.service) != nil {
 		return mesh.Destination{Service: key.service}, t.resolvePolicy(key.policy)
 	}
-	return mesh.Destination{Site: key.path.Site}, t.resolvePolicy(key.policy)
+	return mesh.Destination{Site: key.paths.first.Site}, t.resolvePolicy(key.policy)
 }
 
 func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
@@ -111,7 +117,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 	group.flows.add(flow)
 	group.rate += flow.rate
 	group.extendDwellBounds(flow.dwellEnd)
-	t.uplinks[group.Path.Local].add(flow)
+	t.uplinks.add(flow)
 	if group.Len() == 1 {
 		t.groups[group.key] = group
 		group.peerIndex = int32(len(group.peer.groups))
@@ -125,7 +131,7 @@ func (t *Table) leaveGroup(now mesh.Time, flow *Flow) {
 	flow.group = nil
 	group.flows.remove(flow)
 	group.rate -= flow.rate
-	t.uplinks[group.Path.Local].remove(flow)
+	t.uplinks.remove(flow)
 	if group.Len() == 0 {
 		delete(t.groups, group.key)
 		groups, lastIndex := group.peer.groups, len(group.peer.groups)-1

@@ -22,14 +22,15 @@ func (t *Table) MeasureLoad(path mesh.Path) (load Load) {
 	if peer == nil {
 		return load
 	}
+	active := mesh.SecondPath{Path: path}
 	for _, group := range peer.groups {
-		if group.Path == path {
+		if group.Path == path || group.Second == active {
 			load.addFlows(group.Policy, group.rate)
 		}
 	}
 	stride := 1 + len(peer.inbound)/maxLoadSampleCount
 	for index := 0; index < len(peer.inbound); index += stride {
-		if flow := peer.inbound[index]; flow.path == path {
+		if flow := peer.inbound[index]; flow.path == path || flow.getSecondPath() == active {
 			load.addFlows(t.resolvePolicy(flow.policy), flow.rate*units.Rate(stride))
 		}
 	}
@@ -39,4 +40,22 @@ func (t *Table) MeasureLoad(path mesh.Path) (load Load) {
 func (l *Load) addFlows(flowPolicy *policy.Policy, rate units.Rate) {
 	l.Rates[flowPolicy.Priority] += rate
 	l.HasFlows, l.HasNonCriticalFlows = true, l.HasNonCriticalFlows || !flowPolicy.IsCritical()
+}
+
+// uplinkLoads sums the owned flows and the inbound bindings on each local uplink.
+type uplinkLoads [mesh.MaxUplinks]struct {
+	rate, copyRate units.Rate
+	flowCount      int
+}
+
+func (l *uplinkLoads) add(flow *Flow)    { l.addMultiple(flow, 1) }
+func (l *uplinkLoads) remove(flow *Flow) { l.addMultiple(flow, -1) }
+
+func (l *uplinkLoads) addMultiple(flow *Flow, factor int) {
+	rate := flow.rate * units.Rate(factor)
+	l[flow.path.Local].rate += rate
+	l[flow.path.Local].flowCount += factor
+	if flow.getSecondPath().IsActive() {
+		l[flow.secondPath.Local].copyRate += rate
+	}
 }

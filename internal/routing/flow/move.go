@@ -25,13 +25,13 @@ type groupMove struct {
 }
 
 // Move applies decision to an owned flow and reports whether the flow changed groups. EventMoved follows the acknowledgement.
-// It refuses within the dwell time unless the reason is ReasonPathFailed.
+// It refuses a path change within the dwell time unless the reason is ReasonPathFailed.
 func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
-	if flow.group == nil || !isPathChange(flow.group, decision) || (now < flow.dwellEnd && decision.Reason != mesh.ReasonPathFailed) {
+	if flow.group == nil || !isNewDecision(flow.group, decision) || (now < flow.dwellEnd && !overridesDwell(flow.group, decision)) {
 		return false
 	}
 	stampedDecision := t.stampDecision(now, decision)
-	t.moveFlow(now, flow, t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service}), &stampedDecision)
+	t.moveFlow(now, flow, t.getGroup(now, flow.newGroupKey(getPathPair(&decision))), &stampedDecision)
 	return true
 }
 
@@ -39,7 +39,7 @@ func (t *Table) Move(now mesh.Time, flow *Flow, decision mesh.Decision) bool {
 // following calls of Advance continue it, critical policies first. Another call replaces
 // the decision. If the decision becomes stale, the move stops and IsMoving becomes false.
 func (t *Table) MoveGroup(now mesh.Time, group *Group, decision mesh.Decision) {
-	t.startGroupMove(now, group, decision, decision.Reason == mesh.ReasonPathFailed)
+	t.startGroupMove(now, group, decision, overridesDwell(group, decision))
 }
 
 // MoveMovable is MoveGroup restricted to the flows whose dwell time has expired, whatever the reason.
@@ -48,7 +48,7 @@ func (t *Table) MoveMovable(now mesh.Time, group *Group, decision mesh.Decision)
 }
 
 func (t *Table) startGroupMove(now mesh.Time, group *Group, decision mesh.Decision, overridesDwell bool) {
-	if group.Len() == 0 || !isPathChange(group, decision) || (!overridesDwell && !group.HasMovableFlow(now)) {
+	if group.Len() == 0 || !isNewDecision(group, decision) || (!overridesDwell && !group.HasMovableFlow(now)) {
 		return
 	}
 	wasQueued := group.IsMoving()
@@ -65,8 +65,12 @@ func (t *Table) startGroupMove(now mesh.Time, group *Group, decision mesh.Decisi
 	}
 }
 
-func isPathChange(group *Group, decision mesh.Decision) bool {
-	return decision.Path.Site != 0 && decision.Path != group.Path
+func isNewDecision(group *Group, decision mesh.Decision) bool {
+	return decision.Path.Site != 0 && getPathPair(&decision) != group.key.paths
+}
+
+func overridesDwell(group *Group, decision mesh.Decision) bool {
+	return decision.Reason == mesh.ReasonPathFailed || !group.key.paths.isPathChange(getPathPair(&decision))
 }
 
 // continueGroupMoves spends the rest of this wake-up's budget and then renews it.
@@ -98,7 +102,9 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 		return
 	}
 
-	target := t.getGroup(now, groupKey{decision.Path, group.key.policy, group.key.service})
+	key := group.key
+	key.paths = getPathPair(&decision.Decision)
+	target := t.getGroup(now, key)
 	move.cursor = min(move.cursor, group.Len())
 	flowCount := min(move.cursor, t.moveBudget)
 	t.moveBudget -= flowCount
@@ -124,17 +130,24 @@ func (t *Table) continueGroupMove(now mesh.Time, group *Group) {
 }
 
 func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Decision) {
+	if flow.group.key.paths.hasSamePaths(target.key.paths) {
+		t.setCopyingPaused(now, flow, target)
+		return
+	}
 	previous, previousPeer := flow.getEffectiveDecision(), flow.group.peer
 	if previousPeer != target.peer {
 		t.recordSiteChange(now, previousPeer.site)
 	}
-	if decision.Path == previous.Path {
-		// The local site has not left this path, so no event follows that could report another version.
-		reverted := *decision
-		reverted.Version, reverted.Provisional = previous.Version, previous.Provisional
-		flow.move, decision = nil, &reverted
+	if target.key.paths.hasSamePaths(getPathPair(&previous.Decision)) {
+		flow.move = nil
 	} else {
 		flow.move = t.newPendingMove(now, flow, decision)
+	}
+	if flow.move == nil || flow.move.keepsVersion {
+		// The flow takes no new path, so it stays under the version that chose those that it has.
+		unchanged := *decision
+		unchanged.Version, unchanged.Provisional = previous.Version, previous.Provisional
+		decision = &unchanged
 	}
 	if previousPeer != target.peer {
 		// The site that carries the flow keeps its binding until the move takes effect: see closeAtPreviousSite.
@@ -152,6 +165,9 @@ func (t *Table) moveFlow(now mesh.Time, flow *Flow, target *Group, decision *Dec
 	flow.dwellEnd = mesh.Never
 	t.joinGroup(now, flow, target)
 	t.enqueueDecision(now, target.peer, flow, mesh.Urgent)
+	if flow.move == nil && previous.Second != target.Second {
+		t.emitEvent(now, flow, Event{Kind: EventSecondPathChanged, PreviousPath: flow.path, PreviousSecond: previous.Second})
+	}
 }
 
 // prefetchFlows loads flows into the processor's cache. The cache misses of this short loop

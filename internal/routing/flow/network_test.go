@@ -125,6 +125,10 @@ func (s *testSite) PlaceFlow(_ mesh.Time, destination mesh.Destination, _ *polic
 	return mesh.Decision{Path: newPath(max(destination.Site, 1), s.placementUplink), Reason: s.placementReason, MeasurementAge: time.Second}
 }
 
+func (*testSite) AddSecondPath(_ mesh.Time, decision mesh.Decision, _ *policy.Policy) mesh.Decision {
+	return decision
+}
+
 func (s *testSite) AddGroup(_ mesh.Time, group *Group) {
 	if s.registeredGroups[group] || group.Len() == 0 {
 		s.network.tb.Fatalf("AddGroup with an empty or registered group on path %+v", group.Path)
@@ -278,14 +282,18 @@ func (s *testSite) listFlows() (flows []Info) {
 func (s *testSite) checkAggregates() {
 	tb := s.network.tb
 	tb.Helper()
-	var loads [mesh.MaxUplinks]uplinkLoad
-	var owned, grouped uplinkLoad
+	var loads uplinkLoads
+	var owned, grouped struct {
+		rate      units.Rate
+		flowCount int
+	}
 	flows := s.listFlows()
 	for _, info := range flows {
-		if flow := (&Flow{rate: info.Rate}); info.Decision.Reason != mesh.ReasonPending {
-			loads[info.Decision.Path.Local].add(flow)
+		if info.Decision.Reason != mesh.ReasonPending {
+			loads[info.Decision.Path.Local].rate += info.Rate
+			loads[info.Decision.Path.Local].flowCount++
 			if !info.Inbound {
-				owned.add(flow)
+				owned.rate, owned.flowCount = owned.rate+info.Rate, owned.flowCount+1
 			}
 		}
 	}

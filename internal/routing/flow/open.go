@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,6 +67,8 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	}
 
 	flow := &Flow{id: t.allocateID(), policy: key.policy, service: key.destination.Service, rate: request.Rate, decisionTime: now}
+	flow.supportsSecondPath = request.SupportsSecondPath
+	flow.updateEligibility()
 	t.setLease(now, flow, request.Lease)
 	t.addPendingFlow(flow, tuple)
 	decision := t.selectPlacement(now, flow, key, request.Policy)
@@ -117,9 +120,8 @@ func (t *Table) reopenFlow(now mesh.Time, flow *Flow, request *Request) {
 		return
 	}
 	t.setLease(now, flow, request.Lease)
-	if request.Rate != 0 {
-		t.setOwnedRate(now, flow, request.Rate)
-	}
+	flow.supportsSecondPath = request.SupportsSecondPath
+	t.setOwnedRate(now, flow, cmp.Or(request.Rate, flow.rate))
 }
 
 func (t *Table) addPendingFlow(flow *Flow, tuple TupleKey) {
@@ -153,6 +155,9 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 	if key.hasTuple && decision.Path.Site != 0 && (t.handBackByTuple[flow.tuple.key] != nil || t.awaitHandBack(now, key)) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
+	if flow.mayHaveSecondPath && decision.Path.Site != 0 {
+		return t.selector.AddSecondPath(now, decision, flowPolicy)
+	}
 	return decision
 }
 
@@ -168,7 +173,7 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 	} else {
 		flow.state = statePlaced
 		t.pendingCount--
-		group := t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service})
+		group := t.getGroup(now, flow.newGroupKey(getPathPair(&decision.Decision)))
 		t.joinGroup(now, flow, group)
 		t.enqueueDecision(now, group.peer, flow, urgency)
 	}
@@ -223,14 +228,19 @@ func (t *Table) SetRate(now mesh.Time, id ID, rate units.Rate) error {
 }
 
 func (t *Table) setOwnedRate(now mesh.Time, flow *Flow, rate units.Rate) {
-	if group := flow.group; group != nil {
-		group.rate += rate - flow.rate
-		t.uplinks[flow.path.Local].rate += rate - flow.rate
-		if quantizeRate(rate) != quantizeRate(flow.rate) {
-			t.enqueueRate(now, group.peer, flow)
-		}
+	defer t.reviewEligibility(now, flow)
+	group := flow.group
+	if group == nil {
+		flow.rate = rate
+		return
 	}
+	if quantizeRate(rate) != quantizeRate(flow.rate) {
+		t.enqueueRate(now, group.peer, flow)
+	}
+	group.rate += rate - flow.rate
+	t.uplinks.remove(flow)
 	flow.rate = rate
+	t.uplinks.add(flow)
 }
 
 // Close ends an owned flow.

@@ -23,14 +23,20 @@ type pendingMove struct {
 	measurementAge time.Duration // of the new decision
 	// unacknowledgedTime is when a move to the default path may take effect without an acknowledgement (P4). For others it is 0.
 	unacknowledgedTime mesh.Time
-	journalGeneration  uint32 // must be durable before the move takes effect
-	pollCount          uint16 // measures the age of the move without the time for which the gateway was stalled
-	isListed           bool   // by the running call of resolveUnacknowledgedMoves
+	dwellEnd           mesh.Time // the flow's, if the move is no path change, and otherwise mesh.Never
+	keepsVersion       bool      // the move only drops the second path
+	journalGeneration  uint32    // must be durable before the move takes effect
+	pollCount          uint16    // measures the age of the move without the time for which the gateway was stalled
+	isListed           bool      // by the running call of resolveUnacknowledgedMoves
 }
 
 // newPendingMove must be called before decision is applied to flow.
 func (t *Table) newPendingMove(now mesh.Time, flow *Flow, decision *Decision) *pendingMove {
-	move := &pendingMove{previous: flow.getEffectiveDecision(), measurementAge: decision.MeasurementAge}
+	move := &pendingMove{previous: flow.getEffectiveDecision(), measurementAge: decision.MeasurementAge, dwellEnd: mesh.Never}
+	move.keepsVersion = decision.Path == move.previous.Path && !decision.Second.Exists()
+	if !flow.group.key.paths.isPathChange(getPathPair(&decision.Decision)) {
+		move.dwellEnd = flow.dwellEnd
+	}
 	isSiteChange := decision.Path.Site != move.previous.Path.Site
 	if decision.Reason == mesh.ReasonDefaultPath && !isSiteChange && t.recordDefaultPath(now, flow.policy, decision.Path) {
 		// A restoration presumes such a move only if the dwell time has expired at the remote site.
@@ -47,14 +53,16 @@ func (f *Flow) isFailingOver() bool { return f.move != nil && f.reason == mesh.R
 
 // acknowledgeMove starts the dwell time of a flow whose move the remote site has stored, and confirms it to that site.
 func (t *Table) acknowledgeMove(now mesh.Time, flow *Flow) {
+	dwellEnd := now.Add(dwellTime)
 	if move := flow.move; move != nil {
+		dwellEnd = min(dwellEnd, move.dwellEnd)
 		if move.previous.Path.Site != flow.path.Site && !t.isJournaled(now, flow) {
 			t.journal.waitingFlows = append(t.journal.waitingFlows, flow)
 			return
 		}
 		t.completeMove(now, flow)
 	}
-	flow.setDwellEnd(now.Add(dwellTime))
+	flow.setDwellEnd(dwellEnd)
 	t.enqueueRate(now, flow.group.peer, flow)
 }
 
@@ -74,12 +82,15 @@ func (t *Table) completeMove(now mesh.Time, flow *Flow) {
 	t.closeAtPreviousSite(now, flow)
 	move, waitTime := flow.move, now.Sub(flow.decisionTime)
 	flow.move, flow.decisionTime = nil, now
-	if flow.version != t.config.Version {
+	if flow.version != t.config.Version && !move.keepsVersion {
 		// No move takes effect under a superseded version (P2). The active one permits the path: see completeForbiddenMoves.
-		flow.setDecision(new(t.stampDecision(now, mesh.Decision{Path: flow.path, Reason: flow.reason})))
+		flow.setDecision(new(t.stampDecision(now, flow.getEffectiveDecision().Decision)))
 		t.enqueueDecision(now, flow.group.peer, flow, mesh.Urgent)
 	}
-	event := Event{Kind: EventMoved, PreviousPath: move.previous.Path}
+	event := Event{Kind: EventMoved, PreviousPath: move.previous.Path, PreviousSecond: move.previous.Second}
+	if flow.path == move.previous.Path {
+		event.Kind = EventSecondPathChanged
+	}
 	if move.measurementAge > 0 { // The decision itself was made within the limit.
 		event.Decision.MeasurementAge = min(move.measurementAge+waitTime, mesh.MaxMeasurementAge)
 	}
@@ -105,7 +116,8 @@ func (t *Table) completeForbiddenMoves(now mesh.Time, next *config.Config) {
 		if flowPolicy == nil {
 			flowPolicy = next.Policies.Default()
 		}
-		if next.PermitsPath(t.site, group.Path, flowPolicy) {
+		permitsSecond := !group.Second.Exists() || next.PermitsPath(t.site, group.Second.Path, flowPolicy)
+		if permitsSecond && next.PermitsPath(t.site, group.Path, flowPolicy) {
 			continue
 		}
 		for _, flow := range group.flows {
@@ -143,8 +155,9 @@ func (t *Table) resolveUnacknowledgedMoves(now mesh.Time, peer *peer, roundTrip 
 
 // revertMove returns a flow with a pending move to the path that is still in effect.
 func (t *Table) revertMove(now mesh.Time, flow *Flow) {
-	decision := t.stampDecision(now, mesh.Decision{Path: flow.move.previous.Path, Reason: mesh.ReasonPathFailed})
-	t.moveFlow(now, flow, t.getGroup(now, groupKey{decision.Path, flow.policy, flow.service}), &decision)
+	previous := &flow.move.previous
+	decision := t.stampDecision(now, mesh.Decision{Path: previous.Path, Second: previous.Second, Reason: mesh.ReasonPathFailed})
+	t.moveFlow(now, flow, t.getGroup(now, flow.newGroupKey(getPathPair(&decision.Decision))), &decision)
 }
 
 // revertMovesFromSite reverts the unacknowledged moves from site to other sites. Their

@@ -100,7 +100,7 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	case flow == nil:
 		flow, event.Kind = t.addInboundFlow(peer, ID(record.ID)), EventBound
 	default:
-		t.uplinks[flow.path.Local].remove(flow)
+		t.uplinks.remove(flow)
 	}
 
 	peer.stopHandBack(flow)
@@ -109,11 +109,14 @@ func (t *Table) applyBinding(now mesh.Time, peer *peer, record *wire.FlowRecord,
 	flow.applyDwell(now, record.Dwell)
 	decision := decodeDecision(now, peer, record)
 	hasChanged := decision.Path != flow.path || decision.Version != flow.version
+	if !hasChanged && decision.Second != flow.getSecondPath() {
+		hasChanged, event.Kind = true, EventSecondPathChanged
+	}
 	if hasChanged || decision.Reason != flow.reason {
-		event.PreviousPath = flow.path
+		event.PreviousPath, event.PreviousSecond = flow.path, flow.getSecondPath()
 		flow.setDecision(&decision)
 	}
-	t.uplinks[flow.path.Local].add(flow)
+	t.uplinks.add(flow)
 
 	rival := t.indexInboundTuple(peer, flow, record)
 	if hasChanged {
@@ -159,8 +162,12 @@ func (t *Table) decodeTuple(peer *peer, record *wire.FlowRecord) TupleKey {
 
 func decodeDecision(now mesh.Time, peer *peer, record *wire.FlowRecord) Decision {
 	decision := &record.Decision
+	var second mesh.SecondPath
+	if decision.HasSecond {
+		second = mesh.SecondPath{Path: decision.Second.Path.Reverse(peer.site), IsPaused: decision.Second.IsPaused}
+	}
 	return Decision{
-		Decision: mesh.Decision{Path: decision.Path.Reverse(peer.site), Reason: decision.Reason},
+		Decision: mesh.Decision{Path: decision.Path.Reverse(peer.site), Second: second, Reason: decision.Reason},
 		Version:  decision.Version, Provisional: decision.Provisional, Time: now,
 	}
 }
@@ -200,7 +207,7 @@ func (t *Table) unbindFlow(now mesh.Time, peer *peer, flow *Flow, cause CloseCau
 	t.slots.remove(flow)
 	t.tuples.remove(flow)
 	t.inboundCount--
-	t.uplinks[flow.path.Local].remove(flow)
+	t.uplinks.remove(flow)
 	flow.state = stateUnbound
 	t.emitEvent(now, flow, Event{Kind: EventUnbound, Cause: cause})
 }

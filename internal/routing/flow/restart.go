@@ -126,7 +126,10 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 	t.startDenialScan(now)
 	dwellEnd := decodeDwellEnd(now, record.Dwell)
 	if path, ok := t.findUnacknowledgedDefaultPath(peer, record); ok && path != decision.Path {
-		decision.Path, decision.Reason, dwellEnd = path, mesh.ReasonDefaultPath, mesh.Never
+		decision.Decision, dwellEnd = mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}, mesh.Never
+	}
+	if !t.hasPath(decision.Second.Path) {
+		decision.Second = mesh.SecondPath{}
 	}
 	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
 		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
@@ -136,6 +139,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 	flow := &Flow{
 		id: id, policy: policy.ID(record.Policy), service: record.Service, rate: decodeRate(record),
 		dwellEnd: dwellEnd, siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
+		supportsSecondPath: decision.Second.Exists(), mayHaveSecondPath: decision.Second.Exists(),
 	}
 	flow.limitLifetime(now.Add(OrphanTimeout))
 	t.addPendingFlow(flow, tuple)

@@ -228,10 +228,11 @@ func newBindingRecord(now mesh.Time, flow *Flow) wire.FlowRecord {
 		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate), Dwell: flow.encodeDwell(now),
 		Decision: wire.FlowDecision{
 			Path: flow.path, Reason: flow.reason, Version: flow.version,
+			Second: flow.getSecondPath(), HasSecond: flow.getSecondPath().Exists(),
 			Provisional: flow.hasFlag(flagProvisional), SiteEpoch: flow.siteEpoch,
 		},
 	}
-	record.Decision.Path.Site = 0
+	record.Decision.Path.Site, record.Decision.Second.Path.Site = 0, 0
 	if flow.tuple != nil {
 		record.Tuple = wire.FlowTuple(flow.tuple.key)
 	}
@@ -290,6 +291,10 @@ func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh
 	}
 	if flow.state == stateClosed {
 		return livePath, roundTrip
+	}
+	// Copies start later than their flow mostly because its first path is in doubt.
+	if flow.getSecondPath().IsActive() && flow.hasFlag(flagPeerHasTuple) && peer.attempt%4 == 0 {
+		return flow.secondPath, roundTrip
 	}
 	return flow.path, roundTrip
 }

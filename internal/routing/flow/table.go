@@ -41,6 +41,8 @@ const (
 type Selector interface {
 	// PlaceFlow chooses a new flow's path. After ReasonPending the table asks again in RetryPending.
 	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision
+	// AddSecondPath returns a decision of PlaceFlow with the second path that the flow should have, if any.
+	AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision
 	// AddGroup reports that group received its first flow.
 	AddGroup(now mesh.Time, group *Group)
 	// RemoveGroup reports that group lost its last flow, or that its Destination or policy ID is about to change.
@@ -95,7 +97,7 @@ type Table struct {
 	slots        slotArray
 	tuples       tupleIndex
 	groups       map[groupKey]*Group
-	uplinks      [mesh.MaxUplinks]uplinkLoad
+	uplinks      uplinkLoads
 
 	pendingQueues     []*pendingQueue
 	pendingQueueByKey map[pendingKey]*pendingQueue
@@ -131,14 +133,6 @@ type Table struct {
 	recordBuffer []wire.FlowRecord
 	flowBuffer   []*Flow
 }
-
-type uplinkLoad struct {
-	rate      units.Rate
-	flowCount int
-}
-
-func (l *uplinkLoad) add(flow *Flow)    { l.rate, l.flowCount = l.rate+flow.rate, l.flowCount+1 }
-func (l *uplinkLoad) remove(flow *Flow) { l.rate, l.flowCount = l.rate-flow.rate, l.flowCount-1 }
 
 // NewTable returns an empty table. It reads options.Storage.
 func NewTable(now mesh.Time, options Options) *Table {

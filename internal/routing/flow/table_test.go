@@ -182,7 +182,7 @@ func TestTupleIndexBoundsChainAndKeepsOwnedFlow(t *testing.T) {
 }
 
 func TestFlowFitsItsSizeClass(t *testing.T) {
-	if size := unsafe.Sizeof(Flow{}); size > 112 {
-		t.Errorf("a Flow takes %d bytes, expected at most 112", size)
+	if size := unsafe.Sizeof(Flow{}); size > 128 {
+		t.Errorf("a Flow takes %d bytes, expected at most 128", size)
 	}
 }

@@ -124,7 +124,11 @@ func (c *Controller) SetConfig(next *config.Config) {
 
 // HandleFlowEvent notes that the flows of a path have changed.
 func (c *Controller) HandleFlowEvent(event *flow.Event) {
-	path := event.Decision.Path
+	c.recordPathUse(event.Time, event.Decision.Path)
+	c.recordPathUse(event.Time, event.Decision.Second.Path)
+}
+
+func (c *Controller) recordPathUse(now mesh.Time, path mesh.Path) {
 	if path == (mesh.Path{}) {
 		return
 	}
@@ -133,7 +137,7 @@ func (c *Controller) HandleFlowEvent(event *flow.Event) {
 		state = &pathState{path: path, groups: c.findGroups(path)}
 		c.pathsByKey[path], c.paths = state, append(c.paths, state)
 	}
-	state.loadTime, state.lastFlowTime = 0, event.Time
+	state.loadTime, state.lastFlowTime = 0, now
 }
 
 // HandleProbe takes a message of wire.ProtocolProbe as a sample of the one-way delay of path.

@@ -40,6 +40,8 @@ type PathState struct {
 	Transports   policy.TransportSet // of every uplink on the path
 	MeteredCount uint8
 	Liveness     Liveness
+	CopyState    mesh.CopyState     // the stricter of those of its two ends
+	Trunks       [2]estimator.Trunk // at the two ends of its first leg
 
 	IsTesting   bool // a request is unanswered
 	IsOverdue   bool // for longer than Timeout

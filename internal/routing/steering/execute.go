@@ -56,7 +56,7 @@ func (s *Steering) moveFlows(now mesh.Time, plan *selector.Plan, group *flow.Gro
 	if plan.Share == 1 && group.Len() >= minBulkMoveCount {
 		if target, ok := s.planner.ChooseTarget(plan, group.Policy); ok {
 			s.moveBudget -= group.Len()
-			s.table.MoveMovable(now, group, plan.Decide(now, target))
+			s.table.MoveMovable(now, group, s.decideMove(now, plan, target, group))
 		}
 	} else {
 		s.moveEachFlow(now, plan, group)
@@ -65,7 +65,7 @@ func (s *Steering) moveFlows(now mesh.Time, plan *selector.Plan, group *flow.Gro
 		return
 	}
 	if target, ok := s.planner.ChooseTarget(plan, group.Policy); ok {
-		s.table.MoveGroup(now, group, plan.Decide(now, target))
+		s.table.MoveGroup(now, group, s.decideMove(now, plan, target, group))
 	}
 }
 
@@ -76,7 +76,7 @@ func (s *Steering) moveEachFlow(now mesh.Time, plan *selector.Plan, group *flow.
 			continue
 		}
 		if target, ok := s.planner.ChooseTarget(plan, group.Policy); ok {
-			s.table.Move(now, movable, plan.Decide(now, target))
+			s.table.Move(now, movable, s.decideMove(now, plan, target, group))
 		}
 	}
 }

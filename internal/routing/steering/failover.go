@@ -54,6 +54,9 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 		s.prober.Test(now, u.monitor)
 	}
 	s.retestAfterOutage(now, u)
+	if s.isCoveredBySecondPath(now, u, group) {
+		return
+	}
 	// Congestion explains a miss, so the search for another path waits for the test's verdict.
 	if u.monitor != nil && u.monitor.State() == probe.StateAlive && s.prober.IsCongestedAndMetered(now, u.monitor) {
 		u.failure.reachableTime = now

@@ -18,6 +18,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		LastRoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.AnswerTime(),
 		LastArrivalTime: monitor.LastArrivalTime(), LastTestTime: monitor.LastTestTime(),
 		Timeout: monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
+		CopyState: s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
 	}
 	switch monitor.State() {
 	case probe.StateUnknown:
@@ -47,13 +48,18 @@ func (s *Steering) describeUsage(now mesh.Time, u *usage) selector.PathState {
 func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID, excluded *probe.Monitor) []selector.PathState {
 	s.states = s.states[:0]
 	for _, site := range sites {
-		for _, monitor := range s.prober.FindPeer(site).Monitors() {
-			if monitor != excluded {
-				s.states = append(s.states, s.describeMonitor(now, monitor))
-			}
-		}
+		s.states = s.appendPathStates(s.states, now, site, excluded)
 	}
 	return s.states
+}
+
+func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded *probe.Monitor) []selector.PathState {
+	for _, monitor := range s.prober.FindPeer(site).Monitors() {
+		if monitor != excluded {
+			states = append(states, s.describeMonitor(now, monitor))
+		}
+	}
+	return states
 }
 
 // comparePaths sets whether each alternative of group has the loss or the jitter that breaks the SLA on the group's path.

@@ -33,6 +33,8 @@ type Options struct {
 	Random   *rand.Rand
 	Prober   *probe.Prober
 	Sender   probe.Sender
+	// MeteredCopyBytesPerDay caps the copies that each metered uplink sends and receives under automatic redundancy.
+	MeteredCopyBytesPerDay int64
 }
 
 // Steering implements flow.Selector.
@@ -44,6 +46,9 @@ type Steering struct {
 	sender   probe.Sender
 	planner  *selector.Planner
 	table    *flow.Table
+
+	pairPlanner *selector.Planner // see planSecondPath
+	copyBudget  copyBudget
 
 	isEnabled    bool
 	enableTime   mesh.Time
@@ -61,6 +66,7 @@ type Steering struct {
 
 	// Scratch space.
 	states     []selector.PathState
+	pairStates []selector.PathState
 	groups     []*flow.Group
 	singleSite [1]mesh.SiteID
 }
@@ -70,6 +76,8 @@ func New(now mesh.Time, options Options) *Steering {
 	return &Steering{
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
 		planner:      selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		pairPlanner:  selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		copyBudget:   copyBudget{meteredCapBytes: options.MeteredCopyBytesPerDay},
 		usagesByPath: make(map[mesh.Path]*usage),
 		services:     make(map[serviceKey]serviceChoice),
 		searches:     make(map[searchKey]*search),
@@ -116,11 +124,14 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
 	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
 	s.expireSearches(now)
+	s.updateCopyBudget(now)
 	clear(s.services)
 	if !s.isEnabled {
 		return
 	}
 	for _, u := range s.usages {
+		s.testSecondPath(now, u)
+		s.reviewPairs(now, u)
 		s.reviewUsage(now, u)
 	}
 }

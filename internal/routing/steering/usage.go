@@ -23,13 +23,16 @@ const lightLoadShare = 0.2
 type usage struct {
 	path    mesh.Path
 	monitor *probe.Monitor // nil if the inventory no longer has the path
-	groups  []*flow.Group
+	groups  []*flow.Group  // whose first path it is
+
+	secondPathGroupCount int
 
 	// The summary of groups, so that a tick tests a healthy path once and not once per policy.
-	isStale     bool
-	strictest   policy.SLA
-	hasCritical bool
-	isPermitted bool // by every policy
+	isStale         bool
+	strictest       policy.SLA
+	hasCritical     bool
+	isPermitted     bool // by every policy
+	needsPairReview bool
 
 	// The strictest SLA of the critical flows that have used the path, for which it is watched until watchEndTime.
 	watchedSLA   policy.SLA
@@ -44,23 +47,39 @@ type usage struct {
 
 // AddGroup implements flow.Selector.
 func (s *Steering) AddGroup(now mesh.Time, group *flow.Group) {
-	u := s.usagesByPath[group.Path]
+	u := s.acquireUsage(now, group.Path)
+	u.groups = append(u.groups, group)
+	if group.Second.Exists() {
+		s.acquireUsage(now, group.Second.Path).secondPathGroupCount++
+	}
+}
+
+// acquireUsage returns the usage of path, to which the caller must add a group.
+func (s *Steering) acquireUsage(now mesh.Time, path mesh.Path) *usage {
+	u := s.usagesByPath[path]
 	if u == nil {
-		u = &usage{path: group.Path}
-		s.usagesByPath[group.Path] = u
+		u = &usage{path: path}
+		s.usagesByPath[path] = u
 		s.usages = append(s.usages, u)
 	}
-	if len(u.groups) == 0 {
+	if u.isEmpty() {
 		s.attachMonitor(now, u)
 	}
-	u.groups, u.isStale = append(u.groups, group), true
+	u.isStale = true
+	return u
 }
+
+func (u *usage) isEmpty() bool { return len(u.groups)+u.secondPathGroupCount == 0 }
 
 // RemoveGroup implements flow.Selector.
 func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {
 	u := s.usagesByPath[group.Path]
 	index := slices.Index(u.groups, group)
 	u.groups, u.isStale, u.emptyTime = slices.Delete(u.groups, index, index+1), true, now
+	if group.Second.Exists() {
+		u = s.usagesByPath[group.Second.Path]
+		u.secondPathGroupCount, u.isStale, u.emptyTime = u.secondPathGroupCount-1, true, now
+	}
 }
 
 func (s *Steering) attachMonitor(now mesh.Time, u *usage) {
@@ -72,7 +91,7 @@ func (s *Steering) attachMonitor(now mesh.Time, u *usage) {
 
 // refreshUsage updates the summary and the probe rate of u. It releases an unused u, and then returns false.
 func (s *Steering) refreshUsage(now mesh.Time, u *usage) bool {
-	if len(u.groups) == 0 {
+	if u.isEmpty() {
 		return s.refreshEmptyUsage(now, u)
 	}
 	if now >= u.nextActivationTime {
@@ -112,7 +131,13 @@ func (s *Steering) refreshEmptyUsage(now mesh.Time, u *usage) bool {
 }
 
 func (u *usage) summarizeGroups() {
-	u.isStale, u.strictest, u.hasCritical, u.isPermitted = false, u.groups[0].Policy.SLA, false, true
+	u.isStale, u.hasCritical, u.isPermitted = false, false, true
+	u.needsPairReview = slices.ContainsFunc(u.groups, needsPairReview)
+	if len(u.groups) == 0 {
+		u.breachTime = 0
+		return
+	}
+	u.strictest = u.groups[0].Policy.SLA
 	path := describeUnmeasured(u.path, u.monitor.Attributes)
 	for _, group := range u.groups {
 		sla := group.Policy.SLA
@@ -177,7 +202,7 @@ func (s *Steering) reviewUsage(now mesh.Time, u *usage) {
 	if s.strategy == selector.StrategyDefault && u.breachTime == 0 {
 		s.resolveDoubt(now, u, current.Estimate)
 	}
-	isReviewDue := s.random.Int64N(int64(reviewInterval)) < int64(s.elapsed)
+	isReviewDue := s.drawReview()
 	isWithdrawing := u.monitor.Peer.WithdrawalTime() != 0
 	if current.Estimate.SampleCount == 0 || !isReviewDue && !isWithdrawing && u.breachTime == 0 && !selector.MayCongest(&current) {
 		return
@@ -198,6 +223,11 @@ func (s *Steering) reviewUsage(now mesh.Time, u *usage) {
 		}
 		s.moveFlows(now, plan, group)
 	}
+}
+
+// drawReview returns true in one tick of each reviewInterval, on average.
+func (s *Steering) drawReview() bool {
+	return s.random.Int64N(int64(reviewInterval)) < int64(s.elapsed)
 }
 
 // resolveDoubt probes the path of u faster if more samples could show it in breach.
