@@ -109,21 +109,30 @@ func (n *Network) measureTunnel(tunnel Tunnel, mode QueueMode, quality OneWayQua
 
 // MeasureLink returns the true quality of one link, disregarding reordering.
 func (n *Network) MeasureLink(id LinkID, mode QueueMode) OneWayQuality {
-	link := &n.links[id]
-	quality := OneWayQuality{Delay: link.delay, Variance: float64(link.jitter) * float64(link.jitter), Delivery: 1 - link.loss}
-	quality.TailWeight = quality.Variance * link.jitterTail
-	if mode == CurrentQueues {
-		quality.Delay += link.queueDelay
-		quality.Delivery *= 1 - link.overflowLoss
-	}
-	quality.MeanDelivery = quality.Delivery
-	if link.impairments != nil {
-		quality.MeanDelivery *= 1 - link.impairments.burstLoss
-	}
-	if link.outage {
-		quality.Delivery = 0
-	}
+	quality := OneWayQuality{MeanDelivery: 1, Delivery: 1}
+	n.links[id].appendQuality(&quality, mode)
 	return quality
+}
+
+// appendQuality is OneWayQuality.Append in place. Copying the operands would double the cost of a packet.
+func (l *link) appendQuality(quality *OneWayQuality, mode QueueMode) {
+	variance, delivery := float64(l.jitter)*float64(l.jitter), 1-l.loss
+	quality.Delay += l.delay
+	quality.Variance += variance
+	quality.TailWeight += variance * l.jitterTail
+	if mode == CurrentQueues {
+		quality.Delay += l.queueDelay
+		delivery *= 1 - l.overflowLoss
+	}
+	meanDelivery := delivery
+	if l.impairments != nil {
+		meanDelivery *= 1 - l.impairments.burstLoss
+	}
+	if l.outage {
+		delivery = 0
+	}
+	quality.MeanDelivery *= meanDelivery
+	quality.Delivery *= delivery
 }
 
 // getMeanDelay returns the mean of a tunnel's delay distribution, given its standard deviation in nanoseconds.

@@ -48,7 +48,7 @@ func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int
 	var holdTime time.Duration
 	for _, id := range route.links[:route.linkCount] {
 		t.countPacket(id, payloadSize)
-		quality = quality.Append(t.network.MeasureLink(id, CurrentQueues))
+		t.network.links[id].appendQuality(&quality, CurrentQueues)
 		if lossDraw >= quality.Delivery {
 			return Transmission{}
 		}
