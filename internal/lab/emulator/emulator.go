@@ -49,7 +49,9 @@ type Options struct {
 	NewRandom func(shardIndex int) *rand.Rand
 	// ForwardPacket passes frame to InjectPacket on the host of a site that is not
 	// in LocalSites, and reports whether it could. It must neither block nor retain frame.
-	ForwardPacket func(site mesh.SiteID, frame []byte) bool
+	ForwardPacket func(site mesh.SiteID, frame []byte, dueTime time.Duration) bool
+	// FinishBatch, if not nil, is called after each batch of ForwardPacket calls, and on each tick without any. It must not block.
+	FinishBatch func()
 }
 
 // Emulator forwards packets between gateways. It is safe for concurrent use.

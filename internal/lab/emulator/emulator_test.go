@@ -159,7 +159,9 @@ func TestPacketsCrossHostsThatShareTheirPorts(t *testing.T) {
 	emulators := map[mesh.SiteID]*Emulator{east: newEmulator(t, s, Ports{}, 1, east)}
 	emulators[west] = newEmulator(t, s, emulators[east].options.Sockets.Ports, 1, west)
 	for _, e := range emulators {
-		e.options.ForwardPacket = func(site mesh.SiteID, frame []byte) bool { return emulators[site].InjectPacket(frame) == nil }
+		e.options.ForwardPacket = func(site mesh.SiteID, frame []byte, _ time.Duration) bool {
+			return emulators[site].InjectPacket(frame) == nil
+		}
 		runEmulator(t, e)
 	}
 	client, server := bindUplink(t, emulators[east], east, underlaytest.MPLS), bindUplink(t, emulators[west], west, underlaytest.MPLS)

@@ -78,6 +78,9 @@ func (s *shard) run(ctx context.Context) error {
 			isDrained = isDrained && reader.IsDrained()
 		}
 		s.acceptInjectedPackets()
+		if s.emulator.options.FinishBatch != nil {
+			s.emulator.options.FinishBatch()
+		}
 		s.queue.removeDuePackets(tickTime, s.deliverPackets)
 		if isDrained {
 			SleepThread(tickTime + tickInterval - now())
@@ -156,7 +159,7 @@ func (s *shard) routePacket(p *packet) {
 	switch site := p.getNextSite(); {
 	case !s.emulator.isLocal[site]:
 		s.frame = p.appendFrame(s.frame[:0])
-		if !s.emulator.options.ForwardPacket(site, s.frame) {
+		if !s.emulator.options.ForwardPacket(site, s.frame, p.dueTime) {
 			s.emulator.backlogDropCount.Add(1)
 		}
 	case p.dueTime != 0:

@@ -30,6 +30,11 @@ func (s *Statistics) AddPacket(lag time.Duration) {
 	s.MaxLag = max(s.MaxLag, lag)
 }
 
+// MeanLag returns the mean lag of the packets, rounded for display.
+func (s *Statistics) MeanLag() time.Duration {
+	return (s.TotalLag / time.Duration(max(s.PacketCount, 1))).Round(10 * time.Microsecond)
+}
+
 // Add merges other into s.
 func (s *Statistics) Add(other Statistics) {
 	s.PacketCount += other.PacketCount

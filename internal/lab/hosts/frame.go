@@ -11,9 +11,9 @@ import (
 //
 // The dialer's first frame is a hello: protocol version (8 bytes), host index (8) and run
 // digest (32). The listener answers with a hello whose payload is empty, or is the reason
-// for a refusal. After that, frames flow only from the dialer to the listener.
+// for a refusal. After that, frames flow in both directions. Of two hosts, the one with the higher index dials.
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	frameHeaderSize = 5
 	helloSize       = 48
 	maxRefusalSize  = 1 << 10

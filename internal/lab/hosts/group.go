@@ -5,7 +5,7 @@
 //	link loads and link states     up and down a tree whose root is host 0
 //	clock probes, barriers, results with host 0
 //
-// All of it travels as frames on TCP connections that are opened on first use,
+// All of it travels as frames on one TCP connection for each pair of hosts,
 // so the real network's loss and MTU never appear as emulated loss. A run on one
 // machine is a group of one host, which opens no socket.
 package hosts
@@ -135,6 +135,7 @@ func (g *Group) Join(handler Handler) error {
 	} else {
 		root := g.peers[rootIndex]
 		context.AfterFunc(root.ctx, func() { g.cancel(g.describeLoss(root)) })
+		g.workers.Go(func() { root.markLost(g.connectPeer(root)) })
 		g.workers.Go(g.probeClock)
 		select {
 		case <-g.clock.synchronized:
@@ -144,6 +145,9 @@ func (g *Group) Join(handler Handler) error {
 	}
 	if _, err := g.ReduceMax(0); err != nil {
 		return err
+	}
+	for index := rootIndex + 1; index < g.options.Index; index++ {
+		g.workers.Go(func() { g.peers[index].markLost(g.connectPeer(g.peers[index])) })
 	}
 	return errors.Join(g.ListLostHosts()...)
 }

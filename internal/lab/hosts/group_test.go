@@ -96,6 +96,30 @@ func TestTreeConnectsEveryHostToTheRoot(t *testing.T) {
 	}
 }
 
+func TestUrgentFrameMakesItsBatchDue(t *testing.T) {
+	groups := newGroups(t, 3, Options{})
+	payloads := make(chan string, 2)
+	joinGroups(t, groups, func(_ *Group, _ Kind, payload []byte) { payloads <- string(payload) })
+	sender := groups[1]
+	box, startTime := &sender.peers[2].outbox, sender.Now()
+	sender.QueueFrame(2, KindPacket, []byte("distant"), startTime+time.Hour)
+	if box.isDue(int64(startTime+maxBatchDelay)-1) || !box.isDue(int64(sender.Now()+maxBatchDelay)) {
+		t.Errorf("write deadline %v, expected %v after %v", time.Duration(box.writeDeadline.Load()), maxBatchDelay, startTime)
+	}
+	sender.QueueFrame(2, KindPacket, []byte("urgent"), sender.Now()+transitAllowance)
+	sender.WriteDueBatches()
+	for _, expected := range []string{"distant", "urgent"} {
+		select {
+		case payload := <-payloads:
+			if payload != expected {
+				t.Errorf("payload %q, expected %q", payload, expected)
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatalf("no frame, expected %q", expected)
+		}
+	}
+}
+
 func TestBarrierContinuesWithoutLostHost(t *testing.T) {
 	for name, loseHost := range map[string]func(*testing.T, *Group){
 		"disconnected": func(_ *testing.T, group *Group) { group.Close() },

@@ -123,5 +123,23 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 			assignSite(site, slices.Index(hostCosts, slices.Min(hostCosts)))
 		}
 	}
+	groupBranchesByRegion(topology, hostIndexes)
 	return hostIndexes
+}
+
+// groupBranchesByRegion exchanges the branches' hosts so that each region is on as few as possible.
+// Only the frames between those are urgent, and all others have time to form batches.
+func groupBranchesByRegion(topology *scenario.Topology, hostIndexes []int) {
+	var branches []*scenario.Site
+	var branchHosts []int
+	for index := range topology.Sites {
+		if site := &topology.Sites[index]; !site.Named && !slices.Contains(topology.Replicas, site.ID) {
+			branches, branchHosts = append(branches, site), append(branchHosts, hostIndexes[site.ID])
+		}
+	}
+	slices.SortStableFunc(branches, func(a, b *scenario.Site) int { return a.Region - b.Region })
+	slices.Sort(branchHosts)
+	for index, branch := range branches {
+		hostIndexes[branch.ID] = branchHosts[index]
+	}
 }

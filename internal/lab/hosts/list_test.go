@@ -81,3 +81,20 @@ func TestAssignSitesSeparatesReplicasAndBalancesHosts(t *testing.T) {
 		lowerBound = slices.Max(counts) + 4
 	}
 }
+
+func TestAssignSitesKeepsRegionsTogether(t *testing.T) {
+	s, err := scenario.Load("veltora", scenario.Options{Scale: 0.2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const hostCount = 20
+	hostIndexes, hostRegions := AssignSites(s.Topology, hostCount), map[[2]int]bool{}
+	for _, site := range s.Topology.Sites {
+		if !site.Named {
+			hostRegions[[2]int{hostIndexes[site.ID], site.Region}] = true
+		}
+	}
+	if limit := hostCount + len(s.Topology.Regions) - 1; len(hostRegions) > limit {
+		t.Errorf("%d pairs of a host and a region, expected at most %d", len(hostRegions), limit)
+	}
+}

@@ -54,7 +54,7 @@ func (g *Group) serveConnection(connection net.Conn, source netip.Addr) {
 		return
 	}
 	context.AfterFunc(p.ctx, cancel)
-	p.markLost(g.readFrames(p, bufio.NewReaderSize(connection, readBufferSize)))
+	p.markLost(g.exchangeFrames(p, connection))
 }
 
 func (g *Group) verifyHello(hello []byte, source netip.Addr) (*peer, error) {
@@ -67,7 +67,7 @@ func (g *Group) verifyHello(hello []byte, source netip.Addr) (*peer, error) {
 		return nil, fmt.Errorf("lab protocol version %d, expected %d", version, protocolVersion)
 	case !bytes.HasSuffix(hello, g.options.RunDigest[:]):
 		return nil, errors.New("the scenario, seed, scale, warmup, strategy, tick interval, idle probe interval or host count differs")
-	case index < 0 || index >= int64(len(g.peers)) || g.peers[index] == nil || g.options.Addresses[index].Addr() != source:
+	case index <= int64(g.options.Index) || index >= int64(len(g.peers)) || g.options.Addresses[index].Addr() != source:
 		return nil, fmt.Errorf("host index %d does not belong to address %s", index, source)
 	case g.peers[index].isConnected.Swap(true):
 		return nil, fmt.Errorf("host index %d is already in use", index)

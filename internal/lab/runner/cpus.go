@@ -46,15 +46,25 @@ func newCPULayout(cpus affinity.CPUs, maxShardCount int) cpuLayout {
 	return cpuLayout{shards: cpus[:shardCount], hubs: cpus[shardCount:], branches: cpus[shardCount+serviceCount:]}
 }
 
+// isOversubscribed counts a host with few sites as an average one, because those are hubs with as much work.
 func (c *Cluster) isOversubscribed() bool {
-	return len(c.sites) > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
+	siteCount := max(len(c.sites), len(c.scenario.Topology.Sites)/c.group.HostCount())
+	return siteCount > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
+}
+
+func (c *Cluster) countNeededShards() int {
+	for _, site := range c.sites {
+		if site.spec.Named { // The sites of all hosts send to a hub.
+			return len(c.scenario.Topology.Sites)/sitesPerShard + baseShardCount
+		}
+	}
+	return len(c.sites)/sitesPerShard + 1
 }
 
 // allocateCPUs sets c.cpus, tunes the garbage collector of an oversubscribed host and returns the emulator's sharding.
 func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
-	// The sites of all hosts count, because they can all react to one site of this host.
 	sites, coreCount := c.scenario.Topology.Sites, runtime.GOMAXPROCS(0)
-	sharding := emulator.Sharding{ShardCount: min(len(sites)/sitesPerShard+baseShardCount, max(coreCount*3/4, 1))}
+	sharding := emulator.Sharding{ShardCount: min(c.countNeededShards(), max(coreCount*3/4, 1))}
 	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
 		sharding.HubCount++
 	}

@@ -25,6 +25,8 @@ const (
 	dataStepInterval = 20 * time.Millisecond
 	// stepsPerReport gives the report interval that the Flow API recommends.
 	stepsPerReport = int(client.CountersInterval / dataStepInterval)
+	// stepTimePerPause leaves a site's mutex free between late steps, which would otherwise admit one response of its gateway each.
+	stepTimePerPause = 8
 	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
 	sitesPerDataWorker = 200
 )
@@ -41,6 +43,10 @@ type modelledDataPlane struct {
 	// mutex guards environment, and is locked after site.mutex. A caller of a plane holds both, this one for reading.
 	mutex       sync.RWMutex
 	environment *datamodel.Environment
+
+	// Link states wait for the next step, so that their sender, which also carries packets, does not wait for the current one.
+	pendingMutex  sync.Mutex
+	pendingStates []underlay.LinkState
 }
 
 func newModelledDataPlane(c *Cluster) *modelledDataPlane {
@@ -62,6 +68,22 @@ func (d *modelledDataPlane) updateEnvironment(update func(*datamodel.Environment
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	update(d.environment)
+}
+
+func (d *modelledDataPlane) queueLinkStates(states []underlay.LinkState) {
+	if d == nil {
+		return
+	}
+	d.pendingMutex.Lock()
+	defer d.pendingMutex.Unlock()
+	d.pendingStates = append(d.pendingStates, states...)
+}
+
+func (d *modelledDataPlane) applyLinkStates(environment *datamodel.Environment) {
+	d.pendingMutex.Lock()
+	defer d.pendingMutex.Unlock()
+	setLinkStates(environment.Network, d.pendingStates)
+	d.pendingStates = d.pendingStates[:0]
 }
 
 // usePlaneLocked calls use with the plane of s, whose mutex the caller holds.
@@ -113,7 +135,8 @@ func (d *modelledDataPlane) sendSchedule(schedule datamodel.Schedule) {
 	if receiver := c.sites[schedule.Path.Site]; receiver != nil {
 		receiver.dataPlane.ReceiveSchedule(schedule)
 	} else {
-		c.group.Send(c.hostIndexes[schedule.Path.Site], hosts.KindSchedules, appendRecords(nil, []datamodel.Schedule{schedule}))
+		payload := appendRecords(nil, []datamodel.Schedule{schedule})
+		c.group.QueueFrame(c.hostIndexes[schedule.Path.Site], hosts.KindSchedules, payload, c.origin+schedule.Time)
 	}
 }
 
@@ -168,11 +191,14 @@ func (d *modelledDataPlane) start() {
 func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
 	transmitter := underlay.NewTransmitter(d.environment.Network)
+	var minPause time.Duration
 	for stepIndex := 0; ; stepIndex++ {
 		stepTime := time.Duration(stepIndex) * dataStepInterval
-		if err := sleep(c.ctx, stepTime-c.Now()); err != nil {
+		if err := sleep(c.ctx, max(stepTime-c.Now(), minPause)); err != nil {
 			return err
 		}
+		startTime := c.Now()
+		d.updateEnvironment(d.applyLinkStates)
 		for _, site := range sites {
 			d.usePlane(site, func(plane *datamodel.Plane) {
 				plane.Step(stepTime, transmitter)
@@ -183,6 +209,7 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 			})
 		}
 		c.monitor.observeLag(queueLag, c.Now()-stepTime)
+		minPause = (c.Now() - startTime) / stepTimePerPause
 	}
 }
 

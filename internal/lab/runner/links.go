@@ -131,21 +131,19 @@ func (l *linkFeedback) publishStates(states []underlay.LinkState) {
 	if group := l.cluster.group; group.HostCount() > 1 {
 		group.SendToChildren(hosts.KindLinkStates, appendRecords(nil, states))
 	}
-	l.updateNetworks(func(network *underlay.Network) {
-		for _, state := range states {
-			network.SetLinkState(state)
-		}
-	})
+	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { setLinkStates(network, states) })
+	l.cluster.dataModel.queueLinkStates(states)
 }
 
-// updateNetworks calls update on the networks that decide the loss and delay of control and data packets.
-func (l *linkFeedback) updateNetworks(update func(*underlay.Network)) {
-	l.cluster.emulator.UpdateNetwork(update)
-	l.cluster.dataModel.updateEnvironment(func(environment *datamodel.Environment) { update(environment.Network) })
+func setLinkStates(network *underlay.Network, states []underlay.LinkState) {
+	for _, state := range states {
+		network.SetLinkState(state)
+	}
 }
 
 func (l *linkFeedback) setFault(event *scenario.Event, active bool) {
-	l.updateNetworks(func(network *underlay.Network) { network.SetFault(*event, active) })
+	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { network.SetFault(*event, active) })
+	l.cluster.dataModel.updateEnvironment(func(environment *datamodel.Environment) { environment.Network.SetFault(*event, active) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.network.SetFault(*event, active)

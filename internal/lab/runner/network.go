@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 	"pathmesh.example/pathmesh/internal/lab/history"
@@ -91,9 +92,10 @@ func (c *Cluster) createEmulatedNetwork(recordDelivery func(mesh.SiteID, history
 		NewRandom: func(shardIndex int) *rand.Rand {
 			return c.scenario.NewRandom("emulator shard", shardIndex*c.group.HostCount()+c.group.Index())
 		},
-		ForwardPacket: func(site mesh.SiteID, frame []byte) bool {
-			return c.group.Send(c.hostIndexes[site], hosts.KindPacket, frame)
+		ForwardPacket: func(site mesh.SiteID, frame []byte, dueTime time.Duration) bool {
+			return c.group.QueueFrame(c.hostIndexes[site], hosts.KindPacket, frame, dueTime)
 		},
+		FinishBatch: c.group.WriteDueBatches,
 	}
 	if !c.options.Interactive {
 		options.RecordDelivery = recordDelivery

@@ -135,7 +135,7 @@ func (c *Cluster) buildHistory() *history.History {
 	}
 	health := c.results.mergeInto(h, c.group.HostCount())
 	c.options.Logf("the emulator carried %d packets with a mean lag of %v; %d were late", health.Packets.PacketCount,
-		(health.Packets.TotalLag / time.Duration(max(health.Packets.PacketCount, 1))).Round(10*time.Microsecond), health.Packets.LateCount)
+		health.Packets.MeanLag(), health.Packets.LateCount)
 	h.Run = history.Run{
 		Mode:             history.ModeProcess,
 		Strategy:         c.options.Gateways.Strategy,

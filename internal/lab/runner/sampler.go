@@ -99,6 +99,6 @@ func (c *Cluster) logProgress(now time.Duration, packets emulator.Statistics) {
 
 // describePackets formats the statistics of one progressInterval.
 func describePackets(packets emulator.Statistics) string {
-	return fmt.Sprintf("emulator: %.0f packets/s, lag up to %v",
-		float64(packets.PacketCount)/progressInterval.Seconds(), packets.MaxLag.Round(time.Millisecond))
+	return fmt.Sprintf("emulator: %.0f packets/s, %d late, mean lag %v, lag up to %v",
+		float64(packets.PacketCount)/progressInterval.Seconds(), packets.LateCount, packets.MeanLag(), packets.MaxLag.Round(time.Millisecond))
 }
