@@ -38,6 +38,7 @@ type settingsFile struct {
 	Strategy          string            `json:"strategy,omitzero"`
 	TickInterval      units.Duration    `json:"tick_interval,omitzero"`
 	IdleProbeInterval units.Duration    `json:"idle_probe_interval,omitzero"`
+	Redundancy        *bool             `json:"redundancy,omitzero"`
 	RateControl       *bool             `json:"rate_control,omitzero"`
 	LogLevel          string            `json:"log_level,omitzero"`
 	Uplinks           []uplinkSettings  `json:"uplinks"`
@@ -81,6 +82,9 @@ func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uin
 	}
 	if l.options.DisabledFeatures.Contains(history.FeatureRateControl) {
 		file.RateControl = new(false)
+	}
+	if l.options.DisabledFeatures.Contains(history.FeatureRedundancy) {
+		file.Redundancy = new(false)
 	}
 	for index, uplink := range site.Uplinks {
 		address := underlay.GetLocalAddress(scenario.UplinkID{Site: site.ID, Index: mesh.UplinkIndex(index)})

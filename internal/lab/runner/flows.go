@@ -32,6 +32,8 @@ var flowEventKinds = map[pathmeshv1.FlowEventKind]history.FlowEventKind{
 	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_REBOUND:  history.FlowBound,
 	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND:  history.FlowRemoved,
 	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING: history.FlowBound,
+
+	pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED: history.FlowSecondPathChanged,
 }
 
 // playerClient implements player.Client. The player calls it with site.mutex held.
@@ -114,6 +116,7 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 			return err
 		}
 		record.Path, record.Version, record.Provisional = decodePath(decision.Path), decision.Version, decision.Provisional
+		record.Second = mesh.SecondPath{Path: decodePath(decision.SecondPath), IsPaused: decision.SecondPathPaused}
 		record.MeasurementAge = time.Duration(decision.MeasurementAgeNs)
 	}
 	switch {

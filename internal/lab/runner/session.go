@@ -9,6 +9,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
@@ -90,7 +91,9 @@ func (s *session) connectStream() (*client.FlowStream, *pathmeshv1.StreamFlowsRe
 		if err := sleep(s.ctx, pollInterval); err != nil {
 			return nil, nil, err
 		}
-		stream, err := s.client.OpenFlowStream(s.ctx, true)
+		stream, err := s.client.OpenFlowStreamWithOptions(s.ctx, client.StreamOptions{
+			IncludeExisting: true, SupportsSecondPath: !s.site.cluster.options.Gateways.DisabledFeatures.Contains(history.FeatureRedundancy),
+		})
 		if err != nil {
 			continue
 		}
