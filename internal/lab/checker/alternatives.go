@@ -42,12 +42,7 @@ func (c *checker) listDeliveringPaths(
 // listPermittedPaths returns the paths of flow to site that exist at some time in interval. The source
 // may run any version so far, so a path counts only if every version of the flow's policy permits it.
 func (c *checker) listPermittedPaths(flow *history.FlowLog, site mesh.SiteID, interval history.Interval) []mesh.Path {
-	var versions []*policy.Policy
-	// A gateway can apply an edit before its reply, from which the ground truth counts it.
-	for instant := -scenario.Forever; instant < interval.End+maxEditTime; {
-		version, end := c.model.GetPolicy(flow.Policy, instant)
-		versions, instant = append(versions, version), end
-	}
+	versions := c.listPolicyVersions(flow, interval.End)
 	var paths []mesh.Path
 	visited := map[mesh.Path]bool{}
 	for part := range c.model.SplitByEpoch(interval) {
@@ -60,6 +55,17 @@ func (c *checker) listPermittedPaths(flow *history.FlowLog, site mesh.SiteID, in
 		}
 	}
 	return paths
+}
+
+// listPolicyVersions returns the versions of the flow's policy that its source may have applied by endTime.
+func (c *checker) listPolicyVersions(flow *history.FlowLog, endTime time.Duration) []*policy.Policy {
+	var versions []*policy.Policy
+	// A gateway can apply an edit before its reply, from which the ground truth counts it.
+	for instant := -scenario.Forever; instant < endTime+maxEditTime; {
+		version, end := c.model.GetPolicy(flow.Policy, instant)
+		versions, instant = append(versions, version), end
+	}
+	return versions
 }
 
 func (c *checker) isPermitted(source mesh.SiteID, path mesh.Path, flowPolicy *policy.Policy) bool {

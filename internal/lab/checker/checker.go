@@ -1,4 +1,4 @@
-// Package checker judges a run's history against the six promises, and the rules for failover and service affinity.
+// Package checker judges a run's history against the six promises, and the rules for failover, service affinity and permitted paths.
 //
 // A decision may take effect at any time between its request and its reply, and an
 // event may be recorded up to the run's observation delay after it happened. A check
@@ -38,6 +38,7 @@ type Promises struct {
 
 	Failover        Verdict `json:"failover"`
 	ServiceAffinity Verdict `json:"service_affinity"`
+	PermittedPath   Verdict `json:"permitted_path"`
 }
 
 // Verdict is the result of the checks of one promise.
@@ -64,13 +65,13 @@ type NamedVerdict struct {
 	*Verdict
 }
 
-// List returns the verdicts on P1 to P6, in that order, and then those on failover and service affinity.
+// List returns the verdicts on P1 to P6, in that order, and then those on the other rules.
 func (p *Promises) List() []NamedVerdict {
 	return []NamedVerdict{
 		{"P1", "edit_durability", &p.EditDurability}, {"P2", "version_order", &p.VersionOrder},
 		{"P3", "failed_link", &p.FailedLink}, {"P4", "measurement_age", &p.MeasurementAge},
 		{"P5", "dwell", &p.Dwell}, {"P6", "symmetry", &p.Symmetry},
-		{"", "failover", &p.Failover}, {"", "service_affinity", &p.ServiceAffinity},
+		{"", "failover", &p.Failover}, {"", "service_affinity", &p.ServiceAffinity}, {"", "permitted_path", &p.PermittedPath},
 	}
 }
 
@@ -95,10 +96,12 @@ func Check(model *groundtruth.Model) Promises {
 		for index := range flows {
 			chunk.checkFailedLink(&flows[index])
 			chunk.checkMeasurementAge(&flows[index])
+			chunk.checkSecondPathAge(&flows[index])
 			chunk.checkDwell(&flows[index])
 			chunk.checkSymmetry(&flows[index])
 			chunk.checkFailover(&flows[index])
 			chunk.checkServiceAffinity(&flows[index])
+			chunk.checkPermittedPaths(&flows[index])
 		}
 		return chunk.Promises
 	})
@@ -131,6 +134,13 @@ func (c *checker) addViolation(verdict *Verdict, instant time.Duration, site mes
 func (c *checker) addFlowViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, flow *history.FlowLog, detail string) {
 	c.addViolation(verdict, instant, site, fmt.Sprintf("%s flow requested at %v: %s", flow.Policy, flow.RequestTime, detail))
 	verdict.Examples[len(verdict.Examples)-1].Flow = history.FlowID{Source: flow.Source, Number: flow.Number}
+}
+
+// listDecisions returns the events in which the flow's source chose its paths, which excludes restorations.
+func listDecisions(flow *history.FlowLog) []history.PathChange {
+	return slices.DeleteFunc(flow.ListPathEvents(), func(event history.PathChange) bool {
+		return event.Site != flow.Source || event.Kind == history.FlowBound
+	})
 }
 
 // getEffectWindow returns the times at which event may have taken effect.

@@ -19,26 +19,61 @@ const (
 )
 
 // checkDwell checks P5 on every path change that the source or a destination saw, a restoration after a crash included.
+// Adding or replacing either path of a pair is a change. Dropping, pausing and resuming one are not.
 func (c *checker) checkDwell(flow *history.FlowLog) {
-	changes := flow.ListPathChanges()
+	changes := slices.DeleteFunc(flow.ListPathEvents(), func(event history.PathChange) bool {
+		return event.From.Site == 0 || !event.AddsPath()
+	})
 	for index, change := range changes {
 		c.Dwell.Checked++
-		previous, found := findLastChange(changes[:index], func(other history.PathChange) bool {
-			return other.Site == change.Site && other.To == change.From
-		})
+		previous, found := findLastChange(changes[:index], change.Site)
 		if !found || change.Time-c.getEarliestTime(previous.Site, previous.Time) >= mesh.MinDwellTime {
 			continue
 		}
 		change.From = findVacatedPath(flow, change)
-		if HadPathFailed(c.model, flow, change) {
+		if c.hadEitherPathFailed(flow, change) {
 			continue
 		}
 		delivery := c.model.MeasureRoute(groundtruth.NewSymmetricRoute(flow.Source, change.From), change.Time).RoundTripDelivery()
 		c.addFlowViolation(&c.Dwell, change.Time, change.Site, flow, fmt.Sprintf(
 			"%s from [%s] to [%s] with reason %v, %v after its previous change; the old path had not failed (round-trip delivery %.1f%%)",
-			change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
+			change.Kind, c.model.FormatPair(flow.Source, change.From, mesh.SecondPath{Path: change.FromSecond}),
+			c.model.FormatPair(flow.Source, change.To, mesh.SecondPath{Path: change.ToSecond}),
 			change.Reason, change.Time-previous.Time, 100*delivery))
 	}
+}
+
+// hadEitherPathFailed is HadPathFailed for both paths of a pair.
+func (c *checker) hadEitherPathFailed(flow *history.FlowLog, change history.PathChange) bool {
+	for _, observed := range listObservations(flow, change) {
+		for _, path := range c.listReplacedPaths(flow, observed) {
+			observed.From = path
+			if c.hadPathFailed(flow, observed) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listReplacedPaths returns the paths whose failure permits change. A failed path of a pair may be dropped before its
+// replacement is found, so the paths that the end held within failureLookback count, unless a change has followed already.
+func (c *checker) listReplacedPaths(flow *history.FlowLog, change history.PathChange) []mesh.Path {
+	events := slices.DeleteFunc(flow.ListPathEvents(), func(event history.PathChange) bool { return event.Site != change.Site })
+	changeIndex := slices.IndexFunc(events, func(event history.PathChange) bool { return event.FlowEvent == change.FlowEvent })
+	lookbackStart := c.getEffectWindow(flow, change.SiteFlowEvent).Start - failureLookback
+	paths := []mesh.Path{change.From}
+	for index, event := range slices.Backward(events[:changeIndex+1]) {
+		if event.Time < lookbackStart || index < changeIndex && event.AddsPath() {
+			break
+		}
+		for _, path := range [...]mesh.Path{event.From, event.FromSecond} {
+			if path.Site == change.From.Site && !slices.Contains(paths, path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
 }
 
 // findVacatedPath returns the path that the flow left in change. A site of a service that missed a close keeps an obsolete
@@ -56,9 +91,9 @@ func findVacatedPath(flow *history.FlowLog, change history.PathChange) mesh.Path
 	return change.From
 }
 
-func findLastChange(changes []history.PathChange, matches func(history.PathChange) bool) (history.PathChange, bool) {
+func findLastChange(changes []history.PathChange, site mesh.SiteID) (history.PathChange, bool) {
 	for _, change := range slices.Backward(changes) {
-		if matches(change) {
+		if change.Site == site {
 			return change, true
 		}
 	}
@@ -73,25 +108,27 @@ func listObservations(flow *history.FlowLog, change history.PathChange) []histor
 		otherEnd = change.To.Site
 	}
 	var nearest history.PathChange
-	var previous mesh.Path
-	for _, event := range flow.Events {
-		if event.Site != otherEnd || !event.HasPath() {
-			continue
-		}
-		path := event.GetBinding().Path
+	for _, event := range flow.ListPathEvents() {
 		isNearer := nearest.FlowEvent == nil || (event.Time-change.Time).Abs() < (nearest.Time-change.Time).Abs()
-		if path == change.To && path != previous && event.Kind != history.FlowPlaced && isNearer {
-			nearest = history.PathChange{SiteFlowEvent: event, From: change.From, To: path}
-			if otherEnd == flow.Source {
-				nearest.From = previous
+		if event.Site == otherEnd && event.Kind != history.FlowPlaced && isSameChange(change, event) && isNearer {
+			nearest = event
+			if otherEnd != flow.Source {
+				nearest.From = change.From
 			}
 		}
-		previous = path
 	}
 	if nearest.From == (mesh.Path{}) {
 		return []history.PathChange{change}
 	}
 	return []history.PathChange{change, nearest}
+}
+
+// isSameChange reports whether event, at the flow's other end, installs the path that change installs.
+func isSameChange(change, event history.PathChange) bool {
+	if change.To == change.From {
+		return event.ToSecond == change.ToSecond && event.IsAdded(event.ToSecond)
+	}
+	return event.To == change.To && event.To != event.From
 }
 
 // HadPathFailed reports whether the path that move left had failed, as P5 defines it, when either end made the move.

@@ -13,29 +13,37 @@ import (
 // maxDetectionTime is how long after the onset of a failure a new flow may still start on the failed link (P3).
 const maxDetectionTime = 3 * time.Second
 
-// checkFailedLink checks P3: the flow did not start on a link that had delivered nothing in one direction for maxDetectionTime.
+// checkFailedLink checks P3: neither the flow nor any of its second paths started on
+// a link that had delivered nothing in one direction for maxDetectionTime.
 func (c *checker) checkFailedLink(flow *history.FlowLog) {
-	placement := flow.FindPlacement()
-	if placement == nil {
-		return
+	for _, decision := range listDecisions(flow) {
+		if decision.Kind == history.FlowPlaced {
+			c.checkPathStart(flow, decision.SiteFlowEvent, decision.To)
+		}
+		if decision.IsAdded(decision.ToSecond) {
+			c.checkPathStart(flow, decision.SiteFlowEvent, decision.ToSecond)
+		}
 	}
+}
+
+func (c *checker) checkPathStart(flow *history.FlowLog, placement history.SiteFlowEvent, path mesh.Path) {
 	c.FailedLink.Checked++
-	window := c.getEffectWindow(flow, history.SiteFlowEvent{Site: flow.Source, FlowEvent: placement})
-	onset := c.model.FindFailureOnset(groundtruth.NewSymmetricRoute(flow.Source, placement.Path), window.End-1)
+	window := c.getEffectWindow(flow, placement)
+	onset := c.model.FindFailureOnset(groundtruth.NewSymmetricRoute(flow.Source, path), window.End-1)
 	if onset+maxDetectionTime > window.Start {
 		return
 	}
 	if contact, isConnected := c.findContact(flow.Source, window); isConnected {
 		c.addFlowViolation(&c.FailedLink, placement.Time, flow.Source, flow, fmt.Sprintf(
 			"placed with reason %v on [%s], which has delivered no round trip since %v, although the gateway could reach %s",
-			placement.Reason, c.model.FormatPath(flow.Source, placement.Path), max(onset, 0), c.model.Topology.Site(contact).Name))
+			placement.Reason, c.model.FormatPath(flow.Source, path), max(onset, 0), c.model.Topology.Site(contact).Name))
 		return
 	}
 	// Only the unchecked default path of P4 may start a flow on a failed link.
 	c.MeasurementAge.Checked++
 	if problem := c.findUncheckedDefaultProblem(flow.Source, placement.Reason, window); problem != "" {
 		c.addFlowViolation(&c.MeasurementAge, placement.Time, flow.Source, flow,
-			fmt.Sprintf("placed unchecked on [%s], but %s", c.model.FormatPath(flow.Source, placement.Path), problem))
+			fmt.Sprintf("placed unchecked on [%s], but %s", c.model.FormatPath(flow.Source, path), problem))
 	}
 }
 

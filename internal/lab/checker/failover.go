@@ -13,16 +13,23 @@ import (
 const maxFailoverTime = 3 * time.Second
 
 // checkFailover counts one check for each period in which the flow's source kept it on a path that delivered nothing.
+// Each path of a pair is checked by itself. A flow is not on a paused path, which carries none of its packets.
 func (c *checker) checkFailover(flow *history.FlowLog) {
+	c.checkTenures(flow, func(owner history.Binding) mesh.Path { return owner.Path })
+	c.checkTenures(flow, func(owner history.Binding) mesh.Path { return history.GetCopyPath(owner.Second) })
+}
+
+// checkTenures checks each period for which getPath returns one path.
+func (c *checker) checkTenures(flow *history.FlowLog, getPath func(owner history.Binding) mesh.Path) {
 	var tenure history.Interval
 	var path mesh.Path
 	for interval, state := range flow.States() {
 		if state.Phase != history.PhaseRouted {
 			continue
 		}
-		if state.Owner.Path != path || interval.Start != tenure.End {
+		if getPath(state.Owner) != path || interval.Start != tenure.End {
 			c.checkTenure(flow, path, tenure)
-			path, tenure.Start = state.Owner.Path, interval.Start
+			path, tenure.Start = getPath(state.Owner), interval.Start
 		}
 		tenure.End = interval.End
 	}
@@ -30,6 +37,9 @@ func (c *checker) checkFailover(flow *history.FlowLog) {
 }
 
 func (c *checker) checkTenure(flow *history.FlowLog, path mesh.Path, tenure history.Interval) {
+	if path == (mesh.Path{}) {
+		return
+	}
 	for _, span := range groundtruth.Trace(c.model, groundtruth.NewSymmetricRoute(flow.Source, path), tenure, deliversNothing) {
 		if !span.Class {
 			continue

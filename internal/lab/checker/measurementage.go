@@ -52,7 +52,31 @@ func (c *checker) findDecisionProblem(flow *history.FlowLog, event history.SiteF
 		maxArrivalAge += maxDetectionTime
 		window.Start = min(window.Start, c.findLatestDecisionTime(flow, event))
 	}
-	tunnels, tunnelCount := underlay.SplitPath(event.Path.Site, event.Path.Reverse(flow.Source))
+	return c.findDeliveryProblem(flow.Source, event.Path, window, maxArrivalAge)
+}
+
+// checkSecondPathAge checks P4 on every choice of a second path. A decision states no separate age for it.
+func (c *checker) checkSecondPathAge(flow *history.FlowLog) {
+	for _, decision := range listDecisions(flow) {
+		if !decision.IsAdded(decision.ToSecond) {
+			continue
+		}
+		c.MeasurementAge.Checked++
+		window := c.getEffectWindow(flow, decision.SiteFlowEvent)
+		if decision.Kind != history.FlowPlaced {
+			window.Start = min(window.Start, c.findLatestDecisionTime(flow, decision.SiteFlowEvent))
+		}
+		if problem := c.findDeliveryProblem(flow.Source, decision.ToSecond, window, mesh.MaxMeasurementAge); problem != "" {
+			c.addFlowViolation(&c.MeasurementAge, decision.Time, flow.Source, flow,
+				fmt.Sprintf("got the second path [%s], %s", c.model.FormatPath(flow.Source, decision.ToSecond), problem))
+		}
+	}
+}
+
+// findDeliveryProblem returns why source had no measurement of path during window that
+// was fresh and had arrived within maxArrivalAge, or "" if it may have had one.
+func (c *checker) findDeliveryProblem(source mesh.SiteID, path mesh.Path, window history.Interval, maxArrivalAge time.Duration) string {
+	tunnels, tunnelCount := underlay.SplitPath(path.Site, path.Reverse(source))
 	for _, tunnel := range tunnels[:tunnelCount] {
 		sendTime, arrivalTime := c.model.FindLastDelivery(tunnel, window.End-1)
 		receiver := c.model.Topology.Site(tunnel.To.Site).Name

@@ -36,8 +36,8 @@ func (c *checker) checkSymmetry(flow *history.FlowLog) {
 		if deadline, found := c.findBindingDeadline(groundtruth.NewSymmetricRoute(flow.Source, owner.Path), interval); found {
 			c.addFlowViolation(&c.Symmetry, deadline, owner.Path.Site, flow, fmt.Sprintf(
 				"from %v to %v the source followed [%s] under version %d, but the destination followed [%s] under version %d",
-				interval.Start, interval.End, c.model.FormatPath(flow.Source, owner.Path), owner.Version,
-				c.model.FormatPath(flow.Source, state.Peer.Path), state.Peer.Version))
+				interval.Start, interval.End, c.model.FormatPair(flow.Source, owner.Path, owner.Second), owner.Version,
+				c.model.FormatPair(flow.Source, state.Peer.Path, state.Peer.Second), state.Peer.Version))
 		}
 	}
 }

@@ -140,3 +140,15 @@ func (m *Model) FormatPath(source mesh.SiteID, path mesh.Path) string {
 	}
 	return formatTunnel(tunnels[0]) + ", " + formatTunnel(tunnels[1])
 }
+
+// FormatPair is FormatPath for a flow's first path and, if it has one, its second.
+func (m *Model) FormatPair(source mesh.SiteID, path mesh.Path, second mesh.SecondPath) string {
+	text := m.FormatPath(source, path)
+	if second.Exists() {
+		text += " and " + m.FormatPath(source, second.Path)
+	}
+	if second.IsPaused {
+		text += " (paused)"
+	}
+	return text
+}

@@ -125,26 +125,3 @@ func (l *FlowLog) FindPlacement() *FlowEvent {
 	}
 	return nil
 }
-
-// PathChange is a change of a flow's path at one of its ends. From and To are as the source sees them.
-type PathChange struct {
-	SiteFlowEvent
-	From, To mesh.Path
-}
-
-// ListPathChanges returns the changes at all ends in time order. The first path at an end is not a change.
-func (l *FlowLog) ListPathChanges() []PathChange {
-	var changes []PathChange
-	for index, event := range l.Events {
-		for _, previous := range slices.Backward(l.Events[:index]) {
-			if previous.Site != event.Site || !previous.HasPath() {
-				continue
-			}
-			if event.HasPath() && event.Path != previous.Path {
-				changes = append(changes, PathChange{SiteFlowEvent: event, From: previous.GetBinding().Path, To: event.GetBinding().Path})
-			}
-			break
-		}
-	}
-	return changes
-}

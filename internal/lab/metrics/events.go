@@ -29,6 +29,7 @@ type Event struct {
 	LoadSwingPercent float64                `json:"load_swing_percent"`
 	SettledCostRatio float64                `json:"settled_cost_ratio"`
 	MeteredExit      MeteredExit            `json:"metered_exit,omitzero"`
+	MeteredUse       MeteredUse             `json:"metered_use,omitzero"`
 	ReconnectMs      Distribution           `json:"reconnect_ms,omitzero"`
 	SlowestFlows     ByPriority[[]SlowFlow] `json:"slowest_flows,omitzero"`
 }
@@ -93,7 +94,7 @@ func (a *analysis) addEffects(result *Event, event scenario.Event, recoveries []
 	if period.End == a.window.End {
 		return
 	}
-	result.MeteredExit = a.measureMeteredExit(period.End)
+	result.MeteredExit, result.MeteredUse = a.measureMeteredExit(period.End), a.measureMeteredUse(period.End)
 	if event.Action == scenario.ActionKill {
 		result.ReconnectMs = a.measureReconnection(event.Sites, period)
 	}

@@ -14,6 +14,8 @@ type Redundancy struct {
 	MeteredCopyGB   float64 `json:"metered_copy_gb"` // a part of Metrics.MeteredDataGB
 	// SavedPacketCount is the expected number of packets that their first path lost and their second path delivered.
 	SavedPacketCount int64 `json:"saved_packet_count"`
+	// MeteredGBPerMonth is the control traffic, probes included, plus the copies of the mean metered uplink.
+	MeteredGBPerMonth float64 `json:"metered_gb_per_month"`
 	// CriticalTimePercent is the share of the critical flows' time in which their sources sent copies.
 	CriticalTimePercent float64 `json:"critical_time_percent"`
 }
@@ -37,6 +39,31 @@ func (a *analysis) computeRedundancy(total dataVolume) Redundancy {
 		CopyGB:              convertToGigabytes(total.copies),
 		MeteredCopyGB:       convertToGigabytes(total.meteredCopies),
 		SavedPacketCount:    int64(math.Round(total.savedPacketCount)),
+		MeteredGBPerMonth:   a.computeMonthlyMeteredOverhead(total.meteredCopies),
 		CriticalTimePercent: roundToThousandths(computePercent(copyTime, criticalTime)),
 	}
+}
+
+// computeMonthlyMeteredOverhead returns Redundancy.MeteredGBPerMonth. copyByteCount is the copies on all metered uplinks.
+func (a *analysis) computeMonthlyMeteredOverhead(copyByteCount float64) float64 {
+	byteCount, uplinkCount := copyByteCount, 0
+	for _, site := range a.Topology.Sites {
+		for uplinkIndex, uplink := range site.Uplinks {
+			if uplink.Metered {
+				byteCount += float64(a.countControlBytes(a.History.Site(site.ID).Traffic, uplinkIndex))
+				uplinkCount++
+			}
+		}
+	}
+	byteRate := byteCount / float64(max(uplinkCount, 1)) / a.window.Length().Seconds()
+	return roundToThousandths(byteRate * month.Seconds() / bytesPerGigabyte)
+}
+
+func (a *analysis) countControlBytes(samples []history.TrafficSample, uplinkIndex int) (byteCount int64) {
+	for index := 1; index < len(samples); index++ {
+		if a.isIntervalCounted(history.Interval{Start: samples[index-1].Time, End: samples[index].Time}) {
+			byteCount += samples[index].UplinkBytes[uplinkIndex] - samples[index-1].UplinkBytes[uplinkIndex]
+		}
+	}
+	return byteCount
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"pathmesh.example/pathmesh/internal/lab/history"
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -50,4 +51,27 @@ func TestReturnDirectionHasNoCopiesUntilThePeerBindsThem(t *testing.T) {
 	metrics, _ := computeMetrics(t, b)
 	assertEqual(t, "recovery time", metrics.Events[0].RecoveryMs.Critical.Max, 1000)
 	assertEqual(t, "overhead", metrics.Redundancy.OverheadPercent, 89)
+}
+
+func TestMeteredUseCountsFlowsAndCopiesAfterARepair(t *testing.T) {
+	b := fixture.NewBuilder(t, formatMPLSFault("for: 5s, action: fail"))
+	active, paused := mesh.SecondPath{Path: fixture.LTEPath}, mesh.SecondPath{Path: fixture.LTEPath, IsPaused: true}
+	b.OpenFlow(0, 20).PlacePair(0, fixture.LTEPath, mesh.SecondPath{})
+	b.OpenFlow(0, 90).PlacePair(0, fixture.ISPPath, active).DecidePair(30, history.FlowSecondPathChanged, fixture.ISPPath, paused)
+	b.OpenFlow(40, 90).PlacePair(40, fixture.ISPPath, active)
+	metrics, _ := computeMetrics(t, b)
+	assertEqual(t, "metered use", metrics.Events[0].MeteredUse, MeteredUse{
+		ObservedSeconds: 60, AtRepair: MeteredCounts{Flows: 1, Copies: 1}, Remaining: MeteredCounts{Copies: 1}, RemainingPercent: 50,
+	})
+}
+
+func TestMonthlyMeteredVolumeAddsProbesAndCopies(t *testing.T) {
+	b := fixture.NewBuilder(t)
+	b.OpenFlow(0, 50).PlacePair(0, fixture.ISPPath, mesh.SecondPath{Path: fixture.LTEPath})
+	b.Site(fixture.EastBranch).Traffic = []history.TrafficSample{
+		{Time: fixture.At(0)}, {Time: fixture.At(1), UplinkBytes: [mesh.MaxUplinks]int64{fixture.ISP: 1e6, fixture.LTE: 200_000}},
+	}
+	metrics, _ := computeMetrics(t, b)
+	// 1 MB in 100 s, over two metered uplinks.
+	assertEqual(t, "GB per month", metrics.Redundancy.MeteredGBPerMonth, 12.96)
 }

@@ -54,6 +54,57 @@ func (a *analysis) measureMeteredExit(repairTime time.Duration) MeteredExit {
 	return result
 }
 
+// MeteredUse compares the use of metered uplinks when an event ended with that ObservedSeconds later, new flows included.
+type MeteredUse struct {
+	ObservedSeconds  float64       `json:"observed_s"` // meteredExitPeriod, unless the run ends earlier
+	AtRepair         MeteredCounts `json:"at_repair"`
+	Remaining        MeteredCounts `json:"remaining"`
+	RemainingPercent float64       `json:"remaining_percent"` // of AtRepair, flows and copies together
+}
+
+// MeteredCounts counts the flows that use metered uplinks at one instant.
+type MeteredCounts struct {
+	Flows  int `json:"flows"`  // whose first path has more metered uplinks than their best path
+	Copies int `json:"copies"` // that send copies on a metered uplink
+}
+
+func (a *analysis) measureMeteredUse(repairTime time.Duration) MeteredUse {
+	endTime := min(repairTime+meteredExitPeriod, a.window.End)
+	initial := a.countMeteredFlows(repairTime)
+	if initial == (MeteredCounts{}) {
+		return MeteredUse{}
+	}
+	remaining := a.countMeteredFlows(endTime - 1)
+	return MeteredUse{
+		ObservedSeconds: (endTime - repairTime).Seconds(), AtRepair: initial, Remaining: remaining,
+		RemainingPercent: roundToThousandths(computePercent(remaining.Flows+remaining.Copies, initial.Flows+initial.Copies)),
+	}
+}
+
+func (a *analysis) countMeteredFlows(instant time.Duration) (counts MeteredCounts) {
+	snapshot := a.GetUnloadedSnapshot(instant)
+	for index := range a.flows {
+		flow := &a.flows[index]
+		state := flow.GetState(instant)
+		if state.Phase != history.PhaseRouted {
+			continue
+		}
+		if state.Owner.Second.IsActive() && a.countMeteredUplinks(flow.Source, state.Owner.Second.Path) > 0 {
+			counts.Copies++
+		}
+		meteredCount := a.countMeteredUplinks(flow.Source, state.Owner.Path)
+		if meteredCount == 0 {
+			continue
+		}
+		flowPolicy, _ := a.GetPolicy(flow.Policy, instant)
+		best := a.findBestPath(snapshot, flow.Source, flowPolicy, state.Owner.Path.Site)
+		if best.exists() && meteredCount > a.countMeteredUplinks(flow.Source, best.Path) {
+			counts.Flows++
+		}
+	}
+	return counts
+}
+
 // findMeteredExit returns the start of the flow's first state that overlaps observed and has at most maxCount metered uplinks.
 func (a *analysis) findMeteredExit(flow *evaluatedFlow, observed history.Interval, maxCount int) (time.Duration, bool) {
 	for interval, state := range flow.States() {

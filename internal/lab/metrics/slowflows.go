@@ -61,7 +61,8 @@ func (a *analysis) listFlowSteps(recovery recovery) []FlowStep {
 			Site:     a.Topology.Site(event.Site).Name, Kind: event.Kind, Reason: event.Reason,
 		}
 		if event.HasPath() {
-			step.Path = a.FormatPath(flow.Source, event.GetBinding().Path)
+			binding := event.GetBinding()
+			step.Path = a.FormatPair(flow.Source, binding.Path, binding.Second)
 		}
 		if event.Time < recovery.Start {
 			steps = nil

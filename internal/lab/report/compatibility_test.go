@@ -29,6 +29,7 @@ func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
 	}
 	options := cmp.Options{
 		cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.IgnoreFields(metrics.Series{}, "Recovered"),
+		cmpopts.IgnoreFields(metrics.Redundancy{}, "MeteredGBPerMonth"),
 		cmpopts.IgnoreMapEntries(func(cause metrics.Cause, seconds float64) bool {
 			return cause == metrics.CauseRateLimit && seconds == 0
 		}),

@@ -14,7 +14,7 @@ import (
 
 func (r *Report) buildFigureTables(maxPolicyCount int) []table {
 	return []table{
-		r.buildSLATable(), r.buildEndpointTable(), r.buildRecoveryTable(), r.buildEventTable(),
+		r.buildSLATable(), r.buildEndpointTable(), r.buildRecoveryTable(), r.buildEventTable(), r.buildRedundancyTable(),
 		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(),
 	}
 }

@@ -23,7 +23,7 @@ func TestPageInBrowser(t *testing.T) {
 		"h1":                                     {"Pathmesh report: " + markup},
 		"#injected, script, [src], [href^=http]": {},
 		"#outcome.failed":                        {"FAILED: a promise was violated, so the figures do not count"},
-		"#verdicts > :nth-child(2) td:nth-child(2)":   {"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised"},
+		"#verdicts > :nth-child(2) td:nth-child(2)":   {"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held"},
 		"#flows figcaption b":                         {"Critical flows", "All flows"},
 		"#recovery figcaption b":                      {"2. fail trunk east/mpls"},
 		"#trunks > .charts figcaption b":              {"east", "far"},
