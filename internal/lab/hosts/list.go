@@ -107,7 +107,7 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 	hostIndexes, hostCosts := make([]int, len(topology.Sites)+1), make([]int, hostCount)
 	assignSite := func(site *scenario.Site, hostIndex int) {
 		hostIndexes[site.ID] = hostIndex
-		hostCosts[hostIndex] += idleGatewayCost + len(site.Peers)
+		hostCosts[hostIndex] += computeBranchCost(site)
 		switch {
 		case slices.ContainsFunc(topology.Services, func(service scenario.Service) bool { return slices.Contains(service.Sites, site.ID) }):
 			hostCosts[hostIndex] += serviceCostPerSite * len(topology.Sites)
@@ -123,23 +123,29 @@ func AssignSites(topology *scenario.Topology, hostCount int) []int {
 			assignSite(site, slices.Index(hostCosts, slices.Min(hostCosts)))
 		}
 	}
-	groupBranchesByRegion(topology, hostIndexes)
+	groupBranchesByRegion(topology, hostIndexes, hostCount)
 	return hostIndexes
 }
 
-// groupBranchesByRegion exchanges the branches' hosts so that each region is on as few as possible.
-// Only the frames between those are urgent, and all others have time to form batches.
-func groupBranchesByRegion(topology *scenario.Topology, hostIndexes []int) {
+// groupBranchesByRegion reassigns the branches so that each region is on as few hosts as possible, and each host
+// keeps its cost. Only the frames within a region are urgent, and all others have time to form batches.
+func groupBranchesByRegion(topology *scenario.Topology, hostIndexes []int, hostCount int) {
 	var branches []*scenario.Site
-	var branchHosts []int
+	branchCosts := make([]int, hostCount)
 	for index := range topology.Sites {
 		if site := &topology.Sites[index]; !site.Named && !slices.Contains(topology.Replicas, site.ID) {
-			branches, branchHosts = append(branches, site), append(branchHosts, hostIndexes[site.ID])
+			branches = append(branches, site)
+			branchCosts[hostIndexes[site.ID]] += computeBranchCost(site)
 		}
 	}
 	slices.SortStableFunc(branches, func(a, b *scenario.Site) int { return a.Region - b.Region })
-	slices.Sort(branchHosts)
-	for index, branch := range branches {
-		hostIndexes[branch.ID] = branchHosts[index]
+	unassignedCost := 0
+	for hostIndex, cost := range branchCosts {
+		for unassignedCost += cost; unassignedCost > 0; branches = branches[1:] {
+			hostIndexes[branches[0].ID] = hostIndex
+			unassignedCost -= computeBranchCost(branches[0])
+		}
 	}
 }
+
+func computeBranchCost(site *scenario.Site) int { return idleGatewayCost + len(site.Peers) }
