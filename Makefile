@@ -12,7 +12,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(RE
 GO_TEST := go test -timeout 30m
 
 .NOTPARALLEL:
-.PHONY: build demo test test-unit test-simulation test-real-time suite-check suite-baseline lint package generate clean
+.PHONY: build demo test test-unit test-simulation test-real-time suite-check suite-baseline figures figures-run figures-render lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -41,6 +41,17 @@ suite-check: build
 
 suite-baseline: build
 	$(SHORT_SUITE) --output $(SHORT_SUITE_BASELINE)
+
+# The tables of README.md and docs/performance.md; see docs/lab/figures.md.
+FIGURES_DIRECTORY ?= out/figures
+
+figures: figures-run figures-render
+
+figures-run: build
+	bin/pathmesh-lab figures run $(FIGURES_DIRECTORY) $(FIGURES_FLAGS)
+
+figures-render: build
+	bin/pathmesh-lab figures render $(FIGURES_DIRECTORY) README.md docs/performance.md
 
 lint:
 	go vet ./...

@@ -35,6 +35,7 @@ func executeCommand(ctx context.Context, arguments []string, stdout, stderr io.W
 		newDemoCommand(),
 		newRunCommand(),
 		newSuiteCommand(),
+		newFiguresCommand(),
 		newUpCommand(),
 		newFaultCommand(),
 		newScenarioCommand(),

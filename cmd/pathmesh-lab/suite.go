@@ -66,12 +66,7 @@ The exit code is 0 only if no run failed or violated a promise, and --max-ratio 
 
 func (f *suiteFlags) runSuite(command *cobra.Command) error {
 	options := f.options
-	for index, name := range options.Plan.Families {
-		options.Plan.Families[index] = strings.ToLower(strings.TrimSpace(name))
-	}
-	if len(options.Plan.Families) == 0 {
-		options.Plan.Families = options.Plan.ListAvailableNames()
-	}
+	options.Plan = completePlan(options.Plan)
 	// An unusable baseline or output path must fail before the runs, not after them.
 	baseline, err := f.table.prepareFiles()
 	if err != nil {
@@ -80,9 +75,30 @@ func (f *suiteFlags) runSuite(command *cobra.Command) error {
 	options.Simulation.Strategy = f.settings.strategy
 	options.Simulation.TickInterval, options.Simulation.IdleProbeInterval = f.settings.tickInterval, f.settings.idleProbeInterval
 	options.Simulation.DisabledFeatures = f.settings.disabledFeatures
+	options.OnProgress = newSuiteProgressPrinter(command)
+	result, err := suite.Execute(command.Context(), options)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, f.table.reportResult(command, result, baseline))
+}
+
+// completePlan normalizes the names in plan.Families, and selects all if there are none.
+func completePlan(plan suite.Plan) suite.Plan {
+	for index, name := range plan.Families {
+		plan.Families[index] = strings.ToLower(strings.TrimSpace(name))
+	}
+	if len(plan.Families) == 0 {
+		plan.Families = plan.ListAvailableNames()
+	}
+	return plan
+}
+
+// newSuiteProgressPrinter returns a suite.Options.OnProgress.
+func newSuiteProgressPrinter(command *cobra.Command) func(run suite.Run, finishedCount, totalCount int) {
 	startTime := time.Now()
 	progressTime := startTime
-	options.OnProgress = func(run suite.Run, finishedCount, totalCount int) {
+	return func(run suite.Run, finishedCount, totalCount int) {
 		if err := run.Err(); err != nil {
 			command.PrintErrln(err)
 		}
@@ -91,11 +107,6 @@ func (f *suiteFlags) runSuite(command *cobra.Command) error {
 			command.PrintErrf("finished %d of %d runs in %.0f s\n", finishedCount, totalCount, time.Since(startTime).Seconds())
 		}
 	}
-	result, err := suite.Execute(command.Context(), options)
-	if result == nil {
-		return err
-	}
-	return errors.Join(err, f.table.reportResult(command, result, baseline))
 }
 
 // suiteTableFlags are the flags of the commands that print a suite's table.

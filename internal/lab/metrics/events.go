@@ -39,6 +39,16 @@ func (e *Event) HasLoadSwing() bool {
 	return len(e.Regions) > 0 && e.EndSeconds-e.StartSeconds > loadSettlingTime.Seconds()
 }
 
+// FindWorstRecovery returns the recovery of critical flows in the event in which its p99 is highest.
+func (m *Metrics) FindWorstRecovery() (worst Recovery) {
+	for _, event := range m.Events {
+		if event.RecoveryMs.Critical.P99 > worst.P99 || worst.Count == 0 {
+			worst = event.RecoveryMs.Critical
+		}
+	}
+	return worst
+}
+
 // computeEvents returns the figures of each event in scenario order, and the values of Series.Recoveries and Series.Recovered.
 func (a *analysis) computeEvents() (events []Event, times, recoveredTimes []ByPriority[[]float64]) {
 	scenarioEvents := a.History.Scenario.Events

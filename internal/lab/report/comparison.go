@@ -62,7 +62,7 @@ func buildRunTable(reports []*Report) table {
 			}
 			row = append(row, "passed", formatPercent(r.FlowSeconds.Critical.AvoidablePercent), formatPercent(r.FlowSeconds.All.AvoidablePercent),
 				formatRatio(r.CostRatio), strconv.Itoa(r.Moves.Total), strconv.Itoa(r.Moves.OnFailure),
-				formatNumber(overloadMs), formatLoadSwing(r.Events...), formatNumber(r.Branch.ControlKbit.Mean))
+				FormatNumber(overloadMs), formatLoadSwing(r.Events...), FormatNumber(r.Branch.ControlKbit.Mean))
 		}
 		result.addRow(append(row, slices.Repeat([]string{"-"}, len(result.Columns)-len(row))...)...)
 	}

@@ -17,10 +17,10 @@ func (r *Report) buildEndpointTable() table {
 	for class, figures := range r.Endpoints.Classes() {
 		result.addRow(class, formatPercent(figures.GoodputPercent), strconv.Itoa(figures.SentPackets),
 			formatPair(formatPercent, figures.LossPercent, figures.PathLossPercent),
-			formatPair(formatNumber, figures.RoundTripMs.P50, figures.PathRoundTripMs.P50),
-			formatPair(formatNumber, figures.RoundTripMs.P99, figures.PathRoundTripMs.P99),
-			formatPair(formatNumber, figures.JitterMs.P50, figures.PathJitterMs.P50),
-			formatPair(formatNumber, figures.JitterMs.P99, figures.PathJitterMs.P99))
+			formatPair(FormatNumber, figures.RoundTripMs.P50, figures.PathRoundTripMs.P50),
+			formatPair(FormatNumber, figures.RoundTripMs.P99, figures.PathRoundTripMs.P99),
+			formatPair(FormatNumber, figures.JitterMs.P50, figures.PathJitterMs.P50),
+			formatPair(FormatNumber, figures.JitterMs.P99, figures.PathJitterMs.P99))
 	}
 	return result
 }

@@ -29,11 +29,11 @@ func (r *Report) buildSLATable() table {
 	}
 	result.Columns = append(result.Columns, "failover wait", "quorum wait")
 	for class, seconds := range r.FlowSeconds.Classes() {
-		row := []string{class, formatNumber(seconds.Total), formatNumber(seconds.OutOfSLA), formatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
+		row := []string{class, FormatNumber(seconds.Total), FormatNumber(seconds.OutOfSLA), FormatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
 		for _, cause := range metrics.AvoidableCauses {
-			row = append(row, formatNumber(seconds.AvoidableByCause[cause]))
+			row = append(row, FormatNumber(seconds.AvoidableByCause[cause]))
 		}
-		result.addRow(append(row, formatNumber(seconds.FailoverWait), formatNumber(seconds.QuorumWait))...)
+		result.addRow(append(row, FormatNumber(seconds.FailoverWait), FormatNumber(seconds.QuorumWait))...)
 	}
 	return result
 }
@@ -46,7 +46,7 @@ func formatRecovery(eventLabel, class string, recovery *metrics.Recovery) []stri
 		if milliseconds == 0 && recovery.StillOutOfSLA > 0 {
 			return "-"
 		}
-		return formatNumber(milliseconds)
+		return FormatNumber(milliseconds)
 	}
 	return []string{
 		eventLabel, class, strconv.Itoa(recovery.Count), strconv.Itoa(recovery.Unrecovered), strconv.Itoa(recovery.StillOutOfSLA),
@@ -94,7 +94,7 @@ func (r *Report) buildEventTable() table {
 		if exit := event.MeteredExit; exit != (metrics.MeteredExit{}) {
 			meteredExit = fmt.Sprintf("%d of %d in %.0f s", exit.ExitMs.Count, exit.ExitMs.Count+exit.Remaining, exit.ObservedSeconds)
 		}
-		result.addRow(r.labelEvent(index), fmt.Sprintf("%v to %v", event.StartSeconds, event.EndSeconds), formatNumber(event.OverloadMs),
+		result.addRow(r.labelEvent(index), fmt.Sprintf("%v to %v", event.StartSeconds, event.EndSeconds), FormatNumber(event.OverloadMs),
 			formatLoadSwing(event), formatRatio(event.SettledCostRatio), meteredExit, cmp.Or(event.WorstSite, "-"))
 	}
 	return result
@@ -122,7 +122,7 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 func (r *Report) buildCountTable() table {
 	result := table{Title: "Data, moves, edits and startup", Columns: []string{"figure", "value"}}
 	result.addRow("goodput", fmt.Sprintf("%.3f%%", r.GoodputPercent.All))
-	result.addRow("data on metered uplinks (GB)", formatNumber(r.MeteredDataGB))
+	result.addRow("data on metered uplinks (GB)", FormatNumber(r.MeteredDataGB))
 	for _, reason := range slices.Sorted(maps.Keys(r.Moves.ByReason)) {
 		result.addRow("moves for "+reason.String(), strconv.Itoa(r.Moves.ByReason[reason]))
 	}
@@ -131,11 +131,11 @@ func (r *Report) buildCountTable() table {
 	}
 	if edits := r.Edits; edits.Acknowledged+edits.Refused+edits.Unknown > 0 {
 		result.addRow("edits", fmt.Sprintf("%d acknowledged, %d refused, %d unknown", edits.Acknowledged, edits.Refused, edits.Unknown))
-		result.addRow("longest gap between acknowledgements (ms)", formatNumber(edits.MaxAcknowledgementGapMs))
+		result.addRow("longest gap between acknowledgements (ms)", FormatNumber(edits.MaxAcknowledgementGapMs))
 	}
-	result.addRow("time until all gateways route (ms)", formatNumber(r.AllRoutingMs))
+	result.addRow("time until all gateways route (ms)", FormatNumber(r.AllRoutingMs))
 	if r.HostCount > 1 {
-		result.addRow("clock uncertainty between hosts (ms)", formatNumber(r.ClockUncertaintyMs))
+		result.addRow("clock uncertainty between hosts (ms)", FormatNumber(r.ClockUncertaintyMs))
 	}
 	return result
 }

@@ -25,7 +25,7 @@ var pageSource string
 var verdictClasses = map[string]string{"held": "held", "VIOLATED": "violated", "not exercised": "unexercised"}
 
 var pageTemplate = template.Must(template.New(HTMLFileName).Funcs(template.FuncMap{
-	"formatNumber":    formatNumber,
+	"formatNumber":    FormatNumber,
 	"getVerdictClass": func(cell string) string { return verdictClasses[cell] },
 }).Parse(pageSource))
 

@@ -13,10 +13,10 @@ func (r *Report) buildRedundancyTable() table {
 	}
 	result.addRow("critical flow-seconds with copies", formatPercent(figures.CriticalTimePercent))
 	result.addRow("packets saved", strconv.FormatInt(figures.SavedPacketCount, 10))
-	result.addRow("copies (GB)", formatNumber(figures.CopyGB))
+	result.addRow("copies (GB)", FormatNumber(figures.CopyGB))
 	result.addRow("copies over all other data", formatPercent(figures.OverheadPercent))
-	result.addRow("copies on metered uplinks (GB)", formatNumber(figures.MeteredCopyGB))
-	result.addRow("probes and copies of the mean metered uplink (GB/month)", formatNumber(figures.MeteredGBPerMonth))
+	result.addRow("copies on metered uplinks (GB)", FormatNumber(figures.MeteredCopyGB))
+	result.addRow("probes and copies of the mean metered uplink (GB/month)", FormatNumber(figures.MeteredGBPerMonth))
 	for index, event := range r.Events {
 		use := event.MeteredUse
 		if use.ObservedSeconds > 0 {

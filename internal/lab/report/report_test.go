@@ -156,8 +156,8 @@ func TestComparisonPoolsOnlyPassedRunsOfOneSetup(t *testing.T) {
 
 func TestFormatNumber(t *testing.T) {
 	for value, expected := range map[float64]string{0: "0", 1234.6: "1235", 99.99: "100", 12.34: "12.3", -1.5: "-1.5", 0.001234: "0.00123", 1e-9: "0"} {
-		if actual := formatNumber(value); actual != expected {
-			t.Errorf("formatNumber(%v) is %q, expected %q", value, actual, expected)
+		if actual := FormatNumber(value); actual != expected {
+			t.Errorf("FormatNumber(%v) is %q, expected %q", value, actual, expected)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 
 func (r *Report) describeRun() string {
 	return fmt.Sprintf("%s, %s peers each, strategy %s, data plane %s, seed %d, scale %v, %v s after %v s of warmup",
-		r.describeCluster(), formatNumber(r.MeanPeerCount), r.Strategy, string(r.DataPlane)+r.DisabledFeatures.DescribeDisabled(),
+		r.describeCluster(), FormatNumber(r.MeanPeerCount), r.Strategy, string(r.DataPlane)+r.DisabledFeatures.DescribeDisabled(),
 		r.Seed, r.Scale, r.DurationSeconds, r.WarmupSeconds)
 }
 

@@ -26,7 +26,7 @@ var distributionColumns = []string{"figure", "count", "mean", "p50", "p99", "max
 func (t *table) addDistributionRow(label string, distribution metrics.Distribution) {
 	if distribution.Count > 0 {
 		t.addRow(label, strconv.Itoa(distribution.Count),
-			formatNumber(distribution.Mean), formatNumber(distribution.P50), formatNumber(distribution.P99), formatNumber(distribution.Max))
+			FormatNumber(distribution.Mean), FormatNumber(distribution.P50), FormatNumber(distribution.P99), FormatNumber(distribution.Max))
 	}
 }
 
@@ -46,8 +46,8 @@ func writeTables(output io.Writer, tables ...table) error {
 	return writer.Flush()
 }
 
-// formatNumber rounds value to three significant digits or to an integer, whichever is more precise.
-func formatNumber(value float64) string {
+// FormatNumber rounds value to three significant digits or to an integer, whichever is more precise.
+func FormatNumber(value float64) string {
 	if value == math.Trunc(value) || math.Abs(value) >= 100 {
 		return strconv.FormatFloat(value, 'f', 0, 64)
 	}
@@ -55,7 +55,7 @@ func formatNumber(value float64) string {
 	return strings.TrimSuffix(strings.TrimRight(strconv.FormatFloat(value, 'f', decimalCount, 64), "0"), ".")
 }
 
-func formatPercent(percent float64) string { return formatNumber(percent) + "%" }
+func formatPercent(percent float64) string { return FormatNumber(percent) + "%" }
 
 // formatRatio formats a cost ratio, which is 0 without samples.
 func formatRatio(ratio float64) string {

@@ -34,7 +34,7 @@ type Options struct {
 // Execute simulates the runs of options.Shard. A run that fails is recorded as such and does not stop the others.
 // If ctx ends first, the result holds the runs that had finished.
 func Execute(ctx context.Context, options Options) (*Result, error) {
-	if err := options.Plan.validate(); err != nil {
+	if err := options.Plan.Validate(); err != nil {
 		return nil, err
 	}
 	if options.CoreCount < 1 {

@@ -51,7 +51,8 @@ func (p Plan) ListAvailableNames() []string {
 	return slices.DeleteFunc(scenario.ListBuiltinNames(), func(name string) bool { return name == scenario.RandomName })
 }
 
-func (p Plan) validate() error {
+// Validate checks the names and the counts of p.
+func (p Plan) Validate() error {
 	availableNames := p.ListAvailableNames()
 	for index, name := range p.Families {
 		if !slices.Contains(availableNames, name) {

@@ -62,6 +62,10 @@ type Run struct {
 	CostRatio      float64                                 `json:"cost_ratio"`
 	MeteredDataGB  float64                                 `json:"metered_data_gb"`
 	GoodputPercent float64                                 `json:"goodput_percent"`
+
+	WorstRecoveryMs metrics.Recovery     `json:"worst_recovery_ms,omitzero"` // see metrics.Metrics.FindWorstRecovery
+	Redundancy      metrics.Redundancy   `json:"redundancy,omitzero"`
+	MeteredUses     []metrics.MeteredUse `json:"metered_uses,omitempty"` // of the events that have one
 }
 
 func (r *Run) copyFigures(figures *report.Report) {
@@ -80,6 +84,12 @@ func (r *Run) copyFigures(figures *report.Report) {
 	r.MoveCount, r.FalseFailovers = figures.Moves.Total, figures.Moves.FalseFailures
 	r.ControlKbit, r.CostRatio = figures.Branch.ControlKbit.Mean, figures.CostRatio
 	r.MeteredDataGB, r.GoodputPercent = figures.MeteredDataGB, figures.GoodputPercent.All
+	r.WorstRecoveryMs, r.Redundancy = figures.FindWorstRecovery(), figures.Redundancy
+	for _, event := range figures.Events {
+		if event.MeteredUse != (metrics.MeteredUse{}) {
+			r.MeteredUses = append(r.MeteredUses, event.MeteredUse)
+		}
+	}
 }
 
 // Err returns why the run did not pass, or nil if it did.

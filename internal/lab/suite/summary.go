@@ -67,6 +67,29 @@ func (r *Result) listMeasuredRuns() []*Run {
 	return runs
 }
 
+// Scores reduces the avoidable time of a set of runs, in percent, over their families.
+type Scores struct {
+	Critical, All float64 // the geometric means
+	CriticalMean  float64 // the arithmetic mean
+}
+
+// ComputeScores returns the scores of runs, which must be sorted by family, have figures and not be empty.
+func ComputeScores(runs []Run) Scores {
+	var families []familyRuns
+	for index := range runs {
+		if index == 0 || runs[index].Family != runs[index-1].Family {
+			families = append(families, familyRuns{name: runs[index].Family})
+		}
+		group := &families[len(families)-1]
+		group.runs = append(group.runs, &runs[index])
+	}
+	return Scores{
+		Critical:     estimateFigure(families, getCriticalPercent, computeScore).value,
+		All:          estimateFigure(families, getAllPercent, computeScore).value,
+		CriticalMean: estimateFigure(families, getCriticalPercent, computeArithmeticMean).value,
+	}
+}
+
 // runFigure reads one figure of a run.
 type runFigure func(*Run) float64
 

@@ -1,0 +1,93 @@
+package figures
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/report"
+	"pathmesh.example/pathmesh/internal/lab/suite"
+)
+
+// headlineFigures are the README's figures from the built-in scenarios.
+var headlineFigures = []struct {
+	scenario string
+	column
+}{
+	{"uplink-failure", column{"Dead uplink: avoidable critical time (%)", criticalColumn.formatCell}},
+	{"uplink-failure", column{"Dead uplink, worst event: critical recovery p99 in ms (flows affected)", formatWorstRecovery}},
+	{"trunk-failure", column{"Dead trunk: avoidable critical time (%)", criticalColumn.formatCell}},
+	{"herd", column{"Busiest trunk degraded: avoidable time of all flows (%)", allFlowsColumn.formatCell}},
+	{"veltora", column{"No fault: copies (% of other data)", overheadColumn.formatCell}},
+	{"veltora", column{"No fault: control traffic of a branch (kbit/s)", controlColumn.formatCell}},
+}
+
+// headlineVariants omits the variants without rate control, to keep the table narrow.
+var headlineVariants = slices.DeleteFunc(slices.Clone(variants), func(next variant) bool {
+	return next.disabledFeatures.Contains(history.FeatureRateControl)
+})
+
+func (r *Results) buildHeadlineTable() table {
+	headline := table{caption: fmt.Sprintf("Simulated with version `%s`, unless a row says otherwise.", r.version), columns: []string{""}}
+	for _, next := range headlineVariants {
+		headline.columns = append(headline.columns, next.title)
+	}
+	paired := r.pairSuiteRuns()
+	if len(paired) > 0 {
+		label := fmt.Sprintf("Suite, %d networks of %d gateways: avoidable critical time, score (%%)",
+			len(paired[0].Runs), paired[0].Plan.GatewayCount)
+		headline.addVariantRow(label, formatVariants(paired, func(runs []suite.Run) string {
+			return report.FormatNumber(suite.ComputeScores(runs).Critical)
+		}))
+	}
+	if len(r.scenarios) > 0 {
+		headline.caption += fmt.Sprintf(" Single scenarios have up to %d gateways.", r.scenarios[0].Plan.GatewayCount)
+		for _, figure := range headlineFigures {
+			headline.addVariantRow(figure.title, formatVariants(r.scenarios, func(runs []suite.Run) string {
+				return formatFamily(runs, figure.scenario, figure.formatCell)
+			}))
+		}
+	}
+	headline.addReportRow("Real processes", "avoidable critical time (%)", r.listReports(false), getCriticalPercent)
+	headline.addReportRow("Real packets", "critical packets lost (%)", r.listReports(true), getCriticalLoss)
+	return headline
+}
+
+// formatVariants returns one cell for each of results, by variant name.
+func formatVariants(results []variantResult, formatCell cellFormatter) map[string]string {
+	cells := map[string]string{}
+	for _, result := range results {
+		cells[result.name] = formatCell(result.Runs)
+	}
+	return cells
+}
+
+// addVariantRow adds a row with the cell of each of headlineVariants. The keys of cells are variant names.
+func (t *table) addVariantRow(label string, cells map[string]string) {
+	row := []string{label}
+	for _, next := range headlineVariants {
+		row = append(row, cmp.Or(cells[next.name], missingCell))
+	}
+	t.rows = append(t.rows, row)
+}
+
+// addReportRow adds each variant's worst figure in the scenario of the first of the largest reports.
+func (t *table) addReportRow(level, figure string, reports []variantReport, getFigure func(*report.Report) float64) {
+	if len(reports) == 0 {
+		return
+	}
+	largest := slices.MaxFunc(reports, func(a, b variantReport) int { return a.GatewayCount - b.GatewayCount })
+	cells, worstFigures := map[string]string{}, map[string]float64{}
+	for _, next := range reports {
+		if next.Scenario != largest.Scenario || next.GatewayCount != largest.GatewayCount || cells[next.name] == failedCell {
+			continue
+		}
+		worstFigures[next.name] = max(worstFigures[next.name], getFigure(next.Report))
+		cells[next.name] = report.FormatNumber(worstFigures[next.name])
+		if !next.Passed() {
+			cells[next.name] = failedCell
+		}
+	}
+	t.addVariantRow(fmt.Sprintf("%s, %d gateways, `%s`: %s", level, largest.GatewayCount, largest.Scenario, figure), cells)
+}

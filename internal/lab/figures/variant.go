@@ -1,0 +1,53 @@
+// Package figures produces the documentation's tables of measured figures. Measure saves results
+// to a directory, on one machine or several, and Load and Results.RenderDocument turn it into Markdown.
+package figures
+
+import (
+	"fmt"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// variant is one configuration of the gateways that the tables compare.
+type variant struct {
+	name, title      string
+	strategy         selector.Strategy
+	disabledFeatures history.Features
+}
+
+const defaultVariantName = "default"
+
+var variants = []variant{
+	{name: defaultVariantName, title: "Default"},
+	{name: "no-redundancy", title: "No redundancy", disabledFeatures: history.Features{history.FeatureRedundancy}},
+	{name: "no-rate-control", title: "No rate control", disabledFeatures: history.Features{history.FeatureRateControl}},
+	{
+		name: "selection-only", title: "Selection only",
+		disabledFeatures: history.Features{history.FeatureRateControl, history.FeatureRedundancy},
+	},
+	{name: "tuned", title: "`tuned`", strategy: selector.StrategyTuned},
+	{name: "conventional", title: "`conventional`", strategy: selector.StrategyConventional},
+}
+
+// ListVariantNames returns the names of all variants, in the tables' order.
+func ListVariantNames() []string {
+	names := make([]string, len(variants))
+	for index, next := range variants {
+		names[index] = next.name
+	}
+	return names
+}
+
+// findVariant returns the variant with the given strategy and the given features, separated by commas, disabled.
+func findVariant(strategy, disabledFeatures string) (variant, error) {
+	index := slices.IndexFunc(variants, func(next variant) bool {
+		return next.strategy.String() == strategy && next.disabledFeatures.String() == disabledFeatures
+	})
+	if index < 0 {
+		return variant{}, fmt.Errorf("strategy %q with disabled features %q is none of the variants %q",
+			strategy, disabledFeatures, ListVariantNames())
+	}
+	return variants[index], nil
+}
