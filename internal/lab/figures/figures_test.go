@@ -27,7 +27,7 @@ func newFailedRun(family string) suite.Run {
 
 func newResult(strategy string, isBuiltin bool, runs ...suite.Run) suite.Result {
 	return suite.Result{
-		FormatVersion: 1, Subject: suite.Subject{Version: "v1", Strategy: strategy}, Runs: runs,
+		FormatVersion: 1, Subject: suite.Subject{Version: "v1", Strategy: strategy, DataPlane: history.DataPlaneModel}, Runs: runs,
 		Plan: suite.Plan{Builtin: isBuiltin, Families: []string{"a", "b", "c"}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40},
 	}
 }
@@ -74,7 +74,10 @@ func TestScenarioTableHasNoFiguresOfFailedRuns(t *testing.T) {
 
 func TestReportTablesQuoteTheWorstEventAndTheWorstRun(t *testing.T) {
 	directory := t.TempDir()
-	run := report.Report{Scenario: "a", Strategy: "default", Mode: history.ModeProcess, Valid: true, Seed: 1, GatewayCount: 30, HostCount: 2}
+	run := report.Report{
+		Scenario: "a", Strategy: "default", Mode: history.ModeProcess, Valid: true, Seed: 1, GatewayCount: 30, HostCount: 2,
+		DataPlane: history.DataPlaneModel,
+	}
 	for index, p99 := range []float64{200, 900, 300} {
 		var event metrics.Event
 		event.RecoveryMs.Critical.Distribution = metrics.Distribution{Count: 10 + index, P99: p99}
