@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -23,7 +25,9 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	case wire.ProtocolLinkState:
 		d.handleLegMessage(now, path, message)
 	case wire.ProtocolFlow:
-		d.flows.HandleMessage(now, path, message)
+		if !flow.IsObsolete(message, now.Sub(arrivalTime)) {
+			d.flows.HandleMessage(now, path, message)
+		}
 	case wire.ProtocolGossip, wire.ProtocolReplica:
 		d.plane.HandleMessage(now, path, message)
 	case wire.ProtocolQuery:
@@ -39,7 +43,7 @@ func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte
 	case message.Type == wire.MessageLegReport:
 		d.steering.HandleLegReport(now, path.Site, message)
 	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay:
-		if report, ok := d.prober.ReportLegs(now, site); ok {
+		if report, ok := d.prober.ReportLegs(now, site, policy.AllTransports&^policy.TransportSet(message.ForbiddenTransports)); ok {
 			d.transport.Send(now, path, mesh.Urgent, report.Append(nil))
 		}
 	}

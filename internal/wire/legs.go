@@ -19,11 +19,14 @@ const maxLegCount = mesh.MaxUplinks * mesh.MaxUplinks
 // LegMessage is a MessageLegQuery, which has no legs, or a MessageLegReport. Its layout, with sizes in bytes:
 //
 //	type 1, site 4
-//	each leg: relay uplink (high four bits) and remote uplink 1, latency 2, jitter 1, loss 1
+//	a query: forbidden transports 1, omitted if there are none
+//	each leg of a report: relay uplink (high four bits) and remote uplink 1, latency 2, jitter 1, loss 1
 type LegMessage struct {
 	Type MessageType
 	Site mesh.SiteID
 	Legs []Leg
+	// ForbiddenTransports is the policy.TransportSet that the sender of a query cannot use.
+	ForbiddenTransports uint8
 }
 
 // Leg is a relay's measurement of one live tunnel to a site.
@@ -36,6 +39,9 @@ type Leg struct {
 // Append appends the encoding of m to buffer.
 func (m LegMessage) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(m.Type)), uint32(m.Site))
+	if m.ForbiddenTransports != 0 {
+		buffer = append(buffer, m.ForbiddenTransports)
+	}
 	for _, leg := range m.Legs {
 		buffer = append(buffer, byte(leg.RelayOut<<4|leg.Remote))
 		buffer = binary.BigEndian.AppendUint16(buffer, leg.LatencyMs)
@@ -48,6 +54,9 @@ func (m LegMessage) Append(buffer []byte) []byte {
 func ParseLegMessage(message []byte) (LegMessage, error) {
 	reader := NewReader(message)
 	result := LegMessage{Type: MessageType(reader.ReadUint8()), Site: mesh.SiteID(reader.ReadUint32())}
+	if result.Type == MessageLegQuery && reader.Len() == 1 {
+		result.ForbiddenTransports = reader.ReadUint8()
+	}
 	for reader.Len() > 0 {
 		if len(result.Legs) == maxLegCount {
 			return LegMessage{}, fmt.Errorf("%w: leg report has more than %d legs", ErrMalformed, maxLegCount)

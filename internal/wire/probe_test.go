@@ -80,3 +80,7 @@ func FuzzParseLegMessage(f *testing.F) {
 	seed := LegMessage{Type: MessageLegReport, Site: 9, Legs: []Leg{{RelayOut: 1, Remote: 2, LatencyMs: 40, JitterMs: 4, LossPercent: 1}}}
 	fuzzMeasurementCodec(f, seed, LegMessage.Append, ParseLegMessage)
 }
+
+func FuzzParseLegQuery(f *testing.F) {
+	fuzzMeasurementCodec(f, LegMessage{Type: MessageLegQuery, Site: 9, ForbiddenTransports: 2}, LegMessage.Append, ParseLegMessage)
+}

@@ -147,10 +147,23 @@ func (t *Table) resolveUnacknowledgedMoves(now mesh.Time, peer *peer, roundTrip 
 			if !isLive && now >= move.unacknowledgedTime && t.isJournaled(now, flow) {
 				t.completeMove(now, flow)
 			}
-		case isSilent && time.Duration(move.pollCount-1)*pollInterval >= moveTimeout+roundTrip && t.hasPath(move.previous.Path):
+		case isSilent && time.Duration(move.pollCount-1)*pollInterval >= t.getMoveTimeout(now, flow)+roundTrip && t.hasPath(move.previous.Path):
 			t.revertMove(now, flow)
 		}
 	}
+}
+
+// getMoveTimeout returns moveTimeout, or less for a failover from a site that answers again. The
+// new site's binding is then closed and not changed, so the reversal needs no evidence of a failure (P5).
+func (t *Table) getMoveTimeout(now mesh.Time, flow *Flow) time.Duration {
+	previousSite := flow.move.previous.Path.Site
+	if !flow.isFailingOver() || previousSite == flow.path.Site {
+		return moveTimeout
+	}
+	if _, _, isLive := t.router.SelectControlPath(now, previousSite, 0); isLive {
+		return pollInterval
+	}
+	return moveTimeout
 }
 
 // revertMove returns a flow with a pending move to the path that is still in effect.

@@ -13,6 +13,15 @@ import (
 // resyncGracePeriod is how long a binding outlives a resync that has not transmitted it yet.
 const resyncGracePeriod = 10 * time.Second
 
+// maxUpdateQueueTime is the time in a socket buffer after which the owner has retransmitted an update.
+const maxUpdateQueueTime = time.Second
+
+// IsObsolete reports whether message is an update that must be dropped after queueTime in a socket buffer. A
+// gateway that resumes from a pause would otherwise replay, within milliseconds, every move and reversal that it missed (P5).
+func IsObsolete(message []byte, queueTime time.Duration) bool {
+	return queueTime >= maxUpdateQueueTime && len(message) > 0 && wire.MessageType(message[0]) == wire.MessageFlowUpdate
+}
+
 // HandleMessage processes a message of the flow protocol that arrived on path. It drops a malformed message whole.
 func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	if len(message) == 0 || t.config.Site(path.Site) == nil {

@@ -185,6 +185,7 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 		// The messages of a large move would delay each other if all were repeated.
 		if peer.inFlightCount < lossWindow && len(peer.urgentQueue) == 0 && slices.ContainsFunc(flows, (*Flow).isFailingOver) {
 			timeout = min(timeout, maxFailoverTimeout)
+			t.sendCopy(now, peer, path)
 		}
 		if path.Site != 0 {
 			t.sender.Send(now, path, header.AckUrgency, t.writer.Bytes()) // A message that cannot be sent times out.
@@ -196,6 +197,16 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 	clear(flows)
 	t.flowBuffer = flows
 	return work
+}
+
+// sendCopy transmits the message in t.writer on a live path other than excluded, which may be slow, lossy or about to fail too.
+func (t *Table) sendCopy(now mesh.Time, peer *peer, excluded mesh.Path) {
+	for offset := range 2 {
+		if path, _, isLive := t.router.SelectControlPath(now, peer.site, peer.attempt+offset); isLive && path != excluded {
+			t.sender.Send(now, path, mesh.Urgent, t.writer.Bytes())
+			return
+		}
+	}
 }
 
 // newUpdateHeader forgets old messages, which raises the floor, and returns the header of the next message.

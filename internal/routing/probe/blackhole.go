@@ -60,6 +60,8 @@ func (p *Prober) reviewBlackhole(now, echoTime mesh.Time, monitor *Monitor, repo
 		if echoTime.Sub(test.completeTime) >= maxReadingLag && echoTime.Sub(test.startTime) >= failureSilence {
 			p.failBlackhole(now, test.startTime, monitor, estimator.Outbound)
 			*test = blackholeTest{failureTime: now}
+		} else if test.sendTime == mesh.Never { // Packets that leave together may be lost or held together.
+			p.dataPlane.SendPadding(monitor.Path, burstSize)
 		}
 	case lostCount >= failureRequestCount:
 		test.completeTime = now

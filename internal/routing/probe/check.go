@@ -15,7 +15,8 @@ const (
 	lossyPercent = 2
 	// spikeTolerance is the sudden rise in one-way delay that causes no StateDown. Wireless links have such spikes.
 	spikeTolerance = 115 * time.Millisecond
-	// A path of unknown round-trip time fails as late as a failover within 3 s allows, and at the limit if packets arrive on it.
+	// A path of unknown round-trip time fails as late as a failover within 3 s allows. After a pause, but not
+	// after a restart, a slow first round trip is no failure (P5), so a path on which packets arrive then fails only at the limit.
 	silentFailureAge = 2000 * time.Millisecond
 	oneWayFailureAge = 2900 * time.Millisecond
 	// minRetestInterval limits how often a path that is down is tested on demand.
@@ -45,11 +46,17 @@ func (p *Prober) ServesFlows(path mesh.Path) bool {
 }
 
 // ConfirmFailure reports whether the path's StateFailed is recent enough to justify a move.
-// If it is too old, the path is tested again, because it may have recovered without a round trip to show it yet.
+// The path may recover without a round trip to show it, so it is tested again, early enough for the verdict not to lapse.
 func (p *Prober) ConfirmFailure(now mesh.Time, monitor *Monitor) bool {
-	if monitor.state == StateFailed && now.Sub(monitor.failureTime) > maxFailureAge {
-		monitor.state = StateDown
+	if monitor.state != StateFailed {
+		return false
+	}
+	age, testDuration := now.Sub(monitor.failureTime), failureRequestCount/burstSize*burstInterval+monitor.Timeout(now)
+	if age+testDuration > maxFailureAge && !monitor.isTesting() {
 		p.startTest(now, monitor, now, cause{isMiss: true, outageTime: monitor.suspicionTime})
+	}
+	if age > maxFailureAge {
+		monitor.state = StateDown
 	}
 	return monitor.state == StateFailed
 }
@@ -141,11 +148,14 @@ func (p *Prober) getLimits(now mesh.Time, monitor *Monitor) limits {
 	}
 	// One request is enough if the miss was chance. On a clean path in use it more likely was not.
 	l.isEager = monitor.test.isMiss && !monitor.isLossy && monitor.Peer.lateness.getMargin(now) == 0
-	// When the requests on a slower path time out, their loss is too old to show that it failed within 3 s (P5).
-	l.mayFail = monitor.roundTrip < mesh.MaxRoundTripAge
+	l.mayFail = true
+	// A path that is only slow keeps delivering probes. A relay that resumes from a pause leaves one round trip as long as the pause.
+	if now.Sub(monitor.inbound.arrivalTime) >= maxDownTimeout {
+		l.timeout = min(l.timeout, maxDownTimeout)
+	}
 	if monitor.lastRoundTripTime <= p.resumeTime { // No round trip has completed since the start or a pause, so the path may only be slow.
 		l.minFailureAge = silentFailureAge
-		if monitor.inbound.arrivalTime > monitor.test.startTime {
+		if monitor.lastRoundTripTime != 0 && monitor.inbound.arrivalTime > monitor.test.startTime {
 			l.minFailureAge = oneWayFailureAge
 		}
 	}
@@ -215,7 +225,9 @@ func (p *Prober) RetestPeer(now mesh.Time, peer *Peer) (timeout time.Duration) {
 // the peer is noticed. It omits idle metered and relayed paths, and needs spare budget.
 func (p *Prober) WatchOutage(now mesh.Time, peer *Peer) {
 	for _, monitor := range peer.Monitors() {
-		isDue := monitor.state >= StateDown && now.Sub(monitor.lastSendTime) >= outageWatchInterval
+		// The next call may be a tick away.
+		isDue := monitor.state >= StateDown && p.tickTime.Add(p.options.TickInterval).Sub(monitor.lastSendTime) > outageWatchInterval &&
+			monitor.lastSendTime < p.tickTime
 		if isDue && (monitor.isInUse() || !monitor.IsFallback()) && p.mayProbeOptionally(now, monitor) {
 			p.sendRequest(now, monitor)
 		}

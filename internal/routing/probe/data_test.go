@@ -31,6 +31,8 @@ type tunnelEnd struct {
 	outbox   []queuedMessage
 	readings []mesh.DataCounters // one per tick
 	lagCount int                 // the age of the reading that ReadCounters returns, in ticks
+
+	paddingCount uint32
 }
 
 func (e *tunnelEnd) Send(now mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte) bool {
@@ -215,7 +217,23 @@ func TestLossAgesFromReadTime(t *testing.T) {
 	f.expectLoss(t, 0, 0)
 }
 
-func (*tunnelEnd) SendPadding(mesh.Path, int) {}
+func (e *tunnelEnd) SendPadding(_ mesh.Path, packetCount int) { e.paddingCount += uint32(packetCount) }
+
+func TestOneLostBurstOfPaddingDoesNotFailPath(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	f.sender.prober.SetDataPlane(f.sender)
+	var deliveredCount uint32
+	for tick := range uint32(4 * time.Second / tickInterval) {
+		// The flow sends four packets per second. They are lost, and so is the first burst of padding.
+		f.sender.readings = append(f.sender.readings, mesh.DataCounters{Sent: tick/5 + f.sender.paddingCount})
+		arrivalCount := max(f.sender.paddingCount, failureRequestCount) - failureRequestCount - deliveredCount
+		deliveredCount += arrivalCount
+		f.runTick(arrivalCount, arrivalCount)
+		if f.sender.monitor.State() == StateFailed {
+			t.Fatalf("the path failed in tick %d, after %d padding packets", tick, f.sender.paddingCount)
+		}
+	}
+}
 
 func TestPathThatDropsAllDataFailsAtBothEnds(t *testing.T) {
 	for sentCountPerTick, expectedState := range map[uint32]State{0: StateAlive, packetsPerTick: StateFailed} {

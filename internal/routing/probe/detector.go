@@ -31,6 +31,8 @@ const (
 	failureSilence = 1100 * time.Millisecond
 	// maxFailureAge is how long StateFailed justifies a move. The move must take effect within 3 s of the loss (P5).
 	maxFailureAge = 1500 * time.Millisecond
+	// maxDownTimeout bounds the wait for StateDown. A round trip of many seconds, which may be outdated, would exceed a failover's 3 s.
+	maxDownTimeout = 2 * time.Second
 	// The requests after those for StateDown leave in bursts of burstSize, burstInterval apart, so that they span a short outage.
 	burstSize     = 4
 	burstInterval = 70 * time.Millisecond
@@ -167,6 +169,7 @@ func (d *detector) advance(now mesh.Time, l limits) mesh.Time {
 
 // computeDownTime returns when neither chance nor a spike in delay explains the missing packets.
 func (t *test) computeDownTime(l limits) mesh.Time {
+	l.timeout = min(l.timeout, maxDownTimeout)
 	// The first missing packet may have been lost at random, so the answers must be late too.
 	downTime := max(t.downRequestTime.Add(l.timeout), t.startTime.Add(l.timeout+l.spikeTolerance/2))
 	if t.silenceTime != 0 {

@@ -14,16 +14,16 @@ import (
 // OutageLossPercent is the loss that stands for a recent outage of a leg.
 const OutageLossPercent = 25
 
-// ReportLegs answers a query for the tunnels from the local relay to site. It tests
+// ReportLegs answers a query for the tunnels over transports from the local relay to site. It tests
 // those that it is not measuring, so that a repeated query finds them: the unmetered
 // ones always, and the metered ones if no unmetered one is alive or still unknown.
 // ok is false if it has no answer yet. A report without legs means that the relay cannot reach site.
-func (p *Prober) ReportLegs(now mesh.Time, site *config.Site) (report wire.LegMessage, ok bool) {
+func (p *Prober) ReportLegs(now mesh.Time, site *config.Site, transports policy.TransportSet) (report wire.LegMessage, ok bool) {
 	report = wire.LegMessage{Type: wire.MessageLegReport, Site: site.ID}
 	hasUnmeteredLeg, isWaiting := false, false
 	for _, isMetered := range [...]bool{false, true} {
 		for path, attributes := range p.Tunnels(site) {
-			if (attributes.MeteredCount > 0) != isMetered || isMetered && hasUnmeteredLeg {
+			if (attributes.MeteredCount > 0) != isMetered || isMetered && hasUnmeteredLeg || !transports.ContainsAll(attributes.Transports) {
 				continue
 			}
 			monitor := p.MonitorPath(path)

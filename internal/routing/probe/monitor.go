@@ -129,7 +129,7 @@ func (m *Monitor) IsRemoved() bool { return m.isRemoved }
 
 // IsOverdue reports whether the first request of a test has timed out.
 func (m *Monitor) IsOverdue(now mesh.Time) bool {
-	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= m.Timeout(now)
+	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= min(m.Timeout(now), maxDownTimeout)
 }
 
 // HadOutage reports whether the path, and not its whole peer, stopped answering within the window.

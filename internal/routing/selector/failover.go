@@ -12,6 +12,8 @@ const (
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
+	// maxFailoverTime is the promised limit from a path's failure to the acknowledgement of the move.
+	maxFailoverTime = 3 * time.Second
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
 	searchTimeout = 700 * time.Millisecond
 )
@@ -21,7 +23,9 @@ const (
 func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	plan, current, isCritical := p.startPlan(), group.Current, group.Policy.IsCritical()
 	isDown := current.Liveness >= LivenessDown
-	if !isDown && !current.IsOverdue && !isCritical && !current.IsOnSilence {
+	// After the timeout of a slow path, the round trips of a search, a test and a move would no longer fit.
+	isSlowAndSilent := now.Sub(group.StartTime) >= 2*betterPathTimeout && !hasTimeFor(now, group, 4*current.Timeout)
+	if !isDown && !current.IsOverdue && !isCritical && !current.IsOnSilence && !isSlowAndSilent {
 		return plan
 	}
 	// The cause may affect the alternatives too, so they need a new round trip, unless the kernel has reported a link down.
@@ -32,7 +36,7 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	ranked := p.rankPaths(now, group.Alternatives, group.Policy, minTime)
 	isWaiting := p.testUnranked(now, plan, &ranked)
 	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
-	isSearchDue := isDown || isCritical && (current.IsOverdue || current.IsOnSilence)
+	isSearchDue := isDown || isSlowAndSilent || isCritical && (current.IsOverdue || current.IsOnSilence)
 	// It waits for the known paths, but not for a slow one.
 	mayWait := isWaiting && group.SearchTime == 0 && now.Sub(group.StartTime) < 2*betterPathTimeout
 	if isSearchDue && !ranked.hasReplacement() && !mayWait {
@@ -44,7 +48,8 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	}
 
 	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
-	if current.Liveness == LivenessDown && group.IsGreedy && !isLate {
+	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // A binding may be lost.
+	if current.Liveness == LivenessDown && group.IsGreedy && mayDefer {
 		return plan // Its own queue can delay a path by more than a second.
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
@@ -56,9 +61,9 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	if !isLate && expectsBetterPath(now, group, plan, &ranked, isWaiting) {
 		return plan
 	}
-	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, isLate
+	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer
 	plan.OverridesDwell = current.Liveness == LivenessFailed
-	if !isLate {
+	if mayDefer {
 		plan.Share = p.computeExitShare(now, group, min(current.LastArrivalTime, group.StartTime), group.IsLocalUplinkSilent)
 	}
 	return plan
@@ -73,6 +78,11 @@ func (r *ranking) hasReplacement() bool {
 	best := &r.candidates[0]
 	delays := policy.Metrics{LatencyMs: best.Estimate.Mean.LatencyMs, JitterMs: best.Estimate.Mean.JitterMs}
 	return best.Tier < TierBad || best.Tier == TierBad && best.HadOutage && r.policy.SLA.IsMetBy(&delays)
+}
+
+// hasTimeFor reports whether the failover of group would still be in time if it ended duration after now.
+func hasTimeFor(now mesh.Time, group *Group, duration time.Duration) bool {
+	return now.Sub(estimateOnsetTime(group))+duration < maxFailoverTime
 }
 
 // estimateOnsetTime returns the earliest time since which the path of group may have delivered nothing.

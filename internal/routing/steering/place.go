@@ -100,7 +100,7 @@ func (s *Steering) testPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flow
 		for path, attributes := range tunnels {
 			rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes))
 			if attributes.MeteredCount > 0 && rank < lastUnmeteredRank && s.prober.MonitorPath(path).LastTestTime() < requestTime {
-				s.testUnlessReady(now, path)
+				s.testUnlessReady(now, path, 0)
 			}
 		}
 	}

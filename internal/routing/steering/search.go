@@ -41,7 +41,8 @@ type search struct {
 	startTime     mesh.Time
 	lastNeedTime  mesh.Time
 	lastRoundTime mesh.Time
-	isBlocked     bool // a flow that needs it has no path that delivers
+	isBlocked     bool      // a flow that needs it has no path that delivers
+	blockedTime   mesh.Time // when such a flow last needed it
 	roundCount    int
 	sampleIndex   int // where in the list of all relays the next sample starts
 
@@ -58,12 +59,16 @@ func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
 func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, isBlocked bool) {
 	key := newSearchKey(site, flowPolicy)
 	current := s.searches[key]
+	wasBlocked := current != nil && now.Sub(current.blockedTime) <= 4*s.prober.TickInterval()
 	// A flow that is newly blocked must not wait for the rare rounds of an earlier search.
-	if current == nil || isBlocked && now.Sub(current.lastNeedTime) > 4*s.prober.TickInterval() {
+	if current == nil || isBlocked && !wasBlocked {
 		current = &search{flowPolicy: flowPolicy, sampleIndex: int(s.random.Int32()), startTime: now, lastRoundTime: now.Add(-maxRoundInterval)}
 		s.searches[key] = current
 	}
-	current.lastNeedTime, current.isBlocked = now, isBlocked
+	current.lastNeedTime, current.isBlocked = now, isBlocked || wasBlocked
+	if isBlocked {
+		current.blockedTime = now
+	}
 	if flowPolicy.Priority <= current.flowPolicy.Priority {
 		current.flowPolicy = flowPolicy
 	}
@@ -95,7 +100,7 @@ func (s *Steering) expireSearches(now mesh.Time) {
 }
 
 func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
-	s.testTunnels(now, site, current.flowPolicy, true)
+	s.testTunnels(now, site, current.flowPolicy, true, current.getMinRoundTripTime())
 	if !current.flowPolicy.AllowRelay {
 		return
 	}
@@ -103,7 +108,8 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
 	if now.Sub(current.startTime) > urgentSearchDuration {
 		urgency = mesh.Routine
 	}
-	query := wire.LegMessage{Type: wire.MessageLegQuery, Site: site}.Append(nil)
+	forbidden := policy.AllTransports &^ current.flowPolicy.Transports
+	query := wire.LegMessage{Type: wire.MessageLegQuery, Site: site, ForbiddenTransports: uint8(forbidden)}.Append(nil)
 	for _, relay := range s.listRelays(now, site, current) {
 		s.prober.ActivatePeer(now, relay, now.Add(searchIdleTimeout))
 		path, _, isReachable := s.prober.SelectControlPath(now, relay, 0)
@@ -115,23 +121,32 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
 			s.sender.Send(now, other, urgency, query)
 		}
 		if !isReachable || current.isBlocked {
-			s.testTunnels(now, relay, current.flowPolicy, !isReachable && urgency == mesh.Routine)
+			s.testTunnels(now, relay, current.flowPolicy, !isReachable && urgency == mesh.Routine, current.getMinRoundTripTime())
 		}
 	}
 }
 
-// testTunnels tests the permitted tunnels to site that are not ready.
-func (s *Steering) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool) {
+// getMinRoundTripTime returns the time before which a round trip proves nothing, because what blocks a flow may have taken that path too.
+func (s *search) getMinRoundTripTime() mesh.Time {
+	if s.isBlocked && s.roundCount > 1 { // The first rounds usually find a path.
+		return s.startTime
+	}
+	return 0
+}
+
+// testTunnels calls testUnlessReady for the permitted tunnels to site.
+func (s *Steering) testTunnels(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy, includesMetered bool, minTime mesh.Time) {
 	for path, attributes := range s.prober.Tunnels(s.config.Site(site)) {
 		if describeUnmeasured(path, attributes).IsPermittedBy(flowPolicy) && (includesMetered || attributes.MeteredCount == 0) {
-			s.testUnlessReady(now, path)
+			s.testUnlessReady(now, path, minTime)
 		}
 	}
 }
 
-func (s *Steering) testUnlessReady(now mesh.Time, path mesh.Path) {
+// testUnlessReady tests path unless it is ready and has completed a round trip that began at or after minTime.
+func (s *Steering) testUnlessReady(now mesh.Time, path mesh.Path, minTime mesh.Time) {
 	monitor := s.prober.MonitorPath(path)
-	if state := s.describeMonitor(now, monitor); !state.IsReady(now) {
+	if state := s.describeMonitor(now, monitor); !state.IsReady(now) || state.LastRoundTripTime < minTime {
 		s.prober.Test(now, monitor)
 	}
 }
@@ -185,7 +200,7 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 		}
 		for _, predicted := range predictions {
 			if acceptsPoorPath || !predicted.isPoor {
-				s.testUnlessReady(now, predicted.path)
+				s.testUnlessReady(now, predicted.path, 0)
 			}
 		}
 	}
