@@ -2,6 +2,7 @@ package flow
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,6 +72,32 @@ func TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
 			network.checkSymmetry()
 		})
 	}
+}
+
+// testStorage fails to write the journal while the disk of site is full.
+type testStorage struct {
+	*store.Memory
+	site *testSite
+}
+
+func (s testStorage) WriteBoundFile(name string, data []byte) error {
+	if s.site.isDiskFull {
+		return syscall.ENOSPC
+	}
+	return s.Memory.WriteBoundFile(name, data)
+}
+
+func TestCrashKeepsMoveToDefaultPathThatFullDiskDidNotJournal(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	owner.isDiskFull = true
+	defaultPath := owner.startDefaultMove(id, remote)
+	network.runFor(2 * time.Second)
+	expectEqual(t, "path while cut off", owner.getOnlyEvent(EventMoved).Decision.Path, defaultPath)
+	owner.restart(true)
+	owner.reconnect()
+	network.runFor(mesh.MinDwellTime - time.Second)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, defaultPath)
 }
 
 func TestUnacknowledgedMoveToDefaultPathWaitsForJournal(t *testing.T) {

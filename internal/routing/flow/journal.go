@@ -15,6 +15,9 @@ import (
 const (
 	journalFileName = "moves.journal"
 	journalFormat   = 1
+	// The marker holds markerDirty from the start of a write until one succeeds. A failing disk keeps an outdated journal.
+	journalMarkerName        = "moves"
+	markerClean, markerDirty = "0", "1"
 	// maxJournalBoots is the number of starts after which the journal no longer covers a flow.
 	maxJournalBoots = 64
 	// journalTimeout is how long a move waits for a failing disk. With pollInterval it stays within P6's second.
@@ -29,6 +32,9 @@ type Storage interface {
 	ReadBoundFile(name string) ([]byte, error)
 	// WriteBoundFile atomically and durably replaces a file. It may retain data.
 	WriteBoundFile(name string, data []byte) error
+	// ReadMarker and WriteMarker access a file in memory, which outlives the process but not a reboot.
+	ReadMarker(name string) ([]byte, error)
+	WriteMarker(name string, marker []byte) error
 }
 
 // journal names the sites whose bindings may be outdated, so that a restarted owner can trust the hand-backs of all others.
@@ -58,11 +64,13 @@ type journalEntry struct {
 	useTime           mesh.Time // when the entry was last known to be needed
 }
 
-// loadJournal treats an unreadable, copied or corrupt file as a lost one.
+// loadJournal treats an unreadable, copied, corrupt or outdated file as a lost one.
 func loadJournal(options Options, bootNonce uint32) journal {
 	j := journal{storage: options.Storage, executor: options.Executor, generation: 1}
 	if j.storage != nil {
-		if data, err := j.storage.ReadBoundFile(journalFileName); err == nil {
+		marker, markerErr := j.storage.ReadMarker(journalMarkerName)
+		data, err := j.storage.ReadBoundFile(journalFileName)
+		if err == nil && markerErr == nil && string(marker) != markerDirty {
 			j.bootNonces, j.entries = decodeJournal(data)
 		}
 	}
@@ -158,7 +166,7 @@ func (t *Table) writeJournal(now mesh.Time) {
 	}
 	j.nextWriteTime = mesh.Never
 	storage, data, generation := j.storage, j.encode(), j.generation
-	j.executor.Submit(func() error { return storage.WriteBoundFile(journalFileName, data) }, func(now mesh.Time, err error) {
+	j.executor.Submit(func() error { return storeJournal(storage, data) }, func(now mesh.Time, err error) {
 		if err != nil {
 			j.nextWriteTime = now.Add(maintenanceInterval)
 			return
@@ -166,6 +174,15 @@ func (t *Table) writeJournal(now mesh.Time) {
 		j.nextWriteTime, j.durableGeneration = now, generation
 		t.completeJournaledMoves(now)
 	})
+}
+
+func storeJournal(storage Storage, data []byte) error {
+	_ = storage.WriteMarker(journalMarkerName, []byte(markerDirty)) // It matters only if the write below fails too.
+	if err := storage.WriteBoundFile(journalFileName, data); err != nil {
+		return err
+	}
+	_ = storage.WriteMarker(journalMarkerName, []byte(markerClean)) // A dirty marker is safe, as a lost journal is.
+	return nil
 }
 
 func (j *journal) encode() []byte {

@@ -63,6 +63,7 @@ type testSite struct {
 	measuredRoundTrip time.Duration // returned by SelectControlPath
 	events            []Event
 	storage           *store.Memory
+	isDiskFull        bool
 	jobs              []func(now mesh.Time) // submitted to the executor
 	isDiskStalled     bool
 	isPaused          bool
@@ -97,7 +98,7 @@ func (s *testSite) createTable(bootTime mesh.Time) {
 	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
 	s.Table = NewTable(bootTime, Options{
 		Site: s.id, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
-		Storage: s.storage, Executor: s,
+		Storage: testStorage{s.storage, s}, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})
 }
