@@ -299,3 +299,15 @@ func BenchmarkFlowSecond(b *testing.B) {
 		})
 	}
 }
+
+func TestSecondPathCountsCopiesUnlessPaused(t *testing.T) {
+	for isPaused, expectedCount := range map[bool]uint32{false: 50, true: 0} {
+		f := newFixture(t)
+		second := mesh.SecondPath{Path: privatePath, IsPaused: isPaused}
+		f.planes[east].HandleFlowEvent(history.FlowEvent{Kind: history.FlowPlaced, Path: lossyPath, Second: second}, Traffic{Rate: voiceRate})
+		f.advance(time.Second)
+		if count := f.countReceivedPackets(privatePath, time.Second); count != expectedCount {
+			t.Errorf("paused %v: %d copies in 1 s, expected %d", isPaused, count, expectedCount)
+		}
+	}
+}

@@ -253,3 +253,17 @@ func TestTupleIdentifiesAFlowAtBothEnds(t *testing.T) {
 		t.Errorf("tuple %v decodes to %v, expected no lab flow", tuple, id)
 	}
 }
+
+func TestCopiesAreLoadUnlessPaused(t *testing.T) {
+	f := newFlowFixture(t)
+	event := history.FlowEvent{
+		FlowID: history.FlowID{Source: testSite}, Kind: history.FlowPlaced, Path: firstPath, Second: mesh.SecondPath{Path: secondPath},
+	}
+	f.site.HandleFlowEvent(event, gatewayFlowID)
+	if f.loads[secondPath] != testFlowRate || f.loads[secondPath.Reverse(testSite)] != testFlowRate {
+		t.Errorf("loads %v, expected %v in both directions of the second path", f.loads, testFlowRate)
+	}
+	event.Kind, event.Second.IsPaused = history.FlowSecondPathChanged, true
+	f.site.HandleFlowEvent(event, gatewayFlowID)
+	f.checkLoad(firstPath)
+}
