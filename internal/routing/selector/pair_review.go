@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/estimator"
 )
 
 // maxCoveredOutage is how long flows keep a silent path of their pair. The other path carries them meanwhile, and most outages
@@ -35,13 +34,34 @@ func (p *Planner) ReviewPair(now mesh.Time, pair *Pair, second *PathState, isPau
 		return PairDropSecond, mesh.ReasonDrain
 	case !pair.mayKeep(second) && pair.First.IsReady(now):
 		return PairDropSecond, mesh.ReasonPolicyChange
-	case !isPaused && !pair.maySendCopies(second):
+	case !isPaused && p.shouldPause(pair, second, isReviewDue):
 		return PairPause, noCause
-	// Copies that are only insurance resume at random times, so that they do not refill a queue together.
-	case isPaused && pair.mayStartCopies(second) && second.IsReady(now) && (IsInDoubt(pair.First, pair.Policy) || p.drawDrift(isReviewDue)):
+	case isPaused && second.IsReady(now) && p.shouldResume(pair, second, isReviewDue):
 		return PairResume, noCause
 	}
 	return PairKeep, noCause
+}
+
+// shouldPause needs a first path that is clearly healthy, because the estimate of a light loss often falls below the limit.
+// Copies then leave a queue at once. They leave a metered uplink at a random time, because loss that came in a burst tends to recur.
+func (p *Planner) shouldPause(pair *Pair, second *PathState, isReviewDue bool) bool {
+	if !pair.isWithinLimits(second) {
+		return true
+	}
+	if pair.maySendCopies(second) || pair.First.Estimate.Upper.LossPercent > breachLossShare*pair.Policy.SLA.LossPercent {
+		return false
+	}
+	return MayCongest(second) || p.drawDrift(isReviewDue)
+}
+
+// shouldResume needs less evidence than adding a path does, because it starts no dwell time.
+// While the first path is healthy, copies resume at random times, so that they do not refill a queue together.
+func (p *Planner) shouldResume(pair *Pair, second *PathState, isReviewDue bool) bool {
+	if !pair.isWithinLimits(second) || second.CopyState == mesh.CopiesFull {
+		return false
+	}
+	mayBeLossy := pair.First.Estimate.Upper.LossPercent > pair.Policy.SLA.LossPercent
+	return mayBeLossy || pair.needsCopies(second) || pair.maySendCopies(second) && p.drawDrift(isReviewDue)
 }
 
 func (p *Planner) drawDrift(isReviewDue bool) bool {
@@ -81,7 +101,7 @@ func (pair *Pair) IsCovered(second *PathState) bool {
 // IsWorthChanging reports whether flows should take target as their second path instead of second, which is nil if they have none.
 // That binds them for the dwell time, in which they could not leave a fault that both paths have.
 func (p *Planner) IsWorthChanging(pair *Pair, second *PathState, target *Candidate) bool {
-	if target.Tier >= TierBad || !pair.avoidsLikelyFaults(target.Path) {
+	if target.Tier >= TierBad || countSharedUplinks(pair.First.Path, target.Path) > 0 {
 		return false
 	}
 	if second == nil || !pair.maySendCopies(second) && second.isFallback() {
@@ -90,15 +110,13 @@ func (p *Planner) IsWorthChanging(pair *Pair, second *PathState, target *Candida
 	return pair.computeRisk(target)+sharedUplinkRisk/2 < pair.computeRisk(new(p.Evaluate(second, pair.Policy)))
 }
 
-// avoidsLikelyFaults reports whether path avoids the uplink that is blamed for the loss on pair.First, or else both of its uplinks.
-func (pair *Pair) avoidsLikelyFaults(path mesh.Path) bool {
-	first := pair.First
-	switch first.Estimate.LossScope {
-	case estimator.ScopeLocalUplink:
-		return path.Local != first.Path.Local
-	case estimator.ScopeRemoteUplink:
-		return path.Remote != first.Path.Remote
-	default:
-		return countSharedUplinks(first.Path, path) == 0
+// KeepsSilentPath reports whether flows that fail over from silent to pair.First keep silent as their second path,
+// in place of the target of plan. Its outage may be short, and they could not add it again within the dwell time.
+func (pair *Pair) KeepsSilentPath(now mesh.Time, silent *PathState, plan *Plan) bool {
+	maxSharedCount := 1
+	if len(plan.Targets) > 0 {
+		maxSharedCount = countSharedUplinks(pair.First.Path, plan.Targets[0].Path) - 1
 	}
+	return silent.Liveness == LivenessDown && now.Sub(silent.AnswerTime) < maxCoveredOutage/2 && pair.mayStartCopies(silent) &&
+		silent.Path.Site == pair.First.Path.Site && countSharedUplinks(pair.First.Path, silent.Path) <= maxSharedCount
 }

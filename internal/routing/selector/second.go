@@ -80,19 +80,22 @@ func (pair *Pair) mayStartCopies(second *PathState) bool {
 }
 
 // maySendCopies reports whether copies on second are worth their cost. While the first path is
-// healthy they are only insurance, which justifies neither a metered uplink nor adding to a queue.
+// healthy they are only a precaution, which justifies neither a metered uplink nor adding to a queue.
 func (pair *Pair) maySendCopies(second *PathState) bool {
-	isAuto := pair.Policy.Redundancy == policy.RedundancyAuto
-	if !pair.mayKeep(second) || isAuto && second.CopyState == mesh.CopiesCapped {
-		return false
-	}
-	isCostly := MayCongest(second) || isAuto && second.isFallback()
-	return !isCostly || IsInDoubt(pair.First, pair.Policy) || second.Estimate.SampleCount > 0 && pair.dependsOn(second)
+	isCostly := MayCongest(second) || pair.Policy.Redundancy == policy.RedundancyAuto && second.isFallback()
+	return pair.isWithinLimits(second) && (!isCostly || pair.needsCopies(second))
 }
 
-// dependsOn reports whether only second keeps the flows within their SLA.
-func (pair *Pair) dependsOn(second *PathState) bool {
-	return !pair.Policy.SLA.IsMetBy(&pair.First.Estimate.Mean) && pair.Policy.SLA.IsMetBy(&second.Estimate.Mean)
+// needsCopies reports whether the first path is in doubt, or only second keeps the flows within their SLA.
+func (pair *Pair) needsCopies(second *PathState) bool {
+	sla := &pair.Policy.SLA
+	isSecondGood := second.Estimate.SampleCount > 0 && sla.IsMetBy(&second.Estimate.Mean)
+	return IsInDoubt(pair.First, pair.Policy) || isSecondGood && !sla.IsMetBy(&pair.First.Estimate.Mean)
+}
+
+// isWithinLimits is mayKeep for a path that has not reached a cap that applies to the policy.
+func (pair *Pair) isWithinLimits(second *PathState) bool {
+	return pair.mayKeep(second) && (second.CopyState != mesh.CopiesCapped || pair.Policy.Redundancy == policy.RedundancyAlways)
 }
 
 // mayKeep reports whether the configuration, the operator and both data planes allow second.

@@ -47,15 +47,24 @@ func (s *Steering) planSecondPath(now mesh.Time, pair *selector.Pair) *selector.
 	return plan
 }
 
-// decideMove returns the decision that moves flows of group to target, with a second path if they may have one.
-// If the two paths of their pair would only change roles, it returns their present paths, which saves the dwell time.
+// decideMove returns the decision that moves flows of group to target, with a second path if they may have one. If their
+// copies already make up for a breach, it returns their present paths unless the new pair is worth a dwell time.
 func (s *Steering) decideMove(now mesh.Time, plan *selector.Plan, target *selector.Candidate, group *flow.Group) mesh.Decision {
 	decision := plan.Decide(now, target)
-	if group.MayHaveSecondPath() {
-		decision = s.AddSecondPath(now, decision, group.Policy)
+	if !group.MayHaveSecondPath() || !s.hasRedundancy(group.Policy) {
+		return decision
 	}
-	if group.Second.IsActive() && decision.Path == group.Second.Path && decision.Second.Path == group.Path {
+	pair := selector.Pair{Policy: group.Policy, First: target.PathState}
+	secondPlan := s.planSecondPath(now, &pair)
+	isGoodPair := len(secondPlan.Targets) > 0 && s.pairPlanner.IsWorthChanging(&pair, nil, &secondPlan.Targets[0])
+	switch {
+	case plan.Reason == mesh.ReasonSLABreach && !isGoodPair && group.Second.IsActive() &&
+		pair.IsCovered(new(s.describeUsage(now, s.usagesByPath[group.Second.Path]))):
 		decision.Path, decision.Second = group.Path, group.Second
+	case pair.KeepsSilentPath(now, new(s.describeUsage(now, s.usagesByPath[group.Path])), secondPlan):
+		decision.Second.Path = group.Path
+	case len(secondPlan.Targets) > 0:
+		decision = attachSecondPath(now, decision, secondPlan)
 	}
 	return decision
 }
