@@ -34,7 +34,7 @@ func (p *Planner) ReviewPair(now mesh.Time, pair *Pair, second *PathState, isPau
 		return PairDropSecond, mesh.ReasonDrain
 	case !pair.mayKeep(second) && pair.First.IsReady(now):
 		return PairDropSecond, mesh.ReasonPolicyChange
-	case !isPaused && p.shouldPause(pair, second, isReviewDue):
+	case !isPaused && pair.shouldPause(second):
 		return PairPause, noCause
 	case isPaused && second.IsReady(now) && p.shouldResume(pair, second, isReviewDue):
 		return PairResume, noCause
@@ -43,15 +43,9 @@ func (p *Planner) ReviewPair(now mesh.Time, pair *Pair, second *PathState, isPau
 }
 
 // shouldPause needs a first path that is clearly healthy, because the estimate of a light loss often falls below the limit.
-// Copies then leave a queue at once. They leave a metered uplink at a random time, because loss that came in a burst tends to recur.
-func (p *Planner) shouldPause(pair *Pair, second *PathState, isReviewDue bool) bool {
-	if !pair.isWithinLimits(second) {
-		return true
-	}
-	if pair.maySendCopies(second) || pair.First.Estimate.Upper.LossPercent > breachLossShare*pair.Policy.SLA.LossPercent {
-		return false
-	}
-	return MayCongest(second) || p.drawDrift(isReviewDue)
+func (pair *Pair) shouldPause(second *PathState) bool {
+	isClean := pair.First.Estimate.Upper.LossPercent <= breachLossShare*pair.Policy.SLA.LossPercent
+	return !pair.isWithinLimits(second) || isClean && !pair.maySendCopies(second)
 }
 
 // shouldResume needs less evidence than adding a path does, because it starts no dwell time.
