@@ -20,8 +20,6 @@ const (
 	PairResume
 	PairDropFirst
 	PairDropSecond
-	// PairRelease is PairDropSecond for the flows outside their dwell time, which can add the path again. It saves its probes.
-	PairRelease
 )
 
 // ReviewPair returns what the flows on pair.First and second do next, and the reason for dropping a path.
@@ -40,8 +38,6 @@ func (p *Planner) ReviewPair(now mesh.Time, pair *Pair, second *PathState, isPau
 		return PairPause, noCause
 	case isPaused && second.IsReady(now) && p.shouldResume(pair, second, isReviewDue):
 		return PairResume, noCause
-	case isPaused && second.isFallback() && pair.First.IsReady(now) && p.drawDrift(isReviewDue):
-		return PairRelease, mesh.ReasonLowerCost
 	}
 	return PairKeep, noCause
 }
@@ -117,10 +113,4 @@ func (pair *Pair) KeepsSilentPath(now mesh.Time, silent *PathState, plan *Plan) 
 	}
 	return silent.Liveness == LivenessDown && now.Sub(silent.AnswerTime) < maxCoveredOutage/2 && pair.mayStartCopies(silent) &&
 		silent.Path.Site == pair.First.Path.Site && countSharedUplinks(pair.First.Path, silent.Path) <= maxSharedCount
-}
-
-// KeepsFallback reports whether flows that return from fallback to pair.First keep it as a paused second path.
-// The fault that they left may recur within the dwell time.
-func (pair *Pair) KeepsFallback(now mesh.Time, fallback *PathState) bool {
-	return fallback.isFallback() && fallback.IsReady(now) && pair.isWithinLimits(fallback)
 }

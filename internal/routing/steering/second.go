@@ -57,15 +57,12 @@ func (s *Steering) decideMove(now mesh.Time, plan *selector.Plan, target *select
 	pair := selector.Pair{Policy: group.Policy, First: target.PathState}
 	secondPlan := s.planSecondPath(now, &pair)
 	isGoodPair := len(secondPlan.Targets) > 0 && s.pairPlanner.IsWorthChanging(&pair, nil, &secondPlan.Targets[0])
-	previous := s.describeUsage(now, s.usagesByPath[group.Path])
-	isOptional := plan.Reason == mesh.ReasonSLABreach || plan.Reason == mesh.ReasonLowerCost && previous.MeteredCount == 0
 	switch {
-	case isOptional && !isGoodPair && group.Second.IsActive() && pair.IsCovered(new(s.describeUsage(now, s.usagesByPath[group.Second.Path]))):
+	case plan.Reason == mesh.ReasonSLABreach && !isGoodPair && group.Second.IsActive() &&
+		pair.IsCovered(new(s.describeUsage(now, s.usagesByPath[group.Second.Path]))):
 		decision.Path, decision.Second = group.Path, group.Second
-	case pair.KeepsSilentPath(now, &previous, secondPlan):
+	case pair.KeepsSilentPath(now, new(s.describeUsage(now, s.usagesByPath[group.Path])), secondPlan):
 		decision.Second.Path = group.Path
-	case plan.Reason == mesh.ReasonLowerCost && !isGoodPair && pair.KeepsFallback(now, &previous):
-		decision.Second = mesh.SecondPath{Path: group.Path, IsPaused: true}
 	case len(secondPlan.Targets) > 0:
 		decision = attachSecondPath(now, decision, secondPlan)
 	}
@@ -108,8 +105,6 @@ func (s *Steering) executePairAction(now mesh.Time, group *flow.Group, action se
 		s.dropPath(now, group, group.Path, group.Second.Path, reason)
 	case selector.PairDropSecond:
 		s.dropPath(now, group, group.Second.Path, group.Path, reason)
-	case selector.PairRelease:
-		s.table.MoveMovable(now, group, mesh.Decision{Path: group.Path, Reason: reason})
 	default:
 		second := mesh.SecondPath{Path: group.Second.Path, IsPaused: action == selector.PairPause}
 		s.table.MoveGroup(now, group, mesh.Decision{Path: group.Path, Second: second, Reason: reason})
