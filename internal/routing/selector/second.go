@@ -82,7 +82,7 @@ func (pair *Pair) mayStartCopies(second *PathState) bool {
 // maySendCopies reports whether copies on second are worth their cost. While the first path is
 // healthy they are only a precaution, which justifies neither a metered uplink nor adding to a queue.
 func (pair *Pair) maySendCopies(second *PathState) bool {
-	isCostly := MayCongest(second) || pair.Policy.Redundancy == policy.RedundancyAuto
+	isCostly := MayCongest(second) || pair.Policy.Redundancy == policy.RedundancyAuto && second.isFallback()
 	return pair.isWithinLimits(second) && (!isCostly || pair.needsCopies(second))
 }
 
