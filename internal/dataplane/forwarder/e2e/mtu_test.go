@@ -20,7 +20,7 @@ const (
 // disableSegmentationOffload makes the underlay's filters see each datagram singly, as they would on a wire.
 func (m *testMesh) disableSegmentationOffload() {
 	for _, site := range m.sites[1:] {
-		site.gateway.runScript("for uplink in mpls isp; do ! ip link show $uplink || ethtool -K $uplink tx-udp-segmentation off; done")
+		site.gateway.runScript("for uplink in mpls isp lte; do ! ip link show $uplink || ethtool -K $uplink tx-udp-segmentation off; done")
 	}
 }
 
