@@ -45,6 +45,7 @@ type forwardingState struct {
 	copyPath  mesh.Path // the second path; zero if there is none or it is paused
 	label     flowLabel
 	isRefused bool
+	hasParity bool
 	isDenied  bool // by a policy; it overrides path
 }
 
