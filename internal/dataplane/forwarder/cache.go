@@ -45,7 +45,6 @@ type forwardingState struct {
 	copyPath  mesh.Path // the second path; zero if there is none or it is paused
 	label     flowLabel
 	isRefused bool
-	hasParity bool
 	isDenied  bool // by a policy; it overrides path
 }
 

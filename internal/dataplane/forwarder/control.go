@@ -42,7 +42,6 @@ type controlState struct {
 type entryControl struct {
 	isTracked       bool // Advance has taken the entry from newEntries
 	isDeleted       bool
-	hasRedundancy   bool
 	isCutOff        bool   // the entry was allowed, and is now denied
 	judgedVersion   uint64 // of the last updateDenial
 	creationTime    mesh.Time
@@ -134,8 +133,6 @@ func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
 		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
 		f.copyPriority(e, current.Info().Policy)
-		selected := f.config.Load().Policies.ByID(current.Info().Policy)
-		e.control.hasRedundancy = selected != nil && selected.Redundancy != policy.RedundancyNone
 		f.setPaths(e, current.Info().Decision.Decision)
 	}
 }
@@ -153,7 +150,6 @@ func (f *Forwarder) copyPriority(e *entry, policyID policy.ID) {
 func (f *Forwarder) setPaths(e *entry, decision mesh.Decision) {
 	e.mutex.Lock()
 	e.path, e.copyPath, e.isRefused = decision.Path, mesh.Path{}, decision.Path == mesh.Path{}
-	e.hasParity = e.control.hasRedundancy && !decision.Second.Exists()
 	if decision.Second.IsActive() {
 		e.copyPath = decision.Second.Path
 	}

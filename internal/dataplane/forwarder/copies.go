@@ -19,7 +19,6 @@ type flowCopies struct {
 	policer  duplicate.Policer
 	savings  duplicate.Savings
 	counters mesh.CopyCounters
-	parity   parityGroup
 }
 
 // copyTotals is the mesh.CopyCounters of all flows.

@@ -108,8 +108,6 @@ func (f *Forwarder) sendOrRefuse(output *transmitter, e *entry, state *forwardin
 		f.countDrop(DropUnreachable)
 	case state.copyPath.Site != 0:
 		output.sendDuplicated(e, state, packet)
-	case state.hasParity:
-		output.sendWithParity(e, state, packet)
 	default:
 		output.sendPacket(state.path, state.label, packet)
 	}

@@ -17,12 +17,11 @@ const socketBatchSize = 16
 // ingress is the state of the goroutine that reads one uplink's socket.
 type ingress struct {
 	*Forwarder
-	uplink       mesh.UplinkIndex
-	opener       *datapath.Opener
-	transit      *transmitter
-	answers      *transmitter
-	reassembler  reassembler
-	parityGroups [parityGroupCount]parityGroup
+	uplink      mesh.UplinkIndex
+	opener      *datapath.Opener
+	transit     *transmitter
+	answers     *transmitter
+	reassembler reassembler
 
 	now        mesh.Time             // when the current batch was read
 	outerClass ippacket.TrafficClass // of the current message
@@ -109,10 +108,6 @@ func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
 
 // receivePacket takes a device buffer that holds an IP packet, with or without a duplicateHeader.
 func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
-	if hasKind(buffer[deviceOffset:], kindMember) {
-		w.receiveMember(path, buffer)
-		return
-	}
 	var duplicated *duplicateHeader
 	if header, ok := parseDuplicateHeader(buffer[deviceOffset:]); ok {
 		duplicated, buffer = &header, buffer[duplicateHeaderSize:]
