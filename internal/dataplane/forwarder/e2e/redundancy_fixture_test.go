@@ -74,7 +74,9 @@ func (c call) waitForCopies() *pathmeshv1.Decision {
 		copies := c.readFlow().GetCopies()
 		return copies.GetSentPackets() > initial.GetSentPackets() && copies.GetReceivedPackets() > initial.GetReceivedPackets()
 	})
-	return c.readFlow().GetDecision()
+	decision := c.readFlow().GetDecision()
+	c.branch.gateway.tb.Logf("%s has the paths {%v} and {%v}", c.branch.getName(), decision.GetPath(), decision.GetSecondPath())
+	return decision
 }
 
 // expectExactlyOnce ends calls, and checks that each datagram was answered once.

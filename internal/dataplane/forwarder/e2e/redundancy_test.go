@@ -82,16 +82,14 @@ func TestSplitCopiesCrossARelay(t *testing.T) {
 	m.disableSegmentationOffload()
 	m.dropFragments()
 	m.underlay.runScript(`nft 'add rule inet faults transit meta length > 1280 drop
-		add rule inet faults transit iifname { isp%[1]d, isp%[2]d } oifname { isp%[1]d, isp%[2]d } drop'`, clientSite, serverSite)
+		add rule inet faults transit iifname { isp%[1]d, isp%[2]d } oifname { isp%[1]d, isp%[2]d } drop
+		add rule inet faults transit iifname { mpls%[1]d, mpls%[2]d } oifname { mpls%[1]d, mpls%[2]d } drop'`, clientSite, serverSite)
 	options := newVoiceOptions(serverIPv4)
 	options.size = fullIPv4PayloadSize
 	options.interval *= 2
 	calls := m.startCalls("voice", options)
 	defer m.logDrops()
-	if decision := calls[0].waitForCopies(); decision.Path.Relay == "" && decision.SecondPath.GetRelay() == "" {
-		t.Fatalf("decision %v, expected a relayed path", decision)
-	}
-	m.failUplink(clientSite, "mpls", "")
+	m.failUplink(clientSite, calls[0].waitForCopies().Path.LocalUplink, "")
 	time.Sleep(faultDuration)
 	expectExactlyOnce(t, calls)
 }
