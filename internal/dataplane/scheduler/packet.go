@@ -28,7 +28,7 @@ type Packet struct {
 	// IsMarked means that the sender must set the ECN field to CE, in place of a drop.
 	IsMarked bool
 
-	path        *pathState // nil for a transit packet
+	path        *pathState // nil for a transit packet and for a copy
 	enqueueTime mesh.Time
 	next        *Packet
 }

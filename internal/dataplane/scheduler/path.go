@@ -51,9 +51,10 @@ func (s *Scheduler) ReadSentBytes(path mesh.Path) mesh.SentBytes {
 	return state.sentBytes
 }
 
-// preparePath returns the path of a packet, or nil for a transit packet, and starts or ends its shaping.
+// preparePath returns the path of a packet, and starts or ends its shaping. It returns nil for a transit packet, and
+// for a copy: loss lowers the rate limits just when copies are needed, and the routing core pauses them on a congested path.
 func (s *Scheduler) preparePath(now mesh.Time, label *Label) *pathState {
-	if label.Route.IsTransit() {
+	if label.Route.IsTransit() || label.Route.IsCopy {
 		return nil
 	}
 	state := s.ensurePath(now, label.Route.Path)
