@@ -248,3 +248,15 @@ func TestPathThatDropsAllDataFailsAtBothEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsOnIdlePathLeaveTokensForPathsWithFlows(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	prober := f.receiver.prober
+	idle := prober.MonitorPath(mesh.Path{Site: 1})
+	for range int(prober.budget.capacity) {
+		prober.sendRequest(f.now, idle)
+	}
+	if !prober.budget.hasTokens() || prober.budget.hasIdleTestTokens() {
+		t.Errorf("budget %+v, expected tokens only for paths with flows", prober.budget)
+	}
+}

@@ -15,7 +15,8 @@ const maxQueuedReplies = 2
 // sendRequest sends a request and takes a token for it.
 func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 	p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), true)
-	if monitor.lastSendTime == now {
+	// The first request of a test on demand needs no token, so those of idle paths would drain the reserve of the paths with flows.
+	if monitor.lastSendTime == now && (monitor.isInUse() || p.budget.hasIdleTestTokens()) {
 		p.budget.spentCount++
 	}
 }
