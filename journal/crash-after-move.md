@@ -51,6 +51,8 @@ The first version let a move take effect unacknowledged in three cases. The stri
 
 What works is an asymmetry: this move respects the dwell time. If the dwell time is still running at the remote site, the flow did not make it. If it has expired, the flow is either on the default path or free to move there. So restoring it on the default path is right in both cases, with no record of single flows. Doing that at every restart would bind all flows to the default path for 30 s, so a small journal says for which sites and policies it is necessary, and only a lost disk applies it to all. The remote site supplies the default path then, because an empty disk has only the genesis version.
 
+A disk that failed to write the journal kept the previous one, which then looked current. A marker in the runtime directory is now set before each write and cleared after it, and a journal with a set marker counts as lost. That covers a crash, but not a reboot.
+
 **A new version.** A pending move was completed early so that it would not take effect under a superseded version. It now takes the new version when it completes. If that version forbids the path, nothing in the flow table is right: completing the move later breaks P2, and reverting it may be a second change at the remote site. That case still completes early. Closing it means delaying the version until the acknowledgement.
 
 **A timeout.** Leaving the move pending for ever would apply an outdated measurement after a partition, so it is reverted. A reverted move emits no event at the owner, so it keeps the version that the owner last reported; in seed 8 the two ends had kept different versions for good.

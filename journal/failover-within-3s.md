@@ -30,8 +30,33 @@ A healthy branch's control traffic went from 159.5 to 160.0 kbit/s (simulated `v
 - **Leaving earlier for a slow target**, to leave its binding more time. In seed 243 the flows then took a path with 80% loss before the search had begun, and the
   move took 2.9 s. The search now starts without waiting for a slow path, and the deadline is unchanged.
 
+## Second pass
+
+On `af0c3b9`, 14 of seeds 1 to 500 still had a violation. Seeds 15, 129 and 181 appeared once the first fixes had shifted the packets.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 379 | A relay with a live private leg hid its metered one, from a policy that forbids private links | The query names the forbidden transports |
+| 101, 403 | The timeout was an outdated round trip of 4 s, or of 12 s after a relay's pause, and so slow a path could never be `failed` | It can. The wait for `down`, and for `failed` if nothing arrives, is at most 2 s |
+| 214 | A move to a silent site stayed pending for 2 s after the flow's own site had returned | It is reverted after one poll |
+| 272 | The verdict `failed` lapsed for 0.6 s of every 2.1 s while it was tested again | The next test starts before it lapses |
+| 429 | After a restart, a path that was dead outbound failed only after 2.9 s | 2 s. After a pause it remains 2.9 s |
+| 15 | First requests on idle paths need no token but took one, which drained the reserve of the paths with flows | They take none from the reserve |
+| 213 (P5) | The blackhole test failed a path on which 30% of the packets were held for 12 s, presumably its one burst of padding | Padding continues until the verdict |
+| 129, 181 (P5) | A paused site replayed a move and its reversal from its socket buffer | It drops updates that waited for 1 s |
+| 145, 273, 420 | On round trips of 350 to 900 ms, the timeout, the search, the pacing and the binding ran in series | The search starts, and pacing ends, by the time that is left. A small failover's binding also takes a second live path |
+| 145, 492 | A search for a better path took the rounds of a blocked one, and trusted idle tunnels that had died with the flow's path | Blocked takes precedence, and tests those tunnels |
+
+The last row and the binding's second path have no directed test. One that was written for the last row showed no gain (1.97 s against 1.99 s), because the wait for a better path dominated it.
+Four families of the suite (40 gateways, 6 seeds) had 1.04 [0.98, 1.09] times the avoidable critical time, and 0.99 [0.97, 1.02] times that of all flows.
+
+Failing a one-way path after 2 s after a pause too was tried, and broke the dwell time on paths that had become slow during the pause.
+
 ## What is left
 
-- A path with a round trip of 2 s (seed 101) needs 1.1 s of silence and a timeout before a flow may break its dwell time, which leaves no room for the move.
-- A service's site that returns for 137 ms (seed 285) is still missed by some gateways, although they probe it every 100 ms while the budget allows.
-- A source with an old disk restores a flow at the site that it had left, if the new site is unreachable (seed 270).
+- **Slow remaining paths** (seeds 145, 272, 273). With round trips of 350 to 900 ms, or a second fault during the move, flows still leave after 3 s.
+  Testing relayed paths without waiting for the relay's report would save a round trip, but multiplies the probes to a dead site. It was not tried.
+- **A service's site that returns briefly** (seed 285: 137 ms; seed 115: about 340 ms, through one relay) is missed. No probe rate sees every return, and the promise has no floor.
+- **Both ends restart** (seed 270). The only binding left is a stale one at the site that the flow had left, and nothing shows that it is stale.
+- **Both ends pause with a move in flight** (seed 403, P4). The decision was fresh, but it takes effect 12 s later.
+- **A deep buffer that fills within about 200 ms** (`bufferbloat` seed 7, without rate control) silences a path for 1.5 s, and flows leave it within their dwell time.
