@@ -16,6 +16,7 @@ var testFlowHeader = FlowUpdate{AckUrgency: mesh.Urgent, BootNonce: 7, Sequence:
 
 func newTestFlowRecords() []FlowRecord {
 	decision := FlowDecision{Version: 9, Path: mesh.Path{Relay: 4, Local: 1, Remote: 2, RelayIn: 3}, Reason: mesh.ReasonDrain, SiteEpoch: 3}
+	decision.HasSecond, decision.Second = true, mesh.SecondPath{Path: mesh.Path{Relay: 5, Local: 2, RelayOut: 1}, IsPaused: true}
 	ipv4, ipv6 := netip.MustParseAddr("10.0.0.1").As16(), netip.MustParseAddr("fd00::1").As16()
 	return []FlowRecord{
 		{ID: 7<<32 + 5, Decision: decision, Policy: 2, Service: 1, Rate: 64000, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 6}},
@@ -54,6 +55,7 @@ func TestFlowRecordSize(t *testing.T) {
 		Dwell:    FlowDwell{RemainingTime: math.MaxUint16 * FlowDwellUnit},
 		Decision: FlowDecision{Version: math.MaxUint64, SiteEpoch: 1, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
 	}
+	largest.Decision.HasSecond, largest.Decision.Second.Path = true, largest.Decision.Path
 	if size := len(encodeFlowUpdate(testFlowHeader, largest)) - len(encodeFlowUpdate(testFlowHeader)); size > MaxFlowRecordSize {
 		t.Errorf("the largest record takes %d bytes, expected at most %d", size, MaxFlowRecordSize)
 	}

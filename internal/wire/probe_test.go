@@ -22,7 +22,7 @@ func TestTimestampSurvivesWraparound(t *testing.T) {
 var completeProbe = Probe{
 	IsRequest: true, IsSuspicious: true, InUse: true, Rate: 3, SequenceNumber: 65535, SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
 	Echo:    Echo{IsValid: true, PacketCount: 1<<24 - 1, LostCount: 3, SendTime: 77, HoldTime: 9000 * TimestampResolution},
-	Uplinks: UplinkStatus{Down: 0b1001, Drained: 0b0110},
+	Uplinks: UplinkStatus{Down: 0b1001, Drained: 0b0110, Copies: mesh.CopyStates{1, 2, 3, 1}},
 	Reports: []Report{{Kind: ReportQueueDelay, Uplink: 3, Span: 5, Age: 3 * time.Second, Lower: 0.25, Mean: 100}, {Age: time.Second, Mean: 4}},
 }
 
