@@ -81,7 +81,9 @@ func BenchmarkFailover(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var losses []float64
 			for b.Loop() {
-				m := startMesh(b)
+				m := newMesh(b, meshOptions{})
+				m.client.settings["redundancy"] = "false" // Copies would hide the failover.
+				m.startDaemons()
 				losses = append(losses, float64(m.measureStreamLoss(injectFault).Milliseconds()))
 				for _, site := range m.sites[1:] {
 					_ = site.daemon.stopWithSignal(os.Kill)
