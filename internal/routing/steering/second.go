@@ -88,6 +88,7 @@ func (s *Steering) reviewPairs(now mesh.Time, u *usage) {
 				s.executePairAction(now, group, action, reason)
 				continue
 			}
+			s.prepareReplacement(now, group.Policy, &first, second)
 		}
 		if u.monitor != nil && group.MayHaveSecondPath() && (isReviewDue || selector.IsInDoubt(&first, group.Policy)) {
 			s.improveSecondPath(now, group, &pair, second)
@@ -108,6 +109,17 @@ func (s *Steering) executePairAction(now mesh.Time, group *flow.Group, action se
 	default:
 		second := mesh.SecondPath{Path: group.Second.Path, IsPaused: action == selector.PairPause}
 		s.table.MoveGroup(now, group, mesh.Decision{Path: group.Path, Second: second, Reason: reason})
+	}
+}
+
+// prepareReplacement tests the path that would replace a silent one of a pair. Flows within
+// their dwell time can take it only when that has failed, so it must be ready by then.
+func (s *Steering) prepareReplacement(now mesh.Time, flowPolicy *policy.Policy, kept, silent *selector.PathState) {
+	if kept.Liveness >= selector.LivenessDown {
+		kept, silent = silent, kept
+	}
+	if silent.Liveness >= selector.LivenessDown && kept.IsReady(now) {
+		s.planSecondPath(now, &selector.Pair{Policy: flowPolicy, First: kept})
 	}
 }
 
