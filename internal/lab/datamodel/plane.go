@@ -20,13 +20,15 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// Options configures a Plane. All fields are required.
+// Options configures a Plane. All fields but StreamsPerWorker are required.
 type Options struct {
 	Site        mesh.SiteID
 	Environment *Environment
 	Random      *rand.Rand
 	// StepInterval is the period of Step. A change of a flow takes effect at the next multiple.
 	StepInterval time.Duration
+	// StreamsPerWorker, if positive, makes Step use a goroutine for each so many paths that receive packets.
+	StreamsPerWorker int
 	// SendSchedule passes schedule to the ReceiveSchedule method of the site schedule.Path.Site.
 	SendSchedule func(schedule Schedule)
 	// OnLimitChange passes the limits that the site obeys to the link model.

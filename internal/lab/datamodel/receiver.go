@@ -24,6 +24,7 @@ type receiver struct {
 	dueSchedules     []Schedule // reused by applySchedules
 
 	activeStreams []activeStream
+	workers       []*drawWorker
 	// controlSendTimes has the newest control packet that arrived by each tunnel that was ever interrupted.
 	controlSendTimes map[underlay.Tunnel]time.Duration
 	bufferedCount    int64 // since the gateway was paused
@@ -89,15 +90,23 @@ func (p *Plane) activateStream(s *stream) {
 	p.activeStreams[s.activePosition-1].nextSendTime = 0
 }
 
-func (p *Plane) drawPackets(now time.Duration, transmitter *underlay.Transmitter) {
+func (p *Plane) drawDueStreams(now time.Duration, streams []activeStream, transmitter *underlay.Transmitter) {
 	endTime := now + p.options.StepInterval
-	for index := 0; index < len(p.activeStreams); {
-		active := &p.activeStreams[index]
+	for index := range streams {
+		active := &streams[index]
 		if active.nextSendTime < endTime {
 			active.stream.inbound.countArrivals(now)
 			p.drawStreamPackets(active.stream, endTime, transmitter)
 			active.nextSendTime = active.stream.inbound.schedule.getSendTime(active.stream.inbound.drawnCount)
 		}
+	}
+}
+
+// drawPackets also deactivates the streams that have ended.
+func (p *Plane) drawPackets(now time.Duration, transmitter *underlay.Transmitter) {
+	p.drawInParallel(now, transmitter)
+	for index := 0; index < len(p.activeStreams); {
+		active := &p.activeStreams[index]
 		if active.nextSendTime != scenario.Forever {
 			index++
 			continue

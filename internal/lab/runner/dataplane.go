@@ -28,7 +28,9 @@ const (
 	// stepTimePerPause leaves a site's mutex free between late steps, which would otherwise admit one response of its gateway each.
 	stepTimePerPause = 8
 	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
-	sitesPerDataWorker = 200
+	sitesPerDataWorker = 50
+	// streamsPerDataWorker does the same for a hub, whose step can exceed one core.
+	streamsPerDataWorker = 2000
 )
 
 // modelledDataPlane is the external data plane of this host's gateways: it
@@ -53,7 +55,7 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 	d := &modelledDataPlane{cluster: c, environment: datamodel.NewEnvironment(underlay.NewNetwork(c.scenario.Topology))}
 	for id, site := range c.sites {
 		site.dataPlane = datamodel.NewPlane(datamodel.Options{
-			Site: id, Environment: d.environment, StepInterval: dataStepInterval,
+			Site: id, Environment: d.environment, StepInterval: dataStepInterval, StreamsPerWorker: streamsPerDataWorker,
 			Random: c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
 			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
 		}, 0)
@@ -208,7 +210,11 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 				}
 			})
 		}
-		c.monitor.observeLag(queueLag, c.Now()-stepTime)
+		lag := c.Now() - stepTime
+		previousMax := c.monitor.observeLag(queueLag, lag)
+		if lag/maxLag > previousMax/maxLag {
+			c.options.Logf("%s a step of the data plane ended %v late", FormatRunTime(c.Now()), lag.Round(time.Millisecond))
+		}
 		minPause = (c.Now() - startTime) / stepTimePerPause
 	}
 }
