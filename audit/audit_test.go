@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 
 // shortRun has 21 gateways and takes 70 s.
 var shortRun = options{
-	scenario: scenarioText, seed: 1, scale: 0.003, flowsPerSecond: 4, editsPerSecond: 1.5, duration: 45 * time.Second,
+	scenario: scenarioText, seed: 1, scale: 0.003, flowsPerSecond: 4, editsPerSecond: 1.5, duration: 45 * time.Second, hasSecondPaths: true,
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {

@@ -21,18 +21,24 @@ const (
 
 var defaultPathOrder = []string{"private", "broadband", "cellular"}
 
-// isDecision reports whether the event's gateway chose a path.
+// isDecision reports whether the event's gateway chose a path. Dropping one of a pair chooses none.
 func (e *flowEvent) isDecision() bool {
-	return e.Kind == eventMoved || e.Kind == eventDecided && !e.Path.isZero()
+	return (e.Kind == eventMoved || e.Kind == eventDecided || e.Kind == eventSecondPathChanged && !e.IsInbound) && e.addsAnyPath()
 }
 
 func (r *record) formatEvent(e *flowEvent) string {
 	text := fmt.Sprintf("%v of flow %d: %s, %s, version %d, measurement age %v", e.Kind, e.ID, r.formatPath(e.Path), e.Reason, e.Version, e.MeasurementAge)
+	if !e.SecondPath.isZero() {
+		text += fmt.Sprintf(", second path %s (paused: %t)", r.formatPath(e.SecondPath), e.IsSecondPathPaused)
+	}
 	if e.Kind == eventDecided {
 		text += fmt.Sprintf(", %v after the request", e.Time-e.Request.Time)
 	}
 	if !e.PreviousPath.isZero() {
 		text += ", from " + r.formatPath(e.PreviousPath)
+	}
+	if !e.PreviousSecondPath.isZero() {
+		text += " and " + r.formatPath(e.PreviousSecondPath)
 	}
 	return text
 }

@@ -72,11 +72,14 @@ func (a auditor) checkFlow(f *flowHistory) {
 			continue
 		}
 		tenure := interval{event.Time, min(closeTime, a.Sites[f.owner].getSession(event.ReceiveTime).End)}
+		for _, p := range event.listActivePaths() {
+			a.checkDeadPath(f, event, p, f.limitToUse(index, p, tenure))
+		}
 		if index+1 < len(f.ownerEvents) {
 			tenure.End = min(tenure.End, f.ownerEvents[index+1].Time)
 		}
 		a.checkBinding(f, event, tenure)
-		a.checkDeadPath(f, event, tenure)
+		a.checkSecondPath(f, event)
 		a.checkSampleCounts(f, event, tenure)
 	}
 	// A site that missed the close may hand the flow back after a restart. It has no connection left that a path could disturb.
@@ -86,13 +89,13 @@ func (a auditor) checkFlow(f *flowHistory) {
 	for _, move := range moves {
 		a.checkSiteChange(f, move)
 	}
-	a.checkDwell(checkOwnerDwell, moves, func(_, move *flowEvent) interval {
+	a.checkDwell(checkOwnerDwell, f.ownerEvents, moves, func(_, move *flowEvent) interval {
 		return interval{f.findFirstTime(move) - failureLookback, move.Time}
 	})
-	a.checkDwell(checkPeerDwell, listPathChanges(f.peerEvents), func(previous, move *flowEvent) interval {
+	a.checkDwell(checkPeerDwell, f.peerEvents, listPathChanges(f.peerEvents), func(previous, move *flowEvent) interval {
 		// The owner left the path at some time after it chose it, which may be long before the peer learned of either.
 		decision := findLastEvent(f.ownerEvents, func(e *flowEvent) bool {
-			return e.Time <= move.Time && e.Path == previous.Path.reverse()
+			return e.Time <= move.Time && e.mirrorsPaths(previous)
 		})
 		return interval{min(cmp.Or(decision, previous).Time, previous.Time) - failureLookback, move.Time}
 	})
@@ -112,20 +115,20 @@ func findLastEvent(events []*flowEvent, matches func(*flowEvent) bool) *flowEven
 	return nil
 }
 
-// listPathChanges returns the events that give a gateway another path than it had, each with its PreviousPath.
+// listPathChanges returns the events that give a gateway a first or second path that it did not have, each with its previous paths.
 // A flow that comes back on another path after a restart has changed paths.
 func listPathChanges(events []*flowEvent) (changes []*flowEvent) {
-	var current path
+	var current, currentSecond path
 	for _, event := range events {
 		if event.Path.isZero() || event.Kind == eventClosed || event.Kind == eventUnbound {
 			continue
 		}
 		change := *event
 		if change.PreviousPath.isZero() && current.Local.Site == event.Path.Local.Site {
-			change.PreviousPath = current
+			change.PreviousPath, change.PreviousSecondPath = current, currentSecond
 		}
-		current = event.Path
-		if !change.PreviousPath.isZero() && change.PreviousPath != change.Path {
+		current, currentSecond = event.Path, event.SecondPath
+		if !change.PreviousPath.isZero() && change.addsAnyPath() {
 			changes = append(changes, &change)
 		}
 	}
@@ -135,9 +138,11 @@ func listPathChanges(events []*flowEvent) (changes []*flowEvent) {
 // findFirstTime returns when an owner's move first took effect. The peer stores a move before its owner reports it.
 func (f *flowHistory) findFirstTime(move *flowEvent) time.Duration {
 	firstTime := move.Time
-	previous := findLastEvent(f.ownerEvents, func(e *flowEvent) bool { return e.Time < move.Time && e.Path == move.PreviousPath })
+	previous := findLastEvent(f.ownerEvents, func(e *flowEvent) bool {
+		return e.Time < move.Time && e.Path == move.PreviousPath && e.SecondPath == move.PreviousSecondPath
+	})
 	for _, binding := range f.peerEvents {
-		if previous != nil && binding.Time > previous.Time && binding.Path == move.Path.reverse() {
+		if previous != nil && binding.Time > previous.Time && binding.mirrorsPaths(move) {
 			firstTime = min(firstTime, binding.Time)
 		}
 	}
@@ -164,17 +169,13 @@ func (a auditor) checkSiteChange(f *flowHistory, move *flowEvent) {
 	})
 }
 
-// checkDwell checks each of moves. getFailurePeriod returns when a failure justifies move.
-func (a auditor) checkDwell(name check, moves []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
+// checkDwell checks each of moves, which are among events. getFailurePeriod returns when a failure justifies move.
+func (a auditor) checkDwell(name check, events, moves []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
 	var previous *flowEvent
 	for _, move := range moves {
 		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime
 		if !holds {
-			ownerPath := move.PreviousPath
-			if move.IsInbound {
-				ownerPath = ownerPath.reverse()
-			}
-			holds = a.getNetwork(getFailurePeriod(previous, move)).mayBeFailed(ownerPath)
+			holds = slices.ContainsFunc(listHeldPaths(events, previous, move), a.getNetwork(getFailurePeriod(previous, move)).mayBeFailed)
 		}
 		a.expect(name, holds, int(move.Path.Local.Site), move.Time, func() string {
 			return fmt.Sprintf("%s, %v after the previous move", a.formatEvent(move), move.Time-previous.Time)
@@ -192,7 +193,8 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 		if binding != nil && (binding.Kind == eventUnbound || a.Sites[expectedPath.Local.Site].getSession(binding.ReceiveTime).End < t) {
 			binding = nil
 		}
-		if binding != nil && binding.Path == expectedPath && binding.Version == decision.Version {
+		if binding != nil && binding.mirrorsPaths(decision) && binding.Version == decision.Version &&
+			binding.IsSecondPathPaused == decision.IsSecondPathPaused {
 			return false
 		}
 		_, roundTrip := a.getNetwork(interval{tenure.Start, t}).getWorstQuality(decision.Path)
@@ -202,7 +204,8 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 		hasDifferedThroughout := tenure.contains(n.period) && (binding == nil || binding.Time <= n.period.Start)
 		return hasDifferedThroughout && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
 	}, func() string {
-		return fmt.Sprintf("%s at %.3f s; the peer has %s", a.formatEvent(decision), (decision.Time - a.Load.Start).Seconds(), a.formatPath(cmp.Or(binding, &flowEvent{}).Path))
+		return fmt.Sprintf("%s at %.3f s; the peer has %s",
+			a.formatEvent(decision), (decision.Time - a.Load.Start).Seconds(), a.formatEvent(cmp.Or(binding, &flowEvent{})))
 	})
 }
 
@@ -215,20 +218,20 @@ func (r *record) getSetupTime(decision *flowEvent) time.Duration {
 	return 3 * maxTunnelRoundTrip
 }
 
-// checkDeadPath checks that the flow does not stay on a dead path while a tunnel to its site delivers.
-func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, tenure interval) {
+// checkDeadPath checks that the flow does not stay on p while it is dead and a tunnel to its site delivers.
+func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, p path, tenure interval) {
 	if tenure.length() <= maxFailoverTime {
 		return
 	}
 	tenureNetwork := a.getNetwork(tenure)
-	if delivery, _ := tenureNetwork.getWorstQuality(decision.Path); delivery > 0 {
+	if delivery, _ := tenureNetwork.getWorstQuality(p); delivery > 0 {
 		return
 	}
 	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
 		n := tenureNetwork.narrowPeriod(lookBack(t, maxFailoverTime))
-		return n.isSilent(decision.Path) && n.reachesSite(f.owner, int(decision.Path.Remote.Site)) && n.mustDecide(f.owner)
+		return n.isSilent(p) && n.reachesSite(f.owner, int(decision.Path.Remote.Site)) && n.mustDecide(f.owner)
 	}, func() string {
-		return fmt.Sprintf("%s; that path has been dead for %v", a.formatEvent(decision), maxFailoverTime)
+		return fmt.Sprintf("%s; %s has been dead for %v", a.formatEvent(decision), a.formatPath(p), maxFailoverTime)
 	})
 }
 

@@ -58,6 +58,20 @@ func (b recordBuilder) addEdit(seconds float64, outcome pathmeshv1.EditOutcome, 
 	b.Edits = append(b.Edits, &edit{Attempts: []editAttempt{{Via: branchIndex, Call: call, Outcome: outcome, Version: version}}})
 }
 
+// setSecondPath changes the second path of the branch's last event.
+func (b recordBuilder) setSecondPath(seconds float64, p path) {
+	events := b.Sites[branchIndex].Events
+	last := events[len(events)-1]
+	event := b.addEvent(seconds, eventSecondPathChanged, last.Path, last.Version)
+	event.SecondPath, event.PreviousPath, event.PreviousSecondPath = p, last.Path, last.SecondPath
+}
+
+func addSecondPathAfterFailure(b recordBuilder, seconds float64) {
+	b.addFault(10, 50, branchIndex, failMPLS)
+	b.addEvent(5, eventDecided, ispPath, 1)
+	b.setSecondPath(seconds, mplsPath)
+}
+
 // ruleCase builds records that differ in one value: the first keeps the rule, and the second breaks it.
 type ruleCase struct {
 	name                   check
@@ -135,6 +149,36 @@ var ruleCases = map[string]ruleCase{
 		b.addFault(9, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 20 * time.Millisecond})
 		b.addEvent(5, eventDecided, mplsPath, 1)
 		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
+	"second path on a failed link":            {checkSecondPathLink, 12.9, 13, addSecondPathAfterFailure},
+	"second path without a fresh measurement": {checkSecondPathAge, 19.9, 20, addSecondPathAfterFailure},
+	"second path to another site": {checkSecondPathSite, nearIndex, farIndex, func(b recordBuilder, siteIndex float64) {
+		b.addEvent(5, eventDecided, ispPath, 1).SecondPath = path{Remote: endpoint{Site: int32(siteIndex)}}
+	}},
+	"second path that is dropped and added again": {checkOwnerDwell, 40, 39, func(b recordBuilder, seconds float64) {
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.setSecondPath(10, mplsPath)
+		b.setSecondPath(15, path{})
+		b.setSecondPath(seconds, mplsPath)
+	}},
+	"change after a failure of the second path": {checkOwnerDwell, 17, 20, func(b recordBuilder, seconds float64) {
+		b.addFault(14, 16, branchIndex, failMPLS)
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.setSecondPath(10, mplsPath)
+		b.setSecondPath(15, path{})
+		b.setSecondPath(seconds, mplsPath)
+	}},
+	"copies on a dead path": {checkFailover, 13, 13.1, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addEvent(5, eventDecided, ispPath, 1).SecondPath = mplsPath
+		b.setSecondPath(seconds, path{})
+	}},
+	"peer without the second path": {checkSymmetry, 6.2, 6.5, func(b recordBuilder, seconds float64) {
+		b.addEvent(5, eventDecided, ispPath, 1).SecondPath = mplsPath
+		b.Sites[nearIndex].Events = []flowEvent{
+			{Kind: eventExisting, IsInbound: true, Time: 5 * time.Second, Version: 1, Path: ispPath.reverse()},
+			{Kind: eventRebound, IsInbound: true, Time: convertSeconds(seconds), Version: 1, Path: ispPath.reverse(), SecondPath: mplsPath.reverse()},
+		}
 	}},
 	"change of site in a pause": {checkServiceAffinity, 13, 12.8, func(b recordBuilder, seconds float64) {
 		b.addFault(10, 50, nearIndex, fault{Action: actionPause, Target: targetSites})

@@ -35,6 +35,7 @@ type fault struct {
 	FlapDown, FlapUp                              time.Duration
 	Delay, Jitter, ReorderDelay                   time.Duration
 	LossPercent, DuplicatePercent, ReorderPercent int
+	CapacityKbit                                  int
 	Disk                                          string
 	Reboot                                        bool
 
@@ -74,6 +75,7 @@ func (f *fault) formatArguments(sites []*site) []string {
 		formatFlag("--duplicate=%d%%", f.DuplicatePercent),
 		formatFlag("--reorder=%d%%", f.ReorderPercent),
 		formatFlag("--reorder-delay=%v", f.ReorderDelay),
+		formatFlag("--capacity=%dkbit", f.CapacityKbit),
 		formatFlag("--disk=%s", f.Disk),
 		formatFlag("--reboot=%t", f.Reboot),
 	)

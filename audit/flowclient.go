@@ -28,6 +28,8 @@ const (
 	eventRebound  = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_REBOUND
 	eventUnbound  = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND
 	eventExisting = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING
+
+	eventSecondPathChanged = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED
 	// eventCloseSent records the client's own close command, which a stream does not report.
 	eventCloseSent = pathmeshv1.FlowEventKind(-1)
 )
@@ -70,7 +72,9 @@ func (c *flowClient) runSession(ctx context.Context) {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.gateway.OpenFlowStream(ctx, true)
+	stream, err := c.gateway.OpenFlowStreamWithOptions(ctx, client.StreamOptions{
+		IncludeExisting: true, SupportsSecondPath: c.workload.supportsSecondPath,
+	})
 	if err != nil {
 		return
 	}
@@ -145,7 +149,8 @@ func decodeEvent(siteIndex int, now time.Duration, message *pathmeshv1.FlowEvent
 		Time: time.Duration(message.BoottimeNs), ReceiveTime: now,
 		Path: decodePath(siteIndex, decision.GetPath()), PreviousPath: decodePath(siteIndex, message.PreviousPath),
 		Version: decision.GetVersion(), Reason: parseReason(cmp.Or(message.CloseCause, decision.GetReason())),
-		MeasurementAge: time.Duration(decision.GetMeasurementAgeNs()),
+		MeasurementAge: time.Duration(decision.GetMeasurementAgeNs()), IsSecondPathPaused: decision.GetSecondPathPaused(),
+		SecondPath: decodePath(siteIndex, decision.GetSecondPath()), PreviousSecondPath: decodePath(siteIndex, message.PreviousSecondPath),
 	}
 }
 

@@ -157,7 +157,8 @@ func (n network) getWorstQuality(p path) (delivery float64, roundTrip time.Durat
 		}
 		step := time.Duration(count) * (f.Delay + 4*f.Jitter)
 		roundTrip += step
-		if count > 0 && f.Action != actionDegrade || step >= minOutageDelay && n.mayBeActive(f, step) {
+		// The load of a congested link is unknown, so it may drop any share of the packets.
+		if count > 0 && (f.Action != actionDegrade || f.CapacityKbit > 0) || step >= minOutageDelay && n.mayBeActive(f, step) {
 			delivery = 0
 		}
 	}

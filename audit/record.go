@@ -57,6 +57,9 @@ type flowEvent struct {
 	Reason                   reason
 	MeasurementAge           time.Duration
 	Request                  openRequest // DECIDED only
+
+	SecondPath, PreviousSecondPath path
+	IsSecondPathPaused             bool
 }
 
 // reason is the reason of a decision or the cause of a close, as an index into reasonNames.

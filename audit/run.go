@@ -31,6 +31,7 @@ type options struct {
 	scenario                 []byte
 	labFlags                 string
 	directory                string
+	hasSecondPaths           bool
 }
 
 func (o options) isSoak() bool { return o.quietDuration > 0 }

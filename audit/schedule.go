@@ -51,6 +51,10 @@ func planFaults(o options, sites []*site) (faults []*fault) {
 			f.Planned.End = min(max(f.Planned.End, p.drawDuration(time.Second, maxFaultDuration)), remainder)
 			round = append(round, p.placeFaults(roundStart, remainder-f.Planned.End, f)...)
 		}
+		if o.seed%2 == 0 {
+			length := min(maxFaultDuration, remainder)
+			round = append(round, p.placeFaults(roundStart, remainder-length, p.drawCongestion(length))...)
+		}
 		for _, f := range round {
 			if f.Target == targetSites {
 				maps.DeleteFunc(f.Sites, func(index int32, _ bool) bool {
@@ -133,6 +137,11 @@ func (p *planner) drawDegradations() (faults []*fault) {
 		faults = append(faults, p.addFlap(&fault{Action: actionDegrade, Target: targetUplinks, Sites: p.drawSites(p.replicas, 3), Carrier: carrier, Delay: 60 * time.Millisecond}))
 	}
 	return faults
+}
+
+// drawCongestion lowers the capacity of uplinks until the gateways' own packets overflow their queues. The audit's flows offer no load.
+func (p *planner) drawCongestion(length time.Duration) *fault {
+	return p.drawLink(targetUplinks, fault{Action: actionDegrade, CapacityKbit: 10 + p.random.IntN(30), Planned: interval{End: length}})
 }
 
 func (p *planner) addFlap(f *fault) *fault {

@@ -16,6 +16,8 @@ const (
 	outboundPeerCount = 18
 	// rampDuration is the time in which the rate of new flows rises from 0 to its peak.
 	rampDuration = 15 * time.Second
+	// The client of one site in singlePathSiteInterval supports no second path, so that critical flows of both kinds occur.
+	singlePathSiteInterval = 4
 	// commonServiceSite serves every service of scenario.yaml.
 	commonServiceSite = "dc-europe"
 )
@@ -31,10 +33,13 @@ type workload struct {
 	peers          []int
 	load           interval
 	flowsPerSecond float64
+
+	supportsSecondPath bool
 }
 
 func newWorkload(o options, r *record, siteIndex int) *workload {
 	w := &workload{random: rand.New(rand.NewPCG(o.seed, uint64(1+siteIndex))), sites: r.Sites, siteIndex: siteIndex, load: r.Load, flowsPerSecond: o.flowsPerSecond}
+	w.supportsSecondPath = o.hasSecondPaths && (siteIndex+1)%singlePathSiteInterval != 0
 	for range outboundPeerCount {
 		w.peers = append(w.peers, w.drawOtherSite())
 	}
