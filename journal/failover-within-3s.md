@@ -61,6 +61,6 @@ Failing a one-way path after 2 s after a pause too was tried, and broke the dwel
 - **Both ends pause with a move in flight** (seed 403, P4). The decision was fresh, but it takes effect 12 s later.
 - **A deep buffer that fills within about 200 ms** (`bufferbloat` seed 7, without rate control) silences a path for 1.5 s, and flows leave it within their dwell time.
 - **Many lossy paths with flows** (seed 15) still exhaust the probe budget among themselves, so a failure's test waits for tokens.
-- **Not traced:** seed 295 (`failover`, 3.003 s), and seed 361 (P3), in which a reopened flow seems to take its handed-back path although that had died.
+- **Not traced:** seeds 295 and 396 (`failover`, 3.003 and 3.49 s), and seed 361 (P3), in which a reopened flow seems to take its handed-back path although that had died.
 
-After this pass, these of seeds 1 to 500 had a violation, with second paths enabled: . Seeds 121 to 300 ran before the change for seed 15.
+After this pass, these of seeds 1 to 500 had a violation, with second paths enabled: 15, 115, 145, 270, 272, 273, 285, 295, 361, 396, 492. Seeds 121 to 300 ran before the change for seed 15.
