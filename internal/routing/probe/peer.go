@@ -178,7 +178,8 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 	if peer == nil {
 		return
 	}
-	peer.uplinks, peer.statusTime = wire.UplinkStatus{}, 0
+	// The zero copy states accept copies, which a data plane without support would deliver twice.
+	peer.uplinks, peer.statusTime = wire.UplinkStatus{Copies: peer.uplinks.Copies}, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
 	}
