@@ -24,9 +24,16 @@ func (g *Gateway) detectStall(now mesh.Time) {
 	g.lastRunTime = now
 }
 
-// detectBacklog reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
+// detectBacklog tells the prober how late datagram is read.
+// It also reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
 func (g *Gateway) detectBacklog(now mesh.Time, datagram *mesh.Datagram) {
-	if waitTime := now.Sub(datagram.ArrivalTime); waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime && wire.IsUrgent(datagram.Payload) {
+	waitTime := now.Sub(datagram.ArrivalTime)
+	if !wire.IsUrgent(datagram.Payload) {
+		g.prober.RecordReadDelay(now, waitTime-g.tickInterval)
+		return
+	}
+	g.prober.RecordReadDelay(now, waitTime)
+	if waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime {
 		g.reportStall(now, waitTime, StallCauseBacklog)
 	}
 }
