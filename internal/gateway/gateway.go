@@ -2,7 +2,7 @@
 //
 // The core does no I/O. Datagrams, API calls and the time go in; datagrams,
 // events and the next deadline come out. On each wake-up a driver reads the clock,
-// passes every queued datagram to Receive, makes its API calls, and calls Advance and ContinueLateTick.
+// passes every queued datagram to Receive, makes its API calls, and calls Advance.
 // It wakes at NextDeadline, for an urgent datagram, for an API call and for the
 // completion of an executor job. The daemon and the simulator are the two drivers.
 package gateway
@@ -215,17 +215,6 @@ func (g *Gateway) Advance(now mesh.Time) {
 	g.plane.Advance(now)
 	g.queries.Advance(now)
 	g.transport.Advance(now)
-}
-
-// ContinueLateTick sends the next probes of a tick that has overrun its interval, and reports whether it did. After Advance,
-// a driver calls it with fresh clock readings until it returns false. A backlog of datagrams would otherwise starve the probes.
-func (g *Gateway) ContinueLateTick(now mesh.Time) bool {
-	if !g.isInTick || now < g.nextTickTime || !g.prober.HasTickWork() {
-		return false
-	}
-	g.detectStall(now)
-	g.prober.SendTickBatch(now)
-	return true
 }
 
 func (g *Gateway) updateUtilization() {

@@ -24,16 +24,9 @@ func (g *Gateway) detectStall(now mesh.Time) {
 	g.lastRunTime = now
 }
 
-// detectBacklog tells the prober how late datagram is read.
-// It also reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
+// detectBacklog reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
 func (g *Gateway) detectBacklog(now mesh.Time, datagram *mesh.Datagram) {
-	waitTime := now.Sub(datagram.ArrivalTime)
-	if !wire.IsUrgent(datagram.Payload) {
-		g.prober.RecordReadDelay(now, waitTime-g.tickInterval)
-		return
-	}
-	g.prober.RecordReadDelay(now, waitTime)
-	if waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime {
+	if waitTime := now.Sub(datagram.ArrivalTime); waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime && wire.IsUrgent(datagram.Payload) {
 		g.reportStall(now, waitTime, StallCauseBacklog)
 	}
 }

@@ -22,7 +22,7 @@ func (t *Transport) retryRecovery(now mesh.Time, p *peer) {
 	case p.setup.handshake.recovery != nil: // The previous attempt is waiting for the handshake budget.
 		retry.attemptTime = now
 	case now.Sub(retry.attemptTime) >= minRetryInterval && t.isValidPath(retry.from.path) && t.recoveryBudget.takeToken(now, recoveriesPerSecond, recoveryBurst):
-		retry.attemptTime, retry.from.time = now, now
+		retry.attemptTime = now
 		retry.remainingCount--
 		if p.current != nil && !p.current.hasReceived && p.getInitiation() == nil {
 			t.answerPing(now, p, &retry.from)

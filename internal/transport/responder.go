@@ -109,9 +109,7 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) bool {
 	setup := t.ensureSetup(now, p)
 	isAnswered := slices.ContainsFunc(setup.replies, func(reply handshakeReply) bool {
-		// The arrival time counts, so that one reply also answers the repetitions that have waited in a backlog.
-		isSameWay := reply.path == from.path && reply.source == from.source
-		return isSameWay && reply.packetType == packetType && from.time.Sub(reply.time) < minReplyInterval
+		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType && now.Sub(reply.time) < minReplyInterval
 	})
 	if isAnswered || !t.isValidPath(from.path) {
 		return false

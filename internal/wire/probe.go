@@ -44,7 +44,7 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 
 // Probe measures one path in both directions. Its layout, with sizes in bytes:
 //
-//	type 1, flags 1, sequence number 2, send time 3, next interval 1, varint of the version times 2 plus the overload bit
+//	type 1, flags 1, sequence number 2, send time 3, next interval 1, version varint
 //	echo, optional:          send time 3, hold time 3, packet count 3, lost count 2
 //	uplink status, optional: drained set (high four bits) and down set 1, copy states (two bits each) 1
 //	reports, optional:       count 1; each has kind (three bits), uplink (two) and span (three) 1, age 1, lower bound 1, mean 1
@@ -53,7 +53,6 @@ type Probe struct {
 	IsRequest      bool
 	IsSuspicious   bool  // the sender misses packets of the receiver on the path
 	InUse          bool  // the sender owns flows on the path
-	IsOverloaded   bool  // the sender cannot keep up with its packets
 	Rate           uint8 // the probe rate that the sender needs from the receiver, 0 to 7
 	SequenceNumber uint16
 	SendTime       Timestamp
@@ -141,11 +140,7 @@ func (p *Probe) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, p.SequenceNumber)
 	buffer = appendTimestamp(buffer, p.SendTime)
 	buffer = append(buffer, encodeDuration(p.NextInterval, probeIntervalUnit))
-	versionIndex := len(buffer)
-	buffer = binary.AppendUvarint(buffer, p.Version<<1)
-	if p.IsOverloaded {
-		buffer[versionIndex] |= 1
-	}
+	buffer = binary.AppendUvarint(buffer, p.Version)
 	if p.InUse {
 		buffer[flagsIndex] |= probeFlagInUse
 	}
@@ -191,9 +186,8 @@ func ParseProbe(message []byte) (Probe, error) {
 		SequenceNumber: reader.ReadUint16(),
 		SendTime:       reader.readTimestamp(),
 		NextInterval:   time.Duration(reader.ReadUint8()) * probeIntervalUnit,
+		Version:        reader.ReadUvarint(),
 	}
-	versionField := reader.ReadUvarint()
-	probe.Version, probe.IsOverloaded = versionField>>1, versionField&1 != 0
 	if flags&probeFlagEcho != 0 {
 		probe.Echo = Echo{
 			IsValid:     true,

@@ -192,9 +192,6 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 		for flush := range l.flushSubscribers.all {
 			flush(now, g)
 		}
-		for g.ContinueLateTick(clock.Read()) {
-			network.Flush()
-		}
 		network.Flush()
 		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {
 			timerErr, isRunning = err, false

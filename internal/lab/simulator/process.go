@@ -39,7 +39,6 @@ type process struct {
 	readTime       time.Duration // when the latest read of the sockets began
 	unreadCount    int           // of the packets that were buffered then
 	catchUpCount   int           // the additional reads of the current wake-up
-	hasAdvanced    bool          // the gateway has read no packet since its latest Advance
 	deadline       time.Duration // when the next step is due, unless a packet or the executor causes an earlier one
 
 	bufferedPackets []*packet // of all sockets, in order of arrival
@@ -111,10 +110,6 @@ func (p *process) runStep() {
 	p.cpu.wakeUp(n.now)
 	p.cpu.charge(stepCost)
 	p.deadline = n.now
-	if p.hasAdvanced && p.gateway.ContinueLateTick(n.convertTime(n.now)) {
-		return
-	}
-	p.hasAdvanced = false
 	if p.unreadCount == 0 {
 		p.readTime, p.unreadCount = n.now, len(p.bufferedPackets)
 	}
@@ -142,7 +137,6 @@ func (p *process) finishRead() {
 		call(now, p.gateway)
 	}
 	p.gateway.Advance(now)
-	p.hasAdvanced = true
 	p.executor.startJob()
 	p.recordAppliedVersion()
 	if len(p.apiCalls) == 0 && !p.hasUrgentPacket() {

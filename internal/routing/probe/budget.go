@@ -62,9 +62,9 @@ func (p *Prober) HandleLateWakeup(now mesh.Time, duration time.Duration) {
 // TimeoutMargin returns by how much the gateway's own lateness lengthens every timeout.
 func (p *Prober) TimeoutMargin(now mesh.Time) time.Duration { return p.lateness.getMargin(now) }
 
-// isLate reports whether the timeouts on the path of monitor have grown by more than the
+// isOverloaded reports whether the timeouts on the path of monitor have grown by more than the
 // two ticks that a routine round trip can wait. Nothing is then gained by waking either end early.
-func (p *Prober) isLate(now mesh.Time, monitor *Monitor) bool {
+func (p *Prober) isOverloaded(now mesh.Time, monitor *Monitor) bool {
 	return monitor.getLatenessMargin(now) > 2*p.options.TickInterval
 }
 
@@ -75,7 +75,7 @@ func (p *Prober) HasSpareBudget(now mesh.Time) bool {
 
 // mayProbeOptionally is HasSpareBudget for one path. A hub's peers each have a budget, and must not spend it on a late hub.
 func (p *Prober) mayProbeOptionally(now mesh.Time, monitor *Monitor) bool {
-	return p.budget.hasSpareTokens() && !p.isLate(now, monitor) && !p.IsCongestedAndMetered(now, monitor)
+	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor) && !p.IsCongestedAndMetered(now, monitor)
 }
 
 // IsCongestedAndMetered reports whether probes on the path of monitor should be few. Sites fall back to a cellular
@@ -86,7 +86,7 @@ func (p *Prober) IsCongestedAndMetered(now mesh.Time, monitor *Monitor) bool {
 
 // mayStartTest reports whether a miss or an arrival may start a test of the path of monitor.
 func (p *Prober) mayStartTest(now mesh.Time, monitor *Monitor) bool {
-	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isLate(now, monitor)
+	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor)
 }
 
 // mayContinueTest reports whether the budget allows the next request. A flow that waits for a path always gets the first.
@@ -104,7 +104,7 @@ func (p *Prober) mayContinueTest(monitor *Monitor) bool {
 // During a long outage of the peer, they would wake a relay or the peer to no effect.
 func (p *Prober) getTestUrgency(now mesh.Time, monitor *Monitor) mesh.Urgency {
 	isLongOutage := monitor.state >= StateDown && !monitor.Peer.IsReachable() && now.Sub(monitor.suspicionTime) > mesh.MaxRoundTripAge
-	if isLongOutage || p.isLate(now, monitor) {
+	if isLongOutage || p.isOverloaded(now, monitor) {
 		return mesh.Routine
 	}
 	return mesh.Urgent

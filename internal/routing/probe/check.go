@@ -28,9 +28,6 @@ const (
 // Test requests a round trip on the path, unless a test is running. The request leaves in the next Advance.
 // A path that is down and has no flows gets a single request, at most once per minRetestInterval. So does a test that waits for the budget.
 func (p *Prober) Test(now mesh.Time, monitor *Monitor) {
-	if p.mustDeferTest(now, monitor) {
-		return
-	}
 	isStarved := monitor.test.requestCount > 0 && !p.mayContinueTest(monitor)
 	switch {
 	case !isStarved && (monitor.state < StateDown || monitor.state == StateDown && monitor.isInUse()):
@@ -105,11 +102,7 @@ func (p *Prober) handleMiss(now mesh.Time, monitor *Monitor, suspicionTime, sile
 
 // reviewArrival handles a probe that the peer announced and that is later than the path's jitter explains.
 func (p *Prober) reviewArrival(now mesh.Time, monitor *Monitor) {
-	allowance := p.getMissAllowance(now, monitor)
-	if monitor.data.isStreaming(now) {
-		allowance += maxLatenessMargin // The data would show a failure, so the probe was lost by chance or its sender is busy.
-	}
-	if p.readTime.Sub(monitor.dueTime) > monitor.getDelayMargin(now)+allowance {
+	if now.Sub(monitor.dueTime) > monitor.getDelayMargin(now)+p.getMissAllowance(now, monitor) {
 		silenceTime := monitor.dueTime
 		monitor.dueTime = mesh.Never
 		p.handleMiss(now, monitor, now, silenceTime)

@@ -21,6 +21,14 @@ func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 	}
 }
 
+// sendNotice sends a probe ahead of the schedule, if the budget allows, so that the peer gets its counts and reports at once.
+func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive && p.options.MissCount == 1 && p.mayProbeOptionally(now, monitor) {
+		p.budget.spentCount++
+		p.sendProbe(now, monitor, mesh.Routine, false)
+	}
+}
+
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
 	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0], monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
 	p.reportBuffer = monitor.data.appendBlackholeReport(now, p.reportBuffer)
@@ -28,7 +36,6 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		IsRequest:      isRequest,
 		IsSuspicious:   isRequest && monitor.test.silenceTime != 0,
 		InUse:          monitor.isInUse(),
-		IsOverloaded:   p.IsOverloaded(p.tickTime),
 		Rate:           uint8(monitor.getLocalRate(now)),
 		SequenceNumber: monitor.sequenceNumber + 1,
 		SendTime:       wire.NewTimestamp(now),
@@ -38,12 +45,9 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		Reports:        p.reportBuffer,
 		Withdrawals:    p.listWithdrawals(),
 	}
-	monitor.noticeTime, monitor.demand.announcedRate = mesh.Never, monitor.getRate(now)
+	monitor.demand.announcedRate = monitor.getRate(now)
 	if monitor.demand.announcedRate != RateNone {
 		probe.NextInterval = max(monitor.nextSendTime.Sub(now), time.Millisecond)
-	}
-	if monitor.Path.IsRelayed() {
-		monitor.relay = p.FindPeer(monitor.Path.Relay)
 	}
 	if monitor.Path.IsRelayed() && monitor.state == StateAlive {
 		urgency = mesh.Urgent // A routine probe would wait for the relay's tick, which data packets do not.
@@ -52,7 +56,6 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 	if !p.options.Sender.Send(now, monitor.Path, urgency, p.buffer) {
 		return
 	}
-	p.sentCount++
 	monitor.sequenceNumber++
 	monitor.lastSendTime = now
 	if monitor.unacknowledgedTime == 0 {
@@ -182,7 +185,6 @@ func (m *Monitor) recordOneWaySamples(now, arrivalTime, echoTime mesh.Time, prob
 // recordAnnouncement stores what probe says about the peer's schedule, needs and version.
 func (p *Prober) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
 	monitor.demand.peerRate, monitor.demand.isInUseByPeer = min(Rate(probe.Rate), RateBurst), probe.InUse
-	monitor.Peer.recordOverload(now, probe.IsOverloaded)
 	p.advanceSchedule(monitor, monitor.demand.peerRate)
 	monitor.dueTime, monitor.announcedInterval = mesh.Never, probe.NextInterval
 	if probe.NextInterval != 0 && arrivalTime >= p.resumeTime {

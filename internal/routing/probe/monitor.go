@@ -38,11 +38,9 @@ type Monitor struct {
 	roundTripCount   int
 	jitterMargin     time.Duration
 	ownLateness      *lateness // the prober's
-	relay            *Peer     // as of the latest probe sent; may be nil
 
 	index              int // in Prober.monitors
 	nextSendTime       mesh.Time
-	noticeTime         mesh.Time // see deferNotice; mesh.Never if none is due
 	lastSendTime       mesh.Time
 	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
 	dueTime            mesh.Time     // when the peer's next probe should arrive; mesh.Never if it announced none
@@ -78,7 +76,7 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	}
 	monitor := &Monitor{
 		Path: path, Attributes: attributes, Peer: peer, samples: p.estimator.NewPath(path, attributes.Topology),
-		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, noticeTime: mesh.Never, inbound: newInboundState(),
+		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.nextSendTime = p.findSendTime(monitor, RateNormal)
 	peer.monitors = append(peer.monitors, monitor)
@@ -154,11 +152,7 @@ func (m *Monitor) getDelayMargin(now mesh.Time) time.Duration {
 }
 
 func (m *Monitor) getLatenessMargin(now mesh.Time) time.Duration {
-	margin := max(m.ownLateness.getMargin(now), m.Peer.lateness.getMargin(now))
-	if m.relay != nil {
-		return max(margin, m.relay.lateness.getMargin(now))
-	}
-	return margin
+	return max(m.ownLateness.getMargin(now), m.Peer.lateness.getMargin(now))
 }
 
 // updateTimeout notes a round-trip time.

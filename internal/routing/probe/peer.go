@@ -22,9 +22,6 @@ type Peer struct {
 	activeUntil mesh.Time                                  // until when its unmetered tunnels are probed
 	lateness    lateness
 
-	overloadEndTime mesh.Time
-	legQueryTimes   map[mesh.SiteID]mesh.Time // see ClaimLegQuery
-
 	aliveCount        int       // the number of monitors in StateAlive
 	reachableTime     mesh.Time // when aliveCount last became positive
 	lastRoundTripTime mesh.Time
@@ -188,7 +185,7 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 	}
 }
 
-// SelectControlPath returns a live path to site for control messages, and its round-trip time with any backlog.
+// SelectControlPath returns a live path to site for control messages, and its round-trip time.
 // Attempt 0 gets the best path, and later attempts rotate over the others.
 func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
 	live := make([]*Monitor, 0, 16)
@@ -205,9 +202,6 @@ func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int)
 		return mesh.Path{}, 0, false
 	}
 	selected := live[attempt%len(live)]
-	if p.isLate(now, selected) {
-		return selected.Path, selected.roundTrip + selected.getLatenessMargin(now)/2, true
-	}
 	return selected.Path, selected.roundTrip, true
 }
 

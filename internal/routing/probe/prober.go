@@ -23,7 +23,7 @@ import (
 )
 
 // maxTickBatchSize bounds the probes that share one clock reading. The time until the last of them leaves looks like latency.
-const maxTickBatchSize = 64
+const maxTickBatchSize = 256
 
 // DeadlineGranularity is the least time between two wake-ups for timeouts, because a hub's paths time out one by one.
 const DeadlineGranularity = 5 * time.Millisecond
@@ -79,18 +79,15 @@ type Prober struct {
 	testDeadline   mesh.Time
 	budget         budget
 	lateness       lateness
-	backlog        backlog
 	isolation      isolationTest
 
 	tickTime        mesh.Time // the scheduled time of the latest tick
 	tickCursor      int       // the index of the next monitor that the tick visits
-	readTime        mesh.Time // of the latest ContinueTick; the datagrams that arrived since are unread
 	hasRemovals     bool
 	lastContactTime mesh.Time
 	stallTime       mesh.Time // the end of the latest stall
 	resumeTime      mesh.Time // the start, or the end of the latest stall beyond maxBufferedStall
 
-	sentCount    uint64 // of all probes
 	buffer       []byte
 	reportBuffer []wire.Report
 }
@@ -143,12 +140,17 @@ func (p *Prober) StartTick(tickTime mesh.Time) {
 	p.tickTime, p.tickCursor = tickTime, 0
 }
 
-// ContinueTick sends one batch of scheduled probes and looks for overdue ones. It reports whether the tick is complete.
+// ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
+// A tick that has overrun its interval is finished at once. It reports whether the tick is complete.
 func (p *Prober) ContinueTick(now mesh.Time) bool {
-	p.readTime = now
-	p.SendTickBatch(now)
-	if p.HasTickWork() {
-		return false
+	for batchSize := 0; p.tickCursor < len(p.workTimes); p.tickCursor++ {
+		if now < p.workTimes[p.tickCursor] {
+			continue
+		}
+		if batchSize++; batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
+			return false
+		}
+		p.serviceMonitor(now, p.monitors[p.tickCursor])
 	}
 	if p.hasRemovals {
 		p.deleteRemovedMonitors(now)
@@ -159,22 +161,6 @@ func (p *Prober) ContinueTick(now mesh.Time) bool {
 	return true
 }
 
-// SendTickBatch continues the tick without requiring that the queued datagrams were read.
-func (p *Prober) SendTickBatch(now mesh.Time) {
-	for initialCount := p.sentCount; p.tickCursor < len(p.workTimes); p.tickCursor++ {
-		if p.readTime < p.workTimes[p.tickCursor] {
-			continue
-		}
-		if p.sentCount-initialCount >= maxTickBatchSize {
-			return
-		}
-		p.serviceMonitor(now, p.monitors[p.tickCursor])
-	}
-}
-
-// HasTickWork reports whether the tick has paths left to visit.
-func (p *Prober) HasTickWork() bool { return p.tickCursor < len(p.workTimes) }
-
 // serviceMonitor does the routine work of one path that is due.
 func (p *Prober) serviceMonitor(now mesh.Time, monitor *Monitor) {
 	p.sampleData(now, monitor)
@@ -183,23 +169,32 @@ func (p *Prober) serviceMonitor(now mesh.Time, monitor *Monitor) {
 		monitor.recordInboundLoss(now, monitor.inbound.gapStartTime, lostCount, lostCount)
 		monitor.inbound.startSettling(now.Add(monitor.getReorderTime()))
 	}
-	if p.readTime > monitor.dueTime {
+	if now > monitor.dueTime {
 		p.reviewArrival(now, monitor)
 	}
 	if now >= monitor.nextSendTime {
 		p.sendScheduledProbe(now, monitor)
 		p.hasRemovals = p.hasRemovals || monitor.isRemoved
 	}
-	if now >= monitor.noticeTime {
-		monitor.noticeTime = mesh.Never
-		p.sendNotice(now, monitor)
-	}
 	p.updateWorkTime(monitor)
+}
+
+// sendNews sends the estimates that have risen to the peers whose flows they may steer.
+func (p *Prober) sendNews(now mesh.Time) {
+	for _, monitor := range p.monitors {
+		if monitor.demand.announcedRate == RateNone {
+			continue
+		}
+		ofSite, ofPath := monitor.samples.HasNews(now)
+		if ofPath && monitor.Peer.ownsFlows() || ofSite && (monitor.demand.isInUseByPeer || monitor == monitor.Peer.fastest) {
+			p.sendNotice(now, monitor)
+		}
+	}
 }
 
 // updateWorkTime must follow every change that gives monitor earlier work in a tick.
 func (p *Prober) updateWorkTime(monitor *Monitor) {
-	workTime := min(monitor.nextSendTime, monitor.noticeTime, monitor.dueTime, monitor.inbound.settleTime)
+	workTime := min(monitor.nextSendTime, monitor.dueTime, monitor.inbound.settleTime)
 	if monitor.data != nil {
 		workTime = min(workTime, monitor.data.nextReadTime)
 	} else if p.dataPlane != nil && monitor.CarriesFlows() {

@@ -155,7 +155,6 @@ func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
 }
 
 func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
-	rate = p.limitRate(monitor, rate)
 	switch {
 	case rate == RateNormal && monitor.CarriesFlows() && p.options.MissCount == 1 && !monitor.data.showsSilence(p.tickTime, inUseInterval):
 		return inUseInterval
@@ -187,7 +186,7 @@ func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	}
 	if requested := monitor.getLocalRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.isTesting() {
 		// The peer adopts the requested rate at its next tick, whatever it has announced. It may have the longest interval of that rate.
-		interval := max(p.getInterval(monitor, requested), probeIntervals[p.limitRate(monitor, requested)])
+		interval := max(p.getInterval(monitor, requested), probeIntervals[requested])
 		monitor.dueTime = min(monitor.dueTime, now.Add(monitor.roundTrip+2*p.options.TickInterval+interval))
 	}
 }

@@ -112,9 +112,6 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *search) {
 	query := wire.LegMessage{Type: wire.MessageLegQuery, Site: site, ForbiddenTransports: uint8(forbidden)}.Append(nil)
 	for _, relay := range s.listRelays(now, site, current) {
 		s.prober.ActivatePeer(now, relay, now.Add(searchIdleTimeout))
-		if !s.prober.ClaimLegQuery(now, relay, site) {
-			continue
-		}
 		path, _, isReachable := s.prober.SelectControlPath(now, relay, 0)
 		if isReachable {
 			s.sender.Send(now, path, urgency, query)
