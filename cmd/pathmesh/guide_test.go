@@ -79,7 +79,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 		"the policy edit is acknowledged":  `(?i)acknowledged.*version 2\b`,
 		"the seventh site has both edits":  `Site: +depot-7 .*\nState: +ready\nConfiguration: +version 3\n`,
 		"the seventh site carries traffic": `10\.6\.0\.1 ping statistics ---\n3 packets transmitted, 3 received`,
-		"the stream survives the failure":  `500 packets transmitted, 4\d\d received`,
+		"the stream survives the failure":  `500 packets transmitted, 500 received`,
 		"status shows the failed uplink":   `\n(mpls|isp) +down `,
 		"events show the move":             `flows_moved +monitoring flow icmp .* path_failed`,
 	} {

@@ -28,9 +28,14 @@ type recordedStream struct {
 
 func openRecordedStream(tb testing.TB, gateway *daemontest.Gateway) *recordedStream {
 	tb.Helper()
+	return openRecordedStreamWithOptions(tb, gateway, client.StreamOptions{IncludeExisting: true})
+}
+
+func openRecordedStreamWithOptions(tb testing.TB, gateway *daemontest.Gateway, options client.StreamOptions) *recordedStream {
+	tb.Helper()
 	ctx, cancel := context.WithTimeout(tb.Context(), 3*time.Minute)
 	tb.Cleanup(cancel)
-	stream, err := gateway.Client.OpenFlowStream(ctx, true)
+	stream, err := gateway.Client.OpenFlowStreamWithOptions(ctx, options)
 	if err != nil {
 		tb.Fatal(err)
 	}
