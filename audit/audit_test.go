@@ -49,7 +49,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if result.ViolationCount > 0 {
 		t.Errorf("%d violations, expected none", result.ViolationCount)
 	}
-	for _, name := range []check{checkEditDurability, checkVersionOrder, checkFailedLink, checkMeasurementAge, checkOwnerDwell, checkSymmetry} {
+	for _, name := range []check{
+		checkEditDurability, checkVersionOrder, checkFailedLink, checkMeasurementAge, checkOwnerDwell, checkSymmetry,
+	} {
 		if result.Checks[name] == nil {
 			t.Errorf("check %q never ran", name)
 		}

@@ -18,7 +18,9 @@ const (
 
 func (a auditor) checkEdits() {
 	lastSite := len(a.Sites) - 1
-	a.expect(checkConvergence, a.Final.Error == "", lastSite, a.Load.End, func() string { return "no edit succeeds after the faults: " + a.Final.Error })
+	a.expect(checkConvergence, a.Final.Error == "", lastSite, a.Load.End, func() string {
+		return "no edit succeeds after the faults: " + a.Final.Error
+	})
 	versionsByID := map[string][]uint64{}
 	for version, id := range a.Final.History {
 		versionsByID[id] = append(versionsByID[id], version)
@@ -48,7 +50,8 @@ func (a auditor) checkEdits() {
 
 func (a auditor) checkOutcome(e *edit, attempt editAttempt, committedVersions []uint64) {
 	describe := func() string {
-		return fmt.Sprintf("edit %s was %v with version %d, and the final history has it at versions %v", e.ID, attempt.Outcome, attempt.Version, committedVersions)
+		return fmt.Sprintf("edit %s was %v with version %d, and the final history has it at versions %v",
+			e.ID, attempt.Outcome, attempt.Version, committedVersions)
 	}
 	switch attempt.Outcome {
 	case outcomeAcknowledged:

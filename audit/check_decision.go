@@ -27,7 +27,8 @@ func (e *flowEvent) isDecision() bool {
 }
 
 func (r *record) formatEvent(e *flowEvent) string {
-	text := fmt.Sprintf("%v of flow %d: %s, %s, version %d, measurement age %v", e.Kind, e.ID, r.formatPath(e.Path), e.Reason, e.Version, e.MeasurementAge)
+	text := fmt.Sprintf("%v of flow %d: %s, %s, version %d, measurement age %v",
+		e.Kind, e.ID, r.formatPath(e.Path), e.Reason, e.Version, e.MeasurementAge)
 	if !e.SecondPath.isZero() {
 		text += fmt.Sprintf(", second path %s (paused: %t)", r.formatPath(e.SecondPath), e.IsSecondPathPaused)
 	}

@@ -62,7 +62,9 @@ func (r *record) collectFlows() (flows []*flowHistory) {
 
 func (a auditor) checkFlow(f *flowHistory) {
 	closeTime := a.Load.End
-	if index := slices.IndexFunc(f.ownerEvents, func(e *flowEvent) bool { return e.Kind == eventCloseSent || e.Kind == eventClosed }); index >= 0 {
+	if index := slices.IndexFunc(f.ownerEvents, func(e *flowEvent) bool {
+		return e.Kind == eventCloseSent || e.Kind == eventClosed
+	}); index >= 0 {
 		event := f.ownerEvents[index]
 		closeTime = event.Time
 		a.expect(checkFlowRetention, event.Kind == eventCloseSent, f.owner, event.Time, func() string { return a.formatEvent(event) })
@@ -188,7 +190,9 @@ func (a auditor) checkDwell(name check, events, moves []*flowEvent, getFailurePe
 func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interval) {
 	expectedPath := decision.Path.reverse()
 	var binding *flowEvent
-	a.expectNever(checkSymmetry, f.owner, interval{tenure.Start + maxBindingDelay + maxTunnelRoundTrip, tenure.End}, func(t time.Duration) bool {
+	a.expectNever(checkSymmetry, f.owner, interval{
+		tenure.Start + maxBindingDelay + maxTunnelRoundTrip, tenure.End,
+	}, func(t time.Duration) bool {
 		binding = findLastEvent(f.peerEvents, func(e *flowEvent) bool { return e.Path.Local.Site == expectedPath.Local.Site && e.Time <= t })
 		if binding != nil && (binding.Kind == eventUnbound || a.Sites[expectedPath.Local.Site].getSession(binding.ReceiveTime).End < t) {
 			binding = nil

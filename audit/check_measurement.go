@@ -18,9 +18,11 @@ func (a auditor) checkWindows(siteIndex int) {
 			continue
 		}
 		// A gateway that stalls between taking a probe's timestamp and sending it adds that stall to a new sample.
-		limit := maxTunnelRoundTrip + timingTolerance + s.getLongestLoggedStall(window) + a.Sites[sample.Path.Remote.Site].getLongestLoggedStall(window)
+		limit := maxTunnelRoundTrip + timingTolerance + s.getLongestLoggedStall(window) +
+			a.Sites[sample.Path.Remote.Site].getLongestLoggedStall(window)
 		a.expect(checkHardWindow, sample.MaxLatency <= limit, siteIndex, window.End, func() string {
-			return fmt.Sprintf("%s has been healthy for 10 s, and its maximum latency is %v, expected at most %v", a.formatPath(sample.Path), sample.MaxLatency, limit)
+			return fmt.Sprintf("%s has been healthy for 10 s, and its maximum latency is %v, expected at most %v",
+				a.formatPath(sample.Path), sample.MaxLatency, limit)
 		})
 	}
 }

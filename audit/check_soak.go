@@ -18,7 +18,9 @@ const (
 )
 
 // usageAllowances are added to the limits that maxUsageGrowth gives.
-var usageAllowances = map[string]float64{metricMemory: 2 << 20, metricHeapGoal: 2 << 20, metricGoroutines: 0, metricDescriptors: 0, metricDisk: 1 << 20}
+var usageAllowances = map[string]float64{
+	metricMemory: 2 << 20, metricHeapGoal: 2 << 20, metricGoroutines: 0, metricDescriptors: 0, metricDisk: 1 << 20,
+}
 
 type soakSummary struct {
 	// Usage holds, by role and metric, the means at the ends of the two fault-free phases, over the gateways that were never killed.
@@ -30,7 +32,9 @@ type soakSummary struct {
 }
 
 func (a auditor) checkSoak() {
-	summary := &soakSummary{Usage: map[string]map[string][2]float64{"branch": {}, "hub": {}}, SurvivorCount: map[string]int{}, MoveCounts: map[string]int{}}
+	summary := &soakSummary{
+		Usage: map[string]map[string][2]float64{"branch": {}, "hub": {}}, SurvivorCount: map[string]int{}, MoveCounts: map[string]int{},
+	}
 	a.result.Soak = summary
 	phaseEnds := [2]time.Duration{a.FaultPhase.Start, a.Load.End}
 	for index, s := range a.Sites {

@@ -177,7 +177,9 @@ var ruleCases = map[string]ruleCase{
 		b.addEvent(5, eventDecided, ispPath, 1).SecondPath = mplsPath
 		b.Sites[nearIndex].Events = []flowEvent{
 			{Kind: eventExisting, IsInbound: true, Time: 5 * time.Second, Version: 1, Path: ispPath.reverse()},
-			{Kind: eventRebound, IsInbound: true, Time: convertSeconds(seconds), Version: 1, Path: ispPath.reverse(), SecondPath: mplsPath.reverse()},
+			{
+				Kind: eventRebound, IsInbound: true, Time: convertSeconds(seconds), Version: 1, Path: ispPath.reverse(), SecondPath: mplsPath.reverse(),
+			},
 		}
 	}},
 	"change of site in a pause": {checkServiceAffinity, 13, 12.8, func(b recordBuilder, seconds float64) {

@@ -96,7 +96,9 @@ func (c *editClient) submitEdit(e *edit, request *pathmeshv1.PlanEditRequest, ga
 		if err != nil {
 			result = &pathmeshv1.EditResult{Outcome: outcomeUnknown}
 		}
-		e.Attempts = append(e.Attempts, editAttempt{Via: via, Call: interval{start, readClock()}, Outcome: result.Outcome, Version: result.Version})
+		e.Attempts = append(e.Attempts, editAttempt{
+			Via: via, Call: interval{start, readClock()}, Outcome: result.Outcome, Version: result.Version,
+		})
 		switch result.Outcome {
 		case outcomeAcknowledged:
 			return nil

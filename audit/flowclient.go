@@ -160,7 +160,8 @@ func (c *flowClient) recordEvent(now time.Duration, message *pathmeshv1.FlowEven
 	case event.Kind == eventDecided:
 		open := c.opens[message.RequestId]
 		delete(c.opens, message.RequestId)
-		if event.Request = open.request; !event.Path.isZero() {
+		event.Request = open.request
+		if !event.Path.isZero() {
 			c.closeTimes[event.ID] = open.closeTime
 		}
 	case event.Kind == eventRestored, event.Kind == eventExisting && !event.IsInbound && !event.Path.isZero():

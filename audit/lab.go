@@ -43,14 +43,17 @@ type lab struct {
 // startLab returns once the lab accepts faults. Its files and its log are in o.directory.
 func startLab(ctx context.Context, o options) (*lab, error) {
 	scenarioFile, wrapperFile := filepath.Join(o.directory, "scenario.yaml"), filepath.Join(o.directory, "gateway.sh")
-	if err := errors.Join(os.WriteFile(scenarioFile, o.scenario, 0o600), os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
+	if err := errors.Join(os.WriteFile(scenarioFile, o.scenario, 0o600),
+		os.WriteFile(wrapperFile, []byte(metricsWrapper), 0o700)); err != nil {
 		return nil, err
 	}
 	gatewayBinary := o.gatewayBinary
 	if o.isSoak() {
 		gatewayBinary = wrapperFile
 	}
-	l := &lab{binary: o.labBinary, directory: filepath.Join(o.directory, "lab"), bootTime: time.Now().Add(-readClock()), exited: make(chan struct{})}
+	l := &lab{
+		binary: o.labBinary, directory: filepath.Join(o.directory, "lab"), bootTime: time.Now().Add(-readClock()), exited: make(chan struct{}),
+	}
 	command := exec.Command(l.binary, "up", scenarioFile, "--directory", l.directory, "--listen", "127.0.0.1:0",
 		"--scale", fmt.Sprint(o.scale), "--seed", fmt.Sprint(o.seed), "--gateway-binary", gatewayBinary)
 	command.Args = append(command.Args, strings.Fields(o.labFlags)...)
@@ -102,7 +105,8 @@ func (l *lab) stop() {
 }
 
 func (l *lab) runFaultCommand(arguments ...string) (string, error) {
-	output, err := exec.CommandContext(l.ctx, l.binary, append([]string{"fault", "--directory", l.directory}, arguments...)...).CombinedOutput()
+	output, err := exec.CommandContext(l.ctx, l.binary,
+		append([]string{"fault", "--directory", l.directory}, arguments...)...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("pathmesh-lab fault %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}

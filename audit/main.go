@@ -29,7 +29,8 @@ func main() {
 	flag.Float64Var(&o.flowsPerSecond, "flows-per-second", 1.2, "the rate of new flows at each site; the default is Veltora's")
 	flag.Float64Var(&o.editsPerSecond, "edits-per-second", 1.5, "the rate of edits in the whole mesh")
 	flag.DurationVar(&o.duration, "duration", roundLength, "the length of the fault phase")
-	flag.DurationVar(&o.quietDuration, "soak", 0, "add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
+	flag.DurationVar(&o.quietDuration, "soak", 0,
+		"add fault-free phases of this length (at least 11m) before and after the faults, and check resource usage and key rotation in them")
 	flag.StringVar(&o.labBinary, "lab-binary", "bin/pathmesh-lab", "the `path` of pathmesh-lab")
 	flag.StringVar(&o.labFlags, "lab-flags", "", "further `flags` of pathmesh-lab up, separated by spaces")
 	flag.StringVar(&o.gatewayBinary, "gateway-binary", "bin/pathmesh", "the `path` of pathmesh")

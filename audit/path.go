@@ -66,7 +66,8 @@ func (r *record) formatPath(p path) (text string) {
 		return "no path"
 	}
 	for _, t := range p.listTunnels() {
-		text += fmt.Sprintf("[%s:%s > %s:%s]", r.Sites[t[0].Site].Name, r.getUplink(t[0]).Carrier, r.Sites[t[1].Site].Name, r.getUplink(t[1]).Carrier)
+		text += fmt.Sprintf("[%s:%s > %s:%s]", r.Sites[t[0].Site].Name,
+			r.getUplink(t[0]).Carrier, r.Sites[t[1].Site].Name, r.getUplink(t[1]).Carrier)
 	}
 	return text
 }

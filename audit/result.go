@@ -182,7 +182,8 @@ func (r *result) getFailure() error {
 
 func (r *result) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "seed %d: %d gateways, %.0f peers per branch, %d faults; the host stalled for %.1f%% of the time, and the mean gateway for %.1f%%\n",
+	fmt.Fprintf(&text,
+		"seed %d: %d gateways, %.0f peers per branch, %d faults; the host stalled for %.1f%% of the time, and the mean gateway for %.1f%%\n",
 		r.Seed, r.GatewayCount, r.MeanPeerCount, r.FaultCount, r.HostStallPercent, r.GatewayStallPercent)
 	for _, name := range slices.Sorted(maps.Keys(r.Checks)) {
 		counts := r.Checks[name]

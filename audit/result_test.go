@@ -10,7 +10,8 @@ func buildEarlyMoveRecord() *record {
 	r := &record{Load: interval{End: 115 * time.Second}}
 	r.FaultPhase = r.Load
 	for _, name := range []string{"owner", "peer"} {
-		r.Sites = append(r.Sites, &site{Name: name, Uplinks: []uplink{{"isp-a", "broadband"}, {"isp-b", "broadband"}}, Sessions: []interval{r.Load}})
+		r.Sites = append(r.Sites,
+			&site{Name: name, Uplinks: []uplink{{"isp-a", "broadband"}, {"isp-b", "broadband"}}, Sessions: []interval{r.Load}})
 	}
 	paths := r.listDirectPaths(0, 1)
 	r.Sites[0].Events = []flowEvent{
@@ -31,18 +32,21 @@ func TestResultAccountsForStalls(t *testing.T) {
 		expectedViolationCount, expectedUndecidedCount int
 		expectsFailure                                 bool
 	}{
-		"no stall":                      {expectedViolationCount: 1, expectsFailure: true},
-		"short host stall":              {hostStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
-		"short peer stall":              {peerStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
-		"pauses":                        {peerStalls: []interval{shortStall, longStall}, isPaused: true},
-		"pause and short host stall":    {hostStalls: []interval{shortStall}, peerStalls: []interval{longStall}, isPaused: true, expectedUndecidedCount: 1, expectsFailure: true},
+		"no stall":         {expectedViolationCount: 1, expectsFailure: true},
+		"short host stall": {hostStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
+		"short peer stall": {peerStalls: []interval{shortStall}, expectedUndecidedCount: 1, expectsFailure: true},
+		"pauses":           {peerStalls: []interval{shortStall, longStall}, isPaused: true},
+		"pause and short host stall": {
+			hostStalls: []interval{shortStall}, peerStalls: []interval{longStall}, isPaused: true, expectedUndecidedCount: 1, expectsFailure: true,
+		},
 		"stall in which no check fails": {hostStalls: []interval{longStall}, peerStalls: []interval{shortStall}, isPaused: true},
 	} {
 		r := buildEarlyMoveRecord()
 		r.HostStalls, r.Sites[1].Stalls = testCase.hostStalls, testCase.peerStalls
 		if testCase.isPaused {
 			for _, stall := range testCase.peerStalls {
-				r.Faults = append(r.Faults, &fault{Action: actionPause, Target: targetSites, Sites: map[int32]bool{1: true}, Inject: lookBack(stall.Start, 0), Heal: lookBack(stall.End, 0)})
+				r.Faults = append(r.Faults, &fault{Action: actionPause, Target: targetSites, Sites: map[int32]bool{1: true}, Inject: lookBack(
+					stall.Start, 0), Heal: lookBack(stall.End, 0)})
 			}
 		}
 		result := checkRecord(r)
@@ -58,7 +62,8 @@ func TestBacklogIsNoStallOfTheHost(t *testing.T) {
 	for cause, expected := range map[string]tally{"backlog": {ViolationCount: 1}, "late_wakeup": {UndecidedCount: 1}} {
 		r := buildEarlyMoveRecord()
 		r.Sites[0].Events[0].Reason = reasonPathFailed
-		r.Sites[1].LoggedStalls = l.parseLoggedStalls([]byte("time=2027-01-08T00:00:49.900Z level=WARN msg=stall seconds=0.15 cause=" + cause + "\n"))
+		r.Sites[1].LoggedStalls = l.parseLoggedStalls(
+			[]byte("time=2027-01-08T00:00:49.900Z level=WARN msg=stall seconds=0.15 cause=" + cause + "\n"))
 		counts := checkRecord(r).Checks[checkFailureVerdict]
 		if counts.ViolationCount != expected.ViolationCount || counts.UndecidedCount != expected.UndecidedCount {
 			t.Errorf("cause %s: %+v, expected %+v", cause, counts, expected)

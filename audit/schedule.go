@@ -80,7 +80,8 @@ func (p *planner) placeFaults(roundStart, maxOffset time.Duration, faults ...*fa
 
 func hasProcessFault(faults []*fault, siteIndex int32, period interval) bool {
 	return slices.ContainsFunc(faults, func(f *fault) bool {
-		return f.Target == targetSites && f.Sites[siteIndex] && f.Planned.overlaps(interval{period.Start - processFaultGap, period.End + processFaultGap})
+		return f.Target == targetSites && f.Sites[siteIndex] &&
+			f.Planned.overlaps(interval{period.Start - processFaultGap, period.End + processFaultGap})
 	})
 }
 
@@ -134,7 +135,9 @@ func (p *planner) drawDegradations() (faults []*fault) {
 	}
 	// Brownouts that alternate between the hubs' carriers give flows a reason to move again within the dwell time.
 	for _, carrier := range []string{"mpls", "isp-a"} {
-		faults = append(faults, p.addFlap(&fault{Action: actionDegrade, Target: targetUplinks, Sites: p.drawSites(p.replicas, 3), Carrier: carrier, Delay: 60 * time.Millisecond}))
+		faults = append(faults, p.addFlap(&fault{
+			Action: actionDegrade, Target: targetUplinks, Sites: p.drawSites(p.replicas, 3), Carrier: carrier, Delay: 60 * time.Millisecond,
+		}))
 	}
 	return faults
 }

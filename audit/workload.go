@@ -38,7 +38,8 @@ type workload struct {
 }
 
 func newWorkload(o options, r *record, siteIndex int) *workload {
-	w := &workload{random: rand.New(rand.NewPCG(o.seed, uint64(1+siteIndex))), sites: r.Sites, siteIndex: siteIndex, load: r.Load, flowsPerSecond: o.flowsPerSecond}
+	w := &workload{random: rand.New(rand.NewPCG(o.seed,
+		uint64(1+siteIndex))), sites: r.Sites, siteIndex: siteIndex, load: r.Load, flowsPerSecond: o.flowsPerSecond}
 	w.supportsSecondPath = o.hasSecondPaths && (siteIndex+1)%singlePathSiteInterval != 0
 	for range outboundPeerCount {
 		w.peers = append(w.peers, w.drawOtherSite())
@@ -82,5 +83,7 @@ func (w *workload) drawFlow(now time.Duration) (*pathmeshv1.OpenFlowRequest, pen
 		destination = slices.IndexFunc(w.sites, func(s *site) bool { return s.Name == commonServiceSite })
 	}
 	closeTime := min(now+time.Duration(w.random.ExpFloat64()*float64(meanLifetime)), w.load.End)
-	return message, pendingOpen{openRequest{Time: now, IsCritical: slices.Contains(criticalPolicies, message.Policy), Destination: destination}, closeTime}
+	return message, pendingOpen{
+		openRequest{Time: now, IsCritical: slices.Contains(criticalPolicies, message.Policy), Destination: destination}, closeTime,
+	}
 }

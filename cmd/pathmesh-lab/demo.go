@@ -32,7 +32,8 @@ func newDemoCommand() *cobra.Command {
 			return err
 		}
 		options := flags.buildOptions()
-		options.Logf("Pathmesh demo: %d real gateways route traffic over an emulated network for %v, with no controller.", len(s.Topology.Sites), s.EndTime())
+		options.Logf("Pathmesh demo: %d real gateways route traffic over an emulated network for %v, with no controller.",
+			len(s.Topology.Sites), s.EndTime())
 		for _, event := range s.Events {
 			options.Logf("  at %v: %s", event.Start, s.DescribeEvent(event))
 		}

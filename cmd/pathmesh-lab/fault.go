@@ -32,14 +32,24 @@ var faultActions = []faultAction{
 		"uplinks trunk core delay jitter loss loss-burst capacity duplicate reorder reorder-delay direction flap at for",
 		"--trunk region=midwest,carrier=mpls --delay 30ms --loss 5%"},
 	{scenario.ActionPartition, "Disconnect some sites from all others", "side direction flap at for", "--side regions=britain,europe"},
-	{scenario.ActionKill, "Send SIGKILL to gateways, and restart them when the fault ends", "sites disk reboot at for", "--sites role=leader --for 10s --disk empty"},
-	{scenario.ActionPause, "Send SIGSTOP to gateways, and SIGCONT when the fault ends", "sites at for", "--sites region=south,count=3 --for 15s"},
+	{
+		scenario.ActionKill, "Send SIGKILL to gateways, and restart them when the fault ends",
+		"sites disk reboot at for", "--sites role=leader --for 10s --disk empty",
+	},
+	{
+		scenario.ActionPause, "Send SIGSTOP to gateways, and SIGCONT when the fault ends",
+		"sites at for", "--sites region=south,count=3 --for 15s",
+	},
 	{scenario.ActionRebind, "Change the public address and port of uplinks behind NAT", "uplinks at", "--uplinks carrier=lte,count=10"},
-	{scenario.ActionEdit, "Edit a policy through a gateway", "via policy repeat every at", "--via south-1 --policy name=payment,sla.latency=70ms"},
+	{
+		scenario.ActionEdit, "Edit a policy through a gateway",
+		"via policy repeat every at", "--via south-1 --policy name=payment,sla.latency=70ms",
+	},
 }
 
 var faultFlagUsages = map[string]string{
-	"uplinks":       "uplink `selector`: the keys of a site selector (name, names, region, regions, profile, role, fraction, count), carrier, transport",
+	"uplinks": "uplink `selector`: the keys of a site selector (name, " +
+		"names, region, regions, profile, role, fraction, count), carrier, transport",
 	"trunk":         "`selector` of a trunk: region=NAME,carrier=NAME",
 	"core":          "`selector` of the core between two regions: between=NAME,NAME and optionally network=NAME",
 	"side":          "site `selector`: name, names, region, regions, profile, role, fraction, count",

@@ -21,7 +21,8 @@ var plainScalarPattern = regexp.MustCompile(`^\w[\w.%-]*$`)
 //	name=x,sla.latency=70ms    {name: x, sla: {latency: 70ms}}
 //	{region: a}                unchanged
 func convertFlagValue(text string) (string, error) {
-	if text = strings.TrimSpace(text); strings.HasPrefix(text, "{") {
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, "{") {
 		return text, nil
 	}
 	if !strings.Contains(text, "=") {
@@ -31,7 +32,8 @@ func convertFlagValue(text string) (string, error) {
 	var key string
 	for item := range strings.SplitSeq(text, ",") {
 		if nextKey, value, hasKey := strings.Cut(item, "="); hasKey {
-			if key, item = strings.TrimSpace(nextKey), value; values[key] != nil {
+			key, item = strings.TrimSpace(nextKey), value
+			if values[key] != nil {
 				return "", fmt.Errorf("key %q occurs twice", key)
 			}
 		}

@@ -39,7 +39,8 @@ func TestFleet(t *testing.T) {
 		page := browsertest.Open(t, pageURL+"fleet.html")
 		page.WaitUntil(`!document.querySelector("#refresh").disabled`)
 		faults := page.ListTexts("#faults li")
-		if t.Logf("the page shows %q", faults); !regexp.MustCompile(fault).MatchString(fmt.Sprint(faults)) {
+		t.Logf("the page shows %q", faults)
+		if !regexp.MustCompile(fault).MatchString(fmt.Sprint(faults)) {
 			t.Errorf("expected %q on the page", fault)
 		}
 	}})

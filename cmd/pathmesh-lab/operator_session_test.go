@@ -40,7 +40,8 @@ type operatorSession struct {
 
 func startOperatorSession(t *testing.T, binary string) operatorSession {
 	session := operatorSession{t: t, binary: binary, directory: t.TempDir()}.selectSite("east-1")
-	up := startLabCommand(t, "up", "testdata/operator.yaml", "--scale", "1", "--gateway-binary", binary, "--directory", session.directory, "--listen", "127.0.0.1:0")
+	up := startLabCommand(t, "up", "testdata/operator.yaml", "--scale", "1",
+		"--gateway-binary", binary, "--directory", session.directory, "--listen", "127.0.0.1:0")
 	waitForText(t, "Press Ctrl-C", up.readOutput)
 	session.waitForVoters(5)
 	return session
@@ -60,7 +61,8 @@ func (s operatorSession) runCommand(arguments string) (output string, exitCode i
 	if command.ProcessState == nil {
 		s.t.Fatal(err)
 	}
-	fmt.Fprintf(s.t.Output(), "$ pathmesh %s # exit code %d after %v\n%s", arguments, command.ProcessState.ExitCode(), time.Since(startTime).Round(time.Millisecond), combinedOutput)
+	fmt.Fprintf(s.t.Output(), "$ pathmesh %s # exit code %d after %v\n%s", arguments,
+		command.ProcessState.ExitCode(), time.Since(startTime).Round(time.Millisecond), combinedOutput)
 	return string(combinedOutput), command.ProcessState.ExitCode()
 }
 
@@ -117,7 +119,9 @@ type lossyConfigService struct {
 	deliversRequest bool
 }
 
-func (l lossyConfigService) SubmitEdit(ctx context.Context, request *pathmeshv1.SubmitEditRequest) (_ *pathmeshv1.SubmitEditResponse, err error) {
+func (l lossyConfigService) SubmitEdit(
+	ctx context.Context, request *pathmeshv1.SubmitEditRequest,
+) (_ *pathmeshv1.SubmitEditResponse, err error) {
 	if l.deliversRequest {
 		_, err = l.ConfigServiceClient.SubmitEdit(ctx, request)
 	}

@@ -73,7 +73,8 @@ func checkPolicyEdits(s operatorSession) {
 	s.expectResult("policy rollback 99", exitRefused, "version 99 does not exist")
 	s.expectResult("policy rollback 1", exitSuccess, "140ms -> 150ms.*is version 6")
 	s.expectResult("policy diff 1", exitSuccess, "versions 1 and 6 have the same policies")
-	s.expectResult("policy history -n 0", exitSuccess, `^version 6 .*rollback to version 1.*version 2  20\S+Z  by \w+.*ticket-1.*150ms -> 140ms\n$`)
+	s.expectResult("policy history -n 0", exitSuccess,
+		`^version 6 .*rollback to version 1.*version 2  20\S+Z  by \w+.*ticket-1.*150ms -> 140ms\n$`)
 	s.waitForOutput("policy status", `SITES\n6 +8 `)
 }
 
@@ -101,7 +102,8 @@ func checkPolicyFiles(s operatorSession) {
 
 func checkDryRuns(s operatorSession) {
 	history := s.expectResult("policy history", exitSuccess, "")
-	s.waitForOutput("policy set payment transports=broadband --dry-run --key=", `mpls > .* isp > .*[1-9]\d* live flows? would move and 0 would lose`)
+	s.waitForOutput("policy set payment transports=broadband --dry-run --key=",
+		`mpls > .* isp > .*[1-9]\d* live flows? would move and 0 would lose`)
 	s.waitForOutput("site set east-1 --unset uplinks.mpls --dry-run", `mpls > .* isp > .*would move and 0 would lose`)
 	s.writeFile("cellular.yaml", strings.Replace(s.expectResult("policy get", exitSuccess, ""), "priority: 2", "transports: [cellular]", 1))
 	s.waitForOutput("policy apply -f cellular.yaml --dry-run", `NO PATH.* 0 live flows would move and [1-9]\d* would lose every path`)

@@ -70,7 +70,8 @@ func TestGatewayProcesses(t *testing.T) {
 	})
 }
 
-var gatewayBinary = flag.String("gateway-binary", "", "run the process tests against this `file`, such as an earlier release, instead of a new build")
+var gatewayBinary = flag.String("gateway-binary", "",
+	"run the process tests against this `file`, such as an earlier release, instead of a new build")
 
 // runProcessTests builds the gateway binary and runs tests in parallel.
 func runProcessTests(t *testing.T, tests map[string]func(t *testing.T, binary string)) {
@@ -176,8 +177,12 @@ func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history
 	}
 	east1, east2, west1 := record.Site(6), record.Site(7), record.Site(8)
 	for description, isRecorded := range map[string]bool{
-		"a failover":           slices.ContainsFunc(east1.FlowEvents, func(event history.FlowEvent) bool { return event.Reason == mesh.ReasonPathFailed }),
-		"an acknowledged edit": slices.ContainsFunc(east1.Edits, func(edit history.Edit) bool { return edit.Outcome == history.EditAcknowledged }),
+		"a failover": slices.ContainsFunc(east1.FlowEvents, func(event history.FlowEvent) bool {
+			return event.Reason == mesh.ReasonPathFailed
+		}),
+		"an acknowledged edit": slices.ContainsFunc(east1.Edits, func(edit history.Edit) bool {
+			return edit.Outcome == history.EditAcknowledged
+		}),
 		"flow load on a trunk": slices.ContainsFunc(record.Links, func(sample history.LinkSample) bool { return sample.Load > 5e6 }),
 		"a flow after restart": slices.ContainsFunc(west1.FlowEvents, func(event history.FlowEvent) bool {
 			return event.Kind == history.FlowPlaced && event.Time > 5*time.Second
@@ -194,7 +199,8 @@ func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history
 
 func testUpAndFault(t *testing.T, binary string) {
 	directory := t.TempDir()
-	up := startLabCommand(t, "up", "veltora", "--scale", "0.001", "--gateway-binary", binary, "--directory", directory, "--listen", "127.0.0.1:0")
+	up := startLabCommand(t, "up", "veltora", "--scale", "0.001",
+		"--gateway-binary", binary, "--directory", directory, "--listen", "127.0.0.1:0")
 	waitForText(t, "Press Ctrl-C", up.readOutput)
 	readStatus := func() string {
 		output, err := exec.Command(binary, "status", "--socket", filepath.Join(directory, "sites/hub-plains/run/api.sock")).CombinedOutput()

@@ -19,7 +19,8 @@ type profileFlags struct {
 func addProfileFlags(command *cobra.Command) *profileFlags {
 	flags := &profileFlags{}
 	command.Flags().StringVar(&flags.cpuProfilePath, "cpu-profile", "", "write a CPU profile of the lab's process to this `file`")
-	command.Flags().StringVar(&flags.memoryProfilePath, "memory-profile", "", "write a heap and allocation profile of the lab's process to this `file`")
+	command.Flags().StringVar(&flags.memoryProfilePath, "memory-profile", "",
+		"write a heap and allocation profile of the lab's process to this `file`")
 	return flags
 }
 

@@ -41,8 +41,10 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 		scenario: addScenarioFlags(command), simulation: addSimulationFlags(command),
 		process: addProcessFlags(command), profiles: addProfileFlags(command), settings: addSettingsFlags(command),
 	}
-	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "", "`directory` for the report and the history; without it, only the summary is printed")
-	command.Flags().BoolVar(&flags.simulate, "simulate", false, "run the gateways in virtual time, repeatably from the seed, instead of as processes")
+	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "",
+		"`directory` for the report and the history; without it, only the summary is printed")
+	command.Flags().BoolVar(&flags.simulate, "simulate", false,
+		"run the gateways in virtual time, repeatably from the seed, instead of as processes")
 	command.Flags().TextVar(&flags.dataPlane, "data-plane", history.DataPlaneModel,
 		"the `source` of data packet counts: model draws them from the links, packets sends real ones through the forwarder (as root), and "+
 			"none leaves the gateways with probes alone")
@@ -93,7 +95,8 @@ func playAndReport(command *cobra.Command, outputDirectory string, play func() (
 	if err != nil {
 		return err
 	}
-	if err = result.WriteSummary(command.OutOrStdout()); err == nil && outputDirectory != "" {
+	err = result.WriteSummary(command.OutOrStdout())
+	if err == nil && outputDirectory != "" {
 		_, err = fmt.Fprintln(command.OutOrStdout(), "Report:", filepath.Join(outputDirectory, report.HTMLFileName))
 	}
 	return errors.Join(err, result.Err())

@@ -35,7 +35,8 @@ type processFlags struct {
 func addProcessFlags(command *cobra.Command) *processFlags {
 	flags := &processFlags{}
 	addLauncherFlags(command, &flags.gateways)
-	command.Flags().StringVar(&flags.gateways.Directory, "directory", "", "keep the gateways' files in this `directory` (default: a temporary one)")
+	command.Flags().StringVar(&flags.gateways.Directory, "directory", "",
+		"keep the gateways' files in this `directory` (default: a temporary one)")
 	command.Flags().StringVar(&flags.hostsPath, "hosts", "", "run on the machines in this `file`, one HOST or HOST:PORT per line")
 	command.Flags().IntVar(&flags.hostIndex, "host-index", 0, "this machine's `index` in the --hosts file, from 0; host 0 writes the report")
 	command.MarkFlagsRequiredTogether("hosts", "host-index")
@@ -51,7 +52,8 @@ func addLauncherFlags(command *cobra.Command, options *launcher.Options) {
 // runProcesses returns a nil history on every host but host 0.
 func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_ *history.History, err error) {
 	options := runner.Options{
-		Gateways: f.settings.completeOptions(f.process.gateways), HostIndex: f.process.hostIndex, Logf: log.New(command.ErrOrStderr(), "", 0).Printf,
+		Gateways:  f.settings.completeOptions(f.process.gateways),
+		HostIndex: f.process.hostIndex, Logf: log.New(command.ErrOrStderr(), "", 0).Printf,
 	}
 	options.DataPlane = f.dataPlane
 	if f.outputDirectory != "" {
@@ -74,8 +76,9 @@ func describeExcessScale(s *scenario.Scenario, coreCount int) string {
 	if siteCount <= maxSitesPerCore*coreCount {
 		return ""
 	}
-	return fmt.Sprintf("%d gateway processes need at least %d cores and about %.1f GB of memory; with a core count of %d the run will not be valid. "+
-		"Press Ctrl-C and use --scale %.2g, or --simulate.", siteCount, (siteCount+maxSitesPerCore-1)/maxSitesPerCore,
+	return fmt.Sprintf(
+		"%d gateway processes need at least %d cores and about %.1f GB of memory; with a core count of %d the run will not be valid. "+
+			"Press Ctrl-C and use --scale %.2g, or --simulate.", siteCount, (siteCount+maxSitesPerCore-1)/maxSitesPerCore,
 		gigabytesPerSite*float64(siteCount), coreCount, s.Scale*float64(suggestedSitesPerCore*coreCount)/float64(siteCount))
 }
 

@@ -28,8 +28,10 @@ var defaultSimulationFlags = simulationFlags{window: simulator.DefaultWindow, cp
 
 func addSimulationFlags(command *cobra.Command) *simulationFlags {
 	flags := &simulationFlags{}
-	command.Flags().DurationVar(&flags.window, "window", defaultSimulationFlags.window, "with --simulate: the `period` for which sites run independently")
-	command.Flags().IntVar(&flags.workerCount, "workers", 0, "with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
+	command.Flags().DurationVar(&flags.window, "window", defaultSimulationFlags.window,
+		"with --simulate: the `period` for which sites run independently")
+	command.Flags().IntVar(&flags.workerCount, "workers", 0,
+		"with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
 	command.Flags().Float64Var(&flags.cpuSpeed, "cpu-speed", defaultSimulationFlags.cpuSpeed,
 		"with --simulate: the speed of the gateways' cores, as a `factor` of a virtual AMD EPYC core")
 	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")

@@ -12,7 +12,8 @@ import (
 
 func TestPrintedScenarioRunsInTheSimulator(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const text = "name: short\nextends: veltora\nwarmup: 1s\nduration: 1s\npeers: {count: 2}\nevents: [{action: kill, sites: {name: dc-south}}]"
+	const text = "name: short\nextends: veltora\nwarmup: 1s\nduration: " +
+		"1s\npeers: {count: 2}\nevents: [{action: kill, sites: {name: dc-south}}]"
 	if err := os.WriteFile("short.yaml", []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}

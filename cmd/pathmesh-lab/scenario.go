@@ -23,8 +23,10 @@ type scenarioFlags struct {
 
 func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags := &scenarioFlags{command: command}
-	command.Flags().Float64Var(&flags.scale, "scale", 1, "multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
-	command.Flags().Float64Var(&flags.rateScale, "rate-scale", 1, "multiply all capacities and flow rates by this `factor`, which preserves utilizations")
+	command.Flags().Float64Var(&flags.scale, "scale", 1,
+		"multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
+	command.Flags().Float64Var(&flags.rateScale, "rate-scale", 1,
+		"multiply all capacities and flow rates by this `factor`, which preserves utilizations")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().DurationVar(&flags.warmup, "warmup", 0, "replace the `duration` of the scenario's warmup")
 	command.ValidArgsFunction = cobra.FixedCompletions(scenario.ListBuiltinNames(), cobra.ShellCompDirectiveDefault)

@@ -24,7 +24,8 @@ type settingsFlags struct {
 // addSettingsFlags also makes command validate them before it runs.
 func addSettingsFlags(command *cobra.Command) *settingsFlags {
 	flags := &settingsFlags{}
-	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy, "the gateways' path selection `strategy`; conventional and tuned are the baselines")
+	command.Flags().TextVar(&flags.strategy, "strategy", flags.strategy,
+		"the gateways' path selection `strategy`; conventional and tuned are the baselines")
 	command.Flags().DurationVar(&flags.tickInterval, "tick", gateway.DefaultTickInterval, "the gateways' tick `interval`")
 	command.Flags().DurationVar(&flags.idleProbeInterval, "idle-probe-interval", 0,
 		"the `interval` at which gateways probe idle tunnels (default 2.4s with a data plane, 1s without)")

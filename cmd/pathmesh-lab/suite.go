@@ -51,7 +51,8 @@ The exit code is 0 only if no run failed or violated a promise, and --max-ratio 
 	command.Flags().StringSliceVar(&plan.Families, "families", nil, "run only the families, or built-in scenarios, with these `names`")
 	command.Flags().BoolVar(&plan.Builtin, "builtin", false, "run the built-in scenarios, scaled down to --gateways, in place of the families")
 	command.Flags().IntVar(&plan.SeedCount, "seeds", defaultSuiteSeedCount, "the `count` of seeds for each family")
-	command.Flags().StringVar((*string)(&plan.SeedSet), "seed-set", string(suite.TuningSeeds), "the `set` of seeds: tuning (even) or reporting (odd)")
+	command.Flags().StringVar((*string)(&plan.SeedSet), "seed-set",
+		string(suite.TuningSeeds), "the `set` of seeds: tuning (even) or reporting (odd)")
 	command.Flags().IntVar(&plan.GatewayCount, "gateways", defaultSuiteGatewayCount, "the `count` of gateways in each run")
 	command.Flags().IntVar(&flags.options.CoreCount, "parallel", runtime.GOMAXPROCS(0), "the `count` of cores to use")
 	command.Flags().StringVar((*string)(&flags.options.Simulation.DataPlane), "data-plane", string(history.DataPlaneModel),

@@ -47,7 +47,8 @@ Query the gateways with "pathmesh", inject faults with "pathmesh-lab fault", and
 	flags := addClusterFlags(command)
 	var viewAddress netip.AddrPort
 	command.Flags().TextVar(&viewAddress, "listen", defaultViewAddress, "the live view's `address`; if the default is in use, a free port")
-	command.Flags().StringVar(&flags.gateways.Directory, "directory", getDefaultLabDirectory(), "the `directory` for the gateways' files and sockets")
+	command.Flags().StringVar(&flags.gateways.Directory, "directory",
+		getDefaultLabDirectory(), "the `directory` for the gateways' files and sockets")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		s, err := flags.loadScenario(append(arguments, "veltora")[0])
 		if err != nil {

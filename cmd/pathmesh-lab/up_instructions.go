@@ -12,7 +12,9 @@ import (
 )
 
 // formatInstructions returns the addresses of a running cluster, and shell commands that query site and inject a fault.
-func formatInstructions(topology *scenario.Topology, site *scenario.Site, files *launcher.Launcher, viewAddress, pageAddress net.Addr) string {
+func formatInstructions(
+	topology *scenario.Topology, site *scenario.Site, files *launcher.Launcher, viewAddress, pageAddress net.Addr,
+) string {
 	faultCommand := quoteForShell(os.Args[0]) + " fault"
 	if files.Directory() != getDefaultLabDirectory() {
 		faultCommand += " --directory " + quoteForShell(files.Directory())

@@ -34,7 +34,8 @@ func readTextFile(t *testing.T, path string) string {
 
 func readGuideSteps(t *testing.T) (steps []string) {
 	t.Helper()
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t, "../../docs/guide/deployment.md"), -1) {
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t,
+		"../../docs/guide/deployment.md"), -1) {
 		steps = append(steps, match[1])
 	}
 	return steps
@@ -45,7 +46,8 @@ func readGuideSteps(t *testing.T) (steps []string) {
 func runInNamespaces(t *testing.T, steps []string) string {
 	t.Helper()
 	unshareFlags := []string{"--net", "--mount-proc", "--pid", "--kill-child"}
-	if output, err := exec.Command("unshare", slices.Concat(unshareFlags, []string{"sh", "-ec", "hash ip ping sysctl; : </dev/net/tun"})...).CombinedOutput(); err != nil {
+	if output, err := exec.Command("unshare",
+		slices.Concat(unshareFlags, []string{"sh", "-ec", "hash ip ping sysctl; : </dev/net/tun"})...).CombinedOutput(); err != nil {
 		t.Skipf("the test requires root, /dev/net/tun, unshare, ip, ping and sysctl: %v: %s", err, output)
 	}
 	executable, err := os.Executable()

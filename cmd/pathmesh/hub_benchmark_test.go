@@ -106,7 +106,8 @@ func startBranches(b *testing.B) *config.Config {
 		requireNoError(b, err)
 		socket := sockets[0]
 		b.Cleanup(func() { _ = socket.Close() })
-		shards[index] = branchShard{port: socket.LocalAddr().Port(), reader: socket.NewReader(256, wire.MaxPacketSize), writer: socket.NewWriter(1), branches: map[mesh.SiteID]*branch{}}
+		shards[index] = branchShard{port: socket.LocalAddr().Port(), reader: socket.NewReader(256,
+			wire.MaxPacketSize), writer: socket.NewWriter(1), branches: map[mesh.SiteID]*branch{}}
 	}
 	inventory := configtest.NewInventory(hubPeerCount + 1)
 	inventory.Services, inventory.Sites[1].Relay = nil, false
@@ -128,7 +129,9 @@ func startBranches(b *testing.B) *config.Config {
 		}
 		shard := &shards[site.ID%shardCount]
 		peer := &branch{site: site, writer: shard.writer}
-		options := gateway.Options{Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Storage: store.NewMemory(), Executor: peer, Sender: peer}
+		options := gateway.Options{
+			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Storage: store.NewMemory(), Executor: peer, Sender: peer,
+		}
 		rand.Read(options.Seed[:])
 		peer.core, err = gateway.New(clock.Read(), options)
 		requireNoError(b, err)
@@ -165,7 +168,9 @@ func (s *branchShard) runBranches() {
 			address, now := message.Local.As4(), clock.Read()
 			arrivalTime := now.Add(-time.Since(time.Unix(0, message.Timestamp)))
 			peer := s.branches[mesh.SiteID(address[2])<<8|mesh.SiteID(address[3])]
-			peer.core.Receive(now, mesh.Datagram{Uplink: mesh.UplinkIndex(address[1] - 64), Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime})
+			peer.core.Receive(now, mesh.Datagram{
+				Uplink: mesh.UplinkIndex(address[1] - 64), Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime,
+			})
 			peer.deadline = 0
 		}
 	}

@@ -35,7 +35,8 @@ func runPromiseCases(t *testing.T, getVerdict func(Promises) Verdict, testCases 
 				t.Error("no check ran")
 			case testCase.expectedDetail == "" && verdict.Violations != 0:
 				t.Errorf("violations %+v, expected none", verdict.Examples)
-			case testCase.expectedDetail != "" && (verdict.Violations != 1 || !strings.Contains(verdict.Examples[0].Detail, testCase.expectedDetail)):
+			case testCase.expectedDetail != "" &&
+				(verdict.Violations != 1 || !strings.Contains(verdict.Examples[0].Detail, testCase.expectedDetail)):
 				t.Errorf("violations %+v, expected one that contains %q", verdict.Examples, testCase.expectedDetail)
 			}
 		})
@@ -50,7 +51,8 @@ func TestCheckCountsAllViolationsAndListsTheEarliest(t *testing.T) {
 	}
 	verdict := checkHistory(t, builder).FailedLink
 	if verdict.Checked != flowCount || verdict.Violations != flowCount || len(verdict.Examples) != MaxExamples {
-		t.Fatalf("%d checks, %d violations and %d examples, expected %d, %[4]d and %d", verdict.Checked, verdict.Violations, len(verdict.Examples), flowCount, MaxExamples)
+		t.Fatalf("%d checks, %d violations and %d examples, expected %d, %[4]d and %d",
+			verdict.Checked, verdict.Violations, len(verdict.Examples), flowCount, MaxExamples)
 	}
 	if first := verdict.Examples[0]; first.Flow.Number != flowCount-1 || first.Site != "east-1" {
 		t.Errorf("first example %+v, expected flow %d of east-1", first, flowCount-1)

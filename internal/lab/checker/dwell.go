@@ -147,7 +147,8 @@ func (c *checker) hadPathFailed(flow *history.FlowLog, move history.PathChange) 
 		if !span.Class {
 			continue
 		}
-		if failureTime += span.Length(); failureTime >= minFailureTime || span.Overlaps(window) {
+		failureTime += span.Length()
+		if failureTime >= minFailureTime || span.Overlaps(window) {
 			return true
 		}
 	}

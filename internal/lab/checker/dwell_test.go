@@ -80,9 +80,11 @@ func TestDwell(t *testing.T) {
 	const killSecondSite = "{at: 15s, action: kill, sites: {name: dc-north}}"
 	faultISP := func(fields string) []string { return []string{"{trunk: {region: east, carrier: isp}, " + fields + "}"} }
 	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
-		"after 30 s":                    {nil, moveTwice(32), ""},
-		"just before 30 s":              {nil, moveTwice(31.999), violation},
-		"failover starts the dwell":     {[]string{"{at: 1500ms, for: 2s, action: fail, trunk: {region: east, carrier: mpls}}"}, moveTwice(20), violation},
+		"after 30 s":       {nil, moveTwice(32), ""},
+		"just before 30 s": {nil, moveTwice(31.999), violation},
+		"failover starts the dwell": {
+			[]string{"{at: 1500ms, for: 2s, action: fail, trunk: {region: east, carrier: mpls}}"}, moveTwice(20), violation,
+		},
 		"failed at the move":            {faultISP("at: 20s, action: fail"), moveTwice(20), ""},
 		"fails after the move":          {faultISP("at: 20001ms, action: fail"), moveTwice(20), violation},
 		"failed for 100 ms":             {faultISP("at: 17s, for: 100ms, action: fail"), moveTwice(20), ""},
@@ -108,7 +110,9 @@ func TestDwell(t *testing.T) {
 		"paused source":                 {[]string{"{at: 10s, for: 9s, action: pause, sites: {name: east-1}}"}, moveTwice(20), violation},
 		"within the observation delay":  {nil, moveTwiceWithDelay(31.9), ""},
 		"beyond the observation delay":  {nil, moveTwiceWithDelay(31.8), violation},
-		"notification held by a pause":  {[]string{"{at: 1200ms, for: 750ms, action: pause, sites: {name: east-1}}"}, moveTwiceWithDelay(31.2), ""},
+		"notification held by a pause": {
+			[]string{"{at: 1200ms, for: 750ms, action: pause, sites: {name: east-1}}"}, moveTwiceWithDelay(31.2), "",
+		},
 		"destination sees under 30 s":   {nil, bindLate, "29.6s after its previous change"},
 		"destination mirrors a failure": {faultISP("at: 31s, action: fail"), bindLate, ""},
 		"destination moves first":       {faultISP("at: 16s, for: 1500ms, action: fail"), bindFirst, ""},

@@ -26,36 +26,62 @@ func TestFailedLink(t *testing.T) {
 	}
 	isolation := []string{failUplink, "{at: 10s, for: 20s, action: fail, uplinks: {name: east-1}}"}
 	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
-		"just before 3 s":           {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
-		"at 3 s":                    {[]string{failUplink}, placeAtDeadline, violation},
-		"requested before 3 s":      {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
-		"another uplink":            {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
-		"repaired before the reply": {[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), ""},
-		"two links in succession":   {[]string{failUplink, "{at: 7s, for: 4s, action: fail, trunk: {region: west, carrier: mpls}}"}, placeFlow(12, 12, fixture.MPLSPath), ""},
-		"two faults of one link":    {[]string{failUplink, "{at: 8s, for: 3s, action: fail, uplinks: {name: east-1, carrier: mpls}}"}, placeFlow(12, 12, fixture.MPLSPath), "since 18s"},
+		"just before 3 s":      {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
+		"at 3 s":               {[]string{failUplink}, placeAtDeadline, violation},
+		"requested before 3 s": {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
+		"another uplink":       {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
+		"repaired before the reply": {
+			[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), "",
+		},
+		"two links in succession": {
+			[]string{failUplink, "{at: 7s, for: 4s, action: fail, trunk: {region: west, carrier: mpls}}"}, placeFlow(12, 12, fixture.MPLSPath), "",
+		},
+		"two faults of one link": {[]string{
+			failUplink, "{at: 8s, for: 3s, action: fail, uplinks: {name: east-1, carrier: mpls}}",
+		}, placeFlow(12, 12, fixture.MPLSPath), "since 18s"},
 		"only a branch is reachable": {[]string{"{at: 10s, action: partition, side: {profile: branch}}"}, func(b *fixture.Builder) {
 			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch}, 0, 90, 0)
 			placeOnDefault(25)(b)
 		}, violation},
-		"every answer takes 20 s": {[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), ""},
-		"two rebinds restore the port": {slices.Repeat([]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, 2), func(b *fixture.Builder) {
+		"every answer takes 20 s": {
+			[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), "",
+		},
+		"two rebinds restore the port": {slices.Repeat([]string{
+			"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}",
+		}, 2), func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.LTEPath, 0, 90, 0)
 			placeFlow(13, 13, fixture.LTEPath)(b)
 		}, ""},
-		"99% loss":                    {[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, ""},
-		"remote uplink, one way":      {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation},
-		"trunk":                       {[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation},
-		"core":                        {[]string{"{at: 10s, action: fail, core: {between: [east, west], network: private}}"}, placeAtDeadline, violation},
-		"minority side of a split":    {[]string{"{at: 10s, action: partition, side: {region: east}}"}, placeAtDeadline, violation},
-		"stopped relay":               {[]string{"{at: 10s, action: kill, sites: {name: dc-north}}"}, placeFlow(13, 13, fixture.RelayedPath), violation},
-		"paused destination":          {[]string{"{at: 10s, action: pause, sites: {name: dc-west}}"}, placeAtDeadline, violation},
-		"source that just resumed":    {[]string{failUplink, "{at: 5s, for: 8s, action: pause, sites: {name: east-1}}"}, placeAtDeadline, violation},
-		"default path":                {[]string{failUplink}, placeOnDefault(25), violation},
-		"isolated gateway":            {isolation, placeOnDefault(25), ""},
-		"just before isolation ends":  {isolation, placeOnDefault(29.999), ""},
-		"as isolation ends":           {isolation, placeOnDefault(30), violation},
-		"only a replica is reachable": {[]string{failUplink, "{at: 10s, action: partition, side: {region: east}}"}, placeOnDefault(25), violation},
-		"NAT mapping never restored":  {[]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, placeFlow(13, 13, fixture.LTEPath), violation},
+		"99% loss": {
+			[]string{"{at: 10s, action: degrade, trunk: {region: east, carrier: mpls}, loss: 99%}"}, placeAtDeadline, "",
+		},
+		"remote uplink, one way": {
+			[]string{"{at: 10s, action: fail, uplinks: {name: dc-west, carrier: mpls}, direction: out}"}, placeAtDeadline, violation,
+		},
+		"trunk": {
+			[]string{"{at: 10s, action: fail, trunk: {region: west, carrier: mpls}, direction: in}"}, placeAtDeadline, violation,
+		},
+		"core": {
+			[]string{"{at: 10s, action: fail, core: {between: [east, west], network: private}}"}, placeAtDeadline, violation,
+		},
+		"minority side of a split": {[]string{"{at: 10s, action: partition, side: {region: east}}"}, placeAtDeadline, violation},
+		"stopped relay": {
+			[]string{"{at: 10s, action: kill, sites: {name: dc-north}}"}, placeFlow(13, 13, fixture.RelayedPath), violation,
+		},
+		"paused destination": {[]string{"{at: 10s, action: pause, sites: {name: dc-west}}"}, placeAtDeadline, violation},
+		"source that just resumed": {
+			[]string{failUplink, "{at: 5s, for: 8s, action: pause, sites: {name: east-1}}"}, placeAtDeadline, violation,
+		},
+		"default path":               {[]string{failUplink}, placeOnDefault(25), violation},
+		"isolated gateway":           {isolation, placeOnDefault(25), ""},
+		"just before isolation ends": {isolation, placeOnDefault(29.999), ""},
+		"as isolation ends":          {isolation, placeOnDefault(30), violation},
+		"only a replica is reachable": {
+			[]string{failUplink, "{at: 10s, action: partition, side: {region: east}}"}, placeOnDefault(25), violation,
+		},
+		"NAT mapping never restored": {
+			[]string{"{at: 10s, action: rebind, uplinks: {name: east-1, carrier: lte}}"}, placeFlow(13, 13, fixture.LTEPath), violation,
+		},
 		"within clock uncertainty": {[]string{failUplink}, func(b *fixture.Builder) {
 			b.Run.ClockUncertainty = time.Millisecond
 			placeAtDeadline(b)

@@ -27,10 +27,14 @@ func TestFailover(t *testing.T) {
 		}
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Failover }, map[string]promiseCase{
-		"after 3 s":                  {[]string{failUplink}, leaveAt("payment", 13), ""},
-		"1 ms later":                 {[]string{failUplink}, leaveAt("payment", 13.001), violation},
-		"one direction":              {[]string{"{at: 10s, action: fail, trunk: {region: east, carrier: mpls}, direction: in}"}, leaveAt("payment", 14), violation},
-		"delayed alternatives":       {withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, delay: 20ms}"), leaveAt("payment", 14), violation},
+		"after 3 s":  {[]string{failUplink}, leaveAt("payment", 13), ""},
+		"1 ms later": {[]string{failUplink}, leaveAt("payment", 13.001), violation},
+		"one direction": {
+			[]string{"{at: 10s, action: fail, trunk: {region: east, carrier: mpls}, direction: in}"}, leaveAt("payment", 14), violation,
+		},
+		"delayed alternatives": {
+			withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, delay: 20ms}"), leaveAt("payment", 14), violation,
+		},
 		"no permitted path":          {[]string{failUplink}, leaveAt("backup", 60), ""},
 		"3 s after the first repair": {failAlternatives, leaveAt("payment", 23), ""},
 		"4 s after the first repair": {failAlternatives, leaveAt("payment", 24), "delivered for 4s from 30s"},
@@ -38,7 +42,9 @@ func TestFailover(t *testing.T) {
 		"4 s after the source wakes": {pauseSource, leaveAt("payment", 24), violation},
 		"3 s after a quorum's read":  {loseDisk, leaveAfterRead(23), ""},
 		"4 s after a quorum's read":  {loseDisk, leaveAfterRead(24), violation},
-		"only a relay delivers":      {[]string{"{at: 10s, action: fail, core: {between: [east, west]}, for: 4s}"}, leaveAt("payment", 14), "dc-north"},
+		"only a relay delivers": {
+			[]string{"{at: 10s, action: fail, core: {between: [east, west]}, for: 4s}"}, leaveAt("payment", 14), "dc-north",
+		},
 		"lowest priority": {listEditEvents(failUplink), func(b *fixture.Builder) {
 			b.Scenario.Events[0].Edit.Policy.Priority = new(7)
 			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)

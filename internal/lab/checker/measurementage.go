@@ -18,11 +18,13 @@ func (c *checker) checkMeasurementAge(flow *history.FlowLog) {
 		var problem string
 		switch {
 		case event.Kind == history.FlowPlaced || event.Kind == history.FlowMoved:
-			if problem = c.findDecisionProblem(flow, event); problem != "" {
+			problem = c.findDecisionProblem(flow, event)
+			if problem != "" {
 				problem = fmt.Sprintf("%s on [%s] with reason %v and a stated measurement age of %v, %s",
 					event.Kind, c.model.FormatPath(flow.Source, event.Path), event.Reason, event.MeasurementAge, problem)
 			}
-		case event.Kind == history.FlowRemoved && event.Site == flow.Source && event.Time < flow.Lifetime.End && c.model.IsRunning(flow.Source, event.Time):
+		case event.Kind == history.FlowRemoved && event.Site == flow.Source && event.Time < flow.Lifetime.End &&
+			c.model.IsRunning(flow.Source, event.Time):
 			problem = fmt.Sprintf("dropped by its gateway before its planned end at %v", flow.EndTime)
 		default:
 			continue

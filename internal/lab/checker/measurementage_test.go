@@ -45,18 +45,20 @@ func TestMeasurementAge(t *testing.T) {
 		}
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
-		"stated age of 10 s":           {nil, placeAfterDeliveries(20, 0, 10*time.Second), ""},
-		"stated age over 10 s":         {nil, placeAfterDeliveries(30, 0, 10*time.Second+1), "exceeds 10s"},
-		"last delivery over 10 s ago":  {nil, placeAfterDeliveries(19, 0, 9*time.Second), "was sent 11s earlier"},
-		"packets held for 12 s":        {nil, placeAfterDeliveries(35, 12*time.Second, time.Second), "was sent 12s earlier"},
-		"understated age":              {nil, placeAfterDeliveries(25, 0, time.Second), "last delivered a packet to east-1 5s earlier"},
-		"no delivery":                  {nil, placeFlow(fixture.MPLSPath, mesh.ReasonBestEffort, 0), "never delivered a packet to east-1"},
-		"default path":                 {nil, placeFlow(fixture.MPLSPath, mesh.ReasonDefaultPath, 0), ""},
-		"default path out of order":    {nil, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), "prefers [east-1/mpls > dc-west/mpls]"},
-		"first default path is dead":   {[]string{failUplink}, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), ""},
-		"unchecked after 10 s":         {[]string{isolation}, placeUnchecked(20), ""},
-		"unchecked after 9 s":          {[]string{isolation}, placeUnchecked(21), "had heard dc-west"},
-		"unchecked after a pause":      {[]string{isolation, "{at: 20s, for: 1s, action: pause, sites: {name: east-1}}"}, placeUnchecked(10), "run for only 9s"},
+		"stated age of 10 s":          {nil, placeAfterDeliveries(20, 0, 10*time.Second), ""},
+		"stated age over 10 s":        {nil, placeAfterDeliveries(30, 0, 10*time.Second+1), "exceeds 10s"},
+		"last delivery over 10 s ago": {nil, placeAfterDeliveries(19, 0, 9*time.Second), "was sent 11s earlier"},
+		"packets held for 12 s":       {nil, placeAfterDeliveries(35, 12*time.Second, time.Second), "was sent 12s earlier"},
+		"understated age":             {nil, placeAfterDeliveries(25, 0, time.Second), "last delivered a packet to east-1 5s earlier"},
+		"no delivery":                 {nil, placeFlow(fixture.MPLSPath, mesh.ReasonBestEffort, 0), "never delivered a packet to east-1"},
+		"default path":                {nil, placeFlow(fixture.MPLSPath, mesh.ReasonDefaultPath, 0), ""},
+		"default path out of order":   {nil, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), "prefers [east-1/mpls > dc-west/mpls]"},
+		"first default path is dead":  {[]string{failUplink}, placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0), ""},
+		"unchecked after 10 s":        {[]string{isolation}, placeUnchecked(20), ""},
+		"unchecked after 9 s":         {[]string{isolation}, placeUnchecked(21), "had heard dc-west"},
+		"unchecked after a pause": {
+			[]string{isolation, "{at: 20s, for: 1s, action: pause, sites: {name: east-1}}"}, placeUnchecked(10), "run for only 9s",
+		},
 		"flow dropped":                 {nil, removeFlow, "dropped by its gateway"},
 		"flow lost in a source's kill": {[]string{"{at: 20s, action: kill, sites: {name: east-1}}"}, removeFlow, ""},
 		"no delivery on the second leg": {nil, func(b *fixture.Builder) {

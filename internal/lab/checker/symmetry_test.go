@@ -56,7 +56,9 @@ func TestSymmetry(t *testing.T) {
 		"1 s after a NAT opens":            {nil, bindBehindNAT(11), ""},
 		"2 s after a NAT opens":            {nil, bindBehindNAT(12), unbound},
 		"another version": {nil, func(b *fixture.Builder) {
-			placeFlow(b).AddEvent(fixture.DCWest, 1.1, history.FlowEvent{Kind: history.FlowBound, Path: fixture.MPLSPath.Reverse(fixture.EastBranch), Version: 2})
+			placeFlow(b).AddEvent(fixture.DCWest, 1.1, history.FlowEvent{
+				Kind: history.FlowBound, Path: fixture.MPLSPath.Reverse(fixture.EastBranch), Version: 2,
+			})
 		}, "under version 2"},
 		"another site of the service": {nil, func(b *fixture.Builder) {
 			southPath := mesh.Path{Site: fixture.DCSouth}

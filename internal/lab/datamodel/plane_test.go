@@ -137,7 +137,9 @@ func TestLossIsVisibleOnlyAfterALaterPacketArrives(t *testing.T) {
 }
 
 func TestCountsMatchTheLinkModelAtEveryRate(t *testing.T) {
-	for rate, duration := range map[units.Rate]time.Duration{voiceRate: 400 * time.Second, 30 * units.Mbit: 10 * time.Second, units.Gbit: 10 * time.Second} {
+	for rate, duration := range map[units.Rate]time.Duration{
+		voiceRate: 400 * time.Second, 30 * units.Mbit: 10 * time.Second, units.Gbit: 10 * time.Second,
+	} {
 		f := newFixture(t)
 		f.planes[west].SetClockOffset(0)
 		f.bindFlow(east, lossyPath, rate, false)
@@ -250,7 +252,8 @@ func TestElasticFlowStallsOnAFailedPathAndPaddingDoesNot(t *testing.T) {
 	}
 	f.planes[east].SendPadding(f.now, privatePath, 10)
 	count := f.countReceivedPackets(privatePath, 50*time.Millisecond)
-	if sent, received := f.planes[east].paddingBytes[0], f.planes[west].paddingBytes[0]; count < 10 || sent != 10*paddingSize || received != sent {
+	if sent, received := f.planes[east].paddingBytes[0],
+		f.planes[west].paddingBytes[0]; count < 10 || sent != 10*paddingSize || received != sent {
 		t.Errorf("received %d packets, and counted %d and %d bytes, expected 10 padding packets", count, sent, received)
 	}
 }

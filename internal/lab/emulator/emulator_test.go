@@ -181,7 +181,8 @@ func TestStalledEmulatorReportsLagAndDrops(t *testing.T) {
 	shard, now := e.shards[0], time.Second
 	e.options.Now = func() time.Duration { return now }
 	for _, lag := range []time.Duration{LateThreshold, maxBacklog, maxBacklog + 1} {
-		if err := e.InjectPacket((&packet{dueTime: now - lag, source: sender.endpoint, destination: receiver.endpoint}).appendFrame(nil)); err != nil {
+		if err := e.InjectPacket(
+			(&packet{dueTime: now - lag, source: sender.endpoint, destination: receiver.endpoint}).appendFrame(nil)); err != nil {
 			t.Fatal(err)
 		}
 	}

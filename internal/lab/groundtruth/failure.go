@@ -23,7 +23,8 @@ func (m *Model) FindFailureOnset(route Route, instant time.Duration) time.Durati
 			onset = min(onset, period.Start)
 		}
 		if tunnel.To.Site != route.Source {
-			onset = min(onset, m.processes[tunnel.To.Site-1].findOnset(instant, func(state history.ProcessState) bool { return state != history.ProcessRunning }))
+			onset = min(onset,
+				m.processes[tunnel.To.Site-1].findOnset(instant, func(state history.ProcessState) bool { return state != history.ProcessRunning }))
 		}
 		for _, id := range m.appendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
 			onset = min(onset,

@@ -33,7 +33,9 @@ type effectRange struct {
 
 func (r *effectRange) extend(best, worst *linkEffect) {
 	r.best = linkEffect{min(r.best.queueDelay, best.queueDelay), min(r.best.overflowLoss, best.overflowLoss), r.best.outage && best.outage}
-	r.worst = linkEffect{max(r.worst.queueDelay, worst.queueDelay), max(r.worst.overflowLoss, worst.overflowLoss), r.worst.outage || worst.outage}
+	r.worst = linkEffect{
+		max(r.worst.queueDelay, worst.queueDelay), max(r.worst.overflowLoss, worst.overflowLoss), r.worst.outage || worst.outage,
+	}
 }
 
 // linkTimeline is the effects of one link over time.

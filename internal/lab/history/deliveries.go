@@ -86,8 +86,10 @@ func (l *deliveryLog) mergePendingPackets() {
 
 func (l *deliveryLog) mergePacket(tunnel *tunnelState, packet deliveredPacket) {
 	delay := packet.arrivalTime - packet.sendTime
+	if packet.sendTime < tunnel.sendTime {
+		return // a reordered packet carries no newer measurement
+	}
 	switch {
-	case packet.sendTime < tunnel.sendTime: // a reordered packet carries no newer measurement
 	case packet.ports == tunnel.ports && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
 		(delay-tunnel.minDelay).Abs() <= maxDelayChange:
 		tunnel.sendTime, tunnel.arrivalTime, tunnel.minDelay = packet.sendTime, packet.arrivalTime, min(tunnel.minDelay, delay)

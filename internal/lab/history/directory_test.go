@@ -30,7 +30,8 @@ func TestReadReturnsWhatWriteStored(t *testing.T) {
 		t.Fatal(err)
 	}
 	if difference := cmp.Diff(expected, actual, cmpopts.IgnoreFields(history.History{}, "Scenario")) +
-		cmp.Diff(expected.Scenario.Topology, actual.Scenario.Topology) + cmp.Diff(expected.Scenario.Events, actual.Scenario.Events); difference != "" {
+		cmp.Diff(expected.Scenario.Topology, actual.Scenario.Topology) +
+		cmp.Diff(expected.Scenario.Events, actual.Scenario.Events); difference != "" {
 		t.Errorf("history (-expected +actual):\n%s", difference)
 	}
 }
@@ -40,10 +41,12 @@ func TestReadRefusesDamagedDirectory(t *testing.T) {
 		fileName string
 		damage   func(path string) error
 	}{
-		"run.json: no such file":                    {"run.json", os.Remove},
-		"flows.jsonl.gz: no such file":              {"flows.jsonl.gz", os.Remove},
-		"flows.jsonl.gz: unexpected EOF":            {"flows.jsonl.gz", func(path string) error { return os.Truncate(path, 40) }},
-		"run.json: format_version is 2, expected 1": {"run.json", func(path string) error { return jsonfile.Write(path, map[string]int{"format_version": 2}, "") }},
+		"run.json: no such file":         {"run.json", os.Remove},
+		"flows.jsonl.gz: no such file":   {"flows.jsonl.gz", os.Remove},
+		"flows.jsonl.gz: unexpected EOF": {"flows.jsonl.gz", func(path string) error { return os.Truncate(path, 40) }},
+		"run.json: format_version is 2, expected 1": {
+			"run.json", func(path string) error { return jsonfile.Write(path, map[string]int{"format_version": 2}, "") },
+		},
 		`flows.jsonl.gz:1: expected a "site" from 1 to 7`: {"flows.jsonl.gz", func(path string) error {
 			return jsonfile.WriteLines(path, []map[string]int{{"site": 8}})
 		}},

@@ -17,12 +17,20 @@ func TestRecorderMergesPacketsIntoPeriods(t *testing.T) {
 		second   Delivery
 		expected []DeliveryPeriod
 	}{
-		"longest gap":    {Delivery{SendTime: 3510 * ms, ArrivalTime: 3530 * ms}, []DeliveryPeriod{{Start: 1030 * ms, End: 3530 * ms, MinDelay: 20 * ms}}},
-		"longer gap":     {Delivery{SendTime: 3531 * ms, ArrivalTime: 3531 * ms}, []DeliveryPeriod{first, {Start: 3531 * ms, End: 3531 * ms}}},
-		"reordered":      {Delivery{SendTime: 900 * ms, ArrivalTime: 2000 * ms}, []DeliveryPeriod{first}},
-		"longer delay":   {Delivery{SendTime: 1001 * ms, ArrivalTime: 3001 * ms}, []DeliveryPeriod{first, {Start: 3001 * ms, End: 3001 * ms, MinDelay: 2000 * ms}}},
-		"NAT rebind":     {Delivery{Ports: [2]uint16{0, 1}, SendTime: 1100 * ms, ArrivalTime: 1100 * ms}, []DeliveryPeriod{first, {Start: 1100 * ms, End: 1100 * ms}}},
-		"another tunnel": {Delivery{To: 1, SendTime: 1100 * ms, ArrivalTime: 1100 * ms}, []DeliveryPeriod{first, {ToUplink: 1, Start: 1100 * ms, End: 1100 * ms}}},
+		"longest gap": {
+			Delivery{SendTime: 3510 * ms, ArrivalTime: 3530 * ms}, []DeliveryPeriod{{Start: 1030 * ms, End: 3530 * ms, MinDelay: 20 * ms}},
+		},
+		"longer gap": {Delivery{SendTime: 3531 * ms, ArrivalTime: 3531 * ms}, []DeliveryPeriod{first, {Start: 3531 * ms, End: 3531 * ms}}},
+		"reordered":  {Delivery{SendTime: 900 * ms, ArrivalTime: 2000 * ms}, []DeliveryPeriod{first}},
+		"longer delay": {
+			Delivery{SendTime: 1001 * ms, ArrivalTime: 3001 * ms}, []DeliveryPeriod{first, {Start: 3001 * ms, End: 3001 * ms, MinDelay: 2000 * ms}},
+		},
+		"NAT rebind": {Delivery{
+			Ports: [2]uint16{0, 1}, SendTime: 1100 * ms, ArrivalTime: 1100 * ms,
+		}, []DeliveryPeriod{first, {Start: 1100 * ms, End: 1100 * ms}}},
+		"another tunnel": {
+			Delivery{To: 1, SendTime: 1100 * ms, ArrivalTime: 1100 * ms}, []DeliveryPeriod{first, {ToUplink: 1, Start: 1100 * ms, End: 1100 * ms}},
+		},
 	} {
 		var recorder Recorder
 		recorder.RecordDelivery(Delivery{SendTime: 1000 * ms, ArrivalTime: 1030 * ms})

@@ -26,7 +26,9 @@ func (h *History) Validate() error {
 			return fmt.Errorf("observation delay or clock uncertainty is %v, expected 0s to 1h", tolerance)
 		}
 	}
-	v := validator{History: h, linkCount: underlay.NewNetwork(h.Scenario.Topology).LinkCount(), policyNames: map[string]bool{policy.DefaultName: true}}
+	v := validator{
+		History: h, linkCount: underlay.NewNetwork(h.Scenario.Topology).LinkCount(), policyNames: map[string]bool{policy.DefaultName: true},
+	}
 	for _, spec := range h.Scenario.Policies {
 		v.policyNames[spec.Name] = true
 	}

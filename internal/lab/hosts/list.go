@@ -59,7 +59,8 @@ func parseList(path, text string, resolveName resolveFunc) ([]netip.AddrPort, er
 	var addresses []netip.AddrPort
 	for index, line := range strings.Split(text, "\n") {
 		entry, _, _ := strings.Cut(line, "#")
-		if entry = strings.TrimSpace(entry); entry == "" {
+		entry = strings.TrimSpace(entry)
+		if entry == "" {
 			continue
 		}
 		address, err := parseEntry(entry, resolveName)
@@ -86,7 +87,8 @@ func parseEntry(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
 	name, port := entry, uint64(DefaultPort)
 	if hostText, portText, err := net.SplitHostPort(entry); err == nil {
 		name = hostText
-		if port, err = strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || port > maxPort {
+		port, err = strconv.ParseUint(portText, 10, 16)
+		if err != nil || port == 0 || port > maxPort {
 			return netip.AddrPort{}, fmt.Errorf("port %q, expected 1 to %d", portText, maxPort)
 		}
 	}

@@ -66,7 +66,8 @@ func (l *Launcher) getSiteDirectory(siteName string) string {
 // AddGateway writes the files of a gateway whose uplinks bind port. It does not start the process.
 func (l *Launcher) AddGateway(site *config.Site, key config.PrivateKey, port uint16) (*Gateway, error) {
 	if socket := l.GetAPISocket(site.Name); len(socket) > maxSocketPathLength {
-		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d; select a shorter --directory", socket, len(socket), maxSocketPathLength)
+		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d; select a shorter --directory",
+			socket, len(socket), maxSocketPathLength)
 	}
 	directory := l.getSiteDirectory(site.Name)
 	gateway := &Gateway{

@@ -83,7 +83,9 @@ func (g *Gateway) forkProcess() error {
 		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.
 		environment = append(environment, "GOMAXPROCS=1")
 	}
-	processID, err := syscall.ForkExec(binary, []string{binary, "run", "--config", filepath.Join(g.directory, settingsFileName)}, &syscall.ProcAttr{
+	processID, err := syscall.ForkExec(binary, []string{
+		binary, "run", "--config", filepath.Join(g.directory, settingsFileName),
+	}, &syscall.ProcAttr{
 		Env:   environment,
 		Files: []uintptr{log.Fd(), log.Fd(), log.Fd()},
 		// In its own process group, the gateway does not receive the terminal's signals.

@@ -70,7 +70,8 @@ func TestGatewayAcceptsItsSettingsFile(t *testing.T) {
 	loaded, err := settings.Load(filepath.Join(gateway.directory, settingsFileName))
 	assertNoError(t, err)
 	expectedUplink := settings.Uplink{Name: "isp", Listen: netip.MustParseAddrPort("127.16.0.5:9000")}
-	if loaded.APISocket != gateway.launcher.GetAPISocket("west") || loaded.TickInterval != 20*time.Millisecond || loaded.Uplinks[1] != expectedUplink {
+	if loaded.APISocket != gateway.launcher.GetAPISocket("west") || loaded.TickInterval != 20*time.Millisecond ||
+		loaded.Uplinks[1] != expectedUplink {
 		t.Errorf("settings %+v, expected the launcher's socket, a 20ms tick and uplink %+v", loaded, expectedUplink)
 	}
 }
@@ -113,7 +114,8 @@ func TestRestartRestoresDirectories(t *testing.T) {
 		{scenario.DiskEmpty, true, "", ""},
 	} {
 		gateway := startGateway(t, idleScript)
-		dataPath, markerPath := filepath.Join(gateway.directory, dataDirectoryName, "log"), filepath.Join(gateway.directory, runtimeDirectoryName, "marker")
+		dataPath, markerPath := filepath.Join(gateway.directory, dataDirectoryName, "log"),
+			filepath.Join(gateway.directory, runtimeDirectoryName, "marker")
 		assertNoError(t,
 			os.Mkdir(filepath.Dir(dataPath), 0o700), os.WriteFile(dataPath, []byte("old"), 0o600),
 			os.Mkdir(filepath.Dir(markerPath), 0o700), os.WriteFile(markerPath, []byte("marker"), 0o600),
@@ -199,7 +201,8 @@ func TestLowPriorityGatewayRunsUnderBatchPolicyOnItsCPUs(t *testing.T) {
 	assertNoError(t, err)
 	gateway.Nice, gateway.CPUs = 19, cpus[len(cpus)-1:]
 	assertNoError(t, gateway.Kill(), gateway.Start(scenario.DiskIntact, false))
-	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_BATCH || attributes.Nice != 19 {
+	if attributes, err := unix.SchedGetAttr(gateway.processID, 0); err != nil || attributes.Policy != unix.SCHED_BATCH ||
+		attributes.Nice != 19 {
 		t.Errorf("scheduling attributes %+v (error %v), expected SCHED_BATCH and nice 19", attributes, err)
 	}
 	var set unix.CPUSet

@@ -38,7 +38,8 @@ func TestWatchdogRemovesTheDirectoryAfterSIGKILL(t *testing.T) {
 		t.Fatalf("the lab printed %q and its directory had the error %v, expected no errors", line, statErr)
 	}
 	for deadline := time.Now().Add(time.Minute); !errors.Is(statErr, fs.ErrNotExist); time.Sleep(10 * time.Millisecond) {
-		if _, statErr = os.Stat(directory); time.Now().After(deadline) {
+		_, statErr = os.Stat(directory)
+		if time.Now().After(deadline) {
 			t.Fatalf("%s still exists after the lab was killed", directory)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 // peerActiveTime is how long a peer stays active after its last flow.
 const peerActiveTime = 5 * time.Minute
 
-// computeMeanPeerCount returns the mean number of sites with which a site had a flow, in either direction, in the run's last peerActiveTime.
+// computeMeanPeerCount returns the mean number of sites with which a site had a flow, in either direction, in the
+// run's last peerActiveTime.
 func (a *analysis) computeMeanPeerCount() float64 {
 	var pairs []sitePair
 	for index := range a.Flows {
@@ -33,7 +34,9 @@ func (a *analysis) computeAllRoutingTime() float64 {
 	var latest time.Duration
 	for _, site := range a.History.Sites {
 		firstPlacement := scenario.Forever
-		if index := slices.IndexFunc(site.FlowEvents, func(event history.FlowEvent) bool { return event.Kind == history.FlowPlaced }); index >= 0 {
+		if index := slices.IndexFunc(site.FlowEvents, func(event history.FlowEvent) bool {
+			return event.Kind == history.FlowPlaced
+		}); index >= 0 {
 			firstPlacement = site.FlowEvents[index].Time
 		}
 		if len(site.Flows) > 0 {

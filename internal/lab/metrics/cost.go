@@ -108,7 +108,9 @@ func (p population) appendSamples(samples []costSample, populationIndex, sampleC
 	for _, flow := range p.flows {
 		lifetime := flow.counted.Intersect(p.window)
 		for ; offset < lifetime.Length(); offset += stride {
-			samples = append(samples, costSample{flow: flow, instant: lifetime.Start + offset, populationIndex: populationIndex, weight: stride.Seconds()})
+			samples = append(samples, costSample{
+				flow: flow, instant: lifetime.Start + offset, populationIndex: populationIndex, weight: stride.Seconds(),
+			})
 		}
 		offset -= lifetime.Length()
 	}
@@ -164,7 +166,9 @@ type costedPath struct {
 func (p costedPath) exists() bool { return p.Site != 0 }
 
 // findBestPath returns the permitted path with the lowest true cost, among those that deliver to any of sites.
-func (a *analysis) findBestPath(snapshot groundtruth.Snapshot, source mesh.SiteID, flowPolicy *policy.Policy, sites ...mesh.SiteID) costedPath {
+func (a *analysis) findBestPath(
+	snapshot groundtruth.Snapshot, source mesh.SiteID, flowPolicy *policy.Policy, sites ...mesh.SiteID,
+) costedPath {
 	best := costedPath{cost: math.Inf(1)}
 	var variables policy.Metrics // declared outside the loops because it escapes to the heap
 	for _, site := range sites {

@@ -68,7 +68,8 @@ func (a *analysis) listNewPeerDecisions(firstFlows map[sitePair]*history.FlowLog
 	for _, flow := range firstFlows {
 		placement := flow.FindPlacement()
 		path := placement.Path
-		if deliveries := a.ListDeliveries(path.Site, flow.Source); !a.isDecisionCounted(flow, placement) || len(deliveries) > 0 && deliveries[0].Start < flow.RequestTime {
+		if deliveries := a.ListDeliveries(path.Site, flow.Source); !a.isDecisionCounted(flow, placement) ||
+			len(deliveries) > 0 && deliveries[0].Start < flow.RequestTime {
 			continue
 		}
 		decision := firstDecision{
@@ -97,5 +98,7 @@ func summarizeFirstDecisions(decisions []firstDecision, allowedRoundTrips time.D
 		roundTrips = append(roundTrips, float64(decision.decisionTime)/float64(decision.roundTripTime))
 		excessTimes = append(excessTimes, units.ToMilliseconds(decision.decisionTime-allowedRoundTrips*decision.roundTripTime))
 	}
-	return NewPeerDecisions{DecisionMs: NewDistribution(decisionTimes), RoundTrips: NewDistribution(roundTrips), ExcessMs: NewDistribution(excessTimes)}
+	return NewPeerDecisions{
+		DecisionMs: NewDistribution(decisionTimes), RoundTrips: NewDistribution(roundTrips), ExcessMs: NewDistribution(excessTimes),
+	}
 }

@@ -85,13 +85,17 @@ func (a *analysis) addRecoveries(result *Event, recoveries []recovery) (times By
 
 // addEffects adds the figures that depend on when the event actually began and ended, all its flaps taken together.
 func (a *analysis) addEffects(result *Event, event scenario.Event, recoveries []recovery) {
-	activations := slices.DeleteFunc(slices.Clone(a.Activations), func(fault groundtruth.Activation) bool { return fault.Event.Index != event.Index })
+	activations := slices.DeleteFunc(slices.Clone(a.Activations), func(fault groundtruth.Activation) bool {
+		return fault.Event.Index != event.Index
+	})
 	if len(activations) == 0 {
 		return
 	}
 	event = activations[0].Event
 	period := history.Interval{Start: activations[0].Start, End: min(activations[len(activations)-1].End, a.window.End)}
-	result.OverloadMs = roundToThousandths(units.ToMilliseconds(a.measureOverload(history.Interval{Start: period.Start, End: a.findNextLinkEvent(event)})))
+	result.OverloadMs = roundToThousandths(units.ToMilliseconds(a.measureOverload(history.Interval{
+		Start: period.Start, End: a.findNextLinkEvent(event),
+	})))
 	if event.Action == scenario.ActionRebind {
 		return
 	}

@@ -84,7 +84,9 @@ func TestRecoveryTime(t *testing.T) {
 
 func TestRecoveryWhenAnotherHostAppliesTheProcessFault(t *testing.T) {
 	for _, action := range []string{"kill", "pause"} {
-		for offset, expectedMs := range map[time.Duration]float64{-20 * time.Millisecond: 335, -time.Microsecond: 315, 200 * time.Millisecond: 115} {
+		for offset, expectedMs := range map[time.Duration]float64{
+			-20 * time.Millisecond: 335, -time.Microsecond: 315, 200 * time.Millisecond: 115,
+		} {
 			t.Run(action+" offset "+offset.String(), func(t *testing.T) {
 				b := fixture.NewBuilder(t,
 					"{at: 5s, action: degrade, trunk: {region: west, carrier: mpls}, delay: 1ms}",
@@ -108,12 +110,14 @@ func TestNoRecoveryIsTakenIfSimultaneousFaultsLeaveNoPath(t *testing.T) {
 		lateSite   mesh.SiteID
 		expectedMs []float64
 	}{
-		"one kill":            {[]string{stopSites("kill", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
-		"one pause":           {[]string{stopSites("pause", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
-		"two events":          {[]string{stopSites("kill", "dc-west"), stopSites("pause", "dc-far, dc-south")}, fixture.DCSouth, nil},
-		"link fault and kill": {[]string{"{at: 10s, action: fail, uplinks: {name: dc-west}}", stopSites("kill", "dc-far, dc-south")}, fixture.DCSouth, nil},
-		"source stops too":    {[]string{stopSites("pause", "dc-west, east-1")}, fixture.EastBranch, nil},
-		"a site survives":     {[]string{stopSites("pause", "dc-west, dc-far")}, fixture.DCFar, []float64{6000}},
+		"one kill":   {[]string{stopSites("kill", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
+		"one pause":  {[]string{stopSites("pause", "dc-west, dc-far, dc-south")}, fixture.DCSouth, nil},
+		"two events": {[]string{stopSites("kill", "dc-west"), stopSites("pause", "dc-far, dc-south")}, fixture.DCSouth, nil},
+		"link fault and kill": {
+			[]string{"{at: 10s, action: fail, uplinks: {name: dc-west}}", stopSites("kill", "dc-far, dc-south")}, fixture.DCSouth, nil,
+		},
+		"source stops too": {[]string{stopSites("pause", "dc-west, east-1")}, fixture.EastBranch, nil},
+		"a site survives":  {[]string{stopSites("pause", "dc-west, dc-far")}, fixture.DCFar, []float64{6000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := fixture.NewBuilder(t, testCase.events...)

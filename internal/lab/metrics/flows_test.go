@@ -57,7 +57,9 @@ func TestFlowSeconds(t *testing.T) {
 			b.OpenFlow(0, 50).Refuse(0.25).Retry(1).Refuse(1.25).Retry(2).Place(2.25, fixture.MPLSPath)
 		}, 2.25, causes{CauseWaiting: 0.75, CauseRefused: 1.5}},
 		"service, site merely slow": {"{at: 10s, for: 5s, action: degrade, uplinks: {name: dc-west}, delay: 90ms}", openServiceFlow, 5, nil},
-		"waiting":                   {"", func(b *fixture.Builder) { b.OpenFlow(0, 50).Place(0.25, fixture.MPLSPath) }, 0.25, causes{CauseWaiting: 0.25}},
+		"waiting": {
+			"", func(b *fixture.Builder) { b.OpenFlow(0, 50).Place(0.25, fixture.MPLSPath) }, 0.25, causes{CauseWaiting: 0.25},
+		},
 		"refused": {killWest, func(b *fixture.Builder) {
 			b.OpenFlow(0, 50).AddEvent(fixture.EastBranch, 1, history.FlowEvent{Kind: history.FlowRefused, Reason: mesh.ReasonUnreachable})
 		}, 50, causes{CauseWaiting: 1, CauseRefused: 44}},
@@ -113,15 +115,23 @@ func TestPromisedWaitsAreReportedApart(t *testing.T) {
 		record   func(*fixture.Builder)
 		expected [3]float64 // avoidable, failover wait, quorum wait
 	}{
-		"site stopped":                {[]string{killWest}, openServiceFlow, [3]float64{2, 3, 0}},
-		"site flaps":                  {[]string{"{at: 10s, for: 9s, action: fail, uplinks: {name: dc-west}, flap: {down: 2s, up: 1s}}"}, openServiceFlow, [3]float64{0, 6, 0}},
-		"other event during the wait": {[]string{killWest, "{at: 11s, action: kill, sites: {name: west-1}}"}, openServiceFlow, [3]float64{2, 3, 0}},
+		"site stopped": {[]string{killWest}, openServiceFlow, [3]float64{2, 3, 0}},
+		"site flaps": {
+			[]string{"{at: 10s, for: 9s, action: fail, uplinks: {name: dc-west}, flap: {down: 2s, up: 1s}}"}, openServiceFlow, [3]float64{0, 6, 0},
+		},
+		"other event during the wait": {
+			[]string{killWest, "{at: 11s, action: kill, sites: {name: west-1}}"}, openServiceFlow, [3]float64{2, 3, 0},
+		},
 		"placed on a stopped site": {[]string{killWest}, func(b *fixture.Builder) {
 			b.OpenFlowTo(paymentService, "payment", 11, 50).Place(11, fixture.MPLSPath)
 		}, [3]float64{4, 0, 0}},
-		"quorum reachable":          {[]string{loseDisk, killReplicas("dc-east, dc-far", "intact")}, openAfterRestart, [3]float64{10, 0, 0}},
-		"quorum unreachable":        {[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "intact")}, openAfterRestart, [3]float64{5, 0, 5}},
-		"quorum lost its disks too": {[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "old")}, openAfterRestart, [3]float64{1, 0, 9}},
+		"quorum reachable": {[]string{loseDisk, killReplicas("dc-east, dc-far", "intact")}, openAfterRestart, [3]float64{10, 0, 0}},
+		"quorum unreachable": {
+			[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "intact")}, openAfterRestart, [3]float64{5, 0, 5},
+		},
+		"quorum lost its disks too": {
+			[]string{loseDisk, killReplicas("dc-east, dc-far, dc-south", "old")}, openAfterRestart, [3]float64{1, 0, 9},
+		},
 		"disk intact": {[]string{"{at: 10s, for: 5s, action: kill, sites: {name: east-1}}", killReplicas("dc-east, dc-far, dc-south", "intact")},
 			openAfterRestart, [3]float64{10, 0, 0}},
 	} {
@@ -143,7 +153,9 @@ func TestFlowMetricsCountOnlyNamedPoliciesAfterWarmup(t *testing.T) {
 		Move(20, fixture.LTEPath, mesh.ReasonPathFailed).Move(30, fixture.MPLSPath, mesh.ReasonLowerCost)
 	b.OpenFlowTo(westSite, "backup", 80, 500).AddEvent(fixture.EastBranch, 80, history.FlowEvent{Kind: history.FlowRefused})
 	metrics, _ := computeMetrics(t, b)
-	assertEqual(t, "flow counts", []int{metrics.FlowCount, metrics.RefusedCount, metrics.Policies["payment"].FlowCount, len(metrics.Policies)}, []int{3, 1, 2, 2})
+	assertEqual(t, "flow counts", []int{
+		metrics.FlowCount, metrics.RefusedCount, metrics.Policies["payment"].FlowCount, len(metrics.Policies),
+	}, []int{3, 1, 2, 2})
 	assertEqual(t, "all flow-seconds", metrics.FlowSeconds.All.Total, 75)
 	assertEqual(t, "critical flow-seconds", metrics.FlowSeconds.Critical.Total, 55)
 	assertEqual(t, "moves", metrics.Policies["payment"].Moves, Moves{

@@ -42,7 +42,9 @@ func TestGoodputAndMeteredData(t *testing.T) {
 		"real TCP": {"", func(b *fixture.Builder) {
 			openCongestedFlow(true)(b)
 			b.Run.DataPlane = history.DataPlanePackets
-			b.Site(fixture.EastBranch).Endpoints = []history.EndpointSample{{Time: fixture.At(1), Forward: history.EndpointCounts{ReceivedBytes: 80_000}}}
+			b.Site(fixture.EastBranch).Endpoints = []history.EndpointSample{
+				{Time: fixture.At(1), Forward: history.EndpointCounts{ReceivedBytes: 80_000}},
+			}
 		}, 10, 0},
 	} {
 		b := fixture.NewBuilder(t, testCase.event)

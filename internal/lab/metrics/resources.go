@@ -80,7 +80,9 @@ func (a *analysis) summarizeResources(sites []scenario.Site, busyIntervals uplin
 }
 
 // measureTraffic returns a site's control traffic in kbit/s and, by uplink index, that of its idle metered uplinks in GB per month.
-func (a *analysis) measureTraffic(site *scenario.Site, busyIntervals uplinkIntervals) (traffic rateMeter, idleTraffic [mesh.MaxUplinks]rateMeter) {
+func (a *analysis) measureTraffic(
+	site *scenario.Site, busyIntervals uplinkIntervals,
+) (traffic rateMeter, idleTraffic [mesh.MaxUplinks]rateMeter) {
 	samples := a.History.Site(site.ID).Traffic
 	for index := 1; index < len(samples); index++ {
 		interval, byteCount := history.Interval{Start: samples[index-1].Time, End: samples[index].Time}, 0.0
@@ -90,7 +92,8 @@ func (a *analysis) measureTraffic(site *scenario.Site, busyIntervals uplinkInter
 		for uplink := range mesh.UplinkIndex(len(site.Uplinks)) {
 			uplinkByteCount := float64(samples[index].UplinkBytes[uplink] - samples[index-1].UplinkBytes[uplink])
 			byteCount += uplinkByteCount
-			if site.Uplinks[uplink].Metered && !slices.ContainsFunc(busyIntervals[scenario.UplinkID{Site: site.ID, Index: uplink}], interval.Overlaps) {
+			if site.Uplinks[uplink].Metered &&
+				!slices.ContainsFunc(busyIntervals[scenario.UplinkID{Site: site.ID, Index: uplink}], interval.Overlaps) {
 				idleTraffic[uplink].add(interval, uplinkByteCount*month.Seconds()/bytesPerGigabyte)
 			}
 		}

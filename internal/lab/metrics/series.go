@@ -62,7 +62,9 @@ func (g bucketGrid) addValue(series []float64, interval history.Interval, value 
 }
 
 func (a *analysis) computeTimeSeries() TimeSeries {
-	grid := bucketGrid{window: a.window, bucketLength: max(divideRoundingUp(a.window.Length(), maxBucketCount*minBucketLength), 1) * minBucketLength}
+	grid := bucketGrid{
+		window: a.window, bucketLength: max(divideRoundingUp(a.window.Length(), maxBucketCount*minBucketLength), 1) * minBucketLength,
+	}
 	countFlows := func(isIncluded func(*evaluatedFlow, *breach) bool) []float64 {
 		counts := grid.newSeries()
 		for flowIndex := range a.flows {

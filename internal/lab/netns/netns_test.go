@@ -32,6 +32,7 @@ func TestRunEntersTheNamespaceAndLeavesIt(t *testing.T) {
 		return taskErr
 	})
 	if finalID := readNamespaceID(); !errors.Is(err, taskErr) || innerID == originalID || finalID != originalID {
-		t.Errorf("namespaces %s, %s and %s with error %v, expected only the second to differ, and the task's error", originalID, innerID, finalID, err)
+		t.Errorf("namespaces %s, %s and %s with error %v, expected only the second to differ, and the task's error",
+			originalID, innerID, finalID, err)
 	}
 }

@@ -103,7 +103,8 @@ func TestDuplicateHasItsOwnPayload(t *testing.T) {
 	if len(arrivals) != 2 {
 		t.Fatalf("%d packets arrived, expected 2", len(arrivals))
 	}
-	if clear(arrivals[0].payload); string(arrivals[1].payload) != "payload" {
+	clear(arrivals[0].payload)
+	if string(arrivals[1].payload) != "payload" {
 		t.Errorf("the second copy has the payload %q after the first was cleared", arrivals[1].payload)
 	}
 }

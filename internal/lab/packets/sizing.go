@@ -45,7 +45,8 @@ func SelectRateScale(s *scenario.Scenario, maxPacketRate float64) (rateScale, pa
 		for index := range flows {
 			addPacketRates(packetRates, &s.Topology.Sites[index], flows[index], rateScale)
 		}
-		if packetRate = slices.Max(packetRates); packetRate <= maxPacketRate {
+		packetRate = slices.Max(packetRates)
+		if packetRate <= maxPacketRate {
 			return rateScale, packetRate, nil
 		}
 	}

@@ -50,7 +50,9 @@ func (s *Site) planEdits() error {
 }
 
 // SignEdit returns one repeat of an edit event. It sets the event's fields and adds its own ID as a key of the policy's labels.
-func SignEdit(s *scenario.Scenario, genesis *config.Config, event *scenario.Event, repeatIndex int, signTime time.Time) (*config.Edit, error) {
+func SignEdit(
+	s *scenario.Scenario, genesis *config.Config, event *scenario.Event, repeatIndex int, signTime time.Time,
+) (*config.Edit, error) {
 	id := config.EditID(fmt.Sprintf("edit-%d-%d", event.Index, repeatIndex))
 	spec := event.Edit.Policy
 	spec.Labels = map[string]string{string(id): editLabelValue}

@@ -26,7 +26,8 @@ func (t *Timeline) getProcessFaults(site mesh.SiteID) *processFaults {
 func (t *Timeline) setKill(event *scenario.Event, site mesh.SiteID, active bool) error {
 	process := t.getProcessFaults(site)
 	if !active {
-		if process.killCount--; process.killCount > 0 {
+		process.killCount--
+		if process.killCount > 0 {
 			return nil
 		}
 		delete(t.processes, site)
@@ -37,7 +38,8 @@ func (t *Timeline) setKill(event *scenario.Event, site mesh.SiteID, active bool)
 	}
 	process.reboot = process.reboot || event.Reboot
 	process.pauseEvents = nil
-	if process.killCount++; process.killCount > 1 {
+	process.killCount++
+	if process.killCount > 1 {
 		return nil
 	}
 	return t.cluster.KillGateway(site)

@@ -56,7 +56,8 @@ func newSiteFixture(t *testing.T, events string) *siteFixture {
 	}
 	f.site, err = NewSite(SiteOptions{Scenario: s, Genesis: f.genesis, Site: testSite, Client: f, Recorder: &f.recorder,
 		OnFlowLoad: func(load shaping.FlowLoad) {
-			if f.loads[load.Path] += load.Rate; f.loads[load.Path] == 0 {
+			f.loads[load.Path] += load.Rate
+			if f.loads[load.Path] == 0 {
 				delete(f.loads, load.Path)
 			}
 		}})
@@ -189,7 +190,8 @@ func TestRefusedFlowIsRetriedEachSecondUntilItsEnd(t *testing.T) {
 	}
 	for index, flow := range flows[1:] {
 		expected := flows[index]
-		expected.Number, expected.RequestTime, expected.IsRetry, expected.PreviousNumber = uint32(index+1), time.Duration(index+1)*time.Second, true, uint32(index)
+		expected.Number, expected.RequestTime, expected.IsRetry, expected.PreviousNumber = uint32(index+1),
+			time.Duration(index+1)*time.Second, true, uint32(index)
 		if flow != expected {
 			t.Errorf("attempt %+v, expected %+v", flow, expected)
 		}
@@ -223,7 +225,9 @@ func TestEachRepeatIsALabelledEditWithOneOutcome(t *testing.T) {
 	for _, edit := range f.recorder.Finish().Edits {
 		outcomes = append(outcomes, edit.ID+" "+string(edit.Outcome)+" after "+(edit.ReplyTime-edit.RequestTime).String())
 	}
-	expectedOutcomes := []string{"edit-0-0 acknowledged after 500ms", "edit-0-1 unknown after 500ms", "edit-0-2 unknown after 0s", "edit-0-3 unknown after 1s"}
+	expectedOutcomes := []string{
+		"edit-0-0 acknowledged after 500ms", "edit-0-1 unknown after 500ms", "edit-0-2 unknown after 0s", "edit-0-3 unknown after 1s",
+	}
 	if !slices.Equal(outcomes, expectedOutcomes) || len(f.edits) != 3 {
 		t.Errorf("outcomes %q of %d submitted edits, expected %q of 3", outcomes, len(f.edits), expectedOutcomes)
 	}

@@ -69,7 +69,9 @@ type axis struct {
 
 // newChart returns a chart whose axes contain every point of lines.
 func newChart(title, xLabel, yLabel string, lines ...line) chart {
-	result := chart{Title: title, X: axis{Label: xLabel, Length: plotWidth, maxValue: 1}, Y: axis{Label: yLabel, Length: plotHeight, maxValue: 1}, Lines: lines}
+	result := chart{Title: title, X: axis{
+		Label: xLabel, Length: plotWidth, maxValue: 1,
+	}, Y: axis{Label: yLabel, Length: plotHeight, maxValue: 1}, Lines: lines}
 	for _, line := range lines {
 		for _, point := range line.Points {
 			result.X.maxValue, result.Y.maxValue = max(result.X.maxValue, point.x), max(result.Y.maxValue, point.y)

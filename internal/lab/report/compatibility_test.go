@@ -35,7 +35,8 @@ func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
 		}),
 		cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0),
 	}
-	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options) + cmp.Diff(expected.Series, actual.Series, options); difference != "" {
+	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options) +
+		cmp.Diff(expected.Series, actual.Series, options); difference != "" {
 		t.Errorf("figures differ (-expected +actual):\n%s", difference)
 	}
 	if !actual.Passed() || actual.DataPlane != history.DataPlaneNone || expected.DataPlane != history.DataPlaneNone {

@@ -29,7 +29,8 @@ func (r *Report) buildSLATable() table {
 	}
 	result.Columns = append(result.Columns, "failover wait", "quorum wait")
 	for class, seconds := range r.FlowSeconds.Classes() {
-		row := []string{class, FormatNumber(seconds.Total), FormatNumber(seconds.OutOfSLA), FormatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
+		row := []string{class, FormatNumber(seconds.Total), FormatNumber(
+			seconds.OutOfSLA), FormatNumber(seconds.Avoidable), formatPercent(seconds.AvoidablePercent)}
 		for _, cause := range metrics.AvoidableCauses {
 			row = append(row, FormatNumber(seconds.AvoidableByCause[cause]))
 		}
@@ -85,7 +86,9 @@ func (r *Report) buildRecoveryTable() table {
 }
 
 func (r *Report) buildEventTable() table {
-	result := table{Title: "Events", Columns: []string{"event", "period (s)", "overload (ms)", "load swing", "settled cost", "left metered", "worst site"}}
+	result := table{
+		Title: "Events", Columns: []string{"event", "period (s)", "overload (ms)", "load swing", "settled cost", "left metered", "worst site"},
+	}
 	for index, event := range r.Events {
 		if event.Action == scenario.ActionEdit {
 			continue
@@ -103,9 +106,12 @@ func (r *Report) buildEventTable() table {
 // buildPolicyTable lists the total and then the maxPolicyCount policies with the most flow-seconds.
 // It omits policies without flows.
 func (r *Report) buildPolicyTable(maxPolicyCount int) table {
-	result := table{Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "avoidable", "cost ratio", "moves", "flows moved"}}
+	result := table{
+		Title: "Busiest policies", Columns: []string{"policy", "flows", "refused", "avoidable", "cost ratio", "moves", "flows moved"},
+	}
 	addPolicy := func(name string, flows metrics.FlowMetrics) {
-		result.addRow(name, strconv.Itoa(flows.FlowCount), strconv.Itoa(flows.RefusedCount), formatPercent(flows.FlowSeconds.All.AvoidablePercent),
+		result.addRow(name, strconv.Itoa(flows.FlowCount), strconv.Itoa(flows.RefusedCount),
+			formatPercent(flows.FlowSeconds.All.AvoidablePercent),
 			formatRatio(flows.CostRatio), strconv.Itoa(flows.Moves.Total), formatPercent(flows.Moves.MovedFlowsPercent))
 	}
 	addPolicy("(all)", r.FlowMetrics)

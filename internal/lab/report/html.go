@@ -80,7 +80,9 @@ func (r *Report) buildTimeChart(title, unit string, lines []line) chart {
 	result.X.maxValue = max(r.DurationSeconds, 1)
 	for index, event := range r.Events {
 		if event.Action != scenario.ActionEdit {
-			result.Events = append(result.Events, eventBand{Number: index + 1, Description: event.Description, Start: event.StartSeconds, End: event.EndSeconds})
+			result.Events = append(result.Events, eventBand{
+				Number: index + 1, Description: event.Description, Start: event.StartSeconds, End: event.EndSeconds,
+			})
 		}
 	}
 	labelEventBands(result.Events, result.X.maxValue)

@@ -23,7 +23,9 @@ func TestPageInBrowser(t *testing.T) {
 		"h1":                                     {"Pathmesh report: " + markup},
 		"#injected, script, [src], [href^=http]": {},
 		"#outcome.failed":                        {"FAILED: a promise was violated, so the figures do not count"},
-		"#verdicts > :nth-child(2) td:nth-child(2)":   {"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held"},
+		"#verdicts > :nth-child(2) td:nth-child(2)": {
+			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held",
+		},
 		"#flows figcaption b":                         {"Critical flows", "All flows"},
 		"#recovery figcaption b":                      {"2. fail trunk east/mpls"},
 		"#trunks > .charts figcaption b":              {"east", "far"},
@@ -66,7 +68,8 @@ func TestPageShowsWhatDidNotRecoverOrWasNotMeasured(t *testing.T) {
 	page := browsertest.Open(t, "file://"+filepath.Join(outputDirectory, HTMLFileName))
 
 	page.ExpectTexts("#recovery figcaption .color-0", "all: 1 of 2 recovered", "all: 0 of 1 recovered")
-	heights := browsertest.Evaluate[[]int](page, `[...document.querySelectorAll("#recovery polyline.color-0")].map(line => line.getBBox().height)`)
+	heights := browsertest.Evaluate[[]int](page,
+		`[...document.querySelectorAll("#recovery polyline.color-0")].map(line => line.getBBox().height)`)
 	if expected := []int{plotHeight / 2, 0}; !slices.Equal(heights, expected) {
 		t.Errorf("the curves rise by %v, expected %v", heights, expected)
 	}

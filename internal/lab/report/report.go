@@ -148,7 +148,8 @@ func Load(outputDirectory string) (*Report, error) {
 		return nil, err
 	}
 	if len(series.Recoveries) != len(report.Events) {
-		return nil, fmt.Errorf("%s: recovery_ms has %d events, expected the %d of %s", seriesPath, len(series.Recoveries), len(report.Events), JSONFileName)
+		return nil, fmt.Errorf("%s: recovery_ms has %d events, expected the %d of %s",
+			seriesPath, len(series.Recoveries), len(report.Events), JSONFileName)
 	}
 	report.Series, report.DataPlane = *series, cmp.Or(report.DataPlane, history.DataPlaneNone)
 	return report, nil

@@ -138,7 +138,8 @@ func TestSummaryStatesTheOutcome(t *testing.T) {
 
 func TestComparisonPoolsOnlyPassedRunsOfOneSetup(t *testing.T) {
 	histories := []*history.History{
-		fixture.BuildExample(t, 0.3), buildForkedHistory(t, "ff"), fixture.BuildExample(t, 0.7), fixture.BuildExample(t, 0.1), fixture.BuildExample(t, 0.2),
+		fixture.BuildExample(t, 0.3), buildForkedHistory(t, "ff"), fixture.BuildExample(t, 0.7),
+		fixture.BuildExample(t, 0.1), fixture.BuildExample(t, 0.2),
 	}
 	histories[2].Run.Strategy = "conventional"
 	var reports []*Report
@@ -155,7 +156,9 @@ func TestComparisonPoolsOnlyPassedRunsOfOneSetup(t *testing.T) {
 }
 
 func TestFormatNumber(t *testing.T) {
-	for value, expected := range map[float64]string{0: "0", 1234.6: "1235", 99.99: "100", 12.34: "12.3", -1.5: "-1.5", 0.001234: "0.00123", 1e-9: "0"} {
+	for value, expected := range map[float64]string{
+		0: "0", 1234.6: "1235", 99.99: "100", 12.34: "12.3", -1.5: "-1.5", 0.001234: "0.00123", 1e-9: "0",
+	} {
 		if actual := FormatNumber(value); actual != expected {
 			t.Errorf("FormatNumber(%v) is %q, expected %q", value, actual, expected)
 		}

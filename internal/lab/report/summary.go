@@ -22,7 +22,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if _, err := fmt.Fprintf(output, "Scenario %s: %s\n\n", r.Scenario, r.describeRun()); err != nil {
 		return err
 	}
-	if err := writeTables(output, slices.Concat(r.buildFigureTables(summaryPolicyCount), r.buildVerdictTables(summaryViolationCount))...); err != nil {
+	if err := writeTables(output,
+		slices.Concat(r.buildFigureTables(summaryPolicyCount), r.buildVerdictTables(summaryViolationCount))...); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintln(output, r.describeOutcome())

@@ -87,7 +87,9 @@ func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster
 	}
 	c.ctx, c.cancel = context.WithCancelCause(c.group.Context())
 	c.hostIndexes = hosts.AssignSites(s.Topology, c.group.HostCount())
-	for _, step := range []func() error{c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback} {
+	for _, step := range []func() error{
+		c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback,
+	} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}

@@ -14,7 +14,8 @@ func TestCPULayoutKeepsGatewaysOffTheShardsCPUs(t *testing.T) {
 		cpus = append(cpus, 2*len(cpus))
 		layout := newCPULayout(cpus, maxShardCount)
 		if len(layout.shards) == 0 || len(layout.shards) > maxShardCount || len(layout.branches) < len(layout.shards) {
-			t.Errorf("%d CPUs: %d for shards and %d for branches, expected 1 to %d, and at least as many", len(cpus), len(layout.shards), len(layout.branches), maxShardCount)
+			t.Errorf("%d CPUs: %d for shards and %d for branches, expected 1 to %d, and at least as many",
+				len(cpus), len(layout.shards), len(layout.branches), maxShardCount)
 		}
 		if !slices.Equal(slices.Concat(layout.shards, layout.hubs), cpus) || slices.Min(layout.branches) <= slices.Max(layout.shards) {
 			t.Errorf("layout %+v, expected shards and hubs to partition all CPUs, and no branch on a shard's", layout)

@@ -140,7 +140,8 @@ func (c *Cluster) findLocalLeader() mesh.SiteID {
 	for _, replica := range replicas {
 		go func() {
 			var answer mesh.SiteID
-			if status, err := replica.getSession().client.Config.GetLocalState(ctx, &pathmeshv1.GetLocalStateRequest{}); err == nil && status.IsLeader {
+			if status, err := replica.getSession().client.Config.GetLocalState(ctx, &pathmeshv1.GetLocalStateRequest{}); err == nil &&
+				status.IsLeader {
 				answer = replica.spec.ID
 			}
 			answers <- answer

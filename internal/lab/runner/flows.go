@@ -74,7 +74,9 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 	}
 	for _, applied := range response.Versions {
 		site.version = applied.Version
-		site.recorder.RecordVersion(history.AppliedVersion{Time: c.group.Now(), Version: applied.Version, Digest: hex.EncodeToString(applied.Digest)})
+		site.recorder.RecordVersion(history.AppliedVersion{
+			Time: c.group.Now(), Version: applied.Version, Digest: hex.EncodeToString(applied.Digest),
+		})
 	}
 	if len(response.Events) > 0 && site.state == history.ProcessRunning {
 		s.observeNotificationLagLocked(mesh.Time(response.Events[0].BoottimeNs))

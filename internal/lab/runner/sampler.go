@@ -65,7 +65,8 @@ func (c *Cluster) runInteractiveSampler() error {
 		if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
 			now := c.Now()
 			c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
-				FormatRunTime(now), (now - periodStart + packets.MaxLag).Round(time.Millisecond), packets.MaxLag.Round(time.Millisecond), packets.DropCount)
+				FormatRunTime(now), (now - periodStart + packets.MaxLag).Round(time.Millisecond),
+				packets.MaxLag.Round(time.Millisecond), packets.DropCount)
 		}
 		periodStart = nextPeriodStart
 		return err

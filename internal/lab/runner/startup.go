@@ -149,7 +149,8 @@ func (c *Cluster) waitForVersions() error {
 		}
 	}
 	if len(unconfirmedNames) > 0 {
-		c.options.Logf("%d gateways, such as %s, have no confirmed version after %v", len(unconfirmedNames), slices.Min(unconfirmedNames), versionTimeout)
+		c.options.Logf("%d gateways, such as %s, have no confirmed version after %v",
+			len(unconfirmedNames), slices.Min(unconfirmedNames), versionTimeout)
 	}
 	return nil
 }

@@ -84,7 +84,9 @@ func (l *linkFeedback) readTrunkStatus(trunkIndex int) TrunkStatus {
 	defer l.mutex.Unlock()
 	topology := l.network.Topology()
 	out, in := l.network.TrunkLinks(trunkIndex)
-	quality := underlay.Quality{Forward: l.network.MeasureLink(out, underlay.CurrentQueues), Reverse: l.network.MeasureLink(in, underlay.CurrentQueues)}
+	quality := underlay.Quality{
+		Forward: l.network.MeasureLink(out, underlay.CurrentQueues), Reverse: l.network.MeasureLink(in, underlay.CurrentQueues),
+	}
 	return TrunkStatus{
 		Carrier:      topology.Carriers[topology.Trunks[trunkIndex].Carrier].Name,
 		CapacityMbit: float64(min(l.network.Capacity(out), l.network.Capacity(in))) / float64(units.Mbit),

@@ -33,7 +33,9 @@ func (s *Scenario) BuildInventory(getEndpoint func(UplinkID) netip.AddrPort) con
 		Operators: []config.OperatorSpec{{Name: operatorName, PublicKey: s.OperatorKey().Public()}},
 	}
 	for _, carrier := range s.file.Carriers {
-		inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{Name: carrier.Name, Network: carrier.Network, Transport: carrier.Transport})
+		inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{
+			Name: carrier.Name, Network: carrier.Network, Transport: carrier.Transport,
+		})
 	}
 	for index := range s.Topology.Sites {
 		inventory.Sites = append(inventory.Sites, s.buildSiteSpec(&s.Topology.Sites[index], getEndpoint))

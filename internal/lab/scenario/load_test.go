@@ -116,7 +116,8 @@ func TestLoadReportsTheFileOfAnError(t *testing.T) {
 
 func TestParseAcceptsTypedAndSavedVariants(t *testing.T) {
 	expected := mustParseVeltora(t, "events:\n  - {at: 80ms, action: fail, direction: in, uplinks: {role: relay, transport: private}}\n", 0.01)
-	text := "\ufeffextends: veltora\r\n\r\nEvents:\r\n  - {at: 80 MS, action: Fail, direction: IN, uplinks: {role: Relay, transport: Private}}\r\n"
+	text := "\ufeffextends: veltora\r\n\r\nEvents:\r\n  - {at: 80 MS, " +
+		"action: Fail, direction: IN, uplinks: {role: Relay, transport: Private}}\r\n"
 	parsed, err := Parse("test.yaml", []byte(text), Options{Scale: 0.01})
 	if err != nil {
 		t.Fatal(err)
@@ -149,14 +150,19 @@ var invalidFiles = map[string]string{
 
 	"profiles: [{name: p, uplinks: [{carrier: lte, capacity: 1Mbit}, {carrier: lte}]}]": "profiles[0].uplinks[1].carrier: the profile already has",
 
-	"traffic: [{policy: video*, to: {any: true}, flows_per_second: 1, flow_duration: 1s, flow_rate: 1kbit}]":  `traffic[0].policy: unknown policy "video*"`,
-	"traffic: [{policy: voice, to: {}, flows_per_second: 1, flow_duration: 1s, flow_rate: 1kbit}]":            "traffic[0].to: expected exactly one of",
-	"traffic: [{policy: voice, to: {region: x}, flows_per_second: 1, flow_duration: 1s, flow_rate: 1kbit}]":   `traffic[0].to.region: unknown region "x"`,
-	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1e6, flow_duration: 1s, flow_rate: 1kbit}]": "traffic: the run would open about",
+	"traffic: [{policy: video*, to: {any: true}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit}]": `traffic[0].policy: unknown policy "video*"`,
+	"traffic: [{policy: voice, to: {}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit}]": "traffic[0].to: expected exactly one of",
+	"traffic: [{policy: voice, to: {region: x}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit}]": `traffic[0].to.region: unknown region "x"`,
+	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1e6, " +
+		"flow_duration: 1s, flow_rate: 1kbit}]": "traffic: the run would open about",
 
-	"events: [{at: 1s, sites: {}}]":                                       "events[0].action: field is required",
-	"events: [{action: explode}]":                                         `events[0].action: unknown action "explode"`,
-	"events: [{action: fail}]":                                            "events[0].action: action fail has 0 targets, expected exactly one of [uplinks trunk core peering]",
+	"events: [{at: 1s, sites: {}}]": "events[0].action: field is required",
+	"events: [{action: explode}]":   `events[0].action: unknown action "explode"`,
+	"events: [{action: fail}]": "events[0].action: " +
+		"action fail has 0 targets, expected exactly one of [uplinks trunk core peering]",
 	"events: [{action: fail, uplinks: {}, delay: 1s}]":                    "events[0].delay: action fail does not take this field",
 	"events: [{action: fail, uplinks: {}, flap: {down: 1s}}]":             "events[0].flap.up: value is missing or zero",
 	"events: [{action: fail, core: {between: [south]}}]":                  "events[0].core.between: list has 1 elements, expected 2",

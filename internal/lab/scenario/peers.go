@@ -78,11 +78,11 @@ func (p *peerSampler) drawPeer(site *Site, spec peersSpec) mesh.SiteID {
 		return !isPeer && peer != site.ID
 	}
 	var peer mesh.SiteID
+	hasRegionShare := spec.SameRegion != nil
 	switch {
-	case spec.SameRegion == nil:
-	case p.random.Float64() < spec.SameRegion.Fraction():
+	case hasRegionShare && p.random.Float64() < spec.SameRegion.Fraction():
 		peer = p.drawEligibleSite(&p.regionSites[site.Region], isNew)
-	case len(p.regionSites[site.Region].sites) < len(p.allSites.sites):
+	case hasRegionShare && len(p.regionSites[site.Region].sites) < len(p.allSites.sites):
 		peer = p.drawEligibleSite(&p.allSites, func(peer mesh.SiteID) bool {
 			return p.topology.Site(peer).Region != site.Region && isNew(peer)
 		})

@@ -71,7 +71,9 @@ func drawSites(selector *siteSelector, sites []mesh.SiteID, random *rand.Rand) [
 
 // drawTargets samples the targets that listTargets returns for sites. For the leader role
 // it draws one sample for each site, of which Event.ResolveLeader later keeps one.
-func drawTargets[T mesh.SiteID | UplinkID](selector *siteSelector, sites []mesh.SiteID, random *rand.Rand, listTargets func(mesh.SiteID) []T) []T {
+func drawTargets[T mesh.SiteID | UplinkID](
+	selector *siteSelector, sites []mesh.SiteID, random *rand.Rand, listTargets func(mesh.SiteID) []T,
+) []T {
 	var targets []T
 	if selector.Role == roleLeader {
 		for _, site := range sites {

@@ -53,7 +53,8 @@ func TestLimitAppliesToItsClassOnly(t *testing.T) {
 	for index := range loads {
 		loads[index].Rate *= -1
 	}
-	if shaper.Apply(2, loads, nil, nil); links.Demand != (Demand{}) || len(shaper.classes) != 0 {
+	shaper.Apply(2, loads, nil, nil)
+	if links.Demand != (Demand{}) || len(shaper.classes) != 0 {
 		t.Errorf("load %+v and %d classes after the last flow, expected none", links.Demand, len(shaper.classes))
 	}
 }

@@ -134,7 +134,8 @@ func checkFleet(t *testing.T, sim *simulation, response *pathmeshv1.GetFleetResp
 		t.Log(fault.Summary)
 		faults = append(faults, fmt.Sprintf("%s %s %s %s", fault.Scope, fault.Region, fault.Carrier, fault.Symptom))
 	}
-	if slices.Sort(faults); !slices.Equal(faults, slices.Sorted(slices.Values(expectedFaults))) {
+	slices.Sort(faults)
+	if !slices.Equal(faults, slices.Sorted(slices.Values(expectedFaults))) {
 		t.Errorf("%s: faults %q, expected %q", response.Site, faults, expectedFaults)
 	}
 	for _, site := range response.UnansweredSites {

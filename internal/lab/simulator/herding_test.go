@@ -24,7 +24,8 @@ func checkDegradedTrunk(t *testing.T, disabledFeatures history.Features) {
 	for seed := uint64(1); seed <= 3; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Parse("short.yaml", []byte("extends: herd\nwarmup: 12s\nduration: 25s\npeers: {count: 2}"), scenario.Options{Scale: 0.05, Seed: &seed})
+			s, err := scenario.Parse("short.yaml", []byte("extends: herd\nwarmup: 12s\nduration: 25s\npeers: {count: 2}"),
+				scenario.Options{Scale: 0.05, Seed: &seed})
 			if err != nil {
 				t.Fatal(err)
 			}

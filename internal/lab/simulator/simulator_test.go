@@ -50,7 +50,9 @@ func parseTestScenario(t *testing.T, extraKeys string) *scenario.Scenario {
 // startSimulation returns a simulation of testScenario at run time 0.
 func startSimulation(t *testing.T, extraKeys string) *simulation {
 	t.Helper()
-	sim, err := newSimulation(parseTestScenario(t, extraKeys), Options{Window: time.Millisecond, WorkerCount: 1, DataPlane: history.DataPlaneModel, CPUSpeed: 1})
+	sim, err := newSimulation(parseTestScenario(t, extraKeys), Options{
+		Window: time.Millisecond, WorkerCount: 1, DataPlane: history.DataPlaneModel, CPUSpeed: 1,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,7 +90,8 @@ func TestOnlyAnUrgentPacketWakesAGateway(t *testing.T) {
 		advanceTo(t, sim, arrivalTime+time.Millisecond)
 		sim.synchronizeNode(1)
 		if hasWoken := process.readTime >= arrivalTime; hasWoken != isWakeUpExpected || hasWoken == (len(process.bufferedPackets) > 0) {
-			t.Errorf("urgency %d: woken %t with %d buffered packets, expected woken %t", urgency, hasWoken, len(process.bufferedPackets), isWakeUpExpected)
+			t.Errorf("urgency %d: woken %t with %d buffered packets, expected woken %t",
+				urgency, hasWoken, len(process.bufferedPackets), isWakeUpExpected)
 		}
 		advanceTo(t, sim, sim.now+gateway.DefaultTickInterval)
 		if len(process.bufferedPackets) > 0 {
@@ -107,7 +110,8 @@ func TestPausedGatewayKeepsABoundedSocketBuffer(t *testing.T) {
 		process.bufferPacket(&packet{payload: make([]byte, payloadSize)})
 	}
 	if len(process.bufferedPackets) != expectedCount || process.readTime >= 0 {
-		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause", len(process.bufferedPackets), process.readTime, expectedCount)
+		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause",
+			len(process.bufferedPackets), process.readTime, expectedCount)
 	}
 	advanceTo(t, sim, time.Second-1)
 	backlogCount := len(process.bufferedPackets) // The other sockets have kept receiving.
@@ -135,10 +139,12 @@ func TestPacketFloodDelaysTheLoopByItsCPUTime(t *testing.T) {
 }
 
 func TestBothEndsOfAFlowCountItsPackets(t *testing.T) {
-	sim := startSimulation(t, "traffic: [{policy: default, from: {name: b}, to: {site: c}, flows_per_second: 5, flow_duration: 2s, flow_rate: 64kbit}]")
+	sim := startSimulation(t,
+		"traffic: [{policy: default, from: {name: b}, to: {site: c}, flows_per_second: 5, flow_duration: 2s, flow_rate: 64kbit}]")
 	advanceTo(t, sim, 2*time.Second)
 	for local, remote := range map[mesh.SiteID]mesh.SiteID{2: 3, 3: 2} {
-		if counters := (modelledForwarder{sim.getNode(local)}).ReadCounters(mesh.Path{Site: remote}); counters.Sent < 100 || counters.Received < 100 {
+		if counters := (modelledForwarder{sim.getNode(local)}).ReadCounters(mesh.Path{Site: remote}); counters.Sent < 100 ||
+			counters.Received < 100 {
 			t.Errorf("site %d has the counters %+v, expected at least 100 packets in each direction", local, counters)
 		}
 	}

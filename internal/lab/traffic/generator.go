@@ -90,7 +90,8 @@ func (g *Generator) NextFlow() Flow {
 		return g.nextSource.drawFlow(g.nextStart)
 	}
 	flow := g.initialFlows[0]
-	if g.initialFlows = g.initialFlows[1:]; len(g.initialFlows) == 0 {
+	g.initialFlows = g.initialFlows[1:]
+	if len(g.initialFlows) == 0 {
 		g.initialFlows = nil // releases the backing array
 	}
 	return flow

@@ -66,7 +66,8 @@ func TestEveryPeerIsActivatedEarlyInWarmup(t *testing.T) {
 				activatedPeers = append(activatedPeers, flow.Destination.Site)
 			}
 		}
-		if slices.Sort(activatedPeers); !slices.Equal(activatedPeers, peers) {
+		slices.Sort(activatedPeers)
+		if !slices.Equal(activatedPeers, peers) {
 			t.Errorf("site %d activates %v, expected %v", site, activatedPeers, peers)
 		}
 	}
@@ -96,7 +97,8 @@ func TestRegionTargetUsesFourFixedSitesBetweenStartAndStop(t *testing.T) {
 				continue
 			}
 			destinations[flow.Destination.Site] = true
-			if eventTime := flow.Start - s.Warmup; eventTime < 10*time.Second || eventTime >= 70*time.Second || s.Topology.Site(flow.Destination.Site).Region != 0 {
+			if eventTime := flow.Start - s.Warmup; eventTime < 10*time.Second || eventTime >= 70*time.Second ||
+				s.Topology.Site(flow.Destination.Site).Region != 0 {
 				t.Fatalf("site %d: flow %+v is outside the period or the region", site, flow)
 			}
 		}

@@ -43,7 +43,8 @@ func (p AddressPlan) GetInventoryEndpoint(uplink scenario.UplinkID) netip.AddrPo
 
 // LookupUplink returns the uplink that a local address, or a current or former public address, belongs to.
 func (p AddressPlan) LookupUplink(address netip.Addr) (scenario.UplinkID, bool) {
-	if address = address.Unmap(); !address.Is4() || !address.IsLoopback() {
+	address = address.Unmap()
+	if !address.Is4() || !address.IsLoopback() {
 		return scenario.UplinkID{}, false
 	}
 	octets := address.As4()

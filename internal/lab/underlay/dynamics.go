@@ -155,7 +155,8 @@ func (d *Dynamics) sampleControlLoad(now time.Duration) {
 	for id := range d.queues {
 		queue := &d.queues[id]
 		load := units.Rate(float64(queue.controlBytes) * bitsPerByteSecond)
-		if queue.active = queue.active || load != queue.controlLoad; queue.active {
+		queue.active = queue.active || load != queue.controlLoad
+		if queue.active {
 			d.activeLinks = append(d.activeLinks, LinkID(id))
 		}
 		queue.controlLoad, queue.controlBytes = load, 0

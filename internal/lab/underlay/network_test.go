@@ -32,7 +32,9 @@ func newFixture(tb testing.TB) *fixture {
 
 func newScenarioFixture(tb testing.TB, s *scenario.Scenario) *fixture {
 	network := NewNetwork(s.Topology)
-	return &fixture{Network: network, tb: tb, scenario: s, dynamics: NewDynamics(network, s.NewRandom("test", 0)), states: map[LinkID]LinkState{}}
+	return &fixture{
+		Network: network, tb: tb, scenario: s, dynamics: NewDynamics(network, s.NewRandom("test", 0)), states: map[LinkID]LinkState{},
+	}
 }
 
 func (f *fixture) addFault(text string) scenario.Event {

@@ -61,6 +61,8 @@ func BenchmarkTransmit(b *testing.B) {
 	transmitter, random := NewTransmitter(f.Network), f.scenario.NewRandom("packets", 0)
 	for b.Loop() {
 		site := &f.topology.Sites[random.IntN(len(f.topology.Sites))]
-		transmitter.Transmit(random, Tunnel{From: scenario.UplinkID{Site: site.ID, Index: 1}, To: scenario.UplinkID{Site: site.Peers[0], Index: 1}}, 100)
+		transmitter.Transmit(random, Tunnel{
+			From: scenario.UplinkID{Site: site.ID, Index: 1}, To: scenario.UplinkID{Site: site.Peers[0], Index: 1},
+		}, 100)
 	}
 }

@@ -15,7 +15,8 @@ var mplsPath = mesh.Path{Site: west}
 
 // newTrunkFixture returns a fixture whose 100 Mbit/s MPLS trunk in the east has queueFields.
 func newTrunkFixture(t *testing.T, queueFields string) *fixture {
-	return newScenarioFixture(t, underlaytest.NewExtendedScenario(t, "trunks: [{region: east, carrier: mpls, capacity: 100Mbit, "+queueFields+"}]"))
+	return newScenarioFixture(t,
+		underlaytest.NewExtendedScenario(t, "trunks: [{region: east, carrier: mpls, capacity: 100Mbit, "+queueFields+"}]"))
 }
 
 func TestOverloadedQueueFollowsItsDescription(t *testing.T) {

@@ -77,8 +77,10 @@ func NewBuilder(tb testing.TB, events ...string) *Builder {
 		Sites:    make([]history.Site, len(expanded.Topology.Sites)),
 	}}
 	for _, event := range expanded.Events {
+		if event.Action == scenario.ActionEdit {
+			continue
+		}
 		switch {
-		case event.Action == scenario.ActionEdit:
 		case event.Action == scenario.ActionRebind:
 			builder.addActivation(event, event.Start, scenario.Forever)
 		case event.Flap.Down == 0:
@@ -169,7 +171,9 @@ func (b *Builder) OpenFlow(request, end float64) Flow {
 func (b *Builder) OpenFlowTo(destination mesh.Destination, policyName string, request, end float64) Flow {
 	site := b.Site(EastBranch)
 	number := uint32(len(site.Flows))
-	site.Flows = append(site.Flows, history.Flow{Number: number, Policy: policyName, Destination: destination, Rate: 64_000, RequestTime: At(request), EndTime: At(end)})
+	site.Flows = append(site.Flows, history.Flow{
+		Number: number, Policy: policyName, Destination: destination, Rate: 64_000, RequestTime: At(request), EndTime: At(end),
+	})
 	return Flow{builder: b, id: history.FlowID{Source: EastBranch, Number: number}}
 }
 
