@@ -38,8 +38,10 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte) {
 	message, err := wire.ParseLegMessage(data)
 	site := d.plane.Config().Site(message.Site)
+	if err != nil || site == nil {
+		return
+	}
 	switch {
-	case err != nil || site == nil:
 	case message.Type == wire.MessageLegReport:
 		d.steering.HandleLegReport(now, path.Site, message)
 	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay:

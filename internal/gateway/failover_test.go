@@ -132,7 +132,8 @@ func TestPausedGatewayMarksNothingDown(t *testing.T) {
 	f.source.IsPaused = false
 	f.RunFor(5 * time.Second)
 	f.expectMoveCount(0)
-	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall || events[0].StallCause != gateway.StallCauseLateWakeup {
+	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall ||
+		events[0].StallCause != gateway.StallCauseLateWakeup {
 		t.Errorf("events %+v, expected only a stall with cause late_wakeup", events)
 	}
 }

@@ -28,7 +28,8 @@ func newFalseReporter(f *fixture, site mesh.SiteID) *falseReporter {
 	r := &falseReporter{node: f.Nodes[site-1], random: rand.New(rand.NewPCG(1, 1)), receiver: f.source.Site.ID}
 	var err error
 	if r.transport, err = transport.New(f.Now, transport.Options{
-		Site: site, Key: configtest.SiteKey(site), Config: r.node.Config(), Random: rand.NewChaCha8([32]byte{}), Sender: r.node, Handler: r, Router: r,
+		Site: site, Key: configtest.SiteKey(site), Config: r.node.Config(),
+		Random: rand.NewChaCha8([32]byte{}), Sender: r.node, Handler: r, Router: r,
 	}); err != nil {
 		f.tb.Fatal(err)
 	}
@@ -37,7 +38,8 @@ func newFalseReporter(f *fixture, site mesh.SiteID) *falseReporter {
 }
 
 func (r *falseReporter) HandleMessage(_, _ mesh.Time, path mesh.Path, message []byte) {
-	if probe, err := wire.ParseProbe(message); err == nil && path.Site == r.receiver && wire.MessageType(message[0]).Protocol() == wire.ProtocolProbe {
+	if probe, err := wire.ParseProbe(message); err == nil && path.Site == r.receiver &&
+		wire.MessageType(message[0]).Protocol() == wire.ProtocolProbe {
 		r.echoes[path.Local][path.Remote] = wire.Echo{IsValid: true, SendTime: probe.SendTime}
 	}
 }
@@ -67,7 +69,8 @@ func (r *falseReporter) runStep(f *fixture, probeCount int) {
 			}
 		}
 	}
-	r.transport.Send(f.Now, mesh.Path{Site: r.receiver}, mesh.Urgent, wire.LegMessage{Type: wire.MessageLegReport, Site: toTarget.Site}.Append(nil))
+	r.transport.Send(f.Now, mesh.Path{Site: r.receiver}, mesh.Urgent,
+		wire.LegMessage{Type: wire.MessageLegReport, Site: toTarget.Site}.Append(nil))
 	r.transport.Advance(f.Now)
 }
 
@@ -80,7 +83,8 @@ func (r *falseReporter) buildProbe(now mesh.Time, echo wire.Echo) *wire.Probe {
 	}
 	echo.PacketCount, echo.LostCount = r.random.Uint32N(wire.PacketCountModulus), uint16(r.random.Uint32())
 	return &wire.Probe{
-		InUse: true, Rate: 7, SequenceNumber: uint16(r.random.IntN(32)), SendTime: wire.NewTimestamp(now), NextInterval: time.Millisecond, Version: 1,
+		InUse: true, Rate: 7, SequenceNumber: uint16(r.random.IntN(32)),
+		SendTime: wire.NewTimestamp(now), NextInterval: time.Millisecond, Version: 1,
 		Echo: echo, Uplinks: wire.UplinkStatus{Down: mesh.UplinkSet(r.random.Uint32()) & mesh.AllUplinks},
 		Reports: reports,
 	}

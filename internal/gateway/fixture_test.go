@@ -128,7 +128,8 @@ func (f *fixture) waitForUplink(id flow.ID, uplink mesh.UplinkIndex, reason mesh
 
 func (f *fixture) expectDecision(id flow.ID, uplink mesh.UplinkIndex, reason mesh.Reason) {
 	f.tb.Helper()
-	if decision := f.decisions[id]; decision.Path.Local != uplink || decision.Reason != reason || decision.MeasurementAge > mesh.MaxMeasurementAge {
+	if decision := f.decisions[id]; decision.Path.Local != uplink || decision.Reason != reason ||
+		decision.MeasurementAge > mesh.MaxMeasurementAge {
 		f.tb.Fatalf("decision %+v, expected uplink %d, reason %v and fresh measurements", decision, uplink, reason)
 	}
 }

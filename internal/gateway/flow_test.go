@@ -16,7 +16,9 @@ import (
 )
 
 func openFlowTo(tb testing.TB, now mesh.Time, owner, remote *gatewaytest.Node, policyName string, tuple policy.FiveTuple) {
-	request := flow.Request{Destination: mesh.Destination{Site: remote.Site.ID}, Policy: owner.Config().Policies.ByName(policyName), Tuple: tuple}
+	request := flow.Request{
+		Destination: mesh.Destination{Site: remote.Site.ID}, Policy: owner.Config().Policies.ByName(policyName), Tuple: tuple,
+	}
 	if _, err := owner.Flows().Open(now, request); err != nil {
 		tb.Fatalf("open a flow from %s to %s: %v", owner.Site.Name, remote.Site.Name, err)
 	}
@@ -29,7 +31,8 @@ func TestBothDirectionsShareOnePathUnderVersionSkew(t *testing.T) {
 	oldNode, newNode := network.Nodes[5], network.Nodes[6]
 	network.RunFor(10 * time.Second)
 	oldNode.IsDiskStalled = true // A version applies only once it is on disk.
-	edit := configtest.SignEdit(t, genesis, "skew", configtest.NewOperation(t, config.ActionUpdate, config.KindPolicy, "voice", "transports=[broadband]"))
+	edit := configtest.SignEdit(t, genesis, "skew",
+		configtest.NewOperation(t, config.ActionUpdate, config.KindPolicy, "voice", "transports=[broadband]"))
 	newNode.ConfigPlane().SubmitEdit(network.Now, edit, func(mesh.Time, replication.EditResult) {})
 	network.RunFor(mesh.MinDwellTime)
 	if oldVersion, newVersion := oldNode.Config().Version, newNode.Config().Version; oldVersion != 1 || newVersion != 2 {
@@ -62,7 +65,8 @@ func TestBothDirectionsShareOnePathUnderVersionSkew(t *testing.T) {
 			t.Errorf("%s: the directions follow %+v and %+v, expected one decision", testCase.name, forward, reverse)
 		}
 		if forward.Version != testCase.expectedVersion || forward.Path.Local != testCase.expectedUplink {
-			t.Errorf("%s: decision %+v, expected version %d and uplink %d", testCase.name, forward, testCase.expectedVersion, testCase.expectedUplink)
+			t.Errorf("%s: decision %+v, expected version %d and uplink %d",
+				testCase.name, forward, testCase.expectedVersion, testCase.expectedUplink)
 		}
 	}
 }

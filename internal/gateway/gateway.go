@@ -47,7 +47,8 @@ type Options struct {
 	DisableRateControl bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
-	// MeteredCopyBytesPerDay caps the copies on each metered uplink. 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
+	// MeteredCopyBytesPerDay caps the copies on each metered uplink.
+	// 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
 	MeteredCopyBytesPerDay int64
 	// Seed determines all randomness but the session keys. It must differ at every start.
 	Seed [32]byte

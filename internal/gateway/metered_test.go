@@ -46,7 +46,9 @@ func TestDefaultOrderIncludesMeteredSecondChoice(t *testing.T) {
 }
 
 func TestExpiredMeteredPathDoesNotKeepPeerReachable(t *testing.T) {
-	f := newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{Name: "cellular", Transports: []policy.Transport{policy.TransportCellular}})
+	f := newFixtureWithInventory(t, configtest.NewInventory(7), policy.Spec{
+		Name: "cellular", Transports: []policy.Transport{policy.TransportCellular},
+	})
 	if err := f.source.Flows().Close(f.Now, f.openFlow(toTarget, "cellular")); err != nil {
 		t.Fatal(err)
 	}

@@ -97,9 +97,11 @@ func newDecisionFunction(tb testing.TB, destination mesh.Destination) func() {
 	for index := range specs {
 		port := uint16(1000 + index)
 		specs[index] = policy.Spec{
-			Name:  fmt.Sprintf("policy-%d", index),
-			Match: &policy.MatchSpec{Protocols: []policy.Protocol{policy.ProtocolTCP}, DestinationPorts: []policy.PortRange{{First: port, Last: port}}},
-			Cost:  fmt.Sprintf("latency_ms + %d * latency_stddev_ms + 3 * jitter_ms + 50 * loss_percent", index),
+			Name: fmt.Sprintf("policy-%d", index),
+			Match: &policy.MatchSpec{
+				Protocols: []policy.Protocol{policy.ProtocolTCP}, DestinationPorts: []policy.PortRange{{First: port, Last: port}},
+			},
+			Cost: fmt.Sprintf("latency_ms + %d * latency_stddev_ms + 3 * jitter_ms + 50 * loss_percent", index),
 		}
 	}
 	m := gatewaytest.NewMesh(tb, configtest.New(tb, 7, specs...))
@@ -107,7 +109,9 @@ func newDecisionFunction(tb testing.TB, destination mesh.Destination) func() {
 	decide := func() mesh.Reason {
 		callCount++
 		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 7, 1}), uint16(1000+callCount*7%len(specs)))
-		flowPolicy := node.Config().Policies.Classify(policy.Origin{}, policy.FiveTuple{Source: address, Destination: address, Protocol: policy.ProtocolTCP}, 0)
+		flowPolicy := node.Config().Policies.Classify(policy.Origin{}, policy.FiveTuple{
+			Source: address, Destination: address, Protocol: policy.ProtocolTCP,
+		}, 0)
 		return node.Steering().PlaceFlow(m.Now, destination, flowPolicy, m.Now).Reason
 	}
 	decide()
@@ -142,7 +146,8 @@ func TestUnreachableSiteIsRefusedWithinTimeout(t *testing.T) {
 	failUplinks(f.target, mpls, isp, lte)
 	f.RunFor(50 * time.Millisecond)
 	requestTime := f.Now
-	if reason := f.decisions[f.openFlow(toTarget, "voice")].Reason; reason != mesh.ReasonUnreachable || f.Now.Sub(requestTime) > 4*time.Second {
+	if reason := f.decisions[f.openFlow(toTarget, "voice")].Reason; reason != mesh.ReasonUnreachable ||
+		f.Now.Sub(requestTime) > 4*time.Second {
 		t.Errorf("reason %v after %v, expected %v within 4s", reason, f.Now.Sub(requestTime), mesh.ReasonUnreachable)
 	}
 }

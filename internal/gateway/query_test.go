@@ -12,7 +12,8 @@ import (
 func collectFleet(tb testing.TB, network *gatewaytest.Mesh, origin *gatewaytest.Node) (result *query.Fleet) {
 	tb.Helper()
 	origin.Queries().CollectFleet(network.Now, func(collected *query.Fleet) { result = collected })
-	if network.RunFor(2 * time.Second); result == nil {
+	network.RunFor(2 * time.Second)
+	if result == nil {
 		tb.Fatal("no result after 2s")
 	}
 	return result

@@ -61,13 +61,20 @@ func TestEditsUnderLiveFlows(t *testing.T) {
 	}{
 		"local uplink removed":  {operations: []string{"update site site-6 !uplinks.mpls"}, isExpected: avoidsMPLS},
 		"remote uplink removed": {operations: []string{"update site site-7 !uplinks.mpls"}, isExpected: avoidsMPLS},
-		"wired uplinks removed": {operations: []string{"update site site-6 !uplinks.mpls !uplinks.isp"}, isExpected: func(path mesh.Path) bool { return path.Local == lte }},
-		"transport forbidden":   {operations: []string{"update policy voice transports=[cellular]"}, isExpected: func(path mesh.Path) bool { return path.Local == lte }},
-		"relays removed":        {operations: []string{"update site site-1 !relay", "update site site-2 !relay"}, isRelayed: true, isExpected: avoidsRelays},
-		"relays forbidden":      {operations: []string{"update policy voice allow_relay=false"}, isRelayed: true, isExpected: avoidsRelays},
-		"region changed":        {operations: []string{"update site site-6 region=region-9"}},
-		"policy deleted":        {operations: []string{"delete policy voice"}},
-		"service deleted":       {operations: []string{"delete service service-1"}},
+		"wired uplinks removed": {
+			operations: []string{"update site site-6 !uplinks.mpls !uplinks.isp"},
+			isExpected: func(path mesh.Path) bool { return path.Local == lte },
+		},
+		"transport forbidden": {
+			operations: []string{"update policy voice transports=[cellular]"}, isExpected: func(path mesh.Path) bool { return path.Local == lte },
+		},
+		"relays removed": {
+			operations: []string{"update site site-1 !relay", "update site site-2 !relay"}, isRelayed: true, isExpected: avoidsRelays,
+		},
+		"relays forbidden": {operations: []string{"update policy voice allow_relay=false"}, isRelayed: true, isExpected: avoidsRelays},
+		"region changed":   {operations: []string{"update site site-6 region=region-9"}},
+		"policy deleted":   {operations: []string{"delete policy voice"}},
+		"service deleted":  {operations: []string{"delete service service-1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -84,12 +84,14 @@ func newReopenRun(t *testing.T, seed uint64) *reopenRun {
 		r.source.Impairments[index], r.target.Impairments[index] = addDelay(gatewaytest.StepDuration), addDelay(gatewaytest.StepDuration)
 	}
 	r.source.OnFlowEvent = func(event flow.Event) {
-		if r.ownedPaths[event.ID] = event.Decision.Path; event.Kind == flow.EventClosed || event.Decision.Path == (mesh.Path{}) {
+		r.ownedPaths[event.ID] = event.Decision.Path
+		if event.Kind == flow.EventClosed || event.Decision.Path == (mesh.Path{}) {
 			delete(r.ownedPaths, event.ID)
 		}
 	}
 	r.target.OnFlowEvent = func(event flow.Event) {
-		if r.boundPaths[event.ID] = event.Decision.Path.Reverse(r.target.Site.ID); event.Kind == flow.EventUnbound {
+		r.boundPaths[event.ID] = event.Decision.Path.Reverse(r.target.Site.ID)
+		if event.Kind == flow.EventUnbound {
 			delete(r.boundPaths, event.ID)
 		}
 	}
@@ -106,7 +108,8 @@ func (r *reopenRun) drawInventory() config.InventorySpec {
 	for index := range inventory.Sites {
 		site := &inventory.Sites[index]
 		natUplinks := site.Uplinks[lte:]
-		if site.Relay = index < reopenRelayCount; site.Relay {
+		site.Relay = index < reopenRelayCount
+		if site.Relay {
 			site.Uplinks, natUplinks = site.Uplinks[:lte], nil
 		} else if r.random.IntN(2) == 0 {
 			site.Uplinks = site.Uplinks[isp:]
@@ -158,10 +161,15 @@ func (r *reopenRun) planRelayFaults() {
 		survivorIndex %= 2
 	}
 	for index, relay := range r.Nodes[:reopenRelayCount] {
-		switch end := r.Nodes[reopenRelayCount+r.random.IntN(2)]; {
-		case index == survivorIndex || r.random.Float64() >= faultShare:
+		end := r.Nodes[reopenRelayCount+r.random.IntN(2)]
+		if index == survivorIndex || r.random.Float64() >= faultShare {
+			continue
+		}
+		switch {
 		case r.hasService && r.random.IntN(2) == 0:
-			r.addStep(time.Second, fmt.Sprintf("cut %s off from %s", relay.Site.Name, end.Site.Name), func() { relay.IsCutOffFrom = map[*gatewaytest.Node]bool{end: true} })
+			r.addStep(time.Second, fmt.Sprintf("cut %s off from %s", relay.Site.Name, end.Site.Name), func() {
+				relay.IsCutOffFrom = map[*gatewaytest.Node]bool{end: true}
+			})
 		default:
 			r.addStep(time.Second, "stop "+relay.Site.Name, func() {
 				relay.IsPaused = true
@@ -182,7 +190,8 @@ func (r *reopenRun) planEndFaults() {
 		r.planFault("outage of "+name, func() { failUplinks(node, 0, 1, 2) }, func() { failUplinks(node) })
 		isRestart := r.random.IntN(2) == 0
 		r.planFault(fmt.Sprintf("stop of %s (restart: %t)", name, isRestart), func() { node.IsPaused = true }, func() {
-			if node.IsPaused = false; isRestart {
+			node.IsPaused = false
+			if isRestart {
 				clear([]map[flow.ID]mesh.Path{r.ownedPaths, r.boundPaths}[index])
 				node.Restart(r.t)
 			}
@@ -227,7 +236,8 @@ func (r *reopenRun) expectRecovery() {
 			isBound := r.boundPaths[id] == path
 			isOpen := r.source.PassesNAT(path) && r.target.PassesNAT(path.Reverse(r.source.Site.ID)) && r.hasProbeArrived(healTime)
 			if r.Now.Sub(healTime) == maxReopenDelay && (!isBound || !isOpen) {
-				r.t.Errorf("%v after the faults, the flow on %+v has a binding: %t, and an open tunnel: %t; expected both", maxReopenDelay, path, isBound, isOpen)
+				r.t.Errorf("%v after the faults, the flow on %+v has a binding: %t, and an open tunnel: %t; expected both",
+					maxReopenDelay, path, isBound, isOpen)
 			}
 			return isBound && isOpen
 		})

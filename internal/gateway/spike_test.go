@@ -53,7 +53,8 @@ func TestStaggeredAnswersOfBusyPeerMoveNoFlow(t *testing.T) {
 		f.target.IsPaused = true
 		f.RunFor(pause)
 		f.target.IsPaused, f.target.Impairments[mpls] = false, addDelay(60*time.Millisecond)
-		if f.RunFor(time.Second); slices.ContainsFunc(f.moves, isFailover) {
+		f.RunFor(time.Second)
+		if slices.ContainsFunc(f.moves, isFailover) {
 			t.Errorf("pause %v: moves %+v, expected no failover", pause, f.moves)
 		}
 	}

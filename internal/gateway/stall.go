@@ -26,7 +26,8 @@ func (g *Gateway) detectStall(now mesh.Time) {
 
 // detectBacklog reports the stalls that detectStall misses: the gateway was busy, or the stall was shorter than a tick.
 func (g *Gateway) detectBacklog(now mesh.Time, datagram *mesh.Datagram) {
-	if waitTime := now.Sub(datagram.ArrivalTime); waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime && wire.IsUrgent(datagram.Payload) {
+	if waitTime := now.Sub(datagram.ArrivalTime); waitTime > backlogThreshold && datagram.ArrivalTime >= g.stallEndTime &&
+		wire.IsUrgent(datagram.Payload) {
 		g.reportStall(now, waitTime, StallCauseBacklog)
 	}
 }

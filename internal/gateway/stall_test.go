@@ -18,7 +18,9 @@ import (
 // requestFlow opens a flow of the policy "voice" at source and does not wait for its decision.
 func (f *fixture) requestFlow(destination mesh.Destination, rate units.Rate) flow.ID {
 	f.tb.Helper()
-	info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: destination, Policy: f.source.Config().Policies.ByName("voice"), Rate: rate})
+	info, err := f.source.Flows().Open(f.Now, flow.Request{
+		Destination: destination, Policy: f.source.Config().Policies.ByName("voice"), Rate: rate,
+	})
 	if err != nil {
 		f.tb.Fatalf("open a flow to %+v: %v", destination, err)
 	}
@@ -89,7 +91,9 @@ func testStallAfterFirstAnswer(t *testing.T, phase time.Duration) {
 		t.Fatal(err)
 	}
 	hasAnswered := func() bool {
-		return slices.ContainsFunc(f.source.ListPaths(f.Now, toTarget.Site), func(path steering.PathStatus) bool { return path.State == probe.StateAlive })
+		return slices.ContainsFunc(f.source.ListPaths(f.Now, toTarget.Site), func(path steering.PathStatus) bool {
+			return path.State == probe.StateAlive
+		})
 	}
 	f.source.IsCutOffFrom = nil
 	f.target.Impairments[mpls] = func(bool) (time.Duration, bool) { return 0, !hasAnswered() }

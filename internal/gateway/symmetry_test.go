@@ -14,7 +14,8 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-var restartSeedCount = flag.Uint64("restart-seeds", 30, "number of random restarts per path kind in TestRestartedPeerIsBoundWithinSecondAndRoundTrip")
+var restartSeedCount = flag.Uint64("restart-seeds", 30,
+	"number of random restarts per path kind in TestRestartedPeerIsBoundWithinSecondAndRoundTrip")
 
 // pathKind is how the only uplinks of source and target reach each other.
 type pathKind string

@@ -19,7 +19,8 @@ import (
 
 // newForgedUpdate returns the version after base, with the signature of signer in every replica's position.
 func newForgedUpdate(tb testing.TB, base *config.Config, signer mesh.SiteID) *wire.Update {
-	edit := configtest.SignEdit(tb, base, "uncommitted", configtest.NewOperation(tb, config.ActionSet, config.KindPolicy, "forged", "priority=0"))
+	edit := configtest.SignEdit(tb, base, "uncommitted",
+		configtest.NewOperation(tb, config.ActionSet, config.KindPolicy, "forged", "priority=0"))
 	next, err := base.Apply(edit)
 	if err != nil {
 		tb.Fatal(err)
@@ -35,17 +36,22 @@ func newForgedUpdate(tb testing.TB, base *config.Config, signer mesh.SiteID) *wi
 func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	probe := wire.Probe{
 		IsRequest: true, InUse: true, Rate: 7, NextInterval: time.Second, Version: 1, Echo: wire.Echo{IsValid: true},
-		Uplinks: wire.UplinkStatus{Down: mesh.AllUplinks}, Reports: []wire.Report{{Age: time.Second, Lower: 9}}, Withdrawals: []wire.Withdrawal{{State: 3}},
+		Uplinks: wire.UplinkStatus{Down: mesh.AllUplinks},
+		Reports: []wire.Report{{Age: time.Second, Lower: 9}}, Withdrawals: []wire.Withdrawal{{State: 3}},
 	}
 	var update wire.FlowUpdateWriter
 	update.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 9})
 	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowHandBack, wire.FlowClose} {
 		decision := wire.FlowDecision{Version: 1, Path: mesh.Path{Relay: 2}, Reason: mesh.ReasonWithinSLA}
-		update.AppendRecord(&wire.FlowRecord{Kind: kind, ID: 1 + uint64(kind), Decision: decision, Policy: 1, Service: 1, Rate: 1, Tuple: wire.FlowTuple{Protocol: 6}})
+		update.AppendRecord(&wire.FlowRecord{
+			Kind: kind, ID: 1 + uint64(kind), Decision: decision, Policy: 1, Service: 1, Rate: 1, Tuple: wire.FlowTuple{Protocol: 6},
+		})
 	}
 	relayed := wire.RelayedPacket{OtherLeg: mesh.Path{Site: 6}}
 	initiationHeader := wire.NewPacketHeader(wire.PacketInitiation, toTarget.Site, relayed.OtherLeg, mesh.Urgent)
-	relayed.Packet = wire.AppendSetupPacket(nil, initiationHeader, wire.VersionRange{Lowest: wire.MinVersion, Highest: wire.MaxVersion}, make([]byte, 64))
+	relayed.Packet = wire.AppendSetupPacket(nil, initiationHeader, wire.VersionRange{
+		Lowest: wire.MinVersion, Highest: wire.MaxVersion,
+	}, make([]byte, 64))
 	endpoint := base.Site(toTarget.Site).Uplinks[0].Endpoint
 	messages := [][]byte{
 		{byte(wire.MessagePing)}, {byte(wire.MessagePong)},
@@ -64,7 +70,8 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	for _, message := range []wire.ConfigMessage{
 		&wire.VersionQuery{Version: 1, Nonce: 1, Subscribe: true}, &wire.VersionReport{Version: 2, Nonce: 1},
 		&wire.UpdateRequest{}, &wire.UpdateNotice{Size: 1}, newForgedUpdate(tb, base, toTarget.Site),
-		&wire.RaftMessage{GroupID: 1, Data: []byte{8, 3}}, &wire.Bootstrap{RaftID: 1, Record: []byte{1}}, &wire.Eviction{RaftID: 1, GroupID: 1, Term: 9},
+		&wire.RaftMessage{GroupID: 1, Data: []byte{8, 3}},
+		&wire.Bootstrap{RaftID: 1, Record: []byte{1}}, &wire.Eviction{RaftID: 1, GroupID: 1, Term: 9},
 		&wire.VersionSignature{Version: 2, Signature: make([]byte, 64)},
 		&wire.ReplicaQuery{RequestID: 1, PrecedesEdit: true}, &wire.ReplicaStatus{Phase: wire.ReplicaVoter, Term: 9, Leader: 7},
 		&wire.EditRequest{RequestID: 1, Term: 9, Edit: []byte{1}}, &wire.LookupRequest{RequestID: 1, EditID: []byte("id")},
@@ -161,7 +168,9 @@ func TestForgedVersionIsRefusedAndDoesNotBlockCatchingUp(t *testing.T) {
 	failUplinks(f.source)
 	f.target.IsPaused = true // It would otherwise serve the committed version.
 	f.waitUntil(5*time.Second, "version 2", func() bool {
-		for _, message := range []wire.ConfigMessage{&wire.VersionReport{Version: math.MaxUint64}, &wire.UpdateNotice{Size: math.MaxUint32}, forged} {
+		for _, message := range []wire.ConfigMessage{
+			&wire.VersionReport{Version: math.MaxUint64}, &wire.UpdateNotice{Size: math.MaxUint32}, forged,
+		} {
 			f.sendToAll(f.target, wire.EncodeConfigMessage(message))
 		}
 		return f.source.Config().Version > 1

@@ -30,7 +30,9 @@ func TestOneRemoteFaultMarksNoUplinkDown(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			inventory := configtest.NewInventory(15)
-			inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband})
+			inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{
+				Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband,
+			})
 			setTrunk := func(index int, trunk trunk) {
 				site := &inventory.Sites[index]
 				site.Region, site.Uplinks[isp].Carrier, site.Uplinks = trunk.region, trunk.carrier, site.Uplinks[:lte]
@@ -69,7 +71,8 @@ func expectDownOnlyAfterUplinkFails(t *testing.T, f *fixture, offset time.Durati
 	for _, node := range nearPeers {
 		failUplinks(node, isp)
 	}
-	if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
+	f.RunFor(3 * time.Second)
+	if wasUplinkMarkedDown(f.source, isp) {
 		t.Errorf("offset %v: the isp uplink was declared down, although a peer answers on it", offset)
 		return
 	}
@@ -101,7 +104,8 @@ func TestUplinkTestWaitsForSlowerTunnelsOfNearestPeers(t *testing.T) {
 		for _, node := range peers {
 			failUplinks(node, isp)
 		}
-		if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
+		f.RunFor(3 * time.Second)
+		if wasUplinkMarkedDown(f.source, isp) {
 			t.Errorf("offset %v: the isp uplink was declared down, although every peer answers on it", offset)
 		}
 	}

@@ -100,7 +100,8 @@ func expectUplinkUpWithDistantPeer(t *testing.T, delay time.Duration) {
 		for _, node := range m.Nodes[:18] {
 			failUplinks(node, mpls, isp, lte)
 		}
-		if m.RunFor(3 * time.Second); wasUplinkMarkedDown(source, mpls) {
+		m.RunFor(3 * time.Second)
+		if wasUplinkMarkedDown(source, mpls) {
 			t.Errorf("offset %v: the mpls uplink was declared down, although a peer answers on it", offset)
 		}
 	}
@@ -110,7 +111,9 @@ func expectUplinkUpWithDistantPeer(t *testing.T, delay time.Duration) {
 func TestRemoteFailureLeavesUplinkUpWithOneWorkingTunnel(t *testing.T) {
 	// Only the last uplinks of source and target share a carrier and a region.
 	inventory := configtest.NewInventory(7)
-	inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband})
+	inventory.Carriers = append(inventory.Carriers, config.CarrierSpec{
+		Name: "isp-b", Network: "internet", Transport: policy.TransportBroadband,
+	})
 	source, target := &inventory.Sites[5], &inventory.Sites[6]
 	source.Region, source.Uplinks = target.Region, source.Uplinks[:lte]
 	source.Uplinks[isp].Carrier, target.Uplinks[lte].Carrier, target.Uplinks[lte].Metered = "isp-b", "isp-b", false
@@ -136,7 +139,8 @@ func TestRemoteFailureLeavesUplinkUpWithOneWorkingTunnel(t *testing.T) {
 				failUplinks(node, isp, lte)
 			}
 			failUplinks(f.target, testCase.failedUplink)
-			if f.RunFor(3 * time.Second); wasUplinkMarkedDown(f.source, isp) {
+			f.RunFor(3 * time.Second)
+			if wasUplinkMarkedDown(f.source, isp) {
 				t.Errorf("%s, offset %v: the isp uplink was declared down, although a peer answers on it", name, offset)
 			}
 		}
@@ -144,7 +148,9 @@ func TestRemoteFailureLeavesUplinkUpWithOneWorkingTunnel(t *testing.T) {
 }
 
 func wasUplinkMarkedDown(node *gatewaytest.Node, uplink mesh.UplinkIndex) bool {
-	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool { return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink })
+	return slices.ContainsFunc(node.Events, func(event gateway.Event) bool {
+		return event.Kind == gateway.EventUplinkDown && event.Uplink == uplink
+	})
 }
 
 // The peer does not know of the flow yet, so the interval between its probes is no silence.

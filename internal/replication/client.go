@@ -78,7 +78,8 @@ type client struct {
 
 func (c *client) startCall(now mesh.Time, next *call) {
 	if len(c.calls) >= maxConcurrentCalls {
-		next.onReply(now, &wire.ReplicaReply{Reason: fmt.Sprintf("%d requests to the replicas are already in progress on this gateway", maxConcurrentCalls)})
+		next.onReply(now,
+			&wire.ReplicaReply{Reason: fmt.Sprintf("%d requests to the replicas are already in progress on this gateway", maxConcurrentCalls)})
 		return
 	}
 	next.query.RequestID, next.startTime = c.drawRequestID(), now

@@ -175,7 +175,9 @@ func (c *cluster) newEdit(ifVersion uint64, changes ...string) *config.Edit {
 	c.editCount++
 	id := fmt.Sprintf("edit-%d", c.editCount)
 	operation := configtest.NewOperation(c.tb, config.ActionUpdate, config.KindPolicy, "payment", append(changes, "labels."+id+"=x")...)
-	edit, err := c.genesis.SignEdit(configtest.OperatorKey(), config.Edit{ID: config.EditID(id), IfVersion: ifVersion, Operations: []config.Operation{operation}})
+	edit, err := c.genesis.SignEdit(configtest.OperatorKey(), config.Edit{
+		ID: config.EditID(id), IfVersion: ifVersion, Operations: []config.Operation{operation},
+	})
 	if err != nil {
 		c.tb.Fatal(err)
 	}
@@ -242,7 +244,9 @@ func (n *node) queryReplicas() []replication.ReplicaStatus {
 func (n *node) vouchForDisk() error { return awaitResult(n, editTimeout, n.plane.Vouch) }
 
 func (n *node) restoreGroup(allowMissing bool) error {
-	return awaitResult(n, 20*time.Second, func(now mesh.Time, onResult func(mesh.Time, error)) { n.plane.Restore(now, allowMissing, onResult) })
+	return awaitResult(n, 20*time.Second, func(now mesh.Time, onResult func(mesh.Time, error)) {
+		n.plane.Restore(now, allowMissing, onResult)
+	})
 }
 
 // fetchVersions pages through the whole history, and returns the version that each edit produced.

@@ -105,7 +105,9 @@ func (p *Plane) LookUpEdit(now mesh.Time, id config.EditID, onResult func(now me
 // FetchHistory reads up to limit entries, from lastVersion (0: the newest) backwards. A page is
 // shorter if its entries are large, and empty if nothing older is kept. One proven replica suffices.
 // onResult is called as for SubmitEdit.
-func (p *Plane) FetchHistory(now mesh.Time, lastVersion uint64, limit int, onResult func(now mesh.Time, entries []HistoryEntry, err error)) {
+func (p *Plane) FetchHistory(
+	now mesh.Time, lastVersion uint64, limit int, onResult func(now mesh.Time, entries []HistoryEntry, err error),
+) {
 	fetch := &call{
 		newRequest: func(requestID uint64, _ *wire.ReplicaStatus) wire.ConfigMessage {
 			return &wire.HistoryRequest{RequestID: requestID, LastVersion: lastVersion, Limit: limit}

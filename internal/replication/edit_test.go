@@ -65,12 +65,14 @@ func TestInvalidEditIsRefusedBeforeCommit(t *testing.T) {
 	wronglySigned, err := config.ParseEdit(c.newEdit(0).Payload(), c.newEdit(0).Signature())
 	checkError(t, err, "")
 	for expectedReason, edit := range map[string]*config.Edit{
-		"cost":           c.newEdit(0, "cost=latency_ms +"),
-		"version":        c.newEdit(1),
-		"signature":      wronglySigned,
-		"truncated":      {ID: "unsigned"},
-		"absent":         configtest.SignEdit(t, c.genesis, "dangling", configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "absent")),
-		"other contents": configtest.SignEdit(t, c.genesis, "edit-1", configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "payment")),
+		"cost":      c.newEdit(0, "cost=latency_ms +"),
+		"version":   c.newEdit(1),
+		"signature": wronglySigned,
+		"truncated": {ID: "unsigned"},
+		"absent": configtest.SignEdit(t, c.genesis, "dangling",
+			configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "absent")),
+		"other contents": configtest.SignEdit(t, c.genesis, "edit-1",
+			configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "payment")),
 	} {
 		checkResult(t, c.branch().submitEdit(edit), refused, expectedReason)
 	}

@@ -25,7 +25,8 @@ func TestFormerEndpointsSurviveRestartWhenTheirEditReplacesTheLog(t *testing.T) 
 			observer, endpoints := c.nodes[6], []netip.AddrPort{c.genesis.Site(1).Uplinks[0].Endpoint}
 			moveEndpoint := func() {
 				endpoints = slices.Insert(endpoints, 0, netip.AddrPortFrom(endpoints[0].Addr(), endpoints[0].Port()+1))
-				operation := configtest.NewOperation(t, config.ActionUpdate, config.KindSite, "site-1", fmt.Sprint("uplinks.mpls.endpoint=", endpoints[0]))
+				operation := configtest.NewOperation(t, config.ActionUpdate, config.KindSite,
+					"site-1", fmt.Sprint("uplinks.mpls.endpoint=", endpoints[0]))
 				checkResult(t, c.branch().submitEdit(configtest.SignEdit(t, c.genesis, config.NewEditID(), operation)), acknowledged, "")
 				c.runFor(5 * time.Second)
 			}

@@ -76,7 +76,8 @@ func (s *faultSchedule) drawNodes(maxCount int) []*node {
 
 func (s *faultSchedule) injectFault() {
 	duration, target := s.drawDuration(5*time.Second), selectRandom(s, s.replicas())
-	if index := slices.IndexFunc(s.nodes, func(n *node) bool { return n.process != nil && n.plane.IsLeader() }); index >= 0 && s.random.IntN(3) == 0 {
+	if index := slices.IndexFunc(s.nodes, func(n *node) bool { return n.process != nil && n.plane.IsLeader() }); index >= 0 &&
+		s.random.IntN(3) == 0 {
 		target = s.nodes[index]
 	}
 	for _, n := range s.replicas() {
@@ -154,9 +155,13 @@ func (s *faultSchedule) startOperation(n *node) {
 }
 
 // recordOperation starts an operation. It is unknown, and may take effect at any later time, until it has another result.
-func (s *faultSchedule) recordOperation(n *node, edit *config.Edit, input clientInput, submit func(mesh.Time, *config.Edit, resultCallback)) {
+func (s *faultSchedule) recordOperation(
+	n *node, edit *config.Edit, input clientInput, submit func(mesh.Time, *config.Edit, resultCallback),
+) {
 	index := len(s.operations)
-	s.operations = append(s.operations, porcupine.Operation{Input: input, Call: int64(s.now), Output: replication.EditResult{}, Return: math.MaxInt64})
+	s.operations = append(s.operations, porcupine.Operation{
+		Input: input, Call: int64(s.now), Output: replication.EditResult{}, Return: math.MaxInt64,
+	})
 	n.wake(func(now mesh.Time) {
 		submit(now, edit, func(now mesh.Time, result replication.EditResult) {
 			s.recordResult(edit.ID, result)
@@ -233,7 +238,8 @@ func TestRandomFaultSchedulesAreLinearizable(t *testing.T) {
 			if !isLinearizable(s.operations, s.branch().fetchVersions()) {
 				t.Errorf("history is not linearizable: %+v", s.operations)
 			}
-			t.Logf("%d operations: %d acknowledged, %d refused, %d unknown", len(s.operations), len(s.acknowledged), len(s.refused), len(s.unknownEdits))
+			t.Logf("%d operations: %d acknowledged, %d refused, %d unknown",
+				len(s.operations), len(s.acknowledged), len(s.refused), len(s.unknownEdits))
 		})
 	}
 }
@@ -258,8 +264,10 @@ func TestLinearizabilityCheckRejectsAnomalies(t *testing.T) {
 		"lost edit":       newOperation(20, clientInput{editID: "lost"}, replication.EditResult{Outcome: acknowledged, Version: 3}),
 		"refused applied": newOperation(20, clientInput{editID: "second"}, replication.EditResult{Outcome: refused}),
 		"reversed order":  newOperation(0, clientInput{editID: "second"}, replication.EditResult{Outcome: acknowledged, Version: 3}),
-		"stale condition": newOperation(20, clientInput{editID: "second", ifVersion: 1}, replication.EditResult{Outcome: acknowledged, Version: 3}),
-		"stale look-up":   newOperation(20, clientInput{editID: "first", isLookup: true}, replication.EditResult{Reason: "not committed as of version 1"}),
+		"stale condition": newOperation(20, clientInput{editID: "second", ifVersion: 1},
+			replication.EditResult{Outcome: acknowledged, Version: 3}),
+		"stale look-up": newOperation(20, clientInput{editID: "first", isLookup: true},
+			replication.EditResult{Reason: "not committed as of version 1"}),
 	} {
 		if isLinearizable([]porcupine.Operation{first, anomaly}, versions) {
 			t.Errorf("%s: the history is accepted", name)

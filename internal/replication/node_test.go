@@ -81,7 +81,8 @@ func (n *node) newLogger() *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(n.cluster.tb.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: setVirtualTime})).With("site", n.site)
+	return slog.New(slog.NewTextHandler(n.cluster.tb.Output(),
+		&slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: setVirtualTime})).With("site", n.site)
 }
 
 // killNodes keeps the runtime directory, as SIGKILL does.
@@ -128,8 +129,11 @@ func (n *node) checkVersionOrder() {
 
 // wake runs call and then Advance, once the process is not paused, unless it has been killed.
 func (p *process) wake(call func(now mesh.Time)) {
-	switch c := p.node.cluster; {
-	case p.node.process != p:
+	c := p.node.cluster
+	if p.node.process != p {
+		return
+	}
+	switch {
 	case c.now < p.resumeTime:
 		c.schedule(p.resumeTime.Sub(c.now), func() { p.wake(call) })
 	default:

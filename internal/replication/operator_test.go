@@ -102,7 +102,8 @@ func (n *node) submitKeyChange() replication.EditResult {
 	c := n.cluster
 	c.editCount++
 	n.key = configtest.SiteKey(n.site + 1000)
-	operation := configtest.NewOperation(c.tb, config.ActionUpdate, config.KindSite, fmt.Sprint("site-", n.site), "public_key="+n.key.Public().String())
+	operation := configtest.NewOperation(c.tb, config.ActionUpdate, config.KindSite,
+		fmt.Sprint("site-", n.site), "public_key="+n.key.Public().String())
 	return c.branch().submitEdit(configtest.SignEdit(c.tb, c.genesis, config.EditID(fmt.Sprint("key-", c.editCount)), operation))
 }
 

@@ -92,12 +92,15 @@ func (p *Plane) ObservePeerVersion(now mesh.Time, site mesh.SiteID, version uint
 // HandleMessage processes a message of wire.ProtocolGossip or wire.ProtocolReplica, and drops a malformed one.
 func (p *Plane) HandleMessage(now mesh.Time, path mesh.Path, data []byte) {
 	message, err := wire.ParseConfigMessage(data)
-	switch {
-	case err != nil:
-	case wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip:
+	if err != nil {
+		return
+	}
+	if wire.MessageType(data[0]).Protocol() == wire.ProtocolGossip {
 		p.gossip.HandleMessage(now, path.Site, message)
-	case p.client.handleMessage(now, path.Site, message):
-	case p.replica != nil:
+		return
+	}
+	isHandled := p.client.handleMessage(now, path.Site, message)
+	if !isHandled && p.replica != nil {
 		p.replica.HandleMessage(now, path.Site, message)
 	}
 }

@@ -59,7 +59,8 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.
 	if m.signalBackoff.servesFlows(now) || (p.setup != nil && p.setup.handshake.backoff.servesFlows(now)) {
 		delay, backupCount = flowBackupDelay, flowBackupCount
 	}
-	if m.firstSignalTime = cmp.Or(m.firstSignalTime, now); now.Sub(m.firstSignalTime) < delay {
+	m.firstSignalTime = cmp.Or(m.firstSignalTime, now)
+	if now.Sub(m.firstSignalTime) < delay {
 		return relays
 	}
 	m.backupRound++

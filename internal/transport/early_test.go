@@ -31,7 +31,8 @@ func TestEarlyMessagesArriveWithTheResponse(t *testing.T) {
 		sender.requestEcho(pathToBranchB)
 		network.runFor(roundTrip*3/2 + responseDelay)
 		if len(receiver.received) != 2 || len(sender.restarts) != 0 {
-			t.Errorf("response delay %v: %d messages and %d restarts, expected 2 messages before the restart is proven", responseDelay, len(receiver.received), len(sender.restarts))
+			t.Errorf("response delay %v: %d messages and %d restarts, expected 2 messages before the restart is proven",
+				responseDelay, len(receiver.received), len(sender.restarts))
 		}
 	}
 }

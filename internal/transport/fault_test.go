@@ -64,7 +64,8 @@ func runFaultSchedule(t *testing.T, seed uint64) {
 		}
 		unreportedCounts := maps.Clone(restartCounts)
 		for _, site := range node.restarts {
-			if unreportedCounts[site]--; unreportedCounts[site] < 0 {
+			unreportedCounts[site]--
+			if unreportedCounts[site] < 0 {
 				t.Errorf("site %d reported more than the %d restarts of site %d", node.site, restartCounts[site], site)
 			}
 		}

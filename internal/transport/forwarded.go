@@ -41,7 +41,9 @@ func (s *forwardedSet) recordMessage(now mesh.Time, inboundLeg, outboundLeg mesh
 
 // takeMessages empties s and returns its messages, oldest first.
 func (s *forwardedSet) takeMessages() []*forwardedMessage {
-	messages := slices.SortedFunc(maps.Values(s.messages), func(a, b *forwardedMessage) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
+	messages := slices.SortedFunc(maps.Values(s.messages), func(a, b *forwardedMessage) int {
+		return cmp.Compare(a.sequenceNumber, b.sequenceNumber)
+	})
 	s.messages, s.peakLength = nil, 0
 	return messages
 }

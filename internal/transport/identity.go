@@ -60,7 +60,8 @@ func (s *staticSecret) computeTag(authenticated []byte) []byte {
 func (i *identity) newNoiseState(secret *staticSecret, id wire.HandshakeID, isInitiator bool) (*noise.HandshakeState, error) {
 	prologue := append(append([]byte("pathmesh"), wire.FirstNegotiatedVersion), i.meshID[:]...)
 	noiseConfig := noise.Config{
-		CipherSuite:   noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, staticKey: i.key.Private, secret: secret}, noise.CipherAESGCM, noise.HashSHA256),
+		CipherSuite: noise.NewCipherSuite(&keyExchange{DHFunc: noise.DH25519, staticKey: i.key.Private, secret: secret},
+			noise.CipherAESGCM, noise.HashSHA256),
 		Random:        rand.Reader, // a seeded generator would keep the past keys recoverable from memory
 		Pattern:       noise.HandshakeIK,
 		Initiator:     isInitiator,

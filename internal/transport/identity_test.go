@@ -18,7 +18,8 @@ func TestKeyExchangeMatchesNoiseLibrary(t *testing.T) {
 			t.Fatalf("public key %x, expected %x (error %v)", pair.Public, expectedPair.Public, err)
 		}
 		expectedSecret, expectedErr := noise.DH25519.DH(privateKey, publicKey)
-		if secret, err := computeSharedSecret(privateKey, publicKey); !bytes.Equal(secret, expectedSecret) || (err == nil) != (expectedErr == nil) {
+		if secret, err := computeSharedSecret(privateKey, publicKey); !bytes.Equal(secret, expectedSecret) ||
+			(err == nil) != (expectedErr == nil) {
 			t.Fatalf("shared secret %x and error %v, expected %x and %v", secret, err, expectedSecret, expectedErr)
 		}
 	})

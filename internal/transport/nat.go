@@ -86,8 +86,11 @@ func (t *Transport) repeatSignals(now mesh.Time, p *peer) {
 		return
 	}
 	for path, tunnel := range p.allTunnels() {
-		switch m := tunnel.mapping; {
-		case !p.setup.blockedTunnels.contains(path):
+		m := tunnel.mapping
+		if !p.setup.blockedTunnels.contains(path) {
+			continue
+		}
+		switch {
 		case m == nil || p.current == nil || !m.signalBackoff.servesFlows(now):
 			p.setup.blockedTunnels = p.setup.blockedTunnels.without(path)
 		case m.signalBackoff.tryAttempt(now, t.durations.getRetryInterval(now)):
@@ -171,7 +174,9 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []
 
 // sendSignalRequest sends request to relay from uplink, so that the relay sees that uplink's public endpoint.
 // It uses a tunnel that is known to work, or else all of them, or a random one for a routine request. It reports whether there is any.
-func (t *Transport) sendSignalRequest(now mesh.Time, relay *peer, uplink mesh.UplinkIndex, urgency mesh.Urgency, request []byte) (isSent bool) {
+func (t *Transport) sendSignalRequest(
+	now mesh.Time, relay *peer, uplink mesh.UplinkIndex, urgency mesh.Urgency, request []byte,
+) (isSent bool) {
 	isFromUplink := func(path mesh.Path) bool { return path.Local == uplink }
 	paths := make([]mesh.Path, 0, mesh.MaxUplinks)
 	for path := range relay.allTunnels() {
@@ -244,8 +249,10 @@ func (t *Transport) handleEndpointChange(now mesh.Time, from *arrival, message [
 	uplink.publicEndpoint, uplink.rebindTime = endpoint, now
 	for _, p := range t.peers.ListValues() {
 		for path, tunnel := range p.allTunnels() {
+			if path.Local != from.path.Local || path == from.path || p.current == nil || !isRecent(now, tunnel.receiveTime, rebindActivityWindow) {
+				continue
+			}
 			switch {
-			case path.Local != from.path.Local || path == from.path || p.current == nil || !isRecent(now, tunnel.receiveTime, rebindActivityWindow):
 			case tunnel.isDynamic():
 				t.punchHole(now, p, path)
 			default:

@@ -16,7 +16,8 @@ func (n *testNetwork) measureRecovery(site mesh.SiteID, path mesh.Path, interval
 	node, startTime := n.getNode(site), n.now
 	node.received = nil
 	n.runPeriodically(5*time.Second, interval, func() {
-		if node.requestEcho(path); background != nil && n.now.Sub(startTime)%time.Second == 0 {
+		node.requestEcho(path)
+		if background != nil && n.now.Sub(startTime)%time.Second == 0 {
 			background()
 		}
 	})
@@ -150,7 +151,8 @@ func TestSignalsBackOff(t *testing.T) {
 	}{{20 * time.Millisecond, false, 13}, {time.Second, false, 7}, {20 * time.Millisecond, true, 41}, {time.Second, true, 40}} {
 		branch.hasFlows = step.hasFlows
 		if count := countSignals(step.interval); count != step.expectedCount {
-			t.Errorf("sent %d signals in 16 s for a failed tunnel with a Send every %v (flows: %t), expected %d", count, step.interval, step.hasFlows, step.expectedCount)
+			t.Errorf("sent %d signals in 16 s for a failed tunnel with a Send every %v (flows: %t), expected %d",
+				count, step.interval, step.hasFlows, step.expectedCount)
 		}
 	}
 }

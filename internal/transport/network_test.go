@@ -168,7 +168,8 @@ func (n *testNetwork) runFor(duration time.Duration) {
 				next = min(next, max(node.NextDeadline(), n.now+1))
 			}
 		}
-		if n.now = min(next, endTime); next > endTime {
+		n.now = min(next, endTime)
+		if next > endTime {
 			return
 		}
 		for len(n.inFlight) > 0 && n.inFlight[0].arrivalTime <= n.now {
@@ -211,7 +212,9 @@ func (n *testNetwork) deliverPacket(packet *testPacket) {
 		return
 	}
 	link.packetCount++
-	link.node.Receive(n.now, mesh.Datagram{Uplink: link.index, Remote: packet.source, Payload: bytes.Clone(packet.payload), ArrivalTime: n.now})
+	link.node.Receive(n.now, mesh.Datagram{
+		Uplink: link.index, Remote: packet.source, Payload: bytes.Clone(packet.payload), ArrivalTime: n.now,
+	})
 }
 
 // recordPackets appends every packet that is sent from now on to the result.
@@ -255,7 +258,8 @@ func (n *testNetwork) measureEcho(site mesh.SiteID, path mesh.Path) time.Duratio
 	node, startTime := n.getNode(site), n.now
 	node.requestEcho(path)
 	for slices.Contains(node.unanswered, path) {
-		if n.runFor(time.Millisecond); n.now.Sub(startTime) > 5*time.Second {
+		n.runFor(time.Millisecond)
+		if n.now.Sub(startTime) > 5*time.Second {
 			n.tb.Fatalf("site %d has no echo reply on %+v after 5 s; counters %+v", site, path, node.Counters())
 		}
 	}
@@ -263,7 +267,8 @@ func (n *testNetwork) measureEcho(site mesh.SiteID, path mesh.Path) time.Duratio
 }
 
 func (n *testNetwork) applyOperation(action config.Action, site mesh.SiteID, changes ...string) {
-	n.config = configtest.Apply(n.tb, n.config, configtest.NewOperation(n.tb, action, config.KindSite, fmt.Sprintf("site-%d", site), changes...))
+	n.config = configtest.Apply(n.tb, n.config,
+		configtest.NewOperation(n.tb, action, config.KindSite, fmt.Sprintf("site-%d", site), changes...))
 	for _, node := range n.nodes {
 		node.SetConfig(n.now, n.config)
 	}
@@ -322,7 +327,8 @@ func (node *testNode) SendDatagram(datagram mesh.Datagram) {
 	if isHopLimited {
 		return
 	}
-	packet := &testPacket{sender: link, source: link.endpoint, destination: datagram.Remote, payload: bytes.Clone(datagram.Payload), arrivalTime: n.now.Add(link.delay)}
+	packet := &testPacket{sender: link, source: link.endpoint, destination: datagram.Remote, payload: bytes.Clone(
+		datagram.Payload), arrivalTime: n.now.Add(link.delay)}
 	if target := n.uplinks[datagram.Remote]; target != nil {
 		packet.arrivalTime = packet.arrivalTime.Add(target.delay)
 	}

@@ -29,7 +29,9 @@ func TestFirstContactNeedsOnlyThePathsUplinksAndOneRelay(t *testing.T) {
 			network := newTestNetwork(t)
 			network.connectHomeRelays()
 			network.getNode(relayB).Transport = nil
-			for site, survivor := range map[mesh.SiteID]mesh.UplinkIndex{testCase.source: testCase.path.Local, testCase.path.Site: testCase.path.Remote} {
+			for site, survivor := range map[mesh.SiteID]mesh.UplinkIndex{
+				testCase.source: testCase.path.Local, testCase.path.Site: testCase.path.Remote,
+			} {
 				for _, link := range network.getNode(site).links {
 					link.isDown = link.index != survivor
 				}
@@ -123,7 +125,9 @@ func TestRelayForwardsOnlyValidRequests(t *testing.T) {
 		network := newTestNetwork(t)
 		firstLeg := mesh.Path{Site: testCase.forwarder}
 		network.measureEcho(branchA, firstLeg)
-		packet := wire.AppendSessionHeader(nil, wire.SessionHeader{PacketHeader: wire.PacketHeader{Type: wire.PacketControl, Sender: testCase.claimedSender}})
+		packet := wire.AppendSessionHeader(nil, wire.SessionHeader{
+			PacketHeader: wire.PacketHeader{Type: wire.PacketControl, Sender: testCase.claimedSender},
+		})
 		request := wire.AppendRelayedPacket(nil, wire.MessageRelayRequest, wire.RelayedPacket{OtherLeg: testCase.secondLeg, Packet: packet})
 		network.getNode(branchA).Send(network.now, firstLeg, mesh.Urgent, request)
 		network.runFor(roundTrip)

@@ -40,7 +40,8 @@ func (t *Transport) handleFragment(now mesh.Time, p *peer, from *arrival, messag
 	}
 	deliveredIDs, complete := &t.ensureTransfers(p).deliveredIDs, fragment.Data
 	if fragment.MessageSize > wire.FragmentSize && !deliveredIDs.contains(fragment.MessageID) {
-		if complete = t.reassembleMessage(now, p, from.path, fragment); complete == nil {
+		complete = t.reassembleMessage(now, p, from.path, fragment)
+		if complete == nil {
 			return nil
 		}
 	}
@@ -84,7 +85,8 @@ func (t *Transport) ensureReassembly(p *peer, id uint64, size int) *reassembly {
 		}
 		peerSize += r.size
 	}
-	if len(p.transfers.inbound) >= maxMessageIDSpan || peerSize > maxPeerReassemblySize || t.reliable.reassemblySize+size > maxTotalReassemblySize {
+	if len(p.transfers.inbound) >= maxMessageIDSpan || peerSize > maxPeerReassemblySize ||
+		t.reliable.reassemblySize+size > maxTotalReassemblySize {
 		return nil
 	}
 	created := &reassembly{id: id, size: size}

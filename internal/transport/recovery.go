@@ -15,13 +15,17 @@ type recoveryRetry struct {
 
 // retryRecovery repeats the initiation of a recovery or, once the response has arrived, the confirmation.
 func (t *Transport) retryRecovery(now mesh.Time, p *peer) {
-	switch retry := &p.setup.recoveryRetry; {
-	case retry.remainingCount == 0:
+	retry := &p.setup.recoveryRetry
+	if retry.remainingCount == 0 {
+		return
+	}
+	switch {
 	case p.isSessionLive(now):
 		retry.remainingCount = 0
 	case p.setup.handshake.recovery != nil: // The previous attempt is waiting for the handshake budget.
 		retry.attemptTime = now
-	case now.Sub(retry.attemptTime) >= minRetryInterval && t.isValidPath(retry.from.path) && t.recoveryBudget.takeToken(now, recoveriesPerSecond, recoveryBurst):
+	case now.Sub(retry.attemptTime) >= minRetryInterval && t.isValidPath(retry.from.path) &&
+		t.recoveryBudget.takeToken(now, recoveriesPerSecond, recoveryBurst):
 		retry.attemptTime = now
 		retry.remainingCount--
 		if p.current != nil && !p.current.hasReceived && p.getInitiation() == nil {

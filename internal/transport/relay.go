@@ -52,7 +52,8 @@ func (t *Transport) encodeRelayMessage(messageType wire.MessageType, otherLeg me
 func (t *Transport) relayHandshakePacket(now mesh.Time, path mesh.Path, packet []byte) {
 	relay := t.ensurePeer(now, path.Relay)
 	t.prepareTunnel(now, relay, path.FirstLeg())
-	t.sendSetupMessage(now, relay, path.FirstLeg(), wire.GetUrgency(packet), t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+	t.sendSetupMessage(now, relay, path.FirstLeg(), wire.GetUrgency(packet),
+		t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
 }
 
 // sendSetupMessage sends a relay message that holds a handshake packet or a signal on the direct path.
@@ -89,7 +90,8 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 	header, ok := wire.ParsePacketHeader(relayed.Packet)
 	needsSession := !header.Type.IsHandshake() && messageType != wire.MessageSignalRequest
 	if !ok || !from.isDirect() || (needsSession && isFromEnvelope) {
-		return fmt.Errorf("%w: relay message type %d cannot hold packet type %d on path %+v", wire.ErrMalformed, messageType, header.Type, from.path)
+		return fmt.Errorf("%w: relay message type %d cannot hold packet type %d on path %+v",
+			wire.ErrMalformed, messageType, header.Type, from.path)
 	}
 	switch {
 	case messageType == wire.MessageRelayDelivery:

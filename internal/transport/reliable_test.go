@@ -111,7 +111,8 @@ func TestMessagesFindTheSurvivingRoute(t *testing.T) {
 				sender.SendToSite(network.now, branchB, mesh.Routine, unreliable)
 				network.runFor(roundTrip)
 				if receiver.countCopies(reliable) != 1 || receiver.countCopies(unreliable) != 1 {
-					t.Errorf("received %d reliable and %d unreliable messages, expected 1 of each", receiver.countCopies(reliable), receiver.countCopies(unreliable))
+					t.Errorf("received %d reliable and %d unreliable messages, expected 1 of each",
+						receiver.countCopies(reliable), receiver.countCopies(unreliable))
 				}
 			})
 		}
@@ -123,7 +124,9 @@ func TestSendToSiteLeavesFailedRoute(t *testing.T) {
 	network.measureEcho(branchA, pathToBranchB)
 	sender := network.getNode(branchA)
 	sender.links[0].isDown = true
-	network.runPeriodically(time.Second, 100*time.Millisecond, func() { sender.SendToSite(network.now, branchB, mesh.Routine, []byte{oneWay}) })
+	network.runPeriodically(time.Second, 100*time.Millisecond, func() {
+		sender.SendToSite(network.now, branchB, mesh.Routine, []byte{oneWay})
+	})
 	if count := len(network.getNode(branchB).received); count < 5 {
 		t.Errorf("received %d of 10 messages, expected at least 5", count)
 	}
@@ -190,8 +193,10 @@ func TestPartitionLeavesNoBacklog(t *testing.T) {
 	network.runFor(reassemblyTimeout + expiryInterval)
 	network.filter = nil
 	network.measureEcho(branchA, pathToBranchB)
-	if count := sender.Counters().AbandonedMessages; count != messageCount || len(receiver.received) != 0 || receiver.reliable.reassemblySize != 0 {
-		t.Errorf("%d messages abandoned, %d delivered, %d bytes in reassembly; expected %d, 0, 0", count, len(receiver.received), receiver.reliable.reassemblySize, messageCount)
+	if count := sender.Counters().AbandonedMessages; count != messageCount || len(receiver.received) != 0 ||
+		receiver.reliable.reassemblySize != 0 {
+		t.Errorf("%d messages abandoned, %d delivered, %d bytes in reassembly; expected %d, 0, 0",
+			count, len(receiver.received), receiver.reliable.reassemblySize, messageCount)
 	}
 }
 

@@ -98,7 +98,8 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 		return nil, nil, err
 	}
 	keyID := t.allocateKeyID(p)
-	response, receiveState, sendState, err := noiseState.WriteMessage(wire.AppendHandshakeID(nil, received.ID), t.encodeSessionParameters(keyID))
+	response, receiveState, sendState, err := noiseState.WriteMessage(wire.AppendHandshakeID(nil, received.ID),
+		t.encodeSessionParameters(keyID))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -114,7 +115,9 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 	if isAnswered || !t.isValidPath(from.path) {
 		return false
 	}
-	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{path: from.path, source: from.source, packetType: packetType, time: now})
+	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{
+		path: from.path, source: from.source, packetType: packetType, time: now,
+	})
 	packet := t.sealSetupPacket(nil, p, from.path, packetType, mesh.Urgent, body)
 	if from.path.IsRelayed() {
 		t.relayHandshakePacket(now, from.path, packet)

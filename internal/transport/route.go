@@ -66,7 +66,8 @@ func (t *Transport) SendToSite(now mesh.Time, site mesh.SiteID, urgency mesh.Urg
 func (t *Transport) learnRoute(now mesh.Time, p *peer, from *arrival, isAnswer bool) {
 	route := &p.route
 	endsDiscovery := isAnswer && p.setup != nil && p.setup.discovery != discovery{}
-	if from.path != route.path && !endsDiscovery && isRecent(now, route.receiveTime, livenessWindow) && (isAnswer || t.isMetered(p, from.path)) {
+	if from.path != route.path && !endsDiscovery && isRecent(now, route.receiveTime, livenessWindow) &&
+		(isAnswer || t.isMetered(p, from.path)) {
 		return
 	}
 	*route = learnedRoute{path: from.path, receiveTime: from.time}

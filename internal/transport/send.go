@@ -78,7 +78,9 @@ func (t *Transport) sendDatagram(p *peer, path mesh.Path, endpoint netip.AddrPor
 }
 
 // sealSetupPacket appends a setup packet for path to buffer. p must have its static secret.
-func (t *Transport) sealSetupPacket(buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, urgency mesh.Urgency, body []byte) []byte {
+func (t *Transport) sealSetupPacket(
+	buffer []byte, p *peer, path mesh.Path, packetType wire.PacketType, urgency mesh.Urgency, body []byte,
+) []byte {
 	packet := wire.AppendSetupPacket(buffer, wire.NewPacketHeader(packetType, t.site, path, urgency), t.versions, body)
 	return append(packet, p.secret.computeTag(packet)...)
 }

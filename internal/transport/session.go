@@ -214,6 +214,7 @@ func (t *Transport) confirmSession(now mesh.Time, p *peer, s *session) (hasResta
 	case s == p.current:
 		p.cancelHandshake()
 	case s != p.unconfirmed:
+		return false
 	case p.current != nil && p.current.creationTime > s.creationTime && p.bootNonce == s.keys.PeerBootNonce:
 		// The packet was delayed past a later handshake.
 		p.unconfirmed = nil

@@ -32,7 +32,8 @@ func TestSimultaneousInitiationsYieldOneSession(t *testing.T) {
 		network.runFor(3 * roundTrip)
 		for _, node := range []*testNode{first, second} {
 			if count := node.Counters().Handshakes; count != 1 || len(node.unanswered) != 0 {
-				t.Errorf("offset %v: site %d has %d sessions and %d unanswered requests, expected 1 and 0", offset, node.site, count, len(node.unanswered))
+				t.Errorf("offset %v: site %d has %d sessions and %d unanswered requests, expected 1 and 0",
+					offset, node.site, count, len(node.unanswered))
 			}
 		}
 	}
@@ -74,7 +75,8 @@ func TestKeyRotationLosesNoPacket(t *testing.T) {
 	network.runFor(3 * time.Second)
 	for _, node := range []*testNode{first, second} {
 		if count := node.Counters().Handshakes; count < 4 || count > 7 || len(node.received) != sentCount || len(node.restarts) != 0 {
-			t.Errorf("site %d: %d sessions, %d messages, %d restarts; expected 4 to 7, %d, 0", node.site, count, len(node.received), len(node.restarts), sentCount)
+			t.Errorf("site %d: %d sessions, %d messages, %d restarts; expected 4 to 7, %d, 0",
+				node.site, count, len(node.received), len(node.restarts), sentCount)
 		}
 	}
 }
@@ -99,7 +101,8 @@ func TestRestartIsRepairedAndReportedOnce(t *testing.T) {
 			network := newConnectedTestNetwork(t, testCase.source, testCase.path)
 			network.getNode(testCase.path.Site).startProcess()
 			elapsed := network.measureRecovery(testCase.source, testCase.path, 200*time.Millisecond, nil)
-			if restarts := network.getNode(testCase.source).restarts; elapsed > time.Second || !slices.Equal(restarts, []mesh.SiteID{testCase.path.Site}) {
+			if restarts := network.getNode(testCase.source).restarts; elapsed > time.Second ||
+				!slices.Equal(restarts, []mesh.SiteID{testCase.path.Site}) {
 				t.Errorf("recovered after %v with restarts %v, expected at most 1s and site %d", elapsed, restarts, testCase.path.Site)
 			}
 		})
@@ -178,7 +181,8 @@ func TestConfigurationChangeEndsSession(t *testing.T) {
 			if network.config.Site(officeA) != nil {
 				office.key = replacementKey
 				office.startProcess()
-				if network.measureEcho(officeA, path); len(branch.restarts) != 1 {
+				network.measureEcho(officeA, path)
+				if len(branch.restarts) != 1 {
 					t.Errorf("new key caused %d restart reports, expected 1", len(branch.restarts))
 				}
 			}
@@ -212,7 +216,9 @@ func TestRecordedAndCorruptedPacketsHaveNoEffect(t *testing.T) {
 	initialSession := receiver.peers.Get(branchA).current
 	for _, packet := range *packets {
 		deliverVariant := func(payload []byte) {
-			network.deliverPacket(&testPacket{source: netip.MustParseAddrPort("127.9.9.9:9"), destination: receiver.links[0].endpoint, payload: payload})
+			network.deliverPacket(&testPacket{
+				source: netip.MustParseAddrPort("127.9.9.9:9"), destination: receiver.links[0].endpoint, payload: payload,
+			})
 		}
 		deliverVariant(packet.payload)
 		for bit := range 8 * len(packet.payload) {
@@ -224,7 +230,8 @@ func TestRecordedAndCorruptedPacketsHaveNoEffect(t *testing.T) {
 	}
 	network.runFor(time.Second)
 	if len(receiver.received) != 0 || len(receiver.restarts) != 0 || receiver.peers.Get(branchA).current != initialSession {
-		t.Errorf("%d messages and %d restarts were reported, expected none and an unchanged session", len(receiver.received), len(receiver.restarts))
+		t.Errorf("%d messages and %d restarts were reported, expected none and an unchanged session",
+			len(receiver.received), len(receiver.restarts))
 	}
 	if elapsed := network.measureEcho(branchB, pathToBranchA); elapsed != roundTrip {
 		t.Errorf("echo took %v, expected %v", elapsed, roundTrip)
@@ -254,7 +261,9 @@ func TestAnswersToUnknownSessionsAreBounded(t *testing.T) {
 	header := wire.AppendSessionHeader(nil, wire.SessionHeader{PacketHeader: wire.PacketHeader{Type: wire.PacketControl, Sender: branchA}})
 	for port := range uint16(2 * recoveryBurst) {
 		source := netip.AddrPortFrom(netip.MustParseAddr("127.9.9.9"), port+1)
-		network.deliverPacket(&testPacket{source: source, destination: receiver.links[0].endpoint, payload: slices.Concat(header, make([]byte, 32))})
+		network.deliverPacket(&testPacket{
+			source: source, destination: receiver.links[0].endpoint, payload: slices.Concat(header, make([]byte, 32)),
+		})
 	}
 	if count := receiver.Counters().SentPackets; count != recoveryBurst || receiver.lastHandshakeID.Sequence != 1 {
 		t.Errorf("sent %d copies of %d initiations, expected %d of 1", count, receiver.lastHandshakeID.Sequence, recoveryBurst)

@@ -84,7 +84,9 @@ func (t *Transport) SendReliable(now mesh.Time, site mesh.SiteID, message []byte
 		transfers.outbound = slices.Delete(transfers.outbound, 0, 1)
 		t.counters.AbandonedMessages++
 	}
-	created := &transfer{id: transfers.nextMessageID, message: message, sendTimes: make([]mesh.Time, countFragments(len(message))), progressTime: now}
+	created := &transfer{
+		id: transfers.nextMessageID, message: message, sendTimes: make([]mesh.Time, countFragments(len(message))), progressTime: now,
+	}
 	transfers.outbound = append(transfers.outbound, created)
 	transfers.nextMessageID++
 	t.reliable.messageCount++

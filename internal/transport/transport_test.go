@@ -69,7 +69,9 @@ type synchronousLink struct {
 func (l *synchronousLink) SendDatagram(datagram mesh.Datagram) {
 	target, now := l.network.uplinks[datagram.Remote], l.network.now
 	payload := append(l.buffer[:0], datagram.Payload...)
-	target.node.Receive(now, mesh.Datagram{Uplink: target.index, Remote: l.links[datagram.Uplink].endpoint, Payload: payload, ArrivalTime: now})
+	target.node.Receive(now, mesh.Datagram{
+		Uplink: target.index, Remote: l.links[datagram.Uplink].endpoint, Payload: payload, ArrivalTime: now,
+	})
 }
 
 func (l *synchronousLink) HandleMessage(_, _ mesh.Time, _ mesh.Path, _ []byte) { l.messageCount++ }
@@ -86,7 +88,8 @@ func newMessageSender(tb testing.TB, path mesh.Path, size int) func() {
 	sender, receiver, message := links[branchA], links[path.Site], network.newMessage(size)
 	return func() {
 		receiver.messageCount = 0
-		if sender.Send(network.now, path, mesh.Routine, message); receiver.messageCount != 1 {
+		sender.Send(network.now, path, mesh.Routine, message)
+		if receiver.messageCount != 1 {
 			tb.Fatalf("received %d messages, expected 1", receiver.messageCount)
 		}
 	}
@@ -137,7 +140,8 @@ func BenchmarkHubRestart(b *testing.B) {
 			office.requestEcho(mesh.Path{Site: relayA, Remote: 1})
 		}
 		for slices.ContainsFunc(offices, func(office *testNode) bool { return len(office.unanswered) > 0 }) {
-			if network.runFor(tickInterval); network.now.Sub(startTime) > time.Minute {
+			network.runFor(tickInterval)
+			if network.now.Sub(startTime) > time.Minute {
 				b.Fatal("peers are not connected after 1 minute")
 			}
 		}

@@ -83,7 +83,8 @@ func (p *peer) configureTunnels(local *config.Site) {
 		}
 		p.validTunnels = p.validTunnels.with(path)
 		tunnel := p.getTunnel(path)
-		if tunnel.endpoint = remote.Endpoint; !isPublic(remote) {
+		tunnel.endpoint = remote.Endpoint
+		if !isPublic(remote) {
 			tunnel.mapping = new(mapping)
 		}
 	}

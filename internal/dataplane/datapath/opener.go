@@ -92,7 +92,9 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 
 // openPacket authenticates packet and appends the decryption of packet[ciphertextOffset:] to buffer.
 // It returns the packet's stream, or nil. Only an authenticated packet creates state.
-func (o *Opener) openPacket(buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int) ([]byte, *stream) {
+func (o *Opener) openPacket(
+	buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int,
+) ([]byte, *stream) {
 	key := streamKey{path: path, packetType: header.Type}
 	keys, stream := o.codec.findStream(key, header.KeyID)
 	if keys == nil {

@@ -115,8 +115,11 @@ func (s *Sealer) Seal(buffer, payload []byte) []byte {
 	packet[headerEnd-1] |= s.legClass << legPriorityShift
 	if s.endToEnd == nil {
 		packet = append(packet, payload...)
-	} else if packet = s.appendEncrypted(packet, payload); len(packet) == headerEnd {
-		return buffer
+	} else {
+		packet = s.appendEncrypted(packet, payload)
+		if len(packet) == headerEnd {
+			return buffer
+		}
 	}
 	s.nonce = wire.NewNonce(s.leg.packetType, s.leg.path, counter)
 	return s.leg.keys.SendCipher.Seal(packet, s.nonce[:], nil, packet[len(buffer):])

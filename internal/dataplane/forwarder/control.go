@@ -202,7 +202,8 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	latest, previous := e.activity, e.control.visitedActivity
 	e.otherSender = 0
 	e.mutex.Unlock()
-	if e.control.visitedActivity = latest; latest != previous {
+	e.control.visitedActivity = latest
+	if latest != previous {
 		e.control.activityTime = now
 	}
 	if e.isDenied {
@@ -218,8 +219,10 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	isEvictable := now.Sub(e.control.activityTime) >= pressureIdleTimeout && f.cache.quotas.getPressure(e.owner) >= requiredPressure
 	// The flow exists and the rate is within range, so the table's methods cannot fail.
+	if info.Decision.Reason == mesh.ReasonPending {
+		return
+	}
 	switch {
-	case info.Decision.Reason == mesh.ReasonPending:
 	case info.Inbound || info.Client != 0:
 		// The remote site or a client of the Flow API controls the flow.
 		if isEvictable {

@@ -36,7 +36,8 @@ func TestOpeningEndDeniesAndReportsIt(t *testing.T) {
 	if sent := m.client.ReadStatistics().Sent.Packets; sent != 0 {
 		t.Errorf("%d packets were sent, expected none", sent)
 	}
-	m.activateVersion(configtest.Apply(t, m.client.version, configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "guests")), m.client)
+	m.activateVersion(configtest.Apply(t, m.client.version, configtest.NewOperation(t, config.ActionDelete, config.KindPolicy, "guests")),
+		m.client)
 	m.advanceTime(sweepInterval)
 	m.client.transferPackets(m.server, packet)
 }

@@ -47,7 +47,8 @@ func TestBothDirectionsFollowEveryMove(t *testing.T) {
 		m.advanceTime(time.Second)
 		m.client.transferPackets(m.server, newPackets(serverTuple, deviceBatchSize)...)
 		m.server.transferPackets(m.client, newPackets(serverTuple.Reverse(), 5)...)
-		if counters, expected := m.client.options.Codec.ReadCounters(path), (mesh.DataCounters{Sent: deviceBatchSize, Received: 5, Expected: 5}); counters != expected {
+		if counters, expected := m.client.options.Codec.ReadCounters(path),
+			(mesh.DataCounters{Sent: deviceBatchSize, Received: 5, Expected: 5}); counters != expected {
 			t.Errorf("counters of %+v are %+v, expected %+v", path, counters, expected)
 		}
 	}
@@ -94,7 +95,10 @@ func TestReplyBeforeBindingOpensNoFlow(t *testing.T) {
 func TestFlowOfAPIClientIsUsedAndLeftOpen(t *testing.T) {
 	m := newTestMesh(t)
 	m.client.decision.Path = secondPath
-	request := flow.Request{Destination: mesh.Destination{Site: 4}, Policy: m.config.Policies.Default(), Tuple: serverTuple, Rate: units.Mbit, Lease: flow.Lease{Client: m.client.table.AddClient()}}
+	request := flow.Request{
+		Destination: mesh.Destination{Site: 4}, Policy: m.config.Policies.Default(),
+		Tuple: serverTuple, Rate: units.Mbit, Lease: flow.Lease{Client: m.client.table.AddClient()},
+	}
 	if _, err := m.client.table.Open(m.now, request); err != nil {
 		t.Fatal(err)
 	}

@@ -48,7 +48,8 @@ func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 		for range 2 {
 			worker.receivePacket(mesh.Path{Site: 3}, append(make([]byte, deviceOffset), newPacket(tuple, 0)...))
 		}
-		if worker.flushPackets(); !slices.Equal(device.batchSizes, expected) {
+		worker.flushPackets()
+		if !slices.Equal(device.batchSizes, expected) {
 			t.Errorf("packets to %s were written in batches of %v, expected %v", destination, device.batchSizes, expected)
 		}
 	}

@@ -60,12 +60,14 @@ func (f *Forwarder) runRelease(ctx context.Context) {
 func (w *releaser) releasePackets(e *entry) {
 	for sentCount := 0; ; {
 		e.mutex.Lock()
-		if e.heldPackets = e.heldPackets[sentCount:]; len(e.heldPackets) == 0 {
+		e.heldPackets = e.heldPackets[sentCount:]
+		if len(e.heldPackets) == 0 {
 			e.heldPackets = nil
 		}
 		packets, state := e.heldPackets, e.forwardingState
 		e.mutex.Unlock()
-		if sentCount = len(packets); sentCount == 0 {
+		sentCount = len(packets)
+		if sentCount == 0 {
 			return
 		}
 		for _, packet := range packets {

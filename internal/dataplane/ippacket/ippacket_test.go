@@ -33,11 +33,15 @@ func TestParseFindsTheFlow(t *testing.T) {
 		ports                       [2]uint16
 		isFragment, isLaterFragment bool
 	}{
-		"IPv4":                {newTestPacket(tuple4, tcp, syn), tcp, [2]uint16{1000, 443}, false, false},
-		"IPv6":                {newTestPacket(tuple6, tcp, syn), tcp, [2]uint16{1000, 443}, false, false},
-		"no ports":            {newTestPacket(tuple4, policy.ProtocolGRE, syn), policy.ProtocolGRE, [2]uint16{}, false, false},
-		"echo request":        {newTestPacket(tuple4, policy.ProtocolICMP, []byte{8, 0, 0, 0, 0, 7, 0, 1}), policy.ProtocolICMP, [2]uint16{7, 7}, false, false},
-		"IPv6 echo reply":     {newTestPacket(tuple6, policy.ProtocolICMPv6, []byte{129, 0, 0, 0, 0, 7, 0, 1}), policy.ProtocolICMPv6, [2]uint16{7, 7}, false, false},
+		"IPv4":     {newTestPacket(tuple4, tcp, syn), tcp, [2]uint16{1000, 443}, false, false},
+		"IPv6":     {newTestPacket(tuple6, tcp, syn), tcp, [2]uint16{1000, 443}, false, false},
+		"no ports": {newTestPacket(tuple4, policy.ProtocolGRE, syn), policy.ProtocolGRE, [2]uint16{}, false, false},
+		"echo request": {
+			newTestPacket(tuple4, policy.ProtocolICMP, []byte{8, 0, 0, 0, 0, 7, 0, 1}), policy.ProtocolICMP, [2]uint16{7, 7}, false, false,
+		},
+		"IPv6 echo reply": {
+			newTestPacket(tuple6, policy.ProtocolICMPv6, []byte{129, 0, 0, 0, 0, 7, 0, 1}), policy.ProtocolICMPv6, [2]uint16{7, 7}, false, false,
+		},
 		"extension header":    {newTestPacket(tuple6, headerDestination, []byte{6, 1, 15: 0}, syn), tcp, [2]uint16{1000, 443}, false, false},
 		"first fragment":      {ippackettest.MarkFragment(newTestPacket(tuple4, tcp, syn), 9, 0), tcp, [2]uint16{1000, 443}, true, false},
 		"later fragment":      {ippackettest.MarkFragment(newTestPacket(tuple4, tcp, syn), 9, 8), tcp, [2]uint16{}, true, true},
@@ -47,7 +51,8 @@ func TestParseFindsTheFlow(t *testing.T) {
 		var header Header
 		if !header.Parse(testCase.packet) || header.DSCP != 46 || header.Tuple.Protocol != testCase.protocol ||
 			[2]uint16{header.Tuple.Source.Port(), header.Tuple.Destination.Port()} != testCase.ports ||
-			header.IsFragment != testCase.isFragment || header.IsLaterFragment != testCase.isLaterFragment || (header.FragmentID == 9) != testCase.isFragment {
+			header.IsFragment != testCase.isFragment || header.IsLaterFragment != testCase.isLaterFragment ||
+			(header.FragmentID == 9) != testCase.isFragment {
 			t.Errorf("%s: header %+v, expected %+v", name, header, testCase)
 		}
 	}
@@ -103,11 +108,15 @@ func TestUnreachableErrorMatchesReferenceEncoder(t *testing.T) {
 	for _, tuple := range []policy.FiveTuple{tuple4, tuple6} {
 		for _, payloadSize := range []int{1, 1300} {
 			packet := newTestPacket(tuple, policy.ProtocolTCP, syn, bytes.Repeat([]byte{0xf3}, payloadSize))
-			reference := icmp.Message{Type: ipv4.ICMPTypeDestinationUnreachable, Code: 1, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 548)]}}
+			reference := icmp.Message{
+				Type: ipv4.ICMPTypeDestinationUnreachable, Code: 1, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 548)]},
+			}
 			var pseudoHeader []byte
 			if tuple == tuple6 {
 				pseudoHeader = icmp.IPv6PseudoHeader(tuple.Destination.Addr().AsSlice(), tuple.Source.Addr().AsSlice())
-				reference = icmp.Message{Type: ipv6.ICMPTypeDestinationUnreachable, Code: 3, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 1232)]}}
+				reference = icmp.Message{
+					Type: ipv6.ICMPTypeDestinationUnreachable, Code: 3, Body: &icmp.DstUnreach{Data: packet[:min(len(packet), 1232)]},
+				}
 			}
 			expected, err := reference.Marshal(pseudoHeader)
 			reply := NewUnreachableError(packet)
@@ -127,7 +136,8 @@ func TestUnreachableErrorMatchesReferenceEncoder(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	for _, tuple := range []policy.FiveTuple{tuple4, tuple6} {
-		packet := newTestPacket(tuple, policy.ProtocolTCP, ippackettest.NewSegment(tuple, byte(FlagSYN), 3, 3, 7, optionMSS, mssOptionSize, 0x23, 0, 0))
+		packet := newTestPacket(tuple, policy.ProtocolTCP,
+			ippackettest.NewSegment(tuple, byte(FlagSYN), 3, 3, 7, optionMSS, mssOptionSize, 0x23, 0, 0))
 		f.Add(packet)
 		f.Add(NewUnreachableError(packet))
 	}
@@ -141,7 +151,8 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("error %x for packet %x is malformed", reply, input)
 		}
 		clamped := bytes.Clone(input)
-		if header.ClampMSS(clamped, 1280); sumWords(0, clamped) != sumWords(0, input) {
+		header.ClampMSS(clamped, 1280)
+		if sumWords(0, clamped) != sumWords(0, input) {
 			t.Errorf("clamping %x to %x changed its sum", input, clamped)
 		}
 	})

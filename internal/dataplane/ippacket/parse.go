@@ -118,6 +118,7 @@ func (h *Header) parseUpperLayer(payload []byte) (sourcePort, destinationPort ui
 		}
 		return binary.BigEndian.Uint16(payload), binary.BigEndian.Uint16(payload[2:])
 	case len(payload) < icmpHeaderSize:
+		return 0, 0
 	case isICMPEcho(protocol, payload[0]):
 		identifier := binary.BigEndian.Uint16(payload[4:])
 		return identifier, identifier

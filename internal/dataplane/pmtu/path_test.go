@@ -48,7 +48,8 @@ func (l *testLink) runTraffic(duration time.Duration, dataSize int) {
 			l.oversizedDataCount++
 		}
 		l.transmitDatagram(size)
-		if l.isActive = l.sender.RecordSent(l.now, size) || l.isActive; !l.isActive {
+		l.isActive = l.sender.RecordSent(l.now, size) || l.isActive
+		if !l.isActive {
 			continue
 		}
 		var round Round
@@ -103,7 +104,8 @@ func TestOldResultIsNotUsed(t *testing.T) {
 	link.maxSize = 1300
 	link.runTraffic(resultLifetime, 200)
 	link.runTraffic(3*time.Second, testDataSize)
-	if link.expectResult(t, 1300); link.oversizedDataCount != 0 {
+	link.expectResult(t, 1300)
+	if link.oversizedDataCount != 0 {
 		t.Errorf("%d data packets were too large, expected 0", link.oversizedDataCount)
 	}
 }
@@ -114,7 +116,8 @@ func TestRandomLossRarelyLowersTheSize(t *testing.T) {
 	const sampleCount = 1000
 	loweredCount := 0
 	for range sampleCount {
-		if link.runTraffic(time.Second, testDataSize); link.sender.GetSize(link.now) < testDataSize {
+		link.runTraffic(time.Second, testDataSize)
+		if link.sender.GetSize(link.now) < testDataSize {
 			loweredCount++
 		}
 	}
@@ -138,7 +141,8 @@ func TestProbeCost(t *testing.T) {
 		if link.probeCount > testCase.maxProbeCount || link.queryCount > testCase.maxQueryCount {
 			t.Errorf("%s: %d probes and %d queries, expected at most %+v", name, link.probeCount, link.queryCount, testCase)
 		}
-		if link.runTraffic(3*maxRoundTimeout, 0); link.isActive {
+		link.runTraffic(3*maxRoundTimeout, 0)
+		if link.isActive {
 			t.Errorf("%s: the path is still active without traffic", name)
 		}
 	}

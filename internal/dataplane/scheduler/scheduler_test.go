@@ -193,7 +193,8 @@ func TestRateLimitAppliesToOnePriorityOfOnePathUntilItEnds(t *testing.T) {
 	otherPath.Route.Path.Site, transit.Route.InboundLeg.Site = 3, 3
 	sources := []*source{limited, otherPriority, otherPath, transit}
 	link.SetRateLimits(link.now, testPath, mesh.RateLimits{7: limit})
-	expectRates(t, link.runSources(5*time.Second, sources...), float64(limit), float64(offeredRate), float64(offeredRate), float64(offeredRate))
+	expectRates(t, link.runSources(5*time.Second, sources...), float64(limit),
+		float64(offeredRate), float64(offeredRate), float64(offeredRate))
 	expectedBytes := mesh.SentBytes{4: uint64(otherPriority.sentCount * limited.WireSize), 7: uint64(limited.sentCount * limited.WireSize)}
 	if sentBytes := link.ReadSentBytes(testPath); sentBytes != expectedBytes {
 		t.Errorf("sent bytes %v, expected %v", sentBytes, expectedBytes)
@@ -249,7 +250,8 @@ func TestPacketDoesNotOvertakeABatchThatIsBeingSent(t *testing.T) {
 	if len(batch) != 1 || link.Admit(link.now, label) {
 		t.Errorf("batch of %d packets, expected 1 and no admission before FinishBatch", len(batch))
 	}
-	if link.FinishBatch(batch); !link.Admit(link.now, label) {
+	link.FinishBatch(batch)
+	if !link.Admit(link.now, label) {
 		t.Error("no admission after FinishBatch")
 	}
 }

@@ -14,7 +14,9 @@ import (
 func newUpdate(tb testing.TB, genesis *config.Config, change string, signers ...mesh.SiteID) *wire.Update {
 	operation := configtest.NewOperation(tb, config.ActionSet, config.KindPolicy, "payment", change)
 	next := configtest.Apply(tb, genesis, operation)
-	update := &wire.Update{Certificate: NewCertificate(next), Edits: [][]byte{configtest.SignEdit(tb, genesis, "test-edit", operation).Encode()}}
+	update := &wire.Update{
+		Certificate: NewCertificate(next), Edits: [][]byte{configtest.SignEdit(tb, genesis, "test-edit", operation).Encode()},
+	}
 	for index, site := range signers {
 		update.Certificate.Signatures[index] = SignVersion(configtest.SiteKey(site).SigningKey(), next)
 	}
@@ -49,8 +51,10 @@ func TestOnlyVersionSignedByThreeReplicasIsAccepted(t *testing.T) {
 		"self-declared keys":         {[]mesh.SiteID{6, 7, 8}, func(update *wire.Update) { useBranchKeys(&update.Certificate) }, "0 valid"},
 		"other version number":       {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Certificate.Version++ }, "0 valid"},
 		"other edit":                 {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Edits = other.Edits }, "do not match"},
-		"other snapshot":             {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Snapshot = genesis.EncodeSnapshot() }, "do not match"},
-		"no edit":                    {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Edits = nil }, "do not lead"},
+		"other snapshot": {
+			[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Snapshot = genesis.EncodeSnapshot() }, "do not match",
+		},
+		"no edit": {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) { update.Edits = nil }, "do not lead"},
 		"edit without its operator's signature": {[]mesh.SiteID{1, 2, 3}, func(update *wire.Update) {
 			update.Edits[0][1] ^= 1 // the first byte of the signature, which the certified digest does not cover
 		}, "signature does not match"},

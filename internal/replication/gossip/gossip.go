@@ -180,7 +180,8 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 			return err
 		}
 		// Only the signed level counts. Any peer could attach contents that claim a higher one.
-		if upgradeError = config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported(); upgradeError != nil {
+		upgradeError = config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported()
+		if upgradeError != nil {
 			return upgradeError
 		}
 		if next, err = current.applyUpdate(update); err != nil {

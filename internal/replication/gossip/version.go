@@ -109,7 +109,9 @@ func (v *certifiedVersion) encodeDelta(baseVersion uint64) []byte {
 	keyChanges := slices.DeleteFunc(slices.Clone(v.keyChanges), func(change wire.Certificate) bool {
 		return change.Version <= baseVersion || change.Version == v.config.Version
 	})
-	return wire.EncodeConfigMessage(&wire.Update{Certificate: v.certificate, KeyChanges: keyChanges, Edits: getLastEdits(v.recentEdits, editCount)})
+	return wire.EncodeConfigMessage(&wire.Update{
+		Certificate: v.certificate, KeyChanges: keyChanges, Edits: getLastEdits(v.recentEdits, editCount),
+	})
 }
 
 // encodeSnapshot returns the update from any earlier version. Its cost grows with the inventory.

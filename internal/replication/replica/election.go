@@ -67,7 +67,8 @@ func (r *Replica) getDistanceDelay(now mesh.Time, leaderID uint64) time.Duration
 	var delays [wire.ReplicaCount]time.Duration
 	for index, site := range r.sites {
 		delays[index] = maxDistanceDelay
-		if _, roundTrip, ok := r.options.Peers.SelectControlPath(now, site, 0); ok && (leaderID == raft.None || index != getReplicaIndex(leaderID)) {
+		if _, roundTrip, ok := r.options.Peers.SelectControlPath(now, site, 0); ok &&
+			(leaderID == raft.None || index != getReplicaIndex(leaderID)) {
 			delays[index] = min(roundTripWeight*roundTrip, maxDistanceDelay)
 		}
 	}

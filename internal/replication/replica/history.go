@@ -95,7 +95,8 @@ func compressEntries(entries []wire.HistoryEntry) []byte {
 	writer, _ := flate.NewWriter(&compressed, flate.DefaultCompression) // fails only for an invalid level
 	_, writeErr := encoded.WriteTo(writer)
 	if err := errors.Join(encodeErr, writeErr, writer.Close()); err != nil {
-		panic(fmt.Sprintf("compress the history from version %d: %v", entries[0].Version, err)) // every field type is encodable, and the output is memory
+		// every field type is encodable, and the output is memory
+		panic(fmt.Sprintf("compress the history from version %d: %v", entries[0].Version, err))
 	}
 	return bytes.Clone(compressed.Bytes())
 }

@@ -47,8 +47,10 @@ func TestRecoveryRuleModel(t *testing.T) {
 		expectedOutput string
 		isLarge        bool
 	}{
-		"rule holds in two terms":       {"-DMAX_TERM=2 -DMAX_ENTRIES=1", noViolation, false},
-		"copied state loses an entry":   {"-DCOPY_FROM_THREE -DIGNORE_FORK -DMAX_TERM=2 -DMAX_ENTRIES=1 -DMAX_CAMPAIGNS=1 -DMAX_BAD_DISKS=1", loss, false},
+		"rule holds in two terms": {"-DMAX_TERM=2 -DMAX_ENTRIES=1", noViolation, false},
+		"copied state loses an entry": {
+			"-DCOPY_FROM_THREE -DIGNORE_FORK -DMAX_TERM=2 -DMAX_ENTRIES=1 -DMAX_CAMPAIGNS=1 -DMAX_BAD_DISKS=1", loss, false,
+		},
 		"copied state forks a term":     {"-DCOPY_FROM_THREE -DIGNORE_LOSS -DMAX_TERM=1 -DMAX_ENTRIES=1 -DMAX_BAD_DISKS=1", fork, false},
 		"rule holds in three terms":     {"-DMAX_TERM=3 -DMAX_ENTRIES=2", noViolation, true},
 		"rule holds for three entries":  {"-DMAX_TERM=2 -DMAX_ENTRIES=3 -DMAX_CAMPAIGNS=1", noViolation, true},

@@ -22,7 +22,8 @@ type restoreRequest struct {
 func (r *Replica) Vouch(now mesh.Time, onResult func(now mesh.Time, err error)) {
 	switch {
 	case r.recovery == nil:
-		onResult(now, fmt.Errorf("replica phase is %v, expected %v: there is nothing to vouch for", r.getStatus(now).Phase, wire.ReplicaRecovering))
+		onResult(now,
+			fmt.Errorf("replica phase is %v, expected %v: there is nothing to vouch for", r.getStatus(now).Phase, wire.ReplicaRecovering))
 	case r.recovery.log.raftID == 0 || r.recovery.log.file.IsCorrupt():
 		onResult(now, errors.New(LogName+" is missing or corrupt: start the other replicas, or run `pathmesh replica restore`"))
 	case r.isLeaderReported(now):
@@ -62,7 +63,8 @@ func (r *Replica) Restore(now mesh.Time, allowMissing bool, onResult func(now me
 	case r.isLeaderReported(now):
 		onResult(now, errors.New("the group has a leader and takes edits: there is nothing to restore"))
 	case participantCount < wire.ReplicaQuorum:
-		onResult(now, fmt.Errorf("%d replicas are available, expected at least %d; missing: %s", participantCount, wire.ReplicaQuorum, missingNames))
+		onResult(now,
+			fmt.Errorf("%d replicas are available, expected at least %d; missing: %s", participantCount, wire.ReplicaQuorum, missingNames))
 	case participantCount < wire.ReplicaCount && !allowMissing:
 		onResult(now, fmt.Errorf("missing replicas may hold newer edits: start %s, or allow missing replicas", missingNames))
 	default:
@@ -87,13 +89,16 @@ func (r *Replica) getParticipants(now mesh.Time) (participants wire.ReplicaSet, 
 
 // isUnusable reports whether a restore must replace the member's group. It is false for the group that the restore forms.
 func (m *member) isUnusable(now mesh.Time) bool {
-	return m.lostVersionDetail != "" || m.isLeaderSilent(now, quorumLossTimeout) && (!m.state.isTentative || m.isLeaderSilent(now, restoreTimeout/2))
+	return m.lostVersionDetail != "" ||
+		m.isLeaderSilent(now, quorumLossTimeout) && (!m.state.isTentative || m.isLeaderSilent(now, restoreTimeout/2))
 }
 
 func (r *Replica) advanceRestore(now mesh.Time) {
 	request := r.restore
+	if request == nil {
+		return
+	}
 	switch {
-	case request == nil:
 	// The old group may elect a leader meanwhile, and look healthy until its first read finds that it lacks a version.
 	case r.IsProven() && isHealthy(r.getStatus(now)) && r.member.state.config.Version >= r.versions.Config().Version:
 		r.restore = nil

@@ -95,7 +95,8 @@ func (r *Replica) completeReads(now mesh.Time, readStates []raft.ReadState) {
 			}
 		}
 	}
-	for m := r.member; m != nil && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= m.applied.GetIndex() && !m.state.isTentative; {
+	for m := r.member; m != nil && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= m.applied.GetIndex() &&
+		!m.state.isTentative; {
 		m.recordRead(r.reads[0])
 		if m.lostVersionDetail != "" {
 			r.finishOldestRead(now, nil)

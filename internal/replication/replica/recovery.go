@@ -65,7 +65,8 @@ func (g *groupStatus) summarize() (bestIndex int, term, certifiedVersion uint64)
 			continue
 		}
 		term, certifiedVersion = max(term, status.Term), max(certifiedVersion, status.CertifiedVersion)
-		if cmp.Or(cmp.Compare(status.LastTerm, best.LastTerm), cmp.Compare(status.LastIndex, best.LastIndex), cmp.Compare(status.LogVersion, best.LogVersion)) > 0 {
+		if cmp.Or(cmp.Compare(status.LastTerm, best.LastTerm),
+			cmp.Compare(status.LastIndex, best.LastIndex), cmp.Compare(status.LogVersion, best.LogVersion)) > 0 {
 			bestIndex, best = index, status
 		}
 	}
@@ -75,10 +76,14 @@ func (g *groupStatus) summarize() (bestIndex int, term, certifiedVersion uint64)
 // advanceRecovery runs recovery rule 3, or an operator's restore.
 func (r *Replica) advanceRecovery(now mesh.Time) {
 	participants, isRestore := r.getParticipants(now)
-	switch {
-	case r.recovery != nil:
+	if r.recovery != nil {
 		r.tryFormGroup(now, participants, isRestore)
-	case r.member == nil:
+		return
+	}
+	if r.member == nil {
+		return
+	}
+	switch {
 	case isRestore && r.member.isUnusable(now):
 		r.stopVoting("an operator started a restore")
 	case r.member.isLeaderSilent(now, quorumLossTimeout) && r.needsNewGroup(now):
@@ -136,7 +141,8 @@ func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, isRe
 	group[r.index] = r.getStatus(now)
 	missingNames := r.joinReplicaNames(func(index int) bool { return participants[index] && group[index] == nil })
 	if missingNames != "" {
-		r.recovery.detail = fmt.Sprintf("the disk is not proven current: waiting for three proven replicas, for %.200s, or for `pathmesh replica vouch`", missingNames)
+		r.recovery.detail = fmt.Sprintf(
+			"the disk is not proven current: waiting for three proven replicas, for %.200s, or for `pathmesh replica vouch`", missingNames)
 		return
 	}
 	r.recovery.detail = ""
@@ -159,7 +165,8 @@ func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, isRe
 }
 
 func describeLostVersion(certifiedVersion, logVersion uint64) string {
-	return fmt.Sprintf("a gateway holds signed version %d, which the replicas' log (at version %d) lacks: run `pathmesh replica restore`", certifiedVersion, logVersion)
+	return fmt.Sprintf("a gateway holds signed version %d, which the replicas' log (at version %d) lacks: run `pathmesh replica restore`",
+		certifiedVersion, logVersion)
 }
 
 // joinReplicaNames returns the comma-separated site names of the replicas for whose index isListed is true.
@@ -189,7 +196,9 @@ func (r *Replica) formGroup(group *groupStatus, term uint64, state stateSnapshot
 	checkpoint := &logRecord{
 		identity:  identity{raftID: r.recovery.raftID, groupID: r.recovery.raftID},
 		hardState: &raftpb.HardState{Term: &term, Commit: &lastIndex},
-		snapshot:  &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &lastTerm, Index: &lastIndex, ConfState: &raftpb.ConfState{Voters: voters}}},
+		snapshot: &raftpb.Snapshot{
+			Metadata: &raftpb.SnapshotMetadata{Term: &lastTerm, Index: &lastIndex, ConfState: &raftpb.ConfState{Voters: voters}},
+		},
 	}
 	state.isTentative = true
 	r.options.Logger.Info("replica forms a new group", "term", term, "version", state.config.Version)

@@ -32,7 +32,8 @@ func TestStateStaysWithinItsLimits(t *testing.T) {
 	if count := len(readWholeHistory(t, state)); count < minCount || count > maxCount {
 		t.Errorf("%d history entries, expected %d to %d", count, minCount, maxCount)
 	}
-	if page, err := state.history.readPage(lastVersion, lastVersion); len(page) != maxHistoryPageBytes/len(edit) || page[0].Version != lastVersion {
+	if page, err := state.history.readPage(lastVersion, lastVersion); len(page) != maxHistoryPageBytes/len(edit) ||
+		page[0].Version != lastVersion {
 		t.Errorf("page has %d entries and error %v, expected %d from version %d", len(page), err, maxHistoryPageBytes/len(edit), lastVersion)
 	}
 }
@@ -85,7 +86,9 @@ func applyLabelEdits(t *testing.T, state *stateMachine, editCount int) []wire.Hi
 		if reply := state.applyEdit(edit); reply.Code != wire.ReplyOK {
 			t.Fatalf("reply %+v, expected an acknowledgement", reply)
 		}
-		entries = append(entries, wire.HistoryEntry{Version: state.config.Version, Edit: edit.Encode(), Undo: config.EncodeUndo(previous, state.config)})
+		entries = append(entries, wire.HistoryEntry{
+			Version: state.config.Version, Edit: edit.Encode(), Undo: config.EncodeUndo(previous, state.config),
+		})
 	}
 	return entries
 }
@@ -119,7 +122,8 @@ func TestHistoryAndOutcomesSurviveBothStateFormats(t *testing.T) {
 	for format, data := range map[int][]byte{1: firstFormat, stateFormat: encodeTestState(t, state)} {
 		decoded := decodeTestState(t, data)
 		if entries := readWholeHistory(t, decoded); len(decoded.history.blocks) < 2 || !reflect.DeepEqual(entries, expectedEntries) {
-			t.Errorf("format %d: %d entries in %d blocks, expected the %d committed ones in several", format, len(entries), len(decoded.history.blocks), len(expectedEntries))
+			t.Errorf("format %d: %d entries in %d blocks, expected the %d committed ones in several",
+				format, len(entries), len(decoded.history.blocks), len(expectedEntries))
 		}
 		if !reflect.DeepEqual(decoded.outcomeByID, state.outcomeByID) {
 			t.Errorf("format %d: %d outcomes differ from the %d committed ones", format, len(decoded.outcomeByID), len(state.outcomeByID))

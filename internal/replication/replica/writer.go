@@ -48,7 +48,9 @@ func (m *member) queueWrite(message *raftpb.Message) {
 	if w.pending == nil {
 		w.pending = &logWrite{}
 	}
-	w.pending.record.merge(&logRecord{identity: m.identity, hardState: w.hardState, snapshot: message.GetSnapshot(), entries: message.GetEntries()})
+	w.pending.record.merge(&logRecord{
+		identity: m.identity, hardState: w.hardState, snapshot: message.GetSnapshot(), entries: message.GetEntries(),
+	})
 	w.pending.hasChanges = w.pending.hasChanges || message.GetTerm() != 0 || message.GetSnapshot() != nil || len(message.GetEntries()) > 0
 	w.pending.responses = append(w.pending.responses, message.GetResponses()...)
 }

@@ -147,7 +147,8 @@ func TestAppendsAcrossPaddingSurviveReopening(t *testing.T) {
 	}
 	checkNoError(t, log.Unmark())
 	disk.Close()
-	if log = openAndCheck(t, disk, expectedRecords, false); log.IsCorrupt() {
+	log = openAndCheck(t, disk, expectedRecords, false)
+	if log.IsCorrupt() {
 		t.Error("the padding counts as corruption")
 	}
 	checkNoError(t, log.Append([]byte("last")))

@@ -48,7 +48,9 @@ func TestDataOnAnotherUplinkClearsItsIdlePaths(t *testing.T) {
 	peer, atOwner := newFixture(1), faulty.Estimate(owner.now)
 	peer.now = owner.now
 	atPeer := &estimator.Estimate{Lower: atOwner.Lower, Mean: atOwner.Mean, LossScope: estimator.ScopeRemoteUplink}
-	for l, expected := range map[*link]estimator.Comparison{onBusyUplink: estimator.ComparisonUnaffected, onIdleUplink: estimator.ComparisonUnknown} {
+	for l, expected := range map[*link]estimator.Comparison{
+		onBusyUplink: estimator.ComparisonUnaffected, onIdleUplink: estimator.ComparisonUnknown,
+	} {
 		if comparison := l.CompareLoss(owner.now, owner.now, atOwner); comparison != expected {
 			t.Errorf("comparison %d at the owner, expected %d", comparison, expected)
 		}

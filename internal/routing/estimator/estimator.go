@@ -136,8 +136,9 @@ func (e *Estimator) updateLoss(now mesh.Time, groups *uplinkGroups) {
 		groupRuns := group.series.sumRuns(now, maxReportedAge)
 		return groupRuns[estimate.span].countLoss().contradicts(estimate.Mean)
 	}
-	if estimate.isValid(now) && (isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup) ||
-		groups.countOtherRoutes(now, estimate.span).contradicts(estimate.Mean)) {
+	if estimate.isValid(now) &&
+		(isContradictedBy(&groups.trunk) || groups.localRoute != nil && isContradictedBy(&groups.localRoute.lossGroup) ||
+			groups.countOtherRoutes(now, estimate.span).contradicts(estimate.Mean)) {
 		*estimate = groupEstimate{}
 	}
 }

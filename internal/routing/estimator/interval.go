@@ -58,7 +58,8 @@ func boundLoss(packets sum) Interval {
 	lostCount, percentPerPacket := float64(packets.total), 100/float64(max(packets.count, packets.total))
 	root := max(0, 1-1/(9*lostCount)-lossScore/(3*math.Sqrt(lostCount)))
 	interval := Interval{Lower: lostCount * root * root * root * percentPerPacket, Mean: lostCount * percentPerPacket}
-	if interval.Upper = interval.Mean; interval.Lower < backgroundLossPercent {
+	interval.Upper = interval.Mean
+	if interval.Lower < backgroundLossPercent {
 		interval.Lower, interval.Mean = 0, 100*max(0, lostCount-1)/float64(packets.count+priorPacketCount)
 	}
 	return interval

@@ -43,7 +43,8 @@ func (p *Path) AppendReports(now mesh.Time, reports []wire.Report, isSampled boo
 		return reports
 	}
 	// The remote site may be about to move flows to this path. The groups' counts spare it the sampling (CompareLoss).
-	return append(reports, encodeCount(wire.ReportUplinkCount, p.groups.uplink.recentCount), encodeCount(wire.ReportRouteCount, p.route.recentCount))
+	return append(reports, encodeCount(wire.ReportUplinkCount, p.groups.uplink.recentCount),
+		encodeCount(wire.ReportRouteCount, p.route.recentCount))
 }
 
 func encodeCount(kind wire.ReportKind, packets lossCount) wire.Report {

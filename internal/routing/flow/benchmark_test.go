@@ -34,7 +34,9 @@ func newBenchmarkHub(b *testing.B) *benchmarkHub {
 }
 
 func (h *benchmarkHub) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, _ []byte) bool {
-	h.acks = append(h.acks, testMessage{path: path, payload: wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: h.lastSequence + 1})})
+	h.acks = append(h.acks, testMessage{
+		path: path, payload: wire.AppendFlowAck(nil, wire.FlowAck{BootNonce: 1, Sequence: h.lastSequence + 1}),
+	})
 	return true
 }
 
@@ -50,13 +52,17 @@ func (h *benchmarkHub) acknowledgeAll() {
 // newRandomRequest returns a request to a random peer. A quarter of the requests are critical.
 func (h *benchmarkHub) newRandomRequest(hasTuple bool) Request {
 	random := h.network.random
-	request := Request{Destination: mesh.Destination{Site: mesh.SiteID(2 + random.IntN(hubPeerCount))}, Policy: h.config.Policies.Default(), Rate: testRate}
+	request := Request{
+		Destination: mesh.Destination{Site: mesh.SiteID(2 + random.IntN(hubPeerCount))}, Policy: h.config.Policies.Default(), Rate: testRate,
+	}
 	if random.IntN(4) == 0 {
 		request.Policy = h.config.Policies.ByName("voice")
 	}
 	if hasTuple {
 		address := netip.AddrFrom4([4]byte{10, 0, 1, 1})
-		request.Tuple = policy.FiveTuple{Source: netip.AddrPortFrom(address, uint16(h.lastID)), Destination: netip.AddrPortFrom(address, uint16(h.lastID>>16))}
+		request.Tuple = policy.FiveTuple{
+			Source: netip.AddrPortFrom(address, uint16(h.lastID)), Destination: netip.AddrPortFrom(address, uint16(h.lastID>>16)),
+		}
 	}
 	return request
 }

@@ -69,8 +69,10 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 			flow.client = 0
 			flow.limitLifetime(now.Add(OrphanTimeout))
 		}
+		if flow.expirySecond == 0 || currentSecond < flow.expirySecond {
+			return true
+		}
 		switch {
-		case flow.expirySecond == 0 || currentSecond < flow.expirySecond:
 		case flow.state == stateInbound:
 			t.unbindFlow(now, t.peerBySite[flow.path.Site], flow, CauseExpired)
 		default:

@@ -56,8 +56,10 @@ func (t *Table) startGroupMove(now mesh.Time, group *Group, decision mesh.Decisi
 	if group.Policy.IsCritical() || len(t.criticalMoves) == 0 {
 		t.continueGroupMove(now, group)
 	}
+	if wasQueued || !group.IsMoving() {
+		return
+	}
 	switch {
-	case wasQueued || !group.IsMoving():
 	case group.Policy.IsCritical():
 		t.criticalMoves, t.deadline = append(t.criticalMoves, group), now
 	default:

@@ -118,7 +118,9 @@ func TestMoveGroupBoundsWorkAndMovesCriticalFlowsFirst(t *testing.T) {
 func TestMoveGroupDiscardsDecisionWithExpiredMeasurement(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	group := owner.openGroup(remote, "voice", workLimit+1)
-	owner.MoveGroup(network.now, group, mesh.Decision{Path: newPath(remote.id, 1), Reason: mesh.ReasonPathFailed, MeasurementAge: mesh.MaxMeasurementAge})
+	owner.MoveGroup(network.now, group, mesh.Decision{
+		Path: newPath(remote.id, 1), Reason: mesh.ReasonPathFailed, MeasurementAge: mesh.MaxMeasurementAge,
+	})
 	owner.Advance(network.now)
 	owner.Advance(network.now.Add(time.Nanosecond))
 	expectEqual(t, "flows on the old path", group.Len(), 1)

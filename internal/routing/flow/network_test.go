@@ -83,7 +83,9 @@ func newTestNetwork(tb testing.TB, seed uint64) (network *testNetwork, site1, si
 }
 
 func (n *testNetwork) addSite(id mesh.SiteID) *testSite {
-	site := &testSite{network: n, id: id, placementReason: mesh.ReasonWithinSLA, measuredRoundTrip: 2 * oneWayDelay, changeTimes: make(map[ID]mesh.Time)}
+	site := &testSite{
+		network: n, id: id, placementReason: mesh.ReasonWithinSLA, measuredRoundTrip: 2 * oneWayDelay, changeTimes: make(map[ID]mesh.Time),
+	}
 	site.storage = store.NewMemory()
 	site.createTable(n.now.Add(-time.Minute))
 	n.sites = append(n.sites, site)
@@ -107,7 +109,9 @@ func (s *testSite) createTable(bootTime mesh.Time) {
 func (s *testSite) restart(notifiesPeers bool) {
 	network := s.network
 	s.createTable(network.now)
-	network.messages = slices.DeleteFunc(network.messages, func(message testMessage) bool { return message.source == s || message.path.Site == s.id })
+	network.messages = slices.DeleteFunc(network.messages, func(message testMessage) bool {
+		return message.source == s || message.path.Site == s.id
+	})
 	for _, site := range network.sites {
 		if notifiesPeers && site != s {
 			site.HandlePeerRestart(network.now, s.id)

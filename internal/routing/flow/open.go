@@ -194,7 +194,8 @@ func (t *Table) RetryPending(now mesh.Time) {
 		}
 		return len(queue.flows) == 0
 	})
-	if t.hasPendingBacklog = budget == 0; t.hasPendingBacklog {
+	t.hasPendingBacklog = budget == 0
+	if t.hasPendingBacklog {
 		t.deadline = now
 	}
 }

@@ -100,8 +100,10 @@ func (t *Table) enqueueKeepalive(now mesh.Time, peer *peer, urgency mesh.Urgency
 // enqueueRate queues a change of the rate or the dwell state. It waits for an outstanding acknowledgement
 // instead of invalidating it, so that frequent rate changes cannot delay the dwell time.
 func (t *Table) enqueueRate(now mesh.Time, peer *peer, flow *Flow) {
+	if flow.sequence == sequenceUnsent {
+		return
+	}
 	switch flow.sequence {
-	case sequenceUnsent:
 	case sequenceAcknowledged:
 		flow.sequence = sequenceUnsent
 		flow.flags &^= flagRateChanged
@@ -120,8 +122,10 @@ func quantizeRate(rate units.Rate) units.Rate {
 }
 
 func (p *peer) enqueueFlow(flow *Flow, urgency mesh.Urgency) {
+	if flow.hasFlag(flagInUrgentQueue) {
+		return
+	}
 	switch {
-	case flow.hasFlag(flagInUrgentQueue):
 	case urgency == mesh.Urgent:
 		flow.flags |= flagInUrgentQueue
 		p.urgentQueue = append(p.urgentQueue, flow)
@@ -169,7 +173,8 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 	peer.discardMessages()
 	peer.sendBase, peer.contactTime = t.lastSequence+1, now
 	for _, flow := range peer.inbound {
-		if flow.flags &^= flagInUrgentQueue; flow.hasFlag(flagHandingBack) {
+		flow.flags &^= flagInUrgentQueue
+		if flow.hasFlag(flagHandingBack) {
 			peer.enqueueFlow(flow, mesh.Urgent)
 		}
 	}

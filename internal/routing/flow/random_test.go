@@ -89,8 +89,10 @@ func (s *testSite) executeRandomOperation() {
 	}
 	info := flows[random.IntN(len(flows))]
 	path := newPath(info.Decision.Path.Site, mesh.UplinkIndex(random.IntN(uplinkCount)))
+	if info.Inbound {
+		return
+	}
 	switch {
-	case info.Inbound:
 	case choice < 5:
 		s.closeID(info.ID)
 	case choice < 6:

@@ -29,7 +29,8 @@ func (t *Table) HandleMessage(now mesh.Time, path mesh.Path, message []byte) {
 	}
 	if messageType := wire.MessageType(message[0]); messageType == wire.MessageFlowUpdate {
 		header, records, err := wire.ParseFlowUpdate(message, t.recordBuffer[:0])
-		if t.recordBuffer = records; err == nil && !slices.ContainsFunc(records, lacksDecision) {
+		t.recordBuffer = records
+		if err == nil && !slices.ContainsFunc(records, lacksDecision) {
 			t.handleUpdate(now, t.observePeer(now, path, header.BootNonce), header, records)
 		}
 	} else if ack, err := wire.ParseFlowAck(message); messageType == wire.MessageFlowAck && err == nil {

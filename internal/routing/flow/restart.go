@@ -49,7 +49,8 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 					t.writer.Reset(header)
 				}
 				t.writer.AppendRecord(new(newBindingRecord(now, flow)))
-				if hasRecords = !t.isUpdateFull(); !hasRecords && !yield(t.writer.Bytes()) {
+				hasRecords = !t.isUpdateFull()
+				if !hasRecords && !yield(t.writer.Bytes()) {
 					return
 				}
 			}

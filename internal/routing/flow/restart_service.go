@@ -50,7 +50,8 @@ func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.F
 			t.handBackByTuple[queued.tuple] = queued
 		}
 		collection.queue, collection.queuedByID[id] = append(collection.queue, queued), queued
-	case queued.site == peer.site: // a retransmission
+	case queued.site == peer.site:
+		return true // a retransmission
 	case int8(record.Decision.SiteEpoch-queued.record.Decision.SiteEpoch) > 0:
 		t.enqueueCloseOfID(now, t.getPeer(now, queued.site), id)
 		queued.site, queued.record = peer.site, *record

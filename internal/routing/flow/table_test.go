@@ -142,7 +142,8 @@ func TestRevokedSiteLosesItsFlows(t *testing.T) {
 	site.openFlow(site.newRequest(revoked))
 	revoked.openFlow(revoked.newRequest(site))
 	network.runFor(time.Second)
-	site.SetConfig(network.now, configtest.Apply(t, network.config, configtest.NewOperation(t, config.ActionDelete, config.KindSite, "site-6")))
+	site.SetConfig(network.now,
+		configtest.Apply(t, network.config, configtest.NewOperation(t, config.ActionDelete, config.KindSite, "site-6")))
 	network.dropMessages(func(message testMessage) bool {
 		expectEqual(t, "source of a message", message.source.id, revoked.id)
 		return false

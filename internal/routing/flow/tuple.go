@@ -57,8 +57,10 @@ func newTupleIndex() tupleIndex {
 func (x *tupleIndex) find(key TupleKey) *Flow {
 	var newest *Flow
 	for flow := x.chains[maphash.Comparable(x.seed, key)]; flow != nil; flow = flow.tuple.next {
+		if flow.tuple.key != key {
+			continue
+		}
 		switch {
-		case flow.tuple.key != key:
 		case flow.state != stateInbound:
 			return flow
 		case newest == nil || flow.path.Site == newest.path.Site && flow.sequence > newest.sequence:

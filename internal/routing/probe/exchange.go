@@ -30,7 +30,8 @@ func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
 }
 
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
-	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0], monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
+	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0],
+		monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
 	p.reportBuffer = monitor.data.appendBlackholeReport(now, p.reportBuffer)
 	probe := wire.Probe{
 		IsRequest:      isRequest,

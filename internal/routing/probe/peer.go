@@ -42,7 +42,8 @@ func (p *Peer) updateFastest(candidate *Monitor) {
 	if candidate.state != StateAlive || candidate.IsFallback() {
 		return
 	}
-	if current := p.fastest; current == nil || current.state != StateAlive || candidate.roundTrip+candidate.jitterMargin/2 < current.roundTrip {
+	if current := p.fastest; current == nil || current.state != StateAlive ||
+		candidate.roundTrip+candidate.jitterMargin/2 < current.roundTrip {
 		p.fastest = candidate
 	}
 }
@@ -145,7 +146,8 @@ func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) 
 		return peer
 	}
 	p.addUnmeteredTunnels(p.config.Site(site))
-	if peer = p.peersByID.Get(site); peer != nil {
+	peer = p.peersByID.Get(site)
+	if peer != nil {
 		peer.activeUntil = until
 		for _, monitor := range peer.monitors {
 			p.advanceSchedule(monitor, monitor.getLocalRate(now))

@@ -114,7 +114,8 @@ func (p *Prober) Monitors() []*Monitor { return p.monitors }
 // SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
 func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	previous := p.config
-	if p.config = next; next.SharesInventory(previous) {
+	p.config = next
+	if next.SharesInventory(previous) {
 		return
 	}
 	if site := next.Site(p.options.Site); site != nil {
@@ -147,7 +148,8 @@ func (p *Prober) ContinueTick(now mesh.Time) bool {
 		if now < p.workTimes[p.tickCursor] {
 			continue
 		}
-		if batchSize++; batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
+		batchSize++
+		if batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
 			return false
 		}
 		p.serviceMonitor(now, p.monitors[p.tickCursor])

@@ -97,7 +97,8 @@ func TestEchoIsOfTheNewestProbeWithinTheWindow(t *testing.T) {
 	}
 	state.recordProbe(startTime, newProbe(2), true)
 	state.recordProbe(startTime.Add(time.Millisecond), newProbe(1), true)
-	if echo := state.buildEcho(startTime.Add(time.Second)); !echo.IsValid || echo.SendTime != newProbe(2).SendTime || echo.HoldTime != time.Second {
+	if echo := state.buildEcho(startTime.Add(time.Second)); !echo.IsValid || echo.SendTime != newProbe(2).SendTime ||
+		echo.HoldTime != time.Second {
 		t.Errorf("echo %+v, expected that of probe 2, held for 1s", echo)
 	}
 	if state.buildEcho(startTime.Add(mesh.MaxMeasurementAge)).IsValid {

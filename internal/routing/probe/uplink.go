@@ -67,7 +67,9 @@ type GroupStatus struct {
 // GetGroupStatus returns the state of the uplinks on the path of monitor.
 func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
 	path, local := monitor.Path, &p.uplinks[monitor.Path.Local]
-	status := GroupStatus{IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.announcedStatus.Drained.Contains(path.Local)}
+	status := GroupStatus{
+		IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.announcedStatus.Drained.Contains(path.Local),
+	}
 	status.IsSuspect = status.IsLocalSilent
 	addUplink := func(peer *Peer, uplink mesh.UplinkIndex) {
 		reported := peer.getUplinkStatus(p.tickTime)

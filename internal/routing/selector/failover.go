@@ -54,7 +54,8 @@ func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
 	answerTime := cmp.Or(group.FirstAnswerTime, ranked.candidates[0].AnswerTime)
-	if retryTime := answerTime.Add(min(current.DownTimeout, 2*betterPathTimeout)); now < retryTime && minTime != 0 || current.Liveness == LivenessDown && !current.IsOverdue {
+	if retryTime := answerTime.Add(min(current.DownTimeout, 2*betterPathTimeout)); now < retryTime && minTime != 0 ||
+		current.Liveness == LivenessDown && !current.IsOverdue {
 		plan.RetryTime = retryTime
 		return plan
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 // newFailingGroup returns a group on mpls, whose last round trip was just before its test began, age ago.
-func newFailingGroup(flowPolicy *policy.Policy, liveness selector.Liveness, age time.Duration, alternatives ...selector.PathState) *selector.Group {
+func newFailingGroup(
+	flowPolicy *policy.Policy, liveness selector.Liveness, age time.Duration, alternatives ...selector.PathState,
+) *selector.Group {
 	current := newPath(mpls, 30, withLiveness(liveness), withRoundTripAge(age+tickInterval))
 	current.LastTestTime = subtractAge(age)
 	group := newGroup(flowPolicy, age, append(paths{current}, alternatives...))
@@ -31,12 +33,15 @@ func TestFailOver(t *testing.T) {
 		modify   func(g *selector.Group)
 		expected outcome
 	}{
-		"suspect moves no flow":                  {group: newFailingGroup(voice, suspect, earlyAge, good)},
-		"suspect prepares for a critical flow":   {group: newFailingGroup(voice, suspect, earlyAge, stale), expected: outcome{tests: []mesh.Path{isp}}},
+		"suspect moves no flow": {group: newFailingGroup(voice, suspect, earlyAge, good)},
+		"suspect prepares for a critical flow": {
+			group: newFailingGroup(voice, suspect, earlyAge, stale), expected: outcome{tests: []mesh.Path{isp}},
+		},
 		"suspect costs nothing for another flow": {group: newFailingGroup(bulk, suspect, earlyAge, stale)},
 		"down respects the dwell time":           {group: newFailingGroup(voice, down, earlyAge, good), expected: moved},
 		"failed overrides the dwell time": {
-			group: newFailingGroup(voice, failed, earlyAge, good), expected: outcome{reason: mesh.ReasonPathFailed, target: isp, overridesDwell: true},
+			group:    newFailingGroup(voice, failed, earlyAge, good),
+			expected: outcome{reason: mesh.ReasonPathFailed, target: isp, overridesDwell: true},
 		},
 		"alternative needs a round trip since the suspicion": {
 			group: newFailingGroup(voice, down, earlyAge, stale), expected: outcome{tests: []mesh.Path{isp}},
@@ -45,7 +50,9 @@ func TestFailOver(t *testing.T) {
 			group: newFailingGroup(voice, failed, time.Millisecond, stale), modify: func(g *selector.Group) { g.IsLocalUplinkSilent = true },
 			expected: outcome{reason: mesh.ReasonPathFailed, target: isp, overridesDwell: true},
 		},
-		"no alternative": {group: newFailingGroup(bulk, down, earlyAge, newPath(isp, 40, withDown)), expected: outcome{search: selector.SearchBlocked}},
+		"no alternative": {
+			group: newFailingGroup(bulk, down, earlyAge, newPath(isp, 40, withDown)), expected: outcome{search: selector.SearchBlocked},
+		},
 		"bad alternative waits for a search": {
 			group: newFailingGroup(voice, down, earlyAge, newPath(isp, 400)), expected: outcome{search: selector.SearchBlocked},
 		},

@@ -26,7 +26,9 @@ var (
 	lte     = mesh.Path{Site: 2, Local: 3, Remote: 1}
 	relayed = mesh.Path{Site: 2, Relay: 3}
 
-	uplinkTransports = [...]policy.Transport{policy.TransportPrivate, policy.TransportBroadband, policy.TransportBroadband, policy.TransportCellular}
+	uplinkTransports = [...]policy.Transport{
+		policy.TransportPrivate, policy.TransportBroadband, policy.TransportBroadband, policy.TransportCellular,
+	}
 )
 
 // All policies have the default cost, and an SLA of 150 ms, 30 ms of jitter and 1% loss.
@@ -73,7 +75,9 @@ func newPath(path mesh.Path, latencyMs float64, options ...option) selector.Path
 		state.MeteredCount = 1
 	}
 	metrics := policy.Metrics{LatencyMs: latencyMs, MeteredCount: float64(state.MeteredCount)}
-	state.Estimate = &estimator.Estimate{Lower: metrics, Mean: metrics, Upper: metrics, SampleCount: 50, OldestTime: subtractAge(5 * time.Second)}
+	state.Estimate = &estimator.Estimate{
+		Lower: metrics, Mean: metrics, Upper: metrics, SampleCount: 50, OldestTime: subtractAge(5 * time.Second),
+	}
 	withRoundTripAge(time.Millisecond)(&state)
 	for _, apply := range options {
 		apply(&state)
@@ -147,7 +151,8 @@ func listPaths(states []*selector.PathState) (listed []mesh.Path) {
 func expectOutcome(t *testing.T, name string, plan *selector.Plan, expected outcome) {
 	t.Helper()
 	actual := outcome{
-		reason: plan.Reason, overridesDwell: plan.OverridesDwell, search: plan.Search, tests: listPaths(plan.Tests), boosts: listPaths(plan.Boosts),
+		reason: plan.Reason, overridesDwell: plan.OverridesDwell, search: plan.Search,
+		tests: listPaths(plan.Tests), boosts: listPaths(plan.Boosts),
 	}
 	if plan.Reason != mesh.ReasonPending && plan.Reason != mesh.ReasonShed {
 		actual.target = plan.Targets[0].Path
@@ -160,7 +165,9 @@ func expectOutcome(t *testing.T, name string, plan *selector.Plan, expected outc
 
 // newGroup returns a group on the first of states, whose fault began age ago.
 func newGroup(flowPolicy *policy.Policy, age time.Duration, states paths) *selector.Group {
-	group := &selector.Group{Policy: flowPolicy, Current: &states[0], Alternatives: states[1:], Elapsed: tickInterval, PathRate: units.Mbit * 50}
+	group := &selector.Group{
+		Policy: flowPolicy, Current: &states[0], Alternatives: states[1:], Elapsed: tickInterval, PathRate: units.Mbit * 50,
+	}
 	if age != 0 {
 		group.StartTime = subtractAge(age)
 	}

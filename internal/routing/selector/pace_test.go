@@ -31,7 +31,8 @@ func TestFlowsLeaveInPriorityOrderAndNotAtOnce(t *testing.T) {
 			t.Errorf("priority %d leaves in %v, expected one tick", priority, duration)
 		}
 		if priority > policy.LowestCriticalPriority && (duration <= previousDuration || duration > 10*time.Second || maxShare > 0.5) {
-			t.Errorf("priority %d leaves in %v, up to %v in one tick, expected a paced exit of over %v", priority, duration, maxShare, previousDuration)
+			t.Errorf("priority %d leaves in %v, up to %v in one tick, expected a paced exit of over %v",
+				priority, duration, maxShare, previousDuration)
 		}
 		previousDuration = duration
 	}
@@ -80,10 +81,16 @@ func TestMovesSpreadOverComparablePaths(t *testing.T) {
 	}{
 		"low priority avoids the path of critical flows": {selector.StrategyDefault, bulk, equalPaths, 50, 450},
 		"critical flows take the lowest cost":            {selector.StrategyDefault, voice, equalPaths, drawCount, drawCount},
-		"growing queue":                                  {selector.StrategyDefault, bulk, paths{newPath(isp, 40), newPath(isp2, 60, withQueue(8))}, 950, drawCount},
-		"critical, long queue":                           {selector.StrategyDefault, voice, paths{newPath(isp, 40, withQueue(60)), newPath(isp2, 60)}, 0, 50},
+		"growing queue": {
+			selector.StrategyDefault, bulk, paths{newPath(isp, 40), newPath(isp2, 60, withQueue(8))}, 950, drawCount,
+		},
+		"critical, long queue": {
+			selector.StrategyDefault, voice, paths{newPath(isp, 40, withQueue(60)), newPath(isp2, 60)}, 0, 50,
+		},
 		"no fallback or worse tier": {
-			selector.StrategyDefault, bulk, paths{newPath(isp, 40), newPath(lte, 40), newPath(relayed, 50), newPath(isp2, 200)}, drawCount, drawCount,
+			selector.StrategyDefault, bulk, paths{
+				newPath(isp, 40), newPath(lte, 40), newPath(relayed, 50), newPath(isp2, 200),
+			}, drawCount, drawCount,
 		},
 		"tuned":        {selector.StrategyTuned, bulk, equalPaths, 400, 600},
 		"conventional": {selector.StrategyConventional, bulk, equalPaths, drawCount, drawCount},

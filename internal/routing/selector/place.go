@@ -40,7 +40,8 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 	case !isMeasured:
 		return placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime)
 	// A search tests its paths together, however long the flow has waited for it.
-	case isWaiting && (request.WaitTime < betterPathTimeout || ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
+	case isWaiting && (request.WaitTime < betterPathTimeout ||
+		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
 		return plan
 	case !ranked.isWithinSLA():
 		plan.Search = SearchBetter
@@ -72,7 +73,9 @@ func (p *Planner) choosePlacement(plan *Plan, ranked *ranking) *Plan {
 	}
 	if mustYield && chosen.Tier < TierBad {
 		// Demand exceeds the good paths, so the flow leaves them to higher priorities.
-		if badIndex := slices.IndexFunc(ranked.candidates, func(c Candidate) bool { return c.Tier == TierBad && !c.isFallback() }); badIndex >= 0 {
+		if badIndex := slices.IndexFunc(ranked.candidates, func(c Candidate) bool {
+			return c.Tier == TierBad && !c.isFallback()
+		}); badIndex >= 0 {
 			index = badIndex
 		}
 	}

@@ -24,7 +24,9 @@ func TestPlace(t *testing.T) {
 			outcome{reason: mesh.ReasonWithinSLA, target: mpls, tests: []mesh.Path{isp}},
 		},
 		"none within the SLA": {
-			voice, 0, paths{newPath(mpls, 300), newPath(isp, 200)}, outcome{reason: mesh.ReasonBestEffort, target: isp, search: selector.SearchBetter},
+			voice, 0, paths{newPath(mpls, 300), newPath(isp, 200)}, outcome{
+				reason: mesh.ReasonBestEffort, target: isp, search: selector.SearchBetter,
+			},
 		},
 		"no recent round trip": {
 			voice, 0, paths{newPath(mpls, 30, withExpiredRoundTrip), newPath(isp, 30, withLiveness(selector.LivenessUnknown))},
@@ -53,7 +55,9 @@ func TestPlace(t *testing.T) {
 			sheddable, 0, paths{newPath(mpls, 30, withHeavyLoss)}, outcome{reason: mesh.ReasonShed, search: selector.SearchBetter},
 		},
 		"not shed at loss that may be chance": {
-			sheddable, 0, paths{newPath(mpls, 30, withLoss(0, 2))}, outcome{reason: mesh.ReasonBestEffort, target: mpls, search: selector.SearchBetter},
+			sheddable, 0, paths{newPath(mpls, 30, withLoss(0, 2))}, outcome{
+				reason: mesh.ReasonBestEffort, target: mpls, search: selector.SearchBetter,
+			},
 		},
 		"not shed while another path has room": {
 			sheddable, 0, paths{newPath(mpls, 30, withQueue(200)), newPath(isp, 90)}, outcome{reason: mesh.ReasonWithinSLA, target: isp},
@@ -85,7 +89,9 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 	}{
 		"order before cost":             {0, paths{newPath(mpls, 10), newPath(isp, 400)}, outcome{reason: mesh.ReasonDefaultPath, target: isp}},
 		"first choice has not answered": {0, paths{newPath(mpls, 10), newPath(isp, 0, unknown)}, outcome{tests: []mesh.Path{isp}}},
-		"first choice is drained":       {0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls}},
+		"first choice is drained": {
+			0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls},
+		},
 		"first choice never answers": {
 			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls, tests: []mesh.Path{isp}},

@@ -55,7 +55,9 @@ func TestIsInBreach(t *testing.T) {
 		lower, mean                    policy.Metrics
 		expected, expectedOnceItBegins bool
 	}{
-		"at every limit":      {policy.Metrics{LatencyMs: 150, JitterMs: 30, LossPercent: 1}, policy.Metrics{LatencyMs: 150, JitterMs: 30, LossPercent: 1}, false, false},
+		"at every limit": {
+			policy.Metrics{LatencyMs: 150, JitterMs: 30, LossPercent: 1}, policy.Metrics{LatencyMs: 150, JitterMs: 30, LossPercent: 1}, false, false,
+		},
 		"certain latency":     {policy.Metrics{LatencyMs: 151}, policy.Metrics{LatencyMs: 151}, true, true},
 		"certain jitter":      {policy.Metrics{JitterMs: 31}, policy.Metrics{JitterMs: 31}, true, true},
 		"certain loss":        {policy.Metrics{LossPercent: 1.1}, policy.Metrics{LossPercent: 1.1}, true, true},
@@ -160,7 +162,9 @@ func TestEveryPlanKeepsThePromises(t *testing.T) {
 			}
 		}
 	}
-	for _, reason := range []mesh.Reason{mesh.ReasonBestEffort, mesh.ReasonPathFailed, mesh.ReasonSLABreach, mesh.ReasonCongestion, mesh.ReasonLowerCost} {
+	for _, reason := range []mesh.Reason{
+		mesh.ReasonBestEffort, mesh.ReasonPathFailed, mesh.ReasonSLABreach, mesh.ReasonCongestion, mesh.ReasonLowerCost,
+	} {
 		if !reasons[reason] {
 			t.Errorf("no trial had the reason %v", reason)
 		}

@@ -33,13 +33,17 @@ func TestReviewOfAPathInBreach(t *testing.T) {
 		},
 		"every alternative has the fault": {lateAge, paths{newPath(sameUplink, 10, affected)}, outcome{search: selector.SearchBetter}},
 		"cellular waits for a tunnel":     {earlyAge, paths{newPath(lte, 50), newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls}}},
-		"cellular is the only good path":  {earlyAge, paths{newPath(lte, 50), newPath(mpls, 400)}, outcome{reason: mesh.ReasonSLABreach, target: lte}},
+		"cellular is the only good path": {
+			earlyAge, paths{newPath(lte, 50), newPath(mpls, 400)}, outcome{reason: mesh.ReasonSLABreach, target: lte},
+		},
 		"one sample of cellular": {
 			lateAge, paths{newPath(lte, 50, withSampleCount(1))}, outcome{search: selector.SearchBetter, boosts: []mesh.Path{lte}},
 		},
 		"alternative is hardly less bad": {lateAge, paths{newPath(mpls, 175)}, outcome{search: selector.SearchBetter}},
 		"alternative is much less bad": {
-			lateAge, paths{newPath(mpls, 10, withLoss(1.2, 1.2))}, outcome{reason: mesh.ReasonLowerCost, target: mpls, search: selector.SearchBetter},
+			lateAge, paths{newPath(mpls, 10, withLoss(1.2, 1.2))}, outcome{
+				reason: mesh.ReasonLowerCost, target: mpls, search: selector.SearchBetter,
+			},
 		},
 	} {
 		group := newGroup(voice, testCase.age, append(paths{newPath(isp, 30, withHeavyLoss)}, testCase.alternatives...))
@@ -55,17 +59,23 @@ func TestReview(t *testing.T) {
 		paths    paths // the first is the current one
 		expected outcome
 	}{
-		"small saving":              {voice, false, paths{newPath(mpls, 90), newPath(isp, 70)}, outcome{}},
-		"large share of a little":   {voice, false, paths{newPath(mpls, 10), newPath(isp, 1)}, outcome{}},
-		"large saving":              {voice, false, paths{newPath(mpls, 140), newPath(isp, 10)}, outcome{reason: mesh.ReasonLowerCost, target: isp}},
+		"small saving":            {voice, false, paths{newPath(mpls, 90), newPath(isp, 70)}, outcome{}},
+		"large share of a little": {voice, false, paths{newPath(mpls, 10), newPath(isp, 1)}, outcome{}},
+		"large saving": {
+			voice, false, paths{newPath(mpls, 140), newPath(isp, 10)}, outcome{reason: mesh.ReasonLowerCost, target: isp},
+		},
 		"saving within the noise":   {voice, false, paths{newPath(mpls, 140, withLatencyBounds(15, 150)), newPath(isp, 10)}, outcome{}},
 		"saving on a doubtful path": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withOutage)}, outcome{}},
 		"saving on a growing queue": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withQueue(5))}, outcome{}},
-		"return from cellular":      {voice, false, paths{newPath(lte, 30), newPath(isp, 140)}, outcome{reason: mesh.ReasonLowerCost, target: isp}},
-		"no drift to a relay":       {voice, false, paths{newPath(mpls, 140), newPath(relayed, 10)}, outcome{}},
-		"loss that may be chance":   {voice, false, paths{newPath(mpls, 30, withLoss(0, 5)), newPath(isp, 30)}, outcome{}},
+		"return from cellular": {
+			voice, false, paths{newPath(lte, 30), newPath(isp, 140)}, outcome{reason: mesh.ReasonLowerCost, target: isp},
+		},
+		"no drift to a relay":     {voice, false, paths{newPath(mpls, 140), newPath(relayed, 10)}, outcome{}},
+		"loss that may be chance": {voice, false, paths{newPath(mpls, 30, withLoss(0, 5)), newPath(isp, 30)}, outcome{}},
 
-		"drain":                  {voice, false, paths{newPath(mpls, 30, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp}},
+		"drain": {
+			voice, false, paths{newPath(mpls, 30, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp},
+		},
 		"drain of the only path": {voice, false, paths{newPath(mpls, 30, withDrain)}, outcome{search: selector.SearchBetter}},
 		"forbidden path is left for a bad one": {
 			broadbandOnly, false, paths{newPath(mpls, 30), newPath(isp, 400)},
@@ -75,9 +85,11 @@ func TestReview(t *testing.T) {
 		"low priority yields": {
 			bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{reason: mesh.ReasonCongestion, target: isp},
 		},
-		"critical flow does not yield":  {voice, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{}},
-		"no yield to cellular or relay": {bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(lte, 30), newPath(relayed, 30)}, outcome{}},
-		"no yield to a drained uplink":  {bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 30, withDrain)}, outcome{}},
+		"critical flow does not yield": {voice, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{}},
+		"no yield to cellular or relay": {
+			bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(lte, 30), newPath(relayed, 30)}, outcome{},
+		},
+		"no yield to a drained uplink": {bulk, false, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 30, withDrain)}, outcome{}},
 
 		"greedy flow stays in its queue":  {bulk, true, paths{newPath(mpls, 30, withQueue(100)), newPath(isp, 90)}, outcome{}},
 		"greedy flow stays in its breach": {bulk, true, paths{newPath(mpls, 400), newPath(isp, 90)}, outcome{}},
@@ -89,7 +101,8 @@ func TestReview(t *testing.T) {
 		group.IsReviewDue, group.IsGreedy = true, testCase.isGreedy
 		plan := newPlanner().Review(now, group)
 		expectOutcome(t, name, plan, testCase.expected)
-		if isOptional := plan.Reason == mesh.ReasonLowerCost || plan.Reason == mesh.ReasonCongestion; isOptional && (plan.Share <= 0 || plan.Share > 0.5) {
+		if isOptional := plan.Reason == mesh.ReasonLowerCost || plan.Reason == mesh.ReasonCongestion; isOptional &&
+			(plan.Share <= 0 || plan.Share > 0.5) {
 			t.Errorf("%s: share %v, expected a paced move", name, plan.Share)
 		}
 	}

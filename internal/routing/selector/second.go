@@ -60,7 +60,9 @@ func (p *Planner) ChooseSecond(now mesh.Time, pair *Pair) *Plan {
 func (pair *Pair) computeRisk(second *Candidate) int {
 	first := pair.First
 	risk := sharedUplinkRisk*countSharedUplinks(first.Path, second.Path) + fallbackRisk*int(second.MeteredCount)
-	for _, isShared := range [...]bool{first.Trunks[0] == second.Trunks[0], first.Trunks[1] == second.Trunks[1], first.Transports&second.Transports != 0} {
+	for _, isShared := range [...]bool{
+		first.Trunks[0] == second.Trunks[0], first.Trunks[1] == second.Trunks[1], first.Transports&second.Transports != 0,
+	} {
 		if isShared {
 			risk += sharedTransitRisk
 		}

@@ -86,7 +86,8 @@ func (s *Steering) failOverGroup(now mesh.Time, u *usage, group *flow.Group) {
 	s.moveFlows(now, plan, group)
 }
 
-// retestAfterOutage gives the path of u one more timeout when its site answers again, because whatever repaired another path may have repaired it.
+// retestAfterOutage gives the path of u one more timeout when its site answers again, because whatever repaired
+// another path may have repaired it.
 func (s *Steering) retestAfterOutage(now mesh.Time, u *usage) {
 	if u.monitor != nil && u.monitor.Peer.ReachableTime() > max(u.failure.startTime.Add(time.Second), u.failure.firstAnswerTime) {
 		u.failure.firstAnswerTime = now

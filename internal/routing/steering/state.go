@@ -53,7 +53,9 @@ func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID, excluded *p
 	return s.states
 }
 
-func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded *probe.Monitor) []selector.PathState {
+func (s *Steering) appendPathStates(
+	states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded *probe.Monitor,
+) []selector.PathState {
 	for _, monitor := range s.prober.FindPeer(site).Monitors() {
 		if monitor != excluded {
 			states = append(states, s.describeMonitor(now, monitor))

@@ -173,7 +173,8 @@ func (s *Steering) isGreedy(u *usage, group *flow.Group, flowPolicy *policy.Poli
 // isLoadLight reports whether the flows on a local uplink would be a light load for every other unmetered one.
 func (s *Steering) isLoadLight(uplink mesh.UplinkIndex) bool {
 	for index, other := range s.prober.Site().Uplinks {
-		if mesh.UplinkIndex(index) != uplink && !other.Metered && s.table.UplinkRate(uplink) > units.Rate(lightLoadShare*float64(other.Capacity)) {
+		if mesh.UplinkIndex(index) != uplink && !other.Metered &&
+			s.table.UplinkRate(uplink) > units.Rate(lightLoadShare*float64(other.Capacity)) {
 			return false
 		}
 	}

@@ -13,7 +13,8 @@ func NewSession(keyID uint8) (first, second *transport.SessionKeys) {
 	var forwardKey, backwardKey [32]byte
 	rand.Read(forwardKey[:])
 	rand.Read(backwardKey[:])
-	return new(transport.NewSessionKeys(forwardKey, backwardKey, keyID, keyID)), new(transport.NewSessionKeys(backwardKey, forwardKey, keyID, keyID))
+	return new(transport.NewSessionKeys(forwardKey, backwardKey, keyID, keyID)),
+		new(transport.NewSessionKeys(backwardKey, forwardKey, keyID, keyID))
 }
 
 // NewPeerState returns the state of a peer whose uplinks have endpoints. The first of sessions sends.

@@ -109,7 +109,8 @@ func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
 		options.editInventory(&inventory)
 	}
 	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
-	genesis, err := config.NewGenesis(inventory, append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
+	genesis, err := config.NewGenesis(inventory,
+		append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {
 		err = cmp.Or(config.WriteGenesisFile(filepath.Join(m.directory, "genesis.bin"), genesis),
 			config.WriteKeyFile(filepath.Join(m.directory, "operator.key"), configtest.OperatorKey()))
