@@ -11,6 +11,7 @@ linters:
     - gocognit
     - gocritic
     - intrange
+    - lll
     - misspell
     - nilerr
     - revive
@@ -19,6 +20,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    lll:
+      line-length: 150
     depguard:
       rules:
         product:
@@ -159,6 +162,8 @@ linters:
             - pathmesh.example/pathmesh/internal/sys
             - pathmesh.example/pathmesh/internal/transport
   exclusions:
+    rules:
+      - {path: audit/mutant_test.go, linters: [lll]} # It quotes whole lines of source.
     presets:
       - std-error-handling
 formatters:

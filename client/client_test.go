@@ -32,7 +32,9 @@ func (*mockGateway) CloseFlow(ctx context.Context, request *pathmeshv1.CloseFlow
 	return &pathmeshv1.CloseFlowResponse{}, ctx.Err()
 }
 
-func (*mockGateway) StreamFlows(_ context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]) error {
+func (*mockGateway) StreamFlows(
+	_ context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse],
+) error {
 	if _, err := stream.Receive(); err != nil {
 		return err
 	}

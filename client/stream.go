@@ -65,7 +65,9 @@ func (c *Client) OpenFlowStreamWithOptions(ctx context.Context, options StreamOp
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := c.openMessageStream(ctx)
 	if err == nil {
-		err = stream.Send(&pathmeshv1.StreamFlowsRequest{IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath})
+		err = stream.Send(&pathmeshv1.StreamFlowsRequest{
+			IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath,
+		})
 		if errors.Is(err, io.EOF) {
 			_, err = stream.Receive() // Receive returns the cause of a failed Send.
 		}

@@ -18,7 +18,9 @@ func registerNameCompletions(options *globalOptions, command *cobra.Command) {
 	}
 }
 
-func (o *globalOptions) completePeerName(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+func (o *globalOptions) completePeerName(
+	command *cobra.Command, arguments []string, _ string,
+) (names []string, _ cobra.ShellCompDirective) {
 	if response, err := o.newClient().Status.ListPeers(command.Context(), &pathmeshv1.ListPeersRequest{}); err == nil && len(arguments) == 0 {
 		for _, peer := range response.Peers {
 			names = append(names, peer.Site)
@@ -27,7 +29,9 @@ func (o *globalOptions) completePeerName(command *cobra.Command, arguments []str
 	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
-func (o *globalOptions) completeUplinkName(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+func (o *globalOptions) completeUplinkName(
+	command *cobra.Command, arguments []string, _ string,
+) (names []string, _ cobra.ShellCompDirective) {
 	if status, err := o.newClient().Status.GetStatus(command.Context(), &pathmeshv1.GetStatusRequest{}); err == nil && len(arguments) == 0 {
 		for _, uplink := range status.Uplinks {
 			names = append(names, uplink.Name)

@@ -21,8 +21,9 @@ func newEditCommand(options *globalOptions) *cobra.Command {
 	retry := &cobra.Command{
 		Use:   "retry ID",
 		Short: "Submit an edit again after an unknown outcome",
-		Long:  "Submit an edit again, through any gateway, after this user got an unknown outcome on this machine.\nThe edit applies at most once.\n\n" + exitCodeHelp,
-		Args:  requireArguments(1, 1),
+		Long: "Submit an edit again, through any gateway, " +
+			"after this user got an unknown outcome on this machine.\nThe edit applies at most once.\n\n" + exitCodeHelp,
+		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return reportEditResult(command, options, retryEdit(command, options, arguments[0]), nil)
 		},

@@ -28,7 +28,8 @@ const (
 
 // planRefusalCodes are the errors of PlanEdit that reject the edit itself, as opposed to a failure to reach the gateway.
 var planRefusalCodes = []connect.Code{
-	connect.CodeInvalidArgument, connect.CodeAborted, connect.CodeFailedPrecondition, connect.CodePermissionDenied, connect.CodeResourceExhausted,
+	connect.CodeInvalidArgument, connect.CodeAborted, connect.CodeFailedPrecondition,
+	connect.CodePermissionDenied, connect.CodeResourceExhausted,
 }
 
 // editor plans, signs and submits the edits of one command.
@@ -56,7 +57,8 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 	flags.StringVarP(&e.message, "message", "m", "", "reason for the edit, kept in the history")
 	flags.Uint64Var(&e.ifVersion, "if-version", 0, "refuse the edit unless this `version` is the newest")
 	flags.BoolVar(&e.dryRun, "dry-run", false, "change nothing; show the changes and their effect on this gateway's live flows")
-	flags.StringVar(&e.confirmWithin, "confirm-within", "", "have the replicas revert the edit unless 'pathmesh edit confirm' follows within this `duration`")
+	flags.StringVar(&e.confirmWithin, "confirm-within", "",
+		"have the replicas revert the edit unless 'pathmesh edit confirm' follows within this `duration`")
 	addAllowFlag(command, &e.allowed)
 	if command.Long == "" {
 		command.Long = command.Short + "."
@@ -81,7 +83,8 @@ const exitCodeHelp = "Exit status: 0 acknowledged, 1 error before submission, 2 
 
 // addSuccessorKeyFlag returns command, which must have an editor, with the flag that lets its edit give up the signing key.
 func addSuccessorKeyFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().String(successorKeyFlag, "", "private key `file` of an operator who remains; required to give up the key that signs the edit")
+	command.Flags().String(successorKeyFlag, "",
+		"private key `file` of an operator who remains; required to give up the key that signs the edit")
 	return command
 }
 
@@ -184,11 +187,14 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 }
 
 func (e *editor) reportRefusal(reason string) error {
-	return reportEditResult(e.command, e.options, &pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason}, nil)
+	return reportEditResult(e.command, e.options,
+		&pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason}, nil)
 }
 
 // reportEditResult prints result, after plan if that is not nil, and returns the error that sets the exit code.
-func reportEditResult(command *cobra.Command, options *globalOptions, result *pathmeshv1.EditResult, plan *pathmeshv1.PlanEditResponse) error {
+func reportEditResult(
+	command *cobra.Command, options *globalOptions, result *pathmeshv1.EditResult, plan *pathmeshv1.PlanEditResponse,
+) error {
 	isAcknowledged := result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_ACKNOWLEDGED
 	err := options.printResult(command, result, func(output *textOutput) {
 		if isAcknowledged && plan != nil {
@@ -208,6 +214,7 @@ func reportEditResult(command *cobra.Command, options *globalOptions, result *pa
 	case result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED:
 		return &exitError{code: exitRefused, err: fmt.Errorf("refused: %s", result.Reason)}
 	}
-	const format = "unknown: edit %[1]s may or may not commit: %[2]s\nlook it up with 'pathmesh edit status %[1]s', or submit it again with 'pathmesh edit retry %[1]s'"
+	const format = "unknown: edit %[1]s may or may not commit: " +
+		"%[2]s\nlook it up with 'pathmesh edit status %[1]s', or submit it again with 'pathmesh edit retry %[1]s'"
 	return &exitError{code: exitUnknown, err: fmt.Errorf(format, result.Id, result.Reason)}
 }

@@ -56,7 +56,9 @@ func (c entryCommands[Spec]) newListCommand(summary string) *cobra.Command {
 }
 
 func (c entryCommands[Spec]) newAddCommand(summary, example string) *cobra.Command {
-	command := &cobra.Command{Use: "add NAME [FIELD=VALUE...]", Short: summary, Example: example, Args: requireArguments(1, unlimitedArguments)}
+	command := &cobra.Command{
+		Use: "add NAME [FIELD=VALUE...]", Short: summary, Example: example, Args: requireArguments(1, unlimitedArguments),
+	}
 	return attachEditor(c.options, command, func(e *editor, arguments []string) error {
 		changes, err := parseChanges(nil, arguments[1:])
 		if err != nil {

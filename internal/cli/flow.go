@@ -43,7 +43,9 @@ func (f *flowFlags) registerFlags(options *globalOptions, command *cobra.Command
 }
 
 func (f *flowFlags) buildRequest() *pathmeshv1.OpenFlowRequest {
-	request := &pathmeshv1.OpenFlowRequest{Policy: f.policyName, Site: f.site, Service: f.service, Dscp: uint32(f.dscp), RateBps: uint64(f.rate)}
+	request := &pathmeshv1.OpenFlowRequest{
+		Policy: f.policyName, Site: f.site, Service: f.service, Dscp: uint32(f.dscp), RateBps: uint64(f.rate),
+	}
 	if f.source != "" || f.destination != "" {
 		request.Tuple = &pathmeshv1.FiveTuple{Protocol: f.protocol, Source: f.source, Destination: f.destination}
 	}

@@ -35,7 +35,9 @@ func newFlowsCommand(options *globalOptions) *cobra.Command {
 }
 
 // listFlows concatenates pages until it has limit flows, or all of them if limit is 0.
-func listFlows(ctx context.Context, gateway *client.Client, request *pathmeshv1.ListFlowsRequest, limit uint32) (*pathmeshv1.ListFlowsResponse, error) {
+func listFlows(
+	ctx context.Context, gateway *client.Client, request *pathmeshv1.ListFlowsRequest, limit uint32,
+) (*pathmeshv1.ListFlowsResponse, error) {
 	var flows []*pathmeshv1.Flow
 	for {
 		if limit > 0 {

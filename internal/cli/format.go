@@ -14,7 +14,8 @@ func formatNameList(names []string) string {
 	if len(names) <= 2*namesPerEnd+1 {
 		return strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("%s, (%d more), %s", formatNameList(names[:namesPerEnd]), len(names)-2*namesPerEnd, formatNameList(names[len(names)-namesPerEnd:]))
+	return fmt.Sprintf("%s, (%d more), %s", formatNameList(names[:namesPerEnd]),
+		len(names)-2*namesPerEnd, formatNameList(names[len(names)-namesPerEnd:]))
 }
 
 func formatQuantity(count int, singular, plural string) string {

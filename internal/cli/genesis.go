@@ -42,7 +42,8 @@ func (o *globalOptions) fetchNewestConfig(command *cobra.Command) (*config.Confi
 	history, historyErr := o.newClient().Config.ListHistory(command.Context(), &pathmeshv1.ListHistoryRequest{Limit: 1})
 	current, err := o.fetchConfig(command)
 	if err == nil && historyErr == nil && len(history.Entries) > 0 && history.Entries[0].Version > current.Version {
-		return nil, fmt.Errorf("this gateway runs version %d and has not yet received version %d; try again", current.Version, history.Entries[0].Version)
+		return nil, fmt.Errorf("this gateway runs version %d and has not yet received version %d; try again",
+			current.Version, history.Entries[0].Version)
 	}
 	return current, err
 }

@@ -69,7 +69,8 @@ func writeSection[Row any](output *textOutput, title string, rows []Row, heading
 func writeFlowExplanations(output *textOutput, address string, history *pathmeshv1.GetHistoryResponse) {
 	if len(history.Flows) == 0 {
 		output.writeLinef("")
-		output.writeLinef("No flow with the address %s was sampled. Flows of priority 0 and 1 are recorded, and others while out of SLA.", address)
+		output.writeLinef("No flow with the address %s was sampled. Flows of priority 0 and 1 are recorded, and others while out of SLA.",
+			address)
 	}
 	var names []string
 	staysByName := make(map[string][]*pathmeshv1.Stay)

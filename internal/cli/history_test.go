@@ -48,7 +48,8 @@ func TestHistoryExplainsAFlowAfterARestart(t *testing.T) {
 	unattainable := policy.Spec{Name: "unattainable", SLA: &policy.SLASpec{Latency: new(units.Duration(time.Nanosecond))}}
 	gateway := daemontest.StartMesh(t, 6, unattainable)[5]
 	t.Setenv(socketVariable, gateway.Settings.APISocket)
-	expectCommandOutput(t, "flow open --policy unattainable --site site-1 --protocol udp --source 10.9.0.5:5004 --destination 10.9.1.9:6000", 0, "path")
+	expectCommandOutput(t,
+		"flow open --policy unattainable --site site-1 --protocol udp --source 10.9.0.5:5004 --destination 10.9.1.9:6000", 0, "path")
 	daemontest.WaitUntil(t, "the flow is out of SLA", func() bool {
 		policies := gateway.GetStatus().Policies
 		return len(policies) == 1 && policies[0].OutOfSlaFlowCount == 1
@@ -67,10 +68,11 @@ func TestHistoryExplainsAFlowAfterARestart(t *testing.T) {
 		"history 10.9.0.5:6000":                                    `No flow with the address 10\.9\.0\.5:6000`,
 		"history 10.9.0.5 --site site-2":                           `No flow with the address`,
 		"history 10.9.0.5 --policy default":                        `No flow with the address`,
-		"history":                                                  `(?s)Flows out of SLA.*` + tuple + `.*(gateway_started.*){2}Uplinks.*\nmpls .*Paths`,
-		"history --limit 1":                                        `There are more events, paths`,
-		"history --at 2020-01-01T03:12":                            `^History of site-6 from 2020-01-01 03:07:00 .*\nNo records from 03:07:00 to 03:17:00.\n$`,
-		"history 10.9.0.5 --json":                                  `(?s)"breaches": \[\s+"latency"`,
+		"history": `(?s)Flows out of SLA.*` + tuple +
+			`.*(gateway_started.*){2}Uplinks.*\nmpls .*Paths`,
+		"history --limit 1":             `There are more events, paths`,
+		"history --at 2020-01-01T03:12": `^History of site-6 from 2020-01-01 03:07:00 .*\nNo records from 03:07:00 to 03:17:00.\n$`,
+		"history 10.9.0.5 --json":       `(?s)"breaches": \[\s+"latency"`,
 	} {
 		expectCommandOutput(t, commandLine, 0, pattern)
 	}

@@ -90,7 +90,8 @@ func TestDrainMovesFlowAndEventsAndExplainReportIt(t *testing.T) {
 	}()
 
 	expectCommandOutput(t, "uplink drain --wait "+uplink, 0, `Flows still on it: 0`)
-	newUplink := expectCommandOutput(t, "explain "+flowID, 0, `(?s)Decision: +drain,.*Moved from: +`+uplink+` > .*Moved to: +(\w+) > .* current\n.* drained\n`)[1]
+	newUplink := expectCommandOutput(t, "explain "+flowID, 0,
+		`(?s)Decision: +drain,.*Moved from: +`+uplink+` > .*Moved to: +(\w+) > .* current\n.* drained\n`)[1]
 	var event pathmeshv1.Event
 	for lines := bufio.NewScanner(eventReader); event.GetMove().GetReason() != "drain"; {
 		if !lines.Scan() {

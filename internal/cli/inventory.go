@@ -75,7 +75,9 @@ func newServiceEntryCommands(options *globalOptions) entryCommands[config.Servic
 		},
 		columns: []string{"NAME", "SITES", "PREFIXES", "FAILOVER DELAY"},
 		formatRow: func(_ *config.Config, service config.ServiceSpec) []string {
-			return []string{service.Name, strings.Join(service.Sites, ","), joinValues(service.Prefixes, ","), service.ResolveFailoverDelay().String()}
+			return []string{
+				service.Name, strings.Join(service.Sites, ","), joinValues(service.Prefixes, ","), service.ResolveFailoverDelay().String(),
+			}
 		},
 	}
 }

@@ -66,7 +66,8 @@ func writePlan(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
 		writeOperations(output, "  ", plan.RetainedOperations)
 	}
 	if names := plan.RetainedPolicies; len(names) > 0 {
-		output.writeLinef("kept %s that the file omits (see --prune): %s", formatQuantity(len(names), "policy", "policies"), formatNameList(names))
+		output.writeLinef("kept %s that the file omits (see --prune): %s",
+			formatQuantity(len(names), "policy", "policies"), formatNameList(names))
 	}
 }
 
@@ -96,7 +97,8 @@ func writeFlowImpacts(output *textOutput, impacts []*pathmeshv1.FlowImpact) {
 		}
 		output.writeRow(impact.Policy, impact.Destination, fmt.Sprint(impact.FlowCount), impact.CurrentPath.Format(), nextPath)
 	}
-	output.writeLinef("dry run: on this gateway, %s would move and %d would lose every path", formatQuantity(movedCount, "live flow", "live flows"), unreachableCount)
+	output.writeLinef("dry run: on this gateway, %s would move and %d would lose every path",
+		formatQuantity(movedCount, "live flow", "live flows"), unreachableCount)
 	if deniedCount > 0 {
 		output.writeLinef("dry run: on this gateway, %s would be denied", formatQuantity(deniedCount, "live flow", "live flows"))
 	}

@@ -90,7 +90,9 @@ func (e *editor) submitMove(name, successorName string, operations ...config.Ope
 }
 
 func newPolicyMoveCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "move NAME --before OTHER", Short: "Change a policy's position in the match order", Args: requireArguments(1, 1)}
+	command := &cobra.Command{
+		Use: "move NAME --before OTHER", Short: "Change a policy's position in the match order", Args: requireArguments(1, 1),
+	}
 	successorName := command.Flags().String("before", "", "the `policy` that is to follow it; 'default' moves it to the end")
 	cobra.CheckErr(command.MarkFlagRequired("before"))
 	return attachEditor(options, command, func(e *editor, arguments []string) error {

@@ -129,8 +129,9 @@ func newPolicyApplyCommand(options *globalOptions) *cobra.Command {
 		Long: `Commit the changes between a policy file and the version that it was exported from.
 Edits that were made since then stay in effect. If one of them changed a field that the file
 changes too, nothing is committed.`,
-		Example: "  pathmesh policy get > policies.yaml\n  $EDITOR policies.yaml\n  pathmesh policy apply -f policies.yaml --dry-run\n  pathmesh policy apply -f policies.yaml",
-		Args:    requireArguments(0, 0),
+		Example: "  pathmesh policy get > policies.yaml\n  $EDITOR policies.yaml\n  pathmesh " +
+			"policy apply -f policies.yaml --dry-run\n  pathmesh policy apply -f policies.yaml",
+		Args: requireArguments(0, 0),
 	}
 	flags := addMergeFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("file"))

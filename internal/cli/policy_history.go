@@ -13,7 +13,9 @@ import (
 )
 
 func newPolicyHistoryCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "history", Short: "Show who changed what and when, newest first, inventory edits included", Args: requireArguments(0, 0)}
+	command := &cobra.Command{
+		Use: "history", Short: "Show who changed what and when, newest first, inventory edits included", Args: requireArguments(0, 0),
+	}
 	limit := command.Flags().Uint32P("limit", "n", 20, "maximum `number` of edits; 0 for all")
 	lastVersion := command.Flags().Uint64("version", 0, "newest `version` to show (default: the newest that exists)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -27,7 +29,9 @@ func newPolicyHistoryCommand(options *globalOptions) *cobra.Command {
 }
 
 // fetchHistory concatenates pages until it has request.Limit entries, or all entries if that is 0.
-func fetchHistory(command *cobra.Command, options *globalOptions, request *pathmeshv1.ListHistoryRequest) (*pathmeshv1.ListHistoryResponse, error) {
+func fetchHistory(
+	command *cobra.Command, options *globalOptions, request *pathmeshv1.ListHistoryRequest,
+) (*pathmeshv1.ListHistoryResponse, error) {
 	gateway := options.newClient()
 	defer gateway.Close()
 	history := &pathmeshv1.ListHistoryResponse{}

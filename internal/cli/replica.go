@@ -11,7 +11,8 @@ import (
 
 func newReplicaCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("replica", "Inspect and repair the five replicas that commit edits", groupConfigure,
-		newReplicationStatusCommand(options), newReplicaReplaceCommand(options), newReplicaVouchCommand(options), newReplicaRestoreCommand(options))
+		newReplicationStatusCommand(options), newReplicaReplaceCommand(options),
+		newReplicaVouchCommand(options), newReplicaRestoreCommand(options))
 }
 
 func newReplicationStatusCommand(options *globalOptions) *cobra.Command {
@@ -38,7 +39,8 @@ func writeReplicationStatus(output *textOutput, status *pathmeshv1.GetReplicatio
 	output.writeLinef("")
 	output.writeRow("REPLICA", "REGION", "STATE", "TERM", "VERSION", "DETAIL")
 	for _, replica := range status.Replicas {
-		output.writeRow(replica.Site, replica.Region, replica.State, formatNumber(replica.Term, ""), formatNumber(replica.Version, ""), replica.Detail)
+		output.writeRow(replica.Site, replica.Region, replica.State,
+			formatNumber(replica.Term, ""), formatNumber(replica.Version, ""), replica.Detail)
 	}
 	output.writeLinef("")
 	output.writeRow("VERSION", "COUNT", "SITES")
@@ -49,7 +51,8 @@ func writeReplicationStatus(output *textOutput, status *pathmeshv1.GetReplicatio
 
 // newReplicaReplaceCommand is 'site set', restricted to replicas.
 func newReplicaReplaceCommand(options *globalOptions) *cobra.Command {
-	command := newSiteEntryCommands(options).newSetCommand("  pathmesh replica replace dc-east public_key=pmpub1_... uplinks.mpls.endpoint=172.16.0.9:7470")
+	command := newSiteEntryCommands(options).newSetCommand(
+		"  pathmesh replica replace dc-east public_key=pmpub1_... uplinks.mpls.endpoint=172.16.0.9:7470")
 	command.Use = "replace SITE public_key=KEY [FIELD=VALUE...]"
 	command.Short = "Give a replica's site the key, and optionally the uplinks, of new hardware"
 	command.Long = command.Short + `.

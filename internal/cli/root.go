@@ -103,7 +103,8 @@ func newRootCommand() *cobra.Command {
 
 	options := &globalOptions{}
 	defaultSocket := cmp.Or(os.Getenv(socketVariable), settings.GetAPISocket(settings.DefaultRuntimeDirectory))
-	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket, "`path` of the gateway's API socket; overrides $"+socketVariable)
+	root.PersistentFlags().StringVar(&options.socketPath, "socket", defaultSocket,
+		"`path` of the gateway's API socket; overrides $"+socketVariable)
 	root.PersistentFlags().BoolVar(&options.jsonOutput, "json", false, "print JSON instead of text")
 	options.addRemoteFlags(root)
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{

@@ -65,11 +65,13 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	output.writeRow("Peers:", fmt.Sprintf("%d of %d reachable", status.ReachablePeerCount, status.PeerCount))
 	output.writeRow("Flows:", fmt.Sprintf("%d owned, %d inbound", status.OwnedFlowCount, status.InboundFlowCount))
 	writeRedundancyStatus(output, status.Redundancy)
-	output.writeRow("Process:", fmt.Sprintf("pathmesh %s, strategy %s, up %s", status.SoftwareVersion, status.Strategy, formatSeconds(status.UptimeSeconds)))
+	output.writeRow("Process:",
+		fmt.Sprintf("pathmesh %s, strategy %s, up %s", status.SoftwareVersion, status.Strategy, formatSeconds(status.UptimeSeconds)))
 	output.writeLinef("")
 	output.writeRow("UPLINK", "STATE", "TRANSPORT", "FLOWS", "LOAD", "CAPACITY", "INTERFACE", "SOCKET")
 	for _, uplink := range status.Uplinks {
-		output.writeRow(uplink.Name, appendQualifier(uplink.State, "drained", uplink.Drained), appendQualifier(uplink.Transport, "metered", uplink.Metered),
+		output.writeRow(uplink.Name, appendQualifier(uplink.State, "drained", uplink.Drained),
+			appendQualifier(uplink.Transport, "metered", uplink.Metered),
 			fmt.Sprint(uplink.FlowCount), formatRoundedRate(uplink.FlowRateBps), formatRoundedRate(uplink.CapacityBps),
 			uplink.Interface, cmp.Or(uplink.Error, uplink.Listen))
 	}

@@ -55,7 +55,9 @@ The drain lasts until "uplink undrain", across restarts too.`,
 }
 
 // waitUntilUplinkIsEmpty first checks after one interval, by when the peers' bindings that were in flight have arrived.
-func waitUntilUplinkIsEmpty(ctx context.Context, gatewayClient *client.Client, name string, timeout time.Duration) (*pathmeshv1.UplinkStatus, error) {
+func waitUntilUplinkIsEmpty(
+	ctx context.Context, gatewayClient *client.Client, name string, timeout time.Duration,
+) (*pathmeshv1.UplinkStatus, error) {
 	deadline := time.Now().Add(timeout)
 	for {
 		time.Sleep(statusPollInterval)
@@ -83,7 +85,8 @@ func newUndrainCommand(options *globalOptions) *cobra.Command {
 		Args:              requireArguments(1, 1),
 		ValidArgsFunction: options.completeUplinkName,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			response, err := options.newClient().Status.SetUplinkDrained(command.Context(), &pathmeshv1.SetUplinkDrainedRequest{Uplink: arguments[0]})
+			response, err := options.newClient().Status.SetUplinkDrained(command.Context(),
+				&pathmeshv1.SetUplinkDrainedRequest{Uplink: arguments[0]})
 			if err != nil {
 				return err
 			}

@@ -66,14 +66,16 @@ func TestClassificationFollowsEdits(t *testing.T) {
 
 func TestIDsAreNeverReused(t *testing.T) {
 	base := newTestConfig(t)
-	deleted := checkSnapshotRoundTrip(t, applyText(t, base, "delete policy web; delete site site-7; delete service edge; update site site-6 region=a"))
+	deleted := checkSnapshotRoundTrip(t,
+		applyText(t, base, "delete policy web; delete site site-7; delete service edge; update site site-6 region=a"))
 	next := applyText(t, deleted, "create policy web; create service edge sites=site-1; update site site-6 region=REGION-2;"+
 		"create site site-7 region=b uplinks.isp.capacity=1Mbit "+unusedKeyField)
 	if next.Policies.ByID(base.Policies.ByName("web").ID) != nil || next.Site(7) != nil || next.Service(2) != nil {
 		t.Error("the ID of a deleted policy, site or service is in use again")
 	}
 	if site := next.SiteByName("SITE-7"); site.ID != 8 || site.RegionID != 7 || next.Site(6).RegionID != 2 {
-		t.Errorf("new site has ID %d and region ID %d, site 6 has region ID %d; expected 8, 7 and 2", site.ID, site.RegionID, next.Site(6).RegionID)
+		t.Errorf("new site has ID %d and region ID %d, site 6 has region ID %d; expected 8, 7 and 2",
+			site.ID, site.RegionID, next.Site(6).RegionID)
 	}
 }
 
@@ -148,7 +150,9 @@ func TestApplyRefusesInvalidEdits(t *testing.T) {
 
 func TestIfVersionMustEqualCurrentVersion(t *testing.T) {
 	base := newTestConfig(t)
-	for ifVersion, expected := range map[uint64]error{base.Version - 1: config.ErrConflict, base.Version: nil, base.Version + 1: config.ErrConflict} {
+	for ifVersion, expected := range map[uint64]error{
+		base.Version - 1: config.ErrConflict, base.Version: nil, base.Version + 1: config.ErrConflict,
+	} {
 		if _, err := base.ApplyUnverified(&config.Edit{IfVersion: ifVersion}); !errors.Is(err, expected) {
 			t.Errorf("if_version %d on version %d: error %v, expected %v", ifVersion, base.Version, err, expected)
 		}
@@ -184,7 +188,8 @@ func FuzzApply(f *testing.F) {
 	for _, operations := range []string{
 		"set policy voice match.dscp=ef match.src_prefixes=::/0 sla.jitter=15ms cost=min(jitter_ms,2) transports=private labels.a=b !sla.loss",
 		"delete policy payment; delete policy default; set policy web !match match={} sla={}",
-		"create carrier dsl network=internet transport=broadband; create site s region=r uplinks.dsl.capacity=1Mbit uplinks.dsl.endpoint=[::1]:1 " + unusedKeyField,
+		"create carrier dsl network=internet transport=broadband; " +
+			"create site s region=r uplinks.dsl.capacity=1Mbit uplinks.dsl.endpoint=[::1]:1 " + unusedKeyField,
 		"delete site site-7; update site site-6 !uplinks.isp relay=true; delete service service-1; create operator bob " + unusedKeyField,
 	} {
 		f.Add(configtest.SignEdit(f, base, "id", configtest.ParseOperations(f, operations)...).Payload())
@@ -205,7 +210,8 @@ func FuzzApply(f *testing.F) {
 			t.Fatal(err)
 		}
 		isInventory := func(operation config.Operation) bool { return operation.Kind != config.KindPolicy }
-		if restored, err := config.ApplyToPolicies(next.Policies, slices.DeleteFunc(undo.Operations, isInventory)); err != nil || len(config.DiffPolicies(restored, base.Policies)) > 0 {
+		if restored, err := config.ApplyToPolicies(next.Policies, slices.DeleteFunc(undo.Operations, isInventory)); err != nil ||
+			len(config.DiffPolicies(restored, base.Policies)) > 0 {
 			t.Errorf("undo record %v does not restore the policies, error %v", undo, err)
 		}
 	})

@@ -39,7 +39,8 @@ func (b *inventoryBuilder) build() (*inventory, error) {
 		}
 	}
 	if changedKeyCount > 1 {
-		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result", changedKeyCount)
+		return nil, fmt.Errorf("the edit changes the keys of %d replicas, expected at most 1, so that a majority can sign the result",
+			changedKeyCount)
 	}
 	return b.inventory, b.finalize()
 }

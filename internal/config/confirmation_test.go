@@ -102,7 +102,8 @@ func TestUnconfirmedEditCountIsBounded(t *testing.T) {
 		}
 		current = next
 	}
-	if checkSnapshotRoundTrip(t, current); count != 16 {
+	checkSnapshotRoundTrip(t, current)
+	if count != 16 {
 		t.Errorf("%d unconfirmed edits were accepted, expected 16", count)
 	}
 }

@@ -52,7 +52,8 @@ func TestApplyRequiresSignatureOfCurrentOperator(t *testing.T) {
 func TestContentDigestIgnoresTime(t *testing.T) {
 	base := newTestConfig(t)
 	digest := newPriorityEdit(t, base, time.Unix(1, 0), 1).ContentDigest()
-	if digest != newPriorityEdit(t, base, time.Unix(2, 0), 1).ContentDigest() || digest == newPriorityEdit(t, base, time.Unix(1, 0), 2).ContentDigest() {
+	if digest != newPriorityEdit(t, base, time.Unix(2, 0), 1).ContentDigest() ||
+		digest == newPriorityEdit(t, base, time.Unix(1, 0), 2).ContentDigest() {
 		t.Error("the content digest must depend on the operations and not on the time")
 	}
 }

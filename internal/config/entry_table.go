@@ -41,7 +41,8 @@ func (t entryTable[Spec]) listFields(name string) []fields.Field {
 func (t entryTable[Spec]) applyOperation(operation Operation) error {
 	spec, exists := t.get(operation.Name)
 	switch action := operation.Action; {
-	case action != ActionCreate && action != ActionUpdate && action != ActionSet && action != ActionDelete && (action != ActionRemove || t.remove == nil):
+	case action != ActionCreate && action != ActionUpdate && action != ActionSet && action != ActionDelete &&
+		(action != ActionRemove || t.remove == nil):
 		return fmt.Errorf("unsupported action %.16q, expected create, update, set or delete", action)
 	case exists && action == ActionCreate:
 		return errors.New("already exists")
@@ -74,7 +75,8 @@ func checkPreconditions[Spec any](spec Spec, operation Operation) error {
 	currentIndex := fields.NewIndex(current)
 	for _, expected := range preconditions {
 		if actual := currentIndex.Get(expected.Path); actual != expected {
-			return fmt.Errorf("%w with a concurrent edit: %s is %s, expected %s", ErrConflict, expected.Path, actual.FormatValue(), expected.FormatValue())
+			return fmt.Errorf("%w with a concurrent edit: %s is %s, expected %s",
+				ErrConflict, expected.Path, actual.FormatValue(), expected.FormatValue())
 		}
 	}
 	return nil

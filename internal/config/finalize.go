@@ -79,7 +79,8 @@ func (v *inventory) checkReplicas() error {
 		for _, otherID := range v.replicas[:index] {
 			site, other, path := v.Site(id), v.Site(otherID), yamlfile.IndexPath("replicas", index)
 			if site.RegionID == other.RegionID {
-				return yamlfile.Errorf(path, "replicas %q and %q are both in region %q, expected %d different regions", other.Name, site.Name, site.Region, ReplicaCount)
+				return yamlfile.Errorf(path, "replicas %q and %q are both in region %q, expected %d different regions",
+					other.Name, site.Name, site.Region, ReplicaCount)
 			}
 			if site.PublicKey.Signing == other.PublicKey.Signing {
 				return yamlfile.Errorf(path, "replicas %q and %q have the same signing key", other.Name, site.Name)

@@ -35,7 +35,9 @@ func TestNewGenesisErrorsNameTheField(t *testing.T) {
 
 func TestAddressBelongsToLongestPrefix(t *testing.T) {
 	version := applyText(t, newTestConfig(t), "update site site-1 prefixes=10.0.0.0/8")
-	for address, expectedOwners := range map[string][]mesh.SiteID{"10.9.9.9": {1}, "10.0.6.1": {6}, "::ffff:10.0.6.1": {6}, "fd00::1": {6, 7}, "192.0.2.1": nil} {
+	for address, expectedOwners := range map[string][]mesh.SiteID{
+		"10.9.9.9": {1}, "10.0.6.1": {6}, "::ffff:10.0.6.1": {6}, "fd00::1": {6, 7}, "192.0.2.1": nil,
+	} {
 		var owners []mesh.SiteID
 		for site := range version.Sites() {
 			if version.OwnsAddress(site.ID, netip.MustParseAddr(address)) {
@@ -55,7 +57,8 @@ func TestHomeRelaysSpanRegionsAndAreStable(t *testing.T) {
 	for site := range base.Sites() {
 		relays := base.HomeRelays(site.ID)
 		first, second := base.Site(relays[0]), base.Site(relays[1])
-		if first.RegionID == second.RegionID || slices.Contains(relays, site.ID) || (!site.Relay && site.RegionID <= 3 && first.RegionID != site.RegionID) {
+		if first.RegionID == second.RegionID || slices.Contains(relays, site.ID) ||
+			(!site.Relay && site.RegionID <= 3 && first.RegionID != site.RegionID) {
 			t.Errorf("site %d: home relays %v, expected a local relay if one exists, and one in another region", site.ID, relays)
 		}
 		if next := extended.HomeRelays(site.ID); !slices.Equal(next, relays) && !slices.Contains(next, 4) {

@@ -69,7 +69,8 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 	}
 	key, ok := decodeKey(privateKeyPrefix, strings.Trim(string(text), "\ufeff \t\r\n"), keySize)
 	if !ok {
-		return PrivateKey{}, fmt.Errorf("%s: not a private key, expected one line that starts with %s, as written by pathmesh keygen", path, privateKeyPrefix)
+		return PrivateKey{},
+			fmt.Errorf("%s: not a private key, expected one line that starts with %s, as written by pathmesh keygen", path, privateKeyPrefix)
 	}
 	return PrivateKey(key), nil
 }

@@ -14,7 +14,8 @@ import (
 
 // firstLevelFields must not grow once level 1 is released: a replica of that release would refuse what the others accept.
 var firstLevelFields = map[reflect.Type]string{
-	reflect.TypeFor[policy.Spec]():         "name priority action sites regions match sla cost transports default_path allow_relay allow_shed labels",
+	reflect.TypeFor[policy.Spec](): "name priority action sites " +
+		"regions match sla cost transports default_path allow_relay allow_shed labels",
 	reflect.TypeFor[policy.MatchSpec]():    "protocols src_ports dst_ports src_prefixes dst_prefixes dscp",
 	reflect.TypeFor[policy.SLASpec]():      "latency loss jitter",
 	reflect.TypeFor[config.SiteSpec]():     "name region relay public_key prefixes uplinks",

@@ -29,7 +29,8 @@ func (v *inventory) PermittedPaths(localSite, remoteSite mesh.SiteID, flowPolicy
 			if !flowPolicy.AllowRelay || len(relays) == 0 {
 				return
 			}
-			paths = listLegCombinations(v.listTunnels(localSite, relays[0], flowPolicy.Transports), v.listTunnels(relays[0], remoteSite, flowPolicy.Transports))
+			paths = listLegCombinations(v.listTunnels(localSite, relays[0], flowPolicy.Transports),
+				v.listTunnels(relays[0], remoteSite, flowPolicy.Transports))
 		}
 	}
 }

@@ -136,7 +136,8 @@ func (u *Uplink) validate(precedingUplinks []Uplink) error {
 		return yamlfile.Errorf("name", "uplink name %q contains a dot, which separates field names in edits", u.Name)
 	case u.Capacity <= 0 || u.Capacity > units.MaxRate:
 		return yamlfile.Errorf("capacity", "uplink %q requires a positive capacity, such as 100Mbit", u.Name)
-	case u.Endpoint.IsValid() && (u.Endpoint.Port() == 0 || address.IsUnspecified() || address.IsMulticast() || address.Is4In6() || address.Zone() != ""):
+	case u.Endpoint.IsValid() &&
+		(u.Endpoint.Port() == 0 || address.IsUnspecified() || address.IsMulticast() || address.Is4In6() || address.Zone() != ""):
 		return yamlfile.Errorf("endpoint", "peers cannot send to %v, expected a unicast address and a port, such as 192.0.2.1:7470", u.Endpoint)
 	}
 	return yamlfile.PrefixPath("name", policy.ValidateName(u.Name))

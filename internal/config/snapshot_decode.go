@@ -53,7 +53,8 @@ func (d *snapshotDecoder) readConfig() (_ *Config, err error) {
 	if decoded.Version == 0 {
 		d.recordError(errors.New("version is 0, expected a positive version"))
 	}
-	if d.recordError(nil); d.err != nil {
+	d.recordError(nil)
+	if d.err != nil {
 		return nil, d.err
 	}
 	if decoded.Policies, err = policy.AssembleSet(policies, nil); err != nil {
@@ -100,7 +101,8 @@ func (d *snapshotDecoder) readSite(index int) *Site {
 		ID: mesh.SiteID(index + 1), Name: name, RegionID: RegionID(d.ReadUvarint()), Relay: d.ReadUint8()&flagRelay != 0,
 		PublicKey: d.readPublicKey(), Uplinks: readList(d, mesh.MaxUplinks, d.readUplink), Prefixes: d.readPrefixes(),
 	}
-	if site.Region = d.builder.RegionName(site.RegionID); site.Region == "" {
+	site.Region = d.builder.RegionName(site.RegionID)
+	if site.Region == "" {
 		d.recordError(fmt.Errorf("site %q has unknown region ID %d", name, site.RegionID))
 	}
 	d.recordError(site.validate())

@@ -12,7 +12,8 @@ import (
 )
 
 func TestInputTakesTheNormalFormOfExistingNames(t *testing.T) {
-	const edit = "update site dépôt region=Zürich uplinks.câble.carrier=réseau; update service café sites=dépôt,site-1; update policy vidéo priority=1"
+	const edit = "update site dépôt region=Zürich uplinks.câble.carrier=réseau; " +
+		"update service café sites=dépôt,site-1; update policy vidéo priority=1"
 	for _, forms := range [][2]norm.Form{{norm.NFC, norm.NFD}, {norm.NFD, norm.NFC}} {
 		current := configtest.ApplyText(t, configtest.New(t, 5), forms[0].String(
 			"create carrier réseau network=internet transport=broadband; create policy vidéo;"+

@@ -105,7 +105,8 @@ func testOversizedRequests(t *testing.T, gateway *daemontest.Gateway) {
 		return new(net.Dialer).DialContext(ctx, "unix", gateway.Settings.APISocket)
 	}}}
 	for _, procedure := range []string{
-		pathmeshv1connect.FlowServiceOpenFlowProcedure, pathmeshv1connect.StatusServiceExplainFlowProcedure, pathmeshv1connect.ConfigServiceSubmitEditProcedure,
+		pathmeshv1connect.FlowServiceOpenFlowProcedure, pathmeshv1connect.StatusServiceExplainFlowProcedure,
+		pathmeshv1connect.ConfigServiceSubmitEditProcedure,
 	} {
 		expectBoundedAllocation(t, bodySize/2, func() {
 			response, err := client.Post("http://localhost"+procedure, "application/json", io.LimitReader(rand.NewChaCha8([32]byte{}), bodySize))
@@ -131,12 +132,14 @@ func testOversizedPolicyFiles(t *testing.T, gateway *daemontest.Gateway) {
 		"most keys":         {"policies: {" + strings.Repeat("a,", entryCount) + "}", "expected a list"},
 		"too many policies": {"policies: [" + strings.Repeat("{},", entryCount/2) + "]", "policy count"},
 		"long expression":   {"policies: [{name: a, cost: " + strings.Repeat("(", fillSize) + "}]", "expression length"},
-		"alias expansion":   {"policies: [&p {name: a, transports: [" + strings.Repeat("private,", 10_000) + "]}" + strings.Repeat(",*p", 10_000) + "]", "aliases exceed"},
+		"alias expansion": {"policies: [&p {name: a, transports: [" + strings.Repeat("private,", 10_000) + "]}" +
+			strings.Repeat(",*p", 10_000) + "]", "aliases exceed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file := &pathmeshv1.PolicyFile{Name: "policies.yaml", Content: []byte(testCase.content)}
 			expectBoundedAllocation(t, 192<<20, func() { // Up to 93 MB, or 135 MB with the race detector.
-				_, err := gateway.Client.Config.PlanEdit(t.Context(), &pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_PolicyFile{PolicyFile: file}})
+				_, err := gateway.Client.Config.PlanEdit(t.Context(),
+					&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_PolicyFile{PolicyFile: file}})
 				if text := fmt.Sprint(err); !strings.Contains(text, file.Name) || !strings.Contains(text, testCase.expectedError) || len(text) > 1000 {
 					t.Errorf("error %.300q of %d bytes, expected a short one with the file name and %q", text, len(text), testCase.expectedError)
 				}

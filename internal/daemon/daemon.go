@@ -93,7 +93,8 @@ func Run(ctx context.Context, options Options) error {
 	if options.OwnsProcess {
 		d.tuneRuntime()
 	}
-	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name, "software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
+	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name,
+		"software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
 	defer logger.Info("gateway stopped")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range d.tasks {
@@ -122,7 +123,8 @@ func (d *daemon) loadIdentity() (err error) {
 	}
 	site := d.genesis.SiteByPublicKey(d.key.Public())
 	if site == nil {
-		return fmt.Errorf("no site in %s (version %d) has the key in %s; a site that was added or rekeyed later needs a genesis file exported after that edit",
+		return fmt.Errorf(
+			"no site in %s (version %d) has the key in %s; a site that was added or rekeyed later needs a genesis file exported after that edit",
 			d.settings.GenesisFile, d.genesis.Version, d.settings.KeyFile)
 	}
 	d.site = site.ID
@@ -144,7 +146,8 @@ func (d *daemon) openStorage() error {
 		d.addCleanup(func() { _ = lock.Close() })
 	}
 	if !isInMemory(d.settings.RuntimeDirectory) {
-		d.logger.Warn("runtime_directory is not on a tmpfs, so a restored data directory may pass as current", "path", d.settings.RuntimeDirectory)
+		d.logger.Warn("runtime_directory is not on a tmpfs, so a restored data directory may pass as current",
+			"path", d.settings.RuntimeDirectory)
 	}
 	return nil
 }

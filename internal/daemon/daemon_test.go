@@ -35,17 +35,23 @@ func TestStartFailsWithCauseAndHarmsNothing(t *testing.T) {
 		change        func(s *settings.Settings)
 		expectedError string
 	}{
-		"missing key":              {func(s *settings.Settings) { s.KeyFile += ".missing" }, "key_file: "},
-		"key of no site":           {func(s *settings.Settings) { s.KeyFile = foreignKeyFile }, "no site in "},
-		"data directory in use":    {func(s *settings.Settings) { s.DataDirectory = running.Settings.DataDirectory }, "in use by another gateway"},
-		"runtime directory in use": {func(s *settings.Settings) { s.RuntimeDirectory = running.Settings.RuntimeDirectory }, "in use by another gateway"},
-		"API socket in use":        {func(s *settings.Settings) { s.APISocket = running.Settings.APISocket }, "api_socket: "},
-		"API socket is a file":     {func(s *settings.Settings) { s.APISocket = foreignKeyFile }, "api_socket: "},
-		"UDP port in use":          {func(s *settings.Settings) { s.Uplinks = usedPort }, "uplink mpls: "},
+		"missing key":    {func(s *settings.Settings) { s.KeyFile += ".missing" }, "key_file: "},
+		"key of no site": {func(s *settings.Settings) { s.KeyFile = foreignKeyFile }, "no site in "},
+		"data directory in use": {
+			func(s *settings.Settings) { s.DataDirectory = running.Settings.DataDirectory }, "in use by another gateway",
+		},
+		"runtime directory in use": {
+			func(s *settings.Settings) { s.RuntimeDirectory = running.Settings.RuntimeDirectory }, "in use by another gateway",
+		},
+		"API socket in use":    {func(s *settings.Settings) { s.APISocket = running.Settings.APISocket }, "api_socket: "},
+		"API socket is a file": {func(s *settings.Settings) { s.APISocket = foreignKeyFile }, "api_socket: "},
+		"UDP port in use":      {func(s *settings.Settings) { s.Uplinks = usedPort }, "uplink mpls: "},
 	} {
 		changed := *stopped.Settings
 		testCase.change(&changed)
-		err := daemon.Run(t.Context(), daemon.Options{Settings: &changed, LogOutput: io.Discard, OnStarted: func() error { return errors.New("started") }})
+		err := daemon.Run(t.Context(), daemon.Options{
+			Settings: &changed, LogOutput: io.Discard, OnStarted: func() error { return errors.New("started") },
+		})
 		if !strings.Contains(err.Error(), testCase.expectedError) {
 			t.Errorf("%s: error %v, expected %q", name, err, testCase.expectedError)
 		}
@@ -79,7 +85,8 @@ func TestStaleAPISocketIsReplacedWithRestrictedMode(t *testing.T) {
 func TestDrainSurvivesRestartUnlessItsFileIsDamaged(t *testing.T) {
 	gateway := daemontest.NewMesh(t, 5)[0]
 	gateway.Start()
-	if _, err := gateway.Client.Status.SetUplinkDrained(t.Context(), &pathmeshv1.SetUplinkDrainedRequest{Uplink: "MPLS", Drained: true, Force: true}); err != nil {
+	if _, err := gateway.Client.Status.SetUplinkDrained(t.Context(),
+		&pathmeshv1.SetUplinkDrainedRequest{Uplink: "MPLS", Drained: true, Force: true}); err != nil {
 		t.Fatal(err)
 	}
 	for _, expectedDrained := range []bool{true, false} {

@@ -55,7 +55,8 @@ func TestLoggerDropsAndReportsLinesInsteadOfBlocking(t *testing.T) {
 		}
 		close(output.unblocked)
 		stop()
-		if text := output.written.String(); strings.Count(text, `"event"`) != 1+logQueueLength || !strings.Contains(text, `"dropped_line_count":7`) {
+		if text := output.written.String(); strings.Count(text, `"event"`) != 1+logQueueLength ||
+			!strings.Contains(text, `"dropped_line_count":7`) {
 			t.Errorf("expected %d lines and a report of 7 drops, but the output is:\n%s", 1+logQueueLength, text)
 		}
 	})

@@ -21,7 +21,9 @@ func TestServiceStateFollowsHealthCheckAndDrain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	gateway.Settings.Services = []settings.Service{{Name: "Service-1", HealthCheck: healthcheck.Check{URL: target, Interval: 100 * time.Millisecond}}}
+	gateway.Settings.Services = []settings.Service{
+		{Name: "Service-1", HealthCheck: healthcheck.Check{URL: target, Interval: 100 * time.Millisecond}},
+	}
 	gateway.Start()
 	waitForState := func(state, reason string) {
 		t.Helper()

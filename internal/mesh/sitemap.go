@@ -49,7 +49,8 @@ func (m *SiteMap[T]) Delete(site SiteID) {
 	// The search for a later entry may have passed this slot, so those entries are inserted again.
 	for index := m.findSlotIndex(site); m.slots[index].value != nil; index = (index + 1) & (len(m.slots) - 1) {
 		slot := m.slots[index]
-		if m.slots[index] = (siteSlot[T]{}); slot.site != site {
+		m.slots[index] = (siteSlot[T]{})
+		if slot.site != site {
 			m.slots[m.findSlotIndex(slot.site)] = slot
 		}
 	}

@@ -128,7 +128,8 @@ func TestCallsAreRateLimitedForEachSender(t *testing.T) {
 			}
 		})
 	}
-	if f.runFor(50 * time.Millisecond); refusedCount != 140 {
+	f.runFor(50 * time.Millisecond)
+	if refusedCount != 140 {
 		t.Errorf("%d of 200 simultaneous calls exceeded the limit, expected all but a burst of 60", refusedCount)
 	}
 	if _, err := f.sendCall(); err != nil {

@@ -61,7 +61,8 @@ func TestFleetCoversReachableSites(t *testing.T) {
 func TestFleetIsMergedAtRelaysAndSendsNothingOtherwise(t *testing.T) {
 	const siteCount = 3000
 	network := newTestNetwork(configtest.New(t, siteCount))
-	if network.runFor(time.Second); network.messageCount != 0 {
+	network.runFor(time.Second)
+	if network.messageCount != 0 {
 		t.Errorf("%d messages before the query, expected none", network.messageCount)
 	}
 	origin := network.nodes[originSite]
@@ -76,7 +77,8 @@ func TestFleetIsMergedAtRelaysAndSendsNothingOtherwise(t *testing.T) {
 	if network.collectFleet(t, 0) != result {
 		t.Error("an immediate second query did not reuse the result")
 	}
-	if network.runFor(3 * time.Second); network.messageCount != messageCount || origin.NextDeadline() != mesh.Never {
+	network.runFor(3 * time.Second)
+	if network.messageCount != messageCount || origin.NextDeadline() != mesh.Never {
 		t.Errorf("%d messages after the query, expected none and no deadline", network.messageCount-messageCount)
 	}
 	if network.collectFleet(t, maxFleetDelay) == result {

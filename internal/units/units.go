@@ -77,7 +77,8 @@ func ParseRate(text string) (Rate, error) {
 	if err != nil || scale == 0 {
 		return 0, fmt.Errorf("invalid rate %q, expected a non-negative number and bit, kbit, Mbit or Gbit, such as 1.5Mbit", text)
 	}
-	if value *= float64(scale); value > float64(MaxRate) {
+	value *= float64(scale)
+	if value > float64(MaxRate) {
 		return 0, fmt.Errorf("rate %q exceeds the maximum of %v", text, MaxRate)
 	}
 	return Rate(math.Round(value)), nil

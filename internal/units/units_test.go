@@ -26,13 +26,18 @@ func checkParser[T comparable](t *testing.T, parse func(string) (T, error), expe
 func TestParseDuration(t *testing.T) {
 	const millisecond = Duration(time.Millisecond)
 	checkParser(t, ParseDuration,
-		map[string]Duration{"80ms": 80 * millisecond, "80 MS": 80 * millisecond, "80\u00a0ms": 80 * millisecond, "0.2ms": millisecond / 5, "1m30s": 90_000 * millisecond, "0": 0},
+		map[string]Duration{
+			"80ms": 80 * millisecond, "80 MS": 80 * millisecond, "80\u00a0ms": 80 * millisecond,
+			"0.2ms": millisecond / 5, "1m30s": 90_000 * millisecond, "0": 0,
+		},
 		"", "80", "-1s", "ms", "1,5s", "1 000ms", "1 .5s", "9999999h")
 }
 
 func TestParseRate(t *testing.T) {
 	checkParser(t, ParseRate,
-		map[string]Rate{"64kbit": 64_000, "2.3Gbit": 2_300_000_000, "100 mbit": 100 * Mbit, "100Mbps": 100 * Mbit, "1 GBIT/S": Gbit, "5bit": 5, "0": 0},
+		map[string]Rate{
+			"64kbit": 64_000, "2.3Gbit": 2_300_000_000, "100 mbit": 100 * Mbit, "100Mbps": 100 * Mbit, "1 GBIT/S": Gbit, "5bit": 5, "0": 0,
+		},
 		"", "100", "100M", "100MB/s", "100MBps", "-1bit", "1e3kbit", "1,000kbit", "1001Tbit")
 }
 

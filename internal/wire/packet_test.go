@@ -11,7 +11,9 @@ import (
 )
 
 func TestSessionHeaderLayout(t *testing.T) {
-	header := SessionHeader{PacketHeader: NewPacketHeader(PacketControl, 0x010203, mesh.Path{Local: 2, Remote: 1}, mesh.Urgent), KeyID: 4, Counter: 0x05060708}
+	header := SessionHeader{
+		PacketHeader: NewPacketHeader(PacketControl, 0x010203, mesh.Path{Local: 2, Remote: 1}, mesh.Urgent), KeyID: 4, Counter: 0x05060708,
+	}
 	if packet, expected := AppendSessionHeader(nil, header), []byte{0b1_011_10_01, 1, 2, 3, 4, 5, 6, 7, 8}; !bytes.Equal(packet, expected) {
 		t.Errorf("header %x, expected %x", packet, expected)
 	}
@@ -22,7 +24,9 @@ func TestEveryStreamHasItsOwnNonces(t *testing.T) {
 	const streamCount = 1 << 13
 	for bits := range streamCount {
 		selectUplink := func(shift int) mesh.UplinkIndex { return mesh.UplinkIndex(bits >> shift & 3) }
-		path := mesh.Path{Local: selectUplink(0), Remote: selectUplink(2), RelayIn: selectUplink(4), RelayOut: selectUplink(6), Relay: mesh.SiteID(bits >> 8 & 1)}
+		path := mesh.Path{
+			Local: selectUplink(0), Remote: selectUplink(2), RelayIn: selectUplink(4), RelayOut: selectUplink(6), Relay: mesh.SiteID(bits >> 8 & 1),
+		}
 		nonces[NewNonce(PacketType(bits>>10), path, uint32(bits>>9&1))] = true
 	}
 	if len(nonces) != streamCount {

@@ -20,7 +20,8 @@ func TestTimestampSurvivesWraparound(t *testing.T) {
 }
 
 var completeProbe = Probe{
-	IsRequest: true, IsSuspicious: true, InUse: true, Rate: 3, SequenceNumber: 65535, SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
+	IsRequest: true, IsSuspicious: true, InUse: true, Rate: 3, SequenceNumber: 65535,
+	SendTime: 1<<24 - 1, NextInterval: 150 * time.Millisecond, Version: 300,
 	Echo:    Echo{IsValid: true, PacketCount: 1<<24 - 1, LostCount: 3, SendTime: 77, HoldTime: 9000 * TimestampResolution},
 	Uplinks: UplinkStatus{Down: 0b1001, Drained: 0b0110, Copies: mesh.CopyStates{1, 2, 3, 1}},
 	Reports: []Report{{Kind: ReportQueueDelay, Uplink: 3, Span: 5, Age: 3 * time.Second, Lower: 0.25, Mean: 100}, {Age: time.Second, Mean: 4}},
@@ -59,7 +60,9 @@ func TestReportAgeIsNeverUnderstated(t *testing.T) {
 }
 
 // fuzzMeasurementCodec checks that whatever parse accepts is unchanged by encoding and parsing it again.
-func fuzzMeasurementCodec[Message any](f *testing.F, seed Message, encode func(Message, []byte) []byte, parse func([]byte) (Message, error)) {
+func fuzzMeasurementCodec[Message any](
+	f *testing.F, seed Message, encode func(Message, []byte) []byte, parse func([]byte) (Message, error),
+) {
 	f.Add(encode(seed, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		first, err := parse(data)

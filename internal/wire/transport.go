@@ -141,7 +141,8 @@ func ParseFragment(message []byte) (Fragment, error) {
 	fragment.Data = reader.ReadBytes(reader.Len())
 	if len(fragment.Data) == 0 || fragment.Index > fragment.MessageSize/FragmentSize ||
 		uint64(len(fragment.Data)) != min(FragmentSize, fragment.MessageSize-fragment.Index*FragmentSize) {
-		return Fragment{}, fmt.Errorf("%w: fragment %d of a %d-byte message has %d bytes", ErrMalformed, fragment.Index, fragment.MessageSize, len(fragment.Data))
+		return Fragment{},
+			fmt.Errorf("%w: fragment %d of a %d-byte message has %d bytes", ErrMalformed, fragment.Index, fragment.MessageSize, len(fragment.Data))
 	}
 	return fragment, nil
 }

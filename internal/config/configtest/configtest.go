@@ -35,7 +35,9 @@ func NewInventory(siteCount int) config.InventorySpec {
 			{Name: "isp", Network: "internet", Transport: policy.TransportBroadband},
 			{Name: "lte", Network: "internet", Transport: policy.TransportCellular},
 		},
-		Services:  []config.ServiceSpec{{Name: "service-1", Sites: []string{"site-1", "site-2"}, Prefixes: []netip.Prefix{netip.MustParsePrefix("172.16.0.0/24")}}},
+		Services: []config.ServiceSpec{
+			{Name: "service-1", Sites: []string{"site-1", "site-2"}, Prefixes: []netip.Prefix{netip.MustParsePrefix("172.16.0.0/24")}},
+		},
 		Replicas:  []string{"site-1", "site-2", "site-3", "site-4", "site-5"},
 		Operators: []config.OperatorSpec{{Name: "admin", PublicKey: OperatorKey().Public()}},
 	}

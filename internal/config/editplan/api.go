@@ -40,7 +40,9 @@ func encodeValue(field fields.Field) *string {
 func DecodeOperations(messages []*pathmeshv1.Operation) []config.Operation {
 	operations := make([]config.Operation, len(messages))
 	for index, message := range messages {
-		operation := config.Operation{Action: config.Action(message.Action), Kind: config.Kind(message.Kind), Name: message.Name, Order: message.Order}
+		operation := config.Operation{
+			Action: config.Action(message.Action), Kind: config.Kind(message.Kind), Name: message.Name, Order: message.Order,
+		}
 		for _, change := range message.Changes {
 			operation.Changes = append(operation.Changes, fields.Field{Path: change.Field, Value: change.GetValue(), Absent: change.Value == nil})
 		}
@@ -75,7 +77,8 @@ func DecodeDraft(request *pathmeshv1.PlanEditRequest) (draft config.Edit, err er
 		return config.Edit{}, err
 	}
 	if text := request.GetConfirmWithin(); text != "" {
-		if draft.ConfirmWithin, err = units.ParseDuration(text); err != nil || draft.ConfirmWithin == 0 {
+		draft.ConfirmWithin, err = units.ParseDuration(text)
+		if err != nil || draft.ConfirmWithin == 0 {
 			return config.Edit{}, fmt.Errorf("confirm_within is %.32q, expected a positive duration such as 5m", text)
 		}
 	}

@@ -97,7 +97,8 @@ func describeConflicts(fileName string, conflicts []conflict, entries []Entry) e
 	if omittedCount := len(conflicts) - maxReportedConflicts; omittedCount > 0 {
 		fmt.Fprintf(&text, "\n  and %d more", omittedCount)
 	}
-	return fmt.Errorf("%w: %s would undo later edits:%s\nexport the policies again with 'pathmesh policy get', or overwrite those edits with --force",
+	return fmt.Errorf(
+		"%w: %s would undo later edits:%s\nexport the policies again with 'pathmesh policy get', or overwrite those edits with --force",
 		config.ErrConflict, fileName, text.String())
 }
 

@@ -91,22 +91,34 @@ func TestPlanApplyMergesWithLaterEdit(t *testing.T) {
 		hasNoBaseVersion      bool
 		options               ApplyOptions
 	}{
-		"different fields":           {other: urgentA + b + c, file: cheapA + b + c, expected: "{name: a, priority: 1, cost: 1}," + b + c, expectedRetainedCount: 1},
-		"same field":                 {other: urgentA + b + c, file: bulkA, expectedConflict: `priority is "7" in the file, but now "1" (version 2, by bob)`},
+		"different fields": {
+			other: urgentA + b + c, file: cheapA + b + c, expected: "{name: a, priority: 1, cost: 1}," + b + c, expectedRetainedCount: 1,
+		},
+		"same field": {
+			other: urgentA + b + c, file: bulkA, expectedConflict: `priority is "7" in the file, but now "1" (version 2, by bob)`,
+		},
 		"same field, same value":     {other: urgentA + b + c, file: urgentA, expected: urgentA + b + c},
 		"same field, force":          {other: urgentA + b + c, file: bulkA, options: ApplyOptions{Force: true}, expected: bulkA + b + c},
 		"prune keeps later creation": {other: a + b + c + x, file: a + c, options: prune, expected: a + c + x},
-		"prune of changed policy":    {other: urgentA + b + c, file: b + c, options: prune, expectedConflict: "would be deleted, but it was changed"},
-		"later deletion":             {other: b + c, file: a + b + c, expected: b + c, expectedRetainedCount: 1},
-		"change of deleted policy":   {other: b + c, file: urgentA, expectedConflict: "but it was deleted (version 2, by bob)"},
-		"different creations":        {other: a + b + c + x, file: "{name: x, cost: 1}", expectedConflict: `cost is "1" in the file, but now unset`},
-		"both insert":                {other: x + a + b + c, file: a + y + b + c, expected: x + a + y + b + c},
-		"reorder after insertion":    {other: a + x + b + c, file: c + a + b, expected: c + a + x + b},
-		"later reorder":              {other: c + b + a, file: urgentA + b + c, expected: c + b + urgentA, expectedRetainedCount: 1},
-		"both reorder":               {other: c + b + a, file: b + a + c, expectedConflict: "were reordered"},
-		"no base version":            {other: urgentA + b + c, file: cheapA, hasNoBaseVersion: true, expectedConflict: `priority is unset in the file, but now "1"`},
-		"no base version, disjoint":  {other: urgentA + b + c, file: x, hasNoBaseVersion: true, expected: urgentA + b + c + x},
-		"base from if-version":       {other: urgentA + b + c, file: cheapA, hasNoBaseVersion: true, options: ApplyOptions{IfVersion: 2}, expected: cheapA + b + c},
+		"prune of changed policy": {
+			other: urgentA + b + c, file: b + c, options: prune, expectedConflict: "would be deleted, but it was changed",
+		},
+		"later deletion":           {other: b + c, file: a + b + c, expected: b + c, expectedRetainedCount: 1},
+		"change of deleted policy": {other: b + c, file: urgentA, expectedConflict: "but it was deleted (version 2, by bob)"},
+		"different creations": {
+			other: a + b + c + x, file: "{name: x, cost: 1}", expectedConflict: `cost is "1" in the file, but now unset`,
+		},
+		"both insert":             {other: x + a + b + c, file: a + y + b + c, expected: x + a + y + b + c},
+		"reorder after insertion": {other: a + x + b + c, file: c + a + b, expected: c + a + x + b},
+		"later reorder":           {other: c + b + a, file: urgentA + b + c, expected: c + b + urgentA, expectedRetainedCount: 1},
+		"both reorder":            {other: c + b + a, file: b + a + c, expectedConflict: "were reordered"},
+		"no base version": {
+			other: urgentA + b + c, file: cheapA, hasNoBaseVersion: true, expectedConflict: `priority is unset in the file, but now "1"`,
+		},
+		"no base version, disjoint": {other: urgentA + b + c, file: x, hasNoBaseVersion: true, expected: urgentA + b + c + x},
+		"base from if-version": {
+			other: urgentA + b + c, file: cheapA, hasNoBaseVersion: true, options: ApplyOptions{IfVersion: 2}, expected: cheapA + b + c,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log, file := newTestLog(t, a+b+c), parseTestFile(t, 1, testCase.file)
@@ -131,7 +143,9 @@ func TestPlanApplyMergesWithLaterEdit(t *testing.T) {
 
 func TestFileCanBeChangedAndAppliedRepeatedly(t *testing.T) {
 	log, alice := newTestLog(t, "{name: a}, {name: b}"), ApplyOptions{Operator: "alice", Prune: true}
-	for _, policies := range []string{"{name: b}, {name: x}, {name: a, cost: 1}", "{name: a, cost: 2}, {name: x, cost: 1}", "{name: a}, {name: b}", "{name: a, cost: 3}"} {
+	for _, policies := range []string{
+		"{name: b}, {name: x}, {name: a, cost: 1}", "{name: a, cost: 2}, {name: x, cost: 1}", "{name: a}, {name: b}", "{name: a, cost: 3}",
+	} {
 		if _, err := log.applyFile(parseTestFile(t, 1, policies), alice); err != nil {
 			t.Fatal(err)
 		}
@@ -145,7 +159,8 @@ func TestFileCanBeChangedAndAppliedRepeatedly(t *testing.T) {
 func drawPolicies(t *rapid.T, label string) string {
 	var text strings.Builder
 	for _, name := range rapid.SliceOfDistinct(rapid.SampledFrom([]string{"a", "b", "c", "default"}), rapid.ID).Draw(t, label) {
-		fmt.Fprintf(&text, "{name: %s, %s},", name, rapid.SampledFrom([]string{"", "", "cost: 1", "cost: 2", "match: {}", "cost: 1, sla: {loss: 1%}"}).Draw(t, name))
+		fmt.Fprintf(&text, "{name: %s, %s},", name,
+			rapid.SampledFrom([]string{"", "", "cost: 1", "cost: 2", "match: {}", "cost: 1, sla: {loss: 1%}"}).Draw(t, name))
 	}
 	return text.String()
 }
@@ -168,7 +183,9 @@ func TestPlanApplyNeverUndoesLaterEdit(t *testing.T) {
 		log.commitOtherEdit(drawPolicies(t, "other"))
 		otherChanges := fields.Diff(flattenSet(base), flattenSet(log.Current.Policies))
 		for range 10 {
-			_, err := log.applyFile(parseTestFile(t, 1, drawPolicies(t, "file")), ApplyOptions{Operator: "alice", Prune: rapid.Bool().Draw(t, "prune")})
+			_, err := log.applyFile(parseTestFile(t, 1, drawPolicies(t, "file")), ApplyOptions{
+				Operator: "alice", Prune: rapid.Bool().Draw(t, "prune"),
+			})
 			if err != nil && !errors.Is(err, config.ErrConflict) {
 				t.Fatal(err)
 			}
@@ -231,14 +248,16 @@ func TestBaseVersionOfAnotherMeshIsIgnored(t *testing.T) {
 }
 
 func FuzzPlanApply(f *testing.F) {
-	f.Add("policies:\n- {name: a, match: {dst_ports: [1-2], src_prefixes: ['::/0']}, sla: {loss: 1%}, cost: jitter_ms, labels: {k.x: v}, transports: [private]}")
+	f.Add("policies:\n- {name: a, match: {dst_ports: [1-2], src_prefixes: ['::/0']}, " +
+		"sla: {loss: 1%}, cost: jitter_ms, labels: {k.x: v}, transports: [private]}")
 	f.Fuzz(func(t *testing.T, content string) {
 		file, err := ParseFile("policies.yaml", []byte(content))
 		if err != nil {
 			return
 		}
 		log := newTestLog(t, "{name: b}, {name: a, match: {dscp: [ef]}, labels: {k: v}}")
-		if _, err := log.applyFile(file, ApplyOptions{Force: true, Prune: true}); err != nil || len(config.DiffPolicies(log.Current.Policies, file.set)) > 0 {
+		if _, err := log.applyFile(file, ApplyOptions{Force: true, Prune: true}); err != nil ||
+			len(config.DiffPolicies(log.Current.Policies, file.set)) > 0 {
 			t.Errorf("the policies differ from the applied file, error %v", err)
 		}
 	})

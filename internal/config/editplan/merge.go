@@ -80,11 +80,13 @@ func (m *merger) mergeFields(base, current, fileSpec policy.Spec) {
 	baseFields, currentFields := fields.NewIndex(fields.Flatten(base)), fields.NewIndex(fields.Flatten(current))
 	var changes []fields.Field
 	for _, change := range diffSpecs(base, fileSpec) {
-		switch currentField := currentFields.Get(change.Path); currentField {
-		case change:
-		case baseFields.Get(change.Path):
+		currentField := currentFields.Get(change.Path)
+		if currentField == change {
+			continue
+		}
+		if currentField == baseFields.Get(change.Path) {
 			changes = append(changes, change)
-		default:
+		} else {
 			m.addFieldConflict(current.Name, change, currentField)
 		}
 	}
@@ -127,12 +129,15 @@ func (m *merger) mergeOrder(fileNames []string) []string {
 }
 
 func (m *merger) addFieldConflict(policyName string, fileField, currentField fields.Field) {
-	description := fmt.Sprintf("policy %q: %s is %s in the file, but now %s", policyName, fileField.Path, fileField.FormatValue(), currentField.FormatValue())
+	description := fmt.Sprintf("policy %q: %s is %s in the file, but now %s",
+		policyName, fileField.Path, fileField.FormatValue(), currentField.FormatValue())
 	m.conflicts = append(m.conflicts, conflict{policyName: policyName, fieldPath: fileField.Path, description: description})
 }
 
 func (m *merger) addDeletionConflict(policyName string) {
-	m.conflicts = append(m.conflicts, conflict{policyName: policyName, description: fmt.Sprintf("policy %q is in the file, but it was deleted", policyName)})
+	m.conflicts = append(m.conflicts, conflict{
+		policyName: policyName, description: fmt.Sprintf("policy %q is in the file, but it was deleted", policyName),
+	})
 }
 
 func (m *merger) addOrderConflict() {
@@ -168,7 +173,9 @@ func listNames(specs []policy.Spec) []string {
 
 // selectCommonNames returns the elements of names that are in others. The default policy has no order and is omitted.
 func selectCommonNames(names, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == policy.DefaultName || !slices.Contains(others, name) })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return name == policy.DefaultName || !slices.Contains(others, name)
+	})
 }
 
 // hasSameOrder reports whether the names common to a and b are in the same order in both.

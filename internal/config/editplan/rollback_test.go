@@ -105,8 +105,10 @@ func TestRevertTouchesOnlyFieldsUnchangedSince(t *testing.T) {
 		// expected leads from the version before the reverted edit to the expected result. Its default is later.
 		expected, expectedOmission string
 	}{
-		"other field":         {reverted: "update policy a priority=1", later: "update policy a sla.loss=1%"},
-		"one of two fields":   {"update policy a priority=1 sla.loss=1%", "update policy a priority=2", "", `priority was changed from "1" to "2"`},
+		"other field": {reverted: "update policy a priority=1", later: "update policy a sla.loss=1%"},
+		"one of two fields": {
+			"update policy a priority=1 sla.loss=1%", "update policy a priority=2", "", `priority was changed from "1" to "2"`,
+		},
 		"deleted policy":      {reverted: "delete policy a", later: "create policy d"},
 		"deleted last policy": {reverted: "delete policy c", later: "create policy d"},
 		"changed new policy":  {"create policy d", "update policy d priority=1", "create policy d priority=1", "changed after it was added"},
@@ -115,7 +117,8 @@ func TestRevertTouchesOnlyFieldsUnchangedSince(t *testing.T) {
 			"update site site-1 uplinks.b.carrier=isp uplinks.b.capacity=1Mbit uplinks.b.nat=true", "an uplink that was changed"},
 		"removed uplink": {"update site site-1 uplinks.lte.metered=false", "update site site-1 !uplinks.lte", "", "an uplink that was changed"},
 		"new site in a service": {
-			formatSiteCreation(7), "update service service-1 sites=site-7", formatSiteCreation(7) + "; update service service-1 sites=site-7", "now serves"},
+			formatSiteCreation(7), "update service service-1 sites=site-7",
+			formatSiteCreation(7) + "; update service service-1 sites=site-7", "now serves"},
 		"revoked site":     {"delete site site-6", "create policy d", "delete site site-6; create policy d", "never restores a key"},
 		"revoked operator": {"delete operator bob", "create policy d", "delete operator bob; create policy d", "never restores a key"},
 		"replaced key": {
@@ -131,7 +134,8 @@ func TestRevertTouchesOnlyFieldsUnchangedSince(t *testing.T) {
 		if omissions := fmt.Sprint(plan.Omissions, err); !strings.Contains(omissions, cmp.Or(testCase.expectedOmission, "[] <nil>")) {
 			t.Errorf("%s: omissions and error are %s, expected %q", name, omissions, testCase.expectedOmission)
 		}
-		if log.commitPlan("alice", plan); describeConfig(log.Current) != describeConfig(expected) {
+		log.commitPlan("alice", plan)
+		if describeConfig(log.Current) != describeConfig(expected) {
 			t.Errorf("%s: the revert gives\n%s\nexpected\n%s", name, describeConfig(log.Current), describeConfig(expected))
 		}
 	}

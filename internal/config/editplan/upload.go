@@ -16,7 +16,8 @@ var uploadMutex sync.Mutex
 // its whole tree, at hundreds of bytes per entry, before any limit on the contents applies.
 func ParseUploadedFile(name string, content []byte) (*File, error) {
 	if count := boundEntryCount(content); count > MaxEntryCount {
-		return nil, fmt.Errorf("%s: count of %d keys, list markers, opening brackets and commas exceeds the maximum of %d", name, count, MaxEntryCount)
+		return nil, fmt.Errorf("%s: count of %d keys, list markers, opening brackets and commas exceeds the maximum of %d",
+			name, count, MaxEntryCount)
 	}
 	uploadMutex.Lock()
 	defer uploadMutex.Unlock()

@@ -41,20 +41,28 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"already stranded site":         {"update policy voice transports=private;" + internetOnly, "update site site-7 !uplinks.lte", ""},
 		"wider match of a narrow policy": {
 			"update policy voice transports=private;" + internetOnly, "update policy voice match.dscp=ef,va", "policy voice, site-7 would lose"},
-		"narrower match of a narrow policy": {"update policy voice transports=private;" + internetOnly, "update policy voice match.protocols=udp", ""},
+		"narrower match of a narrow policy": {
+			"update policy voice transports=private;" + internetOnly, "update policy voice match.protocols=udp", "",
+		},
 		"deletion into a narrow default": {
 			"update policy default transports=private;" + internetOnly, "delete policy voice", "takes over from voice, site-7 would lose"},
-		"relays forbidden between networks": {mplsOnly + internetOnly, "update policy voice allow_relay=false", "site-6 would lose every path to site-7$"},
-		"last relay between networks":       {mplsOnly + internetOnly, formatSiteEdits(2, "relay=false"), "sites: site-6 would lose every path to site-7$"},
-		"one of two relays":                 {mplsOnly + internetOnly, formatSiteEdits(1, "relay=false"), ""},
+		"relays forbidden between networks": {
+			mplsOnly + internetOnly, "update policy voice allow_relay=false", "site-6 would lose every path to site-7$",
+		},
+		"last relay between networks": {
+			mplsOnly + internetOnly, formatSiteEdits(2, "relay=false"), "sites: site-6 would lose every path to site-7$",
+		},
+		"one of two relays": {mplsOnly + internetOnly, formatSiteEdits(1, "relay=false"), ""},
 		"last relay for NAT traversal": {
-			"update site site-6 !uplinks.mpls !uplinks.lte !uplinks.isp.endpoint; update site site-7 !uplinks.mpls !uplinks.lte !uplinks.isp.endpoint",
+			"update site site-6 !uplinks.mpls !uplinks.lte !uplinks.isp.endpoint; " +
+				"update site site-7 !uplinks.mpls !uplinks.lte !uplinks.isp.endpoint",
 			formatSiteEdits(2, "relay=false"), "site-6, site-7 would lose every path to each other"},
 		"service moved out of reach": {
 			"update policy voice allow_relay=false;" + mplsOnly + internetOnly, "update service service-1 sites=site-6",
 			`site-7 would lose every path to service "service-1"`},
 		"site on a network of its own": {
-			"create carrier dark network=dark transport=private", strings.Replace(newSite, "isp", "dark", 1), "depot would have no path to any replica"},
+			"create carrier dark network=dark transport=private",
+			strings.Replace(newSite, "isp", "dark", 1), "depot would have no path to any replica"},
 		"revoked site": {"", "delete site site-8", ""},
 		"removed site": {"", "remove site site-8", "site-8 would be removed"},
 
@@ -69,8 +77,10 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"site that moves into a scope": {
 			mplsOnly + internetOnly + "; update site site-8 region=lab; update policy voice allow_relay=false regions=lab",
 			"update site site-7 region=lab", "policy voice, site-7 would lose every path to site-6$"},
-		"denial with unusable transports":      {internetOnly, "create policy guests action=deny transports=private", ""},
-		"default that denies":                  {"", "update policy default action=deny", `stranded-sites: policy "default" would deny every flow from site-1, `},
+		"denial with unusable transports": {internetOnly, "create policy guests action=deny transports=private", ""},
+		"default that denies": {
+			"", "update policy default action=deny", `stranded-sites: policy "default" would deny every flow from site-1, `,
+		},
 		"new site under a default that denies": {"update policy default action=deny", newSite, ""},
 		"denial behind a wider policy": {
 			"create policy web match.dst_ports=443", "create policy guests action=deny match.src_prefixes=10.0.6.128/25",
@@ -79,7 +89,8 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 			"create policy portal match.dst_ports=443 match.src_prefixes=10.0.6.128/25",
 			"create policy guests action=deny match.src_prefixes=10.0.6.128/25", ""},
 		"denial behind a policy of other sites": {
-			"create policy web match.dst_ports=443 sites=site-7", "create policy guests action=deny match.dst_prefixes=10.0.1.0/24 sites=site-6", ""},
+			"create policy web match.dst_ports=443 sites=site-7",
+			"create policy guests action=deny match.dst_prefixes=10.0.1.0/24 sites=site-6", ""},
 		"denial behind a DSCP policy": {"", "create policy guests action=deny match.src_prefixes=10.0.6.128/25", ""},
 		"misspelled site":             {"", "update policy voice sites=site-60", `unknown-scope: policy "voice" lists site "site-60"`},
 		"misspelled region":           {"", "update policy voice regions=regoin-1", `unknown-scope: .* region "regoin-1"`},
@@ -98,23 +109,37 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"service in its own site's prefix": {"", "update service service-1 prefixes=10.0.1.9/32", ""},
 		"second part of a hub's LAN": {
 			"update site site-6 prefixes=10.0.1.0/26", "update site site-7 prefixes=10.0.1.64/26", `10.0.1.0/24 of site "site-1"`},
-		"nested in one edit":   {"", "update site site-6 prefixes=fd00::/48; update site site-7 prefixes=fd00::/64", `fd00::/64 of site "site-7"`},
+		"nested in one edit": {
+			"", "update site site-6 prefixes=fd00::/48; update site site-7 prefixes=fd00::/64", `fd00::/64 of site "site-7"`,
+		},
 		"moved prefix":         {"", "update site site-6 !prefixes; update site site-7 prefixes=10.0.6.0/25,10.0.6.128/25", ""},
 		"summary route":        {"", "update site site-1 prefixes=10.0.0.0/8", ""},
 		"within summary route": {"update site site-1 prefixes=10.0.0.0/8", newSite + " prefixes=10.9.0.0/24", ""},
 
-		"default route":        {"", "update site site-1 prefixes=0.0.0.0/0", `covered-endpoints: 0.0.0.0/0 of site "site-1" .* of site-1, site-2`},
-		"endpoint in a prefix": {"", "update site site-7 uplinks.isp.endpoint=10.0.6.1:1", `10.0.6.0/24 of site "site-6" .* endpoints of site-7$`},
-		"under default route":  {"update site site-1 prefixes=0.0.0.0/0", newSite + " prefixes=10.9.0.0/24 uplinks.isp.endpoint=192.0.2.1:1", ""},
+		"default route": {
+			"", "update site site-1 prefixes=0.0.0.0/0", `covered-endpoints: 0.0.0.0/0 of site "site-1" .* of site-1, site-2`,
+		},
+		"endpoint in a prefix": {
+			"", "update site site-7 uplinks.isp.endpoint=10.0.6.1:1", `10.0.6.0/24 of site "site-6" .* endpoints of site-7$`,
+		},
+		"under default route": {"update site site-1 prefixes=0.0.0.0/0", newSite + " prefixes=10.9.0.0/24 uplinks.isp.endpoint=192.0.2.1:1", ""},
 
-		"shared endpoint":                {"", "update site site-7 uplinks.lte.endpoint=127.2.0.6:7470", "shared-endpoints: .* site-6/isp, site-7/lte$"},
+		"shared endpoint": {
+			"", "update site site-7 uplinks.lte.endpoint=127.2.0.6:7470", "shared-endpoints: .* site-6/isp, site-7/lte$",
+		},
 		"shared within a site":           {"", "update site site-7 uplinks.lte.endpoint=127.2.0.7:7470", "site-7/isp, site-7/lte$"},
 		"same address in other networks": {"", "update site site-7 uplinks.mpls.endpoint=127.2.0.6:7470", ""},
-		"other address family":           {"", "update site site-7 uplinks.isp.endpoint=[2001:db8::1]:1", "unreachable-endpoints: .* site-7/isp is an IPv6"},
-		"endpoints of three replicas":    {"", formatSiteEdits(3, "uplinks.isp.endpoint=127.9.0.#:1"), "replica-endpoints: replicas site-1, site-2, site-3 "},
-		"endpoints of two replicas":      {"", formatSiteEdits(2, "uplinks.isp.endpoint=127.9.0.#:1"), ""},
+		"other address family": {
+			"", "update site site-7 uplinks.isp.endpoint=[2001:db8::1]:1", "unreachable-endpoints: .* site-7/isp is an IPv6",
+		},
+		"endpoints of three replicas": {
+			"", formatSiteEdits(3, "uplinks.isp.endpoint=127.9.0.#:1"), "replica-endpoints: replicas site-1, site-2, site-3 ",
+		},
+		"endpoints of two replicas": {"", formatSiteEdits(2, "uplinks.isp.endpoint=127.9.0.#:1"), ""},
 
-		"narrower rule after a wider": {"", "create policy sip match.dscp=ef match.protocols=udp", `shadowed-policies: policy "sip" .* match voice first`},
+		"narrower rule after a wider": {
+			"", "create policy sip match.dscp=ef match.protocols=udp", `shadowed-policies: policy "sip" .* match voice first`,
+		},
 		"rule covered by two": {
 			"create policy low match.dst_ports=0-99; create policy high match.dst_ports=100-65535", "create policy tcp match.protocols=tcp",
 			`"tcp" .* match voice, low, high first`},
@@ -122,7 +147,9 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"partly covered rule":  {"", "create policy video match.dscp=ef,af41", ""},
 		"mixed families":       {"", "create policy none match.src_prefixes=10.0.0.0/8 match.dst_prefixes=fd00::/8", "share no address family"},
 
-		"region in two normal forms": {"update site site-6 region=Z\u00fcrich", "update site site-7 region=zu\u0308rich", "similar-names: region"},
+		"region in two normal forms": {
+			"update site site-6 region=Z\u00fcrich", "update site site-7 region=zu\u0308rich", "similar-names: region",
+		},
 		"policy in two normal forms": {"create policy caf\u00e9", "set policy cafe\u0301 priority=1", "similar-names: policy"},
 		"region in two cases":        {"update site site-6 region=Z\u00fcrich", "update site site-7 region=Z\u00dcRICH", ""},
 	} {
@@ -148,7 +175,9 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 			if len(findings) != 1 || !errors.Is(err, hazard.ErrHazardous) || !regexp.MustCompile(testCase.expected).MatchString(err.Error()) {
 				t.Fatalf("error is %v, expected one finding that matches %q", err, testCase.expected)
 			}
-			for allowed, isAccepted := range map[config.Hazard]bool{findings[0].Hazard: true, config.HazardAll: true, config.HazardBlockedRevert: false} {
+			for allowed, isAccepted := range map[config.Hazard]bool{
+				findings[0].Hazard: true, config.HazardAll: true, config.HazardBlockedRevert: false,
+			} {
 				edit.Allow = []config.Hazard{allowed}
 				if _, err := hazard.Review(previous, next, edit); (err == nil) != isAccepted {
 					t.Errorf("with %s allowed the error is %v, expected acceptance %v", allowed, err, isAccepted)
@@ -181,12 +210,14 @@ func TestSigningKeyGoesOnlyWithProofOfAnother(t *testing.T) {
 		expectedError string
 	}{
 		"replacement without proof": {replacement, nil, "no remaining key is known to work"},
-		"handover without proof":    {"delete operator admin; create operator bob public_key=" + successor.Public().String(), nil, "known to work"},
-		"proof of another key":      {replacement, config.ProvePossession(stranger, signer), "belongs to no operator"},
-		"proof by another key":      {replacement, forged, "does not prove"},
-		"proof for another signer":  {replacement, config.ProvePossession(successor, stranger.Public()), "does not prove"},
-		"replacement with proof":    {replacement, config.ProvePossession(successor, signer), "<nil>"},
-		"addition":                  {"create operator bob public_key=" + successor.Public().String(), nil, "<nil>"},
+		"handover without proof": {
+			"delete operator admin; create operator bob public_key=" + successor.Public().String(), nil, "known to work",
+		},
+		"proof of another key":     {replacement, config.ProvePossession(stranger, signer), "belongs to no operator"},
+		"proof by another key":     {replacement, forged, "does not prove"},
+		"proof for another signer": {replacement, config.ProvePossession(successor, stranger.Public()), "does not prove"},
+		"replacement with proof":   {replacement, config.ProvePossession(successor, signer), "<nil>"},
+		"addition":                 {"create operator bob public_key=" + successor.Public().String(), nil, "<nil>"},
 	} {
 		previous := configtest.New(t, 5)
 		edit := &config.Edit{

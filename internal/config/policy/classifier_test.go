@@ -11,12 +11,15 @@ import (
 // matchesLinearly is the reference implementation of a match rule.
 func matchesLinearly(rule *MatchSpec, tuple FiveTuple, dscp DSCP) bool {
 	matchesEnd := func(ports []PortRange, prefixes []netip.Prefix, end netip.AddrPort) bool {
-		hasPort := tuple.Protocol.HasPorts() && slices.ContainsFunc(ports, func(r PortRange) bool { return r.First <= end.Port() && end.Port() <= r.Last })
+		hasPort := tuple.Protocol.HasPorts() &&
+			slices.ContainsFunc(ports, func(r PortRange) bool { return r.First <= end.Port() && end.Port() <= r.Last })
 		hasAddress := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(end.Addr()) })
 		return (ports == nil || hasPort) && (prefixes == nil || hasAddress)
 	}
-	return rule != nil && (rule.Protocols == nil || slices.Contains(rule.Protocols, tuple.Protocol)) && (rule.DSCP == nil || slices.Contains(rule.DSCP, dscp)) &&
-		matchesEnd(rule.SourcePorts, rule.SourcePrefixes, tuple.Source) && matchesEnd(rule.DestinationPorts, rule.DestinationPrefixes, tuple.Destination)
+	return rule != nil && (rule.Protocols == nil || slices.Contains(rule.Protocols, tuple.Protocol)) &&
+		(rule.DSCP == nil || slices.Contains(rule.DSCP, dscp)) &&
+		matchesEnd(rule.SourcePorts, rule.SourcePrefixes, tuple.Source) &&
+		matchesEnd(rule.DestinationPorts, rule.DestinationPrefixes, tuple.Destination)
 }
 
 // headerGenerator draws header values from small domains, so that rules overlap and flows hit their boundaries.
@@ -83,7 +86,9 @@ func TestClassifyEqualsLinearSearch(t *testing.T) {
 		set := newRandomSet(t, policyCount, generator.drawRule)
 		for range 2000 {
 			tuple, dscp := generator.drawTuple(), generator.drawDSCP()
-			expected := set.All()[slices.IndexFunc(set.All(), func(p *Policy) bool { return p.ID == DefaultID || matchesLinearly(p.spec.Match, tuple, dscp) })]
+			expected := set.All()[slices.IndexFunc(set.All(), func(p *Policy) bool {
+				return p.ID == DefaultID || matchesLinearly(p.spec.Match, tuple, dscp)
+			})]
 			if actual := set.Classify(Origin{}, tuple, dscp); actual != expected {
 				t.Fatalf("%d policies, flow %v, DSCP %v: policy %s, expected %s", policyCount, tuple, dscp, actual.Name, expected.Name)
 			}

@@ -94,7 +94,8 @@ func compileNode(syntax ast.Node) (*costNode, valueType, error) {
 	case *ast.BuiltinNode:
 		return compileCall(syntax)
 	}
-	return nil, "", fmt.Errorf("unsupported syntax at column %d, expected arithmetic, comparisons, ?:, min, max or abs", syntax.Location().From+1)
+	return nil, "",
+		fmt.Errorf("unsupported syntax at column %d, expected arithmetic, comparisons, ?:, min, max or abs", syntax.Location().From+1)
 }
 
 // compileUnary compiles -x as 0 - x, +x as 0 + x and !x as 0 == x.
@@ -146,7 +147,8 @@ func compileConditional(syntax *ast.ConditionalNode) (*costNode, valueType, erro
 func compileCall(syntax *ast.BuiltinNode) (*costNode, valueType, error) {
 	code, ok := map[string]opcode{"min": opMin, "max": opMax, "abs": opAbs}[syntax.Name]
 	if argumentCount := len(syntax.Arguments); !ok || argumentCount == 0 || (code == opAbs) != (argumentCount == 1) {
-		return nil, "", fmt.Errorf("unsupported call of %s with %d arguments, expected abs(x), min(x, y, ...) or max(x, y, ...)", syntax.Name, argumentCount)
+		return nil, "",
+			fmt.Errorf("unsupported call of %s with %d arguments, expected abs(x), min(x, y, ...) or max(x, y, ...)", syntax.Name, argumentCount)
 	}
 	arguments, err := compileOperands(typeNumber, syntax.Arguments...)
 	if err != nil {

@@ -7,7 +7,8 @@ import (
 )
 
 var testMetrics = Metrics{
-	LatencyMs: 40, LatencyStddevMs: 3, LatencyMaxMs: 55, JitterMs: 7, LossPercent: 0.5, LossStddevPercent: 0.25, RelayCount: 1, MeteredCount: 2,
+	LatencyMs: 40, LatencyStddevMs: 3, LatencyMaxMs: 55, JitterMs: 7,
+	LossPercent: 0.5, LossStddevPercent: 0.25, RelayCount: 1, MeteredCount: 2,
 }
 
 func compilePolicy(tb testing.TB, spec Spec) *Policy {

@@ -22,7 +22,9 @@ func newScopedSet(tb testing.TB) *Set {
 		specs = append(specs, Spec{Name: fmt.Sprint("canary-", index), Sites: []string{fmt.Sprint("Store-", index)}, Match: newPortMatch(443)})
 	}
 	set, err := NewSet(append(specs,
-		Spec{Name: "south", Regions: []string{"Süd"}, Sites: []string{"depot"}, Match: newPortMatch(443)}, Spec{Name: "web", Match: newPortMatch(443)}))
+		Spec{
+			Name: "south", Regions: []string{"Süd"}, Sites: []string{"depot"}, Match: newPortMatch(443),
+		}, Spec{Name: "web", Match: newPortMatch(443)}))
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -24,7 +24,8 @@ const (
 func ValidateName(name string) error {
 	isExcluded := func(r rune) bool {
 		// unicode.IsPrint is not used: it changes with every Unicode version, and replicas on different releases must agree.
-		return r == ',' || r == '=' || unicode.IsControl(r) || (r >= utf8.RuneSelf && (r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.Z)))
+		return r == ',' || r == '=' || unicode.IsControl(r) ||
+			(r >= utf8.RuneSelf && (r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.Z)))
 	}
 	switch {
 	case name == "":

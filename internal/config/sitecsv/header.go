@@ -86,7 +86,8 @@ func parseHeader(titles []string) ([]column, error) {
 		parsed := parseColumn(title)
 		isSame := func(other column) bool { return other.field == parsed.field && other.uplinkIndex == parsed.uplinkIndex }
 		if parsed.field == "" {
-			return nil, fmt.Errorf("unknown column %q, expected site, region, public_key, relay, prefixes, %s or notes; start a title with # to ignore its column",
+			return nil, fmt.Errorf(
+				"unknown column %q, expected site, region, public_key, relay, prefixes, %s or notes; start a title with # to ignore its column",
 				title, strings.Join(uplinkFields, ", "))
 		}
 		if parsed.field != fieldIgnored && slices.ContainsFunc(columns[:index], isSame) {

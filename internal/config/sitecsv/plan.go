@@ -16,7 +16,9 @@ const maxBatchTextSize = 64 << 10
 // PlanImport validates sites against current and returns the operations that import them, as the
 // batches of one or more edits. An existing site that differs is an error unless update is true.
 // So is a hazard of the whole file that is not allowed, so that an import does not stop halfway.
-func PlanImport(current *config.Config, fileName string, sites []Site, update bool, allowed ...config.Hazard) ([][]config.Operation, error) {
+func PlanImport(
+	current *config.Config, fileName string, sites []Site, update bool, allowed ...config.Hazard,
+) ([][]config.Operation, error) {
 	sites = respellSites(current, sites)
 	imported, err := applySites(current, fileName, sites)
 	if err != nil {
@@ -56,7 +58,9 @@ func respellSites(current *config.Config, sites []Site) []Site {
 func applySites(current *config.Config, fileName string, sites []Site) (*config.Config, error) {
 	var edit config.Edit
 	for _, site := range sites {
-		edit.Operations = append(edit.Operations, config.Operation{Action: config.ActionSet, Kind: config.KindSite, Name: site.Name, Changes: site.Changes})
+		edit.Operations = append(edit.Operations, config.Operation{
+			Action: config.ActionSet, Kind: config.KindSite, Name: site.Name, Changes: site.Changes,
+		})
 	}
 	imported, err := current.ApplyUnverified(&edit)
 	if failure, ok := errors.AsType[*config.OperationError](err); ok {

@@ -71,14 +71,18 @@ func (p *parser) addRow(cells []string) error {
 
 func (p *parser) splitRow(cells []string) (values row, err error) {
 	for index, cell := range cells {
-		if cell = strings.TrimSpace(cell); cell == "" {
+		cell = strings.TrimSpace(cell)
+		if cell == "" {
 			continue
 		}
 		if index >= len(p.columns) || strings.TrimSpace(p.columns[index].title) == "" {
 			return values, fmt.Errorf("column %d has a value and no header; quote a value that contains the delimiter", index+1)
 		}
-		switch column := p.columns[index]; {
-		case column.field == fieldIgnored:
+		column := p.columns[index]
+		if column.field == fieldIgnored {
+			continue
+		}
+		switch {
 		case strings.ContainsRune(cell, unicode.ReplacementChar):
 			return values, fmt.Errorf("%s: %q is not valid UTF-8; save the file as CSV UTF-8", column.title, cell)
 		case column.field == fieldSite:

@@ -59,7 +59,8 @@ func Parse(name string, data []byte) ([]Site, error) {
 	}
 	reader, header := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	if reader == nil {
-		return nil, fmt.Errorf("%s: no header in the first %d rows, expected the columns site, region, public_key, carrier and capacity", name, maxTitleRowCount)
+		return nil, fmt.Errorf("%s: no header in the first %d rows, expected the columns site, region, public_key, carrier and capacity",
+			name, maxTitleRowCount)
 	}
 	parser := parser{indexByName: map[string]int{}, currentIndex: -1}
 	parser.line, _ = reader.FieldPos(0)

@@ -39,8 +39,9 @@ func importFile(t *testing.T, base *config.Config, text string, update bool) (*c
 
 func TestSpreadsheetVariantsGiveTheSameSite(t *testing.T) {
 	base := configtest.New(t, 5)
-	expected := insertKey("[region=south public_key=$KEY prefixes=10.7.0.0/24,fd07::/64 uplinks.mpls.carrier=mpls uplinks.mpls.capacity=50Mbit " +
-		"uplinks.mpls.endpoint=192.0.2.7:7470 uplinks.lte.carrier=lte uplinks.lte.capacity=30Mbit uplinks.lte.metered=true]")
+	expected := insertKey(
+		"[region=south public_key=$KEY prefixes=10.7.0.0/24,fd07::/64 uplinks.mpls.carrier=mpls uplinks.mpls.capacity=50Mbit " +
+			"uplinks.mpls.endpoint=192.0.2.7:7470 uplinks.lte.carrier=lte uplinks.lte.capacity=30Mbit uplinks.lte.metered=true]")
 	utf16File := []byte{0xff, 0xfe}
 	for _, character := range strings.ReplaceAll(insertKey(cleanFile), ",", "\t") {
 		utf16File = append(utf16File, byte(character), 0)
@@ -53,7 +54,8 @@ func TestSpreadsheetVariantsGiveTheSameSite(t *testing.T) {
 		"title and empty rows":   "Site list,,\n\n" + header + ",,,\n" + firstRow + header + secondRow + ",,,\n",
 		"padding, empty columns": strings.NewReplacer("\n", ",,\n", ",", " , ").Replace(cleanFile),
 		"merged cells":           header + firstRow + ",,,,LTE,30 Mbps,YES\n",
-		"numbered columns": "Site Name,Region,Public Key,Prefixes,Notes,# Contract,Carrier 1,Capacity 1 (Mbps),Endpoint 1,Uplink 2 carrier,capacity_2,metered2\n" +
+		"numbered columns": "Site Name,Region,Public Key,Prefixes,Notes,# Contract,Carrier " +
+			"1,Capacity 1 (Mbps),Endpoint 1,Uplink 2 carrier,capacity_2,metered2\n" +
 			"München 7,south,$KEY,\"10.7.0.0/24,\nfd07::/64\",new,A-1,mpls,50,192.0.2.7:7470,lte,30Mbit,TRUE",
 	} {
 		next, err := importFile(t, base, text, false)
@@ -83,7 +85,8 @@ func TestErrorsNameLineAndColumn(t *testing.T) {
 		{",lte", ",mpls", `sites.csv:3: site "München 7" has uplink "mpls" twice`},
 		{",lte", ",dsl", `sites.csv:3: carrier: carrier "dsl" does not exist`},
 	} {
-		if _, err := importFile(t, base, strings.Replace(cleanFile, testCase.old, testCase.new, 1), false); err == nil || !strings.HasPrefix(err.Error(), testCase.expected) {
+		if _, err := importFile(t, base, strings.Replace(cleanFile, testCase.old, testCase.new, 1), false); err == nil ||
+			!strings.HasPrefix(err.Error(), testCase.expected) {
 			t.Errorf("error %v, expected %q", err, testCase.expected)
 		}
 	}

@@ -82,7 +82,9 @@ func newGateway(tb testing.TB, genesis *config.Config, site *config.Site) *Gatew
 		DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run"),
 		APISocket: settings.GetAPISocket(directory),
 	}
-	gateway := &Gateway{Site: site, Genesis: genesis, Settings: gatewaySettings, Client: client.New(gatewaySettings.APISocket), tb: tb, stop: func() {}}
+	gateway := &Gateway{
+		Site: site, Genesis: genesis, Settings: gatewaySettings, Client: client.New(gatewaySettings.APISocket), tb: tb, stop: func() {},
+	}
 	tb.Cleanup(func() {
 		gateway.Stop()
 		_ = os.RemoveAll(directory)

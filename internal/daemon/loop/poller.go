@@ -72,11 +72,9 @@ func (p *poller) consumeEvents() (quietTime mesh.Time) {
 	quietTime = clock.Read()
 	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
 	for _, event := range p.events[:max(int(count), 0)] {
-		switch int(event.Fd) {
-		case p.timer:
+		if int(event.Fd) == p.timer {
 			p.deadline = 0
-		case p.signal:
-		default:
+		} else if int(event.Fd) != p.signal {
 			quietTime = 0
 		}
 	}
@@ -90,7 +88,8 @@ func (p *poller) setDeadline(deadline mesh.Time) error {
 	}
 	p.deadline = deadline
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline))}
-	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer),
+		unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	if errno != 0 {
 		return fmt.Errorf("set timer to deadline %d: %w", deadline, errno)
 	}

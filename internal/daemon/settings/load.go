@@ -95,7 +95,8 @@ func convertMeteredCopyCap(size *units.Size) int64 {
 
 func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 	resolvePath := func(path, defaultPath string) string {
-		if path = cmp.Or(path, defaultPath); filepath.IsAbs(path) {
+		path = cmp.Or(path, defaultPath)
+		if filepath.IsAbs(path) {
 			return filepath.Clean(path)
 		}
 		return filepath.Join(baseDirectory, path)
@@ -115,7 +116,8 @@ func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 			"%q is inside data_directory, so a restored backup would pass as current; use a tmpfs such as /run", s.RuntimeDirectory)
 	}
 	if len(s.APISocket) > maxSocketPathLength {
-		return yamlfile.Errorf("api_socket", "path %q has %d bytes, but a Unix socket's limit is %d", s.APISocket, len(s.APISocket), maxSocketPathLength)
+		return yamlfile.Errorf("api_socket", "path %q has %d bytes, but a Unix socket's limit is %d",
+			s.APISocket, len(s.APISocket), maxSocketPathLength)
 	}
 	return nil
 }
@@ -141,7 +143,8 @@ func setInterval(target *time.Duration, key string, value *units.Duration, check
 }
 
 func (s *Settings) setLogFormat(format string) error {
-	if s.LogJSON = strings.EqualFold(format, "json"); !s.LogJSON && !strings.EqualFold(format, "text") {
+	s.LogJSON = strings.EqualFold(format, "json")
+	if !s.LogJSON && !strings.EqualFold(format, "text") {
 		return yamlfile.Errorf("log_format", "unknown format %q, expected text or json", format)
 	}
 	return nil
@@ -215,7 +218,8 @@ func checkRange(interval, minInterval, maxInterval time.Duration) error {
 func parseListenAddress(text string) (netip.AddrPort, error) {
 	address, err := netip.ParseAddrPort(text)
 	if err != nil || address.Addr().Zone() != "" {
-		return netip.AddrPort{}, fmt.Errorf("invalid address %q, expected an IP address and a port, such as 192.0.2.1:7470 or \"[2001:db8::1]:7470\"", text)
+		return netip.AddrPort{},
+			fmt.Errorf("invalid address %q, expected an IP address and a port, such as 192.0.2.1:7470 or \"[2001:db8::1]:7470\"", text)
 	}
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
 }

@@ -24,12 +24,14 @@ func TestLoadAppliesDefaultsHoweverTheFileIsTyped(t *testing.T) {
 	expected := &Settings{
 		KeyFile: directory + "/site.key", GenesisFile: directory + "/genesis.bin", DataDirectory: directory + "/data",
 		RuntimeDirectory: "/run/pathmesh", APISocket: "/run/pathmesh/api.sock", HTTPListen: netip.MustParseAddrPort("127.0.0.1:7471"),
-		TickInterval: 20 * time.Millisecond, LogJSON: true, Forwarder: Forwarder{Device: "pathmesh0", GuardFile: directory + "/data-guard/guard.json"},
-		Uplinks: []Uplink{{Name: "isp", Listen: netip.MustParseAddrPort("192.0.2.1:7470")}},
+		TickInterval: 20 * time.Millisecond, LogJSON: true,
+		Forwarder: Forwarder{Device: "pathmesh0", GuardFile: directory + "/data-guard/guard.json"},
+		Uplinks:   []Uplink{{Name: "isp", Listen: netip.MustParseAddrPort("192.0.2.1:7470")}},
 	}
 	for name, text := range map[string]string{
-		"clean":                "data_directory: data\ntick_interval: 20ms\nlog_format: json\nuplinks: [{name: isp, listen: 192.0.2.1:7470}]\n",
-		"BOM, CRLF and spaces": "\ufeffdata_directory: ./data/\r\n\r\ntick_interval: 20 ms\r\nlog_format: JSON\r\nlog_level: Info\r\nuplinks:\r\n- name: isp\r\n  listen: 192.0.2.1:7470\r\n",
+		"clean": "data_directory: data\ntick_interval: 20ms\nlog_format: json\nuplinks: [{name: isp, listen: 192.0.2.1:7470}]\n",
+		"BOM, CRLF and spaces": "\ufeffdata_directory: ./data/\r\n\r\ntick_interval: 20 ms\r\nlog_format: " +
+			"JSON\r\nlog_level: Info\r\nuplinks:\r\n- name: isp\r\n  listen: 192.0.2.1:7470\r\n",
 	} {
 		if loaded, err := loadText(t, directory, text); err != nil || !reflect.DeepEqual(loaded, expected) {
 			t.Errorf("%s: settings %+v (error %v), expected %+v", name, loaded, err, expected)

@@ -133,7 +133,8 @@ func TestReceiveReturnsWhileSocketKeepsFilling(t *testing.T) {
 	}
 	receivedCount := 0
 	ports.ReceiveDatagrams(0, func(mesh.Time, mesh.Datagram) {
-		if receivedCount++; receivedCount > 10*receiveBatchSize {
+		receivedCount++
+		if receivedCount > 10*receiveBatchSize {
 			t.Fatalf("still receiving after %d datagrams", receivedCount)
 		}
 		sendPacket(t, connection, 0)

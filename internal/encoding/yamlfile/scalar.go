@@ -9,7 +9,9 @@ import (
 	"strings"
 )
 
-var booleans = map[string]bool{"true": true, "yes": true, "y": true, "on": true, "1": true, "false": false, "no": false, "n": false, "off": false, "0": false}
+var booleans = map[string]bool{
+	"true": true, "yes": true, "y": true, "on": true, "1": true, "false": false, "no": false, "n": false, "off": false, "0": false,
+}
 
 // ParseScalar stores text in the addressable target by the rules for a single value in a file.
 func ParseScalar(text string, target reflect.Value) error {

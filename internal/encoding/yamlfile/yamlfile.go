@@ -76,6 +76,7 @@ func parseDocument(data []byte) (*yaml.Node, error) {
 		case err != nil:
 			return nil, addSyntaxHint(err, data)
 		case isNull(document.Content[0]):
+			continue
 		case root != nil:
 			return nil, fmt.Errorf("a second YAML document starts at line %d, expected one", document.Line)
 		default:

@@ -27,7 +27,9 @@ type testItem struct {
 const cleanDocument = "name: no\nitems:\n  - name: 1.10\n    count: 010\n    enabled: false\n    delay: 80ms\n"
 
 func TestDecodeAcceptsEquivalentSpellings(t *testing.T) {
-	expected := testItem{Name: "no", Items: []testItem{{Name: "1.10", Count: 10, Enabled: new(false), Delay: units.Duration(80 * time.Millisecond)}}}
+	expected := testItem{
+		Name: "no", Items: []testItem{{Name: "1.10", Count: 10, Enabled: new(false), Delay: units.Duration(80 * time.Millisecond)}},
+	}
 	for name, document := range map[string]string{
 		"clean":            cleanDocument,
 		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(cleanDocument, "\n", "\r\n"),

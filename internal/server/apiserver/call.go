@@ -27,7 +27,9 @@ func callLoop(ctx context.Context, coreLoop *loop.Loop, task func(now mesh.Time,
 func newStoppedError() error { return connect.NewError(connect.CodeUnavailable, loop.ErrStopped) }
 
 // awaitResult runs start on the loop, and waits until the core calls complete, which it may do once.
-func awaitResult[T any](ctx context.Context, coreLoop *loop.Loop, start func(now mesh.Time, g *gateway.Gateway, complete func(T, error))) (value T, err error) {
+func awaitResult[T any](
+	ctx context.Context, coreLoop *loop.Loop, start func(now mesh.Time, g *gateway.Gateway, complete func(T, error)),
+) (value T, err error) {
 	type result struct {
 		value T
 		err   error

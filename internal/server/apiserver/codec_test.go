@@ -77,12 +77,20 @@ func TestLongListsAreRefusedInBoundedMemory(t *testing.T) {
 	}{
 		"operations":             {planEdit, newPlanRequest(1_000_000, &pathmeshv1.Operation{}), tooManyElements},
 		"operations under limit": {planEdit, newPlanRequest(131_000, &pathmeshv1.Operation{}), "operation count is 131000"},
-		"changes":                {planEdit, newPlanRequest(500, &pathmeshv1.Operation{Changes: slices.Repeat([]*pathmeshv1.FieldChange{{}}, 500)}), tooManyElements},
-		"order":                  {planEdit, newPlanRequest(1, &pathmeshv1.Operation{Order: make([]string, 250_000)}), tooManyElements},
-		"names":                  {getPolicies, &pathmeshv1.GetPoliciesRequest{Names: make([]string, 250_000)}, tooManyElements},
-		"commands":               {streamFlows, &pathmeshv1.StreamFlowsRequest{Commands: slices.Repeat([]*pathmeshv1.FlowCommand{{}}, 250_000)}, tooManyElements},
-		"signed operations":      {submitEdit, newSubmitRequest(`{"operations":[` + strings.Repeat("{},", 300_000) + `{}]}`), "operation count is 300001"},
-		"signed changes":         {submitEdit, newSubmitRequest(`{"operations":[{"changes":[` + strings.Repeat("0,", 500_000) + `0]}]}`), "list element count 500002"},
+		"changes": {
+			planEdit, newPlanRequest(500, &pathmeshv1.Operation{Changes: slices.Repeat([]*pathmeshv1.FieldChange{{}}, 500)}), tooManyElements,
+		},
+		"order": {planEdit, newPlanRequest(1, &pathmeshv1.Operation{Order: make([]string, 250_000)}), tooManyElements},
+		"names": {getPolicies, &pathmeshv1.GetPoliciesRequest{Names: make([]string, 250_000)}, tooManyElements},
+		"commands": {
+			streamFlows, &pathmeshv1.StreamFlowsRequest{Commands: slices.Repeat([]*pathmeshv1.FlowCommand{{}}, 250_000)}, tooManyElements,
+		},
+		"signed operations": {
+			submitEdit, newSubmitRequest(`{"operations":[` + strings.Repeat("{},", 300_000) + `{}]}`), "operation count is 300001",
+		},
+		"signed changes": {
+			submitEdit, newSubmitRequest(`{"operations":[{"changes":[` + strings.Repeat("0,", 500_000) + `0]}]}`), "list element count 500002",
+		},
 	} {
 		for subtype, marshal := range map[string]func(proto.Message) ([]byte, error){"proto": proto.Marshal, "json": protojson.Marshal} {
 			t.Run(name+"/"+subtype, func(t *testing.T) {
@@ -92,7 +100,8 @@ func TestLongListsAreRefusedInBoundedMemory(t *testing.T) {
 				}
 				text, allocatedSize := postRequest(t, gateway, testCase.procedure, subtype, body)
 				if !strings.Contains(text, testCase.expectedError) || allocatedSize > maxAllocatedSize {
-					t.Errorf("response %.200q after allocating %d bytes, expected %q and at most %d", text, allocatedSize, testCase.expectedError, maxAllocatedSize)
+					t.Errorf("response %.200q after allocating %d bytes, expected %q and at most %d",
+						text, allocatedSize, testCase.expectedError, maxAllocatedSize)
 				}
 			})
 		}

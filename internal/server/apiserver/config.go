@@ -97,7 +97,9 @@ func (s *configService) GetSnapshot(ctx context.Context, _ *pathmeshv1.GetSnapsh
 	if err != nil {
 		return nil, err
 	}
-	return &pathmeshv1.GetSnapshotResponse{Version: current.Version, Snapshot: current.EncodeSnapshot(), Provisional: current.isProvisional}, nil
+	return &pathmeshv1.GetSnapshotResponse{
+		Version: current.Version, Snapshot: current.EncodeSnapshot(), Provisional: current.isProvisional,
+	}, nil
 }
 
 func (s *configService) GetPolicies(ctx context.Context, request *pathmeshv1.GetPoliciesRequest) (*pathmeshv1.GetPoliciesResponse, error) {
@@ -138,7 +140,9 @@ func (s *configService) SubmitEdit(ctx context.Context, request *pathmeshv1.Subm
 }
 
 func newRefusal(reason error) *pathmeshv1.SubmitEditResponse {
-	return &pathmeshv1.SubmitEditResponse{Result: &pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason.Error()}}
+	return &pathmeshv1.SubmitEditResponse{
+		Result: &pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason.Error()},
+	}
 }
 
 func (s *configService) LookUpEdit(ctx context.Context, request *pathmeshv1.LookUpEditRequest) (*pathmeshv1.LookUpEditResponse, error) {

@@ -22,9 +22,10 @@ const (
 // fetchHistoryPage returns up to limit edits from lastVersion (0: the newest) backwards.
 func (s *configService) fetchHistoryPage(ctx context.Context, lastVersion, limit uint64) ([]editplan.Entry, error) {
 	records, err := awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func([]replication.HistoryEntry, error)) {
-		g.ConfigPlane().FetchHistory(now, lastVersion, int(min(limit, maxHistoryPageSize)), func(_ mesh.Time, records []replication.HistoryEntry, err error) {
-			complete(records, err)
-		})
+		g.ConfigPlane().FetchHistory(now, lastVersion, int(min(limit, maxHistoryPageSize)),
+			func(_ mesh.Time, records []replication.HistoryEntry, err error) {
+				complete(records, err)
+			})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", editplan.ErrHistoryUnavailable, err)
@@ -58,7 +59,8 @@ func (s *configService) getNewestConfig(ctx context.Context) (localConfig, error
 	}
 	current, err := s.waitForVersion(ctx, entries[0].Version)
 	if err == nil && current.Version < entries[0].Version {
-		err = fmt.Errorf("%w: this gateway runs version %d and has not yet received version %d", editplan.ErrHistoryUnavailable, current.Version, entries[0].Version)
+		err = fmt.Errorf("%w: this gateway runs version %d and has not yet received version %d",
+			editplan.ErrHistoryUnavailable, current.Version, entries[0].Version)
 	}
 	return current, err
 }

@@ -44,7 +44,9 @@ func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEd
 	return response, nil
 }
 
-func (s *configService) planAgainst(ctx context.Context, current *config.Config, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
+func (s *configService) planAgainst(
+	ctx context.Context, current *config.Config, request *pathmeshv1.PlanEditRequest,
+) (*pathmeshv1.PlanEditResponse, error) {
 	operator, err := findOperator(current, request.OperatorPublicKey)
 	if err != nil {
 		return nil, err

@@ -77,10 +77,13 @@ func (s *configService) previewDenials(ctx context.Context, next *config.Config)
 
 // previewPolicies returns the flows that the policies of next move off a path that still exists.
 func (s *configService) previewPolicies(now mesh.Time, g *gateway.Gateway, next *config.Config) []gateway.PredictedMove {
-	moves := slices.DeleteFunc(g.PreviewConfig(now, next), func(move gateway.PredictedMove) bool { return !next.HasPath(s.localSite, move.Path) })
+	moves := slices.DeleteFunc(g.PreviewConfig(now, next), func(move gateway.PredictedMove) bool {
+		return !next.HasPath(s.localSite, move.Path)
+	})
 	for index, move := range moves {
 		if move.Decision.Reason == mesh.ReasonUnreachable {
-			moves[index].Decision.Path = s.findRemainingPath(now, g, next, move.Path.Site, cmp.Or(next.Policies.ByName(move.Policy), next.Policies.Default()))
+			moves[index].Decision.Path = s.findRemainingPath(now, g, next, move.Path.Site,
+				cmp.Or(next.Policies.ByName(move.Policy), next.Policies.Default()))
 		}
 	}
 	return moves
@@ -108,7 +111,9 @@ func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, n
 
 // findRemainingPath returns the cheapest live path to site that next and flowPolicy permit, or
 // else one that is not monitored, such as an idle metered or relayed path, or else the zero path.
-func (s *configService) findRemainingPath(now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy) mesh.Path {
+func (s *configService) findRemainingPath(
+	now mesh.Time, g *gateway.Gateway, next *config.Config, site mesh.SiteID, flowPolicy *policy.Policy,
+) mesh.Path {
 	monitored := g.ExplainFlow(now, mesh.Destination{Site: site}, flowPolicy)
 	slices.SortFunc(monitored, func(a, b steering.Candidate) int { return cmp.Compare(a.Cost, b.Cost) })
 	for _, candidate := range monitored {

@@ -13,7 +13,9 @@ import (
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
-func (s *configService) GetLocalState(ctx context.Context, _ *pathmeshv1.GetLocalStateRequest) (state *pathmeshv1.GetLocalStateResponse, err error) {
+func (s *configService) GetLocalState(
+	ctx context.Context, _ *pathmeshv1.GetLocalStateRequest,
+) (state *pathmeshv1.GetLocalStateResponse, err error) {
 	err = callLoop(ctx, s.loop, func(_ mesh.Time, g *gateway.Gateway) error {
 		current, plane := g.Config(), g.ConfigPlane()
 		state = &pathmeshv1.GetLocalStateResponse{
@@ -29,7 +31,9 @@ func (s *configService) GetLocalState(ctx context.Context, _ *pathmeshv1.GetLoca
 	return state, err
 }
 
-func (s *configService) GetReplicationStatus(ctx context.Context, _ *pathmeshv1.GetReplicationStatusRequest) (*pathmeshv1.GetReplicationStatusResponse, error) {
+func (s *configService) GetReplicationStatus(
+	ctx context.Context, _ *pathmeshv1.GetReplicationStatusRequest,
+) (*pathmeshv1.GetReplicationStatusResponse, error) {
 	response := &pathmeshv1.GetReplicationStatusResponse{}
 	var queries errgroup.Group
 	queries.Go(func() (err error) { response.Local, err = s.GetLocalState(ctx, nil); return err })
@@ -65,13 +69,17 @@ func encodeReplicaStatuses(current *config.Config, statuses []replication.Replic
 	return messages
 }
 
-func (s *configService) VouchForReplica(ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest) (*pathmeshv1.VouchForReplicaResponse, error) {
+func (s *configService) VouchForReplica(
+	ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest,
+) (*pathmeshv1.VouchForReplicaResponse, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.VouchForReplicaResponse, error)) {
 		g.ConfigPlane().Vouch(now, newRepairCallback(complete))
 	})
 }
 
-func (s *configService) RestoreReplicas(ctx context.Context, request *pathmeshv1.RestoreReplicasRequest) (*pathmeshv1.RestoreReplicasResponse, error) {
+func (s *configService) RestoreReplicas(
+	ctx context.Context, request *pathmeshv1.RestoreReplicasRequest,
+) (*pathmeshv1.RestoreReplicasResponse, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.RestoreReplicasResponse, error)) {
 		g.ConfigPlane().Restore(now, request.AllowMissing, newRepairCallback(complete))
 	})

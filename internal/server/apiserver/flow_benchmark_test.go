@@ -25,7 +25,8 @@ func startProcessMesh(b *testing.B) *daemontest.Gateway {
 	gateways := daemontest.NewMesh(b, 5, paymentPolicy)
 	for _, gateway := range gateways {
 		settings, path := gateway.Settings, filepath.Join(b.TempDir(), "gateway.yaml")
-		text := fmt.Appendf(nil, "{key_file: %q, genesis_file: %q, data_directory: %q, runtime_directory: %q, api_socket: %q, http_listen: 'off'}",
+		text := fmt.Appendf(nil,
+			"{key_file: %q, genesis_file: %q, data_directory: %q, runtime_directory: %q, api_socket: %q, http_listen: 'off'}",
 			settings.KeyFile, settings.GenesisFile, settings.DataDirectory, settings.RuntimeDirectory, settings.APISocket)
 		process := exec.CommandContext(b.Context(), binary, "run", "--config", path)
 		if err := os.WriteFile(path, text, 0o600); err != nil {
@@ -53,7 +54,9 @@ func newPolicyRequest(int) *pathmeshv1.OpenFlowRequest {
 }
 
 func newTupleRequest(index int) *pathmeshv1.OpenFlowRequest {
-	return &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple(fmt.Sprintf("10.0.3.%d:%d", uint8(index>>16), uint16(index)), "10.0.1.9:8583"), RateBps: 8}
+	return &pathmeshv1.OpenFlowRequest{
+		Tuple: newTCPTuple(fmt.Sprintf("10.0.3.%d:%d", uint8(index>>16), uint16(index)), "10.0.1.9:8583"), RateBps: 8,
+	}
 }
 
 // BenchmarkStreamedOpen closes no flow, so run it with -benchtime=1000000x.

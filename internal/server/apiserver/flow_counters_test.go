@@ -90,7 +90,8 @@ func TestOnlyOneDataPlaneReports(t *testing.T) {
 	second := &flowSubscriber{}
 	checkError := func(subscriber *flowSubscriber, expectedText string) {
 		t.Helper()
-		if err := dataPlane.handleReport(reportTime, subscriber, newReport(reportTime)); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if err := dataPlane.handleReport(reportTime, subscriber, newReport(reportTime)); err == nil ||
+			!strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error %v, expected %q", err, expectedText)
 		}
 	}
@@ -131,7 +132,9 @@ func TestLargeReadingTakesEffectWithItsLastPartAndIsLimited(t *testing.T) {
 }
 
 func FuzzReportCounters(f *testing.F) {
-	for _, request := range []*pathmeshv1.ReportCountersRequest{newReport(reportTime, listSentCounters(3)...), newReport(-1, &pathmeshv1.PathCounters{})} {
+	for _, request := range []*pathmeshv1.ReportCountersRequest{
+		newReport(reportTime, listSentCounters(3)...), newReport(-1, &pathmeshv1.PathCounters{}),
+	} {
 		seed, err := proto.Marshal(request)
 		if err != nil {
 			f.Fatal(err)

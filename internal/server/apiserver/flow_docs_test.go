@@ -38,7 +38,8 @@ func TestDocumentedCurlAndGrpcurlCommandsOpenFlows(t *testing.T) {
 			}
 			var response pathmeshv1.OpenFlowResponse
 			output, err := runScript(script)
-			if err != nil || protojson.Unmarshal(output, &response) != nil || response.Flow.GetPolicy() != "payment" || response.Flow.Decision.Path == nil {
+			if err != nil || protojson.Unmarshal(output, &response) != nil || response.Flow.GetPolicy() != "payment" ||
+				response.Flow.Decision.Path == nil {
 				t.Errorf("output %s and error %v, expected a payment flow with a path", output, err)
 			}
 			if output, _ := runScript(strings.Replace(script, `'{`, `'{"misspelled": 1, `, 1)); !strings.Contains(string(output), "misspelled") {

@@ -73,7 +73,9 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 		MeasurementAgeNs: int64(decision.MeasurementAge), Provisional: decision.Provisional, BoottimeNs: int64(decision.Time),
 	}
 	storage.decision.SecondPath, storage.decision.SecondPathPaused = e.encodeSecondPath(decision.Second)
-	*message = pathmeshv1.Flow{Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate), Decision: &storage.decision}
+	*message = pathmeshv1.Flow{
+		Id: uint64(info.ID), Inbound: info.Inbound, PolicyId: uint32(info.Policy), RateBps: uint64(info.Rate), Decision: &storage.decision,
+	}
 	if flowPolicy := e.config.Policies.ByID(info.Policy); flowPolicy != nil {
 		message.Policy, message.Priority = flowPolicy.Name, uint32(flowPolicy.Priority)
 	} else {
@@ -85,7 +87,9 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 	if !info.Tuple.IsZero() {
 		tuple := info.Tuple.FiveTuple()
 		message.Tuple = &storage.tuple
-		storage.tuple = pathmeshv1.FiveTuple{Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String()}
+		storage.tuple = pathmeshv1.FiveTuple{
+			Protocol: tuple.Protocol.String(), Source: tuple.Source.String(), Destination: tuple.Destination.String(),
+		}
 	}
 	return message
 }
@@ -120,7 +124,8 @@ func (e encoder) encodeFlowEventInto(storage *flowEventStorage, notification *fl
 	message := &storage.event
 	*message = pathmeshv1.FlowEvent{
 		Kind: flowEventKinds[notification.Kind], BoottimeNs: int64(notification.Time), RequestId: notification.requestID,
-		Flow: e.encodeFlowInto(&storage.flow, &notification.Info), PreviousPath: e.encodePathInto(&storage.previousPath, notification.PreviousPath),
+		Flow:         e.encodeFlowInto(&storage.flow, &notification.Info),
+		PreviousPath: e.encodePathInto(&storage.previousPath, notification.PreviousPath),
 	}
 	message.PreviousSecondPath, message.PreviousSecondPathPaused = e.encodeSecondPath(notification.PreviousSecond)
 	switch {

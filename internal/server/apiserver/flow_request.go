@@ -122,7 +122,8 @@ func resolveDestination(active *config.Config, message *pathmeshv1.OpenFlowReque
 	if destination, ok := active.LookupDestination(address); ok {
 		return destination, nil
 	}
-	return mesh.Destination{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("no prefix of configuration version %d contains %v", active.Version, address))
+	return mesh.Destination{},
+		connect.NewError(connect.CodeNotFound, fmt.Errorf("no prefix of configuration version %d contains %v", active.Version, address))
 }
 
 func parseTuple(message *pathmeshv1.FiveTuple) (tuple policy.FiveTuple, err error) {
@@ -149,7 +150,8 @@ func parseTupleEndpoint(field, text string) (netip.AddrPort, error) {
 		address, err = netip.ParseAddr(text)
 	}
 	if err != nil || address.Zone() != "" {
-		return endpoint, newInvalidArgumentf("%s is %.128q, expected an IP address and an optional port, such as 10.1.0.5:443 or [fd00::5]:443", field, text)
+		return endpoint,
+			newInvalidArgumentf("%s is %.128q, expected an IP address and an optional port, such as 10.1.0.5:443 or [fd00::5]:443", field, text)
 	}
 	return netip.AddrPortFrom(address.Unmap(), endpoint.Port()), nil
 }

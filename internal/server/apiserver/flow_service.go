@@ -119,7 +119,8 @@ func (s *flowService) openFlow(
 	}
 	info, err := g.Flows().Open(now, request)
 	if info.Decision.Reason == mesh.ReasonPending && len(s.waiters[info.ID]) >= maxWaitersPerFlow {
-		err = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d opens already await the decision of flow %d", maxWaitersPerFlow, info.ID))
+		err = connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("%d opens already await the decision of flow %d", maxWaitersPerFlow, info.ID))
 	}
 	return info, convertTableError(err)
 }

@@ -12,7 +12,9 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
 )
 
-var paymentPolicy = policy.Spec{Name: "payment", Priority: new(0), Match: &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: 8583, Last: 8583}}}}
+var paymentPolicy = policy.Spec{
+	Name: "payment", Priority: new(0), Match: &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: 8583, Last: 8583}}},
+}
 
 func newTCPTuple(source, destination string) *pathmeshv1.FiveTuple {
 	return &pathmeshv1.FiveTuple{Protocol: "tcp", Source: source, Destination: destination}
@@ -55,7 +57,8 @@ func TestFlowOpenedByTupleIsMirroredAndClosed(t *testing.T) {
 
 	waitForFlowCount(t, remote, 1)
 	reply := openFlow(t, remote, &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple("10.0.1.9:8583", "10.0.3.5:40000")})
-	if reversePath := reply.Decision.Path; !reply.Inbound || reply.Id != opened.Id || reversePath.LocalUplink != path.RemoteUplink || reversePath.RemoteUplink != path.LocalUplink {
+	if reversePath := reply.Decision.Path; !reply.Inbound || reply.Id != opened.Id || reversePath.LocalUplink != path.RemoteUplink ||
+		reversePath.RemoteUplink != path.LocalUplink {
 		t.Errorf("the reverse direction is %v, expected the inbound binding of %v", reply, opened)
 	}
 
@@ -66,7 +69,8 @@ func TestFlowOpenedByTupleIsMirroredAndClosed(t *testing.T) {
 	if _, err := owner.Client.Flows.CloseFlow(t.Context(), &pathmeshv1.CloseFlowRequest{Id: opened.Id}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := owner.Client.Flows.CloseFlow(t.Context(), &pathmeshv1.CloseFlowRequest{Id: opened.Id}); connect.CodeOf(err) != connect.CodeNotFound {
+	if _, err := owner.Client.Flows.CloseFlow(t.Context(),
+		&pathmeshv1.CloseFlowRequest{Id: opened.Id}); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("the second close returned error %v, expected not_found", err)
 	}
 	waitForFlowCount(t, remote, 0)

@@ -31,7 +31,9 @@ type flowStream interface {
 	Receive() (*pathmeshv1.StreamFlowsRequest, error)
 }
 
-func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchFlowsRequest, stream *connect.ServerStream[pathmeshv1.WatchFlowsResponse]) error {
+func (s *flowService) WatchFlows(
+	ctx context.Context, request *pathmeshv1.WatchFlowsRequest, stream *connect.ServerStream[pathmeshv1.WatchFlowsResponse],
+) error {
 	ctx, subscriber, err := s.subscribe(ctx, subscriptionOptions{seesSecondPaths: request.GetIncludeSecondPaths()})
 	defer subscriber.cancel(nil)
 	if err != nil {
@@ -45,7 +47,9 @@ func (s *flowService) WatchFlows(ctx context.Context, request *pathmeshv1.WatchF
 	})
 }
 
-func (s *flowService) StreamFlows(ctx context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse]) error {
+func (s *flowService) StreamFlows(
+	ctx context.Context, stream *connect.BidiStream[pathmeshv1.StreamFlowsRequest, pathmeshv1.StreamFlowsResponse],
+) error {
 	return s.runStream(ctx, stream)
 }
 
@@ -141,7 +145,9 @@ func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flow
 	return s.loop.Call(ctx, task) == nil
 }
 
-func (s *flowService) executeCommand(now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple) error {
+func (s *flowService) executeCommand(
+	now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple,
+) error {
 	switch operation := command.GetCommand().(type) {
 	case *pathmeshv1.FlowCommand_Open:
 		info, err := s.openFlow(now, g, subscriber, operation.Open, tuple)

@@ -60,7 +60,8 @@ func (s *recordedStream) receiveEvent(kinds ...pathmeshv1.FlowEventKind) *pathme
 			s.events, s.errors, s.versions = response.Events, append(s.errors, response.Errors...), append(s.versions, response.Versions...)
 		}
 		event := s.events[0]
-		if s.events = s.events[1:]; slices.Contains(kinds, event.Kind) {
+		s.events = s.events[1:]
+		if slices.Contains(kinds, event.Kind) {
 			return event
 		}
 	}
@@ -212,7 +213,9 @@ func TestSlowWatcherIsDisconnectedWithoutBlockingOthers(t *testing.T) {
 	const batchCount, batchSize = 60, 1000
 	stream := openRecordedStream(t, gateway)
 	for range batchCount {
-		commands := slices.Repeat([]*pathmeshv1.FlowCommand{client.NewOpenCommand(0, &pathmeshv1.OpenFlowRequest{Service: "service-1"})}, batchSize)
+		commands := slices.Repeat([]*pathmeshv1.FlowCommand{
+			client.NewOpenCommand(0, &pathmeshv1.OpenFlowRequest{Service: "service-1"}),
+		}, batchSize)
 		stream.sendCommands(commands...)
 		for index := range commands {
 			commands[index] = client.NewCloseCommand(0, stream.receiveEvent(kindDecided).Flow.Id)

@@ -78,7 +78,8 @@ func (s *flowService) subscribe(ctx context.Context, options subscriptionOptions
 	return ctx, subscriber, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		subscriber.recordProgress(now, s.flowCount)
 		if len(s.subscribers) >= maxFlowSubscribers {
-			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the gateway already serves the maximum of %d flow streams", maxFlowSubscribers))
+			return connect.NewError(connect.CodeResourceExhausted,
+				fmt.Errorf("the gateway already serves the maximum of %d flow streams", maxFlowSubscribers))
 		}
 		subscriber.seesSecondPaths = options.seesSecondPaths
 		if options.holdsFlows {
@@ -119,7 +120,8 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 	}
 	answersOpen := endsPendingOpen || event.Kind == flow.EventOpened
 	// Any stream may be about to claim a flow that none holds, and must not miss its moves until then.
-	isUnheld := event.Client == 0 || !slices.ContainsFunc(s.subscribers, func(holder *flowSubscriber) bool { return holder.client == event.Client })
+	isUnheld := event.Client == 0 ||
+		!slices.ContainsFunc(s.subscribers, func(holder *flowSubscriber) bool { return holder.client == event.Client })
 	for _, subscriber := range s.subscribers {
 		isOwn := (isUnheld || event.Client == subscriber.client) && !answersOpen && event.ID != subscriber.closingFlow
 		if isOwn || subscriber.client == 0 || event.Inbound || event.Kind == flow.EventRestored {

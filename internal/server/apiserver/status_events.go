@@ -248,6 +248,7 @@ func (r *eventRecorder) encodeCounters() *pathmeshv1.EventCounters {
 		return encoded
 	}
 	return &pathmeshv1.EventCounters{
-		FlowDecisions: encodeCounts(r.decisionCounts), FlowMoves: encodeCounts(r.moveCounts), PathFailures: r.pathFailureCount, Stalls: r.stallCount,
+		FlowDecisions: encodeCounts(r.decisionCounts), FlowMoves: encodeCounts(r.moveCounts),
+		PathFailures: r.pathFailureCount, Stalls: r.stallCount,
 	}
 }

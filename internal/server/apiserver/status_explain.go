@@ -26,7 +26,9 @@ type explainSubject struct {
 }
 
 // ExplainFlow implements the status API.
-func (s *StatusService) ExplainFlow(ctx context.Context, request *pathmeshv1.ExplainFlowRequest) (response *pathmeshv1.ExplainFlowResponse, err error) {
+func (s *StatusService) ExplainFlow(
+	ctx context.Context, request *pathmeshv1.ExplainFlowRequest,
+) (response *pathmeshv1.ExplainFlowResponse, err error) {
 	err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		subject, err := s.resolveExplainSubject(g, request)
 		if err != nil {
@@ -55,7 +57,8 @@ func (s *StatusService) resolveExplainSubject(g *gateway.Gateway, request *pathm
 		if described.Destination.Site == s.localSite {
 			return explainSubject{}, newInvalidArgumentf("the destination is this gateway's own site, expected a remote one")
 		}
-		if liveFlow = g.Flows().FindByTuple(described.Tuple); liveFlow == nil {
+		liveFlow = g.Flows().FindByTuple(described.Tuple)
+		if liveFlow == nil {
 			denial := g.Config().FindDenial(s.localSite, described.Policy.ID, described.Tuple)
 			subject := explainSubject{destination: described.Destination, policy: cmp.Or(denial, described.Policy), isDenied: denial != nil}
 			return subject, nil
@@ -101,7 +104,8 @@ func (e encoder) encodeExplanation(now mesh.Time, subject explainSubject, candid
 	}
 	for _, candidate := range candidates {
 		response.Candidates = append(response.Candidates, &pathmeshv1.Candidate{
-			Status: e.encodePathStatus(&candidate.PathStatus), Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
+			Status:    e.encodePathStatus(&candidate.PathStatus),
+			Exclusion: describeExclusion(&candidate), SlaBreaches: listSLABreaches(sla, &candidate),
 			Cost: encodeOptional(candidate.Cost, isScored(&candidate)), Current: candidate.Path == info.Decision.Path,
 			Second: candidate.Path == info.Decision.Second.Path,
 		})

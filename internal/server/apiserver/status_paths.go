@@ -45,7 +45,8 @@ func (s *StatusService) ListPaths(ctx context.Context, request *pathmeshv1.ListP
 	appendPaths := func(now mesh.Time, g *gateway.Gateway, site mesh.SiteID) {
 		paths := g.ListPaths(now, site)
 		slices.SortStableFunc(paths, func(a, b steering.PathStatus) int {
-			return cmp.Or(cmp.Compare(a.Path.Relay, b.Path.Relay), cmp.Compare(a.Path.Local, b.Path.Local), cmp.Compare(a.Path.Remote, b.Path.Remote))
+			return cmp.Or(cmp.Compare(a.Path.Relay, b.Path.Relay),
+				cmp.Compare(a.Path.Local, b.Path.Local), cmp.Compare(a.Path.Remote, b.Path.Remote))
 		})
 		for _, status := range paths {
 			message := encoder{g.Config(), s.localSite}.encodePathStatus(&status)

@@ -172,7 +172,9 @@ func (s *StatusService) ListEvents(ctx context.Context, request *pathmeshv1.List
 }
 
 // SetUplinkDrained implements the status API.
-func (s *StatusService) SetUplinkDrained(ctx context.Context, request *pathmeshv1.SetUplinkDrainedRequest) (*pathmeshv1.SetUplinkDrainedResponse, error) {
+func (s *StatusService) SetUplinkDrained(
+	ctx context.Context, request *pathmeshv1.SetUplinkDrainedRequest,
+) (*pathmeshv1.SetUplinkDrainedResponse, error) {
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
 	status, err := s.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
@@ -203,14 +205,16 @@ func findDrainTarget(uplinks []*pathmeshv1.UplinkStatus, request *pathmeshv1.Set
 	}
 	index := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, request.Uplink) })
 	if index < 0 {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
+		return nil, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
 	}
 	target := uplinks[index]
 	isAlternative := func(other *pathmeshv1.UplinkStatus) bool {
 		return other != target && other.State == "up" && !other.Drained
 	}
 	if request.Drained && !target.Drained && !request.Force && !slices.ContainsFunc(uplinks, isAlternative) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("no other uplink is up and undrained; the force option drains it anyway"))
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			errors.New("no other uplink is up and undrained; the force option drains it anyway"))
 	}
 	return target, nil
 }

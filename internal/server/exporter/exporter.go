@@ -25,7 +25,8 @@ type StatusFunc func(ctx context.Context, request *pathmeshv1.GetStatusRequest) 
 // NewHandler returns a handler that calls getStatus once per scrape.
 func NewHandler(getStatus StatusFunc, extraCollectors ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector(getStatus), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(statusCollector(getStatus), collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(extraCollectors...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 }
@@ -58,7 +59,9 @@ func (getStatus statusCollector) Collect(metrics chan<- prometheus.Metric) {
 type metricSink chan<- prometheus.Metric
 
 func (s metricSink) addGateway(status *pathmeshv1.GetStatusResponse) {
-	s.addGauge("info", "The gateway's identity.", 1, prometheus.Labels{"site": status.Site, "region": status.Region, "version": status.SoftwareVersion})
+	s.addGauge("info", "The gateway's identity.", 1, prometheus.Labels{
+		"site": status.Site, "region": status.Region, "version": status.SoftwareVersion,
+	})
 	s.addGauge("config_version", "The applied configuration version, or 0 while it is unconfirmed.", status.Version, nil)
 	s.addGauge("peers", "Sites that the gateway probes.", uint64(status.PeerCount), nil)
 	s.addGauge("reachable_peers", "Peers with at least one live path.", uint64(status.ReachablePeerCount), nil)

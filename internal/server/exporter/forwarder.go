@@ -11,7 +11,9 @@ func NewForwarderCollector(readStatistics func() forwarder.Statistics) prometheu
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		sink, statistics := metricSink(metrics), readStatistics()
 		sink.addGauge("forwarder_flows", "Flows that the forwarder tracks.", uint64(statistics.FlowCount), nil)
-		for direction, traffic := range map[string]forwarder.Traffic{"sent": statistics.Sent, "received": statistics.Received, "relayed": statistics.Relayed} {
+		for direction, traffic := range map[string]forwarder.Traffic{
+			"sent": statistics.Sent, "received": statistics.Received, "relayed": statistics.Relayed,
+		} {
 			labels := prometheus.Labels{"direction": direction}
 			sink.addCounter("forwarder_packets_total", "Data packets.", traffic.Packets, labels)
 			sink.addCounter("forwarder_bytes_total", "Bytes of data packets, without this gateway's encapsulation.", traffic.Bytes, labels)
@@ -21,7 +23,9 @@ func NewForwarderCollector(readStatistics func() forwarder.Statistics) prometheu
 				uint64(rate), prometheus.Labels{"uplink": uplink})
 		}
 		for cause, count := range statistics.Drops {
-			sink.addCounter("forwarder_drops_total", "Data packets that were not forwarded.", count, prometheus.Labels{"cause": forwarder.DropCause(cause).String()})
+			sink.addCounter("forwarder_drops_total", "Data packets that were not forwarded.", count, prometheus.Labels{
+				"cause": forwarder.DropCause(cause).String(),
+			})
 		}
 	})
 }

@@ -52,7 +52,8 @@ func (r *Reader) ReadMessage() ([]byte, error) {
 	}
 	kind, size := header[0], binary.BigEndian.Uint32(header[1:])
 	if size > r.maxSize {
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("message size %d exceeds the maximum of %d bytes", size, r.maxSize))
+		return nil, connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("message size %d exceeds the maximum of %d bytes", size, r.maxSize))
 	}
 	payload, err := r.readBytes(int(size))
 	switch {
@@ -63,7 +64,8 @@ func (r *Reader) ReadMessage() ([]byte, error) {
 	case kind == kindError && size > 0:
 		return nil, connect.NewWireError(connect.Code(payload[0]), errors.New(string(payload[1:])))
 	}
-	return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("frame of kind %d and %d bytes, expected a message or an error", kind, size))
+	return nil, connect.NewError(connect.CodeInvalidArgument,
+		fmt.Errorf("frame of kind %d and %d bytes, expected a message or an error", kind, size))
 }
 
 func (r *Reader) readBytes(size int) ([]byte, error) {

@@ -37,7 +37,8 @@ func TestMessagesAndTheFinalErrorArriveInOrder(t *testing.T) {
 	for _, expectedSite := range sites {
 		var message pathmeshv1.OpenFlowRequest
 		data, err := reader.ReadMessage()
-		if err = errors.Join(err, proto.Unmarshal(data, &message)); err != nil || message.Site != expectedSite {
+		err = errors.Join(err, proto.Unmarshal(data, &message))
+		if err != nil || message.Site != expectedSite {
 			t.Fatalf("site %.20q and error %v, expected %.20q", message.Site, err, expectedSite)
 		}
 	}
@@ -58,7 +59,8 @@ func TestLargeMessageBufferIsNotRetained(t *testing.T) {
 			t.Fatalf("site of %d bytes and error %v, expected %d bytes", len(received.Site), err, len(message.Site))
 		}
 		if max(cap(writer.buffer), cap(reader.buffer)) > maxRetainedBufferSize {
-			t.Fatalf("the writer retains %d bytes and the reader %d, expected at most %d", cap(writer.buffer), cap(reader.buffer), maxRetainedBufferSize)
+			t.Fatalf("the writer retains %d bytes and the reader %d, expected at most %d",
+				cap(writer.buffer), cap(reader.buffer), maxRetainedBufferSize)
 		}
 	}
 }

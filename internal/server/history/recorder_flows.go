@@ -88,7 +88,8 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 		}
 		return
 	}
-	if breach.transition.FlowCount++; breach.transition.FlowCount == 1 {
+	breach.transition.FlowCount++
+	if breach.transition.FlowCount == 1 {
 		breach.transition.FirstFlow = newFlowKey(&info)
 	}
 	observed := breach.observation

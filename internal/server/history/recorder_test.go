@@ -240,7 +240,8 @@ func TestFailoverIsRecordedWithBothPathsAndTheOutage(t *testing.T) {
 		t.Fatalf("moves %+v, expected that of the selected flow", result.Moves)
 	}
 	move := result.Moves[0].Record
-	if move.Reason != mesh.ReasonPathFailed || move.From.Path().Local != mpls || !move.FromSample.IsDown || move.Usage.Path.Path().Local != isp {
+	if move.Reason != mesh.ReasonPathFailed || move.From.Path().Local != mpls || !move.FromSample.IsDown ||
+		move.Usage.Path.Path().Local != isp {
 		t.Errorf("move %+v, expected a failover from mpls, which is down, to isp", move)
 	}
 	expectRange(t, "the time of the move", result.Moves[0].Time.Sub(testEpoch), 31*time.Second, 34*time.Second)

@@ -128,7 +128,8 @@ func (r *Result) KeepRelatedPaths(defaultSites []mesh.SiteID) {
 	for _, move := range r.Moves {
 		sites[move.Record.From.Site], sites[move.Record.Usage.Path.Site] = true, true
 	}
-	if delete(sites, 0); len(sites) == 0 {
+	delete(sites, 0)
+	if len(sites) == 0 {
 		for _, site := range defaultSites {
 			sites[site] = true
 		}

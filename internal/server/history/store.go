@@ -117,7 +117,8 @@ func (s *Store) Flush() {
 		} else if err == nil && s.isFailing {
 			s.logger.Info("history is being saved again")
 		}
-		if s.isFailing = err != nil; s.isFailing {
+		s.isFailing = err != nil
+		if s.isFailing {
 			return
 		}
 		s.mutex.Lock()

@@ -92,7 +92,8 @@ func measureFiles(t *testing.T, store *Store) (count int, size int64) {
 	entries, err := os.ReadDir(store.directory)
 	for _, entry := range entries {
 		info, statErr := entry.Info()
-		if err = errors.Join(err, statErr); statErr == nil {
+		err = errors.Join(err, statErr)
+		if statErr == nil {
 			size += info.Size()
 		}
 	}

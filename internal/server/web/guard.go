@@ -29,7 +29,8 @@ func guardRequests(listenAddress netip.Addr, next http.Handler) http.Handler {
 		header.Set("Cache-Control", "no-store")
 		// A DNS name that resolves to a loopback listener is how another website would read it (DNS rebinding).
 		if listenAddress.IsLoopback() && !isAddressOrLocalhost(request.Host) {
-			http.Error(writer, fmt.Sprintf("host %q is not served, expected localhost or an IP address", request.Host), http.StatusMisdirectedRequest)
+			http.Error(writer, fmt.Sprintf("host %q is not served, expected localhost or an IP address", request.Host),
+				http.StatusMisdirectedRequest)
 			return
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)

@@ -126,7 +126,8 @@ func TestPageShowsTheAgeOfStaleData(t *testing.T) {
 	page := openLivePage(t, source)
 	page.WaitForText("#health.good", "Ready")
 	source.update(func() { // The lock makes every request hang.
-		page.WaitUntil(`/^No answer from the gateway.* from \d\d:\d\d:\d\d, \d+ s ago\.$/.test(document.querySelector("#health.bad")?.textContent)`)
+		page.WaitUntil(
+			`/^No answer from the gateway.* from \d\d:\d\d:\d\d, \d+ s ago\.$/.test(document.querySelector("#health.bad")?.textContent)`)
 		page.WaitUntil(`document.querySelector("main.disconnected")`)
 	})
 	page.WaitForText("#health.good", "Ready")

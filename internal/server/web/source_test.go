@@ -31,7 +31,8 @@ func newFakeSource() *fakeSource {
 	status := &pathmeshv1.GetStatusResponse{Site: "east-1", Version: 7, ConfigState: "confirmed", PeerCount: 20, ReachablePeerCount: 20}
 	for _, name := range []string{"mpls", "isp", "lte"} {
 		status.Uplinks = append(status.Uplinks, &pathmeshv1.UplinkStatus{
-			Name: name, State: "up", Transport: "broadband", Listen: "192.0.2.10:7470", CapacityBps: 50e6, Quality: &pathmeshv1.Quality{LatencyMs: 20},
+			Name: name, State: "up", Transport: "broadband", Listen: "192.0.2.10:7470",
+			CapacityBps: 50e6, Quality: &pathmeshv1.Quality{LatencyMs: 20},
 		})
 	}
 	return &fakeSource{status: status, peers: []string{"hub", "west-1"}, pathState: "alive", isDownAt: func(int) bool { return false }}
@@ -82,7 +83,9 @@ func (f *fakeSource) ListPaths(_ context.Context, request *pathmeshv1.ListPathsR
 	return &pathmeshv1.ListPathsResponse{Paths: []*pathmeshv1.PathStatus{newPathStatus(request.Site, "isp", f.pathState)}}, nil
 }
 
-func (f *fakeSource) ListPathSamples(_ context.Context, request *pathmeshv1.ListPathSamplesRequest) (*pathmeshv1.ListPathSamplesResponse, error) {
+func (f *fakeSource) ListPathSamples(
+	_ context.Context, request *pathmeshv1.ListPathSamplesRequest,
+) (*pathmeshv1.ListPathSamplesResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	path := &pathmeshv1.PathSamples{Path: newPathStatus(request.Site, "isp", "").Path}

@@ -44,7 +44,8 @@ func (c *Converter) Close() error { return os.NewSyscallError("close", unix.Clos
 // called between reading timestamps from the kernel and converting them.
 func (c *Converter) Synchronize() mesh.Time {
 	var expirationCount uint64
-	_, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(c.stepTimer), uintptr(unsafe.Pointer(&expirationCount)), unsafe.Sizeof(expirationCount))
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(c.stepTimer),
+		uintptr(unsafe.Pointer(&expirationCount)), unsafe.Sizeof(expirationCount))
 	if errno == unix.ECANCELED {
 		c.wallOffset = measureWallOffset()
 		c.stepTime = Read()

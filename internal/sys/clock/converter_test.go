@@ -35,7 +35,8 @@ func TestConverterIsCalibratedAgainstSystemClocks(t *testing.T) {
 	startTime := Read()
 	timestamp := time.Now().UnixNano()
 	endTime := converter.Synchronize()
-	if converted := converter.ConvertTimestamp(timestamp, startTime, mesh.Never); converted < startTime.Add(-time.Millisecond) || converted > endTime {
+	if converted := converter.ConvertTimestamp(timestamp, startTime, mesh.Never); converted < startTime.Add(-time.Millisecond) ||
+		converted > endTime {
 		t.Errorf("converted time %d, expected %d to %d", converted, startTime, endTime)
 	}
 }

@@ -105,7 +105,8 @@ func (p *Page) WaitUntil(expression string) {
 // ListTexts returns the rendered text of every element that matches a CSS selector.
 func (p *Page) ListTexts(selector string) []string {
 	p.tb.Helper()
-	return Evaluate[[]string](p, fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.innerText ?? element.textContent)", selector))
+	return Evaluate[[]string](p,
+		fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.innerText ?? element.textContent)", selector))
 }
 
 // Click waits for an element that matches a CSS selector and clicks it.
