@@ -61,3 +61,40 @@ gateways in all, lost a data center in a valid run: 0.04% of packets were late.
 
 **Reverted:** writing each batch 1 ms after the emulator's tick, so that it would carry that tick's packets. With three
 hosts on loopback, the mean lag rose from 0.33 to 0.42 ms to 1.1 to 1.5 ms (three alternating runs each). The cause is not established.
+
+## 3,000 processes on 256 cores
+
+**Why `cost_ratio` was 1.4 to 1.6.** A packet waited for the sender's tick, a 4 ms batch, the tunnel and the receiver's
+tick. That exceeds the modelled delay of both the private and the broadband path to a nearby data center, so gateways
+measured them alike while the report judged them by the model. Frames now leave by deadline. With 26 gateways on two
+loopback hosts, `payment` went from 1.57 to 1.05 and all flows from 1.20 to 1.13 (one run each, with the first four
+changes below). Late hosts bring it back: `payment` had 1.06 and 1.44 in invalid runs of 3,000 with mean lags of 0.6 and
+1.4 ms. Part is the product's: the simulator gives 1.30 for all flows in the 20 s around an uplink failure at 3,000.
+
+| Change | Evidence |
+|---|---|
+| Write by deadline, triggered by the shards | Above |
+| Group branches by region | About 27,000 TCP segments/s per branch host against 42,000, the tunnel's own included; both runs overloaded |
+| Queue link states for the data plane's next step | They blocked the connection from host 0 during a hub's step. Not measured alone |
+| Accumulate link qualities in place | Struct copies were about 45% of `Transmit` in a profile. Not measured alone |
+| One connection per pair of hosts; wait for all of the slack instead of half | About 12,000 segments/s, against 20,000 at a similar load |
+| Keep each host's cost, not its count, when grouping | Equal counts left one host overloaded twice in a run |
+| Draw a hub's data packets on several goroutines | With copies, the lab took 1.3 cores beside the busiest hub, and a model step was 7.8 s late. The next `uplink-failure` had no late step |
+
+All runs have 3,000 processes on 32 machines, and none was valid:
+
+| Build | Scenario | Late packets | Cause |
+|---|---|---|---|
+| Before | 20 s with an uplink failure | 5.0% | 38% steal on the busiest hub's machine; its load rose from 21,000 to 204,000 packets/s |
+| The first four changes | The same | 5.8% | About 45% steal on branch machines |
+| Those without grouping | The same | 8.6% | The same |
+| One connection; the best 32 of 42 machines | `uplink-failure` | 6.7% | Steal bursts of up to 65%; one host went from 16,000 to 150,000 packets/s |
+| `1d330dd`; 32 of 40 | `uplink-failure` | 0.13% | Only the late model step |
+| `64959c3`; two runs on 64 of 71 | `uplink-failure` | 0.76% | 30% steal on one machine |
+| The same | `light-loss` | 0.65% | The busiest hub was the first to be late, 37 s into the loss, and the mesh did not recover |
+
+Steal moves between machines within minutes, so selecting them helps only in part. What turns it into an invalid run
+is the product's reaction: a late gateway is sent up to ten times its steady packet rate.
+
+**Wrong guess:** that guest halt polling caused the steal. The image has it off. **Not built:** forwarding through a
+grid, and cheaper counter reports, which take about a quarter of the lab's time on a branch host.

@@ -53,3 +53,60 @@ batches of 256. The first version starved a saturated hub of scheduled probes, b
 a tick that overruns is now finished at once. The gain was not measured alone.
 
 The remaining limit is the hub's single thread. Next to try: answer probes on several threads, sharded by peer.
+
+## Earlier results on one machine
+
+3,000 processes on 32 otherwise idle cores, as root, with the gateways' disks in memory:
+
+```sh
+TMPDIR=/dev/shm pathmesh-lab run SCENARIO --seed 101 --warmup 60s --tick 200ms --idle-probe-interval 2.5s
+```
+
+The steady load is 34% to 45% of the machine. Sites start their traffic over 30 s, so these runs do not test a
+simultaneous start. With a 100 ms tick and the default idle interval, the machine overloads during the warmup.
+
+| Scenario | Result | Critical recovery p99, ms | Target | Avoidable critical time (target 0.1%) |
+|---|---|---|---|---|
+| `veltora` | Valid | | | 0.013% |
+| `uplink-failure` | Valid | **434**; outbound **523** | 250; 400 | 0.062% |
+| `trunk-failure` | Valid | **650** | 500 | 0.061% |
+| `dark-datacenter` | Valid | **847**; 4 of 1,934 flows unrecovered | 500 | **0.119%** |
+| `last-uplink` | Valid | **1,001** | 1,000 | 0.029% |
+| `brownout` | Valid | Delay 1,177; jitter **3,234**; 10% loss 996; 2% loss 1,911 | 1,500; 5,000 for 2% | 0.223% (target 0.3%) |
+| `herd` | **Not valid**: a flow event was 1.25 s late, against a limit of 1 s | | | |
+| `split` | **Not valid**: a flow event was 3.0 s late | | | |
+| `process-faults` | Valid | 1,609 to 3,462 over five events | | **1.09%** |
+
+`process-faults` ran commit `8ad353a`; the other rows predate `8265c5e`. No valid run violated a promise. The one edit in `dark-datacenter` committed **21 ms** over its floor (target 20) and
+spread with a p99 of **653 ms** (target 500). All gateways react to an edit or a partition at the same moment, so each
+millisecond of their work keeps the branches' 18 cores busy for 170 ms.
+
+The settings have a price:
+
+- Recovery takes about 200 ms longer than by default, and twice as long or more after jitter.
+- A new flow to a branch may wait for a check: the p99 of a decision is 74 ms.
+- In `veltora`, **8.6%** of one policy's flows moved (target 1%) and **3** failed over (target 0), probably for the host's delays.
+
+## Earlier results on many machines
+
+`pathmesh-lab run SCENARIO --hosts FILE --host-index N`, on 8-core machines unless stated. Traffic between the machines
+crossed a user-space tunnel with a round trip of 2 ms or more. The run on 16 machines predates commit `8265c5e`. The others
+are from commit `5b950df` or earlier, when gateways and the lab took more CPU.
+
+| Gateways | Machines | Scenario | Result |
+|---|---|---|---|
+| 1,000 | 6 | `branch-traffic` | Valid. Critical p99 279 ms |
+| 1,506 | 14 | `dark-datacenter` | Valid |
+| 3,000 | 14 | `dark-datacenter`, `split`, `herd` | **Not valid**: 1.1%, 2.1% and 0.24% of packets late, with drops |
+| 3,000 | 16, with 76 cores in all | `dark-datacenter`, 100 ms tick | **Not valid**: 21% of packets late, from the warmup on |
+| 3,000 | 33 | `dark-datacenter` | Valid, no violation. Host CPU 48%, clock uncertainty 13 ms. Critical p99 **1,352 ms** |
+| 3,000 | 33 | `split`, `herd` | **Not valid**: a flow event 1.25 s late; 0.7% of packets late, with drops |
+| 3,000 | 184, of which 174 with 2 cores | `dark-datacenter` | **Not valid**: lag of 250 ms from the start. Stopped after three quarters |
+| 9,999 | 61 | `branch-traffic` | **Not valid**: 12% of packets late. The cold start took 44 s |
+
+Runs that were not valid, here and on one machine, also recorded violations of P3 to P6. The checker does not know of the delay and loss
+that an overloaded host adds, so these are neither confirmed nor ruled out.
+
+**1,000 hosts are untested, and unlikely to hold.** Among 184 hosts, one with 18 gateways sent about 4,500 network
+packets a second for 2,600 emulated ones, and used 60% of its two cores: nothing is batched any more. Small hosts would
+have less to do among 1,000, but a hub's host would make one write per packet on 2,000 connections, and it is late already.

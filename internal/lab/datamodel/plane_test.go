@@ -103,6 +103,29 @@ func (f *fixture) countReceivedPackets(path mesh.Path, duration time.Duration) u
 	return after.Received - before.Received
 }
 
+func TestParallelWorkersCountLikeOne(t *testing.T) {
+	type counts struct {
+		direct, relayed mesh.DataCounters
+		paddingBytes    [mesh.MaxUplinks]int64
+	}
+	countPackets := func(streamsPerWorker int) (result counts) {
+		f := newFixture(t)
+		f.planes[west].options.StreamsPerWorker = streamsPerWorker
+		f.bindFlow(east, privatePath, voiceRate, false)
+		for range 3 {
+			f.planes[east].SendPadding(f.now, relayedPath, 10)
+			f.advance(time.Second)
+		}
+		_, result.direct = f.readCounters(privatePath)
+		_, result.relayed = f.readCounters(relayedPath)
+		result.paddingBytes = f.planes[west].paddingBytes
+		return result
+	}
+	if actual, expected := countPackets(1), countPackets(0); actual != expected || actual.relayed.Received != 30 {
+		t.Errorf("counts %+v, expected %+v with 30 relayed packets", actual, expected)
+	}
+}
+
 func TestPacketIsCountedOnlyAfterItArrives(t *testing.T) {
 	f := newFixture(t)
 	f.bindFlow(east, privatePath, voiceRate, false)
