@@ -35,7 +35,7 @@ func main() {
 	flag.StringVar(&o.labFlags, "lab-flags", "", "further `flags` of pathmesh-lab up, separated by spaces")
 	flag.StringVar(&o.gatewayBinary, "gateway-binary", "bin/pathmesh", "the `path` of pathmesh")
 	flag.StringVar(&o.directory, "output", "out/audit", "the `directory` for result.json, the record and the lab's files")
-	flag.BoolVar(&o.hasSecondPaths, "second-paths", true, "let the clients of three sites in four support second paths")
+	flag.BoolVar(&o.hasSecondPaths, "second-paths", true, "let the clients support second paths")
 	isRecheck := flag.Bool("recheck", false, "check the record in the output directory instead of running a cluster")
 	flag.Parse()
 	if err := runAudit(o, *isRecheck); err != nil {

@@ -16,8 +16,6 @@ const (
 	outboundPeerCount = 18
 	// rampDuration is the time in which the rate of new flows rises from 0 to its peak.
 	rampDuration = 15 * time.Second
-	// The client of one site in singlePathSiteInterval supports no second path, so that critical flows of both kinds occur.
-	singlePathSiteInterval = 4
 	// commonServiceSite serves every service of scenario.yaml.
 	commonServiceSite = "dc-europe"
 )
@@ -40,7 +38,7 @@ type workload struct {
 func newWorkload(o options, r *record, siteIndex int) *workload {
 	w := &workload{random: rand.New(rand.NewPCG(o.seed,
 		uint64(1+siteIndex))), sites: r.Sites, siteIndex: siteIndex, load: r.Load, flowsPerSecond: o.flowsPerSecond}
-	w.supportsSecondPath = o.hasSecondPaths && (siteIndex+1)%singlePathSiteInterval != 0
+	w.supportsSecondPath = o.hasSecondPaths
 	for range outboundPeerCount {
 		w.peers = append(w.peers, w.drawOtherSite())
 	}

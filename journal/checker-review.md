@@ -16,3 +16,8 @@ It did not run the seeds again, and changed no rule.
 
 - `failover` and `service_affinity` ignore a path into a NAT that has been idle for 10 s, although hole punching could open it, and one that loses over half of its round trips.
 - The audit assumes that a congested link may have failed, so only the lab's checker judges P5 and P6 on one.
+
+## A wrong guess
+
+The audit first let one site in four decline second paths, and found 95 violations of P6 in four seeds, all at those sites. Keeping a peer's
+refusal across its restart left 90. The lab's own stream also declares support, so the audit cannot decline for a site. All its clients now agree.
