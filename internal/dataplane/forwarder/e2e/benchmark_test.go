@@ -82,7 +82,7 @@ func BenchmarkFailover(b *testing.B) {
 			var losses []float64
 			for b.Loop() {
 				m := newMesh(b, meshOptions{})
-				m.client.settings["redundancy"] = "false" // Copies would hide the failover.
+				m.disableRedundancy()
 				m.startDaemons()
 				losses = append(losses, float64(m.measureStreamLoss(injectFault).Milliseconds()))
 				for _, site := range m.sites[1:] {

@@ -89,10 +89,12 @@ func TestTCPTransferSurvivesUplinkFailure(t *testing.T) {
 	for name, injectFault := range uplinkFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := startMesh(t)
+			m := newMesh(t, meshOptions{})
+			m.disableRedundancy()
+			m.startDaemons()
 			const byteCount = 10 << 20
 			transfer := m.startTransfer("--bytes 10M --bitrate 20M --length 8K --window 128K")
-			failedUplink := m.captureDataUplink()
+			failedUplink := m.captureTransferUplink()
 			injectFault(m, failedUplink)
 			if result := m.finishTransfer(transfer); result.ByteCount < byteCount*9/10 {
 				t.Errorf("server received %d bytes, expected about %d", result.ByteCount, byteCount)

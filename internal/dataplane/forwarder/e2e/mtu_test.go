@@ -122,10 +122,11 @@ func TestTransferSurvivesAMoveToASmallerPath(t *testing.T) {
 	m := newMesh(t, meshOptions{})
 	m.disableSegmentationOffload()
 	m.dropFragments()
+	m.disableRedundancy()
 	m.startDaemons()
 	const byteCount = 10 << 20
 	transfer := m.startTransfer("--bytes 10M --bitrate 20M --length 8K --window 128K")
-	firstUplink := m.captureDataUplink()
+	firstUplink := m.captureTransferUplink()
 	m.failUplink(clientSite, map[string]string{"mpls": "isp", "isp": "mpls"}[firstUplink], "meta length > 1280")
 	m.failUplink(clientSite, firstUplink, "")
 	if result := m.finishTransfer(transfer); result.ByteCount < byteCount*9/10 {

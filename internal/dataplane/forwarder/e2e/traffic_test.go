@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 )
 
 func (m *testMesh) waitForPing(source *namespace, address string) {
@@ -13,6 +14,17 @@ func (m *testMesh) waitForPing(source *namespace, address string) {
 
 // tryPing reports whether address answers one echo request within a second.
 func (n *namespace) tryPing(address string) bool { return n.tryScript("ping -n -c 1 -W 1 %s", address) }
+
+// disableRedundancy keeps the client's flows on one path, because copies would hide a failover. It must precede startDaemons.
+func (m *testMesh) disableRedundancy() { m.client.settings["redundancy"] = "false" }
+
+// captureTransferUplink is captureDataUplink for a transfer that has just started. It first waits for the
+// last delayed ACK of iperf3's control connection, which is another flow and may have another path.
+func (m *testMesh) captureTransferUplink() string {
+	m.tb.Helper()
+	time.Sleep(500 * time.Millisecond)
+	return m.captureDataUplink()
+}
 
 // captureDataUplink returns the client's uplink that carries data packets. It fails unless that is one uplink, in both directions.
 func (m *testMesh) captureDataUplink() string {
