@@ -72,10 +72,9 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 		if flow.expirySecond == 0 || currentSecond < flow.expirySecond {
 			return true
 		}
-		switch {
-		case flow.state == stateInbound:
+		if flow.state == stateInbound {
 			t.unbindFlow(now, t.peerBySite[flow.path.Site], flow, CauseExpired)
-		default:
+		} else {
 			t.closeFlow(now, flow, CauseExpired)
 		}
 		return true
