@@ -53,3 +53,30 @@ A change of the link's rate shows on thin paths only after a second or more, and
 What keeps `cellular-rush` from its target is mostly the queue's periodic peak, for which a payment on a cellular path has no slack.
 
 With the probes held back, `cellular-rush` at scale 0.2 went from 1.55% to 1.20%, and `excess-demand` at scale 0.05 had 0.155% (seed 11).
+
+## Figures before second paths
+
+[Simulated](../docs/lab/simulator.md) at commit `70c0f5f`, one run each with `--seed 11`, without and with rate control (`--disable rate-control`):
+
+| Scenario | Gateways | Avoidable critical time | Of all flows | Goodput | Control traffic of a branch |
+|---|---|---|---|---|---|
+| `excess-demand`, `--scale 0.05` | 162 | 12.5% → 0.15% | 26.2% → 10.6% | 87.8% → 84.2% | 362 → 146 kbit/s |
+| `cellular-rush`, `--scale 0.2` | 608 | 6.0% → 1.4% | 5.2% → 4.8% | 96.5% → 96.3% | 223 → 157 kbit/s |
+| `veltora`, `--scale 0.05` | 162 | 0.000% in both | 0.00% in both | 99.975% in both | 136 kbit/s in both |
+
+In `excess-demand` the trunks stay 92% to 99% used, priority 3 gets 98% of its demand and priority 7 gets 71%. The cellular trunk stays 98% used,
+but its queue peaks at 20 to 55 ms every few seconds, which a payment's 80 ms does not allow. So `cellular-rush` misses its target of 0.4%.
+
+The first 30 s of `excess-demand`, in which the onset weighs more, had 0.74% with 70 real processes, and 0.82% with [real packets](../docs/lab/packets.md) at 49 sites.
+The forwarder's page has the figures for [one call beside real transfers](../docs/guide/forwarder.md#congestion).
+
+The [suite](../docs/lab/suite.md), with `--seed-set reporting --gateways 60 --seeds 4`:
+
+| Family | Avoidable critical time | Of all flows | Goodput |
+|---|---|---|---|
+| `bufferbloat` | 6.2% → 0.61% | 7.0% → 2.2% | 46% → 37% |
+| `excess-demand` | 5.8% → 1.1% | 11.6% → 9.6% | 96% → 91% |
+| `cellular-failover` | 0.39% in both | 0.38% in both | 95% in both |
+
+Two of the four `bufferbloat` runs without rate control broke the dwell promise, so their figures serve only for comparison. In the other 15 families
+(40 gateways, 2 seeds), critical time changes by a factor of 0.88 to 1.11. That of all flows rises by up to 1.55 under light loss, drift and handovers.
