@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
@@ -112,7 +111,7 @@ func TestDiscardedPacketsAreSamplesOfTheirOwnPath(t *testing.T) {
 func TestCopiesSaveThePacketsOfAFailedPath(t *testing.T) {
 	m := newDuplicatingMesh(t, relayedPath)
 	m.setClientPaths(secondPath, mesh.SecondPath{Path: relayedPath})
-	m.client.SetUplinkSocket(secondPath.Local, nil)
+	m.client.SetUplinkSockets(secondPath.Local, nil)
 	m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
 	m.advanceTime(3 * sweepInterval)
 	total, ofFlow := m.server.ReadStatistics().Copies, m.server.ReadFlowCopies(flow.NewTupleKey(paymentTuple.Reverse()))
@@ -134,33 +133,25 @@ func TestSequenceNumbersOutlastKeyRotationButNotTheSender(t *testing.T) {
 	m.server.expectPackets(packet)
 }
 
-func TestRateLimitsDoNotApplyToCopies(t *testing.T) {
+func TestQueuedCopyIsNotSentToARestartedReceiver(t *testing.T) {
 	m := newDuplicatingMesh(t, secondPath)
 	m.client.SetRateLimits(secondPath, mesh.RateLimits{2: 1})
-	m.client.SetUplinkSocket(directPath.Local, nil)
-	m.client.transferPackets(m.server, newPackets(paymentTuple, 30)...)
-}
-
-func TestQueuedOriginalIsNotSentToARestartedReceiver(t *testing.T) {
-	m := newDuplicatingMesh(t, secondPath)
-	m.client.copyPriority(m.client.cache.findEntry(paymentTuple), policy.DefaultID)
-	m.client.SetRateLimits(directPath, mesh.RateLimits{policy.DefaultPriority: 1})
 	for index := range byte(5) {
 		m.client.transferPackets(m.server, newPacket(paymentTuple, 0, append(make([]byte, 1000), index)...))
 	}
-	hasQueuedPackets := func() bool {
-		uplink := &m.client.uplinks[directPath.Local]
+	hasQueuedCopies := func() bool {
+		uplink := &m.client.uplinks[secondPath.Local]
 		uplink.mutex.Lock()
 		defer uplink.mutex.Unlock()
 		_, hasBacklog := uplink.scheduler.GetReadyTime()
 		return hasBacklog
 	}
-	if !hasQueuedPackets() {
-		t.Fatal("the rate limit delayed no original")
+	if !hasQueuedCopies() {
+		t.Fatal("the rate limit of priority 2 delayed no copy")
 	}
 	m.replaceSession(2, 2, 2) // The client's new nonce gives the server an empty filter, as a restart does.
-	m.client.SetRateLimits(directPath, mesh.RateLimits{})
-	m.waitUntil("an empty queue", func() bool { return !hasQueuedPackets() })
+	m.client.SetRateLimits(secondPath, mesh.RateLimits{})
+	m.waitUntil("an empty queue", func() bool { return !hasQueuedCopies() })
 	m.expectNoMorePackets()
 }
 

@@ -6,6 +6,7 @@
 // rate limits. Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
 // While nothing has to wait, Admit lets the caller send a packet itself, without a copy.
 // The packets of second paths need room in a budget first (copybudget.go).
+// A Backlog (backlog.go) is a stage in front of the CPU.
 //
 // The package does no I/O and is not safe for concurrent use.
 package scheduler
@@ -207,6 +208,5 @@ func (s *Scheduler) dropPacket(packet *Packet, dropCount *uint64) {
 
 func (s *Scheduler) releasePacket(packet *Packet) {
 	s.countPending(packet, -1)
-	packet.path, packet.next = nil, nil
-	packetPool.Put(packet)
+	packet.release()
 }

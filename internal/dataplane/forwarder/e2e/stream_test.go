@@ -113,9 +113,8 @@ type echoStream struct {
 	sending    sync.WaitGroup
 	sentCount  int
 
-	mutex          sync.Mutex
-	roundTrips     []time.Duration // of the first reply to each datagram
-	duplicateCount int
+	mutex      sync.Mutex
+	roundTrips []time.Duration
 }
 
 func (n *namespace) startStream(options streamOptions) *echoStream {
@@ -159,20 +158,14 @@ func (s *echoStream) sendDatagrams(connection net.Conn, options streamOptions, s
 }
 
 func (s *echoStream) receiveReplies(connection net.Conn, expectedSize int, startTime time.Time) {
-	isAnswered := make(map[time.Duration]bool) // by send time
 	for buffer := make([]byte, 1<<16); ; {
 		size, err := connection.Read(buffer)
 		if isClosedError(err) {
 			return
 		}
 		if size == expectedSize {
-			sendTime := time.Duration(binary.BigEndian.Uint64(buffer))
 			s.mutex.Lock()
-			if isAnswered[sendTime] {
-				s.duplicateCount++
-			} else {
-				isAnswered[sendTime], s.roundTrips = true, append(s.roundTrips, time.Since(startTime)-sendTime)
-			}
+			s.roundTrips = append(s.roundTrips, time.Since(startTime)-time.Duration(binary.BigEndian.Uint64(buffer)))
 			s.mutex.Unlock()
 		}
 	}
@@ -187,13 +180,13 @@ func (s *echoStream) countReplies() int {
 }
 
 type streamResult struct {
-	SentCount, LostCount, DuplicateCount int
-	MedianRoundTrip                      time.Duration
+	SentCount, LostCount int
+	MedianRoundTrip      time.Duration
+	P99RoundTrip         time.Duration
 }
 
 func (r streamResult) String() string {
-	return fmt.Sprintf("%d of %d datagrams lost, %d duplicated, median round trip %v",
-		r.LostCount, r.SentCount, r.DuplicateCount, r.MedianRoundTrip)
+	return fmt.Sprintf("%d of %d datagrams lost, median round trip %v", r.LostCount, r.SentCount, r.MedianRoundTrip)
 }
 
 func (s *echoStream) stopSending() {
@@ -209,9 +202,10 @@ func (s *echoStream) finishStream() streamResult {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips), DuplicateCount: s.duplicateCount}
+	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips)}
 	if len(s.roundTrips) > 0 {
-		result.MedianRoundTrip = slices.Sorted(slices.Values(s.roundTrips))[len(s.roundTrips)/2]
+		sorted := slices.Sorted(slices.Values(s.roundTrips))
+		result.MedianRoundTrip, result.P99RoundTrip = sorted[len(sorted)/2], sorted[len(sorted)*99/100]
 	}
 	return result
 }
