@@ -28,6 +28,7 @@ import (
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/hugepage"
+	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
 // Options configures Run.
@@ -50,8 +51,8 @@ type daemon struct {
 	cleanups []func()
 	// collectors provide the metrics that the status API does not.
 	collectors []prometheus.Collector
-	// portOptions is zero without a forwarder, until the ports are created.
-	portOptions     uplink.Options
+	// setDataSocket is nil without a forwarder.
+	setDataSocket   func(uplink mesh.UplinkIndex, socket *udp.Socket)
 	pathMTUs        apiserver.PathMTUs        // nil without a forwarder
 	forwarderCopies apiserver.ForwarderCopies // nil without a forwarder
 
@@ -92,7 +93,8 @@ func Run(ctx context.Context, options Options) error {
 	if options.OwnsProcess {
 		d.tuneRuntime()
 	}
-	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name, "software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
+	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name,
+		"software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
 	defer logger.Info("gateway stopped")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, task := range d.tasks {
@@ -121,7 +123,8 @@ func (d *daemon) loadIdentity() (err error) {
 	}
 	site := d.genesis.SiteByPublicKey(d.key.Public())
 	if site == nil {
-		return fmt.Errorf("no site in %s (version %d) has the key in %s; a site that was added or rekeyed later needs a genesis file exported after that edit",
+		return fmt.Errorf(
+			"no site in %s (version %d) has the key in %s; a site that was added or rekeyed later needs a genesis file exported after that edit",
 			d.settings.GenesisFile, d.genesis.Version, d.settings.KeyFile)
 	}
 	d.site = site.ID
@@ -143,7 +146,8 @@ func (d *daemon) openStorage() error {
 		d.addCleanup(func() { _ = lock.Close() })
 	}
 	if !isInMemory(d.settings.RuntimeDirectory) {
-		d.logger.Warn("runtime_directory is not on a tmpfs, so a restored data directory may pass as current", "path", d.settings.RuntimeDirectory)
+		d.logger.Warn("runtime_directory is not on a tmpfs, so a restored data directory may pass as current",
+			"path", d.settings.RuntimeDirectory)
 	}
 	return nil
 }
@@ -158,8 +162,7 @@ func (d *daemon) createLoop() (err error) {
 }
 
 func (d *daemon) createPorts() (err error) {
-	d.portOptions.WatchDescriptor, d.portOptions.Wake = d.loop.WatchDescriptor, d.wakeLoop
-	d.ports, err = uplink.NewPorts(d.portOptions)
+	d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor, Wake: d.wakeLoop, SetDataSocket: d.setDataSocket})
 	if err != nil {
 		return err
 	}

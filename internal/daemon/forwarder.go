@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"pathmesh.example/pathmesh/internal/daemon/settings"
-	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -32,11 +31,7 @@ func (d *daemon) startForwarder() error {
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.wakeLoop,
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
-	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
-	d.portOptions = uplink.Options{
-		SetDataSockets: dataPlane.SetUplinkSockets, DataSocketCount: len(device.Queues()),
-		GetTrafficClass: dataPlane.GetControlTrafficClass,
-	}
+	d.setDataSocket, d.pathMTUs, d.forwarderCopies = dataPlane.SetUplinkSocket, dataPlane, dataPlane
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {

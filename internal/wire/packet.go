@@ -23,8 +23,6 @@ const (
 	MaxPacketSiteID = 1<<(8*packetSiteIDSize) - 1
 	// UrgentFlag is the bit of a packet's first byte that asks the receiver to wake on arrival.
 	UrgentFlag = 0x80
-	// SenderLowByteOffset is the position in a packet of the least significant byte of its sender's site ID.
-	SenderLowByteOffset = packetHeaderSize - 1
 
 	packetSiteIDSize = 3
 	packetHeaderSize = 1 + packetSiteIDSize

@@ -26,7 +26,7 @@ const (
 const (
 	routineSocketIndex = iota // read when the loop wakes for another reason
 	urgentSocketIndex         // wakes the loop
-	dataSocketIndex           // the first of those that the forwarder reads, so probes never queue behind data
+	dataSocketIndex           // read by the forwarder, so probes never queue behind data
 )
 
 // hopLimits differ from each other and from the forwarder's, because a receiver's kernel coalesces only
@@ -39,13 +39,9 @@ type Options struct {
 	WatchDescriptor func(descriptor int) error
 	// Wake asks for a call to ReceiveDatagrams. It must not block. Only a gateway with a forwarder needs it.
 	Wake func()
-	// SetDataSockets is called with an uplink's sockets for data packets when they are
-	// bound, and with nil before they are closed. It is nil if there is no forwarder.
-	SetDataSockets func(uplink mesh.UplinkIndex, sockets []*udp.Socket)
-	// DataSocketCount is the number of those sockets. All packets from one site arrive at the same one.
-	DataSocketCount int
-	// GetTrafficClass returns the DSCP and ECN byte of an uplink's control packets. If it is nil, that is 0.
-	GetTrafficClass func(uplink mesh.UplinkIndex) uint8
+	// SetDataSocket is called with an uplink's socket for data packets when it is
+	// bound, and with nil before it is closed. It is nil if there is no forwarder.
+	SetDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
 }
 
 // Counters are the totals of one uplink's control packets. Byte counts are of UDP payload.
@@ -107,7 +103,7 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 	}
 	p.ports[uplink] = &port{binding: binding, linkIndex: linkIndex, sockets: sockets, writer: sockets[routineSocketIndex].NewWriter(sendBatchSize)}
 	messageSize := maxDatagramSize
-	if p.options.SetDataSockets != nil {
+	if p.options.SetDataSocket != nil {
 		messageSize = udp.MaxCoalescedSize
 	}
 	for index, socket := range sockets[:dataSocketIndex] {
@@ -116,8 +112,8 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 			socket: socket, reader: socket.NewReader(receiveBatchSize, messageSize),
 		})
 	}
-	if p.options.SetDataSockets != nil {
-		p.options.SetDataSockets(uplink, sockets[dataSocketIndex:])
+	if p.options.SetDataSocket != nil {
+		p.options.SetDataSocket(uplink, sockets[dataSocketIndex])
 	}
 	if err := sockets[urgentSocketIndex].Control(p.options.WatchDescriptor); err != nil {
 		p.Unbind(uplink)
@@ -127,14 +123,11 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 }
 
 func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
-	hasForwarder := p.options.SetDataSockets != nil
+	hasForwarder := p.options.SetDataSocket != nil
 	queues := []udp.Queue{
 		routineSocketIndex: {Priority: controlPriority, ReportsQueueDrops: hasForwarder},
 		urgentSocketIndex:  {OnRedirect: p.options.Wake},
-		dataSocketIndex: {
-			Blocking: true, ProbesMTU: true, ReportsQueueDrops: true,
-			ShardCount: p.options.DataSocketCount, ShardKeyOffset: wire.SenderLowByteOffset,
-		},
+		dataSocketIndex:    {Blocking: true, ProbesMTU: true, ReportsQueueDrops: true},
 	}
 	if !hasForwarder {
 		queues = queues[:dataSocketIndex]
@@ -158,8 +151,8 @@ func (p *Ports) Unbind(uplink mesh.UplinkIndex) {
 	if current == nil {
 		return
 	}
-	if p.options.SetDataSockets != nil {
-		p.options.SetDataSockets(uplink, nil)
+	if p.options.SetDataSocket != nil {
+		p.options.SetDataSocket(uplink, nil)
 	}
 	p.counters[uplink] = p.ReadCounters(uplink)
 	p.ports[uplink] = nil
@@ -179,11 +172,7 @@ func (p *Ports) SendDatagram(datagram mesh.Datagram) {
 	counters.SentPackets++
 	counters.SentBytes += uint64(len(datagram.Payload))
 	hopLimit := cmp.Or(datagram.HopLimit, hopLimits[wire.GetUrgency(datagram.Payload)])
-	message := udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, HopLimit: hopLimit}
-	if p.options.GetTrafficClass != nil {
-		message.TrafficClass = p.options.GetTrafficClass(datagram.Uplink)
-	}
-	current.writer.WriteCopy(message)
+	current.writer.WriteCopy(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, HopLimit: hopLimit})
 }
 
 // Flush transmits the queued datagrams.

@@ -46,12 +46,12 @@ func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []
 	// A peer that restarts while one of the two is queued has forgotten that it delivered the other.
 	label.Route.PeerBootNonce = peerBootNonce
 	t.duplicated = appendDuplicated(t.duplicated[:0], duplicateHeader{sequence: sequence}, packet)
-	t.submitPayload(&label, t.duplicated)
+	t.schedulePayload(&label, t.duplicated)
 
 	label.Route.Path, label.Route.IsCopy = state.copyPath, true
 	label.Route.Priority = max(label.Route.Priority, policy.LowestCriticalPriority+1)
 	t.duplicated = appendDuplicated(t.duplicated[:0], duplicateHeader{sequence: sequence, isCopy: true}, packet)
-	t.submitPayload(&label, t.duplicated)
+	t.schedulePayload(&label, t.duplicated)
 }
 
 // reserveCopy reports whether the flow and the uplink of path may send a copy of packetSize bytes, and counts the outcome.

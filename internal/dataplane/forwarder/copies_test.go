@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
@@ -111,7 +112,7 @@ func TestDiscardedPacketsAreSamplesOfTheirOwnPath(t *testing.T) {
 func TestCopiesSaveThePacketsOfAFailedPath(t *testing.T) {
 	m := newDuplicatingMesh(t, relayedPath)
 	m.setClientPaths(secondPath, mesh.SecondPath{Path: relayedPath})
-	m.client.SetUplinkSockets(secondPath.Local, nil)
+	m.client.SetUplinkSocket(secondPath.Local, nil)
 	m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
 	m.advanceTime(3 * sweepInterval)
 	total, ofFlow := m.server.ReadStatistics().Copies, m.server.ReadFlowCopies(flow.NewTupleKey(paymentTuple.Reverse()))
@@ -133,25 +134,33 @@ func TestSequenceNumbersOutlastKeyRotationButNotTheSender(t *testing.T) {
 	m.server.expectPackets(packet)
 }
 
-func TestQueuedCopyIsNotSentToARestartedReceiver(t *testing.T) {
+func TestRateLimitsDoNotApplyToCopies(t *testing.T) {
 	m := newDuplicatingMesh(t, secondPath)
 	m.client.SetRateLimits(secondPath, mesh.RateLimits{2: 1})
+	m.client.SetUplinkSocket(directPath.Local, nil)
+	m.client.transferPackets(m.server, newPackets(paymentTuple, 30)...)
+}
+
+func TestQueuedOriginalIsNotSentToARestartedReceiver(t *testing.T) {
+	m := newDuplicatingMesh(t, secondPath)
+	m.client.copyPriority(m.client.cache.findEntry(paymentTuple), policy.DefaultID)
+	m.client.SetRateLimits(directPath, mesh.RateLimits{policy.DefaultPriority: 1})
 	for index := range byte(5) {
 		m.client.transferPackets(m.server, newPacket(paymentTuple, 0, append(make([]byte, 1000), index)...))
 	}
-	hasQueuedCopies := func() bool {
-		uplink := &m.client.uplinks[secondPath.Local]
+	hasQueuedPackets := func() bool {
+		uplink := &m.client.uplinks[directPath.Local]
 		uplink.mutex.Lock()
 		defer uplink.mutex.Unlock()
 		_, hasBacklog := uplink.scheduler.GetReadyTime()
 		return hasBacklog
 	}
-	if !hasQueuedCopies() {
-		t.Fatal("the rate limit of priority 2 delayed no copy")
+	if !hasQueuedPackets() {
+		t.Fatal("the rate limit delayed no original")
 	}
 	m.replaceSession(2, 2, 2) // The client's new nonce gives the server an empty filter, as a restart does.
-	m.client.SetRateLimits(secondPath, mesh.RateLimits{})
-	m.waitUntil("an empty queue", func() bool { return !hasQueuedCopies() })
+	m.client.SetRateLimits(directPath, mesh.RateLimits{})
+	m.waitUntil("an empty queue", func() bool { return !hasQueuedPackets() })
 	m.expectNoMorePackets()
 }
 

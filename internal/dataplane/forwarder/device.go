@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -14,15 +13,13 @@ import (
 
 const cloneDevicePath = "/dev/net/tun"
 
-// maxQueueCount bounds the goroutines that encrypt, and those that decrypt for one uplink.
-// More would mostly wait for the lock of an uplink's scheduler.
+// maxQueueCount bounds the goroutines that encrypt. More would mostly wait for the lock of an uplink's scheduler.
 const maxQueueCount = 8
 
 // Device is the part of a TUN device that carries packets. See tun.Device.
 type Device interface {
 	// Queues returns the same queues at each call. All packets of a flow are in one.
 	Queues() []DeviceQueue
-	// Write is safe for concurrent use. The packets of consecutive calls stay in order.
 	Write(buffers [][]byte, offset int) (int, error)
 	Close() error
 }
@@ -38,27 +35,20 @@ type DeviceQueue interface {
 type tunInterface struct {
 	index  int
 	queues []*batchingDevice
-	// outputs are detached from the interface's queues. The kernel would otherwise move each flow to the queue that wrote its replies.
-	outputs []*batchingDevice
-	// idleOutputs lends them to writers, because a file has one lock, which is held while the kernel routes a packet.
-	idleOutputs chan *batchingDevice
+	// output is detached from the interface's queues. The kernel would otherwise move each flow to the queue that wrote its replies.
+	output *batchingDevice
 }
 
-func (i *tunInterface) Write(buffers [][]byte, offset int) (int, error) {
-	output := <-i.idleOutputs
-	defer func() { i.idleOutputs <- output }()
-	return output.Write(buffers, offset)
-}
-
-func (i *tunInterface) Close() (err error) {
-	for _, queue := range slices.Concat(i.outputs, i.queues) {
+func (i *tunInterface) Close() error {
+	err := i.output.Close()
+	for _, queue := range i.queues {
 		err = errors.Join(err, queue.Close())
 	}
 	return err
 }
 
 func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
-	firstQueue, err := openQueue(name, unix.IFF_TUN_EXCL)
+	output, err := openQueue(name, unix.IFF_TUN_EXCL)
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return nil, fmt.Errorf("create TUN device %q, which requires CAP_NET_ADMIN: %w", name, err)
@@ -67,8 +57,8 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	case err != nil:
 		return nil, fmt.Errorf("create TUN device %q: %w", name, err)
 	}
-	created := &tunInterface{queues: []*batchingDevice{firstQueue}, idleOutputs: make(chan *batchingDevice, queueCount)}
-	if err := created.openQueues(name, queueCount); err != nil {
+	created := &tunInterface{output: output}
+	if err := created.attachQueues(name, queueCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %d queues of TUN device %q: %w", queueCount, name, err), created.Close())
 	}
 	link, err := netlink.LinkByName(name)
@@ -82,32 +72,20 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	return created, nil
 }
 
-// openQueues brings both queues and outputs to queueCount.
-func (i *tunInterface) openQueues(name string, queueCount int) error {
-	for len(i.queues) < 2*queueCount {
+func (i *tunInterface) attachQueues(name string, queueCount int) error {
+	for range queueCount {
 		queue, err := openQueue(name, 0)
 		if err != nil {
 			return err
 		}
 		i.queues = append(i.queues, queue)
 	}
-	i.queues, i.outputs = i.queues[:queueCount], i.queues[queueCount:]
-	for _, output := range i.outputs {
-		if err := detachQueue(name, output); err != nil {
-			return err
-		}
-		i.idleOutputs <- output
-	}
-	return nil
-}
-
-func detachQueue(name string, queue *batchingDevice) error {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return err
 	}
 	request.SetUint16(unix.IFF_DETACH_QUEUE)
-	controlErr := queue.rawConn.Control(func(descriptor uintptr) { err = unix.IoctlIfreq(int(descriptor), unix.TUNSETQUEUE, request) })
+	controlErr := i.output.rawConn.Control(func(descriptor uintptr) { err = unix.IoctlIfreq(int(descriptor), unix.TUNSETQUEUE, request) })
 	return errors.Join(controlErr, err)
 }
 

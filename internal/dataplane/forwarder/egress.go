@@ -20,8 +20,7 @@ type egress struct {
 	*Forwarder
 	output         *transmitter
 	unflushedCount int // reads since the last flush of output
-	fullBatchCount int // consecutive
-	backlog        backlog
+	guard          overloadGuard
 
 	// The flow of the previous packet of this batch.
 	lastTuple policy.FiveTuple
@@ -38,35 +37,24 @@ type firstFragment struct {
 
 func (f *Forwarder) runEgress(queue DeviceQueue) {
 	worker := &egress{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
-	worker.output.backlog = &worker.backlog
 	const bufferCount = fullBatchSize + deviceBatchSize
 	buffers, freeBuffers := newDeviceBuffers(bufferCount)
 	defer freeBuffers()
 	sizes := make([]int, bufferCount)
-	yielder := newYielder()
-	defer yielder.close()
-	for hasInput := false; ; {
-		var packetCount int
-		var err error
-		if hasInput || worker.backlog.queue.IsEmpty() {
-			packetCount, err = queue.Read(buffers, sizes, deviceOffset)
-		}
+	for {
+		packetCount, err := queue.Read(buffers, sizes, deviceOffset)
 		worker.lastEntry = nil
-		worker.countBatch(packetCount)
+		if worker.guard.startBatch(packetCount) {
+			sendSignal(f.backlogSignal)
+		}
 		for index, size := range sizes[:packetCount] {
 			worker.forwardPacket(buffers[index][deviceOffset:][:size])
 		}
-		// A read returns a single packet only if no other is queued.
-		hasInput = packetCount != 1 && queue.HasQueuedPacket()
-		f.countDrops(DropOverload, worker.backlog.finishRead(packetCount, !hasInput, worker.output.scheduleBatch))
 		// An encapsulated 64 KiB segment exceeds one message. Its remainder shares the next one if that follows at once.
 		worker.unflushedCount++
-		if err != nil || !hasInput || worker.backlog.isBetweenTurns() || worker.unflushedCount == maxUnflushedReads {
+		if err != nil || packetCount == 1 || worker.unflushedCount == maxUnflushedReads || !queue.HasQueuedPacket() {
 			worker.output.flush()
 			worker.unflushedCount = 0
-		}
-		if worker.backlog.isBetweenTurns() {
-			yielder.yieldProcessor()
 		}
 		if isDeviceFailure(err) {
 			return
@@ -90,6 +78,13 @@ func (w *egress) forwardPacket(packet []byte) {
 	header.RepairZeroChecksum(packet)
 
 	e.mutex.Lock()
+	// TCP slows down by itself, and would take shedding for heavy loss.
+	isResponsive := header.Tuple.Protocol == policy.ProtocolTCP && e.activity.isEstablished()
+	if !isResponsive && !w.guard.admitPacket(sender{address: header.Tuple.Source.Addr(), isCritical: e.isCritical}) {
+		e.mutex.Unlock()
+		w.countDrop(DropOverload)
+		return
+	}
 	e.activity.sentBytes += uint64(len(packet))
 	e.activity.recordFlags(header.TCPFlags)
 	state := e.forwardingState

@@ -97,7 +97,9 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 		Site: id, Config: m.config, Random: rand.NewPCG(uint64(id), 0), Selector: s, Sender: s, Router: s,
 		OnEvent: func(event flow.Event) { s.HandleFlowEvent(event) },
 	})
-	s.Forwarder = Start(Options{Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {}})
+	s.Forwarder = Start(Options{
+		Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {},
+	})
 	m.t.Cleanup(func() { _ = s.Close() })
 	for uplink := range mesh.UplinkIndex(2) {
 		options := udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferSize: 1 << 20, Coalesce: true}
@@ -106,7 +108,7 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 			m.t.Fatal(err)
 		}
 		m.t.Cleanup(func() { _ = sockets[0].Close() })
-		s.SetUplinkSockets(uplink, sockets)
+		s.SetUplinkSocket(uplink, sockets[0])
 		s.endpoints = append(s.endpoints, sockets[0].LocalAddr())
 	}
 	for otherID, other := range m.sites {
@@ -141,7 +143,8 @@ func (m *testMesh) advanceTime(duration time.Duration) {
 func (m *testMesh) waitUntil(description string, condition func() bool) {
 	m.t.Helper()
 	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if m.advanceCores(); time.Now().After(deadline) {
+		m.advanceCores()
+		if time.Now().After(deadline) {
 			m.t.Fatalf("timeout waiting for %s; client %+v, server %+v", description, m.client.ReadStatistics(), m.server.ReadStatistics())
 		}
 	}

@@ -4,7 +4,7 @@
 // Packets never pass through the routing core. Each goroutine takes a batch from input to output:
 //
 //	egress.go   one per queue:  read the device, look up the flow, encrypt, send
-//	ingress.go  one per socket: receive, decrypt, check the addresses, write the device; or relay
+//	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
 //	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
@@ -104,18 +104,14 @@ func Start(options Options) *Forwarder {
 	return f
 }
 
-// SetUplinkSockets sets the sockets for an uplink's data packets, or none. The Forwarder sends on the first, and reads
-// each in its own goroutine until its owner closes it. To stay in order, a tunnel's packets must all arrive at one.
-func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Socket) {
+// SetUplinkSocket sets the socket for an uplink's data packets, or nil. The Forwarder reads it until its owner closes it.
+func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	f.collectSocketDrops(f.ports[uplink].Swap(nil))
-	if len(sockets) == 0 {
-		return
-	}
-	f.ports[uplink].Store(newPort(sockets))
-	for _, socket := range sockets {
+	if socket != nil {
 		if err := socket.EnableTrafficClass(); err != nil {
 			f.options.Logger.Warn("the underlay's ECN marks are ignored", "uplink_index", uplink, "error", err)
 		}
+		f.ports[uplink].Store(newPort(socket))
 		f.workers.Go(func() { f.runIngress(uplink, socket) })
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
-	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
@@ -15,7 +14,7 @@ import (
 // socketBatchSize is the number of messages, each of up to 64 KiB, in one system call.
 const socketBatchSize = 16
 
-// ingress is the state of the goroutine that reads one of an uplink's sockets.
+// ingress is the state of the goroutine that reads one uplink's socket.
 type ingress struct {
 	*Forwarder
 	uplink      mesh.UplinkIndex
@@ -23,7 +22,6 @@ type ingress struct {
 	transit     *transmitter
 	answers     *transmitter
 	reassembler reassembler
-	backlog     backlog
 
 	now        mesh.Time             // when the current batch was read
 	outerClass ippacket.TrafficClass // of the current message
@@ -35,7 +33,6 @@ type ingress struct {
 	lastSite  mesh.SiteID
 	lastTuple policy.FiveTuple
 	lastEntry *entry // nil for a packet that has no flow of its own
-	lastLabel flowLabel
 }
 
 func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
@@ -46,58 +43,44 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		transit: f.newTransmitter(&f.counters.relayed), answers: f.newTransmitter(nil),
 		buffers: buffers,
 	}
-	worker.transit.backlog = &worker.backlog
 	arrivals, err := newArrivalClock()
 	if err != nil {
 		f.options.Logger.Warn("data packets are not delay samples", "uplink_index", uplink, "error", err)
 	}
 	defer arrivals.close()
-	yielder := newYielder()
-	defer yielder.close()
 	reader := socket.NewReader(socketBatchSize, udp.MaxCoalescedSize)
 	for {
-		readMessages := reader.ReadQueued
-		if worker.backlog.queue.IsEmpty() {
-			readMessages = reader.Read
-		}
-		messages, err := readMessages()
+		messages, err := reader.Read()
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
 		arrivals.startBatch(reader.IsDrained())
-		worker.receiveBatch(&arrivals, messages)
-		if worker.backlog.isBetweenTurns() {
-			yielder.yieldProcessor()
+		worker.lastSite, worker.now = 0, arrivals.readTime
+		for _, message := range messages {
+			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
+			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
+			for len(message.Payload) > 0 {
+				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
+			}
+			// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
+			if len(worker.packets) >= len(worker.buffers)/2 {
+				worker.flushPackets()
+			}
+		}
+		worker.flushPackets()
+		worker.transit.flush()
+		worker.answers.flush()
+		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
+			f.countDrops(DropIncomplete, lostCount)
 		}
 	}
 }
-
-func (w *ingress) receiveBatch(arrivals *arrivalClock, messages []udp.Message) {
-	w.lastSite, w.now = 0, arrivals.readTime
-	datagramCount := 0
-	for _, message := range messages {
-		arrivalTime := arrivals.convertTimestamp(message.Timestamp)
-		w.outerClass = ippacket.TrafficClass(message.TrafficClass)
-		for ; len(message.Payload) > 0; datagramCount++ {
-			w.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
-		}
-		// A coalesced message usually holds one offloaded segment of the sender, which the device restores.
-		if len(w.packets) >= len(w.buffers)/2 {
-			w.flushPackets()
-		}
-	}
-	w.countDrops(DropOverload, w.backlog.finishRead(datagramCount, arrivals.isDrained, w.forwardBatch))
-	w.flushPackets()
-	w.transit.flush()
-	w.answers.flush()
-	w.countDrops(DropIncomplete, w.reassembler.expirePackets(w.now))
-}
-
-// getFreeBuffer returns the empty device buffer for the next packet.
-func (w *ingress) getFreeBuffer() []byte { return w.buffers[len(w.packets)][:deviceOffset] }
 
 func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
-	payload, route, ok := w.opener.Open(w.getFreeBuffer(), w.uplink, arrivalTime, datagram)
+	if len(w.packets) == len(w.buffers) {
+		w.flushPackets()
+	}
+	payload, route, ok := w.opener.Open(w.buffers[len(w.packets)][:deviceOffset], w.uplink, arrivalTime, datagram)
 	switch {
 	case !ok:
 		w.countDrop(DropUnauthenticated)
@@ -132,33 +115,8 @@ func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
 	if !w.acceptPacket(path, duplicated, buffer[deviceOffset:]) {
 		return
 	}
-	if w.backlog.isBypassed() {
-		w.deliverPacket(buffer, w.lastTuple)
-		return
-	}
-	// Without a path in the label, a flow's packets stay in order whichever path they took. The host is the remote one.
-	label := w.lastLabel.newPacketLabel(mesh.Path{}, buffer[deviceOffset:])
-	label.HostID = w.lastLabel.remoteHostID
-	w.backlog.enqueuePacket(&label, buffer[deviceOffset:])
-}
-
-// forwardBatch takes packets that leave the backlog.
-func (w *ingress) forwardBatch(packets []*scheduler.Packet) {
-	var header ippacket.Header
-	for _, packet := range packets {
-		if packet.Route.IsTransit() {
-			w.transit.schedulePayload(&packet.Label, packet.Payload)
-		} else if header.Parse(packet.Payload) {
-			w.deliverPacket(append(w.getFreeBuffer(), packet.Payload...), header.Tuple)
-		}
-	}
-}
-
-// deliverPacket takes the free device buffer, which holds a packet with tuple.
-func (w *ingress) deliverPacket(buffer []byte, tuple policy.FiveTuple) {
-	w.received.addPacket(buffer[deviceOffset:])
 	w.packets = append(w.packets, buffer)
-	if len(w.packets) == len(w.buffers) || !mayCoalesce(tuple) {
+	if !mayCoalesce(w.lastTuple) {
 		w.flushPackets()
 	}
 }
@@ -190,10 +148,8 @@ func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, pack
 	if duplicated != nil && !w.acceptDuplicated(w.opener.DuplicateFilter(), w.lastEntry, *duplicated, len(packet)) {
 		return false
 	}
-	w.lastLabel = flowLabel{priority: policy.DefaultPriority}
 	if e := w.lastEntry; e != nil {
 		e.mutex.Lock()
-		w.lastLabel = e.label
 		e.activity.receivedBytes += uint64(len(packet))
 		e.activity.recordFlags(header.TCPFlags)
 		isDenied, isDiverted := e.isDenied, e.otherSender == 0 && e.path.Site != path.Site && e.path.Site != 0
@@ -213,6 +169,7 @@ func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, pack
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
 		header.ClampMSS(packet, w.selectConnectionMTU(path))
 	}
+	w.received.addPacket(packet)
 	return true
 }
 

@@ -55,18 +55,6 @@ func (t *dscpTable) getOuterClass(priority uint8, inner ippacket.TrafficClass) i
 	return inner
 }
 
-// GetControlTrafficClass returns the traffic class for the control packets of uplink: the DSCP that the rules give the
-// highest critical priority, or 0. Probes in another of the carrier's queues would fail a path that delivers critical flows.
-// It is safe for concurrent use.
-func (f *Forwarder) GetControlTrafficClass(uplink mesh.UplinkIndex) uint8 {
-	for _, dscp := range f.uplinks[uplink].dscps.Load()[:policy.LowestCriticalPriority+1] {
-		if dscp != nil {
-			return uint8(ippacket.NewTrafficClass(*dscp, ippacket.NotECT))
-		}
-	}
-	return 0
-}
-
 // markCongestion marks the inner header if it can, because a carrier may clear the outer one.
 func markCongestion(packet *scheduler.Packet) {
 	if packet.Route.IsTransit() {
@@ -82,15 +70,13 @@ var labelSeed = maphash.MakeSeed()
 // flowLabel is the part of a scheduler.Label that a flow's packets share.
 type flowLabel struct {
 	hostID, flowID uint64
-	remoteHostID   uint64 // replaces hostID for received packets
 	priority       uint8
 }
 
 // newFlowLabel takes a tuple with the local address as its source.
 func newFlowLabel(tuple policy.FiveTuple, priority int) flowLabel {
 	hostID, flowID := maphash.Comparable(labelSeed, tuple.Source.Addr()), maphash.Comparable(labelSeed, tuple)
-	remoteHostID := maphash.Comparable(labelSeed, tuple.Destination.Addr())
-	return flowLabel{hostID: hostID, flowID: flowID, remoteHostID: remoteHostID, priority: uint8(priority)}
+	return flowLabel{hostID: hostID, flowID: flowID, priority: uint8(priority)}
 }
 
 func (l flowLabel) newPacketLabel(path mesh.Path, packet []byte) scheduler.Label {
@@ -103,7 +89,7 @@ func (l flowLabel) newPacketLabel(path mesh.Path, packet []byte) scheduler.Label
 // sendPacket schedules an IP packet of a local flow.
 func (t *transmitter) sendPacket(path mesh.Path, label flowLabel, packet []byte) {
 	packetLabel := label.newPacketLabel(path, packet)
-	t.submitPayload(&packetLabel, packet)
+	t.schedulePayload(&packetLabel, packet)
 }
 
 // sendTransit schedules a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.
@@ -112,7 +98,7 @@ func (t *transmitter) sendTransit(route datapath.Route, outer ippacket.TrafficCl
 		t.forwarder.counters.copies.skipped.Add(1)
 		return
 	}
-	t.submitPayload(&scheduler.Label{
+	t.schedulePayload(&scheduler.Label{
 		Route: route, HostID: uint64(route.InboundLeg.Site), FlowID: uint64(route.Path.Site), TrafficClass: outer,
 	}, payload)
 }

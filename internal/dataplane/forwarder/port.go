@@ -23,11 +23,11 @@ const (
 	neighborCountLifetime = time.Second
 )
 
-// port is the sending side of one uplink's data sockets. It is safe for concurrent use.
+// port is the sending side of one uplink's data socket. It is safe for concurrent use.
 type port struct {
-	sockets      []*udp.Socket // only the first sends, so that its unsent size is that of the uplink
+	socket       *udp.Socket
 	queue        queueLimit
-	countedDrops []uint32 // by socket; see kernelDrops
+	countedDrops uint32 // see kernelDrops
 
 	// The socket's unsent datagrams include those for unresolved neighbors, which delay no others.
 	unresolvedCount     atomic.Int64
@@ -35,8 +35,8 @@ type port struct {
 	isCountingNeighbors atomic.Bool
 }
 
-func newPort(sockets []*udp.Socket) *port {
-	created := &port{sockets: sockets, countedDrops: make([]uint32, len(sockets))}
+func newPort(socket *udp.Socket) *port {
+	created := &port{socket: socket}
 	created.queue.limit.Store(initialQueueLimit)
 	return created
 }
@@ -59,7 +59,7 @@ func (p *port) getUnresolvedSize(now mesh.Time) int {
 
 // countUnresolvedNeighbors counts on all interfaces if the socket is bound to none, and counts none after an error.
 func (p *port) countUnresolvedNeighbors() (count int64) {
-	interfaceIndex, _ := p.sockets[0].ReadInterfaceIndex()
+	interfaceIndex, _ := p.socket.ReadInterfaceIndex()
 	neighbors, _ := netlink.NeighList(interfaceIndex, netlink.FAMILY_ALL)
 	for _, neighbor := range neighbors {
 		if neighbor.State&netlink.NUD_INCOMPLETE != 0 {
@@ -77,7 +77,7 @@ type portWriter struct {
 
 func (w *portWriter) setPort(current *port) {
 	if w.port != current {
-		*w = portWriter{port: current, writer: current.sockets[0].NewWriter(socketBatchSize)}
+		*w = portWriter{port: current, writer: current.socket.NewWriter(socketBatchSize)}
 	}
 }
 

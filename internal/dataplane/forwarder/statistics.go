@@ -83,11 +83,7 @@ func (c *trafficCounter) loadTraffic() Traffic {
 
 func (f *Forwarder) countDrop(cause DropCause) { f.countDrops(cause, 1) }
 
-func (f *Forwarder) countDrops(cause DropCause, count uint64) {
-	if count > 0 {
-		f.counters.drops[cause].Add(count)
-	}
-}
+func (f *Forwarder) countDrops(cause DropCause, count uint64) { f.counters.drops[cause].Add(count) }
 
 // ReadStatistics is safe for concurrent use.
 func (f *Forwarder) ReadStatistics() Statistics {

@@ -24,7 +24,6 @@ type transmitter struct {
 	sealer    *datapath.Sealer
 	writers   [mesh.MaxUplinks]portWriter
 	total     *trafficCounter // nil if the payloads are the forwarder's own, which count as neither traffic nor drops
-	backlog   *backlog        // of the goroutine that reads the payloads, or nil
 
 	fragmentID uint32
 	scratch    []byte // for a fragment or padding
@@ -55,48 +54,6 @@ func (f *Forwarder) newTransmitter(total *trafficCounter) *transmitter {
 	}
 }
 
-// submitPayload is schedulePayload, unless payload has to wait in the backlog first.
-func (t *transmitter) submitPayload(label *scheduler.Label, payload []byte) {
-	if t.backlog == nil || t.backlog.isBypassed() {
-		t.schedulePayload(label, payload)
-	} else {
-		t.backlog.enqueuePacket(label, payload)
-	}
-}
-
-// scheduleBatch is schedulePayload for each of packets, with one lock of the uplink's scheduler for each message.
-func (t *transmitter) scheduleBatch(packets []*scheduler.Packet) {
-	for len(packets) > 0 {
-		admittedCount := t.admitPrefix(packets)
-		for _, packet := range packets[:admittedCount] {
-			t.sendPayload(packet.Route, packet.TrafficClass, packet.Payload)
-		}
-		if admittedCount == 0 {
-			t.schedulePayload(&packets[0].Label, packets[0].Payload)
-		}
-		packets = packets[max(admittedCount, 1):]
-	}
-}
-
-// admitPrefix returns how many of the first packets the caller must send at once. They have one route and about fill a message.
-func (t *transmitter) admitPrefix(packets []*scheduler.Packet) int {
-	if !t.selectRoute(packets[0].Route) || !t.checkRoom() {
-		return 0
-	}
-	count := 0
-	for size := 0; count < len(packets) && packets[count].Route == t.route && size < t.maxMessageSize; count++ {
-		packets[count].WireSize = t.getWireSize(len(packets[count].Payload))
-		size += packets[count].WireSize
-	}
-	return t.forwarder.uplinks[t.hop.Uplink].admitPackets(t.routeTime, packets[:count])
-}
-
-// checkRoom reports whether the interface of the current route has room for a message.
-func (t *transmitter) checkRoom() bool {
-	t.hasRoom = t.hasRoom || t.writer.hasRoom(t.routeTime)
-	return t.hasRoom
-}
-
 // schedulePayload is sendPayload if the uplink's scheduler admits payload, and otherwise queues a copy there. It sets label.WireSize.
 func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	if !t.selectRoute(label.Route) {
@@ -105,7 +62,8 @@ func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	}
 	label.WireSize = t.getWireSize(len(payload))
 	uplink := &t.forwarder.uplinks[t.hop.Uplink]
-	if t.checkRoom() && uplink.admitPacket(t.routeTime, label) {
+	t.hasRoom = t.hasRoom || t.writer.hasRoom(t.routeTime)
+	if t.hasRoom && uplink.admitPacket(t.routeTime, label) {
 		t.sendPayload(label.Route, label.TrafficClass, payload)
 		return
 	}

@@ -91,7 +91,7 @@ func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 
 // Write implements Device.
 func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
-	return d.current.Load().Write(buffers, offset)
+	return d.current.Load().output.Write(buffers, offset)
 }
 
 // HasQueuedPacket implements DeviceQueue.

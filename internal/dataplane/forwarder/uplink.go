@@ -80,20 +80,6 @@ func (f *Forwarder) ReadSentBytes(path mesh.Path) mesh.SentBytes {
 func (u *uplinkState) admitPacket(now mesh.Time, label *scheduler.Label) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.admitLocked(now, label)
-}
-
-// admitPackets returns how many of the first packets the caller may send at once.
-func (u *uplinkState) admitPackets(now mesh.Time, packets []*scheduler.Packet) (count int) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	for count < len(packets) && u.admitLocked(now, &packets[count].Label) {
-		count++
-	}
-	return count
-}
-
-func (u *uplinkState) admitLocked(now mesh.Time, label *scheduler.Label) bool {
 	if u.scheduler.IsProbeDue(now) {
 		sendSignal(u.signal)
 	}

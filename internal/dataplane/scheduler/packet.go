@@ -28,7 +28,7 @@ type Packet struct {
 	// IsMarked means that the sender must set the ECN field to CE, in place of a drop.
 	IsMarked bool
 
-	path        *pathState // nil for a transit packet
+	path        *pathState // nil for a transit packet and for a copy
 	enqueueTime mesh.Time
 	next        *Packet
 }
@@ -39,11 +39,6 @@ func newPacket(label *Label, payload []byte, path *pathState) *Packet {
 	packet := packetPool.Get().(*Packet)
 	*packet = Packet{Label: *label, Payload: append(packet.Payload[:0], payload...), path: path}
 	return packet
-}
-
-func (p *Packet) release() {
-	p.path, p.next = nil, nil
-	packetPool.Put(p)
 }
 
 func (p *Packet) getMemorySize() int { return cap(p.Payload) + packetOverhead }

@@ -6,7 +6,6 @@
 // rate limits. Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
 // While nothing has to wait, Admit lets the caller send a packet itself, without a copy.
 // The packets of second paths need room in a budget first (copybudget.go).
-// A Backlog (backlog.go) is a stage in front of the CPU.
 //
 // The package does no I/O and is not safe for concurrent use.
 package scheduler
@@ -208,5 +207,6 @@ func (s *Scheduler) dropPacket(packet *Packet, dropCount *uint64) {
 
 func (s *Scheduler) releasePacket(packet *Packet) {
 	s.countPending(packet, -1)
-	packet.release()
+	packet.path, packet.next = nil, nil
+	packetPool.Put(packet)
 }

@@ -3,15 +3,16 @@ package udp
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// ListenGroup binds one socket per queue, or per shard of it, to the same address and port, and returns them in that order.
-// The kernel delivers each datagram to the queue whose index classify returns for the first
-// payload byte. classify must be pure; it may be nil if there is one socket.
+// ListenGroup binds one socket per queue to the same address and port. The kernel
+// delivers each datagram to the socket whose index classify returns for the first
+// payload byte. classify must be pure; it may be nil if there is one queue.
 // The kernel classifies a coalesced message as a whole, and Reader corrects that (redirect.go).
 // The sockets must be closed together, because closing one renumbers the others.
 func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) int) (_ []*Socket, err error) {
@@ -33,11 +34,10 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		sources = newSourceTable()
 	}
 	sharing := exclusivePort
-	socketQueues := expandShards(queues)
-	if len(socketQueues) > 1 {
+	if len(queues) > 1 {
 		sharing = createGroup
 	}
-	for _, queue := range socketQueues {
+	for _, queue := range queues {
 		socket, err := openSocket(options, queue)
 		if err != nil {
 			return nil, err
@@ -48,15 +48,13 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		}
 		socket.sources, options.Address, sharing = sources, socket.localAddr, joinGroup
 	}
-	if len(sockets) <= 1 {
-		return sockets, nil
+	if len(sockets) > 1 {
+		if err := sockets[0].AttachSelector(compileClassifier(classify)); err != nil {
+			return nil, err
+		}
 	}
-	selector := newSocketSelector(queues, classify)
-	if err := sockets[0].AttachSelector(selector.compileProgram()); err != nil {
-		return nil, err
-	}
-	if options.Coalesce {
-		linkSockets(sockets, selector)
+	if len(sockets) > 1 && options.Coalesce {
+		linkSockets(sockets, classify)
 	}
 	return sockets, nil
 }
@@ -101,4 +99,19 @@ func (s *Socket) AttachSelector(instructions []unix.SockFilter) error {
 		return os.NewSyscallError("set SO_ATTACH_REUSEPORT_CBPF",
 			unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program))
 	})
+}
+
+// compileClassifier returns a classic BPF program with one comparison per run of byte values of equal class.
+func compileClassifier(classify func(firstByte byte) int) []unix.SockFilter {
+	returnClass := func(value byte) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(classify(value))}
+	}
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS}}
+	for value := range byte(math.MaxUint8) {
+		if classify(value) != classify(value+1) {
+			skipIfGreater := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: uint32(value), Jt: 1}
+			program = append(program, skipIfGreater, returnClass(value))
+		}
+	}
+	return append(program, returnClass(math.MaxUint8))
 }

@@ -29,7 +29,7 @@ type Options struct {
 	Coalesce bool
 }
 
-// Queue configures the sockets for one class of a group.
+// Queue configures one socket of a group.
 type Queue struct {
 	// Blocking registers the socket with the Go runtime's poller, which Reader.Read
 	// requires. Without it, the arrival of a datagram does not wake the process.
@@ -43,9 +43,6 @@ type Queue struct {
 	OnRedirect func()
 	// Priority is the SO_PRIORITY of sent packets, from 0 to 6. It selects the band of the interface's queue.
 	Priority int
-	// ShardCount, if above 1, divides the class among that many sockets, so that they can be read in parallel.
-	// A datagram's shard is its byte at ShardKeyOffset modulo ShardCount. A shorter datagram goes to the group's first socket.
-	ShardCount, ShardKeyOffset int
 }
 
 func setSocketOptions(descriptor int, options Options, queue Queue) error {

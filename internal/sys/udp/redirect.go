@@ -2,7 +2,7 @@ package udp
 
 import (
 	"bytes"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,22 +19,17 @@ const (
 	redirectOverhead  = 128
 )
 
-// group is the sockets of one port.
-type group struct {
-	sockets  []*Socket
-	selector *socketSelector
-}
+// group maps a datagram's first byte to the socket that must receive it.
+type group [math.MaxUint8 + 1]*Socket
 
-func linkSockets(sockets []*Socket, selector *socketSelector) {
-	linked := &group{sockets: slices.Clone(sockets), selector: selector}
-	for _, socket := range sockets {
-		socket.group = linked
+func linkSockets(sockets []*Socket, classify func(firstByte byte) int) {
+	owners := new(group)
+	for firstByte := range owners {
+		owners[firstByte] = sockets[classify(byte(firstByte))]
 	}
-}
-
-// selectOwner returns the socket that must receive datagram.
-func (g *group) selectOwner(datagram []byte) *Socket {
-	return g.sockets[g.selector.selectIndex(datagram)]
+	for _, socket := range sockets {
+		socket.group = owners
+	}
 }
 
 // redirectQueue holds the datagrams that other sockets received for one socket. It is safe for concurrent use.
@@ -93,7 +88,7 @@ func (r *Reader) appendOwnDatagrams(messages []Message, message Message) []Messa
 	r.hasReceivedOtherClass = true
 	for len(message.Payload) > 0 {
 		datagram := message.TakeDatagram()
-		if owner := r.socket.group.selectOwner(datagram.Payload); owner == r.socket {
+		if owner := r.socket.group[datagram.Payload[0]]; owner == r.socket {
 			messages = append(messages, datagram)
 		} else {
 			owner.queueRedirected(datagram)
@@ -106,8 +101,8 @@ func (r *Reader) isMixed(message *Message) bool {
 	if r.socket.group == nil || message.SegmentSize == 0 {
 		return false
 	}
-	for datagram := range slices.Chunk(message.Payload, message.SegmentSize) {
-		if r.socket.group.selectOwner(datagram) != r.socket {
+	for offset := 0; offset < len(message.Payload); offset += message.SegmentSize {
+		if r.socket.group[message.Payload[offset]] != r.socket {
 			return true
 		}
 	}

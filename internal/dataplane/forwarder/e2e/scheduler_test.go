@@ -3,7 +3,6 @@ package e2e
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -99,22 +98,5 @@ func TestOuterHeaderCarriesDSCPAndECN(t *testing.T) {
 	isAnswered := source.host.tryScript("ping -n -c 1 -W 1 -Q %d %s", ef, target.getHostAddress())
 	if isAnswered || target.sumMetrics(`forwarder_drops_total{cause="congestion_mark"}`) != 1 {
 		t.Error("expected the drop of a marked packet that is not ECN-capable")
-	}
-}
-
-func TestCongestedDefaultQueueOfACarrierRefusesNoExpeditedCall(t *testing.T) {
-	t.Parallel()
-	m := newMesh(t, meshOptions{})
-	for _, site := range m.sites[1:] {
-		site.settings["forwarder"] = "{enabled: true, dscp: [{carrier: mpls, priorities: [1], value: ef}]}"
-	}
-	m.startDaemons()
-	source := m.sites[privateOnlySite]
-	m.server.host.serveEcho(voicePort)
-	m.waitForPing(source.host, serverIPv4)
-	m.failUplink(source.id, "mpls", "ip dscp != ef numgen random mod 10 != 0")
-	time.Sleep(3 * time.Second) // Earlier round trips no longer prove the path.
-	if result := source.host.measureStream(newVoiceOptions(serverIPv4), 2*time.Second); result.LostCount != 0 {
-		t.Errorf("call: %v, expected no loss", result)
 	}
 }

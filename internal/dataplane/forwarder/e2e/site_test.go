@@ -19,7 +19,6 @@ type testSite struct {
 	natRouters    map[string]*namespace // by uplink name; their interfaces are "inside" and "outside"
 	directory     string
 	daemon        *process
-	commandPrefix string // precedes the daemon's command line
 
 	// settings maps the top-level keys of gateway.yaml to their values. startDaemon writes the file.
 	settings map[string]string
@@ -102,7 +101,7 @@ func (m *testMesh) writeSettings(site *testSite) string {
 }
 
 func (m *testMesh) startDaemon(site *testSite) {
-	daemon := site.gateway.startScript("exec %s %q run --config %q", site.commandPrefix, m.program, m.writeSettings(site))
+	daemon := site.gateway.startScript("exec %q run --config %q", m.program, m.writeSettings(site))
 	site.daemon = daemon
 	m.tb.Cleanup(func() {
 		if m.tb.Failed() {

@@ -113,8 +113,9 @@ type echoStream struct {
 	sending    sync.WaitGroup
 	sentCount  int
 
-	mutex      sync.Mutex
-	roundTrips []time.Duration
+	mutex          sync.Mutex
+	roundTrips     []time.Duration // of the first reply to each datagram
+	duplicateCount int
 }
 
 func (n *namespace) startStream(options streamOptions) *echoStream {
@@ -158,14 +159,20 @@ func (s *echoStream) sendDatagrams(connection net.Conn, options streamOptions, s
 }
 
 func (s *echoStream) receiveReplies(connection net.Conn, expectedSize int, startTime time.Time) {
+	isAnswered := make(map[time.Duration]bool) // by send time
 	for buffer := make([]byte, 1<<16); ; {
 		size, err := connection.Read(buffer)
 		if isClosedError(err) {
 			return
 		}
 		if size == expectedSize {
+			sendTime := time.Duration(binary.BigEndian.Uint64(buffer))
 			s.mutex.Lock()
-			s.roundTrips = append(s.roundTrips, time.Since(startTime)-time.Duration(binary.BigEndian.Uint64(buffer)))
+			if isAnswered[sendTime] {
+				s.duplicateCount++
+			} else {
+				isAnswered[sendTime], s.roundTrips = true, append(s.roundTrips, time.Since(startTime)-sendTime)
+			}
 			s.mutex.Unlock()
 		}
 	}
@@ -180,13 +187,13 @@ func (s *echoStream) countReplies() int {
 }
 
 type streamResult struct {
-	SentCount, LostCount int
-	MedianRoundTrip      time.Duration
-	P99RoundTrip         time.Duration
+	SentCount, LostCount, DuplicateCount int
+	MedianRoundTrip                      time.Duration
 }
 
 func (r streamResult) String() string {
-	return fmt.Sprintf("%d of %d datagrams lost, median round trip %v", r.LostCount, r.SentCount, r.MedianRoundTrip)
+	return fmt.Sprintf("%d of %d datagrams lost, %d duplicated, median round trip %v",
+		r.LostCount, r.SentCount, r.DuplicateCount, r.MedianRoundTrip)
 }
 
 func (s *echoStream) stopSending() {
@@ -202,10 +209,9 @@ func (s *echoStream) finishStream() streamResult {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips)}
+	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips), DuplicateCount: s.duplicateCount}
 	if len(s.roundTrips) > 0 {
-		sorted := slices.Sorted(slices.Values(s.roundTrips))
-		result.MedianRoundTrip, result.P99RoundTrip = sorted[len(sorted)/2], sorted[len(sorted)*99/100]
+		result.MedianRoundTrip = slices.Sorted(slices.Values(s.roundTrips))[len(s.roundTrips)/2]
 	}
 	return result
 }
