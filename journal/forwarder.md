@@ -32,3 +32,7 @@ between the two ends that looks like loss. The numbering now continues across ro
 
 A flow's first packet can overtake its binding, and the reply would then open a second flow at the other end. With a lower site ID that end would win, and a service's
 site would own the flow and could not fail it over. So a received packet creates a cache entry with its own path, which replies follow until the binding arrives.
+
+## Decrypting on every core
+
+Commit `7b18e46` has an unfinished attempt, with benchmarks of a hub against wireguard-go. It was reverted because the whole test suite had not run on it.
