@@ -42,3 +42,16 @@ and the backlog passes 1.1 s first. Failure tests of paths in use (9,000 to 22,0
 repeated bindings (3,000 to 7,000) then sustain it; neither is limited. The run also gained 452 violations of `service_affinity`.
 The scaled run exaggerates this, because the handshake budget does not scale with `--cpu-speed`.
 Not built: limiting those two, and key exchanges and socket I/O on other cores.
+
+## Smaller attempts
+
+Simulated with 461 gateways, one run each, and a shortened `herd`. All are reverted, because each adds a kind of violation to `replica-power-loss`.
+
+| | `herd` violations | Its critical p99, ms | `replica-power-loss` violations | New kinds |
+|---|--:|--:|--:|---|
+| Unchanged | 1,894 | 12,455 | 10,330 | |
+| Spread notices, and delay tests on streaming paths | 0 | 631 | 9,833 | P4, 5 |
+| Also limit failure tests and bindings, and skip stale leg queries (``) | 0 | 982 | 10,081 | P4, 9; `failover`, 1 |
+| The overload bit (`c259fc6`) | 0 | 594 | 10,287 | P4, 17 |
+
+The first attempt is the one to finish, after tracing its P4 violations.
