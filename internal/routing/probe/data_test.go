@@ -33,10 +33,13 @@ type tunnelEnd struct {
 	lagCount int                 // the age of the reading that ReadCounters returns, in ticks
 
 	paddingCount uint32
+	dropsProbes  bool
 }
 
 func (e *tunnelEnd) Send(now mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte) bool {
-	e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+	if !e.dropsProbes {
+		e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
+	}
 	return true
 }
 
