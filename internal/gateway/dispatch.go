@@ -23,7 +23,7 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	case wire.ProtocolRate:
 		d.rates.HandleMessage(now, path, message)
 	case wire.ProtocolLinkState:
-		d.handleLegMessage(now, arrivalTime, path, message)
+		d.handleLegMessage(now, path, message)
 	case wire.ProtocolFlow:
 		if !flow.IsObsolete(message, now.Sub(arrivalTime)) {
 			d.flows.HandleMessage(now, path, message)
@@ -35,15 +35,16 @@ func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, m
 	}
 }
 
-func (d *dispatcher) handleLegMessage(now, arrivalTime mesh.Time, path mesh.Path, data []byte) {
+func (d *dispatcher) handleLegMessage(now mesh.Time, path mesh.Path, data []byte) {
 	message, err := wire.ParseLegMessage(data)
 	site := d.plane.Config().Site(message.Site)
+	if err != nil || site == nil {
+		return
+	}
 	switch {
-	case err != nil || site == nil:
 	case message.Type == wire.MessageLegReport:
 		d.steering.HandleLegReport(now, path.Site, message)
-	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay && now.Sub(arrivalTime) <= d.tickInterval+backlogThreshold:
-		// A search repeats its queries, so a relay with a backlog skips the old ones.
+	case message.Type == wire.MessageLegQuery && d.prober.Site().Relay:
 		if report, ok := d.prober.ReportLegs(now, site, policy.AllTransports&^policy.TransportSet(message.ForbiddenTransports)); ok {
 			d.transport.Send(now, path, mesh.Urgent, report.Append(nil))
 		}

@@ -47,7 +47,8 @@ type Options struct {
 	DisableRateControl bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
-	// MeteredCopyBytesPerDay caps the copies on each metered uplink. 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
+	// MeteredCopyBytesPerDay caps the copies on each metered uplink.
+	// 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
 	MeteredCopyBytesPerDay int64
 	// Seed determines all randomness but the session keys. It must differ at every start.
 	Seed [32]byte
@@ -147,8 +148,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		MeteredCopyBytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay),
 	})
 	g.flows = flow.NewTable(now, flow.Options{
-		GetPeerMargin: g.prober.GetPeerMargin,
-		Storage:       options.Storage, Executor: options.Executor,
+		Storage: options.Storage, Executor: options.Executor,
 		Site: options.Site, Config: active, Random: source,
 		Selector: g.steering, Sender: g.transport, Router: g.prober, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})

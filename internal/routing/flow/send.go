@@ -65,7 +65,8 @@ func (t *Table) servicePeers(now mesh.Time) {
 		}
 		serviceTime := peer.getServiceTime()
 		nextTime = min(nextTime, serviceTime)
-		if peer.isActive = serviceTime != mesh.Never; peer.isActive && hasBudget {
+		peer.isActive = serviceTime != mesh.Never
+		if peer.isActive && hasBudget {
 			servicedCount++
 		}
 		return !peer.isActive
@@ -173,7 +174,8 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 			if flow.path.Site != peer.site || !flow.hasFlag(flagInUrgentQueue|flagInRoutineQueue) {
 				continue
 			}
-			if flow.flags &^= flagInUrgentQueue | flagInRoutineQueue; t.needsTransmission(peer, flow) {
+			flow.flags &^= flagInUrgentQueue | flagInRoutineQueue
+			if t.needsTransmission(peer, flow) {
 				t.appendRecord(now, flow, header.Sequence)
 				flows = append(flows, flow)
 			}
@@ -186,9 +188,6 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 		if peer.inFlightCount < lossWindow && len(peer.urgentQueue) == 0 && slices.ContainsFunc(flows, (*Flow).isFailingOver) {
 			timeout = min(timeout, maxFailoverTimeout)
 			t.sendCopy(now, peer, path)
-		}
-		if t.getPeerMargin != nil { // Fast retransmissions would extend the backlog of a late peer.
-			timeout = max(timeout, min(t.getPeerMargin(now, peer.site), slowTimeout))
 		}
 		if path.Site != 0 {
 			t.sender.Send(now, path, header.AckUrgency, t.writer.Bytes()) // A message that cannot be sent times out.

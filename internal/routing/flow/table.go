@@ -62,9 +62,6 @@ type Router interface {
 
 // Options configures a Table.
 type Options struct {
-	// GetPeerMargin returns the allowance for the recent lateness of the gateway at site. It may be nil.
-	GetPeerMargin func(now mesh.Time, site mesh.SiteID) time.Duration
-
 	Site     mesh.SiteID
 	Config   *config.Config
 	Random   rand.Source
@@ -82,8 +79,6 @@ type Options struct {
 
 // Table is the flow table of one gateway. It is not safe for concurrent use.
 type Table struct {
-	getPeerMargin func(now mesh.Time, site mesh.SiteID) time.Duration
-
 	site          mesh.SiteID
 	config        *config.Config
 	selector      Selector
@@ -147,8 +142,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	// The range excludes 0, which means "unknown", and leaves room for IDs to count up without wrapping.
 	bootNonce := 1 + rand.New(options.Random).Uint32N(1<<32-1<<16)
 	return &Table{
-		getPeerMargin: options.GetPeerMargin,
-		site:          options.Site, config: options.Config, maxFlows: options.MaxFlows,
+		site: options.Site, config: options.Config, maxFlows: options.MaxFlows,
 		selector: options.Selector, sender: options.Sender, router: options.Router, onEvent: options.OnEvent,
 		bootNonce: bootNonce, bootTime: now, lastID: ID(bootNonce) << 32,
 		owned:             make(map[ID]*Flow),

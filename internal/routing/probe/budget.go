@@ -62,15 +62,6 @@ func (p *Prober) HandleLateWakeup(now mesh.Time, duration time.Duration) {
 // TimeoutMargin returns by how much the gateway's own lateness lengthens every timeout.
 func (p *Prober) TimeoutMargin(now mesh.Time) time.Duration { return p.lateness.getMargin(now) }
 
-// GetPeerMargin returns by how much the lateness of the gateway at site lengthens the timeouts of its paths.
-func (p *Prober) GetPeerMargin(now mesh.Time, site mesh.SiteID) time.Duration {
-	peer := p.FindPeer(site)
-	if peer == nil {
-		return 0
-	}
-	return peer.lateness.getMargin(now)
-}
-
 // isOverloaded reports whether the timeouts on the path of monitor have grown by more than the
 // two ticks that a routine round trip can wait. Nothing is then gained by waking either end early.
 func (p *Prober) isOverloaded(now mesh.Time, monitor *Monitor) bool {

@@ -102,11 +102,7 @@ func (p *Prober) handleMiss(now mesh.Time, monitor *Monitor, suspicionTime, sile
 
 // reviewArrival handles a probe that the peer announced and that is later than the path's jitter explains.
 func (p *Prober) reviewArrival(now mesh.Time, monitor *Monitor) {
-	allowance := p.getMissAllowance(now, monitor)
-	if monitor.data.isStreaming(now) {
-		allowance += maxLatenessMargin // The data would show a failure, so the probe was lost by chance or its sender is busy.
-	}
-	if now.Sub(monitor.dueTime) > monitor.getDelayMargin(now)+allowance {
+	if now.Sub(monitor.dueTime) > monitor.getDelayMargin(now)+p.getMissAllowance(now, monitor) {
 		silenceTime := monitor.dueTime
 		monitor.dueTime = mesh.Never
 		p.handleMiss(now, monitor, now, silenceTime)
@@ -156,10 +152,6 @@ func (p *Prober) getLimits(now mesh.Time, monitor *Monitor) limits {
 	// A path that is only slow keeps delivering probes. A relay that resumes from a pause leaves one round trip as long as the pause.
 	if now.Sub(monitor.inbound.arrivalTime) >= maxDownTimeout {
 		l.timeout = min(l.timeout, maxDownTimeout)
-	}
-	// Most requests leave just before the failure. The answer to the first may be in the backlog of a late peer, which they would extend.
-	if p.GetPeerMargin(now, monitor.Path.Site) > 2*p.options.TickInterval {
-		l.minFailureAge = silentFailureAge
 	}
 	if monitor.lastRoundTripTime <= p.resumeTime { // No round trip has completed since the start or a pause, so the path may only be slow.
 		l.minFailureAge = silentFailureAge

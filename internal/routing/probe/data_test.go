@@ -33,13 +33,10 @@ type tunnelEnd struct {
 	lagCount int                 // the age of the reading that ReadCounters returns, in ticks
 
 	paddingCount uint32
-	dropsProbes  bool
 }
 
 func (e *tunnelEnd) Send(now mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte) bool {
-	if !e.dropsProbes {
-		e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
-	}
+	e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
 	return true
 }
 

@@ -21,8 +21,17 @@ func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 	}
 }
 
+// sendNotice sends a probe ahead of the schedule, if the budget allows, so that the peer gets its counts and reports at once.
+func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive && p.options.MissCount == 1 && p.mayProbeOptionally(now, monitor) {
+		p.budget.spentCount++
+		p.sendProbe(now, monitor, mesh.Routine, false)
+	}
+}
+
 func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
-	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0], monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
+	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0],
+		monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
 	p.reportBuffer = monitor.data.appendBlackholeReport(now, p.reportBuffer)
 	probe := wire.Probe{
 		IsRequest:      isRequest,
@@ -37,7 +46,7 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		Reports:        p.reportBuffer,
 		Withdrawals:    p.listWithdrawals(),
 	}
-	monitor.noticeTime, monitor.demand.announcedRate = mesh.Never, monitor.getRate(now)
+	monitor.demand.announcedRate = monitor.getRate(now)
 	if monitor.demand.announcedRate != RateNone {
 		probe.NextInterval = max(monitor.nextSendTime.Sub(now), time.Millisecond)
 	}

@@ -41,7 +41,6 @@ type Monitor struct {
 
 	index              int // in Prober.monitors
 	nextSendTime       mesh.Time
-	noticeTime         mesh.Time // see deferNotice; mesh.Never if none is due
 	lastSendTime       mesh.Time
 	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
 	dueTime            mesh.Time     // when the peer's next probe should arrive; mesh.Never if it announced none
@@ -77,7 +76,7 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	}
 	monitor := &Monitor{
 		Path: path, Attributes: attributes, Peer: peer, samples: p.estimator.NewPath(path, attributes.Topology),
-		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, noticeTime: mesh.Never, inbound: newInboundState(),
+		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.nextSendTime = p.findSendTime(monitor, RateNormal)
 	peer.monitors = append(peer.monitors, monitor)

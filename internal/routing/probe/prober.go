@@ -114,7 +114,8 @@ func (p *Prober) Monitors() []*Monitor { return p.monitors }
 // SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
 func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
 	previous := p.config
-	if p.config = next; next.SharesInventory(previous) {
+	p.config = next
+	if next.SharesInventory(previous) {
 		return
 	}
 	if site := next.Site(p.options.Site); site != nil {
@@ -147,7 +148,8 @@ func (p *Prober) ContinueTick(now mesh.Time) bool {
 		if now < p.workTimes[p.tickCursor] {
 			continue
 		}
-		if batchSize++; batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
+		batchSize++
+		if batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
 			return false
 		}
 		p.serviceMonitor(now, p.monitors[p.tickCursor])
@@ -176,16 +178,25 @@ func (p *Prober) serviceMonitor(now mesh.Time, monitor *Monitor) {
 		p.sendScheduledProbe(now, monitor)
 		p.hasRemovals = p.hasRemovals || monitor.isRemoved
 	}
-	if now >= monitor.noticeTime {
-		monitor.noticeTime = mesh.Never
-		p.sendNotice(now, monitor)
-	}
 	p.updateWorkTime(monitor)
+}
+
+// sendNews sends the estimates that have risen to the peers whose flows they may steer.
+func (p *Prober) sendNews(now mesh.Time) {
+	for _, monitor := range p.monitors {
+		if monitor.demand.announcedRate == RateNone {
+			continue
+		}
+		ofSite, ofPath := monitor.samples.HasNews(now)
+		if ofPath && monitor.Peer.ownsFlows() || ofSite && (monitor.demand.isInUseByPeer || monitor == monitor.Peer.fastest) {
+			p.sendNotice(now, monitor)
+		}
+	}
 }
 
 // updateWorkTime must follow every change that gives monitor earlier work in a tick.
 func (p *Prober) updateWorkTime(monitor *Monitor) {
-	workTime := min(monitor.nextSendTime, monitor.noticeTime, monitor.dueTime, monitor.inbound.settleTime)
+	workTime := min(monitor.nextSendTime, monitor.dueTime, monitor.inbound.settleTime)
 	if monitor.data != nil {
 		workTime = min(workTime, monitor.data.nextReadTime)
 	} else if p.dataPlane != nil && monitor.CarriesFlows() {
