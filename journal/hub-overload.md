@@ -51,7 +51,7 @@ Simulated with 461 gateways, one run each, and a shortened `herd`. All are rever
 |---|--:|--:|--:|---|
 | Unchanged | 1,894 | 12,455 | 10,330 | |
 | Spread notices, and delay tests on streaming paths | 0 | 631 | 9,833 | P4, 5 |
-| Also limit failure tests and bindings, and skip stale leg queries (``) | 0 | 982 | 10,081 | P4, 9; `failover`, 1 |
+| Also limit failure tests and bindings, and skip stale leg queries (`20d4bc4`) | 0 | 982 | 10,081 | P4, 9; `failover`, 1 |
 | The overload bit (`c259fc6`) | 0 | 594 | 10,287 | P4, 17 |
 
 The first attempt is the one to finish, after tracing its P4 violations.
