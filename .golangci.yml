@@ -20,6 +20,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    misspell:
+      ignore-rules: [ect] # ECN-capable transport
     lll:
       line-length: 150
     depguard:
@@ -52,6 +54,7 @@ linters:
           allow:
             - pathmesh.example/pathmesh/internal/mesh
             - pathmesh.example/pathmesh/internal/units
+            - pathmesh.example/pathmesh/internal/encoding
         config:
           list-mode: lax
           files:
@@ -111,6 +114,7 @@ linters:
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
             - pathmesh.example/pathmesh/internal/replication
+            - pathmesh.example/pathmesh/internal/sys/durable
         query:
           list-mode: lax
           files:
@@ -138,6 +142,7 @@ linters:
             - pathmesh.example/pathmesh/internal/wire
             - pathmesh.example/pathmesh/internal/encoding
             - pathmesh.example/pathmesh/internal/config
+            - pathmesh.example/pathmesh/internal/enrollment$
             - pathmesh.example/pathmesh/internal/gateway
             - pathmesh.example/pathmesh/internal/query
             - pathmesh.example/pathmesh/internal/replication

@@ -7,12 +7,12 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
 # elections, so they run one at a time, after everything else.
-REAL_TIME_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
+REAL_TIME_PACKAGES := ./internal/enrollment/enrollclient ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
 UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
-GO_TEST := go test -timeout 30m
+GO_TEST := go test -timeout 90m
 
 .NOTPARALLEL:
-.PHONY: build demo test test-unit test-simulation test-real-time suite-check suite-baseline figures figures-run figures-render lint package generate clean
+.PHONY: build demo test test-full test-unit test-simulation test-real-time suite-check suite-baseline scale-check figures figures-run figures-render lint package generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/pathmesh ./cmd/pathmesh-lab
@@ -20,7 +20,12 @@ build:
 demo: build
 	bin/pathmesh-lab demo
 
-test: test-unit test-simulation test-real-time
+# Without the slow tests and the race detector, so that it takes under 10 minutes on two cores.
+test:
+	@$(GO_TEST) -short $(UNIT_PACKAGES) $(SINGLE_THREADED_PACKAGES)
+	$(GO_TEST) -short -p 1 -count 1 $(REAL_TIME_PACKAGES)
+
+test-full: test-unit test-simulation test-real-time
 
 test-unit:
 	@$(GO_TEST) -race $(UNIT_PACKAGES)
@@ -41,6 +46,14 @@ suite-check: build
 
 suite-baseline: build
 	$(SHORT_SUITE) --output $(SHORT_SUITE_BASELINE)
+
+# Hubs are busy only at full size. Each simulation of 3,000 gateways takes about 6 GB and 1 to 2 core-hours, and fails on a violation.
+SCALE_SCENARIOS ?= two-datacenters datacenter-restart noisy-lines carrier-outage replica-power-loss
+
+scale-check: $(addprefix scale-check-,$(SCALE_SCENARIOS))
+
+scale-check-%: build
+	bin/pathmesh-lab run $* --simulate $(SCALE_FLAGS)
 
 # The tables of README.md and docs/performance.md; see docs/lab/figures.md.
 FIGURES_DIRECTORY ?= out/figures

@@ -11,8 +11,8 @@ const (
 	maxMeasurementAge = 10 * time.Second
 	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus the delays of the request and of the tick.
 	maxOpenDuration = 4*time.Second + stallThreshold + timingTolerance
-	// maxDefaultOrderWait is how much longer it waits, once a path has answered, for one that is earlier in the default order.
-	maxDefaultOrderWait = 2500 * time.Millisecond
+	// maxAnsweredWait is how much longer it may wait once its destination has answered.
+	maxAnsweredWait = 4 * time.Second
 	// isolationTime is the 10 s of unanswered probes, plus the packets in flight and a tick.
 	isolationTime = 11 * time.Second
 	// maxVerdictDelay is the time from the end of a stall until its last effect: a path that answers again keeps its flows.
@@ -23,7 +23,8 @@ var defaultPathOrder = []string{"private", "broadband", "cellular"}
 
 // isDecision reports whether the event's gateway chose a path. Dropping one of a pair chooses none.
 func (e *flowEvent) isDecision() bool {
-	return (e.Kind == eventMoved || e.Kind == eventDecided || e.Kind == eventSecondPathChanged && !e.IsInbound) && e.addsAnyPath()
+	return e.restoration.isDecision ||
+		(e.Kind == eventMoved || e.Kind == eventDecided || e.Kind == eventSecondPathChanged && !e.IsInbound) && e.addsAnyPath()
 }
 
 func (r *record) formatEvent(e *flowEvent) string {
@@ -56,12 +57,17 @@ func (a auditor) checkEvents(siteIndex int) {
 			n := a.getNetwork(lookBack(event.Time, maxMeasurementAge))
 			isUnmeasured := event.Reason != reasonDefaultPath && n.isDead(event.Path)
 			expect(checkMeasurementAge, event.MeasurementAge <= maxMeasurementAge && !isUnmeasured)
+			isDefaultMove := event.Kind == eventMoved && event.Reason == reasonDefaultPath
+			if event.Kind != eventDecided && !isDefaultMove && event.addsPath(event.Path) {
+				expect(checkFailedLink, !n.narrowPeriod(lookBack(event.Time, maxDetectionTime)).isDead(event.Path))
+			}
 			if event.Reason == reasonWithinSLA && event.Request.IsCritical {
 				expect(checkSLAVerdict, !n.exceedsLatency(event.Path, maxSLALatency))
 			}
 		}
 		if event.Kind == eventMoved && event.Reason == reasonPathFailed {
-			expect(checkFailureVerdict, a.mayHaveFailed(event.PreviousPath, event.Time))
+			expect(checkFailureVerdict, a.mayHaveFailed(event.PreviousPath, event.Time) ||
+				!event.PreviousSecondPath.isZero() && a.mayHaveFailed(event.PreviousSecondPath, event.Time))
 		}
 		if event.Kind == eventDecided {
 			a.checkOpen(siteIndex, event, expect)
@@ -119,14 +125,21 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 	n := a.getNetwork(wait)
 	limit := maxOpenDuration
 	mayBeService := a.Sites[request.Destination].Name == commonServiceSite
+	// Packets of the destination still arrive if they were delayed, or if only the other direction is cut.
+	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool {
+		cutsReplies := f.Direction == "" || (f.Direction == "out") == f.Sites[int32(request.Destination)]
+		return !cutsReplies || n.getLatestArrival(f.Inject.End) > wait.Start
+	})
 	if mayBeService || !n.isCutOff(siteIndex, request.Destination) {
-		limit += maxDefaultOrderWait
+		limit += maxAnsweredWait
 	}
 	expect(checkOpenDeadline, a.Sites[siteIndex].isWithinLimit(wait, limit))
 	tunnels := a.listDirectPaths(siteIndex, request.Destination)
 	if len(tunnels) > 0 && a.getNetwork(lookBack(decisionTime, isolationTime)).isIsolated(int32(siteIndex)) {
 		hasBetterTunnel := slices.ContainsFunc(tunnels, func(p path) bool { return a.getDefaultRank(p) < a.getDefaultRank(event.Path) })
-		expect(checkDefaultPath, event.Reason == reasonDefaultPath && !hasBetterTunnel)
+		// P4 allows the default only after 10 s without a stall. One that the host caused leaves the check undecided.
+		mayRefuse := event.Path.isZero() && a.hadHostCausedStall(siteIndex, lookBack(decisionTime, isolationTime))
+		expect(checkDefaultPath, event.Reason == reasonDefaultPath && !hasBetterTunnel || mayRefuse)
 	}
 }
 

@@ -16,6 +16,13 @@ const (
 	minUsableDelivery = 0.81
 	maxBindingDelay   = time.Second
 	maxFailoverTime   = 3 * time.Second
+	// A failover to a slow path may take slowFailoverBase plus 1.5 round trips. Beyond maxDeliveryRoundTrip, a path does not deliver.
+	slowFailoverBase     = 1200 * time.Millisecond
+	maxDeliveryRoundTrip = 2500 * time.Millisecond
+	// maxSubtractedPause is the longest pause of the owner that does not restart the count of a failover.
+	maxSubtractedPause = time.Second
+	// minNoticedReturn is the total time for which a site must deliver during an outage before a gateway has to notice it.
+	minNoticedReturn = time.Second
 	// failoverDelay is the default failover_delay, which all services of scenario.yaml have.
 	failoverDelay = 3 * time.Second
 	// scanStep is the resolution at which a period is searched for a violation.
@@ -56,6 +63,7 @@ func (r *record) collectFlows() (flows []*flowHistory) {
 	for _, f := range flows {
 		// The client may record its close command before it receives an earlier event.
 		slices.SortStableFunc(f.ownerEvents, func(x, y *flowEvent) int { return cmp.Compare(x.Time, y.Time) })
+		r.classifyRestorations(f)
 	}
 	return flows
 }
@@ -84,22 +92,34 @@ func (a auditor) checkFlow(f *flowHistory) {
 		a.checkSecondPath(f, event)
 		a.checkSampleCounts(f, event, tenure)
 	}
-	// A site that missed the close may hand the flow back after a restart. It has no connection left that a path could disturb.
+	// A site that missed the close may return the flow after a restart. It has no connection left that a path could disturb.
 	moves := slices.DeleteFunc(listPathChanges(f.ownerEvents), func(move *flowEvent) bool {
-		return move.Kind != eventMoved && move.Time > closeTime
+		return move.Kind != eventMoved && move.ReceiveTime > closeTime
 	})
 	for _, move := range moves {
 		a.checkSiteChange(f, move)
 	}
-	a.checkDwell(checkOwnerDwell, f.ownerEvents, moves, func(_, move *flowEvent) interval {
-		return interval{f.findFirstTime(move) - failureLookback, move.Time}
+	a.checkDwell(checkOwnerDwell, f, moves, a.mayFollowFailure)
+	a.checkDwell(checkPeerDwell, f, listPathChanges(f.peerEvents), func(move *flowEvent) bool {
+		// The peer only mirrors a move, so the time of the owner's counts too.
+		var nearest *flowEvent
+		for _, ownerMove := range moves {
+			isSame := move.addsPath(ownerMove.Path.reverse()) && ownerMove.Path == move.Path.reverse() || ownerMove.mirrorsPaths(move)
+			if isSame && (nearest == nil || (ownerMove.Time-move.Time).Abs() < (nearest.Time-move.Time).Abs()) {
+				nearest = ownerMove
+			}
+		}
+		return a.mayFollowFailure(move) || nearest != nil && a.mayFollowFailure(nearest)
 	})
-	a.checkDwell(checkPeerDwell, f.peerEvents, listPathChanges(f.peerEvents), func(previous, move *flowEvent) interval {
-		// The owner left the path at some time after it chose it, which may be long before the peer learned of either.
-		decision := findLastEvent(f.ownerEvents, func(e *flowEvent) bool {
-			return e.Time <= move.Time && e.mirrorsPaths(previous)
-		})
-		return interval{min(cmp.Or(decision, previous).Time, previous.Time) - failureLookback, move.Time}
+}
+
+// mayFollowFailure reports whether a path that the flow had before move may have failed in the failureLookback before it.
+func (r *record) mayFollowFailure(move *flowEvent) bool {
+	return slices.ContainsFunc([]path{move.PreviousPath, move.PreviousSecondPath}, func(p path) bool {
+		if move.IsInbound {
+			p = p.reverse()
+		}
+		return !p.isZero() && r.getNetwork(lookBack(move.Time, failureLookback)).mayBeFailed(p)
 	})
 }
 
@@ -130,25 +150,12 @@ func listPathChanges(events []*flowEvent) (changes []*flowEvent) {
 			change.PreviousPath, change.PreviousSecondPath = current, currentSecond
 		}
 		current, currentSecond = event.Path, event.SecondPath
-		if !change.PreviousPath.isZero() && change.addsAnyPath() {
+		if !change.PreviousPath.isZero() && change.addsAnyPath() && !change.restoration.isNoChange {
+			change.Time = cmp.Or(change.restoration.peerTime, change.Time)
 			changes = append(changes, &change)
 		}
 	}
 	return changes
-}
-
-// findFirstTime returns when an owner's move first took effect. The peer stores a move before its owner reports it.
-func (f *flowHistory) findFirstTime(move *flowEvent) time.Duration {
-	firstTime := move.Time
-	previous := findLastEvent(f.ownerEvents, func(e *flowEvent) bool {
-		return e.Time < move.Time && e.Path == move.PreviousPath && e.SecondPath == move.PreviousSecondPath
-	})
-	for _, binding := range f.peerEvents {
-		if previous != nil && binding.Time > previous.Time && binding.mirrorsPaths(move) {
-			firstTime = min(firstTime, binding.Time)
-		}
-	}
-	return firstTime
 }
 
 // checkSiteChange checks that a flow leaves a site of its service only if that site may have been unreachable for failoverDelay.
@@ -157,28 +164,42 @@ func (a auditor) checkSiteChange(f *flowHistory, move *flowEvent) {
 	if int(move.Path.Remote.Site) == previousSite {
 		return
 	}
-	n := a.getNetwork(interval{f.findFirstTime(move) - failoverDelay - failureLookback, move.Time})
-	var outage, longestOutage time.Duration
-	for t := n.period.Start; t <= n.period.End; t += scanStep {
-		outage += scanStep
-		if n.narrowPeriod(interval{t, t}).reachesSite(f.owner, previousSite) {
-			outage = 0
-		}
-		longestOutage = max(longestOutage, outage)
-	}
+	longestOutage := a.getNetwork(lookBack(move.Time, failoverDelay+failureLookback)).measureLongestOutage(f.owner, previousSite)
 	a.expect(checkServiceAffinity, longestOutage >= failoverDelay, f.owner, move.Time, func() string {
 		return fmt.Sprintf("%s, whose site had been unreachable for at most %v", a.formatEvent(move), longestOutage+scanStep)
 	})
 }
 
-// checkDwell checks each of moves, which are among events. getFailurePeriod returns when a failure justifies move.
-func (a auditor) checkDwell(name check, events, moves []*flowEvent, getFailurePeriod func(previous, move *flowEvent) interval) {
+// measureLongestOutage returns the longest time for which destination may have been unreachable, with
+// returns that total under minNoticedReturn. It ends in such a return only at the end of the period.
+func (n network) measureLongestOutage(source, destination int) (longest time.Duration) {
+	var isReachable []bool
+	for t := n.period.Start; t <= n.period.End; t += scanStep {
+		isReachable = append(isReachable, n.narrowPeriod(interval{t, t}).reachesSite(source, destination))
+	}
+	for first := range isReachable {
+		var returnTime time.Duration
+		for last := first; !isReachable[first] && last < len(isReachable); last++ {
+			if isReachable[last] {
+				returnTime += scanStep
+			}
+			if returnTime <= minNoticedReturn && (!isReachable[last] || last == len(isReachable)-1) {
+				longest = max(longest, time.Duration(last-first+1)*scanStep)
+			}
+		}
+	}
+	return longest
+}
+
+// checkDwell checks each of moves, which belong to f.
+func (a auditor) checkDwell(name check, f *flowHistory, moves []*flowEvent, mayFollowFailure func(move *flowEvent) bool) {
 	var previous *flowEvent
 	for _, move := range moves {
-		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime
-		if !holds {
-			holds = slices.ContainsFunc(listHeldPaths(events, previous, move), a.getNetwork(getFailurePeriod(previous, move)).mayBeFailed)
+		isRenewal := func(e *flowEvent) bool {
+			return e.restoration.isNewFlow && previous.Time < e.Time && e.Time <= move.Time
 		}
+		holds := previous == nil || previous.Path.Local.Site != move.Path.Local.Site || move.Time-previous.Time >= minDwellTime ||
+			slices.ContainsFunc(f.ownerEvents, isRenewal) || mayFollowFailure(move)
 		a.expect(name, holds, int(move.Path.Local.Site), move.Time, func() string {
 			return fmt.Sprintf("%s, %v after the previous move", a.formatEvent(move), move.Time-previous.Time)
 		})
@@ -206,7 +227,7 @@ func (a auditor) checkBinding(f *flowHistory, decision *flowEvent, tenure interv
 		delivery, _ := n.getWorstQuality(decision.Path)
 		// The peer stores a move before its owner makes it, so the ends have differed only since the peer's last change.
 		hasDifferedThroughout := tenure.contains(n.period) && (binding == nil || binding.Time <= n.period.Start)
-		return hasDifferedThroughout && delivery >= minUsableDelivery && n.isRunning(int32(f.owner))
+		return hasDifferedThroughout && delivery >= minUsableDelivery && roundTrip <= maxDeliveryRoundTrip && n.isRunning(int32(f.owner))
 	}, func() string {
 		return fmt.Sprintf("%s at %.3f s; the peer has %s",
 			a.formatEvent(decision), (decision.Time - a.Load.Start).Seconds(), a.formatEvent(cmp.Or(binding, &flowEvent{})))
@@ -232,11 +253,46 @@ func (a auditor) checkDeadPath(f *flowHistory, decision *flowEvent, p path, tenu
 		return
 	}
 	a.expectNever(checkFailover, f.owner, interval{tenure.Start + maxFailoverTime, tenure.End}, func(t time.Duration) bool {
-		n := tenureNetwork.narrowPeriod(lookBack(t, maxFailoverTime))
-		return n.isSilent(p) && n.reachesSite(f.owner, int(decision.Path.Remote.Site)) && n.mustDecide(f.owner)
+		return slices.ContainsFunc(a.listDirectPaths(f.owner, int(decision.Path.Remote.Site)), func(alternative path) bool {
+			_, roundTrip := tenureNetwork.narrowPeriod(lookBack(t, maxFailoverTime)).getWorstQuality(alternative)
+			n, ranThroughout := tenureNetwork.subtractPauses(f.owner, lookBack(t, max(maxFailoverTime, slowFailoverBase+roundTrip*3/2)))
+			if !ranThroughout || !tenure.contains(n.period) || !n.isSilent(p) {
+				return false
+			}
+			delivery, worstRoundTrip := n.getWorstQuality(alternative)
+			return a.isPublic(alternative.Remote) && delivery >= minWorkingDelivery && worstRoundTrip <= min(roundTrip, maxDeliveryRoundTrip)
+		})
 	}, func() string {
 		return fmt.Sprintf("%s; %s has been dead for %v", a.formatEvent(decision), a.formatPath(p), maxFailoverTime)
 	})
+}
+
+// subtractPauses narrows n to period, extended backwards by a gateway's pauses of up to maxSubtractedPause.
+// It also reports whether the gateway certainly had to decide for all the rest of that time.
+func (n network) subtractPauses(siteIndex int, period interval) (extended network, ranThroughout bool) {
+	var pauses []interval
+	for _, f := range n.faults {
+		if f.Action == actionPause && f.Sites[int32(siteIndex)] && f.Heal.End-f.Inject.Start <= maxSubtractedPause {
+			pause := interval{f.Inject.Start, f.getLatestEnd()}
+			pauses = append(pauses, pause)
+			for _, stall := range n.Sites[siteIndex].Stalls {
+				if stall.overlaps(pause) {
+					pauses = append(pauses, stall)
+				}
+			}
+		}
+	}
+	runningEnd := period.End
+	for _, pause := range slices.Backward(mergeIntervals(pauses)) {
+		if pause.End < period.Start || pause.End >= runningEnd {
+			continue
+		}
+		if !n.narrowPeriod(interval{pause.End + 1, runningEnd}).mustDecide(siteIndex) {
+			return n, false
+		}
+		period.Start, runningEnd = period.Start-pause.length()-1, pause.Start-1
+	}
+	return n.narrowPeriod(period), n.narrowPeriod(interval{period.Start, runningEnd}).mustDecide(siteIndex)
 }
 
 // expectNever counts one check that isViolated is false throughout period, unless period is empty.

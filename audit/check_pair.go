@@ -38,35 +38,16 @@ func (f *flowHistory) limitToUse(index int, p path, period interval) interval {
 	return period
 }
 
-// listHeldPaths returns the paths that one end had between two of its path changes, as the owner sees them.
-// The failure of any permits move: a failed path of a pair may be dropped before its replacement is found.
-func listHeldPaths(events []*flowEvent, previous, move *flowEvent) []path {
-	paths := []path{move.PreviousPath, move.PreviousSecondPath}
-	for _, event := range events {
-		isSameEnd := event.Path.Local.Site == move.Path.Local.Site
-		if isSameEnd && !event.SecondPath.isZero() && previous.Time <= event.Time && event.Time < move.Time {
-			paths = append(paths, event.Path, event.SecondPath)
-		}
-	}
-	if move.IsInbound {
-		for index, p := range paths {
-			paths[index] = p.reverse()
-		}
-	}
-	return slices.DeleteFunc(paths, path.isZero)
-}
-
 // checkSecondPath checks P3 and P4 on a second path that event chose, and that it is another path to the same site.
 func (a auditor) checkSecondPath(f *flowHistory, event *flowEvent) {
 	second := event.SecondPath
 	if !event.isDecision() || !event.addsPath(second) {
 		return
 	}
-	startTime := f.findFirstTime(event)
 	expect := func(name check, holds bool) {
-		a.expect(name, holds, f.owner, startTime, func() string { return a.formatEvent(event) })
+		a.expect(name, holds, f.owner, event.Time, func() string { return a.formatEvent(event) })
 	}
-	expect(checkSecondPathLink, !a.getNetwork(lookBack(startTime, maxDetectionTime)).isDead(second))
-	expect(checkSecondPathAge, !a.getNetwork(lookBack(startTime, maxMeasurementAge)).isDead(second))
+	expect(checkSecondPathLink, !a.getNetwork(lookBack(event.Time, maxDetectionTime)).isDead(second))
+	expect(checkSecondPathAge, !a.getNetwork(lookBack(event.Time, maxMeasurementAge)).isDead(second))
 	expect(checkSecondPathSite, second != event.Path && second.Remote.Site == event.Path.Remote.Site)
 }

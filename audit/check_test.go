@@ -53,6 +53,12 @@ func (b recordBuilder) addEvent(seconds float64, kind pathmeshv1.FlowEventKind, 
 	return &s.Events[len(s.Events)-1]
 }
 
+// addBinding records that the far end of the branch's path p follows it.
+func (b recordBuilder) addBinding(seconds float64, p path) {
+	s := b.Sites[p.Remote.Site]
+	s.Events = append(s.Events, flowEvent{Kind: eventRebound, IsInbound: true, Time: convertSeconds(seconds), Version: 1, Path: p.reverse()})
+}
+
 func (b recordBuilder) addEdit(seconds float64, outcome pathmeshv1.EditOutcome, version uint64) {
 	call := interval{convertSeconds(seconds), convertSeconds(seconds + 1)}
 	b.Edits = append(b.Edits, &edit{Attempts: []editAttempt{{Via: branchIndex, Call: call, Outcome: outcome, Version: version}}})
@@ -165,8 +171,66 @@ var ruleCases = map[string]ruleCase{
 		b.addFault(14, 16, branchIndex, failMPLS)
 		b.addEvent(5, eventDecided, ispPath, 1)
 		b.setSecondPath(10, mplsPath)
+		b.setSecondPath(seconds, farPath)
+	}},
+	"change after a failure of a dropped path": {checkOwnerDwell, 40, 17, func(b recordBuilder, seconds float64) {
+		b.addFault(14, 16, branchIndex, failMPLS)
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.setSecondPath(10, mplsPath)
 		b.setSecondPath(15, path{})
 		b.setSecondPath(seconds, mplsPath)
+	}},
+	"peer's change long after a failure": {checkPeerDwell, 19, 20, func(b recordBuilder, seconds float64) {
+		b.addFault(14, 16, branchIndex, failMPLS)
+		b.addBinding(5, ispPath)
+		b.addBinding(10, mplsPath)
+		b.addBinding(seconds, ispPath)
+	}},
+	"move on to a failed link": {checkFailedLink, 12.9, 13, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.addBinding(9, mplsPath)
+		b.addEvent(seconds, eventMoved, mplsPath, 1)
+	}},
+	"restoration on a path that the peer lacks": {checkFailedLink, 9, 60, func(b recordBuilder, bindingSeconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.addBinding(5, ispPath)
+		b.addBinding(bindingSeconds, mplsPath)
+		b.addEvent(20, eventRestored, mplsPath, 1)
+	}},
+	"flow that is new again, on a dead path": {checkFailedLink, 18, 16, func(b recordBuilder, failureSeconds float64) {
+		b.addFault(failureSeconds, 50, branchIndex, failMPLS)
+		b.addFault(12, 13, farIndex, fault{Action: actionKill, Target: targetSites})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addBinding(5, mplsPath)
+		b.addEvent(10, eventMoved, farPath, 1)
+		b.addEvent(20, eventRestored, mplsPath, 1)
+	}},
+	"move that only the peer applied": {checkOwnerDwell, 40, 39, func(b recordBuilder, seconds float64) {
+		b.addEvent(5, eventDecided, ispPath, 1)
+		b.addBinding(5, ispPath)
+		b.addBinding(10, mplsPath)
+		b.addEvent(20, eventRestored, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
+	"dead path across a short pause": {checkFailover, 13.5, 13.8, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addFault(12, 12.5, branchIndex, fault{Action: actionPause, Target: targetSites})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
+	"dead path beside a slow one": {checkFailover, 14.2, 14.3, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 50, branchIndex, failMPLS)
+		b.addFault(1, 50, branchIndex, fault{Action: actionDegrade, Target: targetUplinks, Carrier: "isp-a", Delay: 850 * time.Millisecond})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(seconds, eventMoved, ispPath, 1)
+	}},
+	"change of site after a return": {checkServiceAffinity, 11.9, 12.3, func(b recordBuilder, seconds float64) {
+		b.addFault(10, 11, nearIndex, fault{Action: actionPause, Target: targetSites})
+		b.addFault(seconds, 50, nearIndex, fault{Action: actionPause, Target: targetSites})
+		b.addEvent(5, eventDecided, mplsPath, 1)
+		b.addEvent(13, eventMoved, farPath, 1)
 	}},
 	"copies on a dead path": {checkFailover, 13, 13.1, func(b recordBuilder, seconds float64) {
 		b.addFault(10, 50, branchIndex, failMPLS)

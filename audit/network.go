@@ -172,11 +172,24 @@ func (n network) mayBeFailed(p path) bool {
 		return f.Heal.End-f.Inject.Start >= minOutageDelay && (f.FlapDown == 0 || f.FlapDown >= minOutageDelay)
 	}).getWorstQuality(p)
 	if delivery >= minWorkingDelivery && roundTrip >= minOutageDelay {
-		// After an outage, a slow path stays silent for another round trip.
+		// After an outage, a slow path stays silent for another round trip. So it does for an owner that has restarted.
 		earlier := n.getNetwork(interval{n.period.Start - roundTrip, n.period.End})
+		if n.getNetwork(lookBack(n.period.End, max(roundTrip, n.period.length()))).mayHaveGrownUnseen(p) {
+			return true
+		}
 		delivery, _ = earlier.filterFaults(func(*fault) bool { return false }).getWorstQuality(p)
 	}
 	return delivery < minWorkingDelivery
+}
+
+// mayHaveGrownUnseen reports whether the owner of p, a slow path, restarted in the period, or resumed from a pause in which p gained delay.
+func (n network) mayHaveGrownUnseen(p path) bool {
+	return slices.ContainsFunc(n.faults, func(stop *fault) bool {
+		isNewDelay := func(f *fault) bool {
+			return f.Delay > 0 && f.Inject.End >= stop.Inject.Start && n.countCrossings(f, p) > 0
+		}
+		return stop.Target == targetSites && stop.Sites[p.Local.Site] && (stop.Action == actionKill || slices.ContainsFunc(n.faults, isNewDelay))
+	})
 }
 
 // filterFaults returns n without reordering, whose packets are late but not lost, and with only the delays that keepsDelay selects.

@@ -34,6 +34,7 @@ type site struct {
 	Sessions     []interval // from the first to the last response of each flow stream
 	Stalls       []interval // each encloses a period in which the gateway did not answer
 	LoggedStalls []interval // of 100 ms or more, as the gateway reported them
+	CPUWaits     []cpuWait  // as the kernel reported them
 	Events       []flowEvent
 	Versions     []appliedVersion
 	Windows      []windowSample
@@ -60,6 +61,8 @@ type flowEvent struct {
 
 	SecondPath, PreviousSecondPath path
 	IsSecondPathPaused             bool
+
+	restoration restoration // derived by collectFlows
 }
 
 // reason is the reason of a decision or the cause of a close, as an index into reasonNames.

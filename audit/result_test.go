@@ -70,3 +70,37 @@ func TestBacklogIsNoStallOfTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolatedGatewayMayRefuseOnlyAfterAStall(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		stallEnd float64
+		waitTime time.Duration
+		expected tally
+	}{
+		"an old stall":           {38, time.Second, tally{ViolationCount: 1}},
+		"a wait for a CPU":       {45, 100 * time.Millisecond, tally{UndecidedCount: 1}},
+		"only the gateway's log": {45, 10 * time.Millisecond, tally{ViolationCount: 1}},
+	} {
+		stall, expected := lookBack(convertSeconds(testCase.stallEnd), 150*time.Millisecond), testCase.expected
+		b := newRecordBuilder()
+		b.addFault(20, 60, branchIndex, fault{Action: actionFail, Target: targetUplinks})
+		b.addEvent(50, eventDecided, path{}, 1)
+		b.Sites[branchIndex].LoggedStalls, b.Sites[branchIndex].CPUWaits = []interval{stall}, []cpuWait{{stall, testCase.waitTime}}
+		counts := checkRecord(b.record).Checks[checkDefaultPath]
+		if counts.ViolationCount != expected.ViolationCount || counts.UndecidedCount != expected.UndecidedCount {
+			t.Errorf("%s: %+v, expected %+v", name, counts, expected)
+		}
+	}
+}
+
+func TestFailureOfEitherPathExplainsAFailover(t *testing.T) {
+	for secondPath, expectedViolationCount := range map[path]int{{}: 1, ispPath: 0} {
+		b := newRecordBuilder()
+		b.addFault(49, 60, branchIndex, fault{Action: actionFail, Target: targetUplinks, Carrier: "isp-a"})
+		move := b.addEvent(50, eventMoved, farPath, 1)
+		move.Reason, move.PreviousPath, move.PreviousSecondPath = reasonPathFailed, mplsPath, secondPath
+		if counts := checkRecord(b.record).Checks[checkFailureVerdict]; counts.ViolationCount != expectedViolationCount {
+			t.Errorf("second path %+v: %+v, expected %d violations", secondPath, counts, expectedViolationCount)
+		}
+	}
+}

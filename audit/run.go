@@ -79,6 +79,7 @@ func (l *lab) playRun(o options) (*record, error) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	observers.Go(func() { r.HostStalls = measureHostStalls(ctx) })
+	observers.Go(func() { l.sampleCPUWaits(ctx, r) })
 	observers.Go(func() { l.sampleWindows(r, rand.New(rand.NewPCG(^o.seed, 0))) })
 	if o.isSoak() {
 		observers.Go(func() { l.sampleUsage(r) })

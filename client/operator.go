@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/query/preview"
 )
 
 // Operator signs edits and remote calls with an operator's private key, which it never sends to a gateway.
@@ -56,6 +57,11 @@ func (o *Operator) SignPlan(request *pathmeshv1.PlanEditRequest, plan *pathmeshv
 		return nil, errors.New("the gateway's plan contains operations that were not requested, so it was not signed")
 	}
 	return &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()}, nil
+}
+
+// SignPreview returns the value for PlanEditRequest.PreviewSignature. It lets sites count their flows, and authorizes no edit.
+func (o *Operator) SignPreview(plan *pathmeshv1.PlanEditResponse) []byte {
+	return preview.SignPayload(o.key, plan.GetPreviewPayload())
 }
 
 // canDerive reports whether operation can result from the policy file, the rollback or the revert in request.

@@ -253,3 +253,20 @@ such faults are rare in these schedules, not that none remains.
 
 With its minimum of 24 branches, `make demo` on two cores was not valid in 2 of 3 runs: the emulator lagged during the cold start. One run of
 `84358cb` failed too. With 12 branches, 4 of 4 runs were valid, with at most 0.07% of packets late, so that became the minimum.
+
+## Violations of `b71d5f2`
+
+Five seeds with 70 real processes had violations. Their records were not kept, so four were run again, on a loaded machine.
+
+| Check | At fault | Cause |
+|---|---|---|
+| `default_path` | The audit | An isolated gateway refused flows after stalls too short for the audit's own samples, as P4 demands. Such a check is now undecided |
+| `failure_verdict` | The audit | The flow's second path had failed, which P5 accepts |
+| `owner_dwell`, `peer_dwell` | Probably the gateway | Each "previous move" is at a restart, when a stream [hid second paths](mixed-releases.md#testing-with-the-released-binaries). It did not recur with that fixed |
+| `lost_disk`, `version_order` | The gateway | With a flow's site silent, it restored the stale binding of a former site under that binding's version. That is now a decision. If the path has no round trip after 2.5 s, the flow is still restored there, and then fails over |
+| `failover` | Not established | Flows stayed on dead relayed paths for over 3 s. The check does not subtract the owner's short stalls |
+
+## An offer of another site
+
+`peer_dwell` failed in 3 of 6 runs of the audit's own test. The offer of another site is a binding there, and new decisions replaced its paths
+three times in 330 ms. Since 0b3346c no other offer replaces it for 1.1 s, and 22 of 22 runs had no violation.

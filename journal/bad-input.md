@@ -52,3 +52,16 @@ Most have one pattern: a protection (budget, stall handling, a down mark) had no
 - The first forged-version test passed only because the sender's own gateway served the real version.
 - The policy file test first allowed 128 MB. The race detector raises the alias case from 93 to 135 MB, so it allows 192 MB.
 - The mutated-message test first required a particular uplink afterwards. False rates may change a ranking, so it requires a path within the SLA.
+
+## Before the third release
+
+`go test` runs only a fuzz target's seeds, so a target can break unnoticed. All 61 ran for 12 s on one core, and three failed:
+
+| Target | Cause |
+|---|---|
+| `FuzzDecodeJournal` | A journal of format 1 with a valid checksum could name uplink 187. It now counts as damaged |
+| `FuzzReceive` | Its sender could no longer seal an empty message. No gateway sends one |
+| `FuzzHandleMessage` | The test's own sum of the uplinks' loads omitted copies |
+
+A test of the documented limit that later IP fragments pass a denial found a leak, also in `a5dadaf`: a first fragment that ended before
+its ports was classified with port 0, so a denial by port let it through at both ends. It is now malformed (RFC 7112).

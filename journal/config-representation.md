@@ -40,3 +40,12 @@ demand should fix that; it was not built.
 
 `go.yaml.in/yaml/v3` supplies the node tree, and a small decoder converts scalars by their target type. That gives
 every error a line and a field path, also for validation after decoding, and keeps a region named `no` as text.
+
+## Cost at 3,000 sites
+
+A configuration of 3,000 sites with three uplinks is 0.41 MB, and a site edit takes 2 to 3 ms; both grow linearly (`go test -run '^$' -bench . ./internal/config`).
+Importing those sites takes 6.2 s, and rolling that back 1.4 s (one run, 8 real processes). The cores were shared virtual AMD EPYC ones.
+
+## Cost of classifying
+
+Classifying a flow among 200 policies takes 46 to 420 ns, and a cost 13 to 88 ns (`go test -run '^$' -bench . ./internal/config/policy`, one shared virtual AMD EPYC core).

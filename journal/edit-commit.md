@@ -79,3 +79,21 @@ seeds 11, 12 and 13:
 | Retransmitted | 9.2, 5.0, 2.5 s | 4.1, 7.5, 21.3 s |
 
 One run did not improve. Heartbeats, which carry the quorum check, and the gateways' queries are still sent once.
+
+## Times in the second release
+
+One run each. *Processes* is `pathmesh-lab run SCENARIO --scale 0.1 --seed 101`: 310 gateways on three virtual machines
+with 8 AMD EPYC cores. *Simulated* is `--simulate` with 3,000 gateways. The floor is the round trip to the leader, two
+quorum round trips and an fsync. A catch-up counts from the heal.
+
+| Figure | Scenario | Target | Processes | Simulated |
+|---|---|---|---|---|
+| Commit over its floor, p99 | `steady-edits` | 20 ms | **36 ms** (median 19) | 15 ms |
+| Propagation after acknowledgement, p99 and maximum | `steady-edits` | 500 ms, 3 s | 103 ms, 137 ms | 55 ms, 135 ms |
+| | `process-faults` | | 182 ms, 480 ms | 98 ms, 298 ms |
+| Longest gap between acknowledgements | `leader-failover` | 2 s | 1.19 s | 1.17 s (41 gateways, 10 seeds) |
+| Refusal on the minority side | `split` | 3 s | 2.52 s | 2.51 s |
+| Catch-up after a 60 s split | `split` | 3 s | 560 ms | 218 ms |
+| Catch-up after a 10-minute split with no traffic | `long-split` | 10 s | not measured | 342 ms (310 gateways) |
+
+The floor does not include the real delay between the three machines.

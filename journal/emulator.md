@@ -138,3 +138,14 @@ time in seeds 1 to 3 fell from 11.1%, 5.3% and 14.5% to 0.0%, one run each, toge
   uplink's packets. A BPF program now selects the shard.
 - *A large buffer is harmless.* It turned a burst into a standing 1.3 s queue, and a TCP connection between hosts into a
   77 s one. Packets that have waited 250 ms are now dropped and counted. The run is invalid either way.
+
+## Cost in the second release
+
+`veltora`'s traffic at `--scale 0.5`, without a data plane: 1,506 real processes on 22 virtual AMD EPYC cores, in two runs of 43 s and 52 s.
+
+| Figure | Measured |
+|---|---|
+| CPU in the steady state, at 277,000 packets/s | 4.0 cores, or 14.5 µs a packet |
+| Of that, the kernel's UDP path | 9.4 µs a packet |
+| Launch, until all gateways are ready | 6.9 s and 8.1 s |
+| Stopping the gateways, checking the history and printing the summary | 4 to 6 s |

@@ -84,6 +84,6 @@ Simulated, 3,000 gateways, seed 101, default strategy. Each file in `scenarios/`
 | `bursty-loss` | 0.287% | 0 | 0.0 | Nothing shows before the first outage |
 | `latency-spikes` | 0.207% | 0 | 5.2 | The spikes themselves. About 4,800 moves, in a run where both ends of some paths spike together |
 | `two-peers` | 0.322% | 0 | 0.0 | Critical p99 is 303 ms after a failure, but 4.3 s at 10% loss |
-| `excess-demand` | 9.494% | 88,550 | 10.2 | Without [rate control](../docs/design/rate-control.md#figures) |
+| `excess-demand` | 9.494% | 88,550 | 10.2 | Without [rate control](../docs/design/rate-control.md) |
 
 ![Load of the midwest trunks in `herd` with 3,000 simulated gateways, under both strategies](herd-load.svg)

@@ -48,3 +48,33 @@ Reads sign a challenge too. That costs a round trip, but otherwise a gateway tha
 A challenge is a MAC, so issuing one stores nothing; only those in accepted calls are remembered, for 10 s.
 
 The fleet query is not signed. The page has no key, and a site could already learn most of it by probing.
+
+## One verdict on a site (36693ae)
+
+The live page judged health in JavaScript, from the median loss of an uplink's live paths. After a trunk failure those were the paths within the region, so it
+showed "Ready, 0.00% loss" while the fleet query said degraded. Copying the fleet's rules to the page would have left two judges. `status` now builds the report that the site
+would send to a fleet query, and one function judges both. The page's two extra rules, unreachable peers and withdrawn services, moved into it.
+
+The fleet page used to ask only on a click, because a query reaches every site. It stayed green through faults, so it now asks every 10 s, and not at all while its tab is hidden.
+
+## Query times in the second release
+
+The scenario `veltora` with its traffic, on 32 virtual AMD EPYC cores. Each range covers two asking branches and two seeds, or three runs of real processes.
+
+| Gateways | State | Answered | Query time | Suspected |
+|---|---|---|---|---|
+| 3,000, simulated | Healthy | 3,000 | 0.45 to 0.51 s | Nothing |
+| 3,000, simulated | Replicas dead, one trunk at 10% loss | 2,995 | 1.57 to 1.88 s | That trunk, at 9% |
+| 3,000, simulated | Split in halves, asked on each side | 1,500 | 1.54 to 1.60 s | The five regions beyond it |
+| 310 real processes | Healthy | 310 | 0.2 s | Nothing |
+| 310 real processes | Replicas dead, one trunk at 10% loss | 305 | 1.6 s | That trunk |
+
+A dead hub adds half a second, and a dead site a second. In the simulator no gateway stalled during a query. No path went down, except in the split:
+123 did, against 137 in the same 2 s without a query. On a relay that hears 3,000 sites and polls half of them, the longest wake-up
+grows from 2.4–2.6 ms to 2.8–3.6 ms, without system calls.
+
+```sh
+go test ./internal/lab/simulator -run FleetQuery/split -v -fleet-scale 1 -fleet-peers 40 -fleet-workers 6 -fleet-seed 3
+go test ./cmd/pathmesh-lab -run TestFleet -v -full-fleet
+go test ./internal/gateway -run '^$' -bench FleetQueryAtHub -benchtime 1x
+```

@@ -66,3 +66,27 @@ signature, and a group that is restored from a gateway's version still knows the
 changed back stays. Two unconfirmed edits of one field are refused: whichever expired last would restore the other's unconfirmed value.
 
 The first timer rate-limited all of its proposals together, so an expiry could wait a second behind a progress entry. The race test showed it: no confirmation ever lost.
+
+## A series of edits that cuts off the replicas
+
+The hazard `replica-endpoints` counted replicas within one edit. Three edits of one replica each, with swapped carriers or replaced uplinks, were
+acknowledged and ended all edits, 3 of 3 times on real processes. Only a key change asked for three other live voters. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Three other live voters, as for keys | A voter may be live only through a learned or former endpoint, which a restart or three more edits remove |
+| The leader's own tunnels | They say nothing about two followers, or about the leader's own endpoint |
+| A settling time of 3 s after each change | A script that corrects five replicas would be refused at the third |
+| A rule in `Config.Apply` | It cannot see tunnels, and releases would disagree |
+| **Each follower reports the tunnels that it hears, under a digest of the hubs' addressing** | |
+
+The digest replaces every timer: a report counts only if it was made under the addressing that the edit starts from, in-flight edits included.
+Listing the ways to change that addressing found two more lockouts: removing the relay that joins replicas behind NATs, and three automatic
+reverts after the old lines were cancelled. Reverts therefore go through the review queue.
+
+Of 12 seeded series of random mistakes, each followed by a restart of all gateways (simulated, 7 sites), 3 ended all edits before and none does now.
+The price: an edit may no longer change the uplinks of three replicas at once, not even to add one.
+
+## Cost of a review
+
+A review takes 2 to 5 ms at 3,000 sites and 200 policies, off the routing thread (`go test -run '^$' -bench Detect ./internal/config/hazard`, one shared virtual AMD EPYC core).

@@ -50,3 +50,7 @@ A wildcard port replies from the address that a request reached. After a replace
 prefers it too. Forgetting the recorded addresses fixes only a move to another subnet. Trying every address while the uplink is down could leave a host with
 several permanent addresses on the wrong one after an outage. So the port tries only addresses that appeared after the uplink first worked.
 Three kinds of lingering recovered in 1.1 to 2.1 s (real packets, one run each, pings with a 1 s timeout); 255e171 recovered from none in 10 s.
+
+## Cost with the nftables table
+
+At 3,000 sites the first installation takes 0.25 s, and a later pass 33 ms; both grow linearly (`go test ./internal/daemon/kernelroute -run '^$' -bench .` as root, one run on shared virtual AMD EPYC cores).

@@ -98,3 +98,35 @@ is the product's reaction: a late gateway is sent up to ten times its steady pac
 
 **Wrong guess:** that guest halt polling caused the steal. The image has it off. **Not built:** forwarding through a
 grid, and cheaper counter reports, which take about a quarter of the lab's time on a branch host.
+
+## A grid, unequal hosts and recorded lateness
+
+**Problem.** Among 1,000 hosts that all connect to each other, a hub's host makes one write per packet, and some host is always late.
+
+`b5b4c3e` forwards through a square grid above 64 hosts. The first idea, row first and then column, fails on paper: the hubs are
+in row 0, so each small host of that row would carry a column's share of all ten hubs. A route now uses the hub's column
+in both directions. The hosts of that column get fewer branches. Eight hosts on loopback had a mean lag of 0.65, 0.68 and 2.9 ms
+as a grid, and 0.65 to 0.72 ms when all were connected (alternating runs on a busy machine). A hundred overloaded that machine,
+with 45% of packets late, and the run was conclusive with no violation.
+
+**Wrong guess:** that host 0 once fell 87 s behind on the link queues. They take 12% of a core in a profile of 3,000 simulated
+gateways. A hub's modelled data plane reported its lag under the same name, and never skipped a step, so its lag added up. That
+is the likely cause; the run was not repeated. The two now have their own names, and a late step replaces all that are due.
+
+**One core.** An emulator thread in `nanosleep` keeps the only Go processor from the writers. With a runtime timer instead, eight
+such hosts on loopback had 9, 0 and 14 late packets of 120,000, against 389, 109 and 140 (alternating runs).
+
+**Measuring stalls.** A real-time thread on each CPU was rejected on paper: it needs privileges, and adds wake-ups to one-core
+hosts. The lab reads the kernel's steal time and its own wake-up lag instead.
+
+The first run with these records was `datacenter-restart`: 2,995 real processes on 64 machines with 8 cores. It was not valid.
+
+| Finding | Change |
+|---|---|
+| Three branch hosts had 48% to 58% steal. They were part of 84% of the late pairs' records, and of every pair's drop | None. Host 0 and the hubs' hosts kept up |
+| An overloaded host that dropped a packet to a hub marked all of that hub's packets as lost | `6ab5a3b` widens a record only to the host's own site |
+| A branch's flow event was 3 s late on such a host, which raised the tolerance of every check to 1 s | `12b5daf` reads each gateway's run-queue wait. In one run, a gateway starved by other processes then had undecided checks, and one stopped by itself had violations |
+| Drawing data packets took half of the lab's time beside a data center | `0be832b` draws once per path and step: 0.38 to 0.43 of a core became 0.18 to 0.21 (`BenchmarkHubSecond`, three runs) |
+
+**Kept from fitting 3,000 processes on one machine.** The nested epoll and huge pages each save a real gateway CPU time
+([wake-up-cost.md](wake-up-cost.md)). The CPU layout, the branches' priorities and the ramp now serve every host with 50 gateways on 8 cores.

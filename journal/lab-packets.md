@@ -92,6 +92,50 @@ its packets arrive again, a quarter of the sites move their flows off the health
 three packet runs had 45 to 75 such moves, two process runs of the model had 0 and 3, and the simulator had none. Only the path that carries data is affected, so data
 that was sent during the outage probably counts as loss afterwards. That is a fault of the gateway, and the model was not changed to imitate it.
 
+## The endpoints judge too (039ce01)
+
+Judging by the links alone was wrong once gateways had queues and rate limits of their own: one report showed 99.85% goodput while applications lost 10.5% of their packets.
+
+| Time out of SLA from | Result |
+|---|---|
+| The links alone | Misses all that a gateway drops or delays |
+| The endpoints alone, by the second | Not built. A line that loses 0.05% would break a limit of 0.5% in 5% of its seconds, a 1.4% loss would be missed in half of one direction's, and every recovery would take a whole second |
+| Both (chosen) | The endpoints add the seconds whose loss neither chance nor a known breach explains |
+
+The size of a run counted only the flows' packets, and always had 50 sites. `light-loss` with 26 sites carried 44,000 packets/s on 5.0 cores' time, the lab included,
+so 4,000 packets per core, with copies and 400 control packets for each site, is under half of a machine. That run also showed why slack matters:
+when other jobs stalled the lab for 2 s, the packet rate rose from 41,000 to 65,000, as the gateways probed the delay.
+
+Sizing alone did not help: on machines with 8 cores, 21 of 36 runs of 30 sites were invalid at 12,000 to 25,000 packets/s, with the gateways using under half of the cores.
+The lab had one worker for every six cores, so one thread carried all packets. It now has one for every two. On 8 cores of a busy machine, alternately,
+`light-line-loss` had 164,251 and 147 late packets of 1.5 million before, and 22 and 0 after.
+
+The predicted loss of critical packets was at first 4 to 5 times the measured one in `light-line-loss`, also within the same run (0.047% against 0.012%).
+The SLA's rule lets a link that both copies cross lose both, and real packets are lost one by one. The prediction now draws them independently; the SLA keeps its rule.
+
+### Eight families (b71d5f2)
+
+Real packets, 30 gateways (the suite's least), seeds 1, 3 and 5, `--transactions 2`, on shared virtual machines with 8 cores. 51 of 72 runs were valid, and 7 of 8 of `light-loss` on 6 or 8 cores.
+The invalid ones gathered on a few machines, and runs of 15,000 packets/s failed where one of 35,000 passed, so the machines' own load is the likely cause.
+Each cell lists the seeds whose run with the defaults was valid. `flapping` had none; on another machine, at 1cdf054, its seed 1 lost 1.07% (1.38% simulated) with a goodput of 99.1% (98.9%).
+
+| Family | Critical loss (%): real | Simulated | Goodput (%): real | Simulated |
+|---|---|---|---|---|
+| `hard-failure` | 0.072, 0.080 | 0.067, 0.092 | 99.7, 98.9 | 99.7, 99.0 |
+| `second-fault` | 0.285, 0.049, 0.027 | 0.276, 0.071, 0.031 | 99.2, 99.8, 99.4 | 99.2, 99.8, 99.4 |
+| `light-line-loss` | 0.015, 0.008, 0.053 | 0.016, 0.006, 0.035 | 99.8, 99.8, 99.8 | 99.9, 99.8, 99.8 |
+| `heavy-line-loss` | 0.012, 0.014 | 0.013, 0.025 | 99.9, 99.9 | 99.9, 99.9 |
+| `heavy-trunk-loss` | 0.018, 0.181, 0.003 | 0.025, 0.149, 0.005 | 99.6, 99.5, 99.8 | 99.5, 99.8, 99.9 |
+| `excess-demand` | 0.162 | 0.079 | 76.6 | 73.2 |
+| `bufferbloat` | 0.000, 0.014, 0.000 | 0.067, 0.013, 0.011 | 21.3, 20.0, 23.8 | 30.6, 32.7, 27.3 |
+
+The simulator misses `bufferbloat`. It has no scheduler in the forwarder, so calls suffer more, and its TCP sends no acknowledgements, so a full upstream does not slow a download.
+
+In a later run (seed 2: 17.0% real, 25.0% simulated), downloads filled the symmetric lines, but reached about 10 to 17 Mbit/s on lines with 28 down and 3 up.
+A lab flow sends both ways on one connection, so its acknowledgements wait behind its own upload. The model still lacks that.
+
+One invalid run also reported a violation of P4 that had not happened. After a stall, several delivery periods began at one instant, and the checker read only the last of them.
+
 ## An open question
 
 In one early run, an owner closed an established flow before its planned end, a second after the destination's gateway had restarted. The likely cause is that the

@@ -17,6 +17,8 @@ What the file alone missed, found by listing the ways to restore:
 - An old log copied in beside the genuine file: the file's version is above the log's.
 - A backup made of hard links keeps the inode. The replaced file is truncated, through a second name that survives a crash.
 - A gateway that found corruption, caught up from a peer and restarted looked clean. The verdict is now written before anything else.
+- A directory that is moved away and back keeps every inode. The version now goes to a file outside it. The file inside remains, written once
+  per start with version 0: that tells new data without its outer file from the second release's, and still reads as a reboot after a downgrade.
 
 **Cold start.** Every gateway of a new mesh now needs a quorum read, and queries back off to 12 s at 3,000 sites. Replicas therefore keep
 the queries until a read succeeds. A follower's read takes two round trips, and timed out at 450 ms of delay; the leader now also asks itself.

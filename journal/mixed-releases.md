@@ -24,3 +24,13 @@ An edit with wrong endpoints for the five replicas left no quorum for its correc
 - The offline repair first relied on the next edit to carry new replica keys. That worked only if the first three signatures happened
   to be by unchanged keys, so such a repair now goes to every site. Its test also found that `restore` reported success when
   the old group elected a leader during it.
+
+## Testing with the released binaries
+
+The upgrade test used two builds of one source, so it could not see an incompatible packet. `1bacc3d` builds `a5dadaf` from Git
+history. The lab restarts nine of its gateways into the new release one at a time, under edits and trunk failures, and checks every promise.
+With real packets, both orders lost about 1% of the critical ones and violated nothing. A build that refuses wire version 2 lost 23%, with 328 violations.
+
+Repeated, 5 of 63 runs had a violation. In the two whose histories were kept, the cause had nothing to do with releases. A restarted gateway reported a flow
+between a stream's subscription and its first request, which declares support for second paths. That event hid the second path, and the
+next one seemed to add it. The subscription now waits for the first request.

@@ -86,3 +86,27 @@ Between two kernel NATs in namespaces, the tunnel was still down after 60 s. Wit
 
 A hop limit of 2 does not open a carrier's NAT, and a higher one may reach the far NAT. Instead of searching for the right value, the side that
 lifts its limit signals once more, and the other then lifts its own. Lifting it after the waiting message had been sent cost 360 ms instead of 240.
+
+## Setup times in the second release
+
+These are simulated: the transport alone, in virtual time, with a round trip of 80 ms on every tunnel and so 160 ms on a relayed path
+(`go test ./internal/transport`, seven gateways). In the first five rows one home relay and all uplinks outside the path are dead.
+Here a detour through a relay doubles the delay. A home relay near its site makes the signalled rows faster.
+
+| From the first attempt until a request is answered | Round trips of the path |
+|---|---|
+| Public to public | 2 |
+| NAT to public | 2 |
+| Public to NAT | 2.5 |
+| NAT to NAT | 3 |
+| Relayed, through a home relay or to a public uplink | 2 |
+| Relayed to a NAT through another relay | at most 3 |
+
+| Event | Delivering again after |
+|---|---|
+| The sender's own NAT rebinds; the peer is public | 80 ms |
+| The same; the peer is behind a NAT | 480 ms |
+| The peer's NAT rebinds, or both do, and the peer sends nothing for 1 s | 1.2 to 1.3 s |
+| Any combination of restarts, rebinds, pauses and outages at both ends has ended, with up to four of five relays lost. Tunnels with flows, whole gateways, 60 ms round trip (`go test ./internal/gateway -run Reopen -reopen-seeds 2000`) | Median 0.19 s, p99 1.05 s, at most 1.45 s |
+| One uplink returns with a new address after 5 minutes of isolation; NAT to NAT, one attempt a second | 1.2 s |
+| A hub with 3,000 NATed peers restarts (`go test -run '^$' -bench HubRestart ./internal/transport`) | 1.7 s for the last peer |

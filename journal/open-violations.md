@@ -1,6 +1,6 @@
 # Violations at `52c735a`
 
-None of these is fixed. [Failover within 3 s](failover-within-3s.md) has the causes of the older seeds, and [hub overload](hub-overload.md) those at 3,000 gateways.
+None of these was fixed then; [random seeds](random-seeds.md) continues the list. [Failover within 3 s](failover-within-3s.md) has the causes of the older seeds, and [hub overload](hub-overload.md) those at 3,000 gateways.
 
 | Run | Violation | What is known |
 |---|---|---|

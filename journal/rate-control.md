@@ -68,7 +68,7 @@ In `excess-demand` the trunks stay 92% to 99% used, priority 3 gets 98% of its d
 but its queue peaks at 20 to 55 ms every few seconds, which a payment's 80 ms does not allow. So `cellular-rush` misses its target of 0.4%.
 
 The first 30 s of `excess-demand`, in which the onset weighs more, had 0.74% with 70 real processes, and 0.82% with [real packets](../docs/lab/packets.md) at 49 sites.
-The forwarder's page has the figures for [one call beside real transfers](../docs/guide/forwarder.md#congestion).
+The scheduler's entry has the figures for [one call beside real transfers](scheduler.md#congestion).
 
 The [suite](../docs/lab/suite.md), with `--seed-set reporting --gateways 60 --seeds 4`:
 

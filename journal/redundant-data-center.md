@@ -23,3 +23,16 @@ That alone fails when the LAN returns to a gateway whose flow is still open, so 
 
 The fourth row was a wrong guess: I blamed detection, but the time went to the pacing that spreads low priorities over other paths. The fast probes stay because a withdrawal
 travels in a probe, and the normal interval would take half of the budget. Their gain alone was not measured. What remains is VRRP's three advertisement intervals.
+
+## Figures of the second release
+
+| Lost | Flows from a branch | Flows from the data center |
+|---|---|---|
+| The master's power | 260 to 320 ms | 270 to 320 ms |
+| The master's LAN port | 280 to 320 ms | 280 to 330 ms |
+| The master's process | 270 to 300 ms | 70 ms |
+| The backup's power | No packet | No packet |
+
+No TCP connection was lost, though its retransmission timer can pause one for about twice as long. Real packets between six gateways in network namespaces,
+with no added delay, on 32 virtual AMD EPYC cores: the lost datagrams of streams of 100 a second, at priorities 1 and 4, in four runs of
+`go test ./internal/dataplane/forwarder/e2e -run DataCenter -v` as root. A real network adds a few round trips.

@@ -52,3 +52,29 @@ A member first gave up its vote for rule 3 if it heard the other four and had be
 lab scenario (seed 437) had two replicas that could send but not receive. When a third returned from a partition, a
 member stopped at once, just as an election had become possible, and no new group could form either. Nothing was
 lost, but edits stayed refused. Now all five must hear each other, and the 15 s count from that moment.
+
+## A large log on slow links
+
+After a reboot of all five with a 15 MB log, an audit saw no edit in 210 s: a follower with the state gave up after 15 s while the others were
+still receiving theirs. A simulation with rate limits found four more causes, each hidden by the one before.
+
+| Cause | Change |
+|---|---|
+| Only the founder knew that transfers were running | Every member waits while the founder is up and another member is recovering |
+| The state was sent again every 31 s, beside the running copy | The transport reports the end of a bulk transfer, which has no timeout |
+| 512 later messages, here pre-votes, evicted the transfer | A bulk transfer is exempt from that span |
+| A window of at least 32 fragments overran 1 Mbit/s: 22,591 retransmissions for about 22,300 fragments | The window follows the queue delay: 121 |
+| Four transfers shared the founder's uplink. With two at a time, the third started when the first ended: 339 s | Only as many as the quorum lacks: 232 s |
+
+Equal logs need no transfer at all, only a digest. Simulated, 7 sites, one run each; before, none of these formed a group within the bound.
+
+| Log | Links, Mbit/s | One copy on the slowest, with headers | Edits resumed after |
+|---|---|---|---|
+| 18 MB, on all disks | Downlinks of 4.7, 2.3 and 1.6 | 99 s | At most 5 s |
+| 18 MB, its end on one disk | The same | 99 s | 40 s |
+| 6 MB, its end on one disk | Three downlinks of 0.6 | 92 s | 110 s |
+| 13 MB, its end on one disk | All 1, both ways | 113 s | 236 s |
+
+In the last row, probes and statuses take about 4% of the link, which the promise's 30 s covers up to about six minutes a copy.
+Sending the history after the quorum has formed would shorten it, and was not built: a leader without the history would
+overwrite the only copy when the founder reboots.

@@ -110,3 +110,22 @@ that an overloaded host adds, so these are neither confirmed nor ruled out.
 **1,000 hosts are untested, and unlikely to hold.** Among 184 hosts, one with 18 gateways sent about 4,500 network
 packets a second for 2,600 emulated ones, and used 60% of its two cores: nothing is batched any more. Small hosts would
 have less to do among 1,000, but a hub's host would make one write per packet on 2,000 connections, and it is late already.
+
+## Power loss on real machines
+
+Five replicas and three branches ran commit `1d330dd` on eight one-core machines, with no emulator and a path MTU of 1,500.
+Two clients made up to seven edits a second with `pathmesh policy set` for 170 s. Each machine's confirmed version was
+read about seven times a second. A power loss discards unsynced writes and the runtime directory.
+
+| Fault | Edits |
+|---|---|
+| Power loss of one replica | All acknowledged |
+| Power loss of three; of all five and a branch; and of those six with three slow disks | Refused or unknown, and acknowledged again within 3 s of the restart, with no operator |
+| Partition, client on the majority side | All acknowledged |
+| Partition, client on the minority side | Refused until it healed |
+| Three disks limited to 40 operations a second | All acknowledged |
+| Three disks full | Acknowledged for 8 s more, then refused with that cause, or unknown, until space was freed |
+| Wall clocks of three replicas and of a client stepped by an hour each way | All acknowledged |
+
+All eight ended with the same policies. They held all 785 acknowledged edits, none of the 17 refused and 2 of the 4
+unknown. No confirmed version went back, and no edit took more than 4.6 s.

@@ -55,3 +55,40 @@ asymmetric line, so a path is shaped only beside its own critical traffic. Sever
 | Scheduler, eight queues | 3.76 (3.30 to 4.04) | 9.22 (8.05 to 9.41) |
 
 The kernel steers a flow to the queue that last wrote its replies. With one writer, all flows would share a queue, and change queues as they start. So the forwarder writes through a detached queue, which the kernel does not learn from.
+
+## Figures of the second release
+
+Real packets between six gateways in network namespaces, on 32 heavily shared virtual AMD EPYC cores. The underlay adds no delay, segments every message,
+and has GRO on, as with physical NICs. The command, as root, is `go test ./internal/dataplane/forwarder/e2e -run '^$' -bench . -benchtime 3x`.
+
+| Fault on the uplink of a critical stream of 100 packets/s, without a second path | Stream lost, 3 runs |
+|---|---|
+| Silent blackhole | 140 ms |
+| Carrier loss, which the kernel reports | 0 to 10 ms |
+| Data dropped while probes pass | 0.9 to 1.4 s |
+
+With copies on a second path, no packet was lost or delivered twice in 20 trials each of a blackhole, a one-way blackhole and 20% loss
+(`-run LosesNothing -trials 20`). A second failure 10 s after the first cost nothing in 113 of 120 trials, and 1.2 s in the others.
+If the third uplink is metered, that needs `redundancy: always`; under `auto` it costs 70 to 120 ms.
+
+
+### Congestion
+
+Real packets on the same machine. A call (priority 1, 100 packets/s each way) and bulk traffic (priority 7, `iperf3`) are held to one link of 20 Mbit/s. A user-space
+relay adds a 30 ms round trip, and `tbf` after it is the bottleneck, with a buffer of 20 ms, 200 ms or 1.5 s. The load is 1, 4 or 32 CUBIC or BBR streams, or a UDP flood of 60 Mbit/s.
+Each range covers a sample of those combinations, with one run of 12 to 20 s each. The delay is one-way, in the worse direction, and the goodput excludes all headers.
+
+| Case | Runs | Call's added delay, p99 | Call's loss | Bulk goodput, share of the link |
+|---|---|---|---|---|
+| Upload | 8 | 4.5 to 9.8 ms | 0 | 85% to 88% |
+| Download | 9 | 5.9 to 11.1 ms | 0 | 85% to 88% |
+| No tunnel, and the kernel's HTB priority queue at 96% on the sender | 6 | 3.1 to 3.9 ms | 0 | 90% to 92% |
+| The `capacity` is five times the true rate; from 2 s after the start | 9 | 13 to 20 ms | 0 | 82% to 89% |
+| The rate halves; from 2 s after that | 9 | 12 to 33 ms | 0, once 0.33% | 83% to 87%, in the 3 runs that measured it |
+
+A bad second has a lost voice packet, or a mean round trip above 200 ms.
+
+| Shared bottleneck | Bad seconds | Bottleneck |
+|---|---|---|
+| Eight sites send CUBIC to one branch with a call; buffers of 200 ms and 1.5 s | 0 of 40 in each | 88% goodput |
+| Eight branches, each with a call and two CUBIC streams, on a trunk that shrinks from 60 to 20 Mbit/s; upload and download | 0 of 360 in each | 95% used |

@@ -45,3 +45,13 @@ The guess was that a hub saturates during the event. But the busiest one average
 They had moved for `lower_cost` at most 1.5 s before the event or just after it began, and waited out their dwell time on the degraded trunk.
 Warmup had 501 such moves, against 4 with free CPU time. Presumably a hub's milliseconds of send queue look like a difference between paths.
 Whether the real run's tail had the same cause was not checked.
+
+## Agreement in the second release
+
+`cpu_percent`, simulated and with real processes on 32 shared virtual AMD EPYC cores, in one run of `veltora` each:
+
+| Gateways | Data plane | Mean branch: simulated, real | Mean hub | Busiest hub |
+|---|---|---|---|---|
+| 162 | `none` | 0.56, 0.56 | 2.39, 2.32 | 3.47, 3.80 |
+| 162 | `model` | 0.98, 0.93 | 3.22, 3.24 | 6.05, 6.07 |
+| 608 | `none` | 0.57, 0.46 | 4.29, 4.23 | 8.17, 8.20 |

@@ -90,3 +90,20 @@ Seeds 1 to 500 of `random`, run while the gateway was still being written, found
 | checker | It joined two consecutive faults into one, and counted a binding that a peer handed back as a move | 19, 81, 84 |
 
 A seed reproduces a finding only on the same code, because any change in the packets sent changes every later draw.
+
+## Speed in the second release
+
+On 32 idle virtual AMD EPYC cores, with `go test ./internal/lab/simulator -run '^$' -bench Veltora`. These figures
+are without a data plane; with the model, gateways probe more and a run takes about twice as long.
+
+| Gateways | Times real time, after warmup: median (range) of three runs |
+|---|---|
+| 310 | 16.0 (15.6–16.8) |
+| 3,000 | 3.04 (2.88–3.16) |
+
+One whole run of `split` at 3,000 gateways, 115 s of virtual time and its report, took 56 s and a peak of 6 GB.
+`--window 10ms` is a third faster, and adds a few milliseconds to latencies over several hops. Other work on the same cores
+slows every window, so lower `--workers` on a busy machine.
+
+In one run of `veltora` with 29,910 gateways, on 14 shared AMD EPYC cores, the rate was 0.09 times real time, with 17 GB of live memory and a peak of 42 GB.
+`GOMEMLIMIT` lowers the peak.

@@ -101,5 +101,26 @@ The two new mutants, and the two that changed with the confirmation of a restart
 - **P5 at a site that missed a close (seed 198).** A flow left hub-r2 in a partition, and returned when its second site had failed. The source crashed
   before it reported that move, so the rule judged hub-r2's obsolete path. It now judges the path that the source was on.
 
-Not changed: `service_affinity` counts any return of a site that lasts a round trip, although no probe rate sees every one, and `failover` counts alternatives with
-a round trip of up to 3 s, although a move needs two round trips. The promises have no such floor, and one taken from the gateway's timers would check nothing.
+## Second pass: the exemptions that were left
+
+The promises now name the few cases that no gateway can decide, and `c7f1432` removed the other exemptions from both checkers.
+
+| Rule | Before | Now |
+|---|---|---|
+| Restoration | Escaped P2, P3 and P4 | A decision, unless the peer was using its paths |
+| Move | P3 skipped its first path; P4 and P5 accepted the time of the decision | Every added path, when the owner reports it |
+| P5 | A queue that rose 1.1 s within 100 ms, or a dropped path, excused a move. The audit accepted any failure since the peer's last change | Only a true gap of 1.1 s, on a path that the flow has, in the last 3 s |
+| `failover` | Any pause restarted the count; a tunnel into a NAT had to be open; every earlier policy had to permit the path | Pauses up to 1 s are subtracted; only two NATs excuse; the owner's version decides |
+| P6 after a restart | No limit behind a NAT | 2 s |
+| Final configuration | Counted running replicas, so seed 414 looked like a lost edit | Counts connected ones. A random run heals 31 s before its last edit |
+
+On the gateway of that commit, the first rule failed 21 of the first 40 random seeds: a gateway with a lost disk restored flows on an unprobed default path.
+
+**Two sentences of P5 overlap.** A return to an earlier path after a crash is a change, but a restoration on the peer's paths is none. Both apply if only the
+owner had made the last move. With a lost disk P2 permits nothing but the peer's paths, so the second sentence wins. With an intact disk the first does.
+
+Wrong guesses, each found by a false violation:
+
+- **Every change to the default path needs 10 s of silence.** Only an unchecked one does. P4 does not forbid one that has answered.
+- **A preferred default path counts up to a round trip of 2.5 s** (seed 2024). Then every dead one would delay a new flow by 2.5 s, and P3 lets it wait one round trip.
+- **A NAT that passed a packet 10 s ago is open** (seeds 47, 2075, 2076). It is, but a sender that has restarted no longer knows where.

@@ -21,12 +21,14 @@ contents:
   - {src: packaging/pathmesh.service, dst: /usr/lib/systemd/system/pathmesh.service}
   - {src: packaging/pathmesh-guard.service, dst: /usr/lib/systemd/system/pathmesh-guard.service}
   - {src: ../pathmesh-guard.service, dst: /usr/lib/systemd/system/multi-user.target.wants/pathmesh-guard.service, type: symlink}
+  - {src: ../pathmesh-guard.service, dst: /usr/lib/systemd/system/nftables.service.wants/pathmesh-guard.service, type: symlink}
   - {src: packaging/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/pathmesh.conf}
+  - {src: packaging/nftables.conf, dst: /usr/lib/systemd/system/nftables.service.d/pathmesh.conf}
   - {dst: /etc/pathmesh, type: dir}
-  - {src: "${COMPLETION_DIRECTORY}/bash", dst: /usr/share/bash-completion/completions/pathmesh, expand: true}
-  - {src: "${COMPLETION_DIRECTORY}/zsh", dst: /usr/share/zsh/vendor-completions/_pathmesh, expand: true}
-  - {src: "${COMPLETION_DIRECTORY}/fish", dst: /usr/share/fish/vendor_completions.d/pathmesh.fish, expand: true}
-  - {src: docs, dst: /usr/share/doc/pathmesh/docs, type: tree}
+  - {src: "${STAGING_DIRECTORY}/bash", dst: /usr/share/bash-completion/completions/pathmesh, expand: true}
+  - {src: "${STAGING_DIRECTORY}/zsh", dst: /usr/share/zsh/vendor-completions/_pathmesh, expand: true}
+  - {src: "${STAGING_DIRECTORY}/fish", dst: /usr/share/fish/vendor_completions.d/pathmesh.fish, expand: true}
+  - {src: "${STAGING_DIRECTORY}/doc", dst: /usr/share/doc/pathmesh, type: tree, expand: true}
   - {src: packaging/gateway.yaml, dst: /usr/share/doc/pathmesh/examples/gateway.yaml}
   - {src: packaging/alerts.yaml, dst: /usr/share/doc/pathmesh/examples/alerts.yaml}
 scripts:

@@ -6,13 +6,15 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/report"
 )
 
+const lateHostsFlag = "allow-late-hosts"
+
 func newCheckCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Judge the stored history of a run again",
 		Long: `Judge the history in DIR/history/ again, and replace the report in DIR.
 
-The exit code is 0 only if the run was valid and no promise was violated.`,
+The exit code is 0 only if the run was valid and conclusive, and no promise was violated.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			result, err := report.Regenerate(arguments[0])
@@ -22,7 +24,21 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 			if err := result.WriteSummary(command.OutOrStdout()); err != nil {
 				return err
 			}
-			return result.Err()
+			return checkReport(command, result)
 		},
 	}
+	addLateHostsFlag(command)
+	return command
+}
+
+func addLateHostsFlag(command *cobra.Command) {
+	command.Flags().Bool(lateHostsFlag, false, "exit with 0 if the run is conclusive and has no violation, even if it is not valid")
+}
+
+// checkReport returns why command, which need not have lateHostsFlag, fails for result.
+func checkReport(command *cobra.Command, result *report.Report) error {
+	if allowsLateHosts, err := command.Flags().GetBool(lateHostsFlag); err == nil && allowsLateHosts {
+		return result.CheckPromises()
+	}
+	return result.Err()
 }

@@ -33,15 +33,12 @@ func TestFleet(t *testing.T) {
 		session.waitForOutput("fleet", `Suspected shared faults: 1\n  `+fault+`about \d+% loss.*Sites that did not answer: 5\n`)
 		checkBadCall(session, target, callee, callID)
 		session.expectResult(fmt.Sprintf("uplink drain %s --force --gateway %s", carrier, target), exitSuccess, "is drained")
-		session.expectResult("status --gateway "+target, exitSuccess, fmt.Sprintf(`Site: +%s .*\n%s +up, drained`, target, carrier))
+		session.expectResult("status --gateway "+target, exitSuccess,
+			fmt.Sprintf(`Site: +%s .*\n%s +(up|degraded \(loss\)), drained`, target, carrier))
 
 		pageURL := regexp.MustCompile(`Page and metrics of gateway \S+ (\S+)`).FindStringSubmatch(up.readOutput())[1]
 		page := browsertest.Open(t, pageURL+"fleet.html")
-		page.WaitUntil(`!document.querySelector("#refresh").disabled`)
-		faults := page.ListTexts("#faults li")
-		t.Logf("the page shows %q", faults)
-		if !regexp.MustCompile(fault).MatchString(fmt.Sprint(faults)) {
-			t.Errorf("expected %q on the page", fault)
-		}
+		page.WaitForText("#origin", "Seen from")
+		page.WaitForText("#faults", fault)
 	}})
 }

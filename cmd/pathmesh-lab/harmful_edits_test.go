@@ -56,6 +56,7 @@ func TestHarmfulEdits(t *testing.T) {
 			check{"revert", checkRevert},
 			check{"operator-key", checkOnlyOperatorKey},
 		),
+		"import": runChecks(check{"rollback", checkRollbackOfLargeImport}),
 		"timers": runChecks(check{"confirmation", checkConfirmation}, check{"expiry", checkExpiryAcrossRestart}),
 	})
 }
@@ -79,7 +80,7 @@ func checkReplicaEndpoints(s operatorSession) {
 		sites += fmt.Sprintf("dc-%s,,,mpls,1Gbit,127.0.9.%d:9\n,,,isp,1Gbit,127.0.8.%[2]d:9\n", region, index+1)
 	}
 	s.writeFile("replicas.csv", sites)
-	s.expectRefusal("site import --update replicas.csv", "replicas dc-east, dc-west, dc-north, dc-south, dc-center would lose an endpoint")
+	s.expectRefusal("site import --update replicas.csv", "replicas dc-east, dc-west, dc-north, dc-south, dc-center at once")
 }
 
 func checkDefaultRoute(s operatorSession) {
@@ -162,19 +163,38 @@ func checkSelfSignedEdit(s operatorSession) {
 }
 
 func checkInventoryRollback(s operatorSession) {
-	version := s.commitEdit("site set east-2 prefixes=10.3.0.0/24")
-	s.commitEdit("site set east-2 prefixes=10.4.0.0/24 --unset uplinks.isp")
-	s.expectResult("policy rollback "+version, exitSuccess, "10.4.0.0/24 -> 10.3.0.0/24.*acknowledged")
+	version := s.commitEdit("site set east-2 prefixes=10.3.0.0/24 --allow removed-prefixes")
+	s.commitEdit("site set east-2 prefixes=10.4.0.0/24 --unset uplinks.isp --allow removed-prefixes")
+	s.expectResult("policy rollback --allow removed-prefixes "+version, exitSuccess, "10.4.0.0/24 -> 10.3.0.0/24.*acknowledged")
 	s.expectResult("site get east-2", exitSuccess, `prefixes: \[10.3.0.0/24\].*carrier: isp`)
 	s.expectResult("policy history -n 2", exitSuccess, `rollback to version.*10.3.0.0/24 -> 10.4.0.0/24.*capacity: 50Mbit -> \(unset\)`)
 }
 
+func checkRollbackOfLargeImport(s operatorSession) {
+	sites := []byte("site,region,public_key,prefixes,uplink,carrier,capacity,nat,metered\n")
+	for index := range 3000 {
+		sites = fmt.Appendf(sites, "depot-%d,east,%v,10.%d.%d.0/24,mpls,mpls,10Mbit,yes,\n,,,,isp,isp,50Mbit,yes,\n,,,,lte,isp,20Mbit,yes,yes\n",
+			index, config.GeneratePrivateKey().Public(), 100+index/256, index%256)
+	}
+	s.writeFile("depots.csv", string(sites))
+	initialSites := s.expectResult("site list", exitSuccess, "")
+	s.commitEdit("site import depots.csv")
+	const rollback = "policy rollback 1 --allow stranded-sites,removed-prefixes"
+	s.expectResult("policy rollback 1", exitRefused, "--allow removed-prefixes,stranded-sites")
+	s.expectResult(rollback+" --if-version 2", exitRefused, "the current version is")
+	s.commitEdit(rollback)
+	s.selectSite("west-1").waitForOutput("site list", "^"+regexp.QuoteMeta(initialSites)+"$")
+	// The history has the old values of every site, and later rollbacks must read them.
+	s.commitEdit("policy set payment priority=1")
+	s.expectResult("policy rollback 1", exitSuccess, "^~ policy payment\n    priority: 1 -> 0\nacknowledged")
+}
+
 func checkRevert(s operatorSession) {
 	version := s.commitEdit("service set payments sites=dc-north prefixes=10.200.0.0/24")
-	s.commitEdit("service set payments prefixes=10.201.0.0/24")
+	s.commitEdit("service set payments prefixes=10.201.0.0/24 --allow removed-prefixes")
 	s.expectResult("edit revert "+version, exitSuccess, `sites: dc-north -> dc-north,dc-south\nnot restored: .* prefixes was changed`)
 	s.expectResult("service list", exitSuccess, "dc-north,dc-south +10.201.0.0/24")
-	s.expectResult("edit revert "+s.commitEdit("site revoke west-1"), exitRefused, "never restores a key")
+	s.expectResult("edit revert "+s.commitEdit("site revoke west-1 --allow removed-prefixes"), exitRefused, "never restores a key")
 }
 
 func checkOnlyOperatorKey(s operatorSession) {
@@ -203,8 +223,8 @@ func checkConfirmation(s operatorSession) {
 func checkExpiryAcrossRestart(s operatorSession) {
 	const timeout = 8 * time.Second
 	startTime := time.Now()
-	version := s.commitEdit(fmt.Sprint("site set east-2 prefixes=10.5.0.0/24 uplinks.mpls.capacity=1Mbit --confirm-within ", timeout))
-	s.commitEdit("site set east-2 prefixes=10.6.0.0/24")
+	version := s.commitEdit(fmt.Sprint("site set east-2 prefixes=10.5.0.0/24 uplinks.mpls.capacity=1Mbit --allow all --confirm-within ", timeout))
+	s.commitEdit("site set east-2 prefixes=10.6.0.0/24 --allow removed-prefixes")
 	s.injectFault("kill --sites role=replica --for 1s")
 	s.waitForOutput("site get east-2", `prefixes: \[10.6.0.0/24\].*carrier: mpls[\s,]+capacity: 50Mbit`)
 	if elapsed := time.Since(startTime); elapsed < timeout {

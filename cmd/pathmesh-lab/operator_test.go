@@ -149,7 +149,7 @@ func checkSiteEdits(s operatorSession) {
 	s.expectResult("site revoke depot-1", exitRefused, `service "archive" requires at least one site`)
 	s.expectResult("service set archive sites=depot-1,depot-2", exitSuccess, "")
 	s.expectResult("site revoke dc-east", exitRefused, "a replica cannot be revoked")
-	s.expectResult("site revoke depot-1 east-2", exitSuccess, "")
+	s.expectResult("site revoke depot-1 east-2 --allow removed-prefixes", exitSuccess, "")
 	s.expectResult("service list", exitSuccess, "archive +depot-2 ")
 	s.expectResult("service delete archive", exitSuccess, "- service archive")
 	s.expectResult("site list", exitSuccess, `dc-east +east +replica,relay.*east-1 [^\n]*\nwest-1 [^\n]*\ndepot-2 `)

@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/hosts/hoststest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 const processScenario = "testdata/processes.yaml"
@@ -73,18 +74,25 @@ func TestGatewayProcesses(t *testing.T) {
 var gatewayBinary = flag.String("gateway-binary", "",
 	"run the process tests against this `file`, such as an earlier release, instead of a new build")
 
+func buildGateway(t *testing.T) string {
+	if *gatewayBinary != "" {
+		return *gatewayBinary
+	}
+	return buildProgram(t, "../pathmesh")
+}
+
+func buildProgram(t *testing.T, directory string) string {
+	slowtest.SkipIfShort(t)
+	binary := filepath.Join(t.TempDir(), filepath.Base(directory))
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, directory).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", directory, err, output)
+	}
+	return binary
+}
+
 // runProcessTests builds the gateway binary and runs tests in parallel.
 func runProcessTests(t *testing.T, tests map[string]func(t *testing.T, binary string)) {
-	if testing.Short() {
-		t.Skip("runs gateway processes in real time")
-	}
-	binary := *gatewayBinary
-	if binary == "" {
-		binary = filepath.Join(t.TempDir(), "pathmesh")
-		if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../pathmesh").CombinedOutput(); err != nil {
-			t.Fatalf("build the gateway: %v\n%s", err, output)
-		}
-	}
+	binary := buildGateway(t)
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -186,6 +194,9 @@ func checkProcessRun(t *testing.T, outputDirectory string, runErr error) history
 		"flow load on a trunk": slices.ContainsFunc(record.Links, func(sample history.LinkSample) bool { return sample.Load > 5e6 }),
 		"a flow after restart": slices.ContainsFunc(west1.FlowEvents, func(event history.FlowEvent) bool {
 			return event.Kind == history.FlowPlaced && event.Time > 5*time.Second
+		}),
+		"a hub's load": slices.ContainsFunc(record.Site(1).Usage, func(sample history.UsageSample) bool {
+			return *gatewayBinary != "" || sample.Received != nil && slices.Max(sample.Received.Counts[:]) > 0 && sample.Received.UrgentCount > 0
 		}),
 		"pause and resume": len(east2.ProcessChanges) == 2,
 		"memory usage":     slices.ContainsFunc(east2.Usage, func(sample history.UsageSample) bool { return sample.MemoryBytes > 1<<20 }),

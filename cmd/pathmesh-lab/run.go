@@ -32,7 +32,7 @@ func newRunCommand() *cobra.Command {
 		Long: `Play a scenario, check the promises and write DIR/report.json, DIR/report.html and DIR/history/.
 
 SCENARIO is a file or the name of a built-in scenario; "pathmesh-lab scenario" lists those.
-The exit code is 0 only if the run was valid and no promise was violated.`,
+The exit code is 0 only if the run was valid and conclusive, and no promise was violated.`,
 		Example: `  pathmesh-lab run uplink-failure --scale 0.1 --output out
   pathmesh-lab run herd --simulate --strategy conventional --output out`,
 		Args: cobra.ExactArgs(1),
@@ -48,7 +48,9 @@ The exit code is 0 only if the run was valid and no promise was violated.`,
 	command.Flags().TextVar(&flags.dataPlane, "data-plane", history.DataPlaneModel,
 		"the `source` of data packet counts: model draws them from the links, packets sends real ones through the forwarder (as root), and "+
 			"none leaves the gateways with probes alone")
+	addLateHostsFlag(command)
 	command.MarkFlagsMutuallyExclusive("simulate", "hosts")
+	command.MarkFlagsMutuallyExclusive("simulate", "upgrade-from")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runScenario(command, arguments[0]) })
 	}
@@ -99,5 +101,5 @@ func playAndReport(command *cobra.Command, outputDirectory string, play func() (
 	if err == nil && outputDirectory != "" {
 		_, err = fmt.Fprintln(command.OutOrStdout(), "Report:", filepath.Join(outputDirectory, report.HTMLFileName))
 	}
-	return errors.Join(err, result.Err())
+	return errors.Join(err, checkReport(command, result))
 }

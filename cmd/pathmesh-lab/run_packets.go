@@ -22,7 +22,8 @@ func (f *runFlags) loadPacketScenario(command *cobra.Command, nameOrPath string)
 	if err != nil {
 		return nil, err
 	}
-	if scale := packets.SelectScale(s); scale != 1 && !command.Flags().Changed("scale") {
+	coreCount := runtime.GOMAXPROCS(0)
+	if scale := packets.SelectScale(s, coreCount); scale != 1 && !command.Flags().Changed("scale") {
 		fullSiteCount := len(s.Topology.Sites)
 		f.scenario.scale = scale
 		if s, err = f.scenario.loadScenario(nameOrPath); err != nil {
@@ -33,12 +34,11 @@ func (f *runFlags) loadPacketScenario(command *cobra.Command, nameOrPath string)
 	if command.Flags().Changed("rate-scale") {
 		return s, nil
 	}
-	coreCount := runtime.GOMAXPROCS(0)
 	rateScale, packetRate, err := packets.SelectRateScale(s, float64(coreCount*packets.MaxPacketRatePerCore))
 	if err != nil || rateScale == 1 {
 		return s, err
 	}
-	command.PrintErrf("using --rate-scale %v: at these capacities and flow rates, the flows send up to %.0f packets/s on %d cores\n",
+	command.PrintErrf("using --rate-scale %v: at these capacities and flow rates, the sites send up to %.0f packets/s on %d cores\n",
 		rateScale, packetRate, coreCount)
 	return s.ScaleRates(rateScale)
 }

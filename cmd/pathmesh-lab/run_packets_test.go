@@ -36,12 +36,17 @@ func testRunWithPackets(t *testing.T, binary string) {
 	}
 	slowLink, _ := underlay.NewNetwork(record.Scenario.Topology).UplinkLinks(scenario.UplinkID{Site: slowSite})
 	for description, isRecorded := range map[string]bool{
-		"TCP replies": hasRepliesAfterFaults(slowSite),
+		"TCP replies": slices.ContainsFunc(record.Site(slowSite).Endpoints, func(sample history.EndpointSample) bool {
+			return sample.Time >= 7*time.Second && sample.Reverse.ReceivedBytes > 0 && sample.Reverse.ReceivedPackets == 0
+		}),
 		"UDP replies after failover and NAT rebind": hasRepliesAfterFaults(reboundSite),
 		"UDP replies after a pause":                 hasRepliesAfterFaults(pausedSite),
 		"UDP replies after a restart":               hasRepliesAfterFaults(restartedSite),
 		"load of TCP near the uplink's capacity": slices.ContainsFunc(record.Links, func(sample history.LinkSample) bool {
 			return sample.Link == slowLink && sample.Load > 1.5e6
+		}),
+		"packets in the priority queue": slices.ContainsFunc(record.Links, func(sample history.LinkSample) bool {
+			return sample.Link == slowLink && sample.ExpeditedDelay > 0
 		}),
 	} {
 		if !isRecorded {
@@ -51,6 +56,11 @@ func testRunWithPackets(t *testing.T, binary string) {
 	result, err := report.Load(outputDirectory)
 	if err != nil || result.Endpoints == nil {
 		t.Fatalf("the report has no endpoints; error %v", err)
+	}
+	// No fault affects the transactions, whose two round trips take 20 ms each.
+	if measured := result.Transactions; measured == nil || measured.CompletionMs.P50 < 36 || measured.CompletionMs.P50 >= 3000 ||
+		result.Valid && (measured.TimeoutCount > 0 || measured.CompletionMs.P50 > 100) {
+		t.Errorf("transactions %+v, expected no timeout and a median of 36 to 100 ms", measured)
 	}
 	// The trunk failure loses some packets, and the paths have round trips of 10 to 45 ms.
 	if measured := result.Endpoints.Critical; result.Valid &&

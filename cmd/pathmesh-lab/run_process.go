@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log"
 	"path/filepath"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +36,9 @@ func addProcessFlags(command *cobra.Command) *processFlags {
 	addLauncherFlags(command, &flags.gateways)
 	command.Flags().StringVar(&flags.gateways.Directory, "directory", "",
 		"keep the gateways' files in this `directory` (default: a temporary one)")
-	command.Flags().StringVar(&flags.hostsPath, "hosts", "", "run on the machines in this `file`, one HOST or HOST:PORT per line")
+	command.Flags().StringVar(&flags.gateways.PreviousBinary, "upgrade-from", "",
+		"run each gateway with this `executable` of the previous release until an event restarts it")
+	command.Flags().StringVar(&flags.hostsPath, "hosts", "", "run on the machines in this `file`, one HOST[:PORT] [cores=COUNT] per line")
 	command.Flags().IntVar(&flags.hostIndex, "host-index", 0, "this machine's `index` in the --hosts file, from 0; host 0 writes the report")
 	command.MarkFlagsRequiredTogether("hosts", "host-index")
 	return flags
@@ -64,7 +65,7 @@ func (f *runFlags) runProcesses(command *cobra.Command, s *scenario.Scenario) (_
 			return nil, err
 		}
 	}
-	if warning := describeExcessScale(s, max(len(options.Hosts), 1)*runtime.GOMAXPROCS(0)); warning != "" {
+	if warning := describeExcessScale(s, options.CountCores()); warning != "" {
 		options.Logf("warning: %s", warning)
 	}
 	return playOnProcesses(command.Context(), s, options)

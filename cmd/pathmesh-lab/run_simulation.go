@@ -16,11 +16,17 @@ import (
 // simulationProgressInterval is the minimum wall time between two progress lines.
 const simulationProgressInterval = 5 * time.Second
 
+const (
+	cpuSpeedUsage = "the speed of the gateways' cores, as a `factor` of a virtual AMD EPYC core; 100 makes computation free"
+	hubLoadUsage  = "slow the named sites' cores, so that they are as busy as in a mesh of this gateway `count`"
+)
+
 // simulationFlags are the flags of the run command that apply only with --simulate.
 type simulationFlags struct {
 	window       time.Duration
 	workerCount  int
 	cpuSpeed     float64
+	hubLoad      int
 	eventLogPath string
 }
 
@@ -33,7 +39,8 @@ func addSimulationFlags(command *cobra.Command) *simulationFlags {
 	command.Flags().IntVar(&flags.workerCount, "workers", 0,
 		"with --simulate: the thread `count`, which does not affect the result (default: by cores and sites)")
 	command.Flags().Float64Var(&flags.cpuSpeed, "cpu-speed", defaultSimulationFlags.cpuSpeed,
-		"with --simulate: the speed of the gateways' cores, as a `factor` of a virtual AMD EPYC core")
+		"with --simulate: "+cpuSpeedUsage)
+	command.Flags().IntVar(&flags.hubLoad, "hub-load", 0, "with --simulate: "+hubLoadUsage)
 	command.Flags().StringVar(&flags.eventLogPath, "event-log", "", "with --simulate: write every gateway's events to this `file`")
 	return flags
 }
@@ -49,6 +56,7 @@ func (f *runFlags) runSimulation(command *cobra.Command, s *scenario.Scenario) (
 		DataPlane:         f.dataPlane,
 		Window:            f.simulation.window,
 		CPUSpeed:          f.simulation.cpuSpeed,
+		HubLoad:           f.simulation.hubLoad,
 		WorkerCount:       f.simulation.workerCount,
 		OnProgress: func(now time.Duration) {
 			if time.Since(progressTime) >= simulationProgressInterval || s.EndTime()-now < time.Second {

@@ -19,6 +19,8 @@ type scenarioFlags struct {
 	rateScale float64
 	seed      uint64
 	warmup    time.Duration
+
+	transactionRate float64
 }
 
 func addScenarioFlags(command *cobra.Command) *scenarioFlags {
@@ -27,6 +29,8 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 		"multiply branch counts, trunk capacities and named sites' uplink capacities by this `factor`")
 	command.Flags().Float64Var(&flags.rateScale, "rate-scale", 1,
 		"multiply all capacities and flow rates by this `factor`, which preserves utilizations")
+	command.Flags().Float64Var(&flags.transactionRate, "transactions", 0,
+		"add this `rate` of short TCP transactions, per second and source, beside the first critical traffic class")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().DurationVar(&flags.warmup, "warmup", 0, "replace the `duration` of the scenario's warmup")
 	command.ValidArgsFunction = cobra.FixedCompletions(scenario.ListBuiltinNames(), cobra.ShellCompDirectiveDefault)
@@ -46,6 +50,11 @@ func (f *scenarioFlags) loadScenario(nameOrPath string) (*scenario.Scenario, err
 		options.Warmup = new(units.Duration(f.warmup))
 	}
 	s, err := scenario.Load(nameOrPath, options)
+	if err == nil && f.transactionRate != 0 {
+		if s, err = s.AddTransactions(f.transactionRate); err != nil {
+			return nil, fmt.Errorf("--transactions %v: %w", f.transactionRate, err)
+		}
+	}
 	if err != nil || f.rateScale == 1 {
 		return s, err
 	}

@@ -17,6 +17,9 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/suite/family"
 )
 
+// defaultSuiteHubLoad is the size for which the promises hold. At full speed, the hubs of a small mesh hide every overload.
+const defaultSuiteHubLoad = 3000
+
 const (
 	defaultSuiteSeedCount    = 16
 	defaultSuiteGatewayCount = 200
@@ -57,6 +60,8 @@ The exit code is 0 only if no run failed or violated a promise, and --max-ratio 
 	command.Flags().IntVar(&flags.options.CoreCount, "parallel", runtime.GOMAXPROCS(0), "the `count` of cores to use")
 	command.Flags().StringVar((*string)(&flags.options.Simulation.DataPlane), "data-plane", string(history.DataPlaneModel),
 		"the `kind` of data plane: model or none")
+	command.Flags().Float64Var(&flags.options.Simulation.CPUSpeed, "cpu-speed", 1, cpuSpeedUsage)
+	command.Flags().IntVar(&flags.options.Simulation.HubLoad, "hub-load", defaultSuiteHubLoad, hubLoadUsage+"; 0 leaves them at full speed")
 	command.Flags().TextVar(&flags.options.Shard, "shard", suite.WholePlan, "run only the part `INDEX/COUNT`, with INDEX from 0")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.profiles.runProfiled(func() error { return flags.runSuite(command) })

@@ -1,93 +1,199 @@
 package main
 
 import (
-	"cmp"
-	"crypto/rand"
-	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"sync"
+	"flag"
+	"fmt"
+	"math"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
-
-	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
-	"pathmesh.example/pathmesh/client"
-	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/replication/store"
-	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/clock"
-	"pathmesh.example/pathmesh/internal/sys/udp"
-	"pathmesh.example/pathmesh/internal/wire"
+)
+
+var (
+	hubPeerCount = flag.Int("hub.peers", 3000, "the `count` of the hub's peers")
+	hubCoreCount = flag.Int("hub.cores", 4, "the `count` of CPUs that the hub has to itself; the peers use the others")
+	hubProgram   = flag.String("hub.program", "/proc/self/exe", "the hub's pathmesh `executable`")
 )
 
 const (
-	hubSite      = 1
-	hubPort      = 27470
-	hubPeerCount = 3000
-	shardCount   = 16
-	// startInterval separates the starts of the peers, whose handshakes would otherwise overload the shards.
-	startInterval = 2 * time.Millisecond
+	phaseDuration    = 10 * time.Second
+	pauseDuration    = 2 * time.Second
+	capacityDuration = 3 * time.Second
+	// starvationPeriod is short enough that only the backlog, and no single stop, makes an answer late.
+	starvationPeriod = 10 * time.Millisecond
+	// The mesh is normal once it has been so for normalDuration. A phase waits at most recoveryTimeout for that.
+	normalDuration  = 2 * time.Second
+	recoveryTimeout = 20 * time.Second
+	// maxNormalLoad is the highest multiple of their steady packet rate that the peers of a normal mesh send.
+	maxNormalLoad = 1.25
 )
 
-// BenchmarkHub measures one gateway process with 3,000 peers, each of which has a critical flow to it.
-// The peers are routing cores in the benchmark's process. One iteration is one second.
+// hubBenchmark is a hub and its peers, which all phases share.
+type hubBenchmark struct {
+	hub   *hubProcess
+	peers *peerSet
+	// steadyRate is the packets a second that the peers send to the hub, and steadyUtilization the share of its CPUs that those take.
+	steadyRate, steadyUtilization float64
+	capacity                      float64 // in answers a second; 0 until it is measured
+}
+
+// BenchmarkHub measures one gateway process, to which each of its peers has a critical flow. The peers are routing cores
+// in the benchmark's process. Each sub-benchmark is one disturbance; docs/lab/hub-benchmark.md defines the metrics.
 func BenchmarkHub(b *testing.B) {
-	directory := b.TempDir()
-	requireNoError(b, cmp.Or(
-		config.WriteGenesisFile(filepath.Join(directory, "genesis.bin"), startBranches(b)),
-		config.WriteKeyFile(filepath.Join(directory, "site.key"), configtest.SiteKey(hubSite)),
-		os.WriteFile(filepath.Join(directory, "gateway.yaml"), []byte("{data_directory: data, runtime_directory: run, http_listen: off}"), 0o600),
-	))
-	hubClient := client.New(filepath.Join(directory, "run", "api.sock"))
-	readTotals := func() (reachablePeerCount uint32, packetCount uint64) {
-		status, _ := hubClient.Status.GetStatus(b.Context(), &pathmeshv1.GetStatusRequest{}) // nil while the hub starts
-		for _, uplink := range status.GetUplinks() {
-			packetCount += uplink.Sent.Packets + uplink.Received.Packets
-		}
-		return status.GetReachablePeerCount(), packetCount
+	hubCPUs := reserveCPUs(b, *hubCoreCount)
+	h := &hubBenchmark{peers: newPeerSet(b, *hubPeerCount), steadyRate: math.Inf(1)}
+	h.hub = newHubProcess(b, h.peers.genesis, hubCPUs)
+	h.hub.start(b)
+	h.peers.start(b)
+	if math.IsInf(h.waitUntilNormal(clock.Read().Add(time.Duration(*hubPeerCount)*startInterval)), 1) {
+		b.Logf("the mesh was not normal %v after its last peer started", recoveryTimeout)
 	}
-	startHub := func() *exec.Cmd {
-		hub := exec.CommandContext(b.Context(), "/proc/self/exe", "run", "--config", filepath.Join(directory, "gateway.yaml"))
-		hub.Args[0] = "pathmesh"
-		requireNoError(b, hub.Start())
-		b.Cleanup(func() { _ = hub.Wait() })
-		daemontest.WaitUntil(b, "the hub reaches every peer", func() bool {
-			reachablePeerCount, _ := readTotals()
-			return reachablePeerCount == hubPeerCount
+	time.Sleep(mesh.MaxMeasurementAge - normalDuration) // fills the measurement windows
+	startTime, initialUsage := clock.Read(), h.hub.readUsage(b)
+	time.Sleep(normalDuration)
+	h.steadyUtilization, _, _ = h.hub.readUsage(b).subtract(initialUsage)
+	h.steadyRate = h.peers.sumSamples(startTime, clock.Read()).getOfferedRate()
+
+	// The last two phases move flows, which would move back during a later one.
+	for _, phase := range []struct {
+		name string
+		// disturb returns when the disturbance has ended.
+		disturb func(b *testing.B)
+	}{
+		{"steady", func(*testing.B) {}}, {"pause", h.pauseHub}, {"restart", h.restartHub}, {"starvation", h.starveHub},
+		{"capacity", h.measureCapacity}, {"flood", h.floodHub}, {"trunk-failure", h.failTrunk}, {"relaying", h.startRelaying},
+	} {
+		b.Run(fmt.Sprintf("peers=%d/cores=%d/%s", *hubPeerCount, len(hubCPUs), phase.name), func(b *testing.B) {
+			duration := phaseDuration
+			if phase.name == "capacity" {
+				duration = capacityDuration
+			} else if phase.name == "flood" && h.capacity == 0 {
+				h.measureCapacity(b)
+				h.waitUntilNormal(clock.Read())
+			}
+			for b.Loop() {
+				h.runPhase(b, duration, phase.disturb)
+			}
 		})
-		return hub
 	}
+}
 
-	hub := startHub()
-	time.Sleep(mesh.MaxMeasurementAge) // fills the measurement windows
-	process, err := procfs.NewProc(hub.Process.Pid)
-	requireNoError(b, err)
-	_, initialPacketCount := readTotals()
-	initialUsage, initialErr := process.Stat()
-	for b.Loop() {
-		time.Sleep(time.Second)
+// runPhase reports on the duration from the start of a disturbance, and on the recovery from its end.
+func (h *hubBenchmark) runPhase(b *testing.B, duration time.Duration, disturb func(b *testing.B)) {
+	startTime := waitForNextSample()
+	endTime, initialUsage := startTime.Add(duration), h.hub.readUsage(b)
+	disturb(b)
+	repairTime := clock.Read()
+	time.Sleep(endTime.Sub(repairTime))
+	usage := h.hub.readUsage(b)
+	b.ReportMetric(h.waitUntilNormal(repairTime), "normal-s")
+
+	meanUtilization, maxUtilization, dropCount := usage.subtract(initialUsage)
+	b.ReportMetric(100*meanUtilization, "cpu-%/core")
+	b.ReportMetric(100*maxUtilization, "busiest-core-%")
+	b.ReportMetric(float64(dropCount), "drops")
+	b.ReportMetric(float64(h.hub.readMemory(b))/1e6, "PSS-MB")
+	sum := h.peers.sumSamples(startTime, endTime)
+	b.ReportMetric(float64(sum.inboundCount)/duration.Seconds(), "in/s")
+	b.ReportMetric(float64(sum.outboundCount)/duration.Seconds(), "out/s")
+	b.ReportMetric(float64(sum.requestCount)/duration.Seconds(), "requests/s")
+	b.ReportMetric(float64(sum.countAnswers(maxLatenessBucket))/duration.Seconds(), "answers/s")
+	b.ReportMetric(1000*sum.computeLateness(0.99), "p99-ms")
+	b.ReportMetric(100*sum.getLateFraction(), "late-%")
+	b.ReportMetric(sum.getOfferedRate()/float64(*hubPeerCount), "sent/peer/s")
+	b.ReportMetric(float64(sum.maxLag.Milliseconds()), "peer-lag-ms")
+	var peakRate, backlog float64
+	for start := startTime; start.Add(time.Second) <= endTime; start = start.Add(sampleInterval) {
+		peakRate = max(peakRate, h.peers.sumSamples(start, start.Add(time.Second)).getOfferedRate())
+		backlog = max(backlog, h.peers.sumSamples(start, start.Add(sampleInterval)).computeBacklog())
 	}
-	usage, usageErr := process.Stat()
-	_, packetCount := readTotals()
-	memory, memoryErr := process.ProcSMapsRollup()
-	requireNoError(b, cmp.Or(initialErr, usageErr, memoryErr, hub.Process.Kill()))
-	b.ReportMetric(100*(usage.CPUTime()-initialUsage.CPUTime())/b.Elapsed().Seconds(), "cpu-%")
-	b.ReportMetric(float64(packetCount-initialPacketCount)/b.Elapsed().Seconds(), "packets/s")
-	b.ReportMetric(float64(memory.Pss)/1e6, "PSS-MB")
-	b.ReportMetric(float64(usage.NumThreads), "threads")
+	b.ReportMetric(1000*backlog, "backlog-ms")
+	b.ReportMetric(peakRate/float64(*hubPeerCount), "peak-sent/peer/s")
+	sum = h.peers.sumSamples(startTime, clock.Read())
+	b.ReportMetric(float64(sum.moveCount), "moves")
+	b.ReportMetric(float64(sum.failoverCount), "failovers")
+	b.ReportMetric(max(sum.lastMoveTime.Sub(startTime), 0).Seconds(), "last-move-s")
+	b.ReportMetric(0, "ns/op")
+}
 
-	_ = hub.Wait()
-	restartTime := time.Now()
-	startHub()
-	b.ReportMetric(time.Since(restartTime).Seconds(), "restart-s")
+// waitUntilNormal returns the seconds from repairTime until the mesh became normal, or +Inf after recoveryTimeout.
+func (h *hubBenchmark) waitUntilNormal(repairTime mesh.Time) float64 {
+	for start := repairTime; start.Sub(repairTime) < recoveryTimeout; start = start.Add(sampleInterval) {
+		end := start.Add(normalDuration)
+		time.Sleep(end.Add(sampleInterval).Sub(clock.Read()))
+		// The first second must be normal by itself, or the second would hide the end of a burst.
+		if h.isNormal(h.peers.sumSamples(start, start.Add(time.Second))) && h.isNormal(h.peers.sumSamples(start, end)) {
+			return start.Sub(repairTime).Seconds()
+		}
+	}
+	return math.Inf(1)
+}
+
+func (h *hubBenchmark) isNormal(sum *sample) bool {
+	return sum.unservedCount == 0 && sum.failoverCount == 0 && sum.getLateFraction() <= 0.01 && sum.getOfferedRate() <= maxNormalLoad*h.steadyRate
+}
+
+// pauseHub sends no requests during the pause, because lateness applies to a running hub.
+func (h *hubBenchmark) pauseHub(b *testing.B) {
+	h.peers.setLoad(requestLoad{})
+	h.hub.sendSignal(b, syscall.SIGSTOP)
+	time.Sleep(pauseDuration)
+	h.hub.sendSignal(b, syscall.SIGCONT)
+	h.peers.setLoad(witnessLoad)
+}
+
+func (h *hubBenchmark) restartHub(b *testing.B) {
+	h.peers.updateBranches((*branch).expireSession)
+	h.hub.stop()
+	h.hub.start(b)
+}
+
+// starveHub gives the hub half of the CPU time that it takes in the steady state, so the overload consists of the peers' own messages.
+func (h *hubBenchmark) starveHub(b *testing.B) {
+	startTime, initialUsage := clock.Read(), h.hub.readCPUTime(b)
+	share := h.steadyUtilization * float64(*hubCoreCount) / 2
+	for elapsed := time.Duration(0); elapsed < phaseDuration; elapsed = clock.Read().Sub(startTime) {
+		if excess := time.Duration(float64(h.hub.readCPUTime(b)-initialUsage)/share) - elapsed; excess > 0 {
+			h.hub.sendSignal(b, syscall.SIGSTOP)
+			time.Sleep(min(excess, starvationPeriod))
+			h.hub.sendSignal(b, syscall.SIGCONT)
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (h *hubBenchmark) measureCapacity(*testing.B) {
+	startTime := clock.Read()
+	h.applyLoad(saturatingLoad, capacityDuration)
+	h.capacity = float64(h.peers.sumSamples(startTime, clock.Read()).countAnswers(maxLatenessBucket)) / capacityDuration.Seconds()
+}
+
+// floodHub sends twice the requests that the hub can answer, past the peers' own limits.
+func (h *hubBenchmark) floodHub(*testing.B) {
+	h.applyLoad(requestLoad{rate: 2 * h.capacity, peerCount: math.MaxInt, windowSize: math.MaxInt}, phaseDuration)
+}
+
+func (h *hubBenchmark) applyLoad(load requestLoad, duration time.Duration) {
+	h.peers.setLoad(load)
+	time.Sleep(duration)
+	h.peers.setLoad(witnessLoad)
+}
+
+// failTrunk silently cuts the hub's uplink with the most flows off from all other regions.
+func (h *hubBenchmark) failTrunk(*testing.B) {
+	uplink, region := h.peers.findBusiestUplink(), h.peers.genesis.Site(hubSite).Region
+	h.peers.updateBranches(func(p *branch) { p.failedHubUplinks = p.failedHubUplinks.With(uplink, p.site.Region != region) })
+	time.Sleep(phaseDuration)
+	h.peers.updateBranches(func(p *branch) { p.failedHubUplinks = 0 })
+}
+
+// startRelaying gives every second peer a critical flow to another, which it can reach only through the hub. That load stays.
+func (h *hubBenchmark) startRelaying(*testing.B) {
+	h.steadyRate = math.Inf(1)
+	h.peers.updateBranches((*branch).startRelayedFlow)
 }
 
 func requireNoError(b *testing.B, err error) {
@@ -95,118 +201,4 @@ func requireNoError(b *testing.B, err error) {
 	if err != nil {
 		b.Fatal(err)
 	}
-}
-
-// startBranches runs every site but the hub until the benchmark ends. Uplink U of site S has the address 127.(64+U).(S/256).(S%256).
-func startBranches(b *testing.B) *config.Config {
-	var shards [shardCount]branchShard
-	for index := range shards {
-		options := udp.Options{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), Interface: "lo", BufferSize: 32 << 20, Timestamps: true}
-		sockets, err := udp.ListenGroup(options, []udp.Queue{{Blocking: true}}, nil)
-		requireNoError(b, err)
-		socket := sockets[0]
-		b.Cleanup(func() { _ = socket.Close() })
-		shards[index] = branchShard{port: socket.LocalAddr().Port(), reader: socket.NewReader(256,
-			wire.MaxPacketSize), writer: socket.NewWriter(1), branches: map[mesh.SiteID]*branch{}}
-	}
-	inventory := configtest.NewInventory(hubPeerCount + 1)
-	inventory.Services, inventory.Sites[1].Relay = nil, false
-	for index, site := range inventory.Sites {
-		id := index + 1
-		port := shards[id%shardCount].port
-		if id == hubSite {
-			port = hubPort
-		}
-		for uplink := range site.Uplinks {
-			site.Uplinks[uplink].Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(64 + uplink), byte(id >> 8), byte(id)}), port)
-		}
-	}
-	genesis, err := config.NewGenesis(inventory, []policy.Spec{{Name: policy.DefaultName, Priority: new(0)}})
-	requireNoError(b, err)
-	for site := range genesis.Sites() {
-		if site.ID == hubSite {
-			continue
-		}
-		shard := &shards[site.ID%shardCount]
-		peer := &branch{site: site, writer: shard.writer}
-		options := gateway.Options{
-			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Storage: store.NewMemory(), Executor: peer, Sender: peer,
-		}
-		rand.Read(options.Seed[:])
-		peer.core, err = gateway.New(clock.Read(), options)
-		requireNoError(b, err)
-		shard.branches[site.ID] = peer
-	}
-	var running sync.WaitGroup
-	for index := range shards {
-		for site, peer := range shards[index].branches {
-			peer.deadline = clock.Read().Add(time.Duration(site) * startInterval)
-		}
-		running.Go(func() {
-			for b.Context().Err() == nil {
-				shards[index].runBranches()
-				time.Sleep(time.Millisecond)
-			}
-		})
-	}
-	b.Cleanup(running.Wait)
-	return genesis
-}
-
-// branchShard is a set of branches that share one goroutine and one wildcard socket.
-type branchShard struct {
-	port     uint16
-	reader   *udp.Reader
-	writer   *udp.Writer
-	branches map[mesh.SiteID]*branch
-}
-
-func (s *branchShard) runBranches() {
-	for isDrained := false; !isDrained; isDrained = s.reader.IsDrained() {
-		messages, _ := s.reader.ReadQueued()
-		for _, message := range messages {
-			address, now := message.Local.As4(), clock.Read()
-			arrivalTime := now.Add(-time.Since(time.Unix(0, message.Timestamp)))
-			peer := s.branches[mesh.SiteID(address[2])<<8|mesh.SiteID(address[3])]
-			peer.core.Receive(now, mesh.Datagram{
-				Uplink: mesh.UplinkIndex(address[1] - 64), Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime,
-			})
-			peer.deadline = 0
-		}
-	}
-	now := clock.Read()
-	for _, peer := range s.branches {
-		if peer.deadline <= now {
-			peer.advanceCore(clock.Read())
-		}
-	}
-}
-
-// branch is the driver, the executor and the datagram sender of one routing core.
-type branch struct {
-	site     *config.Site
-	core     *gateway.Gateway
-	writer   *udp.Writer
-	jobs     []func(now mesh.Time)
-	deadline mesh.Time
-}
-
-func (p *branch) Submit(job func() error, onDone func(now mesh.Time, err error)) {
-	p.jobs = append(p.jobs, func(now mesh.Time) { onDone(now, job()) })
-}
-
-func (p *branch) SendDatagram(datagram mesh.Datagram) {
-	p.writer.Write(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, Local: p.site.Uplinks[datagram.Uplink].Endpoint.Addr()})
-}
-
-func (p *branch) advanceCore(now mesh.Time) {
-	for ; len(p.jobs) > 0; p.jobs = p.jobs[1:] {
-		p.jobs[0](now)
-	}
-	if flows := p.core.Flows(); flows.OwnedCount()+flows.PendingCount() == 0 {
-		// A refused flow is opened again at the next call.
-		_, _ = flows.Open(now, flow.Request{Destination: mesh.Destination{Site: hubSite}, Policy: p.core.Config().Policies.Default()})
-	}
-	p.core.Advance(now)
-	p.deadline = p.core.NextDeadline()
 }

@@ -56,7 +56,7 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 	e, flags := newEditor(options, command), command.Flags()
 	flags.StringVarP(&e.message, "message", "m", "", "reason for the edit, kept in the history")
 	flags.Uint64Var(&e.ifVersion, "if-version", 0, "refuse the edit unless this `version` is the newest")
-	flags.BoolVar(&e.dryRun, "dry-run", false, "change nothing; show the changes and their effect on this gateway's live flows")
+	flags.BoolVar(&e.dryRun, "dry-run", false, "change nothing; show the changes and their effect on live flows, with a key at every site")
 	flags.StringVar(&e.confirmWithin, "confirm-within", "",
 		"have the replicas revert the edit unless 'pathmesh edit confirm' follows within this `duration`")
 	addAllowFlag(command, &e.allowed)
@@ -159,6 +159,7 @@ func (e *editor) reportPreview(plan *pathmeshv1.PlanEditResponse) error {
 		}
 		if len(plan.Operations) > 0 {
 			writeFlowImpacts(output, plan.FlowImpacts)
+			writeMeshImpact(output, plan)
 		}
 	})
 	if err == nil && refusal != nil {
@@ -182,7 +183,12 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 		}
 		request.Successor = successor.ProvePossession(operator)
 	}
-	plan, err = e.options.newClient().Config.PlanEdit(e.command.Context(), request)
+	service := e.options.newClient().Config
+	plan, err = service.PlanEdit(e.command.Context(), request)
+	if operator != nil && len(plan.GetPreviewPayload()) > 0 {
+		request.PreviewSignature = operator.SignPreview(plan)
+		plan, err = service.PlanEdit(e.command.Context(), request)
+	}
 	return plan, operator, err
 }
 

@@ -92,12 +92,17 @@ func (c entryCommands[Spec]) newDeleteCommand(name, alias, summary string) *cobr
 		Args: requireArguments(1, unlimitedArguments), ValidArgsFunction: c.completeNames,
 	}
 	return attachEditor(c.options, command, func(e *editor, names []string) error {
-		operations := make([]config.Operation, len(names))
-		for index, entryName := range names {
-			operations[index] = config.Operation{Action: config.ActionDelete, Kind: c.kind, Name: entryName}
-		}
-		return e.submitOperations(operations...)
+		return e.submitOperations(c.newOperations(config.ActionDelete, names)...)
 	})
+}
+
+// newOperations returns one operation, without changes, for each of names.
+func (c entryCommands[Spec]) newOperations(action config.Action, names []string) []config.Operation {
+	operations := make([]config.Operation, len(names))
+	for index, name := range names {
+		operations[index] = config.Operation{Action: action, Kind: c.kind, Name: name}
+	}
+	return operations
 }
 
 func (c entryCommands[Spec]) completeNames(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {

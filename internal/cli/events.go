@@ -13,22 +13,23 @@ import (
 const eventTimeLayout = "2006-01-02 15:04:05.000"
 
 func newEventsCommand(options *globalOptions) *cobra.Command {
-	var follow bool
+	var request pathmeshv1.ListEventsRequest
 	command := &cobra.Command{
 		Use:               "events",
 		Short:             "Show recent moves, failures and configuration changes",
 		GroupID:           groupInspect,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE:              func(command *cobra.Command, _ []string) error { return options.printEvents(command, follow) },
+		RunE:              func(command *cobra.Command, _ []string) error { return options.printEvents(command, &request) },
 	}
-	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing new events until interrupted")
+	command.Flags().BoolVarP(&request.Wait, "follow", "f", false, "keep printing new events until interrupted")
+	command.Flags().BoolVar(&request.Previous, "previous", false, "show what the history recorded before the gateway last started")
+	command.MarkFlagsMutuallyExclusive("follow", "previous")
 	return command
 }
 
-func (o *globalOptions) printEvents(command *cobra.Command, follow bool) error {
-	statusClient := o.newClient().Status
-	request := &pathmeshv1.ListEventsRequest{Wait: follow}
+func (o *globalOptions) printEvents(command *cobra.Command, request *pathmeshv1.ListEventsRequest) error {
+	statusClient, follow := o.newClient().Status, request.Wait
 	for {
 		response, err := statusClient.ListEvents(command.Context(), request)
 		if follow && errors.Is(command.Context().Err(), context.Canceled) {

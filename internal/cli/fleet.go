@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,17 +17,21 @@ const maxFleetRowCount = 10
 func newFleetCommand(options *globalOptions) *cobra.Command {
 	var showsAll bool
 	command := &cobra.Command{
-		Use:   "fleet",
+		Use:   "fleet [SITE]",
 		Short: "Ask all sites for their health, and name the faults that they share",
 		Long: `Ask all sites for their health, and name the faults that they share.
 
 It works from any gateway, without the replicas, and covers the local side of a
-split. To look closer at one site, add --gateway SITE to any command that reads.`,
+split. With SITE, it shows that site's uplinks and problems. To look closer, add
+--gateway SITE to any command that reads.`,
 		Example:           "  pathmesh fleet\n  pathmesh fleet --json | jq -r '.unansweredSites[].site'",
 		GroupID:           groupInspect,
-		Args:              cobra.NoArgs,
+		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 1 {
+				return options.printSiteHealth(command, arguments[0])
+			}
 			response, err := options.newClient().Fleet.GetFleet(command.Context(), &pathmeshv1.GetFleetRequest{})
 			if err != nil {
 				return err
@@ -38,6 +43,29 @@ split. To look closer at one site, add --gateway SITE to any command that reads.
 	return command
 }
 
+func (o *globalOptions) printSiteHealth(command *cobra.Command, site string) error {
+	health, err := o.newClient().Fleet.GetSiteHealth(command.Context(), &pathmeshv1.GetSiteHealthRequest{Site: site})
+	if err != nil {
+		return err
+	}
+	return o.printResult(command, health, func(output *textOutput) {
+		output.writeRow("Site:", fmt.Sprintf("%s (region %s)", health.Site, health.Region))
+		output.writeRow("Health:", formatHealth(health))
+		output.writeLinef("")
+		output.writeRow("UPLINK", "STATE", "CARRIER", "FLOWS", "LOAD")
+		for _, uplink := range health.Uplinks {
+			output.writeRow(uplink.Name, uplink.Summary, uplink.Carrier, formatCount(uplink.FlowCount), formatRoundedRate(uplink.FlowRateBps))
+		}
+	})
+}
+
+func formatHealth(health *pathmeshv1.SiteHealth) string {
+	if health.State == "degraded" {
+		return "degraded: " + health.Summary
+	}
+	return cmp.Or(health.Summary, health.State)
+}
+
 type fleetOutput struct {
 	*textOutput
 	showsAll bool
@@ -47,6 +75,9 @@ func formatCount(count uint32) string { return strconv.FormatUint(uint64(count),
 
 func (o fleetOutput) writeFleet(fleet *pathmeshv1.GetFleetResponse) {
 	o.writeLinef("%d of %d sites answered %s in %.1f s.", fleet.AnsweredSiteCount, fleet.SiteCount, fleet.Site, fleet.DurationMs/1000)
+	if len(fleet.PlannedSites) > 0 {
+		o.writeLinef("Planned sites, which were not asked: %d", len(fleet.PlannedSites))
+	}
 	if len(fleet.FailedCollectors) > 0 {
 		o.writeLinef("The sites that %s should have polled are missing; try again.", formatNameList(fleet.FailedCollectors))
 	}

@@ -17,7 +17,7 @@ var stayCauseTexts = map[string]string{
 	"remote_owner":   "the remote site owns the flow and decides; its history says why",
 	"no_alternative": "no other permitted path was alive",
 	"no_better_path": "the other permitted paths broke the SLA too",
-	"dwell":          "the flow had moved less than 30s before",
+	"dwell":          "the flow had moved, or taken a second path, less than 30s before",
 	"pending":        "another path met the SLA, but routing was still confirming that, or pacing its moves",
 }
 
@@ -31,7 +31,7 @@ func writeQualityHistory(output *textOutput, address string, history *pathmeshv1
 	if address != "" {
 		writeFlowExplanations(output, address, history)
 	} else {
-		writeSection(output, "Flows out of SLA; give an address for an explanation", history.Flows,
+		writeSection(output, "Flows out of SLA, or kept in it by copies; give an address for an explanation", history.Flows,
 			[]string{"FLOW", "POLICY", "PATH", "PERIOD", "OUT OF SLA", "CAUSE"}, formatStayRow)
 	}
 	writeSection(output, "Moves", history.Moves, []string{"TIME", "FLOW", "POLICY", "REASON", "FROM", "TO"}, formatRecordedMove)
@@ -94,16 +94,30 @@ func writeFlowExplanations(output *textOutput, address string, history *pathmesh
 }
 
 func writeStayExplanation(output *textOutput, stay *pathmeshv1.Stay) {
-	incident := stay.OutOfSla
-	if incident == nil {
-		output.writeLinef("  %s on %s: no sample broke the SLA", formatPeriod(stay.Period), stay.Path.Format())
-		return
+	subject := fmt.Sprintf("  %s on %s", formatPeriod(stay.Period), appendSecondPath(stay.Path.Format(), stay.SecondPath))
+	if incident := stay.OutOfSla; incident != nil {
+		output.writeLinef("%s: out of SLA for %s", subject, formatSeconds(float64(incident.Seconds)))
+		writeIncident(output, stay.Path, incident)
+	} else {
+		output.writeLinef("%s: no sample broke the SLA", subject)
 	}
-	output.writeLinef("  %s on %s: out of SLA for %s", formatPeriod(stay.Period), stay.Path.Format(),
-		formatSeconds(float64(incident.Seconds)))
+	if hidden := stay.HiddenByCopies; hidden != nil {
+		output.writeLinef("    Copies hid a breach of %s for %s", stay.Path.Format(), formatSeconds(float64(hidden.Seconds)))
+		writeIncident(output, stay.Path, hidden)
+	}
+}
+
+func appendSecondPath(text string, second *pathmeshv1.Path) string {
+	if second == nil {
+		return text
+	}
+	return text + " and " + second.Format()
+}
+
+func writeIncident(output *textOutput, path *pathmeshv1.Path, incident *pathmeshv1.OutOfSLA) {
 	output.writeRow("    When:", formatPeriod(incident.Period))
 	output.writeRow("    What:", describeBreaches(incident))
-	if location := describeLocation(stay); location != "" {
+	if location := describeLocation(path, incident.Location); location != "" {
 		output.writeRow("    Where:", location)
 	}
 	if cause := stayCauseTexts[incident.StayCause]; cause != "" {
@@ -128,9 +142,8 @@ func describeBreaches(incident *pathmeshv1.OutOfSLA) string {
 	return strings.Join(texts, ", ")
 }
 
-func describeLocation(stay *pathmeshv1.Stay) string {
-	path := stay.Path
-	switch stay.OutOfSla.Location {
+func describeLocation(path *pathmeshv1.Path, location string) string {
+	switch location {
 	case "local_uplink":
 		return fmt.Sprintf("the local uplink %s or its carrier: most of its paths were affected", path.GetLocalUplink())
 	case "local_trunk":
@@ -150,9 +163,13 @@ func formatStayRow(stay *pathmeshv1.Stay) []string {
 	if stay.Tuple != nil || stay.FlowId != 0 {
 		subject = formatFlowName(stay.Tuple, stay.FlowId)
 	}
+	duration, cause := formatSeconds(float64(incident.GetSeconds())), ""
+	if incident == nil {
+		incident, duration, cause = stay.HiddenByCopies, "no", "copies hid "
+	}
 	return []string{
-		subject, formatPolicyAndOwner(stay.Policy, stay.Inbound), stay.Path.Format(), formatPeriod(incident.GetPeriod()),
-		formatSeconds(float64(incident.GetSeconds())), describeBreaches(incident),
+		subject, formatPolicyAndOwner(stay.Policy, stay.Inbound), appendSecondPath(stay.Path.Format(), stay.SecondPath),
+		formatPeriod(incident.GetPeriod()), duration, cause + describeBreaches(incident),
 	}
 }
 
@@ -165,8 +182,8 @@ func formatRecordedMove(move *pathmeshv1.RecordedMove) []string {
 	}
 	return []string{
 		formatClockTime(move.Time), formatFlowName(move.Tuple, move.FlowId), formatPolicyAndOwner(move.Policy, move.Inbound),
-		appendQualifier(move.Reason, "refused", move.To == nil), formatEnd(move.From, move.FromSample), formatEnd(move.To,
-			move.ToSample),
+		appendQualifier(move.Reason, "refused", move.To == nil), formatEnd(move.From, move.FromSample),
+		appendSecondPath(formatEnd(move.To, move.ToSample), move.SecondPath),
 	}
 }
 

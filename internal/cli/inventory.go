@@ -28,6 +28,9 @@ func formatSiteRow(current *config.Config, site config.SiteSpec) []string {
 	if current.IsReplica(current.SiteByName(site.Name).ID) {
 		roles = append(roles, "replica")
 	}
+	if current.SiteByName(site.Name).IsPlanned() {
+		roles = append(roles, "planned")
+	}
 	if site.Relay {
 		roles = append(roles, "relay")
 	}
@@ -60,7 +63,7 @@ func newSiteCommand(options *globalOptions) *cobra.Command {
     uplinks.lte.capacity=30Mbit uplinks.lte.metered=true uplinks.lte.nat=true`),
 		sites.newSetCommand("  pathmesh site set depot-7 uplinks.mpls.capacity=100Mbit --unset uplinks.lte"),
 		sites.newDeleteCommand("revoke", "delete", "Remove sites and revoke their keys permanently"),
-		get, newSiteImportCommand(options),
+		get, newSiteImportCommand(options), newSiteTokenCommand(sites), newCancelTokensCommand(sites),
 	)
 }
 

@@ -9,7 +9,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
@@ -43,7 +43,7 @@ func loadPendingEdit(id string) (*config.Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := yamlfile.ReadFile(path, config.MaxEditSize)
+	encoded, err := limitedfile.Read(path, config.MaxEditSize)
 	if err != nil {
 		return nil, err
 	}

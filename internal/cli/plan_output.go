@@ -10,7 +10,7 @@ import (
 
 var actionSymbols = map[config.Action]string{
 	config.ActionCreate: "+", config.ActionUpdate: "~", config.ActionSet: "~", config.ActionDelete: "-", config.ActionRemove: "-",
-	config.ActionConfirm: "confirm",
+	config.ActionConfirm: "confirm", config.ActionRelease: "release", config.ActionCancel: "cancel",
 }
 
 func writeOperations(output *textOutput, indent string, operations []*pathmeshv1.Operation) {
@@ -101,5 +101,40 @@ func writeFlowImpacts(output *textOutput, impacts []*pathmeshv1.FlowImpact) {
 		formatQuantity(movedCount, "live flow", "live flows"), unreachableCount)
 	if deniedCount > 0 {
 		output.writeLinef("dry run: on this gateway, %s would be denied", formatQuantity(deniedCount, "live flow", "live flows"))
+	}
+}
+
+func writeMeshImpact(output *textOutput, plan *pathmeshv1.PlanEditResponse) {
+	const maxRowCount = 10
+	impact := plan.MeshImpact
+	if impact == nil {
+		reason := "that needs an operator's key (--key)"
+		if len(plan.PreviewPayload) == 0 {
+			reason = "the edit is too large to send to each"
+		}
+		output.writeLinef("dry run: the flows of other sites are not counted; %s", reason)
+		return
+	}
+	if len(impact.Sites) > 0 {
+		output.writeLinef("")
+		output.writeRow("SITE", "MOVED", "CUT", "DENIED")
+	}
+	var movedCount, cutCount, deniedCount int
+	for index, site := range impact.Sites {
+		movedCount += int(site.MovedFlowCount)
+		cutCount += int(site.CutFlowCount)
+		deniedCount += int(site.DeniedFlowCount)
+		if index < maxRowCount {
+			output.writeRow(site.Site, fmt.Sprint(site.MovedFlowCount), fmt.Sprint(site.CutFlowCount), fmt.Sprint(site.DeniedFlowCount))
+		}
+	}
+	if len(impact.Sites) > maxRowCount {
+		output.writeLinef("(%d more; --json lists all)", len(impact.Sites)-maxRowCount)
+	}
+	output.writeLinef("dry run: across %s, %s would move, %d would be cut and %d would be denied",
+		formatQuantity(int(impact.AnsweredSiteCount), "site", "sites"), formatQuantity(movedCount, "live flow", "live flows"),
+		cutCount, deniedCount)
+	if names := impact.UnansweredSites; len(names) > 0 {
+		output.writeLinef("dry run: %s did not answer: %s", formatQuantity(len(names), "site", "sites"), formatNameList(names))
 	}
 }

@@ -96,7 +96,7 @@ func readStoredVersion(settingsPath string) (_ *config.Config, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(emptyDirectory)) }()
-	disk, err := store.OpenDisk(local.DataDirectory, emptyDirectory)
+	disk, err := store.OpenDisk(local.DataDirectory, emptyDirectory, filepath.Join(emptyDirectory, store.VersionFileName))
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,9 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	}
 	output.writeRow("Site:", fmt.Sprintf("%s (%s)", status.Site, strings.Join(listSiteAttributes(status), ", ")))
 	output.writeRow("State:", state)
+	if status.Health != nil { // A gateway of the previous release sends none.
+		output.writeRow("Health:", formatHealth(status.Health))
+	}
 	output.writeRow("Configuration:", configuration)
 	if status.ReleaseWarning != "" {
 		output.writeRow("Warning:", status.ReleaseWarning)
@@ -70,7 +73,7 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	output.writeLinef("")
 	output.writeRow("UPLINK", "STATE", "TRANSPORT", "FLOWS", "LOAD", "CAPACITY", "INTERFACE", "SOCKET")
 	for _, uplink := range status.Uplinks {
-		output.writeRow(uplink.Name, appendQualifier(uplink.State, "drained", uplink.Drained),
+		output.writeRow(uplink.Name, describeUplinkState(uplink, status.Health),
 			appendQualifier(uplink.Transport, "metered", uplink.Metered),
 			fmt.Sprint(uplink.FlowCount), formatRoundedRate(uplink.FlowRateBps), formatRoundedRate(uplink.CapacityBps),
 			uplink.Interface, cmp.Or(uplink.Error, uplink.Listen))
@@ -82,6 +85,16 @@ func writeGatewayStatus(output *textOutput, status *pathmeshv1.GetStatusResponse
 	for _, service := range status.Services {
 		output.writeRow(service.Name, describeServiceState(service), service.Reason)
 	}
+}
+
+// describeUplinkState returns the verdict of health on uplink. An uplink without a socket has a state of its own.
+func describeUplinkState(uplink *pathmeshv1.UplinkStatus, health *pathmeshv1.SiteHealth) string {
+	for _, verdict := range health.GetUplinks() {
+		if verdict.Name == uplink.Name && uplink.Error == "" {
+			return verdict.Summary
+		}
+	}
+	return appendQualifier(uplink.State, "drained", uplink.Drained)
 }
 
 func listSiteAttributes(status *pathmeshv1.GetStatusResponse) []string {

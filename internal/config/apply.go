@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -65,6 +66,7 @@ type transaction struct {
 	changedEntries map[EntryKey]bool
 	unconfirmed    []*UnconfirmedEdit // those of base that no operation has settled
 	featureLevel   FeatureLevel
+	releases       []netip.Prefix
 }
 
 func newTransaction(base *Config) *transaction {
@@ -75,6 +77,11 @@ func newTransaction(base *Config) *transaction {
 }
 
 func (t *transaction) run(edit *Edit) (*Config, error) {
+	if edit.grant != nil {
+		if err := t.useGrant(edit); err != nil {
+			return nil, err
+		}
+	}
 	for _, operation := range edit.Operations {
 		if err := t.applyOperation(operation); err != nil {
 			return nil, &OperationError{Operation: operation, Err: err}
@@ -91,6 +98,12 @@ func (t *transaction) applyOperation(operation Operation) error {
 	t.changedEntries[key] = true
 	if operation.Kind == KindEdit {
 		return t.settleEdit(operation)
+	}
+	if operation.Kind == KindPrefix {
+		return t.releasePrefix(operation)
+	}
+	if operation.Kind == KindTokens {
+		return t.applyTokenOperation(operation)
 	}
 	table := t.getTable(operation.Kind)
 	if table == nil {
@@ -113,25 +126,30 @@ type operationTarget interface {
 	listFields(name string) []fields.Field
 }
 
+// getInventory returns the builder of the next inventory.
+func (t *transaction) getInventory() *inventoryBuilder {
+	if t.inventory == nil {
+		t.inventory = newInventoryBuilder(t.base.inventory)
+	}
+	return t.inventory
+}
+
 // getTable returns nil for an unknown kind.
 func (t *transaction) getTable(kind Kind) operationTarget {
 	if kind == KindMesh {
 		return t.meshTable()
 	}
-	if kind != KindPolicy && t.inventory == nil {
-		t.inventory = newInventoryBuilder(t.base.inventory)
-	}
 	switch kind {
 	case KindPolicy:
 		return t.policies
 	case KindSite:
-		return t.inventory.siteTable()
+		return t.getInventory().siteTable()
 	case KindService:
-		return t.inventory.serviceTable()
+		return t.getInventory().serviceTable()
 	case KindOperator:
-		return t.inventory.operatorTable()
+		return t.getInventory().operatorTable()
 	case KindCarrier:
-		return t.inventory.carrierTable()
+		return t.getInventory().carrierTable()
 	}
 	return nil
 }
@@ -148,7 +166,9 @@ func (t *transaction) commit(edit *Edit) (_ *Config, err error) {
 		return nil, err
 	}
 	if t.inventory != nil {
-		next.inventory, err = t.inventory.build()
+		if next.inventory, err = t.inventory.build(); err == nil {
+			err = cmp.Or(next.checkPlannedSiteLevel(), t.trackRemovedPrefixes(next))
+		}
 	}
 	if fieldError, ok := errors.AsType[*yamlfile.FieldError](err); ok {
 		err = fieldError.Err // the path refers to an inventory file, and the message names the entry

@@ -28,6 +28,7 @@ func newInventoryBuilder(base *inventory) *inventoryBuilder {
 		regions: slices.Clone(base.regions), networks: slices.Clone(base.networks), carriers: slices.Clone(base.carriers),
 		sites: slices.Clone(base.sites), services: slices.Clone(base.services), replicas: base.replicas,
 		operators: slices.Clone(base.operators), revokedKeys: slices.Clone(base.revokedKeys),
+		removedPrefixes: base.removedPrefixes, releasedPrefixes: base.releasedPrefixes,
 	}}
 }
 
@@ -145,7 +146,11 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 		return err
 	}
 	if previous := b.resolveSite(spec.Name); previous != nil {
+		if site.IsPlanned() && !previous.IsPlanned() {
+			return yamlfile.Errorf("public_key", "a public key is required once a site is installed; set another, or revoke the site")
+		}
 		site.ID, site.Uplinks = previous.ID, assignUplinkIndexes(previous.Uplinks, site.Uplinks)
+		site.tokenGeneration = previous.tokenGeneration
 	} else {
 		b.addedSites[policy.FoldName(site.Name)] = site.ID
 	}
@@ -177,7 +182,7 @@ func (v *inventory) newUplink(carrierID CarrierID, spec UplinkSpec) Uplink {
 	return Uplink{
 		Name: spec.Name, Carrier: entry.Name, CarrierID: carrierID,
 		NetworkID: entry.networkID, Transport: entry.Transport,
-		Capacity: spec.Capacity, Metered: spec.Metered, NAT: spec.NAT, Endpoint: spec.Endpoint,
+		Capacity: spec.Capacity, DownloadCapacity: spec.DownloadCapacity, Metered: spec.Metered, NAT: spec.NAT, Endpoint: spec.Endpoint,
 	}
 }
 
@@ -187,7 +192,9 @@ func GetDefaultUplinkName(carrierName string) string {
 }
 
 func (b *inventoryBuilder) revokeSite(name string) error {
-	b.revokedKeys = append(b.revokedKeys, b.resolveSite(name).PublicKey)
+	if site := b.resolveSite(name); !site.IsPlanned() {
+		b.revokedKeys = append(b.revokedKeys, site.PublicKey)
+	}
 	return b.removeSite(name)
 }
 

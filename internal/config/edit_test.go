@@ -12,12 +12,12 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 func newPriorityEdit(t *testing.T, base *config.Config, editTime time.Time, priority int) *config.Edit {
 	t.Helper()
-	edit, err := config.NewPolicyEdit(base, configtest.OperatorKey(), "id", editTime, policy.Spec{Name: "web", Priority: &priority})
+	operation := configtest.NewOperation(t, config.ActionSet, config.KindPolicy, "web", fmt.Sprint("priority=", priority))
+	edit, err := base.SignEdit(configtest.OperatorKey(), config.Edit{ID: "id", Time: editTime, Operations: []config.Operation{operation}})
 	if err != nil {
 		t.Fatal(err)
 	}

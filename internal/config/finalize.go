@@ -26,13 +26,20 @@ const (
 // finalize checks the invariants that span entries and builds the derived fields.
 // The path of an error is that of the entry in the InventorySpec of version 1.
 func (v *inventory) finalize() error {
+	if err := v.updateInventoryDigest(); err != nil {
+		return err
+	}
+	v.indexSites()
+	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(), v.buildRoutes())
+}
+
+func (v *inventory) updateInventoryDigest() error {
 	encoded := v.appendEncoding(nil)
 	if len(encoded) > maxInventorySize {
 		return fmt.Errorf("inventory size %d exceeds the maximum of %d bytes", len(encoded), maxInventorySize)
 	}
 	v.inventoryDigest = sha256.Sum256(encoded)
-	v.indexSites()
-	return cmp.Or(v.checkSiteUniqueness(), v.checkServices(), v.checkReplicas(), v.checkOperators(), v.checkRevokedKeys(), v.buildRoutes())
+	return nil
 }
 
 func formatEntryPath[ID ~uint32](list string, id ID) string {
@@ -76,6 +83,9 @@ func (v *inventory) checkReplicas() error {
 		return yamlfile.Errorf("replicas", "replica count is %d, expected %d existing sites in different regions", len(v.replicas), ReplicaCount)
 	}
 	for index, id := range v.replicas {
+		if site := v.Site(id); site.IsPlanned() {
+			return yamlfile.Errorf(formatEntryPath("sites", id)+".public_key", "replica %q requires a public key; pathmesh keygen creates one", site.Name)
+		}
 		for _, otherID := range v.replicas[:index] {
 			site, other, path := v.Site(id), v.Site(otherID), yamlfile.IndexPath("replicas", index)
 			if site.RegionID == other.RegionID {
@@ -126,8 +136,17 @@ func (v *inventory) checkRevokedKeys() error {
 	return nil
 }
 
+// newPrefixTable returns a table with prefixes, each without a destination.
+func newPrefixTable(prefixes []netip.Prefix) routeTable {
+	table := &bart.Table[mesh.Destination]{}
+	for _, prefix := range prefixes {
+		table.Insert(prefix, mesh.Destination{})
+	}
+	return table
+}
+
 func (v *inventory) buildRoutes() error {
-	v.routes = &bart.Table[mesh.Destination]{}
+	v.routes = newPrefixTable(nil)
 	for site := range v.Sites() {
 		if err := v.addRoutes(site.Prefixes, mesh.Destination{Site: site.ID}); err != nil {
 			return yamlfile.PrefixPath(formatEntryPath("sites", site.ID), err)

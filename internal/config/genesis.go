@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/sys/durable"
 )
@@ -13,11 +14,16 @@ import (
 // NewGenesis returns version 1 of a new mesh. The site, service or carrier at index i of
 // spec has ID i+1. An error is a *yamlfile.FieldError whose path is in spec or under "policies".
 func NewGenesis(spec InventorySpec, policies []policy.Spec) (*Config, error) {
+	return NewGenesisAtLevel(MaxFeatureLevel, spec, policies)
+}
+
+// NewGenesisAtLevel is NewGenesis for a mesh that has gateways of an older release. spec and policies must need no higher level.
+func NewGenesisAtLevel(level FeatureLevel, spec InventorySpec, policies []policy.Spec) (*Config, error) {
 	set, err := policy.NewSet(policies)
 	if err != nil {
 		return nil, err
 	}
-	genesis := &Config{Version: 1, FeatureLevel: MaxFeatureLevel, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
+	genesis := &Config{Version: 1, FeatureLevel: level, Policies: set, lastPolicyID: policy.ID(len(set.All()))}
 	if genesis.inventory, err = buildInventory(spec); err != nil {
 		return nil, err
 	}
@@ -72,7 +78,7 @@ func WriteGenesisFile(path string, genesis *Config) error {
 
 // ReadGenesisFile reads a file that WriteGenesisFile wrote.
 func ReadGenesisFile(path string) (*Config, error) {
-	data, err := yamlfile.ReadFile(path, MaxSnapshotSize+sha256.Size)
+	data, err := limitedfile.Read(path, MaxSnapshotSize+sha256.Size)
 	if err != nil {
 		return nil, fmt.Errorf("read genesis file: %w", err)
 	}

@@ -14,10 +14,11 @@ type Hazard string
 const (
 	HazardStrandedSites        Hazard = "stranded-sites"
 	HazardAddressTakeover      Hazard = "address-takeover"
+	HazardRemovedPrefixes      Hazard = "removed-prefixes"
 	HazardCoveredEndpoints     Hazard = "covered-endpoints"
 	HazardSharedEndpoints      Hazard = "shared-endpoints"
 	HazardUnreachableEndpoints Hazard = "unreachable-endpoints"
-	HazardReplicaEndpoints     Hazard = "replica-endpoints"
+	HazardReplicaEndpoints     Hazard = "replica-endpoints" // accepted for existing scripts; no edit is reported with it
 	HazardShadowedPolicies     Hazard = "shadowed-policies"
 	HazardBypassedDenials      Hazard = "bypassed-denials"
 	HazardUnknownScope         Hazard = "unknown-scope"
@@ -31,7 +32,7 @@ const (
 var Hazards = []Hazard{
 	HazardStrandedSites, HazardAddressTakeover, HazardCoveredEndpoints, HazardSharedEndpoints, HazardUnreachableEndpoints,
 	HazardReplicaEndpoints, HazardShadowedPolicies, HazardBypassedDenials, HazardUnknownScope, HazardSimilarNames,
-	HazardBlockedRevert, HazardAll,
+	HazardBlockedRevert, HazardRemovedPrefixes, HazardAll,
 }
 
 // ParseHazards converts an operator's input, ignoring case. The list in a committed edit is

@@ -24,6 +24,8 @@ type inventory struct {
 	replicas    []mesh.SiteID // fixed by version 1
 	operators   []OperatorSpec
 	revokedKeys []PublicKey
+	// Both lists are sorted. See removed_prefixes.go.
+	removedPrefixes, releasedPrefixes []netip.Prefix
 
 	// finalize derives the remaining fields.
 	relays          []mesh.SiteID
@@ -149,7 +151,17 @@ func (v *inventory) IsReplica(id mesh.SiteID) bool { return slices.Contains(v.re
 // IsHub reports whether the site with id is a relay or a replica. All of those probe each other.
 func (v *inventory) IsHub(id mesh.SiteID) bool {
 	site := v.Site(id)
-	return site != nil && (site.Relay || v.IsReplica(id))
+	return site.IsInstalled() && (site.Relay || v.IsReplica(id))
+}
+
+// MayHaveManyPeers reports whether most sites may probe the site with id: it is a hub, or serves a service.
+func (v *inventory) MayHaveManyPeers(id mesh.SiteID) bool {
+	for service := range v.Services() {
+		if slices.Contains(service.Sites, id) {
+			return true
+		}
+	}
+	return v.IsHub(id)
 }
 
 // LookupDestination returns the site or service with the longest prefix that contains address.

@@ -96,3 +96,21 @@ func TestPermittedPathsFollowNetworksAndPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestDownloadCapacitySurvivesSnapshot(t *testing.T) {
+	base := configtest.New(t, 5)
+	operation := configtest.NewOperation(t, config.ActionUpdate, config.KindSite, "site-5", "uplinks.isp.download_capacity=50Mbit")
+	next := configtest.Apply(t, base, operation)
+	decoded, err := config.DecodeSnapshot(next.EncodeSnapshot())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := decoded.Site(5).Uplinks[1].DownloadCapacity; actual.String() != "50Mbit" || decoded.Digest() != next.Digest() {
+		t.Errorf("download capacity %v and digest %v, expected 50Mbit and %v", actual, decoded.Digest(), next.Digest())
+	}
+	older := *base
+	older.FeatureLevel = 3
+	if err := older.CheckFieldLevels(&config.Edit{Operations: []config.Operation{operation}}); err == nil {
+		t.Error("feature level 3 accepts download_capacity, expected an error")
+	}
+}

@@ -17,7 +17,10 @@ import (
 type FeatureLevel uint8
 
 // MaxFeatureLevel is the highest level that this release supports. A new mesh starts there.
-const MaxFeatureLevel FeatureLevel = 3
+const MaxFeatureLevel FeatureLevel = 4
+
+// PreviousFeatureLevel is the highest level that the previous release supports.
+const PreviousFeatureLevel FeatureLevel = 3
 
 // KindMesh is the one entry, without a name, that holds the feature level.
 const KindMesh Kind = "mesh"
@@ -65,6 +68,9 @@ func (e *Edit) GetRequestedLevel() (level FeatureLevel) {
 // CheckFieldLevels returns an error if edit uses a field of a higher feature level than that of c.
 // An older release does not know that field.
 func (c *Config) CheckFieldLevels(edit *Edit) error {
+	if edit.grant != nil {
+		return c.checkEnrollmentLevel()
+	}
 	path, level := fields.FindHighestLevel(edit)
 	for index := range edit.Operations {
 		operation := &edit.Operations[index]
@@ -78,10 +84,13 @@ func (c *Config) CheckFieldLevels(edit *Edit) error {
 		}
 	}
 	if level > int(c.FeatureLevel) {
-		return fmt.Errorf("field %.128q needs feature level %d, and the mesh is at level %d; see 'pathmesh feature-level'",
-			path, level, c.FeatureLevel)
+		return fmt.Errorf("field %.128q %w", path, c.newLevelError(FeatureLevel(level)))
 	}
 	return nil
+}
+
+func (c *Config) newLevelError(required FeatureLevel) error {
+	return fmt.Errorf("needs feature level %d, and the mesh is at level %d; see 'pathmesh feature-level'", required, c.FeatureLevel)
 }
 
 func (t *transaction) meshTable() entryTable[meshSpec] {

@@ -65,14 +65,9 @@ func TestFeatureLevelNeitherFallsNorExceedsRelease(t *testing.T) {
 }
 
 func TestRedundancyFieldNeedsThirdFeatureLevel(t *testing.T) {
-	for level, isPermitted := range map[byte]bool{2: false, 3: true} {
-		snapshot := configtest.New(t, 5).EncodeSnapshot()
-		snapshot[len("PMCF")] = level
-		base, err := config.DecodeSnapshot(snapshot)
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, err = base.Apply(configtest.SignEdit(t, base, "edit", configtest.ParseOperations(t, "create policy a redundancy=none")...))
+	for level, isPermitted := range map[config.FeatureLevel]bool{2: false, 3: true} {
+		base := configtest.WithFeatureLevel(t, configtest.New(t, 5), level)
+		_, err := base.Apply(configtest.SignEdit(t, base, "edit", configtest.ParseOperations(t, "create policy a redundancy=none")...))
 		if (err == nil) != isPermitted || err != nil && !strings.Contains(err.Error(), "needs feature level 3") {
 			t.Errorf("level %d: error %v, expected permission to be %v", level, err, isPermitted)
 		}

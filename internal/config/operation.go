@@ -50,6 +50,15 @@ type Operation struct {
 	PreviousOrder []string `json:"previous_order,omitempty"`
 }
 
+// OmitPreconditions returns a copy of operations that applies whatever the fields' previous values are.
+func OmitPreconditions(operations []Operation) []Operation {
+	operations = slices.Clone(operations)
+	for index := range operations {
+		operations[index].Preconditions, operations[index].PreviousOrder = nil, nil
+	}
+	return operations
+}
+
 // EntryKey identifies the entry that an Operation changes. It is comparable.
 type EntryKey struct {
 	kind Kind

@@ -13,7 +13,7 @@ func (v *inventory) HasPath(localSite mesh.SiteID, path mesh.Path) bool {
 		return v.HasPath(localSite, path.FirstLeg()) && v.HasPath(path.Relay, path.SecondLeg()) && v.Site(path.Relay).Relay
 	}
 	local, remote := v.Site(localSite).Uplink(path.Local), v.Site(path.Site).Uplink(path.Remote)
-	return local != nil && remote != nil && local.CanReach(remote)
+	return local != nil && remote != nil && local.CanReach(remote) && !v.Site(path.Site).IsPlanned()
 }
 
 // PermittedPaths iterates over the paths between two sites that flowPolicy permits, direct ones first.
@@ -36,7 +36,7 @@ func (v *inventory) PermittedPaths(localSite, remoteSite mesh.SiteID, flowPolicy
 }
 
 func (v *inventory) listTunnels(localSite, remoteSite mesh.SiteID, transports policy.TransportSet) []mesh.Path {
-	if localSite == remoteSite || v.isUnknownSite(localSite) || v.isUnknownSite(remoteSite) {
+	if localSite == remoteSite || !v.Site(localSite).IsInstalled() || !v.Site(remoteSite).IsInstalled() {
 		return nil
 	}
 	var tunnels []mesh.Path
@@ -58,4 +58,17 @@ func listLegCombinations(firstLegs, secondLegs []mesh.Path) []mesh.Path {
 		}
 	}
 	return paths
+}
+
+// PermitsPath reports whether the inventory contains path, as localSite sees it, and flowPolicy permits it.
+func (v *inventory) PermitsPath(localSite mesh.SiteID, path mesh.Path, flowPolicy *policy.Policy) bool {
+	if !v.HasPath(localSite, path) {
+		return false
+	}
+	if path.IsRelayed() {
+		return flowPolicy.AllowRelay &&
+			v.PermitsPath(localSite, path.FirstLeg(), flowPolicy) && v.PermitsPath(path.Relay, path.SecondLeg(), flowPolicy)
+	}
+	local, remote := v.Site(localSite).Uplink(path.Local), v.Site(path.Site).Uplink(path.Remote)
+	return flowPolicy.Transports.Contains(local.Transport) && flowPolicy.Transports.Contains(remote.Transport)
 }

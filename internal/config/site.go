@@ -35,19 +35,22 @@ type Site struct {
 	// version: removing one leaves a vacant element, and the slice never shrinks.
 	Uplinks  []Uplink
 	Prefixes []netip.Prefix
+
+	tokenGeneration uint64 // counts the enrollments and cancellations, each of which voids the site's earlier tokens
 }
 
 // Uplink is one WAN link of a site. The zero value is a vacant element of Site.Uplinks.
 type Uplink struct {
-	Name      string
-	Carrier   string
-	Endpoint  netip.AddrPort // invalid if the inventory does not know it
-	Capacity  units.Rate
-	CarrierID CarrierID
-	NetworkID NetworkID
-	Transport policy.Transport
-	Metered   bool
-	NAT       bool
+	Name             string
+	Carrier          string
+	Endpoint         netip.AddrPort // invalid if the inventory does not know it
+	Capacity         units.Rate     // from the site
+	DownloadCapacity units.Rate     // to the site; 0 if the inventory does not state it
+	CarrierID        CarrierID
+	NetworkID        NetworkID
+	Transport        policy.Transport
+	Metered          bool
+	NAT              bool
 }
 
 // Service is a destination that any of several sites can serve. It is immutable.
@@ -94,8 +97,8 @@ func findUplink(uplinks []Uplink, name string) int {
 
 // validate checks the properties of s that do not depend on other inventory entries.
 func (s *Site) validate() error {
-	if err := validateIdentity(s.Name, s.PublicKey); err != nil {
-		return err
+	if err := policy.ValidateName(s.Name); err != nil {
+		return yamlfile.PrefixPath("name", err)
 	}
 	uplinkCount := 0
 	for index := range s.Uplinks {
@@ -136,6 +139,8 @@ func (u *Uplink) validate(precedingUplinks []Uplink) error {
 		return yamlfile.Errorf("name", "uplink name %q contains a dot, which separates field names in edits", u.Name)
 	case u.Capacity <= 0 || u.Capacity > units.MaxRate:
 		return yamlfile.Errorf("capacity", "uplink %q requires a positive capacity, such as 100Mbit", u.Name)
+	case u.DownloadCapacity < 0 || u.DownloadCapacity > units.MaxRate:
+		return yamlfile.Errorf("download_capacity", "uplink %q has %v, expected a rate of at most %v", u.Name, u.DownloadCapacity, units.MaxRate)
 	case u.Endpoint.IsValid() &&
 		(u.Endpoint.Port() == 0 || address.IsUnspecified() || address.IsMulticast() || address.Is4In6() || address.Zone() != ""):
 		return yamlfile.Errorf("endpoint", "peers cannot send to %v, expected a unicast address and a port, such as 192.0.2.1:7470", u.Endpoint)

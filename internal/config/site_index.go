@@ -46,6 +46,9 @@ func (v *inventory) indexSites() {
 	v.relays, v.sitesByName, v.sitesByKey = nil, make(siteIndex, 0, len(v.sites)), make(siteIndex, 0, len(v.sites))
 	for site := range v.Sites() {
 		v.sitesByName = append(v.sitesByName, uint64(hashName(site.Name))<<32|uint64(site.ID))
+		if site.IsPlanned() {
+			continue
+		}
 		v.sitesByKey = append(v.sitesByKey, uint64(hashKey(site.PublicKey.Exchange))<<32|uint64(site.ID))
 		if site.Relay {
 			v.relays = append(v.relays, site.ID)

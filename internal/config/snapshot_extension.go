@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // Extensions follow the last list of a snapshot and hold the state that the first release of format 1 lacks. Each is its
@@ -19,6 +20,13 @@ const (
 	extensionFailoverDelays = 1
 	// extensionReadOnlyOperators is a list of operator names.
 	extensionReadOnlyOperators = 2
+	// extensionRemovedPrefixes and extensionReleasedPrefixes are lists of prefixes.
+	extensionRemovedPrefixes  = 3
+	extensionReleasedPrefixes = 4
+	// extensionDownloadCapacities is a list of: site ID, uplink index (1), rate.
+	extensionDownloadCapacities = 5
+	// extensionTokenGenerations is a list of: site ID, token generation.
+	extensionTokenGenerations = 6
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -44,7 +52,35 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 	if len(readOnlyNames) > 0 {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
-	return data
+	return v.appendTokenGenerations(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
+}
+
+func (v *inventory) appendDownloadCapacities(data []byte) []byte {
+	var entries []byte
+	var entryCount uint64
+	for site := range v.Sites() {
+		for index := range site.Uplinks {
+			if rate := site.Uplinks[index].DownloadCapacity; rate != 0 {
+				entries = binary.AppendUvarint(append(binary.AppendUvarint(entries, uint64(site.ID)), byte(index)), uint64(rate))
+				entryCount++
+			}
+		}
+	}
+	if entryCount == 0 {
+		return data
+	}
+	return append(binary.AppendUvarint(append(data, extensionDownloadCapacities), entryCount), entries...)
+}
+
+func (d *snapshotDecoder) readDownloadCapacity(int) struct{} {
+	id, index := mesh.SiteID(d.readCount(len(d.builder.sites))), int(d.ReadUint8())
+	rate := units.Rate(min(d.ReadUvarint(), uint64(units.MaxRate)))
+	if site := d.builder.Site(id); site != nil && index < len(site.Uplinks) && !site.Uplinks[index].IsVacant() {
+		site.Uplinks[index].DownloadCapacity = rate
+	} else {
+		d.recordError(fmt.Errorf("download capacity of unknown uplink %d of site ID %d", index, id))
+	}
+	return struct{}{}
 }
 
 func (d *snapshotDecoder) readExtensions() {
@@ -58,6 +94,14 @@ func (d *snapshotDecoder) readExtensions() {
 			readList(d, maxTableSize, d.readFailoverDelay)
 		case extensionReadOnlyOperators:
 			readList(d, len(d.builder.operators), d.readReadOnlyOperator)
+		case extensionRemovedPrefixes:
+			d.builder.removedPrefixes = d.readMaskedPrefixes()
+		case extensionReleasedPrefixes:
+			d.builder.releasedPrefixes = d.readMaskedPrefixes()
+		case extensionDownloadCapacities:
+			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readDownloadCapacity)
+		case extensionTokenGenerations:
+			readList(d, len(d.builder.sites), d.readTokenGeneration)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:

@@ -30,19 +30,20 @@ type SiteSpec struct {
 	Name      string         `json:"name"`
 	Region    string         `json:"region"`
 	Relay     bool           `json:"relay,omitempty"`
-	PublicKey PublicKey      `json:"public_key"`
+	PublicKey PublicKey      `json:"public_key,omitzero"` // zero for a planned site
 	Prefixes  []netip.Prefix `json:"prefixes,omitempty"`
 	Uplinks   []UplinkSpec   `json:"uplinks"`
 }
 
 // UplinkSpec is the file form of an Uplink.
 type UplinkSpec struct {
-	Name     string         `json:"name,omitempty"` // default: Carrier
-	Carrier  string         `json:"carrier"`
-	Capacity units.Rate     `json:"capacity"`
-	Metered  bool           `json:"metered,omitempty"`
-	NAT      bool           `json:"nat,omitempty"`
-	Endpoint netip.AddrPort `json:"endpoint,omitzero"`
+	Name             string         `json:"name,omitempty"` // default: Carrier
+	Carrier          string         `json:"carrier"`
+	Capacity         units.Rate     `json:"capacity"`
+	DownloadCapacity units.Rate     `json:"download_capacity,omitempty" level:"4"`
+	Metered          bool           `json:"metered,omitempty"`
+	NAT              bool           `json:"nat,omitempty"`
+	Endpoint         netip.AddrPort `json:"endpoint,omitzero"`
 }
 
 // ServiceSpec is the file form of a Service.
@@ -75,7 +76,7 @@ func (v *inventory) ExportSite(site *Site) SiteSpec {
 	for _, uplink := range site.Uplinks {
 		if !uplink.IsVacant() {
 			spec.Uplinks = append(spec.Uplinks, UplinkSpec{
-				Name: uplink.Name, Carrier: uplink.Carrier, Capacity: uplink.Capacity,
+				Name: uplink.Name, Carrier: uplink.Carrier, Capacity: uplink.Capacity, DownloadCapacity: uplink.DownloadCapacity,
 				Metered: uplink.Metered, NAT: uplink.NAT, Endpoint: uplink.Endpoint,
 			})
 		}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,6 @@ import (
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/hugepage"
-	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
 // Options configures Run.
@@ -51,23 +51,26 @@ type daemon struct {
 	cleanups []func()
 	// collectors provide the metrics that the status API does not.
 	collectors []prometheus.Collector
-	// setDataSocket is nil without a forwarder.
-	setDataSocket   func(uplink mesh.UplinkIndex, socket *udp.Socket)
+	// portOptions is zero without a forwarder, until the ports are created.
+	portOptions     uplink.Options
 	pathMTUs        apiserver.PathMTUs        // nil without a forwarder
 	forwarderCopies apiserver.ForwarderCopies // nil without a forwarder
 
-	key      config.PrivateKey
-	genesis  *config.Config
-	site     mesh.SiteID
-	storage  *monitoredDisk
-	loop     *loop.Loop
-	ports    *uplink.Ports
-	gateway  *gateway.Gateway
-	uplinks  *uplinkManager
-	services *serviceManager
+	key        config.PrivateKey
+	genesis    *config.Config
+	site       mesh.SiteID
+	storage    *monitoredDisk
+	loop       *loop.Loop
+	shardLoops []*loop.ShardLoop // empty if the core runs its shard inline
+	ports      *uplink.Ports
+	gateway    *gateway.Gateway
+	uplinks    *uplinkManager
+	services   *serviceManager
 
 	problems *readiness.Tracker
 	delivery atomic.Pointer[kernelroute.Delivery] // nil without a forwarder
+
+	routeInstaller *kernelroute.Installer // nil without a forwarder
 
 	hugePages hugepage.HeapRange // empty unless Options.OwnsProcess is set
 }
@@ -132,7 +135,7 @@ func (d *daemon) loadIdentity() (err error) {
 }
 
 func (d *daemon) openStorage() error {
-	disk, err := store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory)
+	disk, err := store.OpenDisk(d.settings.DataDirectory, d.settings.RuntimeDirectory, d.settings.VersionFile)
 	if err != nil {
 		return err
 	}
@@ -161,15 +164,6 @@ func (d *daemon) createLoop() (err error) {
 	return nil
 }
 
-func (d *daemon) createPorts() (err error) {
-	d.ports, err = uplink.NewPorts(uplink.Options{WatchDescriptor: d.loop.WatchDescriptor, Wake: d.wakeLoop, SetDataSocket: d.setDataSocket})
-	if err != nil {
-		return err
-	}
-	d.addCleanup(d.ports.Close)
-	return nil
-}
-
 func (d *daemon) createGateway() (err error) {
 	executor := loop.NewExecutor(d.loop)
 	d.addCleanup(executor.Wait) // Disk writes must end before the directories are unlocked.
@@ -177,16 +171,18 @@ func (d *daemon) createGateway() (err error) {
 		Site: d.site, Key: d.key, Genesis: d.genesis,
 		Strategy: d.settings.Strategy, TickInterval: d.settings.TickInterval, IdleProbeInterval: d.settings.IdleProbeInterval,
 		DisableRateControl: d.settings.DisableRateControl, DisableRedundancy: d.settings.DisableRedundancy,
-		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay,
-		Storage:                d.storage, Executor: executor, Sender: d.ports, Logger: d.logger,
+		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
+		Storage: d.storage, Executor: executor, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
-		Release: buildinfo.Version(), ListProblems: d.listProblemCauses,
+		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, ReadWallClock: time.Now, PrepareVersion: d.guardVersion,
 	}
+	d.connectThreads(&options)
 	rand.Read(options.Seed[:])
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
-	d.addTask(func(ctx context.Context) error { return d.loop.Run(ctx, d.gateway, d.ports) })
+	d.guardVersion(d.gateway.Config())
+	d.addLoopTasks()
 	return nil
 }
 

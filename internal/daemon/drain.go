@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
+	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
@@ -47,7 +48,7 @@ type drainFile struct {
 func loadDrainFile(dataDirectory string, kind drainKind) (*drainFile, error) {
 	file := &drainFile{path: filepath.Join(dataDirectory, "drained-"+string(kind)+".json"), kind: kind}
 	file.names.Store(new([]string))
-	data, err := os.ReadFile(file.path)
+	data, err := limitedfile.Read(file.path, yamlfile.MaxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	} else if err != nil {

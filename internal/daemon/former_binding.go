@@ -1,8 +1,11 @@
 package daemon
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -16,6 +19,12 @@ func (m *uplinkManager) selectBinding(
 ) (_ uplink.Binding, isFormer bool) {
 	local := m.settings.FindUplink(entry.Name)
 	preferred := resolveBinding(local, entry.Endpoint)
+	if port := m.portSearches[index].Port(); port != 0 && m.hasFreePort(entry) {
+		trial := uplink.Binding{Address: netip.AddrPortFrom(preferred.Address.Addr(), port), Interface: preferred.Interface}
+		if m.ports.CanBind(index, trial, m.links) {
+			return trial, false
+		}
+	}
 	if len(former) == 0 {
 		return preferred, false
 	}
@@ -29,4 +38,18 @@ func (m *uplinkManager) selectBinding(
 		}
 	}
 	return preferred, false
+}
+
+// preventsStart reports whether bindError is one that waiting does not resolve.
+func preventsStart(bindError error) bool {
+	return errors.Is(bindError, unix.EADDRINUSE) || errors.Is(bindError, unix.EACCES) || errors.Is(bindError, unix.EPERM)
+}
+
+// listUnstableUplinks returns the uplinks that may not be bound after a restart, given how the one at index is bound now.
+// A former endpoint is forgotten after further edits.
+func listUnstableUplinks(index mesh.UplinkIndex, isFormer bool, bindError error) mesh.UplinkSet {
+	if preventsStart(bindError) {
+		return mesh.AllUplinks
+	}
+	return mesh.UplinkSet(0).With(index, isFormer)
 }

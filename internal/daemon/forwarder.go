@@ -3,12 +3,14 @@ package daemon
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/transport"
 )
@@ -28,10 +30,13 @@ func (d *daemon) startForwarder() error {
 	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
-		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.wakeLoop,
+		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
+		CutOffFile: filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
-	d.setDataSocket, d.pathMTUs, d.forwarderCopies = dataPlane.SetUplinkSocket, dataPlane, dataPlane
+	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane
+	d.portOptions.SetDataSockets, d.portOptions.DataShardCount = dataPlane.SetUplinkSockets, len(device.Queues())
+	d.portOptions.SelectTrafficClass, d.portOptions.DeferTransfer = dataPlane.SelectControlClass, dataPlane.DeferTransfer
 	d.collectors = append(d.collectors, exporter.NewForwarderCollector(dataPlane.ReadStatistics))
 
 	d.loop.Post(func(_ mesh.Time, g *gateway.Gateway) {
@@ -44,9 +49,9 @@ func (d *daemon) startForwarder() error {
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
-		dataPlane.Advance(now, g.Flows(), g.Config())
+		dataPlane.Advance(now, g.Flows(), g.Config(), isCatchingUp(g))
 		for _, site := range codec.TakeRekeyRequests() {
-			g.Transport().RequestRekey(site)
+			g.Transport().RequestRekey(now, site)
 		}
 	})
 	return nil
@@ -59,4 +64,6 @@ func convertDSCPRules(specs []settings.DSCPRule) (rules []forwarder.DSCPRule) {
 	return rules
 }
 
-func (d *daemon) wakeLoop() { d.loop.Post(func(mesh.Time, *gateway.Gateway) {}) }
+func isCatchingUp(g *gateway.Gateway) bool {
+	return g.ConfigPlane().State() == replication.StateCatchingUp
+}

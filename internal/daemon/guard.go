@@ -3,6 +3,7 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -44,9 +45,20 @@ func (d *daemon) removeUnusedGuard() {
 	}
 }
 
+func (d *daemon) guardVersion(next *config.Config) {
+	if d.routeInstaller != nil {
+		d.routeInstaller.GuardVersion(next)
+	}
+}
+
 func (d *daemon) getRouteOptions() kernelroute.Options {
+	cleartextPrefixes := make(map[string][]netip.Prefix)
+	for _, route := range d.settings.Forwarder.CleartextRoutes {
+		cleartextPrefixes[route.Interface] = append(cleartextPrefixes[route.Interface], route.Prefix)
+	}
 	return kernelroute.Options{
 		Site: d.site, DeviceName: d.settings.Forwarder.Device, GuardFile: d.settings.Forwarder.GuardFile, ListBindings: d.listBindings,
+		CleartextPrefixes: cleartextPrefixes,
 	}
 }
 

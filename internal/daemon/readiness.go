@@ -66,7 +66,9 @@ func (m *readinessMonitor) checkCore(now mesh.Time, g *gateway.Gateway) {
 func (m *readinessMonitor) checkEndpoints(now mesh.Time, g *gateway.Gateway) error {
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		entry := g.Config().Site(m.site).Uplink(index)
-		if observed, ok := g.Transport().FindEndpointMismatch(now, index); ok && entry != nil {
+		// An interface with several addresses starts its tunnels from the primary one, although peers can reach each.
+		observed, isMismatch := g.Transport().FindEndpointMismatch(now, index)
+		if isMismatch && entry != nil && !m.uplinks.receivesAt(index, entry.Endpoint, observed) {
 			return fmt.Errorf("uplink %s has the endpoint %v in the inventory, but peers see %v; correct the endpoint, or set nat: true",
 				entry.Name, entry.Endpoint, observed)
 		}
@@ -86,6 +88,7 @@ func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
 	m.problems.SetProblem(readiness.CauseStrictRPFilter, sysctls.CheckRPFilter(interfaces.all))
 	if delivery := m.delivery.Load(); delivery != nil {
 		m.checkDelivery(sysctls, delivery, interfaces.down)
+		m.routeInstaller.CheckHost()
 	}
 	m.problems.SetProblem(readiness.CauseDisk, cmp.Or(
 		readiness.CheckDirectory("data_directory", m.settings.DataDirectory),

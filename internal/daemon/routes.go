@@ -18,6 +18,7 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) transport.PeerOb
 	}, d.genesis)
 	installer.Reconcile()
 	d.addTask(installer.Run)
+	d.routeInstaller = installer
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
 		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)
 	})

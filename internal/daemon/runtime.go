@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// hubProcessorCount lets a hub's API, disk writes and garbage collection run beside its routing core.
-	hubProcessorCount = 4
+	// spareProcessorCount lets a hub's core, API, disk writes and garbage collection run while its shards are busy.
+	spareProcessorCount = 2
+
 	// The heap sizes up to which huge pages are used.
 	branchHugePageHeapSize = 24 << 20
 	hubHugePageHeapSize    = 512 << 20
@@ -25,7 +26,9 @@ func (d *daemon) tuneRuntime() {
 	processorCount := 1
 	if d.gateway.Config().IsHub(d.site) {
 		d.hugePages.Extend(hubHugePageHeapSize)
-		processorCount = min(hubProcessorCount, runtime.GOMAXPROCS(0))
+	}
+	if len(d.shardLoops) > 0 {
+		processorCount = len(d.shardLoops) + spareProcessorCount
 	}
 	if os.Getenv("GOMAXPROCS") == "" && !d.settings.Forwarder.Enabled {
 		runtime.GOMAXPROCS(processorCount)

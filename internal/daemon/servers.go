@@ -46,6 +46,7 @@ func (d *daemon) startServers() error {
 	d.addTask(func(ctx context.Context) error {
 		return apiserver.ServeRemoteCalls(ctx, d.loop, apiServer.Handler, d.logger)
 	})
+	d.addTask(func(ctx context.Context) error { return apiserver.ServePreviews(ctx, d.loop, d.site) })
 	if !d.settings.HTTPListen.IsValid() {
 		return nil
 	}

@@ -3,28 +3,39 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/server/apiserver"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
+// catchUpReviewInterval is the resolution with which a failover delay ends during a catch-up.
+const catchUpReviewInterval = 100 * time.Millisecond
+
 // serviceManager decides whether the site can serve each of its services, and tells the core.
 // It implements apiserver.Services. Except for SaveDrain, its methods run on the loop's goroutine.
 type serviceManager struct {
 	*drainFile
-	daemon *daemon
+	daemon    *daemon
+	startTime mesh.Time
 
 	// The inputs of the last Reconcile.
+	reconcileTime    mesh.Time
+	isLANClosed      bool // the forwarder passes no packet, because the gateway is catching up
 	config           *config.Config
 	delivery         *kernelroute.Delivery // nil without a forwarder
 	forwardingFaults kernelroute.ForwardingFaults
 	healthErrors     map[string]error // by the service's name in the settings
+	links            []uplink.Link    // nil unless a service has a virtual address
 
 	states map[mesh.ServiceID]apiserver.ServiceStatus
 }
@@ -34,17 +45,22 @@ func (d *daemon) manageServices() error {
 	if err != nil {
 		d.logger.Warn("all services are undrained", "error", err)
 	}
-	m := &serviceManager{drainFile: drains, daemon: d, healthErrors: make(map[string]error)}
+	m := &serviceManager{drainFile: drains, daemon: d, startTime: clock.Read(), healthErrors: make(map[string]error)}
 	d.services = m
-	m.Reconcile(clock.Read(), d.gateway)
+	m.watchVirtualAddresses()
+	m.Reconcile(m.startTime, d.gateway)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
-		if g.Config() != m.config || d.delivery.Load() != m.delivery {
+		isReviewDue := m.isLANClosed && (!isCatchingUp(g) || now.Sub(m.reconcileTime) >= catchUpReviewInterval)
+		if g.Config() != m.config || d.delivery.Load() != m.delivery || isReviewDue {
 			m.Reconcile(now, g)
 		}
 	})
 	for _, service := range d.settings.Services {
 		if entry := m.config.ServiceByName(service.Name); entry == nil || !slices.Contains(entry.Sites, d.site) {
 			d.logger.Warn("the settings name a service that the inventory does not give this site", "service", service.Name)
+		}
+		if service.HealthCheck.URL == nil {
+			continue
 		}
 		d.addTask(func(ctx context.Context) error {
 			service.HealthCheck.Run(ctx, func(err error) {
@@ -59,9 +75,37 @@ func (d *daemon) manageServices() error {
 	return nil
 }
 
+func (m *serviceManager) watchVirtualAddresses() {
+	d := m.daemon
+	if !slices.ContainsFunc(d.settings.Services, func(service settings.Service) bool { return service.VirtualAddress.IsValid() }) {
+		return
+	}
+	m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
+	d.addTask(func(ctx context.Context) error {
+		return uplink.WatchLinks(ctx, func(links []uplink.Link) {
+			d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+				m.links = links
+				m.Reconcile(now, g)
+			})
+		})
+	})
+}
+
+// findMissingAddress returns the virtual address of the service if it has one that the host lacks, and else an invalid one.
+func (m *serviceManager) findMissingAddress(serviceName string) netip.Addr {
+	for _, service := range m.daemon.settings.Services {
+		hasAddress := func(link uplink.Link) bool { return link.HasAddress(service.VirtualAddress) }
+		if service.VirtualAddress.IsValid() && policy.IsSameName(service.Name, serviceName) && !slices.ContainsFunc(m.links, hasAddress) {
+			return service.VirtualAddress
+		}
+	}
+	return netip.Addr{}
+}
+
 // Reconcile implements apiserver.Services.
 func (m *serviceManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	m.config, m.delivery = g.Config(), m.daemon.delivery.Load()
+	m.reconcileTime, m.isLANClosed = now, m.daemon.settings.Forwarder.Enabled && isCatchingUp(g)
 	previousStates := m.states
 	m.states = make(map[mesh.ServiceID]apiserver.ServiceStatus)
 	for service := range m.config.Services() {
@@ -105,11 +149,19 @@ func (m *serviceManager) decideStatus(service *config.Service) apiserver.Service
 		}
 	}
 	status, healthErr := apiserver.ServiceStatus{IsDrained: m.isDrained(service.Name)}, m.findHealthError(service.Name)
-	switch {
+	switch missingAddress := m.findMissingAddress(service.Name); {
 	case len(routeErrors) > 0 && len(routeErrors) == len(service.Prefixes):
 		status.State, status.Reason = mesh.ServiceUnroutable, routeErrors[0].Error()
+	case m.isLANClosed:
+		// Established flows wait as long as they would for a silent site, because leaving resets them.
+		status.State, status.Reason = mesh.ServiceDraining, "the gateway is catching up"
+		if m.reconcileTime.Sub(m.startTime) >= service.FailoverDelay {
+			status.State = mesh.ServiceUnroutable
+		}
 	case status.IsDrained:
 		status.State, status.Reason = mesh.ServiceDraining, "drained by an operator"
+	case missingAddress.IsValid():
+		status.State, status.Reason = mesh.ServiceDraining, fmt.Sprintf("no interface has the virtual address %v", missingAddress)
 	case len(routeErrors) > 0:
 		// The site may still be the best one, for example if no site has a route to that prefix.
 		status.State, status.Reason = mesh.ServiceUnhealthy, routeErrors[0].Error()

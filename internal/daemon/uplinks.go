@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
@@ -42,6 +40,7 @@ type uplinkManager struct {
 	retryTime  mesh.Time
 
 	sourceSearches  [mesh.MaxUplinks]uplink.SourceSearch
+	portSearches    [mesh.MaxUplinks]uplink.PortSearch
 	sourceTrialTime mesh.Time
 }
 
@@ -91,7 +90,7 @@ func (m *uplinkManager) checkInitialBindings() error {
 		return errors.New("this gateway's site has been revoked")
 	}
 	for index, err := range m.bindErrors {
-		if errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) {
+		if preventsStart(err) {
 			return fmt.Errorf("uplink %s: %w", m.site.Uplinks[index].Name, err)
 		}
 	}
@@ -106,6 +105,7 @@ func (m *uplinkManager) checkInitialBindings() error {
 // Reconcile implements apiserver.Uplinks.
 func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	m.site, m.retryTime = g.Config().Site(m.siteID), mesh.Never
+	var unstable mesh.UplinkSet
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		entry := m.site.Uplink(index)
 		if entry == nil {
@@ -125,7 +125,9 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 			g.SetUplinkPresent(now, index, err == nil)
 		}
 		g.SetUplinkDrained(now, index, m.isDrained(entry.Name))
+		unstable |= listUnstableUplinks(index, isFormer, err)
 	}
+	g.ConfigPlane().SetUnstableUplinks(unstable)
 }
 
 func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink, binding uplink.Binding) error {
@@ -136,6 +138,8 @@ func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink,
 	switch previousErr := m.bindErrors[index]; {
 	case err != nil && (previousErr == nil || previousErr.Error() != err.Error()):
 		m.logger.Warn("uplink is absent", "uplink", entry.Name, "error", err)
+	case err == nil && previousErr == nil && m.hasFreePort(entry) && binding.Address.Addr() == m.bindings[index].Address.Addr():
+		m.logger.Debug("uplink's source port is selected", "uplink", entry.Name, "port", binding.Address.Port())
 	case err == nil && (previousErr != nil || binding != m.bindings[index]):
 		m.sourceSearches[index] = uplink.SourceSearch{}
 		m.logger.Info("uplink is bound", "uplink", entry.Name, "listen", binding.Address, "interface", binding.Interface)

@@ -78,7 +78,9 @@ func TestIdleProbeIntervalSlowsOnlyTunnelsWithoutFlows(t *testing.T) {
 	id := f.openSettledFlow(toTarget, "wired")
 	f.RunFor(mesh.MaxMeasurementAge)
 	for _, path := range f.source.ListPaths(f.Now, 0) {
-		isSlow := path.Path.Local == lte || path.Path.Site == toTarget.Site && path.Path != f.decisions[id].Path
+		used := f.decisions[id].Path
+		sharesOneUplink := (path.Path.Local == used.Local) != (path.Path.Remote == used.Remote)
+		isSlow := path.Path.Local == lte || path.Path.Site == toTarget.Site && sharesOneUplink
 		if path.State != probe.StateAlive || (path.SampleCount <= 5) != isSlow {
 			t.Errorf("path %+v, expected it alive and with at most 5 samples: %t", path, isSlow)
 		}

@@ -7,11 +7,10 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// A gateway that lost its disk restores flows on the path of FindDefaultPath, so the selector must move them to the same one.
 func TestFlowOfIsolatedGatewayStaysOnDefaultPathThroughCrash(t *testing.T) {
 	f := newFixture(t)
 	id := f.openSettledFlow(toTarget, "broadband-first")
-	expected, _ := f.source.Config().FindDefaultPath(f.source.Site.ID, toTarget.Site, f.source.Config().Policies.ByName("broadband-first"))
+	expected := mesh.Path{Site: toTarget.Site, Local: isp, Remote: isp}
 	failUplinks(f.source, isp)
 	f.RunFor(mesh.MinDwellTime + 5*time.Second)
 	if f.decisions[id].Path == expected {
@@ -27,4 +26,11 @@ func TestFlowOfIsolatedGatewayStaysOnDefaultPathThroughCrash(t *testing.T) {
 	if f.decisions[id].Path != expected {
 		t.Errorf("restored decision %+v, expected path %+v", f.decisions[id], expected)
 	}
+}
+
+func TestFlowThatWaitsWhenIsolationReachesTenSecondsTakesDefaultPath(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.source, mpls, isp, lte)
+	f.RunFor(6500 * time.Millisecond) // The request times out 4 s later.
+	f.expectDecision(f.openFlow(toTarget, "voice"), mpls, mesh.ReasonDefaultPath)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 )
@@ -21,16 +22,6 @@ const (
 	EventStall          EventKind = "stall"           // Duration, StallCause
 )
 
-// StallCause is how a stall was detected, as logs and the API name it.
-type StallCause string
-
-const (
-	// StallCauseLateWakeup means that the routing core did not run for the tick interval plus stallThreshold.
-	StallCauseLateWakeup StallCause = "late_wakeup"
-	// StallCauseBacklog means that an urgent datagram waited for backlogThreshold, without such a late wake-up.
-	StallCauseBacklog StallCause = "backlog"
-)
-
 // Event reports a change of the gateway's state other than that of a flow.
 type Event struct {
 	Kind       EventKind        `json:"kind"`
@@ -39,7 +30,7 @@ type Event struct {
 	Path       mesh.Path        `json:"path,omitzero"`
 	Version    uint64           `json:"version,omitempty"`
 	Duration   time.Duration    `json:"duration,omitempty"`
-	StallCause StallCause       `json:"stall_cause,omitempty"`
+	StallCause shard.StallCause `json:"stall_cause,omitempty"`
 }
 
 func (g *Gateway) emitEvent(event Event) {
@@ -48,19 +39,25 @@ func (g *Gateway) emitEvent(event Event) {
 	}
 }
 
-func (g *Gateway) handlePathState(now mesh.Time, monitor *probe.Monitor) {
-	g.steering.HandleStateChange(monitor)
+func (d *dispatcher) HandlePathChange(change shard.PathChange) {
+	if change.IsNeededLocally {
+		d.steering.HandleStateChange(change.Path)
+	}
 	kinds := [...]EventKind{probe.StateAlive: EventPathRecovered, probe.StateDown: EventPathDown, probe.StateFailed: EventPathFailed}
 	// A path that has never delivered neither fails nor recovers.
-	if kind := kinds[monitor.State()]; kind != "" && monitor.LastRoundTripTime() != 0 {
-		g.emitEvent(Event{Kind: kind, Time: now, Uplink: monitor.Path.Local, Path: monitor.Path})
+	if kind := kinds[change.State]; kind != "" && change.HasDelivered {
+		(*Gateway)(d).emitEvent(Event{Kind: kind, Time: change.Time, Uplink: change.Path.Local, Path: change.Path})
 	}
 }
 
-func (g *Gateway) handleUplinkState(now mesh.Time, uplink mesh.UplinkIndex, isUp bool) {
-	event := Event{Kind: EventUplinkDown, Time: now, Uplink: uplink}
+func (d *dispatcher) HandleStall(endTime mesh.Time, duration time.Duration, cause shard.StallCause) {
+	(*Gateway)(d).emitEvent(Event{Kind: EventStall, Time: endTime, Duration: duration, StallCause: cause})
+}
+
+func (d *dispatcher) HandleUplinkChange(changeTime mesh.Time, uplink mesh.UplinkIndex, isUp bool) {
+	event := Event{Kind: EventUplinkDown, Time: changeTime, Uplink: uplink}
 	if isUp {
 		event.Kind = EventUplinkUp
 	}
-	g.emitEvent(event)
+	(*Gateway)(d).emitEvent(event)
 }

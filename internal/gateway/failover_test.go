@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -133,7 +134,7 @@ func TestPausedGatewayMarksNothingDown(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.expectMoveCount(0)
 	if events := f.source.Events; len(events) != 1 || events[0].Kind != gateway.EventStall ||
-		events[0].StallCause != gateway.StallCauseLateWakeup {
+		events[0].StallCause != shard.StallCauseLateWakeup {
 		t.Errorf("events %+v, expected only a stall with cause late_wakeup", events)
 	}
 }
@@ -258,9 +259,9 @@ func TestRestoredFlowDwellsOnSlowPath(t *testing.T) {
 	}
 }
 
-// The owner's timeout is out of date after a pause.
+// The owner's timeout is out of date after a pause. P5 calls a growth of 1.1 s a failure then.
 func TestFlowDwellsOnPathThatBecameSlowDuringPause(t *testing.T) {
-	for delay := 1200 * time.Millisecond; delay <= 2800*time.Millisecond; delay += 400 * time.Millisecond {
+	for delay := 800 * time.Millisecond; delay <= 1600*time.Millisecond; delay += 400 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			f := newDwellFixture(t)
 			f.source.IsPaused = true

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"iter"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -47,9 +46,7 @@ func (r *falseReporter) HandleMessage(_, _ mesh.Time, path mesh.Path, message []
 func (*falseReporter) HandlePeerReady(mesh.Time, mesh.SiteID)   {}
 func (*falseReporter) HandlePeerRestart(mesh.Time, mesh.SiteID) {}
 
-func (*falseReporter) EncodeEarlyMessages(mesh.Time, mesh.Path) iter.Seq[[]byte] {
-	return func(func([]byte) bool) {}
-}
+func (*falseReporter) RequestEarlyMessages(mesh.Time, mesh.Path) {}
 
 func (*falseReporter) SelectControlPath(mesh.Time, mesh.SiteID, int) (mesh.Path, time.Duration, bool) {
 	return mesh.Path{}, 0, false

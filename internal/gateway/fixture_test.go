@@ -119,8 +119,8 @@ func (f *fixture) waitUntil(timeout time.Duration, description string, condition
 func (f *fixture) waitForUplink(id flow.ID, uplink mesh.UplinkIndex, reason mesh.Reason, timeout time.Duration) {
 	f.tb.Helper()
 	owned := f.source.Flows().Find(id)
-	f.waitUntil(timeout, "a move", func() bool { return owned.Group().Path.Local == uplink })
-	roundTripMs := f.source.Prober().MonitorPath(owned.Group().Path).Estimate(f.Now).Mean.LatencyMs
+	f.waitUntil(timeout, "a move", func() bool { return getChosenPath(owned).Local == uplink })
+	roundTripMs := f.source.Prober().MonitorPath(getChosenPath(owned)).Estimate(f.Now).Mean.LatencyMs
 	ackTimeout := time.Duration(roundTripMs * float64(time.Millisecond))
 	f.waitUntil(ackTimeout, "the acknowledgement of the move", func() bool { return f.decisions[id].Path.Local == uplink })
 	f.expectDecision(id, uplink, reason)
@@ -155,4 +155,12 @@ func addDelay(delay time.Duration) gatewaytest.Impairment {
 func addLoss(share float64) gatewaytest.Impairment {
 	random := rand.New(rand.NewPCG(1, 1))
 	return func(bool) (time.Duration, bool) { return 0, random.Float64() < share }
+}
+
+// getChosenPath returns the path of the latest decision for owned, which may not have taken effect.
+func getChosenPath(owned *flow.Flow) mesh.Path {
+	if offer := owned.Group().Offer; offer != nil && !offer.IsTentative {
+		return offer.Path
+	}
+	return owned.Group().Path
 }

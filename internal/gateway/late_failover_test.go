@@ -36,25 +36,27 @@ func (f *fixture) expectFailover(id flow.ID) {
 func TestRelayReportsMeteredLegIfPolicyForbidsTheOthers(t *testing.T) {
 	f := newFixture(t)
 	failUplinks(f.target, isp)
-	public := policy.NewTransportSet(policy.TransportBroadband, policy.TransportCellular)
+	public := wire.LegMessage{ForbiddenTransports: uint8(policy.NewTransportSet(policy.TransportPrivate))}
 	var report wire.LegMessage
 	for range 4 { // A query starts the tests whose results the next one reports.
 		f.RunFor(500 * time.Millisecond)
-		report, _ = f.Nodes[0].Prober().ReportLegs(f.Now, f.target.Site, public)
+		report, _ = f.Nodes[0].Probes().ReportLegs(f.Now, f.target.Site, public)
 	}
 	if len(report.Legs) == 0 || slices.ContainsFunc(report.Legs, func(leg wire.Leg) bool { return leg.Remote != lte }) {
 		t.Errorf("legs %+v, expected only legs to the cellular uplink", report.Legs)
 	}
 }
 
-func TestPausedSiteDoesNotReplayRevertedMove(t *testing.T) {
+func TestPausedSiteDoesNotReplayExpiredOffer(t *testing.T) {
 	f := newFixture(t)
 	owned := f.source.Flows().Find(f.openSettledFlow(toTarget, "voice"))
-	failUplinks(f.source, mpls)
-	f.waitUntil(time.Second, "a move", func() bool { return owned.Group().Path.Local == isp })
+	f.source.Impairments[mpls] = addDelay(40 * time.Millisecond) // Two steps break the SLA without a timeout.
+	f.RunFor(time.Second)
+	f.source.Impairments[mpls] = addDelay(90 * time.Millisecond)
+	f.waitUntil(5*time.Second, "an offer", func() bool { return getChosenPath(owned).Local == isp })
 	f.target.IsPaused = true
-	f.waitUntil(5*time.Second, "its reversal", func() bool { return owned.Group().Path.Local == mpls })
-	failUplinks(f.source)
+	f.waitUntil(5*time.Second, "its expiry", func() bool { return getChosenPath(owned).Local == mpls })
+	f.source.Impairments[mpls] = nil
 	f.RunFor(2 * time.Second)
 	f.target.OnFlowEvent = func(event flow.Event) { t.Errorf("the target took path %+v, expected no event", event.Decision.Path) }
 	f.target.IsPaused = false
@@ -110,8 +112,8 @@ func TestUnacknowledgedSiteChangeIsRevertedWhenTheSiteReturns(t *testing.T) {
 	f, id := newServiceFixture(t)
 	owned := f.source.Flows().Find(id)
 	failUplinks(f.Nodes[0], mpls, isp, lte)
-	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return owned.Group().Path.Site == 2 })
+	f.waitUntil(5*time.Second, "a move to site 2", func() bool { return getChosenPath(owned).Site == 2 })
 	f.Nodes[1].IsPaused = true
 	failUplinks(f.Nodes[0], mpls)
-	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return owned.Group().Path.Site == 1 })
+	f.waitUntil(1500*time.Millisecond, "the reversal", func() bool { return getChosenPath(owned).Site == 1 })
 }

@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/steering"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 // steadyDataPlane carries 1,000 packets a second on each path, and mpls loses 0.2% of them.
@@ -47,6 +48,7 @@ func TestDataLossWithinSLAMovesNoFlow(t *testing.T) {
 }
 
 func TestLossEstimateIsUnbiased(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, expectedPercent := range []float64{5, 20} {
 		f := newFixture(t)
 		f.openSettledFlow(toTarget, "default")

@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 func TestUnmeasuredDestinationTakesFirstLiveDefaultPath(t *testing.T) {
@@ -149,5 +150,33 @@ func TestUnreachableSiteIsRefusedWithinTimeout(t *testing.T) {
 	if reason := f.decisions[f.openFlow(toTarget, "voice")].Reason; reason != mesh.ReasonUnreachable ||
 		f.Now.Sub(requestTime) > 4*time.Second {
 		t.Errorf("reason %v after %v, expected %v within 4s", reason, f.Now.Sub(requestTime), mesh.ReasonUnreachable)
+	}
+}
+
+func TestFlowIsNotRefusedWhileItWaitsForPreferredPath(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.target, mpls, isp, lte)
+	info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.ByName("direct")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.RunFor(1500 * time.Millisecond)
+	failUplinks(f.target, mpls, lte)
+	f.target.Impairments[isp] = addDelay(250 * time.Millisecond)
+	f.RunFor(6 * time.Second)
+	f.expectDecision(info.ID, isp, mesh.ReasonDefaultPath)
+}
+
+func TestFirstFlowIsPlacedOnSlowPath(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond, 1150 * time.Millisecond} {
+		f := newFixture(t)
+		failUplinks(f.target, isp, lte)
+		f.target.Impairments[mpls] = addDelay(delay)
+		info, err := f.source.Flows().Open(f.Now, flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.ByName("direct")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.RunFor(6 * time.Second)
+		f.expectDecision(info.ID, mpls, mesh.ReasonDefaultPath)
 	}
 }

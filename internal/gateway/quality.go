@@ -3,6 +3,7 @@ package gateway
 import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 )
 
@@ -12,6 +13,8 @@ type PathQuality struct {
 	IsDown, IsMeasured bool // at most one is set
 	// The metrics are 0 unless IsMeasured is set. They are the estimates that routing uses, in which one lost probe is no loss rate.
 	LatencyMs, JitterMs, LossPercent float64
+	// PacketCount and LostCount cover both directions of the path itself, in the window. Only ScanPaths sets them.
+	PacketCount, LostCount float64
 }
 
 // Breaches is a set of the ways in which a path breaks an SLA.
@@ -52,6 +55,33 @@ func (q *PathQuality) FindBreaches(sla policy.SLA) (breaches Breaches) {
 	return breaches
 }
 
+// AddCopies returns what a flow on q experiences if it also sends each packet on second.
+func (q *PathQuality) AddCopies(second *PathQuality) PathQuality {
+	if !second.IsMeasured || !q.IsMeasured && !q.IsDown {
+		return *q
+	}
+	fast, slow := *q, *second
+	if q.IsDown || second.LatencyMs < q.LatencyMs {
+		fast, slow = slow, fast
+	}
+	fast.Path = q.Path
+	if q.IsDown {
+		return fast
+	}
+	lossPercent := fast.LossPercent * slow.LossPercent / 100
+	if q.Path.Local == second.Path.Local || q.Path.Remote == second.Path.Remote {
+		lossPercent = min(fast.LossPercent, slow.LossPercent) // Loss on a shared uplink may take both copies.
+	}
+	fast.LatencyMs += (slow.LatencyMs - fast.LatencyMs) * (fast.LossPercent - lossPercent) / 100
+	fast.LossPercent = lossPercent
+	return fast
+}
+
+// Affects reports whether a flow with activity experiences q. Only an outage can be the cause of a flow's silence.
+func (q *PathQuality) Affects(activity flow.Activity) bool {
+	return activity == flow.ActivitySending || activity == flow.ActivitySilent && q.IsDown
+}
+
 func newPathQuality(path mesh.Path, state probe.State, sampleCount int, metrics *policy.Metrics) PathQuality {
 	quality := PathQuality{Path: path, IsDown: state >= probe.StateDown, IsMeasured: state == probe.StateAlive && sampleCount > 0}
 	if quality.IsMeasured {
@@ -67,6 +97,8 @@ func getMonitorQuality(now mesh.Time, monitor *probe.Monitor) PathQuality {
 
 // GetPathQuality returns the quality of path. It starts no measurement.
 func (g *Gateway) GetPathQuality(now mesh.Time, path mesh.Path) PathQuality {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	for _, monitor := range g.prober.FindPeer(path.Site).Monitors() {
 		if monitor.Path == path {
 			return getMonitorQuality(now, monitor)
@@ -78,10 +110,14 @@ func (g *Gateway) GetPathQuality(now mesh.Time, path mesh.Path) PathQuality {
 // ScanPaths visits the monitored paths of successive peers until it has visited pathCount. A scan starts at cursor 0
 // and is complete when the returned cursor is 0. If peers come or go between calls, it may miss or repeat a peer.
 func (g *Gateway) ScanPaths(now mesh.Time, cursor, pathCount int, visit func(PathQuality)) int {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	peers := g.prober.Peers()
 	for ; cursor < len(peers) && pathCount > 0; cursor++ {
 		for _, monitor := range peers[cursor].Monitors() {
-			visit(getMonitorQuality(now, monitor))
+			quality := getMonitorQuality(now, monitor)
+			quality.PacketCount, quality.LostCount = monitor.Samples().CountOwnPackets(now)
+			visit(quality)
 			pathCount--
 		}
 	}
@@ -91,19 +127,30 @@ func (g *Gateway) ScanPaths(now mesh.Time, cursor, pathCount int, visit func(Pat
 	return cursor
 }
 
-// SLACounts counts the owned flows of one policy. Each flow has one owner, so the counts of several sites add up.
+// SLACounts counts the owned flows of one policy that have packets. Each flow has one owner, so the counts of several sites add up.
 type SLACounts struct {
 	FlowCount, OutOfSLACount int
 }
 
 // CountFlowsBySLA returns the counts of each policy that has an owned flow. Its cost follows the paths in use, not the flows.
 func (g *Gateway) CountFlowsBySLA(now mesh.Time) map[*policy.Policy]SLACounts {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	countsByPolicy := make(map[*policy.Policy]SLACounts)
 	for group := range g.flows.Groups() {
 		counts, quality := countsByPolicy[group.Policy], g.GetPathQuality(now, group.Path)
-		counts.FlowCount += group.Len()
+		if group.Second.IsActive() {
+			quality = quality.AddCopies(new(g.GetPathQuality(now, group.Second.Path)))
+		}
+		flowCount := 0
+		for activity := range flow.ActivityCount {
+			if quality.Affects(activity) {
+				flowCount += group.CountFlows(activity)
+			}
+		}
+		counts.FlowCount += flowCount
 		if quality.FindBreaches(group.Policy.SLA) != 0 {
-			counts.OutOfSLACount += group.Len()
+			counts.OutOfSLACount += flowCount
 		}
 		countsByPolicy[group.Policy] = counts
 	}

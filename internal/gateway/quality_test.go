@@ -7,7 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 )
 
-func TestCountFlowsBySLAJudgesEachPolicyByItsOwnLimits(t *testing.T) {
+func TestCountFlowsBySLAEvaluatesEachPolicyByItsOwnLimits(t *testing.T) {
 	f := newFixture(t)
 	for _, name := range []string{"voice", "voice", "wired"} {
 		f.openFlow(toTarget, name)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -30,6 +32,8 @@ func (s querySource) SendReliable(now mesh.Time, site mesh.SiteID, message []byt
 }
 
 func (s querySource) ListHeardSites(now mesh.Time) (heard []query.HeardSite) {
+	s.shards.Lock()
+	defer s.shards.Unlock()
 	for _, site := range s.transport.ListHeardSites(now) {
 		state := query.SiteState{MaxFeatureLevel: s.transport.GetMaxFeatureLevel(site)}
 		if peer := s.prober.FindPeer(site); peer != nil {
@@ -40,15 +44,42 @@ func (s querySource) ListHeardSites(now mesh.Time) (heard []query.HeardSite) {
 	return heard
 }
 
+func (g *Gateway) recordServiceState(service mesh.ServiceID, state mesh.ServiceState) {
+	g.withdrawnServices = slices.DeleteFunc(g.withdrawnServices, func(id mesh.ServiceID) bool { return id == service })
+	if state != mesh.ServiceAvailable {
+		g.withdrawnServices = append(g.withdrawnServices, service)
+	}
+}
+
+// FindCoreProblem returns the readiness cause that the core itself knows of, or "". status must be current.
+func (g *Gateway) FindCoreProblem(now mesh.Time, status *Status) (cause, message string) {
+	switch {
+	case g.Config().Site(g.site) == nil:
+		return "revoked", "the site has been revoked"
+	case g.plane.State() == replication.StateCatchingUp:
+		return "catching_up", g.plane.DescribeWait()
+	case status.PeerCount == 0 || status.ReachablePeerCount > 0:
+		return "", ""
+	}
+	if mismatch := g.transport.DescribeVersionMismatch(now); mismatch != "" {
+		return "no_peer", "no peer is reachable: " + mismatch
+	}
+	return "no_peer", "no peer is reachable"
+}
+
 func (s querySource) BuildReport(now mesh.Time) fleet.Report {
 	status := s.GetStatus(now)
-	report := fleet.Report{Software: fleet.Software{Release: s.release}, Flows: s.countOwnedFlows(now)}
+	report := fleet.Report{
+		Software: fleet.Software{Release: s.release}, Flows: s.countOwnedFlows(now), WithdrawnServices: slices.Clone(s.withdrawnServices),
+		Peers: fleet.PeerCounts{Total: uint64(status.PeerCount), Reachable: uint64(status.ReachablePeerCount)},
+	}
 	if s.listProblems != nil {
 		report.Problems = s.listProblems()
 	}
-	if s.IsCatchingUp() {
-		report.Problems = append(report.Problems, s.plane.State().String())
-	} else {
+	if cause, _ := s.FindCoreProblem(now, &status); cause != "" {
+		report.Problems = append(report.Problems, cause)
+	}
+	if !s.IsCatchingUp() {
 		report.Software.Version = s.Config().Version
 	}
 	observer := s.observeTunnels(now, status.Site)
@@ -62,14 +93,16 @@ func (s querySource) BuildReport(now mesh.Time) fleet.Report {
 		}
 		entry.Observations, entry.Symptom = observer.Observe(index)
 		// Tunnels that all lead to dead peers are no evidence against their uplink.
-		entry.IsUnknown = uplink.IsDown && len(entry.Observations) == 0
-		entry.IsDown = !entry.IsUnknown && (uplink.IsDown || uplink.LivePathCount == 0 && entry.Symptom == fleet.SymptomDown)
+		entry.IsUnknown = uplink.IsUnusable() && len(entry.Observations) == 0
+		entry.IsDown = !entry.IsUnknown && (uplink.IsUnusable() || uplink.LivePathCount == 0 && entry.Symptom == fleet.SymptomDown)
 		report.Uplinks = append(report.Uplinks, entry)
 	}
 	return report
 }
 
 func (s querySource) observeTunnels(now mesh.Time, local *config.Site) *fleet.Observer {
+	s.shards.Lock()
+	defer s.shards.Unlock()
 	observer, peers := fleet.NewObserver(local, s.Config().Policies), s.prober.Peers()
 	for index := 0; index < len(peers); index += 1 + len(peers)/maxObservedPeerCount {
 		observer.AddPeer(peers[index].Site, listTunnels(now, peers[index]))

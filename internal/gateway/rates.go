@@ -3,13 +3,12 @@ package gateway
 import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/ratecontrol"
 )
 
 // observeFlowEvents returns a handler that passes each event to the rate controller and then to onFlowEvent, which may be nil.
 func (g *Gateway) observeFlowEvents(onFlowEvent func(flow.Event)) func(flow.Event) {
 	return func(event flow.Event) {
-		g.rates.HandleFlowEvent(&event)
+		g.shards.HandleFlowEvent(&event)
 		if onFlowEvent != nil {
 			onFlowEvent(event)
 		}
@@ -19,10 +18,12 @@ func (g *Gateway) observeFlowEvents(onFlowEvent func(flow.Event)) func(flow.Even
 // attachRateLimiter runs rate control on dataPlane if that is a mesh.RateLimiter, and otherwise stops it.
 func (g *Gateway) attachRateLimiter(dataPlane mesh.DataPlane) {
 	if g.hasRateControl {
-		limiter, _ := dataPlane.(ratecontrol.DataPlane)
-		g.rates.SetDataPlane(limiter)
+		limiter, _ := dataPlane.(mesh.RateLimiter)
+		for rates := range g.shards.RateControllers {
+			rates.SetDataPlane(limiter)
+		}
 	}
 }
 
 // GetRateLimits returns the limits that the data plane has for path.
-func (g *Gateway) GetRateLimits(path mesh.Path) mesh.RateLimits { return g.rates.GetRateLimits(path) }
+func (g *Gateway) GetRateLimits(path mesh.Path) mesh.RateLimits { return g.shards.GetRateLimits(path) }

@@ -19,7 +19,7 @@ func (f *fixture) submitEdit(operation string) (result *replication.EditResult) 
 	replica := f.Nodes[2]
 	edit, err := replica.Config().SignEdit(configtest.OperatorKey(), config.Edit{
 		ID: config.EditID(fmt.Sprint(f.Now)), Operations: configtest.ParseOperations(f.tb, operation),
-		Allow: []config.Hazard{config.HazardStrandedSites}, // the tests take paths away on purpose
+		Allow: []config.Hazard{config.HazardStrandedSites, config.HazardRemovedPrefixes}, // the tests take paths away on purpose
 	})
 	if err != nil {
 		f.tb.Fatal(err)

@@ -83,7 +83,7 @@ func TestFlowHasNoSecondPath(t *testing.T) {
 		targetRefuses bool
 	}{
 		"not critical":         {policyName: "wired", rate: callRate},
-		"large transfer":       {policyName: "voice", rate: flow.MaxCopiedRate + 1},
+		"large transfer":       {policyName: "voice", rate: mesh.MaxCopiedRate + 1},
 		"redundancy disabled":  {policyName: "voice", rate: callRate, isDisabled: true},
 		"peer without support": {policyName: "voice", rate: callRate, targetRefuses: true},
 	} {
@@ -150,7 +150,7 @@ func (f *pairFixture) startMeteredCopies() flow.ID {
 	return id
 }
 
-func TestMeteredCopiesLastOnlyWhileFirstPathIsInDoubt(t *testing.T) {
+func TestMeteredCopiesLastOnlyWhileFirstPathIsAtRisk(t *testing.T) {
 	f := newPairFixture(t)
 	id := f.startMeteredCopies()
 	f.source.Impairments[isp] = nil
@@ -159,22 +159,39 @@ func TestMeteredCopiesLastOnlyWhileFirstPathIsInDoubt(t *testing.T) {
 	f.waitForUplinks(id, 5*time.Second, isp, lte) // within the dwell time
 }
 
-func TestMeteredCopiesStopAtDailyCap(t *testing.T) {
-	const bytesPerSecond = 2 * int64(callRate) / 8
-	f := newPairFixture(t, func(options *gateway.Options) { options.MeteredCopyBytesPerDay = 5 * bytesPerSecond })
+func TestLossLeavesPartOfTheDailyBudgetToOutages(t *testing.T) {
+	f := newPairFixture(t, func(options *gateway.Options) { options.MeteredCopyBytesPerDay = 1_000_000 })
 	id := f.startMeteredCopies()
-	f.RunFor(4 * time.Second)
+	f.RunFor(3 * time.Second)
 	f.waitForUplinks(id, 0, isp, lte)
-	f.waitUntil(2*time.Second, "the end of the copies", func() bool { return !f.decisions[id].Second.IsActive() })
+	f.waitForUplinks(id, 5*time.Second, isp)
+	failUplinks(f.source, mpls, isp)
+	f.waitUntil(time.Second, "copies during the outage", func() bool { return f.listActiveUplinks(id).Contains(lte) })
+}
+
+func TestFlowLeavesABrownoutForAnUplinkWithoutBudget(t *testing.T) {
+	f := newPairFixture(t, func(options *gateway.Options) { options.MeteredCopyBytesPerDay = -1 })
+	id := f.openPairedFlow("voice", callRate)
+	failUplinks(f.source, mpls)
+	f.RunFor(15 * time.Second)
+	f.source.Impairments[isp] = addLoss(0.1)
+	startTime := f.Now
+	f.waitUntil(15*time.Second, "a move to lte", func() bool {
+		if second := f.decisions[id].Second; second.Exists() && second.Path.Local == lte {
+			t.Fatalf("second path %+v, expected none on lte", second)
+		}
+		return f.decisions[id].Path.Local == lte
+	})
+	t.Logf("moved after %v", f.Now.Sub(startTime))
 }
 
 func TestCopiesTakeLimitedShareOfUplink(t *testing.T) {
 	f := newPairFixture(t)
 	capacity := f.source.Config().Site(6).Uplinks[isp].Capacity
-	for range capacity / 2 / flow.MaxCopiedRate {
-		f.openPairedFlow("voice", flow.MaxCopiedRate)
+	for range capacity / 2 / mesh.MaxCopiedRate {
+		f.openPairedFlow("voice", mesh.MaxCopiedRate)
 	}
-	if rate := f.source.Flows().UplinkCopyRate(isp); rate == 0 || rate > capacity/5+flow.MaxCopiedRate {
+	if rate := f.source.Flows().UplinkCopyRate(isp); rate == 0 || rate > capacity/5+mesh.MaxCopiedRate {
 		t.Errorf("copies take %v of %v, expected up to a fifth", rate, capacity)
 	}
 }

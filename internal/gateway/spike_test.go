@@ -10,10 +10,12 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 // One lost probe must not use up the tolerance for a spike that follows it.
 func TestLostProbeAndShortSpikeMarkNothingDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	spikeByDirection := map[bool]time.Duration{false: 30 * time.Millisecond, true: 40 * time.Millisecond}
 	for _, tickInterval := range []time.Duration{gateway.DefaultTickInterval, 200 * time.Millisecond} {
 		for _, isLossOutbound := range []bool{false, true} {

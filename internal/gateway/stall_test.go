@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -55,13 +56,16 @@ func TestRepeatedStallsDoNotKeepFlowOnFailedPath(t *testing.T) {
 }
 
 func TestRepeatedStallsDoNotKeepDwellingFlowOnFailedPath(t *testing.T) {
-	f := newFixture(t)
-	id := f.openSettledFlow(toTarget, "voice")
-	failUplinks(f.source, mpls)
-	f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)
-	failUplinks(f.source, isp)
-	f.runWithStalls(10*time.Second, time.Second)
-	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
+	// The short outage leaves mpls with a loss far beyond the SLA, so lte ranks first if it works.
+	for expectedUplink, failedUplinks := range map[mesh.UplinkIndex][]mesh.UplinkIndex{lte: {isp}, mpls: {isp, lte}} {
+		f := newFixture(t)
+		id := f.openSettledFlow(toTarget, "voice")
+		failUplinks(f.source, mpls)
+		f.waitForUplink(id, isp, mesh.ReasonPathFailed, time.Second)
+		failUplinks(f.source, failedUplinks...)
+		f.runWithStalls(10*time.Second, time.Second)
+		f.expectDecision(id, expectedUplink, mesh.ReasonPathFailed)
+	}
 }
 
 func TestGatewayThatWasIsolatedBeforePauseProbesAndWaits(t *testing.T) {
@@ -117,8 +121,8 @@ func TestStallShorterThanTickIsReportedIfUrgentDatagramWaited(t *testing.T) {
 		f.target.IsPaused = false
 		f.RunFor(time.Second)
 		stalls := slices.DeleteFunc(f.target.Events, func(event gateway.Event) bool { return event.Kind != gateway.EventStall })
-		if len(stalls) != expectedCount || (expectedCount > 0 && stalls[0].StallCause != gateway.StallCauseBacklog) {
-			t.Errorf("urgency %v: stalls %+v, expected %d with cause %s", urgency, stalls, expectedCount, gateway.StallCauseBacklog)
+		if len(stalls) != expectedCount || (expectedCount > 0 && stalls[0].StallCause != shard.StallCauseBacklog) {
+			t.Errorf("urgency %v: stalls %+v, expected %d with cause %s", urgency, stalls, expectedCount, shard.StallCauseBacklog)
 		}
 	}
 }

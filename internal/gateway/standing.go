@@ -21,6 +21,8 @@ const (
 // which signal and relay for this site; those between replicas; and those between relays, whose
 // many samples reveal light loss on their regions' trunks even when they have few other peers.
 func (g *Gateway) setStandingProbes(active *config.Config) {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	for _, monitor := range g.prober.Monitors() {
 		g.prober.SetBaseRate(monitor, probe.RateNone)
 	}

@@ -54,6 +54,8 @@ type Peer struct {
 
 // GetStatus returns the gateway's summary.
 func (g *Gateway) GetStatus(now mesh.Time) Status {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime), PeerCount: len(g.prober.Peers())}
 	uplinks := g.prober.UplinkStatus()
 	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
@@ -76,6 +78,8 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 
 // ListPeers returns the peers in the order of their site IDs.
 func (g *Gateway) ListPeers() []Peer {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	peers := make([]Peer, 0, len(g.prober.Peers()))
 	for _, probed := range g.prober.Peers() {
 		peer := Peer{Site: probed.Site.ID, Version: probed.Version}
@@ -90,6 +94,8 @@ func (g *Gateway) ListPeers() []Peer {
 
 // ListPaths returns the monitored paths to site, or to all peers if site is 0.
 func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []steering.PathStatus {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	monitors := g.prober.Monitors()
 	if site != 0 {
 		monitors = g.prober.FindPeer(site).Monitors()
@@ -103,6 +109,8 @@ func (g *Gateway) ListPaths(now mesh.Time, site mesh.SiteID) []steering.PathStat
 
 // ExplainFlow evaluates the paths to destination under flowPolicy, without side effects.
 func (g *Gateway) ExplainFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []steering.Candidate {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	return g.steering.Explain(now, destination, flowPolicy)
 }
 
@@ -117,11 +125,13 @@ type PredictedMove struct {
 
 // PreviewConfig returns the owned flows that the policies of next would move, by the current measurements.
 func (g *Gateway) PreviewConfig(now mesh.Time, next *config.Config) []PredictedMove {
+	g.shards.Lock()
+	defer g.shards.Unlock()
 	var moves []PredictedMove
 	for group := range g.flows.Groups() {
 		nextPolicy := next.ResolvePolicy(g.site, group.Policy.ID)
 		decision, wouldMove := g.steering.PreviewMove(now, group, nextPolicy)
-		if _, movesAnyway := g.steering.PreviewMove(now, group, group.Policy); wouldMove && !movesAnyway {
+		if _, movesWithoutEdit := g.steering.PreviewMove(now, group, group.Policy); wouldMove && !movesWithoutEdit {
 			moves = append(moves, PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len(), Decision: decision})
 		}
 	}

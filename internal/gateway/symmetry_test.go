@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -79,4 +80,32 @@ func newSingleUplinkFixture(t *testing.T, kind pathKind) *fixture {
 	f := newFixtureWithInventory(t, inventory)
 	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: kind == pathRelayed}
 	return f
+}
+
+// The handshake's response is followed by only a limited number of bindings.
+func TestRestartedPeerGetsManyBindingsWithinSecondAndRoundTrip(t *testing.T) {
+	for _, flowCount := range []int{3_000, 30_000} {
+		for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
+			t.Run(fmt.Sprint(flowCount, "/", delay), func(t *testing.T) {
+				f := newSingleUplinkFixture(t, pathPublic)
+				f.source.Impairments[0] = func(bool) (time.Duration, bool) { return delay, false }
+				f.openSettledFlow(toTarget, "default")
+				for index := range flowCount - 1 {
+					source := netip.AddrFrom4([4]byte{10, 0, byte(f.source.Site.ID), byte(index >> 15)})
+					tuple := policy.FiveTuple{
+						Protocol: policy.ProtocolTCP, Source: netip.AddrPortFrom(source, uint16(index)),
+						Destination: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(toTarget.Site), 2}), 443),
+					}
+					request := flow.Request{Destination: toTarget, Policy: f.source.Config().Policies.Default(), Tuple: tuple}
+					if _, err := f.source.Flows().Open(f.Now, request); err != nil {
+						t.Fatal(err)
+					}
+				}
+				f.RunFor(mesh.MaxMeasurementAge)
+				f.target.Restart(t)
+				roundTrip := 2 * (delay + gatewaytest.StepDuration)
+				f.waitUntil(time.Second+roundTrip, "every binding", func() bool { return f.target.Flows().InboundCount() == flowCount })
+			})
+		}
+	}
 }

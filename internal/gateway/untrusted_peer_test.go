@@ -41,7 +41,7 @@ func listSampleMessages(tb testing.TB, base *config.Config) [][]byte {
 	}
 	var update wire.FlowUpdateWriter
 	update.Reset(wire.FlowUpdate{BootNonce: 1, Sequence: 9})
-	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowHandBack, wire.FlowClose} {
+	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowRestore, wire.FlowClose} {
 		decision := wire.FlowDecision{Version: 1, Path: mesh.Path{Relay: 2}, Reason: mesh.ReasonWithinSLA}
 		update.AppendRecord(&wire.FlowRecord{
 			Kind: kind, ID: 1 + uint64(kind), Decision: decision, Policy: 1, Service: 1, Rate: 1, Tuple: wire.FlowTuple{Protocol: 6},

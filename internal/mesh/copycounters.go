@@ -11,3 +11,9 @@ type CopyCounters struct {
 	// SavedPackets were delivered from the second path and never arrived on the first.
 	SavedPackets uint64
 }
+
+// CopyMeter is a DataPlane that counts the copies on each uplink. Without one, the routing core relies on the flows' rates.
+type CopyMeter interface {
+	// TakeCopyBytes returns the bytes that were sent and received since the previous call, with the outer IP headers.
+	TakeCopyBytes(uplink UplinkIndex) int64
+}

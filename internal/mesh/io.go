@@ -20,6 +20,22 @@ type Datagram struct {
 	Remote      netip.AddrPort // the source of a received datagram, the destination of a sent one
 	Payload     []byte
 	ArrivalTime Time // when the kernel received the datagram; 0 on a sent datagram
+	// TransferTunnel is set for a sent datagram that is part of a long message, which may wait for critical data.
+	TransferTunnel Path
+}
+
+// The sizes of a datagram's IP and UDP headers.
+const (
+	IPv4HeadersSize = 28
+	IPv6HeadersSize = 48
+)
+
+// GetHeadersSize returns the size of the IP and UDP headers of a datagram from or to endpoint.
+func GetHeadersSize(endpoint netip.AddrPort) int {
+	if endpoint.Addr().Is4() {
+		return IPv4HeadersSize
+	}
+	return IPv6HeadersSize
 }
 
 // DatagramSender transmits datagrams without blocking. It may drop them.

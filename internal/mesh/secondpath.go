@@ -1,5 +1,10 @@
 package mesh
 
+import "pathmesh.example/pathmesh/internal/units"
+
+// MaxCopiedRate is the rate above which a flow has no second path. It admits a video call, and no transfer.
+const MaxCopiedRate = 2 * units.Mbit
+
 // SecondPath is the path that carries a copy of each packet of a flow, in both directions.
 // It leads to the same site as the flow's first path. The zero value means that the flow has none.
 type SecondPath struct {
@@ -30,9 +35,9 @@ const (
 	CopiesAccepted CopyState = iota
 	// CopiesFull means that copies take their whole share of the uplink's capacity. Those that are being sent continue.
 	CopiesFull
-	// CopiesCapped means that a metered uplink has reached its daily cap, which applies to policies with automatic redundancy.
+	// CopiesCapped means that the rest of the uplink's budget is kept for outages and for policies that always have copies.
 	CopiesCapped
-	// CopiesRefused means that the site's data plane cannot send or discard copies.
+	// CopiesRefused means that the site's data plane cannot send or discard copies, or that a metered uplink's budget is spent.
 	CopiesRefused
 )
 

@@ -27,6 +27,8 @@ const (
 	MaxRoundTripAge = 2500 * time.Millisecond
 	// MaxMeasurementAge is the maximum age of any input to a path decision (P4).
 	MaxMeasurementAge = 10 * time.Second
+	// MaxFailoverTime is the maximum time for which a flow stays on a failed path while another path to its site delivers.
+	MaxFailoverTime = 3 * time.Second
 	// MinDwellTime is the minimum interval between a flow's path changes, except on path failure (P5).
 	MinDwellTime = 30 * time.Second
 )

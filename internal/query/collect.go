@@ -119,7 +119,7 @@ func assignSites(active *config.Config, local mesh.SiteID, hubs []surveyedHub) m
 		}
 	}
 	// A split usually follows regions, so the local region is the first to use the quotas.
-	sites := slices.Collect(active.Sites())
+	sites := slices.Collect(active.InstalledSites())
 	if localSite := active.Site(local); localSite != nil {
 		slices.SortStableFunc(sites, func(a, b *config.Site) int {
 			return compareFlags(a.RegionID == localSite.RegionID, b.RegionID == localSite.RegionID)
@@ -174,10 +174,11 @@ func compareFlags(a, b bool) int {
 	return 1
 }
 
-func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
-	active, assigned := s.gateway.Config(), mesh.SiteSet(incoming.payload)
-	if incoming.sender != s.site && !active.IsHub(s.site) {
-		return newRefusal(RefusedInvalid, "this site is neither a relay nor a replica")
+// listPolledSites returns those of the sites that sender has assigned to the local one that it polls, in order.
+func (s *Service) listPolledSites(now mesh.Time, sender mesh.SiteID, assigned mesh.SiteSet) ([]mesh.SiteID, *RefusalError) {
+	active := s.gateway.Config()
+	if sender != s.site && !active.IsHub(s.site) {
+		return nil, newRefusal(RefusedInvalid, "this site is neither a relay nor a replica")
 	}
 	var heard mesh.SiteSet
 	for _, site := range s.gateway.ListHeardSites(now) {
@@ -188,14 +189,22 @@ func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
 	for site := range assigned.UpTo(active.MaxSiteID()) {
 		if heard.Contains(site) {
 			heardSites = append(heardSites, site)
-		} else if len(unheardSites) < maxUnheardPerHub && active.Site(site) != nil {
+		} else if len(unheardSites) < maxUnheardPerHub && active.Site(site).IsInstalled() {
 			unheardSites = append(unheardSites, site)
 		}
 	}
-	summary := &fleet.Summary{}
+	// The sites that need a handshake take longest, so they are first.
+	return append(unheardSites, heardSites...), nil
+}
+
+func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
+	sites, refusal := s.listPolledSites(now, incoming.sender, incoming.payload)
+	if refusal != nil {
+		return refusal
+	}
+	active, summary := s.gateway.Config(), &fleet.Summary{}
 	s.startFanOut(now, &fanOut{
-		// The sites that need a handshake take longest, so they are first.
-		kind: kindReport, sites: append(unheardSites, heardSites...), deadline: now.Add(pollTimeout),
+		kind: kindReport, sites: sites, deadline: now.Add(pollTimeout),
 		onReply: func(_ mesh.Time, site mesh.SiteID, payload []byte) {
 			if report, err := decodePayload[fleet.Report](payload, maxReportSize); err == nil && active.Site(site) != nil {
 				summary.AddReport(active.Site(site), &report)
@@ -205,6 +214,9 @@ func (s *Service) answerCollect(now mesh.Time, incoming request) *RefusalError {
 	})
 	return nil
 }
+
+// BuildLocalReport returns what the local site would answer a fleet query now.
+func (s *Service) BuildLocalReport(now mesh.Time) fleet.Report { return s.gateway.BuildReport(now) }
 
 func (s *Service) answerReport(now mesh.Time, incoming request) *RefusalError {
 	if s.fleet.report == nil || now.Sub(s.fleet.reportTime) >= maxReportAge {

@@ -39,6 +39,8 @@ type Service struct {
 
 	fleet fleetState
 	calls callState
+
+	previewHandler PreviewHandler
 }
 
 // New returns the Service of site. seed must be secret, and must differ at every start.
@@ -54,6 +56,9 @@ func New(site mesh.SiteID, gateway Gateway, seed [32]byte) *Service {
 		kindReport:    newResponder(s.answerReport, rateLimits{perSender: 3, total: 15}),
 		kindChallenge: newResponder(s.answerChallenge, rateLimits{perSender: remote.MaxCallRate, total: 5 * remote.MaxCallRate}),
 		kindCall:      newResponder(s.answerCall, rateLimits{perSender: remote.MaxCallRate, total: 5 * remote.MaxCallRate}),
+
+		kindCollectPreview: newResponder(s.answerCollectPreview, rateLimits{perSender: 2, total: 4}),
+		kindPreview:        newResponder(s.answerPreview, rateLimits{perSender: 4, total: 16}),
 	}
 	return s
 }

@@ -18,6 +18,8 @@ const (
 	kindReport
 	kindChallenge
 	kindCall
+	kindCollectPreview
+	kindPreview
 )
 
 // burstSeconds is the time for which a rate limit saves up unused requests.

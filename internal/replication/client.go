@@ -182,10 +182,12 @@ func (c *client) handleReply(now mesh.Time, reply *wire.ReplicaReply) {
 }
 
 func (c *client) describeTimeout(expired *call) string {
-	if len(expired.unanswered) > 0 {
+	switch {
+	case len(expired.unanswered) > 0 && expired.lastReason != "":
+		return "the replicas did not answer in time; the last answer was: " + expired.lastReason
+	case len(expired.unanswered) > 0:
 		return "the replicas did not answer in time"
-	}
-	if expired.lastReason != "" {
+	case expired.lastReason != "":
 		return expired.lastReason
 	}
 	var faults []string

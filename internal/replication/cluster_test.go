@@ -38,6 +38,7 @@ type cluster struct {
 	delay, jitter, diskDelay time.Duration
 	lossRate                 float64
 	blocked                  map[[2]*node]bool
+	addedDelays              map[*node]time.Duration // to what each node sends
 	// filter drops the messages for which it returns false. It also sees probes, as a nil message.
 	filter func(from, to *node, message wire.ConfigMessage) bool
 
@@ -66,7 +67,7 @@ func newStoppedCluster(tb testing.TB, inventory config.InventorySpec, seed uint6
 	c := &cluster{
 		tb: tb, now: mesh.Time(time.Hour), random: rand.New(rand.NewPCG(seed, 0)), genesis: genesis,
 		delay: 10 * time.Millisecond, jitter: 2 * time.Millisecond, diskDelay: 2 * time.Millisecond,
-		blocked: map[[2]*node]bool{}, digests: map[uint64]config.Digest{},
+		blocked: map[[2]*node]bool{}, addedDelays: map[*node]time.Duration{}, digests: map[uint64]config.Digest{},
 	}
 	for site := range genesis.Sites() {
 		c.nodes = append(c.nodes, &node{cluster: c, site: site.ID, key: configtest.SiteKey(site.ID), genesis: genesis, disk: store.NewMemory()})
@@ -241,7 +242,7 @@ func (n *node) queryReplicas() []replication.ReplicaStatus {
 	return awaitResult(n, editTimeout, n.plane.QueryReplicas)
 }
 
-func (n *node) vouchForDisk() error { return awaitResult(n, editTimeout, n.plane.Vouch) }
+func (n *node) markDiskCurrent() error { return awaitResult(n, editTimeout, n.plane.MarkCurrent) }
 
 func (n *node) restoreGroup(allowMissing bool) error {
 	return awaitResult(n, 20*time.Second, func(now mesh.Time, onResult func(mesh.Time, error)) {

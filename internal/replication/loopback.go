@@ -29,3 +29,8 @@ func (n *loopbackNetwork) SendReliable(now mesh.Time, site mesh.SiteID, message 
 	}
 	n.remote.SendReliable(now, site, message)
 }
+
+// SendBulk serves only messages between two replicas.
+func (n *loopbackNetwork) SendBulk(now mesh.Time, site mesh.SiteID, bulk *mesh.BulkTransfer) {
+	n.remote.SendBulk(now, site, bulk)
+}

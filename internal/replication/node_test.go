@@ -2,8 +2,10 @@ package replication_test
 
 import (
 	"errors"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -225,10 +227,19 @@ func (p *process) AppendLivePeers(now mesh.Time, sites []mesh.SiteID) []mesh.Sit
 func (p *process) SelectControlPath(now mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
 	c := p.node.cluster
 	hasRoundTrip := now.Sub(p.probeTimes[site]) < peerTimeout && !c.blocked[[2]*node{p.node, c.nodes[site-1]}]
-	return mesh.Path{Site: site}, 2 * c.delay, hasRoundTrip
+	return mesh.Path{Site: site}, 2*c.delay + c.addedDelays[p.node] + c.addedDelays[c.nodes[site-1]], hasRoundTrip
 }
 
 func (*process) GetMaxFeatureLevel(mesh.SiteID) config.FeatureLevel { return config.MaxFeatureLevel }
+
+// ListHeardTunnels yields the tunnel between the first uplinks, which carries all packets.
+func (p *process) ListHeardTunnels(site mesh.SiteID, startTime mesh.Time) iter.Seq2[mesh.Path, netip.AddrPort] {
+	return func(yield func(mesh.Path, netip.AddrPort) bool) {
+		if p.probeTimes[site] > startTime {
+			yield(mesh.Path{Site: site}, p.plane.Config().Site(site).Uplinks[0].Endpoint)
+		}
+	}
+}
 
 // hasKeyOf reports whether n's version has the key that peer uses, without which the transport has no session.
 func (n *node) hasKeyOf(peer *node) bool {
@@ -245,7 +256,7 @@ func (n *node) transmitPacket(to *node, data []byte, onArrival func(now mesh.Tim
 			return
 		}
 	}
-	c.schedule(c.delay+time.Duration(c.random.ExpFloat64()*float64(c.jitter)), func() {
+	c.schedule(c.delay+c.addedDelays[n]+time.Duration(c.random.ExpFloat64()*float64(c.jitter)), func() {
 		receiver.wake(func(now mesh.Time) { onArrival(now, receiver) })
 	})
 }
@@ -264,20 +275,25 @@ func (p *process) SendToSite(_ mesh.Time, site mesh.SiteID, _ mesh.Urgency, mess
 	})
 }
 
-// SendReliable delivers message again to a restarted process if the acknowledgement was lost.
-func (p *process) SendReliable(_ mesh.Time, site mesh.SiteID, message []byte) {
-	from, to := p.node, p.node.cluster.nodes[site-1]
+func (p *process) SendReliable(now mesh.Time, site mesh.SiteID, message []byte) {
+	p.SendBulk(now, site, &mesh.BulkTransfer{Message: message})
+}
+
+// SendBulk delivers the message again to a restarted process if the acknowledgement was lost.
+func (p *process) SendBulk(_ mesh.Time, site mesh.SiteID, bulk *mesh.BulkTransfer) {
+	from, to, message := p.node, p.node.cluster.nodes[site-1], bulk.Message
 	var lastReceiver *process
 	remainingCount := maxTransmissionCount
 	var transmit func()
 	transmit = func() {
-		if remainingCount == 0 || from.process != p {
+		if remainingCount == 0 || from.process != p || bulk.Status() != mesh.TransferPending {
+			bulk.Finish(mesh.TransferAbandoned)
 			return
 		}
 		remainingCount--
 		from.cluster.schedule(retransmissionInterval+2*from.cluster.delay, transmit)
 		from.transmitPacket(to, message, func(now mesh.Time, receiver *process) {
-			to.transmitPacket(from, nil, func(mesh.Time, *process) { remainingCount = 0 })
+			to.transmitPacket(from, nil, func(mesh.Time, *process) { bulk.Finish(mesh.TransferDelivered) })
 			if receiver != lastReceiver {
 				lastReceiver = receiver
 				receiver.receiveMessage(now, from, message)

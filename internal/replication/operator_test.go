@@ -10,37 +10,37 @@ import (
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
-func TestVouchResumesWithOneReplicaDeadAndTwoRebooted(t *testing.T) {
+func TestMarkCurrentResumesWithOneReplicaDeadAndTwoRebooted(t *testing.T) {
 	c := newCluster(t, 6)
 	c.branch().commitEdits(3)
 	killNodes(c.nodes[4])
 	rebootNodes(c.nodes[:2]...)
 	c.runFor(4 * time.Second)
 	checkResult(t, c.branch().expectOutcome(refused), refused, "pathmesh replica vouch")
-	checkError(t, c.nodes[0].vouchForDisk(), "")
+	checkError(t, c.nodes[0].markDiskCurrent(), "")
 	c.branch().commitEdits(1)
 	c.waitUntilConverged(3 * time.Second)
 	startNodes(c.nodes[4])
 	c.checkRecovery()
 }
 
-func TestVouchAndRestoreRefuseWhenNotApplicable(t *testing.T) {
+func TestMarkCurrentAndRestoreRefuseWhenNotApplicable(t *testing.T) {
 	c := newCluster(t, 6)
 	c.branch().commitEdits(20)
-	checkError(t, c.branch().vouchForDisk(), replication.ErrNotReplica.Error())
+	checkError(t, c.branch().markDiskCurrent(), replication.ErrNotReplica.Error())
 	checkError(t, c.branch().restoreGroup(true), replication.ErrNotReplica.Error())
-	checkError(t, c.nodes[0].vouchForDisk(), "nothing to vouch for")
+	checkError(t, c.nodes[0].markDiskCurrent(), "nothing to vouch for")
 	checkError(t, c.nodes[0].restoreGroup(true), "nothing to restore")
 	killNodes(c.replicas()...)
 	wipeNodes(c.nodes[0])
 	c.nodes[1].damageLogs(flipMiddleBit)
 	c.runFor(time.Second)
-	checkError(t, c.nodes[0].vouchForDisk(), "missing or corrupt")
-	checkError(t, c.nodes[1].vouchForDisk(), "missing or corrupt")
+	checkError(t, c.nodes[0].markDiskCurrent(), "missing or corrupt")
+	checkError(t, c.nodes[1].markDiskCurrent(), "missing or corrupt")
 	checkError(t, c.nodes[0].restoreGroup(true), "missing: site-3, site-4, site-5")
 }
 
-func TestVouchForOldDiskFallsBackToRecovery(t *testing.T) {
+func TestMarkCurrentOnOldDiskFallsBackToRecovery(t *testing.T) {
 	c := newCluster(t, 6)
 	_, followers := c.waitForLeader()
 	oldDisk := followers[0].disk.Clone()
@@ -48,7 +48,7 @@ func TestVouchForOldDiskFallsBackToRecovery(t *testing.T) {
 	c.isolateNodes(followers[0])
 	followers[0].rebootWithDisk(oldDisk)
 	c.runFor(time.Second)
-	checkError(t, followers[0].vouchForDisk(), "")
+	checkError(t, followers[0].markDiskCurrent(), "")
 	c.healNetwork()
 	c.runFor(time.Second)
 	c.checkRecovery()

@@ -78,6 +78,21 @@ func (p *Plane) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) [
 	return p.gossip.ListFormerEndpoints(site, uplink)
 }
 
+// SnapshotFormerEndpoints calls gossip.Gossip.SnapshotFormerEndpoints.
+func (p *Plane) SnapshotFormerEndpoints() func(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+	return p.gossip.SnapshotFormerEndpoints()
+}
+
+// SetUnstableUplinks calls replica.Replica.SetUnstableUplinks on a replica.
+func (p *Plane) SetUnstableUplinks(uplinks mesh.UplinkSet) {
+	if p.replica != nil {
+		p.replica.SetUnstableUplinks(uplinks)
+	}
+}
+
+// GetSnapshotEncoder calls gossip.Gossip.GetSnapshotEncoder.
+func (p *Plane) GetSnapshotEncoder() func() []byte { return p.gossip.GetSnapshotEncoder() }
+
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 

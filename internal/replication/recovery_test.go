@@ -242,3 +242,16 @@ func TestOneWayContactMakesNoReplicaStopVoting(t *testing.T) {
 	c.waitForLeader()
 	c.branch().commitEdits(1)
 }
+
+func TestEditThatLacksItsSignaturesSpreadsWhenAMajorityReturns(t *testing.T) {
+	c := newCluster(t, 6)
+	holders, _ := c.commitOnThreeReplicas()
+	killNodes(holders...)
+	c.healNetwork()
+	c.runFor(10 * time.Second)
+	if version := c.branch().getVersion(); version != 1 {
+		t.Fatalf("the branch has version %d without three signatures, expected 1", version)
+	}
+	startNodes(holders[0])
+	c.waitUntil(10*time.Second, "the branch has the edit without a further one", func() bool { return c.branch().getVersion() == 2 })
+}

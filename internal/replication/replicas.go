@@ -7,7 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// ErrNotReplica is the result of Vouch and Restore on a gateway that is not a replica.
+// ErrNotReplica is the result of MarkCurrent and Restore on a gateway that is not a replica.
 var ErrNotReplica = errors.New("this gateway is not one of the five replicas")
 
 // ReplicaPhase states how far a replica is from voting.
@@ -51,13 +51,13 @@ func (c *client) listStatuses(finished *call) []ReplicaStatus {
 	return statuses
 }
 
-// Vouch calls replica.Replica.Vouch on the local replica.
-func (p *Plane) Vouch(now mesh.Time, onResult func(now mesh.Time, err error)) {
+// MarkCurrent calls replica.Replica.MarkCurrent on the local replica.
+func (p *Plane) MarkCurrent(now mesh.Time, onResult func(now mesh.Time, err error)) {
 	if p.replica == nil {
 		onResult(now, ErrNotReplica)
 		return
 	}
-	p.replica.Vouch(now, onResult)
+	p.replica.MarkCurrent(now, onResult)
 }
 
 // Restore calls replica.Replica.Restore on the local replica.

@@ -24,7 +24,7 @@ func (c *cluster) signDraft(draft config.Edit, operations string) *config.Edit {
 }
 
 func TestLeaderRefusesHazardsOfEditsThatNoGatewayPlanned(t *testing.T) {
-	const takeover = "update site site-7 prefixes=10.0.6.0/25"
+	const takeover = "update site site-7 prefixes=10.0.7.0/24,10.0.6.0/25"
 	c := newCluster(t, 7)
 	c.waitForLeader()
 	checkResult(t, c.branch().submitEdit(c.signDraft(config.Edit{}, takeover)), replication.OutcomeRefused, "address-takeover")

@@ -146,3 +146,13 @@ func TestRejectionOfForwardedEditDoesNotRefuseIt(t *testing.T) {
 	}
 	gateway.expectOutcome(replication.OutcomeUnknown)
 }
+
+func TestDelayedResponsesAttractNoEditToMinority(t *testing.T) {
+	c := newCluster(t, 6)
+	leader, followers := c.waitForLeader()
+	c.addedDelays[followers[1]] = 5 * time.Second
+	c.runFor(6 * time.Second)
+	c.isolateNodes(c.branch(), leader, followers[0])
+	c.runFor(time.Second)
+	c.branch().expectOutcome(replication.OutcomeRefused)
+}

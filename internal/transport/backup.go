@@ -23,6 +23,11 @@ const (
 	flowBackupDelay, flowBackupCount = minRetryInterval, 2
 	idleBackupDelay, idleBackupCount = 2 * time.Second, 1
 
+	// maxOpenedSiteCount is the size of the largest mesh in which all sites may contact each other when the relays fail.
+	maxOpenedSiteCount = 64
+	// mappingRefreshInterval lets a mapping outlive one lost refresh.
+	mappingRefreshInterval = mappingLifetime / 3
+
 	// homeCheckInterval is the interval between two checks of the home relays.
 	homeCheckInterval = time.Second
 	// firstContactTimeout is how long after the start the home relays must have answered.
@@ -81,6 +86,26 @@ func (t *Transport) listSignalRelays(now mesh.Time, p *peer, m *mapping) []mesh.
 	return relays
 }
 
+// omitBusyRelays returns relays without those that are busy, but with one that answers and has budget for class, if there is any.
+func (t *Transport) omitBusyRelays(now mesh.Time, relays []mesh.SiteID, class mesh.MessageClass) []mesh.SiteID {
+	var selected, busy []mesh.SiteID
+	isCovered := false
+	for _, relay := range relays {
+		switch tunnel := (mesh.Path{Site: relay}); {
+		case !t.isRelayAnswering(now, relay):
+			selected = append(selected, relay)
+		case !t.IsBusy(tunnel):
+			selected, isCovered = append(selected, relay), true
+		case t.HasBudget(now, tunnel, class):
+			busy = append(busy, relay)
+		}
+	}
+	if !isCovered && len(busy) > 0 {
+		selected = append(selected, busy[t.random.IntN(len(busy))])
+	}
+	return selected
+}
+
 func (t *Transport) isRelayAnswering(now mesh.Time, relay mesh.SiteID) bool {
 	p := t.peers.Get(relay)
 	return p != nil && p.current != nil && isRecent(now, p.current.activityTime, maxRelaySilence)
@@ -93,13 +118,58 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 	switch {
 	case t.nextHomeCheckTime == 0:
 		t.nextHomeCheckTime = now.Add(firstContactTimeout)
+		t.firstHomeCheckTime = t.nextHomeCheckTime
 		t.pingRelays(now, t.listStartupRelays(), scopeDirect)
 	case now >= t.nextHomeCheckTime:
 		t.nextHomeCheckTime = now.Add(homeCheckInterval)
-		if t.hasDynamicUplink() && !slices.ContainsFunc(t.homeRelays, func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
+		if t.hasDynamicUplink() && !t.isHomeRelayAnswering(now) {
 			t.pingRelays(now, slices.Concat(t.homeRelays, t.listBackupRelays(t.site, t.homeRelays)), scopeAll)
+			t.openNATsToSites(now)
 		}
 	}
+}
+
+// openNATsToSites pings every site from each local NAT, if neither a relay nor a public uplink could bring a signal.
+// Any site may own flows to the local one whose bindings never arrived, and needs such a tunnel for their failover.
+func (t *Transport) openNATsToSites(now mesh.Time) {
+	if t.config.InstalledSiteCount() > maxOpenedSiteCount || now.Sub(t.firstHomeCheckTime) < homeCheckInterval ||
+		slices.ContainsFunc(t.config.Relays(), func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
+		return
+	}
+	for site := range t.config.InstalledSites() {
+		if site.ID == t.site || t.isForeign(site.ID) {
+			continue
+		}
+		for path := range allTunnelsBetween(t.local, site) {
+			p := t.peers.Get(site.ID)
+			isOpen := p != nil && isRecent(now, p.getTunnel(path).receiveTime, mappingRefreshInterval)
+			if !isOpen && isPublic(site.Uplink(path.Remote)) && t.needsSignal(now, path.Local) {
+				t.Send(now, path, mesh.Routine, pingMessage)
+			}
+		}
+	}
+}
+
+// needsSignal reports whether the uplink at index is dynamic, and no public uplink on its network receives anything.
+func (t *Transport) needsSignal(now mesh.Time, index mesh.UplinkIndex) bool {
+	uplink := t.local.Uplink(index)
+	for otherIndex := range t.local.Uplinks {
+		other := &t.local.Uplinks[otherIndex]
+		if isPublic(other) && other.CanReach(uplink) && isRecent(now, t.uplinks[otherIndex].receiveTime, livenessWindow) {
+			return false
+		}
+	}
+	return !isPublic(uplink)
+}
+
+// isHomeRelayAnswering tells the other shards what this one knows, because a home relay may belong to any.
+func (t *Transport) isHomeRelayAnswering(now mesh.Time) bool {
+	for _, relay := range t.homeRelays {
+		if t.isRelayAnswering(now, relay) {
+			t.group.homeRelayTime.Store(int64(t.peers.Get(relay).current.activityTime))
+		}
+	}
+	return isRecent(now, mesh.Time(t.group.homeRelayTime.Load()), maxRelaySilence)
 }
 
 // listStartupRelays returns the home relays, and then the others among the inventory's first maxStartupRelayCount.
@@ -118,9 +188,12 @@ func (t *Transport) hasDynamicUplink() bool {
 	return slices.ContainsFunc(t.local.Uplinks, func(uplink config.Uplink) bool { return !uplink.IsVacant() && !isPublic(&uplink) })
 }
 
-// pingRelays opens the tunnels of a discovery's scope to relays.
+// pingRelays opens the tunnels of a discovery's scope to those of relays that belong to this shard.
 func (t *Transport) pingRelays(now mesh.Time, relays []mesh.SiteID, scope int) {
 	for _, relay := range relays {
+		if t.isForeign(relay) {
+			continue
+		}
 		for _, path := range t.listFirstLegs(now, t.config.Site(relay), scope) {
 			t.Send(now, path, mesh.Routine, pingMessage)
 		}

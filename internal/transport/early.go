@@ -14,7 +14,8 @@ import (
 const (
 	// Initiations can be replayed, so the early messages to each peer have a budget.
 	earlyMessagesPerSecond = 1
-	earlyMessageBurst      = 64
+	// MaxEarlyMessageCount is the burst of that budget.
+	MaxEarlyMessageCount = 64
 	// maxEarlyPackets bounds the packets of all peers that have overtaken their responses.
 	maxEarlyPackets = 256
 )
@@ -30,32 +31,28 @@ func (t *Transport) sendEarlyMessages(now mesh.Time, p *peer, path mesh.Path) {
 	if !p.isRestartedIn(p.unconfirmed) {
 		return
 	}
-	for message := range t.handler.EncodeEarlyMessages(now, path) {
-		if !t.sendEarlyMessage(now, p, path, message) {
-			return
-		}
-	}
+	t.handler.RequestEarlyMessages(now, path)
 	// The new process cannot read the packets in these, but they make it start the handshakes with their senders.
 	for _, forwarded := range p.forwarded.takeMessages() {
-		t.sendEarlyMessage(now, p, forwarded.outboundLeg, forwarded.message)
+		t.SendEarlyMessage(now, forwarded.outboundLeg, forwarded.message)
 	}
 }
 
-// sendEarlyMessage returns false if the budget of p is exhausted, or if the first leg of path is not open: its endpoint may then be forged.
-func (t *Transport) sendEarlyMessage(now mesh.Time, p *peer, path mesh.Path, message []byte) bool {
-	leg := path.FirstLeg()
-	neighbor := t.peers.Get(leg.Site)
-	if neighbor == nil || neighbor.current == nil || !neighbor.hasTunnel(leg) || !neighbor.getTunnel(leg).isOpen(now) {
+// SendEarlyMessage sends message in the unconfirmed session with path.Site. It returns false if there is none, if
+// the peer's budget is exhausted, or if a direct path is not open: its endpoint may then be forged.
+func (t *Transport) SendEarlyMessage(now mesh.Time, path mesh.Path, message []byte) bool {
+	p := t.ensurePathPeer(now, path)
+	if p == nil || p.unconfirmed == nil || !path.IsRelayed() && (p.current == nil || !p.getTunnel(path).isOpen(now)) {
 		return false
 	}
-	if !p.earlyBudget.takeToken(now, earlyMessagesPerSecond, earlyMessageBurst) {
+	if !p.earlyBudget.takeToken(now, earlyMessagesPerSecond, MaxEarlyMessageCount) {
 		return false
 	}
+	packet := t.sealMessage(t.packetBuffer[:0], p.unconfirmed, path, mesh.Urgent, message)
 	if path.IsRelayed() {
-		t.sendThroughRelay(neighbor, p.unconfirmed, path, mesh.Urgent, message)
-	} else {
-		t.sendDatagram(p, path, p.getEndpoint(path), t.sealMessage(t.datagramBuffer[:0], p.unconfirmed, path, mesh.Urgent, message))
+		return t.sendThroughRelay(now, path, mesh.ClassAgreed, packet)
 	}
+	t.sendDatagram(p, path, p.getEndpoint(path), packet)
 	return true
 }
 

@@ -37,6 +37,39 @@ func TestEarlyMessagesArriveWithTheResponse(t *testing.T) {
 	}
 }
 
+func TestLostConfirmationIsRepeatedAfterEarlyMessages(t *testing.T) {
+	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
+	sender, receiver := network.getNode(branchA), network.getNode(branchB)
+	sender.earlyMessages = [][]byte{network.newMessage(1)}
+	receiver.startProcess()
+	network.filter = func(packet *testPacket) bool {
+		return !slices.Contains(receiver.links, packet.sender) || packet.hasType(wire.PacketInitiation)
+	}
+	sender.requestEcho(pathToBranchB)
+	network.runFor(3 * roundTrip)
+	network.filter = nil
+	sender.requestEcho(pathToBranchB)
+	network.runFor(roundTrip)
+	if len(sender.restarts) != 1 {
+		t.Errorf("%d restarts were reported one round trip after the next packet, expected 1", len(sender.restarts))
+	}
+}
+
+func TestHandshakeIsRepeatedIfResponderLostSessionAfterEarlyMessages(t *testing.T) {
+	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
+	sender, receiver := network.getNode(branchA), network.getNode(branchB)
+	sender.earlyMessages = [][]byte{network.newMessage(1)}
+	receiver.startProcess()
+	sender.requestEcho(pathToBranchB)
+	network.runFor(roundTrip * 3 / 2)
+	// A sender that resumes from a pause reads packets and an initiation of earlier processes.
+	sender.peers.Get(branchB).unconfirmed, sender.peers.Get(branchB).current.activityTime = nil, network.now
+	network.runPeriodically(time.Second, tickInterval, func() { sender.requestEcho(pathToBranchB) })
+	if len(sender.restarts) != 1 {
+		t.Errorf("%d restarts were reported within 1s, expected 1", len(sender.restarts))
+	}
+}
+
 func TestLostConfirmationIsRepairedWhenKeyIDsCollide(t *testing.T) {
 	network := newConnectedTestNetwork(t, branchA, pathToBranchB)
 	sender, receiver := network.getNode(branchA), network.getNode(branchB)
@@ -70,8 +103,8 @@ func TestReplayedInitiationCausesBoundedEarlyMessages(t *testing.T) {
 		network.deliverPacket(initiation)
 	})
 	earlyCount := len(slices.DeleteFunc(*packets, func(packet *testPacket) bool { return len(packet.payload) < MaxMessageSize }))
-	if maxCount := earlyMessageBurst + replaySeconds*earlyMessagesPerSecond; earlyCount < earlyMessageBurst || earlyCount > maxCount {
-		t.Errorf("%d early messages were sent, expected %d to %d", earlyCount, earlyMessageBurst, maxCount)
+	if maxCount := MaxEarlyMessageCount + replaySeconds*earlyMessagesPerSecond; earlyCount < MaxEarlyMessageCount || earlyCount > maxCount {
+		t.Errorf("%d early messages were sent, expected %d to %d", earlyCount, MaxEarlyMessageCount, maxCount)
 	}
 	if len(receiver.received) != 0 || len(sender.restarts) != 2 {
 		t.Errorf("%d early messages were readable and %d restarts were reported, expected 0 and 2", len(receiver.received), len(sender.restarts))

@@ -17,6 +17,9 @@ const candidateInterval = 500 * time.Millisecond
 // FormerEndpoints returns the endpoints that earlier versions gave an uplink, newest first. The caller must not modify them.
 type FormerEndpoints func(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort
 
+// SetFormerEndpoints replaces Options.FormerEndpoints. SetConfig must follow.
+func (t *Transport) SetFormerEndpoints(endpoints FormerEndpoints) { t.listFormerEndpoints = endpoints }
+
 // trackCandidates notes whether any uplink of p has former endpoints.
 func (t *Transport) trackCandidates(p *peer) {
 	for uplink := range mesh.UplinkIndex(len(p.site.Uplinks)) {
@@ -49,7 +52,7 @@ func (t *Transport) sendWithCandidates(now mesh.Time, p *peer, path mesh.Path, u
 		times[getTunnelIndex(path)] = now
 		t.sendToCandidates(now, p, path, packet)
 	}
-	t.sendDatagram(p, path, p.getEndpoint(path), packet)
+	t.sendOnTunnel(p, path, packet, isPartOfTransfer(message))
 }
 
 func (t *Transport) sendToCandidates(now mesh.Time, p *peer, path mesh.Path, packet []byte) {

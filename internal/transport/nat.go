@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"net/netip"
@@ -109,7 +110,24 @@ func (t *Transport) punchHole(now mesh.Time, p *peer, path mesh.Path) {
 	urgency := p.getTunnel(path).mapping.signalBackoff.getUrgency(now)
 	t.updateHopLimit(now, p, path)
 	t.sendWithCandidates(now, p, path, urgency, pingMessage)
-	t.signalMessage(now, p, path, urgency, pingMessage)
+	t.signalMessage(now, p, path, urgency, p.classifySignal(now, path), pingMessage)
+}
+
+// classifySignal returns the class of a request for the dynamic tunnel path. A further tunnel to p is optional until flows need it.
+func (p *peer) classifySignal(now mesh.Time, path mesh.Path) mesh.MessageClass {
+	_, latest := p.findLatestTunnel(func(mesh.Path) bool { return true })
+	if latest != nil && latest.isLive(now) && !p.getTunnel(path).mapping.signalBackoff.servesFlows(now) {
+		return mesh.ClassSample
+	}
+	return mesh.ClassSetup
+}
+
+// classifyAnswer returns the class of a signal that answers from. Refusing it would waste the work of the relay that forwarded from.
+func (p *peer) classifyAnswer(now mesh.Time, from *arrival) mesh.MessageClass {
+	if from.signalRelay != 0 {
+		return mesh.ClassAgreed
+	}
+	return p.classifySignal(now, from.path)
 }
 
 // answerPing sends a pong back the way that from came.
@@ -120,7 +138,7 @@ func (t *Transport) answerPing(now mesh.Time, p *peer, from *arrival) {
 			reply = pingMessage // Its answer proves the new endpoint.
 		}
 		t.sendToSource(p, from, reply)
-		t.signalMessage(now, p, from.path, mesh.Urgent, pongMessage)
+		t.signalMessage(now, p, from.path, mesh.Urgent, p.classifyAnswer(now, from), pongMessage)
 	} else {
 		t.Send(now, from.path, mesh.Urgent, pongMessage)
 	}
@@ -131,7 +149,7 @@ func (t *Transport) handleSignalledPong(now mesh.Time, p *peer, from *arrival) {
 	wasLimited := t.liftHopLimit(now, p, from.path)
 	t.sendToSource(p, from, pongMessage)
 	if wasLimited && p.current != nil { // The peer's limited packets may have expired before its NAT.
-		t.signalMessage(now, p, from.path, mesh.Urgent, pongMessage)
+		t.signalMessage(now, p, from.path, mesh.Urgent, p.classifyAnswer(now, from), pongMessage)
 	}
 }
 
@@ -150,17 +168,19 @@ func (p *peer) getReplyEndpoint(from *arrival) netip.AddrPort {
 }
 
 // signalMessage is sendSignal for a message. p must have a session.
-func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) {
-	t.sendSignal(now, p, path, t.sealMessage(nil, p.current, getSignalPath(path), urgency, message))
+func (t *Transport) signalMessage(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, class mesh.MessageClass, message []byte) {
+	t.sendSignal(now, p, path, class, t.sealMessage(nil, p.current, getSignalPath(path), urgency, message))
 }
 
 // sendSignal sends packet, which belongs to the dynamic tunnel path, to p by other paths, with its own urgency.
-func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []byte) {
+// It is charged to the relays that answer as class, and to the others as mesh.ClassSetup.
+func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, class mesh.MessageClass, packet []byte) {
 	t.counters.Signals++
 	hasRelay := false
 	request := t.encodeRelayMessage(wire.MessageSignalRequest, mesh.Path{Site: path.Site, Remote: path.Remote}, packet)
-	for _, relay := range t.listSignalRelays(now, p, p.getTunnel(path).mapping) {
-		if relay != t.site && t.sendSignalRequest(now, t.ensurePeer(now, relay), path.Local, wire.GetUrgency(packet), request) {
+	relays := t.listSignalRelays(now, p, p.getTunnel(path).mapping)
+	for _, relay := range t.omitBusyRelays(now, relays, class) {
+		if relay != t.site && t.sendSignalRequest(now, relay, path.Local, wire.GetUrgency(packet), class, request) {
 			hasRelay = true
 		}
 	}
@@ -172,32 +192,51 @@ func (t *Transport) sendSignal(now mesh.Time, p *peer, path mesh.Path, packet []
 	}
 }
 
-// sendSignalRequest sends request to relay from uplink, so that the relay sees that uplink's public endpoint.
+// sendSignalRequest sends request to the relay site from uplink, so that the relay sees that uplink's public endpoint.
 // It uses a tunnel that is known to work, or else all of them, or a random one for a routine request. It reports whether there is any.
 func (t *Transport) sendSignalRequest(
-	now mesh.Time, relay *peer, uplink mesh.UplinkIndex, urgency mesh.Urgency, request []byte,
+	now mesh.Time, site mesh.SiteID, uplink mesh.UplinkIndex, urgency mesh.Urgency, class mesh.MessageClass, request []byte,
 ) (isSent bool) {
 	isFromUplink := func(path mesh.Path) bool { return path.Local == uplink }
 	paths := make([]mesh.Path, 0, mesh.MaxUplinks)
-	for path := range relay.allTunnels() {
+	for path := range allTunnelsBetween(t.local, t.config.Site(site)) {
 		if isFromUplink(path) {
 			paths = append(paths, path)
 		}
 	}
+	if t.isForeign(site) {
+		request := bytes.Clone(request)
+		t.handOff(now, site, func(now mesh.Time, owner *Transport) {
+			owner.sendSignalRequest(now, site, uplink, urgency, class, request)
+		})
+		return len(paths) > 0
+	}
+	relay := t.ensurePeer(now, site)
 	if latestPath, latest := relay.findLatestTunnel(isFromUplink); latest != nil && latest.isLive(now) {
 		paths = append(paths[:0], latestPath)
 	} else if urgency == mesh.Routine && len(paths) > 1 {
 		paths = append(paths[:0], paths[t.random.IntN(len(paths))])
 	}
+	if !t.isRelayAnswering(now, site) {
+		class = mesh.ClassSetup
+	}
 	for _, path := range paths {
-		t.sendSetupMessage(now, relay, path, urgency, request)
+		if t.chargeRelay(now, relay, class) {
+			t.sendSetupMessage(now, relay, path, urgency, request)
+		}
 	}
 	return len(paths) > 0
 }
 
 // forwardSignal passes a signal to a site that keeps tunnels to this relay open. It uses the uplink that the signal
 // concerns, and also the one that delivered last if that differs: an idle uplink may have been rebound unnoticed.
-func (t *Transport) forwardSignal(now mesh.Time, target *peer, uplink mesh.UplinkIndex, delivery wire.SignalDelivery) {
+func (t *Transport) forwardSignal(now mesh.Time, site mesh.SiteID, uplink mesh.UplinkIndex, delivery wire.SignalDelivery) {
+	if t.isForeign(site) {
+		delivery := wire.SignalDelivery{Source: delivery.Source, Packet: bytes.Clone(delivery.Packet)}
+		t.handOff(now, site, func(now mesh.Time, owner *Transport) { owner.forwardSignal(now, site, uplink, delivery) })
+		return
+	}
+	target := t.ensurePeer(now, site)
 	if target.current == nil {
 		return
 	}
@@ -224,10 +263,11 @@ func (t *Transport) handleSignalDelivery(now mesh.Time, p *peer, from *arrival, 
 	if !ok || !from.isDirect() || (header.Sender != p.site.ID && !p.site.Relay) {
 		return fmt.Errorf("%w: site %d cannot deliver a signal of site %d on path %+v", wire.ErrMalformed, p.site.ID, header.Sender, from.path)
 	}
-	if header.Sender != p.site.ID && t.isRemoteSite(header.Sender) {
-		t.ensurePeer(now, header.Sender).signalRelay = p.site.ID
+	signalled := arrival{path: header.Tunnel(), source: delivery.Source, time: from.time, isSignalled: true}
+	if header.Sender != p.site.ID {
+		signalled.signalRelay = p.site.ID
 	}
-	t.receivePacket(now, &arrival{path: header.Tunnel(), source: delivery.Source, time: from.time, isSignalled: true}, header, delivery.Packet)
+	t.receivePacket(now, &signalled, header, delivery.Packet)
 	return nil
 }
 

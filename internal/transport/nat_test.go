@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -189,5 +190,21 @@ func TestIsolatedSiteRejoins(t *testing.T) {
 		if elapsed := network.measureRecovery(officeA, path, time.Second, network.probeHomeRelays); elapsed > 3*time.Second {
 			t.Errorf("rejoined %v after an outage of %v, expected at most 3s", elapsed, outage)
 		}
+	}
+}
+
+func TestCopyFromAnotherAddressRedirectsTunnelOnlyUntilNextPacket(t *testing.T) {
+	network := newTestNetwork(t)
+	sender, receiver := network.getNode(officeA), network.getNode(branchA)
+	path, otherEndpoint := mesh.Path{Site: branchA, Remote: 1}, netip.MustParseAddrPort("127.9.9.9:9")
+	network.measureEcho(officeA, path)
+	packets := network.recordPackets()
+	sender.Send(network.now, path, mesh.Routine, []byte{oneWay})
+	network.deliverPacket(&testPacket{source: otherEndpoint, destination: receiver.links[1].endpoint, payload: (*packets)[0].payload})
+	if endpoint := receiver.GetEndpoint(path.Reverse(officeA)); endpoint != otherEndpoint {
+		t.Fatalf("endpoint %v after the copy, expected %v", endpoint, otherEndpoint)
+	}
+	if elapsed := network.measureEcho(officeA, path); elapsed != roundTrip || len(receiver.received) != 1 {
+		t.Errorf("the next echo took %v and the message arrived %d times, expected %v and once", elapsed, len(receiver.received), roundTrip)
 	}
 }

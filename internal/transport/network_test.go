@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -72,6 +71,7 @@ type testUplink struct {
 	isNATDistant, tracksInbound bool
 	conflicts                   map[netip.AddrPort]mesh.Time
 	packetCount                 int // sent and received
+	transferPacketCount         int // sent with a TransferTunnel
 }
 
 type receivedMessage struct {
@@ -317,6 +317,9 @@ func (node *testNode) SendDatagram(datagram mesh.Datagram) {
 		n.tb.Fatalf("site %d sent %d bytes, expected at most %d", node.site, len(datagram.Payload), wire.MaxPacketSize)
 	}
 	link.packetCount++
+	if datagram.TransferTunnel.Site != 0 {
+		link.transferPacketCount++
+	}
 	isHopLimited := datagram.HopLimit != 0
 	if link.isDown || isHopLimited && link.isNATDistant || isRecent(n.now, link.conflicts[datagram.Remote], natTimeout) {
 		return
@@ -356,8 +359,10 @@ func (node *testNode) HandlePeerReady(_ mesh.Time, site mesh.SiteID) {
 	}
 }
 
-func (node *testNode) EncodeEarlyMessages(mesh.Time, mesh.Path) iter.Seq[[]byte] {
-	return slices.Values(node.earlyMessages)
+func (node *testNode) RequestEarlyMessages(now mesh.Time, path mesh.Path) {
+	for _, message := range node.earlyMessages {
+		node.SendEarlyMessage(now, path, message)
+	}
 }
 
 func (node *testNode) HandlePeerRestart(_ mesh.Time, site mesh.SiteID) {

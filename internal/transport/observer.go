@@ -15,6 +15,7 @@ type PeerState struct {
 }
 
 // PeerObserver receives the state of site whenever it changes. It must not call the Transport.
+// The Transports of a Group call it concurrently.
 type PeerObserver func(site mesh.SiteID, state *PeerState)
 
 // SetPeerObserver registers observer and passes it the state of every peer.

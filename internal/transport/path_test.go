@@ -168,7 +168,7 @@ func TestBurstOnFastPathDoesNotExpireSlowPath(t *testing.T) {
 	const burstSize = 10 * replayWindowSize
 	sender.Send(network.now, slowPath, mesh.Routine, []byte{oneWay})
 	for range burstSize {
-		sender.Send(network.now, fastPath, mesh.Routine, []byte{oneWay})
+		sender.sendMessage(network.now, fastPath, mesh.Routine, mesh.ClassAgreed, []byte{oneWay})
 	}
 	network.runFor(time.Second)
 	if len(receiver.received) != burstSize+1 {

@@ -20,6 +20,7 @@ type peer struct {
 	meteredTunnels     tunnelSet // those with a metered end
 	hasMovedEndpoint   bool      // a tunnel to a public uplink has at some time left its inventory endpoint
 	hasVersionMismatch bool      // has been logged
+	advertisedRate     wire.MessageRate
 	route              learnedRoute
 	candidateTimes     *[maxTunnelCount]mesh.Time // of the last sendWithCandidates; nil unless an endpoint was edited
 
@@ -34,6 +35,7 @@ type peer struct {
 	lastInitiationID wire.HandshakeID // of the last initiation that was answered
 	signalRelay      mesh.SiteID      // forwarded the last signal of the peer; 0 if none
 	secret           *staticSecret    // nil until used
+	budget           *budget          // nil until a message is charged
 	envelopeBudget   tokenBucket      // for handleEnvelope
 	earlyBudget      tokenBucket      // for sendEarlyMessage
 	forwarded        forwardedSet     // empty unless the local site is a relay
@@ -99,14 +101,14 @@ func (t *Transport) expirePeers(now mesh.Time) {
 	}
 }
 
-// isRemoteSite reports whether site is another site of the configuration.
+// isRemoteSite reports whether site is another installed site of the configuration.
 func (t *Transport) isRemoteSite(site mesh.SiteID) bool {
-	return site != t.site && t.config.Site(site) != nil
+	return site != t.site && t.config.Site(site).IsInstalled()
 }
 
 // isValidPath reports whether the configuration has the sites and uplinks of path, and each leg stays within a network.
 func (t *Transport) isValidPath(path mesh.Path) bool {
-	if path.Site == t.site {
+	if !t.isRemoteSite(path.Site) {
 		return false
 	}
 	local, remote := t.local.Uplink(path.Local), t.config.Site(path.Site).Uplink(path.Remote)
@@ -114,7 +116,7 @@ func (t *Transport) isValidPath(path mesh.Path) bool {
 		return path.RelayIn == 0 && path.RelayOut == 0 && canJoin(local, remote)
 	}
 	relay := t.config.Site(path.Relay)
-	return relay != nil && relay.Relay && path.Relay != t.site && path.Relay != path.Site &&
+	return relay.IsInstalled() && relay.Relay && path.Relay != t.site && path.Relay != path.Site &&
 		canJoin(local, relay.Uplink(path.RelayIn)) && canJoin(relay.Uplink(path.RelayOut), remote)
 }
 

@@ -39,7 +39,8 @@ func (t *Transport) handleFragment(now mesh.Time, p *peer, from *arrival, messag
 		return fmt.Errorf("%w: message size %d, expected at most %d", wire.ErrMalformed, fragment.MessageSize, MaxReliableMessageSize)
 	}
 	deliveredIDs, complete := &t.ensureTransfers(p).deliveredIDs, fragment.Data
-	if fragment.MessageSize > wire.FragmentSize && !deliveredIDs.contains(fragment.MessageID) {
+	isInProgress := p.transfers.findReassembly(fragment.MessageID, int(fragment.MessageSize)) != nil
+	if isInProgress || fragment.MessageSize > wire.FragmentSize && !deliveredIDs.contains(fragment.MessageID) {
 		complete = t.reassembleMessage(now, p, from.path, fragment)
 		if complete == nil {
 			return nil
@@ -48,7 +49,7 @@ func (t *Transport) handleFragment(now mesh.Time, p *peer, from *arrival, messag
 	// The sender has nothing left to send, so the final acknowledgement need not wake it.
 	ack := wire.FragmentAck{MessageID: fragment.MessageID, ContiguousCount: uint64(countFragments(int(fragment.MessageSize)))}
 	t.Send(now, from.path, mesh.Routine, wire.AppendFragmentAck(t.messageBuffer[:0], ack))
-	if deliveredIDs.acceptCounter(fragment.MessageID) {
+	if deliveredIDs.acceptCounter(fragment.MessageID) || isInProgress {
 		t.handler.HandleMessage(now, from.time, from.path, complete)
 	}
 	return nil
@@ -58,7 +59,7 @@ func (t *Transport) handleFragment(now mesh.Time, p *peer, from *arrival, messag
 func (t *Transport) reassembleMessage(now mesh.Time, p *peer, path mesh.Path, fragment wire.Fragment) []byte {
 	r := t.ensureReassembly(p, fragment.MessageID, int(fragment.MessageSize))
 	if r == nil {
-		t.counters.RateLimited++
+		t.counters.Rejected[RejectRateLimited]++
 		return nil
 	}
 	r.path, r.receiveTime = path, now
@@ -76,13 +77,22 @@ func (t *Transport) reassembleMessage(now mesh.Time, p *peer, path mesh.Path, fr
 	return nil
 }
 
-// ensureReassembly returns nil if a new reassembly would exceed a bound.
-func (t *Transport) ensureReassembly(p *peer, id uint64, size int) *reassembly {
-	peerSize := size
-	for _, r := range p.transfers.inbound {
+func (p *peerTransfers) findReassembly(id uint64, size int) *reassembly {
+	for _, r := range p.inbound {
 		if r.id == id && r.size == size {
 			return r
 		}
+	}
+	return nil
+}
+
+// ensureReassembly returns nil if a new reassembly would exceed a bound.
+func (t *Transport) ensureReassembly(p *peer, id uint64, size int) *reassembly {
+	if r := p.transfers.findReassembly(id, size); r != nil {
+		return r
+	}
+	peerSize := size
+	for _, r := range p.transfers.inbound {
 		peerSize += r.size
 	}
 	if len(p.transfers.inbound) >= maxMessageIDSpan || peerSize > maxPeerReassemblySize ||

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -21,39 +22,47 @@ const (
 )
 
 // sendRelayed is Send for a valid relayed path to p.
-func (t *Transport) sendRelayed(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, message []byte) bool {
-	relay := t.ensurePeer(now, path.Relay)
-	hasFirstLeg := t.prepareTunnel(now, relay, path.FirstLeg())
-	hasSession := t.prepareSession(now, p, path)
-	if !hasFirstLeg {
+func (t *Transport) sendRelayed(now mesh.Time, p *peer, path mesh.Path, urgency mesh.Urgency, class mesh.MessageClass, message []byte) bool {
+	if !t.prepareSession(now, p, path) { // The initiation also sets up the first leg.
+		return false
+	}
+	return t.chargeMessage(now, p, class) &&
+		t.sendOnFirstLeg(now, path, class, t.sealMessage(t.packetBuffer[:0], p.current, path, urgency, message), isPartOfTransfer(message))
+}
+
+// sendThroughRelay sends the end-to-end packet on the first leg of path. It returns false if it knows that it could not.
+func (t *Transport) sendThroughRelay(now mesh.Time, path mesh.Path, class mesh.MessageClass, packet []byte) bool {
+	return t.sendOnFirstLeg(now, path, class, packet, false)
+}
+
+func (t *Transport) sendOnFirstLeg(now mesh.Time, path mesh.Path, class mesh.MessageClass, packet []byte, isTransfer bool) bool {
+	if t.isForeign(path.Relay) {
+		packet := bytes.Clone(packet)
+		t.handOff(now, path.Relay, func(now mesh.Time, owner *Transport) { owner.sendOnFirstLeg(now, path, class, packet, isTransfer) })
+		return true
+	}
+	relay, leg := t.ensurePeer(now, path.Relay), path.FirstLeg()
+	isReady := t.prepareTunnel(now, relay, leg)
+	if !isReady {
 		if setup := t.ensureSetup(now, relay); !slices.Contains(setup.relayedSites, path.Site) {
 			setup.relayedSites = append(setup.relayedSites, path.Site)
 		}
 	}
-	if !hasFirstLeg || !hasSession {
+	if !t.chargeRelay(now, relay, class) {
 		return false
 	}
-	t.sendThroughRelay(relay, p.current, path, urgency, message)
-	return true
-}
-
-// sendThroughRelay sends message in the end-to-end session s. relay must have a session.
-func (t *Transport) sendThroughRelay(relay *peer, s *session, path mesh.Path, urgency mesh.Urgency, message []byte) {
-	packet := t.sealMessage(t.packetBuffer[:0], s, path, urgency, message)
-	t.sendDirect(relay, path.FirstLeg(), urgency, t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
+	message := t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet)
+	if header, ok := wire.ParsePacketHeader(packet); ok && header.Type.IsHandshake() {
+		t.sendSetupMessage(now, relay, leg, header.Urgency, message)
+	} else if ok && isReady {
+		t.sendOnTunnel(relay, leg, t.sealMessage(t.datagramBuffer[:0], relay.current, leg, header.Urgency, message), isTransfer)
+	}
+	return isReady
 }
 
 // encodeRelayMessage returns a message that is valid until the next call.
 func (t *Transport) encodeRelayMessage(messageType wire.MessageType, otherLeg mesh.Path, packet []byte) []byte {
 	return wire.AppendRelayedPacket(t.carrierBuffer[:0], messageType, wire.RelayedPacket{OtherLeg: otherLeg, Packet: packet})
-}
-
-// relayHandshakePacket sends packet on the relayed path, and sets up the first leg for the packets that will follow.
-func (t *Transport) relayHandshakePacket(now mesh.Time, path mesh.Path, packet []byte) {
-	relay := t.ensurePeer(now, path.Relay)
-	t.prepareTunnel(now, relay, path.FirstLeg())
-	t.sendSetupMessage(now, relay, path.FirstLeg(), wire.GetUrgency(packet),
-		t.encodeRelayMessage(wire.MessageRelayRequest, path.SecondLeg(), packet))
 }
 
 // sendSetupMessage sends a relay message that holds a handshake packet or a signal on the direct path.
@@ -70,7 +79,7 @@ func (t *Transport) sendSetupMessage(now mesh.Time, p *peer, path mesh.Path, urg
 // handleEnvelope processes the message of an envelope whose tag is valid.
 func (t *Transport) handleEnvelope(now mesh.Time, p *peer, from *arrival, message []byte) error {
 	if !p.envelopeBudget.takeToken(now, envelopesPerSecond, envelopeBurst) {
-		t.counters.RateLimited++
+		t.counters.Rejected[RejectRateLimited]++
 		return nil
 	}
 	// The source is unproven. It serves for an answer in another envelope, and does not open the tunnel.
@@ -97,21 +106,30 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 	case messageType == wire.MessageRelayDelivery:
 		t.receivePacket(now, &arrival{path: mesh.JoinLegs(from.path, leg), time: from.time}, header, relayed.Packet)
 	case !t.local.Relay || header.Sender != from.path.Site || leg.Site == from.path.Site:
-		t.counters.UnknownPath++
+		t.counters.Rejected[RejectUnknownPath]++
+	case messageType == wire.MessageSignalRequest && header.Urgency == mesh.Urgent && now.Sub(from.time) > maxSignalQueueTime:
+		t.counters.Rejected[RejectRateLimited]++ // Its sender repeats it, so it need not lengthen the backlog.
 	case messageType == wire.MessageSignalRequest && t.isRemoteSite(leg.Site) && len(relayed.Packet) <= wire.MaxSetupPacketSize:
 		t.counters.RelayedPackets++
-		t.forwardSignal(now, t.ensurePeer(now, leg.Site), leg.Remote, wire.SignalDelivery{Source: from.source, Packet: relayed.Packet})
+		t.forwardSignal(now, leg.Site, leg.Remote, wire.SignalDelivery{Source: from.source, Packet: relayed.Packet})
 	case messageType == wire.MessageRelayRequest && t.isValidPath(leg):
 		t.counters.RelayedPackets++
 		t.forwardPacket(now, from.path, leg, header, relayed.Packet)
 	default:
-		t.counters.UnknownPath++
+		t.counters.Rejected[RejectUnknownPath]++
 	}
 	return nil
 }
 
 // forwardPacket relays packet from inboundLeg to outboundLeg. If that leg must first be set up, the packet waits for it.
 func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Path, header wire.PacketHeader, packet []byte) {
+	if t.isForeign(outboundLeg.Site) {
+		packet := bytes.Clone(packet)
+		t.handOff(now, outboundLeg.Site, func(now mesh.Time, owner *Transport) {
+			owner.forwardPacket(now, inboundLeg, outboundLeg, header, packet)
+		})
+		return
+	}
 	target := t.ensurePeer(now, outboundLeg.Site)
 	// Only the ends of a relayed path know its flows, and they do not probe an idle one.
 	if m := target.getTunnel(outboundLeg).mapping; m != nil {

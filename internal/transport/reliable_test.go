@@ -225,3 +225,40 @@ func TestOneLossOnBestPathCostsOneTimeout(t *testing.T) {
 		t.Errorf("received %d copies, expected 1", count)
 	}
 }
+
+func TestBulkTransferOutlastsLaterMessages(t *testing.T) {
+	network := newTestNetwork(t)
+	sender, bulk := network.getNode(branchA), &mesh.BulkTransfer{Message: network.newMessage(8 << 20)}
+	cancelled := &mesh.BulkTransfer{Message: network.newMessage(1 << 20)}
+	sender.SendBulk(network.now, branchB, bulk)
+	sender.SendBulk(network.now, branchB, cancelled)
+	cancelled.Finish(mesh.TransferAbandoned)
+	network.runPeriodically(10*roundTrip, roundTrip, func() {
+		for range replayWindowSize / 5 {
+			sender.SendReliable(network.now, branchB, []byte{oneWay})
+		}
+	})
+	if status := bulk.Status(); status != mesh.TransferPending {
+		t.Fatalf("status %d after 10 round trips, expected pending", status)
+	}
+	network.runFor(10 * time.Second)
+	receiver := network.getNode(branchB)
+	count, cancelledCount := receiver.countCopies(bulk.Message), receiver.countCopies(cancelled.Message)
+	if count != 1 || cancelledCount != 0 || bulk.Status() != mesh.TransferDelivered {
+		t.Errorf("%d copies with status %d, and %d of the cancelled message; expected 1, delivered and 0", count, bulk.Status(), cancelledCount)
+	}
+}
+
+func TestLongMessageMayWaitForCriticalDataOnAnyPath(t *testing.T) {
+	const fragmentCount = 20
+	for name, target := range map[string]mesh.SiteID{"direct": branchA, "relayed": officeA} {
+		network := newTestNetwork(t)
+		network.connectHomeRelays()
+		source := network.getNode(privateOnly)
+		source.SendReliable(network.now, target, network.newMessage(fragmentCount*wire.FragmentSize))
+		network.runFor(5 * time.Second)
+		if count := source.links[0].transferPacketCount; count < fragmentCount {
+			t.Errorf("%s: %d datagrams have a TransferTunnel, expected at least %d", name, count, fragmentCount)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 	case p.unconfirmed != nil && p.unconfirmed.handshakeID == id:
 		// A retry, or a copy on another path.
 	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence:
-		t.counters.Replayed++
+		t.counters.Rejected[RejectReplayed]++
 		return nil
 	case p.getInitiation() != nil && t.site < p.site.ID:
 		// Of two simultaneous initiations, that of the lower site ID completes.
@@ -77,7 +77,7 @@ func (t *Transport) answerDeferredInitiation(now mesh.Time, p *peer) {
 	}
 	p.setup.deferred = nil
 	if t.handleInitiation(now, p, &deferred.from, deferred.body) != nil {
-		t.counters.Malformed++
+		t.counters.Rejected[RejectMalformed]++
 	}
 }
 
@@ -120,7 +120,7 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 	})
 	packet := t.sealSetupPacket(nil, p, from.path, packetType, mesh.Urgent, body)
 	if from.path.IsRelayed() {
-		t.relayHandshakePacket(now, from.path, packet)
+		t.sendThroughRelay(now, from.path, mesh.ClassAgreed, packet)
 		return true
 	}
 	if from.isSignalled { // a packet that arrived directly has passed both NATs
@@ -130,7 +130,7 @@ func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, pa
 	}
 	t.sendDatagram(p, from.path, p.getReplyEndpoint(from), packet)
 	if from.isSignalled && p.getTunnel(from.path).isDynamic() {
-		t.sendSignal(now, p, from.path, packet)
+		t.sendSignal(now, p, from.path, p.classifyAnswer(now, from), packet)
 	}
 	return true
 }

@@ -119,7 +119,7 @@ func (t *Transport) listCandidates(now mesh.Time, p *peer, scope int) []mesh.Pat
 	candidates := t.listFirstLegs(now, p.site, scope)
 	for _, relay := range relays {
 		if relay != t.site && relay != p.site.ID {
-			candidates = append(candidates, t.listRelayedCandidates(now, p, t.ensurePeer(now, relay), scope)...)
+			candidates = append(candidates, t.listRelayedCandidates(now, p, t.config.Site(relay), scope)...)
 		}
 	}
 	if scope < scopeAll {
@@ -152,13 +152,13 @@ func (t *Transport) listFirstLegs(now mesh.Time, remote *config.Site, scope int)
 
 // listRelayedCandidates returns paths to p through relay that cover every first and every second leg,
 // but not every pair. If some first legs are known to work, it omits the others.
-func (t *Transport) listRelayedCandidates(now mesh.Time, p, relay *peer, scope int) []mesh.Path {
-	firstLegs := t.listFirstLegs(now, relay.site, scope)
-	isSilent := func(path mesh.Path) bool { return !relay.getTunnel(path).isLive(now) }
+func (t *Transport) listRelayedCandidates(now mesh.Time, p *peer, relay *config.Site, scope int) []mesh.Path {
+	firstLegs, neighbor := t.listFirstLegs(now, relay, scope), t.peers.Get(relay.ID)
+	isSilent := func(path mesh.Path) bool { return neighbor == nil || !neighbor.getTunnel(path).isLive(now) }
 	if liveLegs := slices.DeleteFunc(slices.Clone(firstLegs), isSilent); len(liveLegs) > 0 {
 		firstLegs = liveLegs
 	}
-	secondLegs := slices.Collect(allTunnelsBetween(relay.site, p.site))
+	secondLegs := slices.Collect(allTunnelsBetween(relay, p.site))
 	if len(firstLegs) == 0 || len(secondLegs) == 0 {
 		return nil
 	}

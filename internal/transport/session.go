@@ -116,6 +116,9 @@ func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgen
 	})
 	t.nonce = wire.NewNonce(wire.PacketControl, path, stream.sendCounter)
 	stream.sendCounter++
+	if len(message) > 0 && s.carriesRate(wire.MessageType(message[0])) {
+		message = append(append(header[len(header):], message...), byte(t.capacity.advertised)) // encrypted in place
+	}
 	return s.keys.SendCipher.Seal(header, t.nonce[:], message, header)
 }
 
@@ -125,12 +128,12 @@ func (t *Transport) openMessage(s *session, path mesh.Path, counter uint32, pack
 	header, ciphertext := packet[:wire.SessionHeaderSize], packet[wire.SessionHeaderSize:]
 	message, err := s.keys.ReceiveCipher.Open(ciphertext[:0], t.nonce[:], ciphertext, header)
 	if err != nil {
-		t.counters.Unauthenticated++
+		t.counters.Rejected[RejectUnauthenticated]++
 		return nil, false, false
 	}
 	window := &s.ensureStream(path).received
 	if !window.acceptCounter(uint64(counter)) {
-		t.counters.Replayed++
+		t.counters.Rejected[RejectReplayed]++
 		return nil, false, false
 	}
 	return message, window.next == uint64(counter)+1, true
@@ -157,6 +160,12 @@ func (p *peer) isSessionLive(now mesh.Time) bool {
 	return p.current != nil && p.current.hasReceived && isRecent(now, p.current.activityTime, livenessWindow)
 }
 
+// isAbandoned reports whether s has received nothing but early messages, although the peer has had time to use it.
+// A late initiation of an earlier process may have replaced it there before its confirmation.
+func (s *session) isAbandoned(now mesh.Time) bool {
+	return s.activityTime.Sub(s.creationTime) < minRetryInterval && !isRecent(now, s.activityTime, flowRetryInterval)
+}
+
 // isRestartedIn reports whether s belongs to another process of p than the last confirmed session did.
 func (p *peer) isRestartedIn(s *session) bool {
 	return p.bootNonce != 0 && p.bootNonce != s.keys.PeerBootNonce
@@ -177,6 +186,7 @@ func (t *Transport) allocateKeyID(p *peer) uint8 {
 // It reports whether the peer has restarted since its previous session.
 func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
 	hasRestarted = p.isRestartedIn(s)
+	isNewProcess := p.bootNonce != s.keys.PeerBootNonce
 	if hasRestarted {
 		p.replaced = nil
 		p.supersedeProcess(now)
@@ -198,6 +208,9 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 		}
 	}
 	p.current, p.bootNonce, p.hasVersionMismatch = s, s.keys.PeerBootNonce, false
+	if isNewProcess {
+		t.resetAdvertisedRate(p)
+	}
 	t.counters.Handshakes++
 	t.publishPeer(p)
 	return hasRestarted

@@ -90,7 +90,7 @@ func TestCounterIsNeverReused(t *testing.T) {
 		sender.Send(network.now, pathToBranchB, mesh.Routine, []byte{oneWay})
 	}
 	network.runFor(time.Second)
-	if counters := receiver.Counters(); len(receiver.received) != 2 || counters.Replayed != 0 || counters.Handshakes != 2 {
+	if counters := receiver.Counters(); len(receiver.received) != 2 || counters.Rejected[RejectReplayed] != 0 || counters.Handshakes != 2 {
 		t.Errorf("received %d messages with counters %+v, expected 2 messages, no replay and 2 handshakes", len(receiver.received), counters)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
@@ -92,7 +93,8 @@ func (t *Transport) releaseMessages(now mesh.Time, p *peer) {
 		if held.path == (mesh.Path{}) {
 			held.path = p.route.path
 		}
-		return now.Sub(held.holdTime) >= maxHoldTime || t.sendMessage(now, held.path, held.urgency, held.message)
+		class := classifyMessage(wire.MessageType(held.message[0]))
+		return now.Sub(held.holdTime) >= maxHoldTime || t.sendMessage(now, held.path, held.urgency, class, held.message)
 	})
 }
 
@@ -106,11 +108,17 @@ func (t *Transport) announcePeer(now mesh.Time, p *peer, hasRestarted bool) {
 		t.handler.HandlePeerRestart(now, p.site.ID)
 	}
 	for _, site := range append(relayedSites, p.site.ID) {
-		if ready := t.peers.Get(site); ready != nil {
-			t.releaseMessages(now, ready)
-			t.resumeTransfers(now, ready)
-			t.handler.HandlePeerReady(now, site)
-		}
+		t.resumePeer(now, site)
+	}
+}
+
+func (t *Transport) resumePeer(now mesh.Time, site mesh.SiteID) {
+	if t.isForeign(site) {
+		t.handOff(now, site, func(now mesh.Time, owner *Transport) { owner.resumePeer(now, site) })
+	} else if p := t.peers.Get(site); p != nil {
+		t.releaseMessages(now, p)
+		t.resumeTransfers(now, p)
+		t.handler.HandlePeerReady(now, site)
 	}
 }
 

@@ -13,6 +13,7 @@ const (
 	progressTimeout = 4 * time.Second
 	// maxMessageIDSpan bounds the unacknowledged messages to one peer. It is below
 	// replayWindowSize, so the receiver can tell each of them from a duplicate.
+	// Any number may overtake a bulk transfer, which the receiver knows by its reassembly.
 	maxMessageIDSpan = 512
 
 	// A transfer's window starts at initialWindow fragments, grows by one with each acknowledged
@@ -57,6 +58,10 @@ type transfer struct {
 	window          int
 	reductionTime   mesh.Time // when window was last halved
 
+	bulk          *mesh.BulkTransfer // nil unless SendBulk started the transfer
+	minRoundTrip  time.Duration      // of a bulk transfer's fragments on path, or 0
+	repeatedCount int                // no fragment from this index on was sent twice
+
 	path         mesh.Path
 	timeout      time.Duration // for a retransmission on path
 	attempt      int           // counts the timeouts without any progress
@@ -70,8 +75,17 @@ type transfer struct {
 // a healed partition has no backlog; so is one that is empty or longer than MaxReliableMessageSize.
 // SendReliable retains message, which must not be modified afterwards.
 func (t *Transport) SendReliable(now mesh.Time, site mesh.SiteID, message []byte) {
-	if len(message) == 0 || len(message) > MaxReliableMessageSize || !t.isRemoteSite(site) {
-		t.counters.AbandonedMessages++
+	t.startTransfer(now, site, &transfer{message: message})
+}
+
+func (t *Transport) abandonTransfer(x *transfer) {
+	t.counters.AbandonedMessages++
+	x.bulk.Finish(mesh.TransferAbandoned)
+}
+
+func (t *Transport) startTransfer(now mesh.Time, site mesh.SiteID, created *transfer) {
+	if len(created.message) == 0 || len(created.message) > MaxReliableMessageSize || !t.isRemoteSite(site) {
+		t.abandonTransfer(created)
 		return
 	}
 	p := t.ensurePeer(now, site)
@@ -80,13 +94,12 @@ func (t *Transport) SendReliable(now mesh.Time, site mesh.SiteID, message []byte
 		transfers.isListed = true
 		t.reliable.sendingPeers = append(t.reliable.sendingPeers, p)
 	}
-	if len(transfers.outbound) > 0 && transfers.nextMessageID-transfers.outbound[0].id >= maxMessageIDSpan {
-		transfers.outbound = slices.Delete(transfers.outbound, 0, 1)
-		t.counters.AbandonedMessages++
+	oldest := slices.IndexFunc(transfers.outbound, func(x *transfer) bool { return x.bulk == nil })
+	if oldest >= 0 && transfers.nextMessageID-transfers.outbound[oldest].id >= maxMessageIDSpan {
+		t.abandonTransfer(transfers.outbound[oldest])
+		transfers.outbound = slices.Delete(transfers.outbound, oldest, oldest+1)
 	}
-	created := &transfer{
-		id: transfers.nextMessageID, message: message, sendTimes: make([]mesh.Time, countFragments(len(message))), progressTime: now,
-	}
+	created.id, created.sendTimes, created.progressTime = transfers.nextMessageID, make([]mesh.Time, countFragments(len(created.message))), now
 	transfers.outbound = append(transfers.outbound, created)
 	transfers.nextMessageID++
 	t.reliable.messageCount++
@@ -113,8 +126,15 @@ func (t *Transport) startAttempt(now mesh.Time, p *peer, x *transfer) (isMeasure
 	if !isMeasured {
 		path, roundTrip = p.route.path, unmeasuredRoundTrip<<min(x.attempt/2, 2)
 	}
-	x.path, x.timeout, x.window, x.attemptTime = path, roundTrip*3/2+ackDelayAllowance, initialWindow, now
+	if path != x.path {
+		x.minRoundTrip = 0
+	}
+	x.path, x.timeout, x.window, x.attemptTime = path, getRetransmissionTimeout(roundTrip), x.getMinWindow(), now
 	return isMeasured
+}
+
+func getRetransmissionTimeout(roundTrip time.Duration) time.Duration {
+	return roundTrip*3/2 + ackDelayAllowance
 }
 
 // sendFragments sends the fragments in the window of x that are unsent or overdue, and sets x.deadline.
@@ -133,13 +153,13 @@ func (t *Transport) sendFragments(now mesh.Time, p *peer, x *transfer) {
 			}
 			if sendTime != fragmentUnsent {
 				t.counters.Retransmissions++
-				hasLoss = true
+				hasLoss, x.repeatedCount = true, max(x.repeatedCount, index+1)
 			}
 			x.sendTimes[index] = now
 		}
 		x.deadline = min(x.deadline, x.sendTimes[index].Add(x.timeout))
 	}
-	if hasLoss && !isRecent(now, x.reductionTime, x.timeout) {
+	if hasLoss && x.window > initialWindow && !isRecent(now, x.reductionTime, x.timeout) {
 		x.window, x.reductionTime = max(x.window/2, initialWindow), now
 	}
 }
@@ -174,8 +194,8 @@ func (t *Transport) advanceReliable(now mesh.Time) {
 
 // advanceTransfer returns false if it abandons x.
 func (t *Transport) advanceTransfer(now mesh.Time, p *peer, x *transfer) bool {
-	if now.Sub(x.progressTime) >= progressTimeout {
-		t.counters.AbandonedMessages++
+	if now.Sub(x.progressTime) >= progressTimeout || x.bulk != nil && x.bulk.Status() != mesh.TransferPending {
+		t.abandonTransfer(x)
 		return false
 	}
 	if now >= x.deadline {
@@ -204,6 +224,7 @@ func (t *Transport) handleFragmentAck(now mesh.Time, p *peer, message []byte) er
 	x := p.transfers.outbound[transferIndex]
 	if ack.ContiguousCount >= uint64(len(x.sendTimes)) {
 		p.transfers.outbound = slices.Delete(p.transfers.outbound, transferIndex, transferIndex+1)
+		x.bulk.Finish(mesh.TransferDelivered)
 	} else {
 		x.applyAck(now, ack)
 	}
@@ -215,8 +236,10 @@ func (t *Transport) handleFragmentAck(now mesh.Time, p *peer, message []byte) er
 func (x *transfer) applyAck(now mesh.Time, ack wire.FragmentAck) {
 	for index := x.contiguousCount; index < min(len(x.sendTimes), x.contiguousCount+maxWindow); index++ {
 		if x.sendTimes[index] != fragmentAcknowledged && ack.Covers(uint64(index)) {
+			if x.sendTimes[index] != fragmentUnsent {
+				x.adjustWindow(index, now.Sub(x.sendTimes[index]))
+			}
 			x.sendTimes[index] = fragmentAcknowledged
-			x.window = min(x.window+1, maxWindow)
 			x.progressTime, x.attemptTime, x.deadline = now, now, now
 		}
 	}
@@ -258,7 +281,9 @@ func (t *Transport) restartTransfers(now mesh.Time, p *peer) {
 // discardTransfers accounts for the messages of a peer that is being removed.
 func (t *Transport) discardTransfers(p *peer) {
 	if p.transfers != nil {
-		t.counters.AbandonedMessages += uint64(len(p.transfers.outbound))
+		for _, x := range p.transfers.outbound {
+			t.abandonTransfer(x)
+		}
 		t.removeReassemblies(p, func(*reassembly) bool { return true })
 	}
 }

@@ -6,13 +6,14 @@
 // on its path, and one that a NAT would block signals the peer (nat.go, backup.go).
 // Apart from MaintainReachability, an idle Transport sends nothing.
 //
+// A hub has one Transport for each shard of its peers (group.go). A caller must use that of the site that it addresses.
+//
 // A Transport does no I/O, reads no clock and, apart from its keys, is deterministic for a given Options.Random.
 package transport
 
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -45,9 +46,9 @@ type Handler interface {
 	HandlePeerReady(now mesh.Time, site mesh.SiteID)
 	// HandlePeerRestart reports that the boot nonce of site changed. It precedes every message of the new process.
 	HandlePeerRestart(now mesh.Time, site mesh.SiteID)
-	// EncodeEarlyMessages yields what a new process of path.Site needs first on path. The restart is unproven, so
-	// the handler must not act on it otherwise. Each message is valid until the next.
-	EncodeEarlyMessages(now mesh.Time, path mesh.Path) iter.Seq[[]byte]
+	// RequestEarlyMessages asks for calls of SendEarlyMessage with what a new process of path.Site needs
+	// first on path. The restart is unproven, so the handler must not act on it otherwise.
+	RequestEarlyMessages(now mesh.Time, path mesh.Path)
 }
 
 // Router supplies measured paths.
@@ -58,7 +59,7 @@ type Router interface {
 	ServesFlows(path mesh.Path) bool
 }
 
-// Options configures a Transport. Logger and FormerEndpoints are optional.
+// Options configures a Transport. Logger, FormerEndpoints and Group are optional.
 type Options struct {
 	Site   mesh.SiteID
 	Key    config.PrivateKey
@@ -70,42 +71,29 @@ type Options struct {
 	Router          Router
 	Logger          *slog.Logger
 	FormerEndpoints FormerEndpoints
-}
-
-// Counters holds cumulative event counts.
-type Counters struct {
-	SentPackets       uint64 // datagrams
-	Handshakes        uint64 // sessions established
-	Signals           uint64 // hole punching requests and answers sent
-	RelayedPackets    uint64 // forwarded for other sites
-	Retransmissions   uint64 // fragments sent again
-	AbandonedMessages uint64 // reliable messages that were never acknowledged
-
-	// Rejected packets, by cause.
-	Malformed       uint64
-	UnknownPath     uint64 // the configuration lacks the sender, the relay or an uplink
-	UnknownSession  uint64
-	UnknownVersion  uint64
-	Unauthenticated uint64
-	Replayed        uint64
-	RateLimited     uint64
+	Group           *Group
+	ShardIndex      int // in Group
 }
 
 // Transport is the transport layer of one gateway. It is not safe for concurrent use.
 type Transport struct {
 	// The fields that every packet or tick reads come first, so that they share cache lines.
-	site              mesh.SiteID // local.ID
-	nonce             wire.Nonce  // scratch space
-	peers             mesh.SiteMap[peer]
-	sender            mesh.DatagramSender
-	handler           Handler
-	nextHomeCheckTime mesh.Time
-	nextExpiryTime    mesh.Time
-	nextSetupTime     mesh.Time
-	setupPeers        []*peer // those with a non-nil setup, in order of arrival
-	reliable          reliableState
-	counters          Counters
-	uplinks           [mesh.MaxUplinks]localUplink
+	site               mesh.SiteID // local.ID
+	nonce              wire.Nonce  // scratch space
+	peers              mesh.SiteMap[peer]
+	group              *Group
+	shardIndex         int
+	sender             mesh.DatagramSender
+	handler            Handler
+	firstHomeCheckTime mesh.Time
+	nextHomeCheckTime  mesh.Time
+	nextExpiryTime     mesh.Time
+	nextSetupTime      mesh.Time
+	setupPeers         []*peer // those with a non-nil setup, in order of arrival
+	reliable           reliableState
+	counters           Counters
+	capacity           capacityMeter
+	uplinks            [mesh.MaxUplinks]localUplink
 
 	local      *config.Site
 	config     *config.Config
@@ -121,12 +109,13 @@ type Transport struct {
 	mismatch            versionMismatch
 	hasAESInstructions  bool
 
-	lastHandshakeID wire.HandshakeID
-	durations       handshakeDurations
-	handshakeBudget tokenBucket
-	recoveryBudget  tokenBucket
-	earlyPackets    []earlyPacket
-	reports         peerReports
+	lastHandshakeID        wire.HandshakeID
+	durations              handshakeDurations
+	relayedHandshakeBudget tokenBucket
+	handshakeBudget        tokenBucket
+	recoveryBudget         tokenBucket
+	earlyPackets           []earlyPacket
+	reports                peerReports
 
 	// Scratch space, one buffer for each level of encapsulation.
 	datagramBuffer [wire.MaxPacketSize]byte // a packet to a neighbor
@@ -147,7 +136,13 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 	if options.FormerEndpoints == nil {
 		options.FormerEndpoints = func(mesh.SiteID, mesh.UplinkIndex) []netip.AddrPort { return nil }
 	}
-	return &Transport{
+	group := cmp.Or(options.Group, new(Group))
+	if group.bootNonce == 0 {
+		group.bootNonce = options.Random.Uint64() | 1 // 0 means "unknown"
+	}
+	t := &Transport{
+		group:           group,
+		shardIndex:      options.ShardIndex,
 		site:            local.ID,
 		local:           local,
 		config:          options.Config,
@@ -158,14 +153,16 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 		handler:         options.Handler,
 		router:          options.Router,
 		reliable:        reliableState{deadline: mesh.Never},
-		lastHandshakeID: wire.HandshakeID{BootNonce: options.Random.Uint64() | 1}, // 0 means "unknown"
+		lastHandshakeID: wire.HandshakeID{BootNonce: group.bootNonce},
 		nextExpiryTime:  now.Add(expiryInterval),
 
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		listFormerEndpoints: options.FormerEndpoints,
 		versions:            wire.VersionRange{Lowest: wire.MinVersion, Highest: wire.MaxVersion},
 		hasAESInstructions:  hasAESInstructions,
-	}, nil
+	}
+	t.capacity.setRate(t.computeInitialRate(t.site, group.Sharding.Count))
+	return t, nil
 }
 
 // SetConfig activates next. Sessions with sites that next revokes or gives another key end at once.

@@ -41,7 +41,7 @@ func (t *Transport) acceptVersions(now mesh.Time, p *peer, remote wire.VersionRa
 	if !p.hasVersionMismatch {
 		t.logger.Error("peer refused", "reason", description)
 	}
-	t.counters.UnknownVersion++
+	t.counters.Rejected[RejectUnknownVersion]++
 	p.hasVersionMismatch, t.mismatch = true, versionMismatch{description: description, time: now}
 	return false
 }

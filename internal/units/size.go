@@ -1,8 +1,6 @@
 package units
 
 import (
-	"fmt"
-	"math"
 	"strconv"
 	"strings"
 )
@@ -21,20 +19,7 @@ var sizeUnits = []struct {
 
 // ParseSize parses a size such as "100MB" or "1.5 GB". The unit is required, except for 0.
 func ParseSize(text string) (Size, error) {
-	number, unit := splitQuantity(text)
-	value, err := strconv.ParseFloat(number, 64)
-	if err == nil && value == 0 && unit == "" {
-		return 0, nil
-	}
-	scale := parseSizeUnit(unit)
-	if err != nil || scale == 0 {
-		return 0, fmt.Errorf("invalid size %q, expected a non-negative number and B, kB, MB, GB or TB, such as 100MB", text)
-	}
-	value *= float64(scale)
-	if value > float64(MaxSize) {
-		return 0, fmt.Errorf("size %q exceeds the maximum of %v", text, MaxSize)
-	}
-	return Size(math.Round(value)), nil
+	return parseScaled(text, "size", "B, kB, MB, GB or TB, such as 100MB", parseSizeUnit, MaxSize)
 }
 
 // parseSizeUnit returns the size that unit denotes, or 0 if unit is invalid.

@@ -68,20 +68,7 @@ var ratePrefixes = []struct {
 // ParseRate parses a rate such as "64kbit", "1.5 Gbit/s" or "100Mbps". It rejects
 // "MB/s" and "MBps", which conventionally count bytes.
 func ParseRate(text string) (Rate, error) {
-	number, unit := splitQuantity(text)
-	value, err := strconv.ParseFloat(number, 64)
-	if err == nil && value == 0 && unit == "" {
-		return 0, nil
-	}
-	scale := parseRateUnit(unit)
-	if err != nil || scale == 0 {
-		return 0, fmt.Errorf("invalid rate %q, expected a non-negative number and bit, kbit, Mbit or Gbit, such as 1.5Mbit", text)
-	}
-	value *= float64(scale)
-	if value > float64(MaxRate) {
-		return 0, fmt.Errorf("rate %q exceeds the maximum of %v", text, MaxRate)
-	}
-	return Rate(math.Round(value)), nil
+	return parseScaled(text, "rate", "bit, kbit, Mbit or Gbit, such as 1.5Mbit", parseRateUnit, MaxRate)
 }
 
 // parseRateUnit returns the rate that unit denotes, or 0 if unit is invalid.
@@ -159,3 +146,22 @@ func splitQuantity(text string) (number, unit string) {
 }
 
 func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+// parseScaled parses a number and a unit, which only 0 may omit. parseUnit returns 0 for an invalid unit.
+// quantityName and expectedUnits appear in errors.
+func parseScaled[T Rate | Size](text, quantityName, expectedUnits string, parseUnit func(string) T, maximum T) (T, error) {
+	number, unit := splitQuantity(text)
+	value, err := strconv.ParseFloat(number, 64)
+	if err == nil && value == 0 && unit == "" {
+		return 0, nil
+	}
+	scale := parseUnit(unit)
+	if err != nil || scale == 0 {
+		return 0, fmt.Errorf("invalid %s %q, expected a non-negative number and %s", quantityName, text, expectedUnits)
+	}
+	value *= float64(scale)
+	if value > float64(maximum) {
+		return 0, fmt.Errorf("%s %q exceeds the maximum of %v", quantityName, text, maximum)
+	}
+	return T(math.Round(value)), nil
+}

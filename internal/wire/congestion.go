@@ -14,16 +14,25 @@ const (
 	// probeSendTimeOffset is the number of bytes before the send time in the layout of Probe.
 	probeSendTimeOffset = 4
 
-	congestionFlagUnresponsive = 1
+	congestionFlagEndsLimits   = 1
+	congestionFlagUnresponsive = 2
+	experimentIDShift          = 2
+
+	// MaxExperimentID is the highest CongestionReport.ExperimentID. The next is 1.
+	MaxExperimentID = math.MaxUint8 >> experimentIDShift
 )
 
 // CongestionReport describes the data packets that arrived on the path that carries it. Its layout, with sizes in bytes:
 //
-//	type 1, flags 1, period 2, queue delay 2, previous queue delay 2, loss 2
+//	type 1, experiment ID (high six bits) and flags 1, period 2, queue delay 2, previous queue delay 2, loss 2
 type CongestionReport struct {
-	// IsUnresponsive means that lower rates did not reduce the delay or the loss, so the limits are of no use.
+	// ExperimentID is equal in the reports that one verdict covers. Wire version 2 sends 0, and ignores it and IsUnresponsive.
+	ExperimentID uint8
+	// IsUnresponsive is the verdict that lower rates reduced neither the delay nor the loss, so the experiment's cuts are of no use.
 	IsUnresponsive bool
-	Period         time.Duration // that the measurement covers
+	// EndsLimits extends that to all limits of the path, because no other congestion preceded the experiment.
+	EndsLimits bool
+	Period     time.Duration // that the measurement covers
 	// QueueDelay is the one-way delay above the path's baseline in this period, and PreviousQueueDelay in the one before.
 	QueueDelay, PreviousQueueDelay time.Duration
 	Loss                           float64 // above the path's baseline, 0 to 1
@@ -31,9 +40,12 @@ type CongestionReport struct {
 
 // Append appends the encoding of r to buffer. Durations saturate at about 6.5 s.
 func (r CongestionReport) Append(buffer []byte) []byte {
-	var flags byte
+	flags := r.ExperimentID << experimentIDShift
 	if r.IsUnresponsive {
-		flags = congestionFlagUnresponsive
+		flags |= congestionFlagUnresponsive
+	}
+	if r.EndsLimits {
+		flags |= congestionFlagEndsLimits
 	}
 	buffer = append(buffer, byte(MessageCongestionReport), flags)
 	for _, duration := range [...]time.Duration{r.Period, r.QueueDelay, r.PreviousQueueDelay} {
@@ -46,7 +58,12 @@ func (r CongestionReport) Append(buffer []byte) []byte {
 func ParseCongestionReport(message []byte) (CongestionReport, error) {
 	reader := NewReader(message)
 	reader.ReadUint8()
-	report := CongestionReport{IsUnresponsive: reader.ReadUint8()&congestionFlagUnresponsive != 0}
+	flags := reader.ReadUint8()
+	report := CongestionReport{
+		ExperimentID:   flags >> experimentIDShift,
+		IsUnresponsive: flags&congestionFlagUnresponsive != 0,
+		EndsLimits:     flags&congestionFlagEndsLimits != 0,
+	}
 	for _, duration := range [...]*time.Duration{&report.Period, &report.QueueDelay, &report.PreviousQueueDelay} {
 		*duration = time.Duration(reader.ReadUint16()) * queueDelayUnit
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 var sampleCongestionReport = CongestionReport{
-	IsUnresponsive: true, Period: 100 * time.Millisecond, QueueDelay: 1500 * time.Millisecond,
+	ExperimentID: MaxExperimentID, IsUnresponsive: true, Period: 100 * time.Millisecond, QueueDelay: 1500 * time.Millisecond,
 	PreviousQueueDelay: 300 * time.Microsecond, Loss: 0.2,
 }
 
@@ -50,7 +50,7 @@ func FuzzParseCongestionReport(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if encoded := report.Append(nil); !bytes.Equal(encoded[2:], message[2:len(encoded)]) {
+		if encoded := report.Append(nil); !bytes.Equal(encoded[1:], message[1:len(encoded)]) {
 			t.Errorf("message %x was encoded again as %x", message, encoded)
 		}
 	})

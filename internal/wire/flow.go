@@ -16,8 +16,11 @@ const (
 	MessageFlowAck
 )
 
+// OfferVersion is the first wire version with FlowDwell.Offer.
+const OfferVersion = 3
+
 // MaxFlowRecordSize bounds the encoded length of one FlowRecord.
-const MaxFlowRecordSize = 102
+const MaxFlowRecordSize = 126
 
 // FlowUpdate is the header of a message that carries the current state of some flows.
 //
@@ -38,8 +41,8 @@ type FlowRecordKind uint8
 const (
 	// FlowBind creates or updates the binding of a flow that the sender owns.
 	FlowBind FlowRecordKind = iota
-	// FlowHandBack returns a flow to the receiver, which owned it before it restarted.
-	FlowHandBack
+	// FlowRestore returns a flow to the receiver, which owned it before it restarted.
+	FlowRestore
 	// FlowClose removes a binding. Only the record's ID is encoded.
 	FlowClose
 )
@@ -51,7 +54,7 @@ const (
 //	          | relay and uplink indexes of the second path, if there is one
 //	class:    policy | service
 //	rate
-//	dwell:    flags and default uplink indexes (1) | remaining time in units of FlowDwellUnit
+//	dwell:    flags (1; the low five bits are ignored) | remaining time in units of FlowDwellUnit | an offer, like a decision
 //	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
 //
 // A decision, class, rate or dwell state that the mask omits equals that of the previous record.
@@ -82,9 +85,9 @@ type FlowDecision struct {
 type FlowDwell struct {
 	RemainingTime time.Duration // a multiple of FlowDwellUnit
 	IsUnconfirmed bool          // the last move may not have taken effect at the owner
-	// A hand-back names the uplinks of the flow's default path, as the sender sees them, if there is one.
-	HasDefaultPath              bool
-	DefaultLocal, DefaultRemote mesh.UplinkIndex
+	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged. It needs OfferVersion.
+	HasOffer bool
+	Offer    FlowDecision
 }
 
 // FlowDwellUnit is the resolution of FlowDwell.RemainingTime.
@@ -106,8 +109,8 @@ const (
 	flowTupleIsIPv4 = 0x40
 	flowHasDwell    = 0x80
 
-	flowHasDefaultPath = 0x10
-	flowIsUnconfirmed  = 0x20
+	flowIsUnconfirmed = 0x20
+	flowHasOffer      = 0x40
 
 	flowReasonMask    = 0x0f
 	flowHasSecondPath = 0x10
@@ -216,14 +219,18 @@ func readFlowPath(reader *Reader) mesh.Path {
 }
 
 func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
-	flags := byte(dwell.DefaultLocal<<2 | dwell.DefaultRemote)
-	if dwell.HasDefaultPath {
-		flags |= flowHasDefaultPath
-	}
+	var flags byte
 	if dwell.IsUnconfirmed {
 		flags |= flowIsUnconfirmed
 	}
-	return binary.AppendUvarint(append(message, flags), uint64(dwell.RemainingTime/FlowDwellUnit))
+	if dwell.HasOffer {
+		flags |= flowHasOffer
+	}
+	message = binary.AppendUvarint(append(message, flags), uint64(dwell.RemainingTime/FlowDwellUnit))
+	if dwell.HasOffer {
+		message = appendFlowDecision(message, dwell.Offer)
+	}
+	return message
 }
 
 // ParseFlowUpdate decodes an update message and appends its records to records.
@@ -292,11 +299,14 @@ func readFlowDecision(reader *Reader) FlowDecision {
 
 func readFlowDwell(reader *Reader) FlowDwell {
 	flags := reader.ReadUint8()
-	return FlowDwell{
+	dwell := FlowDwell{
 		RemainingTime: time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * FlowDwellUnit,
-		IsUnconfirmed: flags&flowIsUnconfirmed != 0, HasDefaultPath: flags&flowHasDefaultPath != 0,
-		DefaultLocal: mesh.UplinkIndex(flags >> 2 & 3), DefaultRemote: mesh.UplinkIndex(flags & 3),
+		IsUnconfirmed: flags&flowIsUnconfirmed != 0,
 	}
+	if flags&flowHasOffer != 0 {
+		dwell.HasOffer, dwell.Offer = true, readFlowDecision(reader)
+	}
+	return dwell
 }
 
 func readFlowTuple(reader *Reader, isIPv4 bool) FlowTuple {
@@ -323,9 +333,9 @@ func readBoundedUvarint(reader *Reader, maximum uint64) uint64 {
 
 // FlowAck acknowledges one update message.
 //
-//	type (1) | hand-back pending (1) | boot nonce (4) | sequence | indexes of refused and denied records
+//	type (1) | restore pending (1) | boot nonce (4) | sequence | indexes of refused and denied records
 type FlowAck struct {
-	IsHandingBack  bool // the sender has flows of the receiver's previous boot that it has not delivered yet
+	IsRestoring    bool // the sender has flows of the receiver's previous boot that it has not delivered yet
 	BootNonce      uint32
 	Sequence       uint64
 	RefusedRecords []int // indexes of the bindings that exceeded the table limit
@@ -337,11 +347,11 @@ const deniedRecordOffset = 1 << 16
 
 // AppendFlowAck appends the encoding of ack to message.
 func AppendFlowAck(message []byte, ack FlowAck) []byte {
-	var handBackFlag byte
-	if ack.IsHandingBack {
-		handBackFlag = 1
+	var restoreFlag byte
+	if ack.IsRestoring {
+		restoreFlag = 1
 	}
-	message = binary.BigEndian.AppendUint32(append(message, byte(MessageFlowAck), handBackFlag), ack.BootNonce)
+	message = binary.BigEndian.AppendUint32(append(message, byte(MessageFlowAck), restoreFlag), ack.BootNonce)
 	message = binary.AppendUvarint(message, ack.Sequence)
 	for _, index := range ack.RefusedRecords {
 		message = binary.AppendUvarint(message, uint64(index))
@@ -356,7 +366,7 @@ func AppendFlowAck(message []byte, ack FlowAck) []byte {
 func ParseFlowAck(message []byte) (FlowAck, error) {
 	reader := NewReader(message)
 	reader.ReadUint8()
-	ack := FlowAck{IsHandingBack: readBoundedUvarint(&reader, 1) == 1, BootNonce: reader.ReadUint32(), Sequence: reader.ReadUvarint()}
+	ack := FlowAck{IsRestoring: readBoundedUvarint(&reader, 1) == 1, BootNonce: reader.ReadUint32(), Sequence: reader.ReadUvarint()}
 	for reader.Len() > 0 {
 		if index := int(readBoundedUvarint(&reader, 2*deniedRecordOffset-1)); index < deniedRecordOffset {
 			ack.RefusedRecords = append(ack.RefusedRecords, index)

@@ -23,8 +23,8 @@ func newTestFlowRecords() []FlowRecord {
 		{ID: 7<<32 + 3, Kind: FlowClose},
 		{ID: 7<<32 + 6, Decision: decision, Policy: 2, Service: 1, Rate: 64000},
 		{ID: 2, Dwell: FlowDwell{RemainingTime: 301 * FlowDwellUnit, IsUnconfirmed: true}},
-		{ID: 3, Kind: FlowHandBack, Dwell: FlowDwell{HasDefaultPath: true, DefaultLocal: 1, DefaultRemote: 3}},
-		{ID: 1, Kind: FlowHandBack, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
+		{ID: 3, Kind: FlowRestore, Dwell: FlowDwell{HasOffer: true, Offer: FlowDecision{Version: 9, Path: mesh.Path{Relay: 300, Local: 1}}}},
+		{ID: 1, Kind: FlowRestore, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
 	}
 }
 
@@ -51,7 +51,7 @@ func TestFlowUpdateRoundTrip(t *testing.T) {
 
 func TestFlowRecordSize(t *testing.T) {
 	largest := FlowRecord{
-		Kind: FlowHandBack, ID: 1 << 63, Policy: math.MaxUint32, Service: math.MaxUint32, Rate: math.MaxUint64,
+		Kind: FlowRestore, ID: 1 << 63, Policy: math.MaxUint32, Service: math.MaxUint32, Rate: math.MaxUint64,
 		Dwell:    FlowDwell{RemainingTime: math.MaxUint16 * FlowDwellUnit},
 		Decision: FlowDecision{Version: math.MaxUint64, SiteEpoch: 1, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
 	}
@@ -89,7 +89,7 @@ func FuzzParseFlowUpdate(f *testing.F) {
 }
 
 func FuzzParseFlowAck(f *testing.F) {
-	f.Add(AppendFlowAck(nil, FlowAck{IsHandingBack: true, BootNonce: 7, Sequence: 300, RefusedRecords: []int{0, 500}}))
+	f.Add(AppendFlowAck(nil, FlowAck{IsRestoring: true, BootNonce: 7, Sequence: 300, RefusedRecords: []int{0, 500}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		expected, err := ParseFlowAck(message)
 		if err != nil {

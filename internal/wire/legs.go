@@ -14,12 +14,15 @@ const (
 	MessageLegReport
 )
 
-const maxLegCount = mesh.MaxUplinks * mesh.MaxUplinks
+const (
+	maxLegCount          = mesh.MaxUplinks * mesh.MaxUplinks
+	legQueryNeedsMetered = 0x80
+)
 
 // LegMessage is a MessageLegQuery, which has no legs, or a MessageLegReport. Its layout, with sizes in bytes:
 //
 //	type 1, site 4
-//	a query: forbidden transports 1, omitted if there are none
+//	a query: forbidden transports and a flag 1, omitted if it is 0
 //	each leg of a report: relay uplink (high four bits) and remote uplink 1, latency 2, jitter 1, loss 1
 type LegMessage struct {
 	Type MessageType
@@ -27,6 +30,8 @@ type LegMessage struct {
 	Legs []Leg
 	// ForbiddenTransports is the policy.TransportSet that the sender of a query cannot use.
 	ForbiddenTransports uint8
+	// NeedsMeteredLegs is set in a query if the unmetered legs have been of no use. An older relay ignores it.
+	NeedsMeteredLegs bool
 }
 
 // Leg is a relay's measurement of one live tunnel to a site.
@@ -39,6 +44,9 @@ type Leg struct {
 // Append appends the encoding of m to buffer.
 func (m LegMessage) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(m.Type)), uint32(m.Site))
+	if m.NeedsMeteredLegs {
+		m.ForbiddenTransports |= legQueryNeedsMetered
+	}
 	if m.ForbiddenTransports != 0 {
 		buffer = append(buffer, m.ForbiddenTransports)
 	}
@@ -55,7 +63,8 @@ func ParseLegMessage(message []byte) (LegMessage, error) {
 	reader := NewReader(message)
 	result := LegMessage{Type: MessageType(reader.ReadUint8()), Site: mesh.SiteID(reader.ReadUint32())}
 	if result.Type == MessageLegQuery && reader.Len() == 1 {
-		result.ForbiddenTransports = reader.ReadUint8()
+		flags := reader.ReadUint8()
+		result.ForbiddenTransports, result.NeedsMeteredLegs = flags&^legQueryNeedsMetered, flags&legQueryNeedsMetered != 0
 	}
 	for reader.Len() > 0 {
 		if len(result.Legs) == maxLegCount {

@@ -29,12 +29,19 @@ type RaftMessage struct {
 	Data    []byte `cbor:"2,keyasint"`
 	// Timestamp, in a heartbeat response, is the follower's clock. A heartbeat echoes the last one that its sender received.
 	Timestamp mesh.Time `cbor:"3,keyasint,omitzero"`
+	// Tunnels accompanies a heartbeat response. A release that does not know it ignores it, and sends none.
+	Tunnels *TunnelReport `cbor:"4,keyasint,omitzero"`
+	// LeaderTimestamp, in a heartbeat, is the leader's clock. The response echoes it, except that of an older release.
+	LeaderTimestamp mesh.Time `cbor:"5,keyasint,omitzero"`
 }
 
 // Bootstrap gives the recovering replica with RaftID the first record of its new log.
 type Bootstrap struct {
 	RaftID uint64 `cbor:"1,keyasint"`
 	Record []byte `cbor:"2,keyasint"`
+	// StateDigest, if set, is that of the receiver's status. Record then lacks the state, which is the receiver's own with IsTentative.
+	StateDigest []byte `cbor:"3,keyasint,omitempty"`
+	IsTentative bool   `cbor:"4,keyasint,omitzero"`
 }
 
 // Eviction reports that the leader of GroupID in Term does not have RaftID as a member.
@@ -108,6 +115,8 @@ type ReplicaStatus struct {
 	View [ReplicaCount]uint64 `cbor:"12,keyasint,omitzero"`
 	// RestoreSet holds the participants of a restore that an operator started on the sender.
 	RestoreSet ReplicaSet `cbor:"13,keyasint,omitzero"`
+	// StateDigest identifies the state at the end of a recovering replica's log. An older release sends none.
+	StateDigest []byte `cbor:"14,keyasint,omitempty"`
 }
 
 // EditRequest permits the leader of Term, and no other, to propose Edit once.

@@ -6,7 +6,7 @@ const (
 	// MinVersion is the lowest wire version that this release speaks.
 	MinVersion = 2
 	// MaxVersion is the highest wire version that this release speaks.
-	MaxVersion = 2
+	MaxVersion = 3
 
 	// FirstNegotiatedVersion is the version that fixed the layout of a handshake. Version 1 accepts only itself.
 	FirstNegotiatedVersion = 2

@@ -575,7 +575,7 @@ type PlanEditRequest struct {
 	IfVersion uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
 	// The reason for the edit, kept in the history.
 	Message string `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
-	// Fills flow_impacts.
+	// Fills flow_impacts and preview_payload.
 	PreviewFlows bool `protobuf:"varint,8,opt,name=preview_flows,json=previewFlows,proto3" json:"preview_flows,omitempty"`
 	// Limits rollback_version to the policies.
 	PoliciesOnly bool `protobuf:"varint,10,opt,name=policies_only,json=policiesOnly,proto3" json:"policies_only,omitempty"`
@@ -584,9 +584,12 @@ type PlanEditRequest struct {
 	// A duration such as "5m". The replicas revert the edit unless a "confirm" operation commits within that time.
 	ConfirmWithin string `protobuf:"bytes,12,opt,name=confirm_within,json=confirmWithin,proto3" json:"confirm_within,omitempty"`
 	// Required if the edit revokes or replaces the key that signs it.
-	Successor     *PossessionProof `protobuf:"bytes,13,opt,name=successor,proto3" json:"successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Successor *PossessionProof `protobuf:"bytes,13,opt,name=successor,proto3" json:"successor,omitempty"`
+	// With preview_flows, fills mesh_impact, within 5 s. It is Ed25519, by operator_public_key, over "pathmesh preview v1\n"
+	// followed by the preview_payload of an earlier response for the same change.
+	PreviewSignature []byte `protobuf:"bytes,14,opt,name=preview_signature,json=previewSignature,proto3" json:"preview_signature,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanEditRequest) Reset() {
@@ -721,6 +724,13 @@ func (x *PlanEditRequest) GetConfirmWithin() string {
 func (x *PlanEditRequest) GetSuccessor() *PossessionProof {
 	if x != nil {
 		return x.Successor
+	}
+	return nil
+}
+
+func (x *PlanEditRequest) GetPreviewSignature() []byte {
+	if x != nil {
+		return x.PreviewSignature
 	}
 	return nil
 }
@@ -883,9 +893,12 @@ type PlanEditResponse struct {
 	Omissions []string `protobuf:"bytes,9,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	// For an edit that raises the feature level: the sites that are not known to support it.
 	// The edit is refused if one is a replica. The others apply no further version until they are upgraded.
-	LaggingSites  []*FeatureLevelSpread `protobuf:"bytes,10,rep,name=lagging_sites,json=laggingSites,proto3" json:"lagging_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaggingSites []*FeatureLevelSpread `protobuf:"bytes,10,rep,name=lagging_sites,json=laggingSites,proto3" json:"lagging_sites,omitempty"`
+	// See preview_signature. Empty if the edit is too large to send to every site.
+	PreviewPayload []byte      `protobuf:"bytes,11,opt,name=preview_payload,json=previewPayload,proto3" json:"preview_payload,omitempty"`
+	MeshImpact     *MeshImpact `protobuf:"bytes,12,opt,name=mesh_impact,json=meshImpact,proto3" json:"mesh_impact,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlanEditResponse) Reset() {
@@ -988,6 +1001,153 @@ func (x *PlanEditResponse) GetLaggingSites() []*FeatureLevelSpread {
 	return nil
 }
 
+func (x *PlanEditResponse) GetPreviewPayload() []byte {
+	if x != nil {
+		return x.PreviewPayload
+	}
+	return nil
+}
+
+func (x *PlanEditResponse) GetMeshImpact() *MeshImpact {
+	if x != nil {
+		return x.MeshImpact
+	}
+	return nil
+}
+
+// What an edit would do to the live flows of every site, by each site's own version and measurements.
+type MeshImpact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sites with affected flows, those that would lose the most first.
+	Sites             []*SiteImpact `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	AnsweredSiteCount uint32        `protobuf:"varint,2,opt,name=answered_site_count,json=answeredSiteCount,proto3" json:"answered_site_count,omitempty"`
+	// Their flows are not counted.
+	UnansweredSites []string `protobuf:"bytes,3,rep,name=unanswered_sites,json=unansweredSites,proto3" json:"unanswered_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MeshImpact) Reset() {
+	*x = MeshImpact{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeshImpact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeshImpact) ProtoMessage() {}
+
+func (x *MeshImpact) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeshImpact.ProtoReflect.Descriptor instead.
+func (*MeshImpact) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MeshImpact) GetSites() []*SiteImpact {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *MeshImpact) GetAnsweredSiteCount() uint32 {
+	if x != nil {
+		return x.AnsweredSiteCount
+	}
+	return 0
+}
+
+func (x *MeshImpact) GetUnansweredSites() []string {
+	if x != nil {
+		return x.UnansweredSites
+	}
+	return nil
+}
+
+// Counts of the flows that one site owns. No flow is counted twice.
+type SiteImpact struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Site           string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	MovedFlowCount uint32                 `protobuf:"varint,2,opt,name=moved_flow_count,json=movedFlowCount,proto3" json:"moved_flow_count,omitempty"`
+	// Would lose every path, or an address.
+	CutFlowCount    uint32 `protobuf:"varint,3,opt,name=cut_flow_count,json=cutFlowCount,proto3" json:"cut_flow_count,omitempty"`
+	DeniedFlowCount uint32 `protobuf:"varint,4,opt,name=denied_flow_count,json=deniedFlowCount,proto3" json:"denied_flow_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SiteImpact) Reset() {
+	*x = SiteImpact{}
+	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteImpact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteImpact) ProtoMessage() {}
+
+func (x *SiteImpact) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteImpact.ProtoReflect.Descriptor instead.
+func (*SiteImpact) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SiteImpact) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteImpact) GetMovedFlowCount() uint32 {
+	if x != nil {
+		return x.MovedFlowCount
+	}
+	return 0
+}
+
+func (x *SiteImpact) GetCutFlowCount() uint32 {
+	if x != nil {
+		return x.CutFlowCount
+	}
+	return 0
+}
+
+func (x *SiteImpact) GetDeniedFlowCount() uint32 {
+	if x != nil {
+		return x.DeniedFlowCount
+	}
+	return 0
+}
+
 // Live flows of this gateway that an edit would move or leave without a path.
 type FlowImpact struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -996,7 +1156,7 @@ type FlowImpact struct {
 	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	FlowCount   uint32 `protobuf:"varint,3,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	CurrentPath *Path  `protobuf:"bytes,4,opt,name=current_path,json=currentPath,proto3" json:"current_path,omitempty"`
-	// Absent if the flows would lose every path.
+	// Absent if the flows would lose every path, or the route of one of their addresses.
 	NextPath *Path `protobuf:"bytes,5,opt,name=next_path,json=nextPath,proto3" json:"next_path,omitempty"`
 	// The edit would end the flows, which may be inbound. policy names the one that denies them.
 	Denied        bool `protobuf:"varint,6,opt,name=denied,proto3" json:"denied,omitempty"`
@@ -1006,7 +1166,7 @@ type FlowImpact struct {
 
 func (x *FlowImpact) Reset() {
 	*x = FlowImpact{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1178,7 @@ func (x *FlowImpact) String() string {
 func (*FlowImpact) ProtoMessage() {}
 
 func (x *FlowImpact) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[12]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1191,7 @@ func (x *FlowImpact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowImpact.ProtoReflect.Descriptor instead.
 func (*FlowImpact) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowImpact) GetPolicy() string {
@@ -1090,7 +1250,7 @@ type EditResult struct {
 
 func (x *EditResult) Reset() {
 	*x = EditResult{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1262,7 @@ func (x *EditResult) String() string {
 func (*EditResult) ProtoMessage() {}
 
 func (x *EditResult) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[13]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1275,7 @@ func (x *EditResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditResult.ProtoReflect.Descriptor instead.
 func (*EditResult) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EditResult) GetId() string {
@@ -1160,7 +1320,7 @@ type SubmitEditRequest struct {
 
 func (x *SubmitEditRequest) Reset() {
 	*x = SubmitEditRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1332,7 @@ func (x *SubmitEditRequest) String() string {
 func (*SubmitEditRequest) ProtoMessage() {}
 
 func (x *SubmitEditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[14]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1345,7 @@ func (x *SubmitEditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEditRequest.ProtoReflect.Descriptor instead.
 func (*SubmitEditRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitEditRequest) GetPayload() []byte {
@@ -1225,7 +1385,7 @@ type SubmitEditResponse struct {
 
 func (x *SubmitEditResponse) Reset() {
 	*x = SubmitEditResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1397,7 @@ func (x *SubmitEditResponse) String() string {
 func (*SubmitEditResponse) ProtoMessage() {}
 
 func (x *SubmitEditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[15]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1410,7 @@ func (x *SubmitEditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitEditResponse.ProtoReflect.Descriptor instead.
 func (*SubmitEditResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitEditResponse) GetResult() *EditResult {
@@ -1269,7 +1429,7 @@ type LookUpEditRequest struct {
 
 func (x *LookUpEditRequest) Reset() {
 	*x = LookUpEditRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1441,7 @@ func (x *LookUpEditRequest) String() string {
 func (*LookUpEditRequest) ProtoMessage() {}
 
 func (x *LookUpEditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[16]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1454,7 @@ func (x *LookUpEditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpEditRequest.ProtoReflect.Descriptor instead.
 func (*LookUpEditRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookUpEditRequest) GetId() string {
@@ -1313,7 +1473,7 @@ type LookUpEditResponse struct {
 
 func (x *LookUpEditResponse) Reset() {
 	*x = LookUpEditResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1485,7 @@ func (x *LookUpEditResponse) String() string {
 func (*LookUpEditResponse) ProtoMessage() {}
 
 func (x *LookUpEditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[17]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1498,7 @@ func (x *LookUpEditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpEditResponse.ProtoReflect.Descriptor instead.
 func (*LookUpEditResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookUpEditResponse) GetResult() *EditResult {
@@ -1360,7 +1520,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1532,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[18]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1545,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListHistoryRequest) GetLastVersion() uint64 {
@@ -1412,7 +1572,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1584,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[19]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1597,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
@@ -1468,7 +1628,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1640,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[20]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1653,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HistoryEntry) GetVersion() uint64 {
@@ -1567,7 +1727,7 @@ type GetLocalStateRequest struct {
 
 func (x *GetLocalStateRequest) Reset() {
 	*x = GetLocalStateRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1739,7 @@ func (x *GetLocalStateRequest) String() string {
 func (*GetLocalStateRequest) ProtoMessage() {}
 
 func (x *GetLocalStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[21]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1752,7 @@ func (x *GetLocalStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalStateRequest.ProtoReflect.Descriptor instead.
 func (*GetLocalStateRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{23}
 }
 
 type GetLocalStateResponse struct {
@@ -1614,7 +1774,7 @@ type GetLocalStateResponse struct {
 
 func (x *GetLocalStateResponse) Reset() {
 	*x = GetLocalStateResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1786,7 @@ func (x *GetLocalStateResponse) String() string {
 func (*GetLocalStateResponse) ProtoMessage() {}
 
 func (x *GetLocalStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[22]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1799,7 @@ func (x *GetLocalStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalStateResponse.ProtoReflect.Descriptor instead.
 func (*GetLocalStateResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetLocalStateResponse) GetSite() string {
@@ -1713,7 +1873,7 @@ type GetReplicationStatusRequest struct {
 
 func (x *GetReplicationStatusRequest) Reset() {
 	*x = GetReplicationStatusRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1885,7 @@ func (x *GetReplicationStatusRequest) String() string {
 func (*GetReplicationStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicationStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[23]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1898,7 @@ func (x *GetReplicationStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicationStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicationStatusRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 type GetReplicationStatusResponse struct {
@@ -1755,7 +1915,7 @@ type GetReplicationStatusResponse struct {
 
 func (x *GetReplicationStatusResponse) Reset() {
 	*x = GetReplicationStatusResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1927,7 @@ func (x *GetReplicationStatusResponse) String() string {
 func (*GetReplicationStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicationStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[24]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1940,7 @@ func (x *GetReplicationStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicationStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicationStatusResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetReplicationStatusResponse) GetLocal() *GetLocalStateResponse {
@@ -1828,7 +1988,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2000,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[25]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2013,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetSite() string {
@@ -1908,7 +2068,7 @@ type VersionSpread struct {
 
 func (x *VersionSpread) Reset() {
 	*x = VersionSpread{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2080,7 @@ func (x *VersionSpread) String() string {
 func (*VersionSpread) ProtoMessage() {}
 
 func (x *VersionSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[26]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2093,7 @@ func (x *VersionSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSpread.ProtoReflect.Descriptor instead.
 func (*VersionSpread) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionSpread) GetVersion() uint64 {
@@ -1961,7 +2121,7 @@ type FeatureLevelSpread struct {
 
 func (x *FeatureLevelSpread) Reset() {
 	*x = FeatureLevelSpread{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2133,7 @@ func (x *FeatureLevelSpread) String() string {
 func (*FeatureLevelSpread) ProtoMessage() {}
 
 func (x *FeatureLevelSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[27]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2146,7 @@ func (x *FeatureLevelSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureLevelSpread.ProtoReflect.Descriptor instead.
 func (*FeatureLevelSpread) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FeatureLevelSpread) GetMaxFeatureLevel() uint32 {
@@ -2011,7 +2171,7 @@ type VouchForReplicaRequest struct {
 
 func (x *VouchForReplicaRequest) Reset() {
 	*x = VouchForReplicaRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2183,7 @@ func (x *VouchForReplicaRequest) String() string {
 func (*VouchForReplicaRequest) ProtoMessage() {}
 
 func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[28]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2196,7 @@ func (x *VouchForReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaRequest.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{28}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 type VouchForReplicaResponse struct {
@@ -2047,7 +2207,7 @@ type VouchForReplicaResponse struct {
 
 func (x *VouchForReplicaResponse) Reset() {
 	*x = VouchForReplicaResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2219,7 @@ func (x *VouchForReplicaResponse) String() string {
 func (*VouchForReplicaResponse) ProtoMessage() {}
 
 func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[29]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2232,7 @@ func (x *VouchForReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchForReplicaResponse.ProtoReflect.Descriptor instead.
 func (*VouchForReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{29}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 type RestoreReplicasRequest struct {
@@ -2085,7 +2245,7 @@ type RestoreReplicasRequest struct {
 
 func (x *RestoreReplicasRequest) Reset() {
 	*x = RestoreReplicasRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2257,7 @@ func (x *RestoreReplicasRequest) String() string {
 func (*RestoreReplicasRequest) ProtoMessage() {}
 
 func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[30]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2270,7 @@ func (x *RestoreReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasRequest.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{30}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestoreReplicasRequest) GetAllowMissing() bool {
@@ -2128,7 +2288,7 @@ type RestoreReplicasResponse struct {
 
 func (x *RestoreReplicasResponse) Reset() {
 	*x = RestoreReplicasResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2300,7 @@ func (x *RestoreReplicasResponse) String() string {
 func (*RestoreReplicasResponse) ProtoMessage() {}
 
 func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[31]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2313,7 @@ func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReplicasResponse.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{31}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
 }
 
 type AcceptLocalVersionRequest struct {
@@ -2164,7 +2324,7 @@ type AcceptLocalVersionRequest struct {
 
 func (x *AcceptLocalVersionRequest) Reset() {
 	*x = AcceptLocalVersionRequest{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2336,7 @@ func (x *AcceptLocalVersionRequest) String() string {
 func (*AcceptLocalVersionRequest) ProtoMessage() {}
 
 func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[32]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2349,7 @@ func (x *AcceptLocalVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionRequest) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{32}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{34}
 }
 
 type AcceptLocalVersionResponse struct {
@@ -2201,7 +2361,7 @@ type AcceptLocalVersionResponse struct {
 
 func (x *AcceptLocalVersionResponse) Reset() {
 	*x = AcceptLocalVersionResponse{}
-	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2373,7 @@ func (x *AcceptLocalVersionResponse) String() string {
 func (*AcceptLocalVersionResponse) ProtoMessage() {}
 
 func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_config_proto_msgTypes[33]
+	mi := &file_pathmesh_v1_config_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2386,7 @@ func (x *AcceptLocalVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLocalVersionResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLocalVersionResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
+	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcceptLocalVersionResponse) GetVersion() uint64 {
@@ -2276,7 +2436,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x14\n" +
 	"\x05prune\x18\x03 \x01(\bR\x05prune\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"\xae\x04\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\xdb\x04\n" +
 	"\x0fPlanEditRequest\x12C\n" +
 	"\x0eoperation_list\x18\x01 \x01(\v2\x1a.pathmesh.v1.OperationListH\x00R\roperationList\x12:\n" +
 	"\vpolicy_file\x18\x02 \x01(\v2\x17.pathmesh.v1.PolicyFileH\x00R\n" +
@@ -2293,7 +2453,8 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	" \x01(\bR\fpoliciesOnly\x12\x14\n" +
 	"\x05allow\x18\v \x03(\tR\x05allow\x12%\n" +
 	"\x0econfirm_within\x18\f \x01(\tR\rconfirmWithin\x12:\n" +
-	"\tsuccessor\x18\r \x01(\v2\x1c.pathmesh.v1.PossessionProofR\tsuccessorB\b\n" +
+	"\tsuccessor\x18\r \x01(\v2\x1c.pathmesh.v1.PossessionProofR\tsuccessor\x12+\n" +
+	"\x11preview_signature\x18\x0e \x01(\fR\x10previewSignatureB\b\n" +
 	"\x06change\"N\n" +
 	"\x0fPossessionProof\x12\x1d\n" +
 	"\n" +
@@ -2301,7 +2462,7 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"I\n" +
 	"\rHazardFinding\x12\x16\n" +
 	"\x06hazard\x18\x01 \x01(\tR\x06hazard\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xda\x03\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xbd\x04\n" +
 	"\x10PlanEditResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x126\n" +
@@ -2315,7 +2476,21 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\ahazards\x18\b \x03(\v2\x1a.pathmesh.v1.HazardFindingR\ahazards\x12\x1c\n" +
 	"\tomissions\x18\t \x03(\tR\tomissions\x12D\n" +
 	"\rlagging_sites\x18\n" +
-	" \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\flaggingSites\"\xe3\x01\n" +
+	" \x03(\v2\x1f.pathmesh.v1.FeatureLevelSpreadR\flaggingSites\x12'\n" +
+	"\x0fpreview_payload\x18\v \x01(\fR\x0epreviewPayload\x128\n" +
+	"\vmesh_impact\x18\f \x01(\v2\x17.pathmesh.v1.MeshImpactR\n" +
+	"meshImpact\"\x96\x01\n" +
+	"\n" +
+	"MeshImpact\x12-\n" +
+	"\x05sites\x18\x01 \x03(\v2\x17.pathmesh.v1.SiteImpactR\x05sites\x12.\n" +
+	"\x13answered_site_count\x18\x02 \x01(\rR\x11answeredSiteCount\x12)\n" +
+	"\x10unanswered_sites\x18\x03 \x03(\tR\x0funansweredSites\"\x9c\x01\n" +
+	"\n" +
+	"SiteImpact\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12(\n" +
+	"\x10moved_flow_count\x18\x02 \x01(\rR\x0emovedFlowCount\x12$\n" +
+	"\x0ecut_flow_count\x18\x03 \x01(\rR\fcutFlowCount\x12*\n" +
+	"\x11denied_flow_count\x18\x04 \x01(\rR\x0fdeniedFlowCount\"\xe3\x01\n" +
 	"\n" +
 	"FlowImpact\x12\x16\n" +
 	"\x06policy\x18\x01 \x01(\tR\x06policy\x12 \n" +
@@ -2431,7 +2606,7 @@ func file_pathmesh_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_pathmesh_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_pathmesh_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_pathmesh_v1_config_proto_goTypes = []any{
 	(EditOutcome)(0),                     // 0: pathmesh.v1.EditOutcome
 	(*GetSnapshotRequest)(nil),           // 1: pathmesh.v1.GetSnapshotRequest
@@ -2446,29 +2621,31 @@ var file_pathmesh_v1_config_proto_goTypes = []any{
 	(*PossessionProof)(nil),              // 10: pathmesh.v1.PossessionProof
 	(*HazardFinding)(nil),                // 11: pathmesh.v1.HazardFinding
 	(*PlanEditResponse)(nil),             // 12: pathmesh.v1.PlanEditResponse
-	(*FlowImpact)(nil),                   // 13: pathmesh.v1.FlowImpact
-	(*EditResult)(nil),                   // 14: pathmesh.v1.EditResult
-	(*SubmitEditRequest)(nil),            // 15: pathmesh.v1.SubmitEditRequest
-	(*SubmitEditResponse)(nil),           // 16: pathmesh.v1.SubmitEditResponse
-	(*LookUpEditRequest)(nil),            // 17: pathmesh.v1.LookUpEditRequest
-	(*LookUpEditResponse)(nil),           // 18: pathmesh.v1.LookUpEditResponse
-	(*ListHistoryRequest)(nil),           // 19: pathmesh.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),          // 20: pathmesh.v1.ListHistoryResponse
-	(*HistoryEntry)(nil),                 // 21: pathmesh.v1.HistoryEntry
-	(*GetLocalStateRequest)(nil),         // 22: pathmesh.v1.GetLocalStateRequest
-	(*GetLocalStateResponse)(nil),        // 23: pathmesh.v1.GetLocalStateResponse
-	(*GetReplicationStatusRequest)(nil),  // 24: pathmesh.v1.GetReplicationStatusRequest
-	(*GetReplicationStatusResponse)(nil), // 25: pathmesh.v1.GetReplicationStatusResponse
-	(*ReplicaStatus)(nil),                // 26: pathmesh.v1.ReplicaStatus
-	(*VersionSpread)(nil),                // 27: pathmesh.v1.VersionSpread
-	(*FeatureLevelSpread)(nil),           // 28: pathmesh.v1.FeatureLevelSpread
-	(*VouchForReplicaRequest)(nil),       // 29: pathmesh.v1.VouchForReplicaRequest
-	(*VouchForReplicaResponse)(nil),      // 30: pathmesh.v1.VouchForReplicaResponse
-	(*RestoreReplicasRequest)(nil),       // 31: pathmesh.v1.RestoreReplicasRequest
-	(*RestoreReplicasResponse)(nil),      // 32: pathmesh.v1.RestoreReplicasResponse
-	(*AcceptLocalVersionRequest)(nil),    // 33: pathmesh.v1.AcceptLocalVersionRequest
-	(*AcceptLocalVersionResponse)(nil),   // 34: pathmesh.v1.AcceptLocalVersionResponse
-	(*Path)(nil),                         // 35: pathmesh.v1.Path
+	(*MeshImpact)(nil),                   // 13: pathmesh.v1.MeshImpact
+	(*SiteImpact)(nil),                   // 14: pathmesh.v1.SiteImpact
+	(*FlowImpact)(nil),                   // 15: pathmesh.v1.FlowImpact
+	(*EditResult)(nil),                   // 16: pathmesh.v1.EditResult
+	(*SubmitEditRequest)(nil),            // 17: pathmesh.v1.SubmitEditRequest
+	(*SubmitEditResponse)(nil),           // 18: pathmesh.v1.SubmitEditResponse
+	(*LookUpEditRequest)(nil),            // 19: pathmesh.v1.LookUpEditRequest
+	(*LookUpEditResponse)(nil),           // 20: pathmesh.v1.LookUpEditResponse
+	(*ListHistoryRequest)(nil),           // 21: pathmesh.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),          // 22: pathmesh.v1.ListHistoryResponse
+	(*HistoryEntry)(nil),                 // 23: pathmesh.v1.HistoryEntry
+	(*GetLocalStateRequest)(nil),         // 24: pathmesh.v1.GetLocalStateRequest
+	(*GetLocalStateResponse)(nil),        // 25: pathmesh.v1.GetLocalStateResponse
+	(*GetReplicationStatusRequest)(nil),  // 26: pathmesh.v1.GetReplicationStatusRequest
+	(*GetReplicationStatusResponse)(nil), // 27: pathmesh.v1.GetReplicationStatusResponse
+	(*ReplicaStatus)(nil),                // 28: pathmesh.v1.ReplicaStatus
+	(*VersionSpread)(nil),                // 29: pathmesh.v1.VersionSpread
+	(*FeatureLevelSpread)(nil),           // 30: pathmesh.v1.FeatureLevelSpread
+	(*VouchForReplicaRequest)(nil),       // 31: pathmesh.v1.VouchForReplicaRequest
+	(*VouchForReplicaResponse)(nil),      // 32: pathmesh.v1.VouchForReplicaResponse
+	(*RestoreReplicasRequest)(nil),       // 33: pathmesh.v1.RestoreReplicasRequest
+	(*RestoreReplicasResponse)(nil),      // 34: pathmesh.v1.RestoreReplicasResponse
+	(*AcceptLocalVersionRequest)(nil),    // 35: pathmesh.v1.AcceptLocalVersionRequest
+	(*AcceptLocalVersionResponse)(nil),   // 36: pathmesh.v1.AcceptLocalVersionResponse
+	(*Path)(nil),                         // 37: pathmesh.v1.Path
 }
 var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.Operation.changes:type_name -> pathmesh.v1.FieldChange
@@ -2478,47 +2655,49 @@ var file_pathmesh_v1_config_proto_depIdxs = []int32{
 	10, // 4: pathmesh.v1.PlanEditRequest.successor:type_name -> pathmesh.v1.PossessionProof
 	6,  // 5: pathmesh.v1.PlanEditResponse.operations:type_name -> pathmesh.v1.Operation
 	6,  // 6: pathmesh.v1.PlanEditResponse.retained_operations:type_name -> pathmesh.v1.Operation
-	13, // 7: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
+	15, // 7: pathmesh.v1.PlanEditResponse.flow_impacts:type_name -> pathmesh.v1.FlowImpact
 	11, // 8: pathmesh.v1.PlanEditResponse.hazards:type_name -> pathmesh.v1.HazardFinding
-	28, // 9: pathmesh.v1.PlanEditResponse.lagging_sites:type_name -> pathmesh.v1.FeatureLevelSpread
-	35, // 10: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
-	35, // 11: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
-	0,  // 12: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
-	14, // 13: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
-	14, // 14: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
-	21, // 15: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
-	6,  // 16: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
-	23, // 17: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
-	26, // 18: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
-	27, // 19: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
-	28, // 20: pathmesh.v1.GetReplicationStatusResponse.feature_levels:type_name -> pathmesh.v1.FeatureLevelSpread
-	1,  // 21: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
-	3,  // 22: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
-	9,  // 23: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
-	15, // 24: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
-	17, // 25: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
-	19, // 26: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
-	24, // 27: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
-	22, // 28: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
-	29, // 29: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
-	31, // 30: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
-	33, // 31: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
-	2,  // 32: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
-	4,  // 33: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
-	12, // 34: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
-	16, // 35: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
-	18, // 36: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
-	20, // 37: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
-	25, // 38: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
-	23, // 39: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
-	30, // 40: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
-	32, // 41: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
-	34, // 42: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 9: pathmesh.v1.PlanEditResponse.lagging_sites:type_name -> pathmesh.v1.FeatureLevelSpread
+	13, // 10: pathmesh.v1.PlanEditResponse.mesh_impact:type_name -> pathmesh.v1.MeshImpact
+	14, // 11: pathmesh.v1.MeshImpact.sites:type_name -> pathmesh.v1.SiteImpact
+	37, // 12: pathmesh.v1.FlowImpact.current_path:type_name -> pathmesh.v1.Path
+	37, // 13: pathmesh.v1.FlowImpact.next_path:type_name -> pathmesh.v1.Path
+	0,  // 14: pathmesh.v1.EditResult.outcome:type_name -> pathmesh.v1.EditOutcome
+	16, // 15: pathmesh.v1.SubmitEditResponse.result:type_name -> pathmesh.v1.EditResult
+	16, // 16: pathmesh.v1.LookUpEditResponse.result:type_name -> pathmesh.v1.EditResult
+	23, // 17: pathmesh.v1.ListHistoryResponse.entries:type_name -> pathmesh.v1.HistoryEntry
+	6,  // 18: pathmesh.v1.HistoryEntry.operations:type_name -> pathmesh.v1.Operation
+	25, // 19: pathmesh.v1.GetReplicationStatusResponse.local:type_name -> pathmesh.v1.GetLocalStateResponse
+	28, // 20: pathmesh.v1.GetReplicationStatusResponse.replicas:type_name -> pathmesh.v1.ReplicaStatus
+	29, // 21: pathmesh.v1.GetReplicationStatusResponse.versions:type_name -> pathmesh.v1.VersionSpread
+	30, // 22: pathmesh.v1.GetReplicationStatusResponse.feature_levels:type_name -> pathmesh.v1.FeatureLevelSpread
+	1,  // 23: pathmesh.v1.ConfigService.GetSnapshot:input_type -> pathmesh.v1.GetSnapshotRequest
+	3,  // 24: pathmesh.v1.ConfigService.GetPolicies:input_type -> pathmesh.v1.GetPoliciesRequest
+	9,  // 25: pathmesh.v1.ConfigService.PlanEdit:input_type -> pathmesh.v1.PlanEditRequest
+	17, // 26: pathmesh.v1.ConfigService.SubmitEdit:input_type -> pathmesh.v1.SubmitEditRequest
+	19, // 27: pathmesh.v1.ConfigService.LookUpEdit:input_type -> pathmesh.v1.LookUpEditRequest
+	21, // 28: pathmesh.v1.ConfigService.ListHistory:input_type -> pathmesh.v1.ListHistoryRequest
+	26, // 29: pathmesh.v1.ConfigService.GetReplicationStatus:input_type -> pathmesh.v1.GetReplicationStatusRequest
+	24, // 30: pathmesh.v1.ConfigService.GetLocalState:input_type -> pathmesh.v1.GetLocalStateRequest
+	31, // 31: pathmesh.v1.ConfigService.VouchForReplica:input_type -> pathmesh.v1.VouchForReplicaRequest
+	33, // 32: pathmesh.v1.ConfigService.RestoreReplicas:input_type -> pathmesh.v1.RestoreReplicasRequest
+	35, // 33: pathmesh.v1.ConfigService.AcceptLocalVersion:input_type -> pathmesh.v1.AcceptLocalVersionRequest
+	2,  // 34: pathmesh.v1.ConfigService.GetSnapshot:output_type -> pathmesh.v1.GetSnapshotResponse
+	4,  // 35: pathmesh.v1.ConfigService.GetPolicies:output_type -> pathmesh.v1.GetPoliciesResponse
+	12, // 36: pathmesh.v1.ConfigService.PlanEdit:output_type -> pathmesh.v1.PlanEditResponse
+	18, // 37: pathmesh.v1.ConfigService.SubmitEdit:output_type -> pathmesh.v1.SubmitEditResponse
+	20, // 38: pathmesh.v1.ConfigService.LookUpEdit:output_type -> pathmesh.v1.LookUpEditResponse
+	22, // 39: pathmesh.v1.ConfigService.ListHistory:output_type -> pathmesh.v1.ListHistoryResponse
+	27, // 40: pathmesh.v1.ConfigService.GetReplicationStatus:output_type -> pathmesh.v1.GetReplicationStatusResponse
+	25, // 41: pathmesh.v1.ConfigService.GetLocalState:output_type -> pathmesh.v1.GetLocalStateResponse
+	32, // 42: pathmesh.v1.ConfigService.VouchForReplica:output_type -> pathmesh.v1.VouchForReplicaResponse
+	34, // 43: pathmesh.v1.ConfigService.RestoreReplicas:output_type -> pathmesh.v1.RestoreReplicasResponse
+	36, // 44: pathmesh.v1.ConfigService.AcceptLocalVersion:output_type -> pathmesh.v1.AcceptLocalVersionResponse
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_config_proto_init() }
@@ -2540,7 +2719,7 @@ func file_pathmesh_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_config_proto_rawDesc), len(file_pathmesh_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,6 +57,224 @@ func (*GetFleetRequest) Descriptor() ([]byte, []int) {
 	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{0}
 }
 
+type GetSiteHealthRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSiteHealthRequest) Reset() {
+	*x = GetSiteHealthRequest{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSiteHealthRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSiteHealthRequest) ProtoMessage() {}
+
+func (x *GetSiteHealthRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSiteHealthRequest.ProtoReflect.Descriptor instead.
+func (*GetSiteHealthRequest) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetSiteHealthRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// The one verdict on a site, which its own status and every other site's fleet query show.
+type SiteHealth struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// healthy, degraded or not_ready.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Every problem, as one line of text. Empty if the site is healthy.
+	Summary       string          `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	Uplinks       []*UplinkHealth `protobuf:"bytes,5,rep,name=uplinks,proto3" json:"uplinks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteHealth) Reset() {
+	*x = SiteHealth{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteHealth) ProtoMessage() {}
+
+func (x *SiteHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteHealth.ProtoReflect.Descriptor instead.
+func (*SiteHealth) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SiteHealth) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteHealth) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *SiteHealth) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *SiteHealth) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *SiteHealth) GetUplinks() []*UplinkHealth {
+	if x != nil {
+		return x.Uplinks
+	}
+	return nil
+}
+
+type UplinkHealth struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Carrier string                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
+	// As in ImpairedUplink.
+	State   string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Drained bool   `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The state with its cause and the drain, as text.
+	Summary string `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Owned and inbound flows.
+	FlowCount     uint32 `protobuf:"varint,6,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
+	FlowRateBps   uint64 `protobuf:"varint,7,opt,name=flow_rate_bps,json=flowRateBps,proto3" json:"flow_rate_bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UplinkHealth) Reset() {
+	*x = UplinkHealth{}
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkHealth) ProtoMessage() {}
+
+func (x *UplinkHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkHealth.ProtoReflect.Descriptor instead.
+func (*UplinkHealth) Descriptor() ([]byte, []int) {
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UplinkHealth) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UplinkHealth) GetCarrier() string {
+	if x != nil {
+		return x.Carrier
+	}
+	return ""
+}
+
+func (x *UplinkHealth) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *UplinkHealth) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *UplinkHealth) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *UplinkHealth) GetFlowCount() uint32 {
+	if x != nil {
+		return x.FlowCount
+	}
+	return 0
+}
+
+func (x *UplinkHealth) GetFlowRateBps() uint64 {
+	if x != nil {
+		return x.FlowRateBps
+	}
+	return 0
+}
+
 // Names are those of the asking gateway's version. Counts cover only the sites that answered.
 type GetFleetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -81,13 +299,15 @@ type GetFleetResponse struct {
 	UnansweredSites []*UnansweredSite `protobuf:"bytes,12,rep,name=unanswered_sites,json=unansweredSites,proto3" json:"unanswered_sites,omitempty"`
 	// Hubs that failed or refused during the query. The sites that they were to poll are unanswered.
 	FailedCollectors []string `protobuf:"bytes,13,rep,name=failed_collectors,json=failedCollectors,proto3" json:"failed_collectors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sites without a key. They are not asked, and are in no count.
+	PlannedSites  []string `protobuf:"bytes,14,rep,name=planned_sites,json=plannedSites,proto3" json:"planned_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetFleetResponse) Reset() {
 	*x = GetFleetResponse{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[1]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +319,7 @@ func (x *GetFleetResponse) String() string {
 func (*GetFleetResponse) ProtoMessage() {}
 
 func (x *GetFleetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[1]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +332,7 @@ func (x *GetFleetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetResponse.ProtoReflect.Descriptor instead.
 func (*GetFleetResponse) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetFleetResponse) GetSite() string {
@@ -206,13 +426,21 @@ func (x *GetFleetResponse) GetFailedCollectors() []string {
 	return nil
 }
 
+func (x *GetFleetResponse) GetPlannedSites() []string {
+	if x != nil {
+		return x.PlannedSites
+	}
+	return nil
+}
+
 // A fault that several sites share.
 type SuspectedFault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// carrier (one carrier in one region), route (between two of those) or region (most of its sites did not answer).
+	// carrier (one carrier in one region), route (between two of those), region (most of its sites did not answer)
+	// or local (the asking gateway is cut off from most of the mesh, so no region is suspected).
 	Scope  string `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	// Empty for the scope region.
+	// Empty for the scopes region and local.
 	Carrier string `protobuf:"bytes,3,opt,name=carrier,proto3" json:"carrier,omitempty"`
 	// Set for the scope route.
 	RemoteRegion  string `protobuf:"bytes,4,opt,name=remote_region,json=remoteRegion,proto3" json:"remote_region,omitempty"`
@@ -222,7 +450,7 @@ type SuspectedFault struct {
 	// A mean: the percentage of both directions for loss, and milliseconds for jitter and for
 	// the round-trip time in excess of the fastest tunnel to the same peer.
 	Magnitude float64 `protobuf:"fixed64,7,opt,name=magnitude,proto3" json:"magnitude,omitempty"`
-	// Uplinks, or sites for the scope region.
+	// Uplinks, or sites for the scopes region and local.
 	AffectedCount uint32 `protobuf:"varint,8,opt,name=affected_count,json=affectedCount,proto3" json:"affected_count,omitempty"`
 	TotalCount    uint32 `protobuf:"varint,9,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	// The details as one line of text.
@@ -233,7 +461,7 @@ type SuspectedFault struct {
 
 func (x *SuspectedFault) Reset() {
 	*x = SuspectedFault{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +473,7 @@ func (x *SuspectedFault) String() string {
 func (*SuspectedFault) ProtoMessage() {}
 
 func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[2]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +486,7 @@ func (x *SuspectedFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectedFault.ProtoReflect.Descriptor instead.
 func (*SuspectedFault) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SuspectedFault) GetScope() string {
@@ -337,13 +565,15 @@ type RegionSummary struct {
 	SiteCount          uint32                 `protobuf:"varint,2,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`
 	AnsweredSiteCount  uint32                 `protobuf:"varint,3,opt,name=answered_site_count,json=answeredSiteCount,proto3" json:"answered_site_count,omitempty"`
 	UnhealthySiteCount uint32                 `protobuf:"varint,4,opt,name=unhealthy_site_count,json=unhealthySiteCount,proto3" json:"unhealthy_site_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The names of the sites that answered and are not unhealthy.
+	HealthySites  []string `protobuf:"bytes,10,rep,name=healthy_sites,json=healthySites,proto3" json:"healthy_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +585,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[3]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +598,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionSummary) GetRegion() string {
@@ -399,6 +629,13 @@ func (x *RegionSummary) GetUnhealthySiteCount() uint32 {
 	return 0
 }
 
+func (x *RegionSummary) GetHealthySites() []string {
+	if x != nil {
+		return x.HealthySites
+	}
+	return nil
+}
+
 // The uplinks of one carrier in one region.
 type CarrierSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +660,7 @@ type CarrierSummary struct {
 
 func (x *CarrierSummary) Reset() {
 	*x = CarrierSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +672,7 @@ func (x *CarrierSummary) String() string {
 func (*CarrierSummary) ProtoMessage() {}
 
 func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[4]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +685,7 @@ func (x *CarrierSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarrierSummary.ProtoReflect.Descriptor instead.
 func (*CarrierSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CarrierSummary) GetRegion() string {
@@ -540,7 +777,7 @@ type PolicySummary struct {
 
 func (x *PolicySummary) Reset() {
 	*x = PolicySummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +789,7 @@ func (x *PolicySummary) String() string {
 func (*PolicySummary) ProtoMessage() {}
 
 func (x *PolicySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[5]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +802,7 @@ func (x *PolicySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicySummary.ProtoReflect.Descriptor instead.
 func (*PolicySummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PolicySummary) GetPolicy() string {
@@ -602,7 +839,7 @@ type MeteredSite struct {
 
 func (x *MeteredSite) Reset() {
 	*x = MeteredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +851,7 @@ func (x *MeteredSite) String() string {
 func (*MeteredSite) ProtoMessage() {}
 
 func (x *MeteredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[6]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +864,7 @@ func (x *MeteredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeteredSite.ProtoReflect.Descriptor instead.
 func (*MeteredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MeteredSite) GetSite() string {
@@ -670,7 +907,7 @@ type SoftwareSummary struct {
 
 func (x *SoftwareSummary) Reset() {
 	*x = SoftwareSummary{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +919,7 @@ func (x *SoftwareSummary) String() string {
 func (*SoftwareSummary) ProtoMessage() {}
 
 func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[7]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +932,7 @@ func (x *SoftwareSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoftwareSummary.ProtoReflect.Descriptor instead.
 func (*SoftwareSummary) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SoftwareSummary) GetVersion() uint64 {
@@ -736,7 +973,7 @@ type UnhealthySite struct {
 
 func (x *UnhealthySite) Reset() {
 	*x = UnhealthySite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +985,7 @@ func (x *UnhealthySite) String() string {
 func (*UnhealthySite) ProtoMessage() {}
 
 func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[8]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +998,7 @@ func (x *UnhealthySite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnhealthySite.ProtoReflect.Descriptor instead.
 func (*UnhealthySite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnhealthySite) GetSite() string {
@@ -810,7 +1047,7 @@ type ImpairedUplink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Carrier string                 `protobuf:"bytes,2,opt,name=carrier,proto3" json:"carrier,omitempty"`
-	// up, degraded, down, or unknown (it gets no answer, but its only peers are dead).
+	// up, degraded, down, or unknown (it gets no answer, but its peers answer on no other uplink either).
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// As in SuspectedFault, for the state degraded.
 	Symptom       string `protobuf:"bytes,4,opt,name=symptom,proto3" json:"symptom,omitempty"`
@@ -821,7 +1058,7 @@ type ImpairedUplink struct {
 
 func (x *ImpairedUplink) Reset() {
 	*x = ImpairedUplink{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1070,7 @@ func (x *ImpairedUplink) String() string {
 func (*ImpairedUplink) ProtoMessage() {}
 
 func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[9]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1083,7 @@ func (x *ImpairedUplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImpairedUplink.ProtoReflect.Descriptor instead.
 func (*ImpairedUplink) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImpairedUplink) GetName() string {
@@ -896,7 +1133,7 @@ type UnansweredSite struct {
 
 func (x *UnansweredSite) Reset() {
 	*x = UnansweredSite{}
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1145,7 @@ func (x *UnansweredSite) String() string {
 func (*UnansweredSite) ProtoMessage() {}
 
 func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_pathmesh_v1_fleet_proto_msgTypes[10]
+	mi := &file_pathmesh_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1158,7 @@ func (x *UnansweredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnansweredSite.ProtoReflect.Descriptor instead.
 func (*UnansweredSite) Descriptor() ([]byte, []int) {
-	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_pathmesh_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnansweredSite) GetSite() string {
@@ -950,7 +1187,25 @@ var File_pathmesh_v1_fleet_proto protoreflect.FileDescriptor
 const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x17pathmesh/v1/fleet.proto\x12\vpathmesh.v1\"\x11\n" +
-	"\x0fGetFleetRequest\"\xa5\x05\n" +
+	"\x0fGetFleetRequest\"*\n" +
+	"\x14GetSiteHealthRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\x9d\x01\n" +
+	"\n" +
+	"SiteHealth\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
+	"\asummary\x18\x04 \x01(\tR\asummary\x123\n" +
+	"\auplinks\x18\x05 \x03(\v2\x19.pathmesh.v1.UplinkHealthR\auplinks\"\xc9\x01\n" +
+	"\fUplinkHealth\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\x12\x18\n" +
+	"\asummary\x18\x05 \x01(\tR\asummary\x12\x1d\n" +
+	"\n" +
+	"flow_count\x18\x06 \x01(\rR\tflowCount\x12\"\n" +
+	"\rflow_rate_bps\x18\a \x01(\x04R\vflowRateBps\"\xca\x05\n" +
 	"\x10GetFleetResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x01R\n" +
@@ -967,7 +1222,8 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	" \x03(\v2\x1c.pathmesh.v1.SoftwareSummaryR\bsoftware\x12C\n" +
 	"\x0funhealthy_sites\x18\v \x03(\v2\x1a.pathmesh.v1.UnhealthySiteR\x0eunhealthySites\x12F\n" +
 	"\x10unanswered_sites\x18\f \x03(\v2\x1b.pathmesh.v1.UnansweredSiteR\x0funansweredSites\x12+\n" +
-	"\x11failed_collectors\x18\r \x03(\tR\x10failedCollectors\"\xbe\x02\n" +
+	"\x11failed_collectors\x18\r \x03(\tR\x10failedCollectors\x12#\n" +
+	"\rplanned_sites\x18\x0e \x03(\tR\fplannedSites\"\xbe\x02\n" +
 	"\x0eSuspectedFault\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -980,13 +1236,15 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\vtotal_count\x18\t \x01(\rR\n" +
 	"totalCount\x12\x18\n" +
 	"\asummary\x18\n" +
-	" \x01(\tR\asummary\"\xa8\x01\n" +
+	" \x01(\tR\asummary\"\xcd\x01\n" +
 	"\rRegionSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x02 \x01(\rR\tsiteCount\x12.\n" +
 	"\x13answered_site_count\x18\x03 \x01(\rR\x11answeredSiteCount\x120\n" +
-	"\x14unhealthy_site_count\x18\x04 \x01(\rR\x12unhealthySiteCount\"\x80\x03\n" +
+	"\x14unhealthy_site_count\x18\x04 \x01(\rR\x12unhealthySiteCount\x12#\n" +
+	"\rhealthy_sites\x18\n" +
+	" \x03(\tR\fhealthySites\"\x80\x03\n" +
 	"\x0eCarrierSummary\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12!\n" +
@@ -1033,9 +1291,10 @@ const file_pathmesh_v1_fleet_proto_rawDesc = "" +
 	"\x0eUnansweredSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
-	"\x05heard\x18\x03 \x01(\bR\x05heard2W\n" +
+	"\x05heard\x18\x03 \x01(\bR\x05heard2\xa4\x01\n" +
 	"\fFleetService\x12G\n" +
-	"\bGetFleet\x12\x1c.pathmesh.v1.GetFleetRequest\x1a\x1d.pathmesh.v1.GetFleetResponseB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
+	"\bGetFleet\x12\x1c.pathmesh.v1.GetFleetRequest\x1a\x1d.pathmesh.v1.GetFleetResponse\x12K\n" +
+	"\rGetSiteHealth\x12!.pathmesh.v1.GetSiteHealthRequest\x1a\x17.pathmesh.v1.SiteHealthB6Z4pathmesh.example/pathmesh/api/pathmesh/v1;pathmeshv1b\x06proto3"
 
 var (
 	file_pathmesh_v1_fleet_proto_rawDescOnce sync.Once
@@ -1049,37 +1308,43 @@ func file_pathmesh_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_pathmesh_v1_fleet_proto_rawDescData
 }
 
-var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pathmesh_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_pathmesh_v1_fleet_proto_goTypes = []any{
-	(*GetFleetRequest)(nil),  // 0: pathmesh.v1.GetFleetRequest
-	(*GetFleetResponse)(nil), // 1: pathmesh.v1.GetFleetResponse
-	(*SuspectedFault)(nil),   // 2: pathmesh.v1.SuspectedFault
-	(*RegionSummary)(nil),    // 3: pathmesh.v1.RegionSummary
-	(*CarrierSummary)(nil),   // 4: pathmesh.v1.CarrierSummary
-	(*PolicySummary)(nil),    // 5: pathmesh.v1.PolicySummary
-	(*MeteredSite)(nil),      // 6: pathmesh.v1.MeteredSite
-	(*SoftwareSummary)(nil),  // 7: pathmesh.v1.SoftwareSummary
-	(*UnhealthySite)(nil),    // 8: pathmesh.v1.UnhealthySite
-	(*ImpairedUplink)(nil),   // 9: pathmesh.v1.ImpairedUplink
-	(*UnansweredSite)(nil),   // 10: pathmesh.v1.UnansweredSite
+	(*GetFleetRequest)(nil),      // 0: pathmesh.v1.GetFleetRequest
+	(*GetSiteHealthRequest)(nil), // 1: pathmesh.v1.GetSiteHealthRequest
+	(*SiteHealth)(nil),           // 2: pathmesh.v1.SiteHealth
+	(*UplinkHealth)(nil),         // 3: pathmesh.v1.UplinkHealth
+	(*GetFleetResponse)(nil),     // 4: pathmesh.v1.GetFleetResponse
+	(*SuspectedFault)(nil),       // 5: pathmesh.v1.SuspectedFault
+	(*RegionSummary)(nil),        // 6: pathmesh.v1.RegionSummary
+	(*CarrierSummary)(nil),       // 7: pathmesh.v1.CarrierSummary
+	(*PolicySummary)(nil),        // 8: pathmesh.v1.PolicySummary
+	(*MeteredSite)(nil),          // 9: pathmesh.v1.MeteredSite
+	(*SoftwareSummary)(nil),      // 10: pathmesh.v1.SoftwareSummary
+	(*UnhealthySite)(nil),        // 11: pathmesh.v1.UnhealthySite
+	(*ImpairedUplink)(nil),       // 12: pathmesh.v1.ImpairedUplink
+	(*UnansweredSite)(nil),       // 13: pathmesh.v1.UnansweredSite
 }
 var file_pathmesh_v1_fleet_proto_depIdxs = []int32{
-	2,  // 0: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
-	3,  // 1: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
-	4,  // 2: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
-	5,  // 3: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
-	6,  // 4: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
-	7,  // 5: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
-	8,  // 6: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
-	10, // 7: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
-	9,  // 8: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
-	0,  // 9: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
-	1,  // 10: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 0: pathmesh.v1.SiteHealth.uplinks:type_name -> pathmesh.v1.UplinkHealth
+	5,  // 1: pathmesh.v1.GetFleetResponse.faults:type_name -> pathmesh.v1.SuspectedFault
+	6,  // 2: pathmesh.v1.GetFleetResponse.regions:type_name -> pathmesh.v1.RegionSummary
+	7,  // 3: pathmesh.v1.GetFleetResponse.carriers:type_name -> pathmesh.v1.CarrierSummary
+	8,  // 4: pathmesh.v1.GetFleetResponse.policies:type_name -> pathmesh.v1.PolicySummary
+	9,  // 5: pathmesh.v1.GetFleetResponse.metered_sites:type_name -> pathmesh.v1.MeteredSite
+	10, // 6: pathmesh.v1.GetFleetResponse.software:type_name -> pathmesh.v1.SoftwareSummary
+	11, // 7: pathmesh.v1.GetFleetResponse.unhealthy_sites:type_name -> pathmesh.v1.UnhealthySite
+	13, // 8: pathmesh.v1.GetFleetResponse.unanswered_sites:type_name -> pathmesh.v1.UnansweredSite
+	12, // 9: pathmesh.v1.UnhealthySite.uplinks:type_name -> pathmesh.v1.ImpairedUplink
+	0,  // 10: pathmesh.v1.FleetService.GetFleet:input_type -> pathmesh.v1.GetFleetRequest
+	1,  // 11: pathmesh.v1.FleetService.GetSiteHealth:input_type -> pathmesh.v1.GetSiteHealthRequest
+	4,  // 12: pathmesh.v1.FleetService.GetFleet:output_type -> pathmesh.v1.GetFleetResponse
+	2,  // 13: pathmesh.v1.FleetService.GetSiteHealth:output_type -> pathmesh.v1.SiteHealth
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_fleet_proto_init() }
@@ -1093,7 +1358,7 @@ func file_pathmesh_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pathmesh_v1_fleet_proto_rawDesc), len(file_pathmesh_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -116,12 +116,12 @@ type GetHistoryResponse struct {
 	Site   string  `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Period *Period `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
 	// Each stay of a flow on a path, worst first. Flows of priority 0 and 1 are always recorded, and others while out of SLA.
-	// Without an address, it lists only stays out of SLA.
+	// Without an address, it lists only stays out of SLA, and those in which copies hid a breach.
 	Flows []*Stay `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The paths that broke the SLA of a policy while they carried its flows, worst first.
 	// With an address, this list and paths cover the remote sites of the flows found, or else the site of that address.
 	Breaches []*Stay `protobuf:"bytes,4,rep,name=breaches,proto3" json:"breaches,omitempty"`
-	// Moves and refusals, oldest first.
+	// Moves, new second paths and refusals, oldest first.
 	Moves []*RecordedMove `protobuf:"bytes,5,rep,name=moves,proto3" json:"moves,omitempty"`
 	// Starts, stalls, versions and changes of uplinks, oldest first.
 	Events []*RecordedEvent `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
@@ -442,9 +442,13 @@ type Stay struct {
 	// The most flows at one time.
 	FlowCount uint32 `protobuf:"varint,7,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// Absent if no sample broke the SLA.
-	OutOfSla      *OutOfSLA `protobuf:"bytes,8,opt,name=out_of_sla,json=outOfSla,proto3" json:"out_of_sla,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutOfSla *OutOfSLA `protobuf:"bytes,8,opt,name=out_of_sla,json=outOfSla,proto3" json:"out_of_sla,omitempty"`
+	// The path that carried copies, if any. out_of_sla is then what both paths together gave.
+	SecondPath *Path `protobuf:"bytes,9,opt,name=second_path,json=secondPath,proto3" json:"second_path,omitempty"`
+	// The samples in which path broke the SLA and the copies kept the flow within it. Absent if there are none.
+	HiddenByCopies *OutOfSLA `protobuf:"bytes,10,opt,name=hidden_by_copies,json=hiddenByCopies,proto3" json:"hidden_by_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Stay) Reset() {
@@ -529,6 +533,20 @@ func (x *Stay) GetFlowCount() uint32 {
 func (x *Stay) GetOutOfSla() *OutOfSLA {
 	if x != nil {
 		return x.OutOfSla
+	}
+	return nil
+}
+
+func (x *Stay) GetSecondPath() *Path {
+	if x != nil {
+		return x.SecondPath
+	}
+	return nil
+}
+
+func (x *Stay) GetHiddenByCopies() *OutOfSLA {
+	if x != nil {
+		return x.HiddenByCopies
 	}
 	return nil
 }
@@ -655,13 +673,14 @@ type RecordedMove struct {
 	Inbound bool                   `protobuf:"varint,3,opt,name=inbound,proto3" json:"inbound,omitempty"`
 	Tuple   *FiveTuple             `protobuf:"bytes,4,opt,name=tuple,proto3" json:"tuple,omitempty"`
 	FlowId  uint64                 `protobuf:"varint,5,opt,name=flow_id,json=flowId,proto3" json:"flow_id,omitempty"`
-	// As in Decision.
+	// As in Decision, or second_path if the flow kept its path and took a second one.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Both paths and their samples are absent if the flow was refused.
 	From          *Path          `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
 	FromSample    *QualitySample `protobuf:"bytes,8,opt,name=from_sample,json=fromSample,proto3" json:"from_sample,omitempty"`
 	To            *Path          `protobuf:"bytes,9,opt,name=to,proto3" json:"to,omitempty"`
 	ToSample      *QualitySample `protobuf:"bytes,10,opt,name=to_sample,json=toSample,proto3" json:"to_sample,omitempty"`
+	SecondPath    *Path          `protobuf:"bytes,11,opt,name=second_path,json=secondPath,proto3" json:"second_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +781,13 @@ func (x *RecordedMove) GetTo() *Path {
 func (x *RecordedMove) GetToSample() *QualitySample {
 	if x != nil {
 		return x.ToSample
+	}
+	return nil
+}
+
+func (x *RecordedMove) GetSecondPath() *Path {
+	if x != nil {
+		return x.SecondPath
 	}
 	return nil
 }
@@ -1393,7 +1419,7 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"\x04mean\x18\x01 \x01(\v2\x14.pathmesh.v1.QualityR\x04mean\x12*\n" +
 	"\x05worst\x18\x02 \x01(\v2\x14.pathmesh.v1.QualityR\x05worst\x12)\n" +
 	"\x10measured_seconds\x18\x03 \x01(\rR\x0fmeasuredSeconds\x12!\n" +
-	"\fdown_seconds\x18\x04 \x01(\rR\vdownSeconds\"\xa7\x02\n" +
+	"\fdown_seconds\x18\x04 \x01(\rR\vdownSeconds\"\x9c\x03\n" +
 	"\x04Stay\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.pathmesh.v1.PeriodR\x06period\x12%\n" +
 	"\x04path\x18\x02 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x16\n" +
@@ -1404,7 +1430,11 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\a \x01(\rR\tflowCount\x123\n" +
 	"\n" +
-	"out_of_sla\x18\b \x01(\v2\x15.pathmesh.v1.OutOfSLAR\boutOfSla\"\xae\x03\n" +
+	"out_of_sla\x18\b \x01(\v2\x15.pathmesh.v1.OutOfSLAR\boutOfSla\x122\n" +
+	"\vsecond_path\x18\t \x01(\v2\x11.pathmesh.v1.PathR\n" +
+	"secondPath\x12?\n" +
+	"\x10hidden_by_copies\x18\n" +
+	" \x01(\v2\x15.pathmesh.v1.OutOfSLAR\x0ehiddenByCopies\"\xae\x03\n" +
 	"\bOutOfSLA\x12+\n" +
 	"\x06period\x18\x01 \x01(\v2\x13.pathmesh.v1.PeriodR\x06period\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x1a\n" +
@@ -1418,7 +1448,7 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"stay_cause\x18\t \x01(\tR\tstayCauseB\x13\n" +
 	"\x11_latency_limit_msB\x12\n" +
 	"\x10_jitter_limit_msB\x15\n" +
-	"\x13_loss_limit_percent\"\x8f\x03\n" +
+	"\x13_loss_limit_percent\"\xc3\x03\n" +
 	"\fRecordedMove\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x18\n" +
@@ -1431,7 +1461,9 @@ const file_pathmesh_v1_history_proto_rawDesc = "" +
 	"fromSample\x12!\n" +
 	"\x02to\x18\t \x01(\v2\x11.pathmesh.v1.PathR\x02to\x127\n" +
 	"\tto_sample\x18\n" +
-	" \x01(\v2\x1a.pathmesh.v1.QualitySampleR\btoSample\"m\n" +
+	" \x01(\v2\x1a.pathmesh.v1.QualitySampleR\btoSample\x122\n" +
+	"\vsecond_path\x18\v \x01(\v2\x11.pathmesh.v1.PathR\n" +
+	"secondPath\"m\n" +
 	"\rRecordedEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
@@ -1528,33 +1560,36 @@ var file_pathmesh_v1_history_proto_depIdxs = []int32{
 	18, // 15: pathmesh.v1.Stay.path:type_name -> pathmesh.v1.Path
 	19, // 16: pathmesh.v1.Stay.tuple:type_name -> pathmesh.v1.FiveTuple
 	6,  // 17: pathmesh.v1.Stay.out_of_sla:type_name -> pathmesh.v1.OutOfSLA
-	2,  // 18: pathmesh.v1.OutOfSLA.period:type_name -> pathmesh.v1.Period
-	4,  // 19: pathmesh.v1.OutOfSLA.quality:type_name -> pathmesh.v1.QualitySummary
-	17, // 20: pathmesh.v1.RecordedMove.time:type_name -> google.protobuf.Timestamp
-	19, // 21: pathmesh.v1.RecordedMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	18, // 22: pathmesh.v1.RecordedMove.from:type_name -> pathmesh.v1.Path
-	11, // 23: pathmesh.v1.RecordedMove.from_sample:type_name -> pathmesh.v1.QualitySample
-	18, // 24: pathmesh.v1.RecordedMove.to:type_name -> pathmesh.v1.Path
-	11, // 25: pathmesh.v1.RecordedMove.to_sample:type_name -> pathmesh.v1.QualitySample
-	17, // 26: pathmesh.v1.RecordedEvent.time:type_name -> google.protobuf.Timestamp
-	2,  // 27: pathmesh.v1.UplinkHistory.period:type_name -> pathmesh.v1.Period
-	4,  // 28: pathmesh.v1.UplinkHistory.quality:type_name -> pathmesh.v1.QualitySummary
-	18, // 29: pathmesh.v1.PathHistory.path:type_name -> pathmesh.v1.Path
-	4,  // 30: pathmesh.v1.PathHistory.quality:type_name -> pathmesh.v1.QualitySummary
-	17, // 31: pathmesh.v1.QualitySample.time:type_name -> google.protobuf.Timestamp
-	3,  // 32: pathmesh.v1.QualitySample.quality:type_name -> pathmesh.v1.Quality
-	14, // 33: pathmesh.v1.ListPathSamplesResponse.paths:type_name -> pathmesh.v1.PathSamples
-	17, // 34: pathmesh.v1.ListPathSamplesResponse.time:type_name -> google.protobuf.Timestamp
-	18, // 35: pathmesh.v1.PathSamples.path:type_name -> pathmesh.v1.Path
-	11, // 36: pathmesh.v1.PathSamples.samples:type_name -> pathmesh.v1.QualitySample
-	18, // 37: pathmesh.v1.SLABreach.path:type_name -> pathmesh.v1.Path
-	19, // 38: pathmesh.v1.SLABreach.tuple:type_name -> pathmesh.v1.FiveTuple
-	11, // 39: pathmesh.v1.SLABreach.sample:type_name -> pathmesh.v1.QualitySample
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	18, // 18: pathmesh.v1.Stay.second_path:type_name -> pathmesh.v1.Path
+	6,  // 19: pathmesh.v1.Stay.hidden_by_copies:type_name -> pathmesh.v1.OutOfSLA
+	2,  // 20: pathmesh.v1.OutOfSLA.period:type_name -> pathmesh.v1.Period
+	4,  // 21: pathmesh.v1.OutOfSLA.quality:type_name -> pathmesh.v1.QualitySummary
+	17, // 22: pathmesh.v1.RecordedMove.time:type_name -> google.protobuf.Timestamp
+	19, // 23: pathmesh.v1.RecordedMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	18, // 24: pathmesh.v1.RecordedMove.from:type_name -> pathmesh.v1.Path
+	11, // 25: pathmesh.v1.RecordedMove.from_sample:type_name -> pathmesh.v1.QualitySample
+	18, // 26: pathmesh.v1.RecordedMove.to:type_name -> pathmesh.v1.Path
+	11, // 27: pathmesh.v1.RecordedMove.to_sample:type_name -> pathmesh.v1.QualitySample
+	18, // 28: pathmesh.v1.RecordedMove.second_path:type_name -> pathmesh.v1.Path
+	17, // 29: pathmesh.v1.RecordedEvent.time:type_name -> google.protobuf.Timestamp
+	2,  // 30: pathmesh.v1.UplinkHistory.period:type_name -> pathmesh.v1.Period
+	4,  // 31: pathmesh.v1.UplinkHistory.quality:type_name -> pathmesh.v1.QualitySummary
+	18, // 32: pathmesh.v1.PathHistory.path:type_name -> pathmesh.v1.Path
+	4,  // 33: pathmesh.v1.PathHistory.quality:type_name -> pathmesh.v1.QualitySummary
+	17, // 34: pathmesh.v1.QualitySample.time:type_name -> google.protobuf.Timestamp
+	3,  // 35: pathmesh.v1.QualitySample.quality:type_name -> pathmesh.v1.Quality
+	14, // 36: pathmesh.v1.ListPathSamplesResponse.paths:type_name -> pathmesh.v1.PathSamples
+	17, // 37: pathmesh.v1.ListPathSamplesResponse.time:type_name -> google.protobuf.Timestamp
+	18, // 38: pathmesh.v1.PathSamples.path:type_name -> pathmesh.v1.Path
+	11, // 39: pathmesh.v1.PathSamples.samples:type_name -> pathmesh.v1.QualitySample
+	18, // 40: pathmesh.v1.SLABreach.path:type_name -> pathmesh.v1.Path
+	19, // 41: pathmesh.v1.SLABreach.tuple:type_name -> pathmesh.v1.FiveTuple
+	11, // 42: pathmesh.v1.SLABreach.sample:type_name -> pathmesh.v1.QualitySample
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_history_proto_init() }

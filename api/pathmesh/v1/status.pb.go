@@ -94,6 +94,7 @@ type GetStatusResponse struct {
 	// Minutes of history that could not be saved since the process started.
 	DroppedHistoryIntervals uint64            `protobuf:"varint,41,opt,name=dropped_history_intervals,json=droppedHistoryIntervals,proto3" json:"dropped_history_intervals,omitempty"`
 	Redundancy              *RedundancyStatus `protobuf:"bytes,42,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
+	Health                  *SiteHealth       `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -296,12 +297,19 @@ func (x *GetStatusResponse) GetRedundancy() *RedundancyStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetHealth() *SiteHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type RedundancyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The owned and inbound flows whose second path carries copies, and those whose second path is paused.
 	ActiveFlowCount uint32 `protobuf:"varint,1,opt,name=active_flow_count,json=activeFlowCount,proto3" json:"active_flow_count,omitempty"`
 	PausedFlowCount uint32 `protobuf:"varint,2,opt,name=paused_flow_count,json=pausedFlowCount,proto3" json:"paused_flow_count,omitempty"`
-	// Totals since the process started. Absent if nothing was counted.
+	// Totals since the process started. Absent if no data plane counts copies.
 	Copies        *CopyCounters `protobuf:"bytes,3,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -529,7 +537,10 @@ type UplinkStatus struct {
 	Received *PacketCounters `protobuf:"bytes,13,opt,name=received,proto3" json:"received,omitempty"`
 	Sent     *PacketCounters `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The median over the uplink's live direct paths, in the latest sample. Absent if it has none.
-	Quality       *Quality `protobuf:"bytes,20,opt,name=quality,proto3" json:"quality,omitempty"`
+	Quality *Quality `protobuf:"bytes,20,opt,name=quality,proto3" json:"quality,omitempty"`
+	// The monitored paths on the uplink, and those that are alive.
+	PathCount     uint32 `protobuf:"varint,30,opt,name=path_count,json=pathCount,proto3" json:"path_count,omitempty"`
+	LivePathCount uint32 `protobuf:"varint,31,opt,name=live_path_count,json=livePathCount,proto3" json:"live_path_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +678,20 @@ func (x *UplinkStatus) GetQuality() *Quality {
 		return x.Quality
 	}
 	return nil
+}
+
+func (x *UplinkStatus) GetPathCount() uint32 {
+	if x != nil {
+		return x.PathCount
+	}
+	return 0
+}
+
+func (x *UplinkStatus) GetLivePathCount() uint32 {
+	if x != nil {
+		return x.LivePathCount
+	}
+	return 0
 }
 
 type PacketCounters struct {
@@ -1512,7 +1537,10 @@ type ListEventsRequest struct {
 	// Return only events with a higher sequence number.
 	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// Wait until there is at least one such event.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Return instead the newest events, moves and breaches that the history holds from before this process started.
+	// They have no sequence number, and the other fields must not be set.
+	Previous      bool `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1585,13 @@ func (x *ListEventsRequest) GetAfterSequence() uint64 {
 func (x *ListEventsRequest) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *ListEventsRequest) GetPrevious() bool {
+	if x != nil {
+		return x.Previous
 	}
 	return false
 }
@@ -1610,7 +1645,7 @@ type Event struct {
 	// Starts at 1 in each process. A gap means that events are no longer retained.
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// version_applied, uplink_up, uplink_down, uplink_drained, uplink_undrained,
+	// gateway_started, gateway_stopped, version_applied, uplink_up, uplink_down, uplink_drained, uplink_undrained,
 	// path_down, path_failed, path_recovered, stall, flows_moved, second_path_changed, sla_breach or sla_breach_ended.
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The details as one line of text.
@@ -1937,7 +1972,7 @@ func (x *FlowMove) GetSecondPath() *Path {
 	return nil
 }
 
-// Flows of one policy whose second path changed together, while their first path stayed.
+// Flows of one policy whose second path changed together.
 type SecondPathChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in FlowMove.
@@ -1946,7 +1981,7 @@ type SecondPathChange struct {
 	FlowIds   []uint64   `protobuf:"varint,3,rep,packed,name=flow_ids,json=flowIds,proto3" json:"flow_ids,omitempty"`
 	Inbound   bool       `protobuf:"varint,4,opt,name=inbound,proto3" json:"inbound,omitempty"`
 	Tuple     *FiveTuple `protobuf:"bytes,5,opt,name=tuple,proto3" json:"tuple,omitempty"`
-	// added, replaced, dropped, paused or resumed.
+	// added, replaced, dropped, paused or resumed. A move to the second path drops or replaces it too.
 	Change string `protobuf:"bytes,6,opt,name=change,proto3" json:"change,omitempty"`
 	// The second path after the change, or the one that was dropped.
 	Path *Path `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
@@ -2256,8 +2291,8 @@ var File_pathmesh_v1_status_proto protoreflect.FileDescriptor
 
 const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xc8\a\n" +
+	"\x18pathmesh/v1/status.proto\x12\vpathmesh.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17pathmesh/v1/fleet.proto\x1a\x16pathmesh/v1/flow.proto\x1a\x19pathmesh/v1/history.proto\x1a\x16pathmesh/v1/path.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xf9\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\rR\x06siteId\x12\x16\n" +
@@ -2286,7 +2321,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x19dropped_history_intervals\x18) \x01(\x04R\x17droppedHistoryIntervals\x12=\n" +
 	"\n" +
 	"redundancy\x18* \x01(\v2\x1d.pathmesh.v1.RedundancyStatusR\n" +
-	"redundancy\"\x9d\x01\n" +
+	"redundancy\x12/\n" +
+	"\x06health\x182 \x01(\v2\x17.pathmesh.v1.SiteHealthR\x06health\"\x9d\x01\n" +
 	"\x10RedundancyStatus\x12*\n" +
 	"\x11active_flow_count\x18\x01 \x01(\rR\x0factiveFlowCount\x12*\n" +
 	"\x11paused_flow_count\x18\x02 \x01(\rR\x0fpausedFlowCount\x121\n" +
@@ -2309,7 +2345,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
 	"\x0eFlowMovesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x04\n" +
 	"\fUplinkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x1c\n" +
@@ -2327,7 +2363,10 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"flow_count\x18\f \x01(\rR\tflowCount\x127\n" +
 	"\breceived\x18\r \x01(\v2\x1b.pathmesh.v1.PacketCountersR\breceived\x12/\n" +
 	"\x04sent\x18\x0e \x01(\v2\x1b.pathmesh.v1.PacketCountersR\x04sent\x12.\n" +
-	"\aquality\x18\x14 \x01(\v2\x14.pathmesh.v1.QualityR\aquality\"V\n" +
+	"\aquality\x18\x14 \x01(\v2\x14.pathmesh.v1.QualityR\aquality\x12\x1d\n" +
+	"\n" +
+	"path_count\x18\x1e \x01(\rR\tpathCount\x12&\n" +
+	"\x0flive_path_count\x18\x1f \x01(\rR\rlivePathCount\"V\n" +
 	"\x0ePacketCounters\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\x04R\apackets\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
@@ -2400,10 +2439,11 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x04cost\x18\x04 \x01(\x01H\x00R\x04cost\x88\x01\x01\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x16\n" +
 	"\x06second\x18\x06 \x01(\bR\x06secondB\a\n" +
-	"\x05_cost\"N\n" +
+	"\x05_cost\"j\n" +
 	"\x11ListEventsRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"@\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x1a\n" +
+	"\bprevious\x18\x03 \x01(\bR\bprevious\"@\n" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.pathmesh.v1.EventR\x06events\"\xe0\x03\n" +
 	"\x05Event\x12\x1a\n" +
@@ -2515,18 +2555,19 @@ var file_pathmesh_v1_status_proto_goTypes = []any{
 	nil,                               // 26: pathmesh.v1.EventCounters.FlowDecisionsEntry
 	nil,                               // 27: pathmesh.v1.EventCounters.FlowMovesEntry
 	(*PolicyStatus)(nil),              // 28: pathmesh.v1.PolicyStatus
-	(*CopyCounters)(nil),              // 29: pathmesh.v1.CopyCounters
-	(*Quality)(nil),                   // 30: pathmesh.v1.Quality
-	(*Path)(nil),                      // 31: pathmesh.v1.Path
-	(*OpenFlowRequest)(nil),           // 32: pathmesh.v1.OpenFlowRequest
-	(*Flow)(nil),                      // 33: pathmesh.v1.Flow
-	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
-	(*SLABreach)(nil),                 // 35: pathmesh.v1.SLABreach
-	(*FiveTuple)(nil),                 // 36: pathmesh.v1.FiveTuple
-	(*GetHistoryRequest)(nil),         // 37: pathmesh.v1.GetHistoryRequest
-	(*ListPathSamplesRequest)(nil),    // 38: pathmesh.v1.ListPathSamplesRequest
-	(*GetHistoryResponse)(nil),        // 39: pathmesh.v1.GetHistoryResponse
-	(*ListPathSamplesResponse)(nil),   // 40: pathmesh.v1.ListPathSamplesResponse
+	(*SiteHealth)(nil),                // 29: pathmesh.v1.SiteHealth
+	(*CopyCounters)(nil),              // 30: pathmesh.v1.CopyCounters
+	(*Quality)(nil),                   // 31: pathmesh.v1.Quality
+	(*Path)(nil),                      // 32: pathmesh.v1.Path
+	(*OpenFlowRequest)(nil),           // 33: pathmesh.v1.OpenFlowRequest
+	(*Flow)(nil),                      // 34: pathmesh.v1.Flow
+	(*timestamppb.Timestamp)(nil),     // 35: google.protobuf.Timestamp
+	(*SLABreach)(nil),                 // 36: pathmesh.v1.SLABreach
+	(*FiveTuple)(nil),                 // 37: pathmesh.v1.FiveTuple
+	(*GetHistoryRequest)(nil),         // 38: pathmesh.v1.GetHistoryRequest
+	(*ListPathSamplesRequest)(nil),    // 39: pathmesh.v1.ListPathSamplesRequest
+	(*GetHistoryResponse)(nil),        // 40: pathmesh.v1.GetHistoryResponse
+	(*ListPathSamplesResponse)(nil),   // 41: pathmesh.v1.ListPathSamplesResponse
 }
 var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	5,  // 0: pathmesh.v1.GetStatusResponse.uplinks:type_name -> pathmesh.v1.UplinkStatus
@@ -2534,59 +2575,60 @@ var file_pathmesh_v1_status_proto_depIdxs = []int32{
 	3,  // 2: pathmesh.v1.GetStatusResponse.services:type_name -> pathmesh.v1.ServiceStatus
 	28, // 3: pathmesh.v1.GetStatusResponse.policies:type_name -> pathmesh.v1.PolicyStatus
 	2,  // 4: pathmesh.v1.GetStatusResponse.redundancy:type_name -> pathmesh.v1.RedundancyStatus
-	29, // 5: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
-	26, // 6: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
-	27, // 7: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
-	6,  // 8: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
-	6,  // 9: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
-	30, // 10: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
-	31, // 11: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
-	7,  // 12: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
-	11, // 13: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
-	8,  // 14: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
-	8,  // 15: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
-	32, // 16: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
-	33, // 17: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
-	20, // 18: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
-	16, // 19: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
-	8,  // 20: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
-	19, // 21: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
-	34, // 22: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
-	31, // 23: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
-	20, // 24: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
-	35, // 25: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
-	21, // 26: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
-	8,  // 27: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
-	8,  // 28: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
-	36, // 29: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
-	31, // 30: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
-	36, // 31: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
-	31, // 32: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
-	5,  // 33: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
-	3,  // 34: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
-	0,  // 35: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
-	9,  // 36: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
-	12, // 37: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
-	14, // 38: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
-	17, // 39: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
-	37, // 40: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
-	38, // 41: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
-	22, // 42: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
-	24, // 43: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
-	1,  // 44: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
-	10, // 45: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
-	13, // 46: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
-	15, // 47: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
-	18, // 48: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
-	39, // 49: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
-	40, // 50: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
-	23, // 51: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
-	25, // 52: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
-	44, // [44:53] is the sub-list for method output_type
-	35, // [35:44] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 5: pathmesh.v1.GetStatusResponse.health:type_name -> pathmesh.v1.SiteHealth
+	30, // 6: pathmesh.v1.RedundancyStatus.copies:type_name -> pathmesh.v1.CopyCounters
+	26, // 7: pathmesh.v1.EventCounters.flow_decisions:type_name -> pathmesh.v1.EventCounters.FlowDecisionsEntry
+	27, // 8: pathmesh.v1.EventCounters.flow_moves:type_name -> pathmesh.v1.EventCounters.FlowMovesEntry
+	6,  // 9: pathmesh.v1.UplinkStatus.received:type_name -> pathmesh.v1.PacketCounters
+	6,  // 10: pathmesh.v1.UplinkStatus.sent:type_name -> pathmesh.v1.PacketCounters
+	31, // 11: pathmesh.v1.UplinkStatus.quality:type_name -> pathmesh.v1.Quality
+	32, // 12: pathmesh.v1.PathStatus.path:type_name -> pathmesh.v1.Path
+	7,  // 13: pathmesh.v1.PathStatus.measurements:type_name -> pathmesh.v1.PathMeasurements
+	11, // 14: pathmesh.v1.ListPeersResponse.peers:type_name -> pathmesh.v1.PeerStatus
+	8,  // 15: pathmesh.v1.PeerStatus.fastest_path:type_name -> pathmesh.v1.PathStatus
+	8,  // 16: pathmesh.v1.ListPathsResponse.paths:type_name -> pathmesh.v1.PathStatus
+	33, // 17: pathmesh.v1.ExplainFlowRequest.request:type_name -> pathmesh.v1.OpenFlowRequest
+	34, // 18: pathmesh.v1.ExplainFlowResponse.flow:type_name -> pathmesh.v1.Flow
+	20, // 19: pathmesh.v1.ExplainFlowResponse.last_move:type_name -> pathmesh.v1.FlowMove
+	16, // 20: pathmesh.v1.ExplainFlowResponse.candidates:type_name -> pathmesh.v1.Candidate
+	8,  // 21: pathmesh.v1.Candidate.status:type_name -> pathmesh.v1.PathStatus
+	19, // 22: pathmesh.v1.ListEventsResponse.events:type_name -> pathmesh.v1.Event
+	35, // 23: pathmesh.v1.Event.time:type_name -> google.protobuf.Timestamp
+	32, // 24: pathmesh.v1.Event.path:type_name -> pathmesh.v1.Path
+	20, // 25: pathmesh.v1.Event.move:type_name -> pathmesh.v1.FlowMove
+	36, // 26: pathmesh.v1.Event.breach:type_name -> pathmesh.v1.SLABreach
+	21, // 27: pathmesh.v1.Event.second_path_change:type_name -> pathmesh.v1.SecondPathChange
+	8,  // 28: pathmesh.v1.FlowMove.from:type_name -> pathmesh.v1.PathStatus
+	8,  // 29: pathmesh.v1.FlowMove.to:type_name -> pathmesh.v1.PathStatus
+	37, // 30: pathmesh.v1.FlowMove.tuple:type_name -> pathmesh.v1.FiveTuple
+	32, // 31: pathmesh.v1.FlowMove.second_path:type_name -> pathmesh.v1.Path
+	37, // 32: pathmesh.v1.SecondPathChange.tuple:type_name -> pathmesh.v1.FiveTuple
+	32, // 33: pathmesh.v1.SecondPathChange.path:type_name -> pathmesh.v1.Path
+	5,  // 34: pathmesh.v1.SetUplinkDrainedResponse.uplink:type_name -> pathmesh.v1.UplinkStatus
+	3,  // 35: pathmesh.v1.SetServiceDrainedResponse.service:type_name -> pathmesh.v1.ServiceStatus
+	0,  // 36: pathmesh.v1.StatusService.GetStatus:input_type -> pathmesh.v1.GetStatusRequest
+	9,  // 37: pathmesh.v1.StatusService.ListPeers:input_type -> pathmesh.v1.ListPeersRequest
+	12, // 38: pathmesh.v1.StatusService.ListPaths:input_type -> pathmesh.v1.ListPathsRequest
+	14, // 39: pathmesh.v1.StatusService.ExplainFlow:input_type -> pathmesh.v1.ExplainFlowRequest
+	17, // 40: pathmesh.v1.StatusService.ListEvents:input_type -> pathmesh.v1.ListEventsRequest
+	38, // 41: pathmesh.v1.StatusService.GetHistory:input_type -> pathmesh.v1.GetHistoryRequest
+	39, // 42: pathmesh.v1.StatusService.ListPathSamples:input_type -> pathmesh.v1.ListPathSamplesRequest
+	22, // 43: pathmesh.v1.StatusService.SetUplinkDrained:input_type -> pathmesh.v1.SetUplinkDrainedRequest
+	24, // 44: pathmesh.v1.StatusService.SetServiceDrained:input_type -> pathmesh.v1.SetServiceDrainedRequest
+	1,  // 45: pathmesh.v1.StatusService.GetStatus:output_type -> pathmesh.v1.GetStatusResponse
+	10, // 46: pathmesh.v1.StatusService.ListPeers:output_type -> pathmesh.v1.ListPeersResponse
+	13, // 47: pathmesh.v1.StatusService.ListPaths:output_type -> pathmesh.v1.ListPathsResponse
+	15, // 48: pathmesh.v1.StatusService.ExplainFlow:output_type -> pathmesh.v1.ExplainFlowResponse
+	18, // 49: pathmesh.v1.StatusService.ListEvents:output_type -> pathmesh.v1.ListEventsResponse
+	40, // 50: pathmesh.v1.StatusService.GetHistory:output_type -> pathmesh.v1.GetHistoryResponse
+	41, // 51: pathmesh.v1.StatusService.ListPathSamples:output_type -> pathmesh.v1.ListPathSamplesResponse
+	23, // 52: pathmesh.v1.StatusService.SetUplinkDrained:output_type -> pathmesh.v1.SetUplinkDrainedResponse
+	25, // 53: pathmesh.v1.StatusService.SetServiceDrained:output_type -> pathmesh.v1.SetServiceDrainedResponse
+	45, // [45:54] is the sub-list for method output_type
+	36, // [36:45] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_pathmesh_v1_status_proto_init() }
@@ -2594,6 +2636,7 @@ func file_pathmesh_v1_status_proto_init() {
 	if File_pathmesh_v1_status_proto != nil {
 		return
 	}
+	file_pathmesh_v1_fleet_proto_init()
 	file_pathmesh_v1_flow_proto_init()
 	file_pathmesh_v1_history_proto_init()
 	file_pathmesh_v1_path_proto_init()

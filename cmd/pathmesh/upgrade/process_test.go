@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
+	"pathmesh.example/pathmesh/internal/testing/edittest"
 )
 
 const (
@@ -99,7 +100,16 @@ type site struct {
 
 // startSites returns siteCount ready gateways of the current release. The first five are the replicas.
 func startSites(t *testing.T) []*site {
-	program, directory := requireValue(buildCurrentRelease())(t), createShortDirectory(t)
+	return startRelease(t, release{program: requireValue(buildCurrentRelease())(t), level: config.MaxFeatureLevel})
+}
+
+type release struct {
+	program string
+	level   config.FeatureLevel // the highest that it supports
+}
+
+func startRelease(t *testing.T, initial release) []*site {
+	directory := createShortDirectory(t)
 	subnet, port := byte(128+rand.N(127)), uint16(10000+rand.N(20000)) // keeps concurrent tests apart
 	inventory := configtest.NewInventory(siteCount)
 	for index := range inventory.Sites {
@@ -107,7 +117,7 @@ func startSites(t *testing.T) []*site {
 		spec.Uplinks = spec.Uplinks[:1]
 		spec.Uplinks[0].Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, subnet, byte(index), 1}), port)
 	}
-	genesis := requireValue(config.NewGenesis(inventory, []policy.Spec{{Name: "payment"}}))(t)
+	genesis := requireValue(config.NewGenesisAtLevel(initial.level, inventory, []policy.Spec{{Name: "payment"}}))(t)
 	checkNoError(t, config.WriteKeyFile(filepath.Join(directory, "operator.key"), configtest.OperatorKey()))
 	var sites []*site
 	for entry := range genesis.Sites() {
@@ -122,7 +132,7 @@ func startSites(t *testing.T) []*site {
 				t.Logf("log of %s:\n%s", s.name, s.readLog())
 			}
 		})
-		s.startProcess(program)
+		s.startProcess(initial.program)
 		sites = append(sites, s)
 	}
 	waitUntilConverged(sites)
@@ -173,6 +183,7 @@ func (s *site) waitForCommand(arguments string, expectedCode int, expectedTexts 
 		if exitCode == 0 && expectedCode == exitRefused {
 			s.t.Fatalf("%q was acknowledged, expected a refusal", arguments)
 		}
+		arguments = edittest.SelectNextAttempt(arguments, output)
 		return exitCode == expectedCode && !slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(output, text) })
 	})
 }

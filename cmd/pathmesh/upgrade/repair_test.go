@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 func restartSites(sites []*site) {
@@ -21,33 +22,41 @@ func restartSites(sites []*site) {
 	}
 }
 
-func TestWrongEndpointsOfAllReplicasAreCorrectedByNextEdit(t *testing.T) {
+func TestWrongEndpointsOfReplicasLeaveAQuorumThatCorrectsThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, mustReboot := range map[string]bool{"while running": false, "after a reboot of every site": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sites := startSites(t)
 			branch := sites[siteCount-1]
-			setEndpoints := func(getEndpoint func(*site) netip.AddrPort) {
-				for _, replica := range sites[:config.ReplicaCount] {
-					branch.waitForCommand(fmt.Sprintf("site set %s uplinks.mpls.endpoint=%v --allow all", replica.name, getEndpoint(replica)), 0)
-				}
-				waitUntilConverged(sites)
+			formatEdit := func(replica *site, endpoint netip.AddrPort) string {
+				return fmt.Sprintf("site set %s uplinks.mpls.endpoint=%v --allow all", replica.name, endpoint)
 			}
-			setEndpoints(func(replica *site) netip.AddrPort {
-				return occupyEndpoint(t, netip.AddrPortFrom(replica.endpoint.Addr(), 0))
-			})
+			formatMistake := func(replica *site) string {
+				return formatEdit(replica, occupyEndpoint(t, netip.AddrPortFrom(replica.endpoint.Addr(), 0)))
+			}
+			relays := sites[:2] // the branch reaches them only at their former endpoints
+			for _, replica := range relays {
+				branch.waitForCommand(formatMistake(replica), 0)
+			}
+			waitUntilConverged(sites)
 			if mustReboot {
 				restartSites(sites)
 				waitUntilConverged(sites)
 			}
 			branch.waitForCommand("flow open --policy payment --site site-3", 0)
-			setEndpoints(func(replica *site) netip.AddrPort { return replica.endpoint })
+			branch.waitForCommand(formatMistake(sites[2]), exitRefused, "correct their uplinks: site-1, site-2")
+			for _, replica := range relays {
+				branch.waitForCommand(formatEdit(replica, replica.endpoint), 0)
+			}
+			branch.waitForCommand(formatMistake(sites[2]), 0)
 		})
 	}
 }
 
 func TestOfflineRepairReplacesUnusableInventory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, hasLostSiteKeys := range map[string]bool{"endpoints and operator": false, "also the keys of four replicas": true} {
 		t.Run(name, func(t *testing.T) {

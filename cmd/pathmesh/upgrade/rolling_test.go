@@ -14,6 +14,8 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
+	"pathmesh.example/pathmesh/internal/testing/releasetest"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 const workloadInterval = 100 * time.Millisecond
@@ -77,51 +79,102 @@ func (w *workload) waitForProgress(t *testing.T) {
 	})
 }
 
-func TestRollingUpgradeUnderTrafficAndEdits(t *testing.T) {
+// rollingUpgrade is the change from one release to the next.
+type rollingUpgrade struct {
+	from, to release
+	// checkRefusal and useFeature try a feature of the new level, before and after the level is raised.
+	checkRefusal, useFeature func(upgraded *site)
+	expectedPolicyText       string // the effect of useFeature
+}
+
+// The first five sites are the replicas, and the first two the relays.
+var (
+	hubsFirst = []int{0, 1, 2, 3, 4, 5, 6}
+	hubsLast  = []int{6, 5, 4, 3, 2, 1, 0}
+)
+
+func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
-	raise := fmt.Sprint("feature-level raise ", nextLevel)
-	for name, order := range map[string][]int{
-		"replicas first": {0, 1, 2, 3, 4, 5, 6},
-		"branches first": {6, 5, 4, 3, 2, 1, 0},
-		"interleaved":    {2, 5, 0, 4, 1, 3, 6},
-	} {
+	rollingUpgrade{
+		from: release{program: releasetest.BuildPrevious(t), level: config.PreviousFeatureLevel},
+		to:   release{program: requireValue(buildCurrentRelease())(t), level: config.MaxFeatureLevel},
+		checkRefusal: func(upgraded *site) {
+			upgraded.waitForCommand("prefix release 172.16.0.0/24", exitRefused, "feature level 4")
+		},
+		useFeature: func(upgraded *site) {
+			upgraded.waitForCommand("service delete service-1 --allow all", 0)
+			upgraded.waitForCommand("prefix release 172.16.0.0/24 --allow all", 0)
+		},
+	}.run(t, map[string][]int{"hubs first": hubsFirst, "hubs last": hubsLast})
+}
+
+func TestRollingUpgradeToNextRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	rollingUpgrade{
+		from:               release{program: requireValue(buildCurrentRelease())(t), level: config.MaxFeatureLevel},
+		to:                 release{program: requireValue(buildNextRelease())(t), level: nextLevel},
+		checkRefusal:       checkGatedFieldIsRefused,
+		useFeature:         func(upgraded *site) { upgraded.waitForCommand("policy set payment color=blue", 0) },
+		expectedPolicyText: "color: blue",
+	}.run(t, map[string][]int{"hubs first": hubsFirst, "hubs last": hubsLast, "interleaved": {2, 5, 0, 4, 1, 3, 6}})
+}
+
+func (u rollingUpgrade) run(t *testing.T, orders map[string][]int) {
+	for name, order := range orders {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nextRelease := requireValue(buildNextRelease())(t)
-			sites := startSites(t)
-			load, isRaised := startWorkload(t, sites), false
-			for step, index := range order {
-				upgraded := sites[index]
-				upgraded.stopProcess()
-				upgraded.startProcess(nextRelease)
-				upgraded.waitForCommand("status --wait 1s", 0)
-				var oldReplicas, oldSites []string
-				for _, oldIndex := range slices.Sorted(slices.Values(order[step+1:])) {
-					oldSites = append(oldSites, sites[oldIndex].name)
-					if oldIndex < config.ReplicaCount {
-						oldReplicas = append(oldReplicas, sites[oldIndex].name)
-					}
-					sites[oldIndex].waitForCommand("flow open --policy payment --site "+upgraded.name, 0)
-				}
-				if len(oldReplicas) > 0 {
-					upgraded.waitForCommand(raise, exitRefused, "do not answer: "+strings.Join(oldReplicas, ", ")+"\n")
-					checkGatedFieldIsRefused(upgraded)
-				} else if !isRaised {
-					isRaised = true
-					upgraded.waitForCommand(raise+" --dry-run", 0, oldSites...)
-					upgraded.waitForCommand(raise, 0)
-					upgraded.waitForCommand("policy set payment color=blue", 0)
-					for _, oldIndex := range order[step+1:] {
-						sites[oldIndex].waitForCommand("status", 0, "upgrade required")
-						sites[oldIndex].waitForCommand("flow open --policy payment --site site-1", 0)
-					}
-				}
-				load.waitForProgress(t)
-			}
+			sites := startRelease(t, u.from)
+			load := startWorkload(t, sites)
+			u.upgradeSites(sites, order, load)
 			load.stop()
-			checkEditOutcomes(sites, load)
-			checkDowngradedReplicaStops(sites)
+			u.checkEditOutcomes(sites, load)
+			u.checkDowngradedReplicaStops(sites)
 		})
+	}
+}
+
+func (u rollingUpgrade) upgradeSites(sites []*site, order []int, load *workload) {
+	raise, isRaised := fmt.Sprint("feature-level raise ", u.to.level), false
+	for step, index := range order {
+		upgraded := sites[index]
+		upgraded.stopProcess()
+		upgraded.startProcess(u.to.program)
+		upgraded.waitForCommand("status --wait 1s", 0)
+		var oldReplicas, oldSites []string
+		for _, oldIndex := range slices.Sorted(slices.Values(order[step+1:])) {
+			oldSites = append(oldSites, sites[oldIndex].name)
+			if oldIndex < config.ReplicaCount {
+				oldReplicas = append(oldReplicas, sites[oldIndex].name)
+			}
+			sites[oldIndex].waitForCommand("flow open --policy payment --site "+upgraded.name, 0)
+		}
+		if len(oldReplicas) > 0 {
+			upgraded.waitForCommand(raise, exitRefused, "do not answer: "+strings.Join(oldReplicas, ", ")+"\n")
+			u.checkRefusal(upgraded)
+		} else if !isRaised {
+			isRaised = true
+			u.checkDowngradeWorks(upgraded, load)
+			upgraded.waitForCommand(raise+" --dry-run", 0, oldSites...)
+			upgraded.waitForCommand(raise, 0)
+			u.useFeature(upgraded)
+			for _, oldIndex := range order[step+1:] {
+				sites[oldIndex].waitForCommand("status", 0, "upgrade required")
+				sites[oldIndex].waitForCommand("flow open --policy payment --site site-1", 0)
+			}
+		}
+		load.waitForProgress(upgraded.t)
+	}
+}
+
+// checkDowngradeWorks gives the older release the data that the newer one wrote before the level was raised.
+func (u rollingUpgrade) checkDowngradeWorks(replica *site, load *workload) {
+	for _, next := range []release{u.from, u.to} {
+		load.waitForProgress(replica.t)
+		replica.stopProcess()
+		replica.startProcess(next.program)
+		replica.waitForCommand("status --wait 1s", 0)
 	}
 }
 
@@ -140,13 +193,13 @@ func checkGatedFieldIsRefused(upgraded *site) {
 	}
 }
 
-func checkEditOutcomes(sites []*site, load *workload) {
+func (u rollingUpgrade) checkEditOutcomes(sites []*site, load *workload) {
 	t := sites[0].t
 	sites[0].waitForCommand("policy set payment labels.last=x", 0)
 	waitUntilConverged(sites)
 	policies, _ := sites[siteCount-1].runCommand("policy", "get", "payment")
-	if !strings.Contains(policies, "color: blue") || strings.Contains(policies, "gated") {
-		t.Errorf("policy %s, expected color blue and no label of a gated edit", policies)
+	if !strings.Contains(policies, u.expectedPolicyText) || strings.Contains(policies, "gated") {
+		t.Errorf("policy %s, expected %q and no label of a gated edit", policies, u.expectedPolicyText)
 	}
 	for label, exitCode := range load.exitCodes {
 		if isApplied := strings.Contains(policies, label); exitCode == 0 && !isApplied || exitCode == exitRefused && isApplied {
@@ -156,17 +209,16 @@ func checkEditOutcomes(sites []*site, load *workload) {
 	t.Logf("%d of %d edits acknowledged, %d flows placed", load.ackedCount, len(load.exitCodes), load.placedCount)
 }
 
-func checkDowngradedReplicaStops(sites []*site) {
+func (u rollingUpgrade) checkDowngradedReplicaStops(sites []*site) {
 	t, replica := sites[0].t, sites[2]
-	currentRelease := requireValue(buildCurrentRelease())(t)
 	replica.stopProcess()
-	replica.startProcess(currentRelease)
+	replica.startProcess(u.from.program)
 	if err := replica.process.Wait(); err == nil || !strings.Contains(replica.readLog(), "a newer release wrote versions.log") {
 		t.Errorf("downgraded process ended with %v, expected a refusal of its data", err)
 	}
 	checkNoError(t, os.RemoveAll(replica.getPath("data")))
-	replica.startProcess(currentRelease)
+	replica.startProcess(u.from.program)
 	sites[0].waitForCommand("replica status", 0, "upgrade_required")
 	replica.waitForCommand("status", 0, "not ready", "upgrade required")
-	sites[0].waitForCommand("policy set payment color=green", 0)
+	sites[0].waitForCommand("policy set payment labels.after-downgrade=x", 0)
 }

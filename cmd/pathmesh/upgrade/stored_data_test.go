@@ -24,9 +24,17 @@ import (
 // site-6 has drained its uplink isp, and one edit with an unknown outcome is pending. Never regenerate these files.
 const (
 	storedVersion = 269
-	storedDigest  = "5e940a8a3076815101bbf3e3b9904279c1ca01d34b7bf42775e67d29ad57fc0b"
 	pendingEditID = "rpqngdz6lbrhd2ks"
 )
+
+var firstRelease = storedRelease{"first-release", storedVersion, "5e940a8a3076815101bbf3e3b9904279c1ca01d34b7bf42775e67d29ad57fc0b"}
+
+// storedRelease is a directory of testdata, and the version that its sites hold.
+type storedRelease struct {
+	name    string
+	version uint64
+	digest  string
+}
 
 func requireValue[T any](value T, err error) func(testing.TB) T {
 	return func(tb testing.TB) T {
@@ -50,31 +58,33 @@ func createShortDirectory(t *testing.T) string {
 	return directory
 }
 
-func copyStoredData(t *testing.T) string {
+func (r storedRelease) copyFiles(t *testing.T) string {
 	directory := createShortDirectory(t)
-	checkNoError(t, os.CopyFS(directory, os.DirFS("testdata/first-release")))
+	checkNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", r.name))))
 	return directory
 }
 
-func checkStoredVersion(t *testing.T, node *gatewaytest.Node, expectedState replication.State) {
+func (r storedRelease) checkVersion(t *testing.T, node *gatewaytest.Node, expectedState replication.State) {
 	t.Helper()
 	active, state := node.Config(), node.ConfigPlane().State()
-	if active.Version != storedVersion || active.Digest().String() != storedDigest || state != expectedState {
+	if active.Version != r.version || active.Digest().String() != r.digest || state != expectedState {
 		t.Fatalf("%s is %v on version %d with digest %v, expected %v on version %d with digest %s",
-			node.Site.Name, state, active.Version, active.Digest(), expectedState, storedVersion, storedDigest)
+			node.Site.Name, state, active.Version, active.Digest(), expectedState, r.version, r.digest)
 	}
 }
 
-func TestLogsOfFirstReleaseOpenWholeAndCountAsReboot(t *testing.T) {
-	t.Parallel()
-	directory := copyStoredData(t)
+func startStoredMesh(t *testing.T, directory string) *gatewaytest.Mesh {
 	genesis := requireValue(config.ReadGenesisFile(filepath.Join(directory, "genesis.bin")))(t)
-	network := gatewaytest.NewMesh(t, genesis, func(options *gateway.Options) {
+	return gatewaytest.NewMesh(t, genesis, func(options *gateway.Options) {
 		siteDirectory := filepath.Join(directory, genesis.Site(options.Site).Name)
-		disk := requireValue(store.OpenDisk(filepath.Join(siteDirectory, "data"), filepath.Join(siteDirectory, "run")))(t)
+		disk := requireValue(store.OpenDisk(filepath.Join(siteDirectory, "data"), filepath.Join(siteDirectory, "run"), siteDirectory+".version"))(t)
 		t.Cleanup(disk.Close)
 		options.Key, options.Storage = requireValue(config.ReadKeyFile(filepath.Join(siteDirectory, "site.key")))(t), disk
 	})
+}
+
+// checkReboot expects that each site routes alone, and is confirmed once the replicas meet.
+func (r storedRelease) checkReboot(t *testing.T, network *gatewaytest.Mesh) {
 	for range 2 { // the second start reads the migrated files
 		for _, node := range network.Nodes {
 			node.IsUplinkFailed[0], node.IsUplinkFailed[1] = true, true
@@ -82,14 +92,21 @@ func TestLogsOfFirstReleaseOpenWholeAndCountAsReboot(t *testing.T) {
 		}
 		network.RunFor(2 * time.Second)
 		for _, node := range network.Nodes {
-			checkStoredVersion(t, node, replication.StateProvisional)
+			r.checkVersion(t, node, replication.StateProvisional)
 			clear(node.IsUplinkFailed[:])
 		}
 	}
 	network.RunFor(10 * time.Second)
 	for _, node := range network.Nodes {
-		checkStoredVersion(t, node, replication.StateConfirmed)
+		r.checkVersion(t, node, replication.StateConfirmed)
 	}
+}
+
+func TestLogsOfFirstReleaseOpenWholeAndCountAsReboot(t *testing.T) {
+	t.Parallel()
+	directory := firstRelease.copyFiles(t)
+	network := startStoredMesh(t, directory)
+	firstRelease.checkReboot(t, network)
 
 	plane := network.Nodes[5].ConfigPlane()
 	encoded := requireValue(os.ReadFile(filepath.Join(directory, "state/pathmesh", pendingEditID+".edit")))(t)
@@ -113,7 +130,7 @@ func runCommand(ctx context.Context, arguments ...string) (output string, exitCo
 }
 
 func TestDrainAndPendingEditOfFirstReleaseStayInEffect(t *testing.T) {
-	directory := copyStoredData(t)
+	directory := firstRelease.copyFiles(t)
 	t.Setenv("XDG_STATE_HOME", filepath.Join(directory, "state"))
 	branch := daemontest.NewMesh(t, config.ReplicaCount)[0]
 	branch.Settings.KeyFile, branch.Settings.GenesisFile = filepath.Join(directory, "site-6/site.key"), filepath.Join(directory, "genesis.bin")

@@ -58,6 +58,15 @@ func NewInventory(siteCount int) config.InventorySpec {
 	return inventory
 }
 
+// NewRolloutInventory is NewInventory in which the sites after the first installedCount are planned.
+func NewRolloutInventory(installedCount, siteCount int) config.InventorySpec {
+	inventory := NewInventory(siteCount)
+	for index := installedCount; index < siteCount; index++ {
+		inventory.Sites[index].PublicKey = config.PublicKey{}
+	}
+	return inventory
+}
+
 // New returns version 1 of a mesh with NewInventory(siteCount) and policies.
 func New(tb testing.TB, siteCount int, policies ...policy.Spec) *config.Config {
 	tb.Helper()
@@ -117,4 +126,16 @@ func Apply(tb testing.TB, base *config.Config, operations ...config.Operation) *
 		tb.Fatalf("apply edit to version %d: %v", base.Version, err)
 	}
 	return next
+}
+
+// WithFeatureLevel returns base, which must use no feature above level, as an earlier release would have created it.
+func WithFeatureLevel(tb testing.TB, base *config.Config, level config.FeatureLevel) *config.Config {
+	tb.Helper()
+	snapshot := base.EncodeSnapshot()
+	snapshot[len("PMCF")] = byte(level)
+	lowered, err := config.DecodeSnapshot(snapshot)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return lowered
 }

@@ -53,11 +53,10 @@ func (e Entry) listPolicyUndo() []config.Operation {
 	var operations []config.Operation
 	for _, operation := range e.Undo.Operations {
 		if operation.Kind == config.KindPolicy && !operation.IsNoOp() {
-			operation.Preconditions, operation.PreviousOrder = nil, nil
 			operations = append(operations, operation)
 		}
 	}
-	return operations
+	return config.OmitPreconditions(operations)
 }
 
 // History gives access to one version and to the edits that led to it.
@@ -78,6 +77,8 @@ type Plan struct {
 	RetainedPolicies []string
 	// Omissions describe what a rollback or a revert leaves as it is.
 	Omissions []string
+
+	isUndo bool // of a rollback or a revert
 }
 
 // iterateEntries iterates over the edits that led from version to the current one, newest first. An error is its last element.

@@ -1,6 +1,8 @@
 package editplan
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,7 +96,23 @@ func (p Plan) addRevert(revert config.Revert) (Plan, error) {
 		listed := p.Omissions[:min(len(p.Omissions), maxReportedConflicts)]
 		return Plan{}, fmt.Errorf("%w: the %s would restore nothing:\n  %s", config.ErrConflict, p.Source, strings.Join(listed, "\n  "))
 	}
+	p.isUndo = true
 	return p, nil
+}
+
+// EncodePayload returns the payload of draft, which has the operations of p. If a rollback or a revert is too large with the
+// value of every field that it overwrites, draft is changed to depend on the version of current instead, which is stricter.
+func (p Plan) EncodePayload(current *config.Config, draft *config.Edit) ([]byte, error) {
+	payload, err := current.EncodePayload(*draft)
+	if !p.isUndo || !errors.Is(err, config.ErrEditTooLarge) {
+		return payload, err
+	}
+	draft.Operations, draft.IfVersion = config.OmitPreconditions(p.Operations), cmp.Or(draft.IfVersion, current.Version)
+	payload, err = current.EncodePayload(*draft)
+	if errors.Is(err, config.ErrEditTooLarge) {
+		err = fmt.Errorf("%w; roll back in steps, first to a later version that 'pathmesh policy history' lists", err)
+	}
+	return payload, err
 }
 
 // changesInventory reports whether e changed an entry that a rollback covers, other than a policy.

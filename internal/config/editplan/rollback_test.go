@@ -181,3 +181,25 @@ func TestUndoRecordsInTheFirstFormat(t *testing.T) {
 		)
 	}
 }
+
+func TestOversizedUndoDependsOnTheVersionOrSuggestsSteps(t *testing.T) {
+	current := configtest.New(t, 6)
+	encodeRemovals := func(count int) (*config.Edit, error) {
+		removal := config.Operation{Action: config.ActionRemove, Preconditions: []fields.Field{{Path: "region", Value: strings.Repeat("x", 500)}}}
+		plan, _ := Plan{}.addRevert(config.Revert{Operations: slices.Repeat([]config.Operation{removal}, count)})
+		payload, err := plan.EncodePayload(current, &config.Edit{ID: "undo", Operations: plan.Operations})
+		if err != nil {
+			return nil, err
+		}
+		return config.SignPayload(configtest.OperatorKey(), payload)
+	}
+	for count, expectedVersion := range map[int]uint64{1000: 0, 3000: current.Version} {
+		edit, err := encodeRemovals(count)
+		if err != nil || edit.IfVersion != expectedVersion || (edit.Operations[0].Preconditions == nil) != (expectedVersion != 0) {
+			t.Errorf("%d removals: error %v, expected if_version %d, or else preconditions", count, err, expectedVersion)
+		}
+	}
+	if _, err := encodeRemovals(5000); err == nil || !strings.Contains(err.Error(), "roll back in steps") {
+		t.Errorf("error %v, expected one that suggests steps", err)
+	}
+}

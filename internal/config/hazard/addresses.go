@@ -30,7 +30,7 @@ func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Dest
 			continue
 		}
 		enclosing, owner, isEnclosed := d.next.LookupRoute(netip.PrefixFrom(prefix.Addr(), prefix.Bits()-1).Masked())
-		if isEnclosed && owner != destination && !d.isSummaryRoute(enclosing, owner) && !d.isServedBy(destination, owner) {
+		if isEnclosed && owner != destination && !d.isSummaryRoute(enclosing, owner) && !isServedBy(d.next, destination, owner) {
 			d.report(config.HazardAddressTakeover, "%v of %s would take addresses from %v of %s",
 				prefix, d.next.DescribeDestination(destination), enclosing, d.next.DescribeDestination(owner))
 		}
@@ -43,8 +43,8 @@ func hasRoute(version *config.Config, prefix netip.Prefix) bool {
 }
 
 // isServedBy reports whether destination is a service of the site owner, which then still receives the service's addresses.
-func (d *detector) isServedBy(destination, owner mesh.Destination) bool {
-	service := d.next.Service(destination.Service)
+func isServedBy(version *config.Config, destination, owner mesh.Destination) bool {
+	service := version.Service(destination.Service)
 	return service != nil && slices.Contains(service.Sites, owner.Site)
 }
 
@@ -71,6 +71,21 @@ func (d *detector) isSummaryRoute(prefix netip.Prefix, owner mesh.Destination) b
 		}
 	}
 	return false
+}
+
+// detectRemovedPrefixes reports each prefix that disappears, unless its addresses keep their destination or get routes of their own.
+func (d *detector) detectRemovedPrefixes() {
+	for prefix, owner := range d.previous.RoutesAbsentFrom(d.next) {
+		enclosing, nextOwner, _ := d.next.LookupRoute(prefix)
+		switch ownerName := d.previous.DescribeDestination(owner); {
+		case d.next.IsSubdivided(prefix):
+		case !config.CoversPrefix(enclosing, prefix):
+			d.report(config.HazardRemovedPrefixes, "%v of %s would be removed, and its packets discarded", prefix, ownerName)
+		case nextOwner != owner && !isServedBy(d.previous, owner, nextOwner):
+			d.report(config.HazardRemovedPrefixes, "%v of %s would be removed, and its packets sent to %v of %s",
+				prefix, ownerName, enclosing, d.next.DescribeDestination(nextOwner))
+		}
+	}
 }
 
 // detectCoveredEndpoints reports each prefix that newly contains the endpoint of a tunnel.

@@ -32,8 +32,8 @@ func (d *detector) detectBypassedDenials() {
 	}
 }
 
-// detectBlanketDenials reports the sites at which a policy newly denies every flow that no earlier one allows.
-func (d *detector) detectBlanketDenials() {
+// detectTotalDenials reports the sites at which a policy newly denies every flow that no earlier one allows.
+func (d *detector) detectTotalDenials() {
 	for _, entry := range d.next.Policies.All() {
 		if !entry.DeniesEverything() {
 			continue

@@ -1,6 +1,7 @@
 package hazard
 
 import (
+	"fmt"
 	"iter"
 	"net/netip"
 	"slices"
@@ -120,23 +121,13 @@ func (d *detector) detectUnreachableEndpoints() {
 	}
 }
 
-// detectReplacedReplicaEndpoints reports an edit that takes an endpoint from a majority of the replicas at once.
-// Nothing in the inventory shows whether the new ones are right, and a mistake in fewer replicas leaves a quorum to undo it.
-func (d *detector) detectReplacedReplicaEndpoints() {
-	var replicas []mesh.SiteID
-	for _, id := range d.previous.Replicas() {
-		for _, uplink := range iterateEndpoints(slices.Values([]*config.Site{d.previous.Site(id)})) {
-			if countEndpoint(d.next.Site(id), uplink) == 0 {
-				replicas = append(replicas, id)
-				break
-			}
-		}
+// checkReplicasRemain refuses an edit that changes how a majority of the replicas is reached. No flag allows that:
+// nothing in the inventory shows whether the new values are right, and only the other replicas can commit a correction.
+func checkReplicasRemain(previous, next *config.Config) error {
+	const maxCount = wire.ReplicaCount - wire.ReplicaQuorum
+	if replicas := previous.ListReaddressedReplicas(next); len(replicas) > maxCount {
+		return fmt.Errorf("the edit changes the uplinks or keys of the replicas %s at once, expected at most %d; change one replica at a time",
+			formatNames(previous.ListSiteNames(replicas)), maxCount)
 	}
-	if len(replicas) >= wire.ReplicaQuorum {
-		d.report(
-			config.HazardReplicaEndpoints,
-			"replicas %s would lose an endpoint at once; change one replica at a time",
-			d.formatSites(replicas),
-		)
-	}
+	return nil
 }

@@ -6,6 +6,7 @@
 package hazard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -56,14 +57,14 @@ func Detect(previous, next *config.Config) []Finding {
 			}
 		}
 		d.detectAddressTakeovers()
+		d.detectRemovedPrefixes()
 		d.detectCoveredEndpoints()
 		d.detectSharedEndpoints()
 		d.detectUnreachableEndpoints()
-		d.detectReplacedReplicaEndpoints()
 		d.detectRemovedSites()
 	}
 	d.detectStrandedSites()
-	d.detectBlanketDenials()
+	d.detectTotalDenials()
 	d.detectShadowedPolicies()
 	d.detectBypassedDenials()
 	d.detectUnknownScopes()
@@ -109,7 +110,7 @@ func Review(previous, next *config.Config, edit *config.Edit) ([]Finding, error)
 	if !NeedsReview(edit) {
 		return nil, nil
 	}
-	if err := previous.CheckOperatorRemains(edit, next); err != nil {
+	if err := cmp.Or(previous.CheckOperatorRemains(edit, next), checkReplicasRemain(previous, next)); err != nil {
 		return nil, err
 	}
 	findings := Detect(previous, next)

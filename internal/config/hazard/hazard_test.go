@@ -28,6 +28,7 @@ func formatSiteEdits(lastID int, changes string) string {
 
 func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 	const mplsOnly, internetOnly = "update site site-6 !uplinks.isp !uplinks.lte;", "update site site-7 !uplinks.mpls"
+	const noPrefix = "update site site-8 !prefixes"
 	for name, testCase := range map[string]struct {
 		setup, edit string
 		expected    string // a pattern for the only finding; empty for none
@@ -63,8 +64,18 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"site on a network of its own": {
 			"create carrier dark network=dark transport=private",
 			strings.Replace(newSite, "isp", "dark", 1), "depot would have no path to any replica"},
-		"revoked site": {"", "delete site site-8", ""},
-		"removed site": {"", "remove site site-8", "site-8 would be removed"},
+		"revoked site": {noPrefix, "delete site site-8", ""},
+		"removed site": {noPrefix, "remove site site-8", "site-8 would be removed"},
+
+		"mistyped prefix":          {"", "update site site-6 prefixes=10.9.6.0/24", `removed-prefixes: 10.0.6.0/24 of site "site-6" .* discarded`},
+		"narrowed prefix":          {"", "update site site-6 prefixes=10.0.6.0/25", "removed-prefixes: 10.0.6.0/24"},
+		"widened prefix":           {"", "update site site-8 prefixes=10.0.8.0/23", ""},
+		"revoked site's prefix":    {"", "delete site site-8", "removed-prefixes: 10.0.8.0/24"},
+		"deleted service's prefix": {"", "delete service service-1", `removed-prefixes: 172.16.0.0/24 of service "service-1"`},
+		"prefix within a summary":  {"update site site-1 prefixes=10.0.0.0/8", noPrefix, `sent to 10.0.0.0/8 of site "site-1"`},
+		"prefix within a default route": {
+			"update site site-8 prefixes=10.0.8.0/24,0.0.0.0/0", "update site site-8 prefixes=0.0.0.0/0", "10.0.8.0/24 .* discarded"},
+		"service within its site's prefix": {"update service service-1 prefixes=10.0.1.9/32", "delete service service-1", ""},
 
 		"canary without a path": {
 			internetOnly, "create policy video transports=private sites=site-7", "policy video, site-7 would lose every path to site-1, "},
@@ -94,7 +105,7 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"denial behind a DSCP policy": {"", "create policy guests action=deny match.src_prefixes=10.0.6.128/25", ""},
 		"misspelled site":             {"", "update policy voice sites=site-60", `unknown-scope: policy "voice" lists site "site-60"`},
 		"misspelled region":           {"", "update policy voice regions=regoin-1", `unknown-scope: .* region "regoin-1"`},
-		"revoked site of a scope":     {"update policy voice sites=SITE-8", "delete site site-8", ""},
+		"revoked site of a scope":     {"update policy voice sites=SITE-8;" + noPrefix, "delete site site-8", ""},
 		"policy behind its canary":    {"create policy canary match.dst_ports=443 sites=site-6", "create policy web match.dst_ports=443", ""},
 		"canary behind its policy": {
 			"create policy web match.dst_ports=443", "create policy canary match.dst_ports=443 sites=site-6", `shadowed-policies: policy "canary"`},
@@ -103,21 +114,22 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 			`shadowed-policies: policy "canary"`},
 
 		"half of another site's prefix": {
-			"", "update site site-7 prefixes=10.0.6.128/25", `address-takeover: 10.0.6.128/25 of site "site-7" .* 10.0.6.0/24 of site "site-6"`},
-		"part of a service's prefix":       {"", newSite + " prefixes=172.16.0.1/32", `of site "depot" .* of service "service-1"`},
-		"service in another site's prefix": {"", "update service service-1 prefixes=10.0.6.9/32", `of service "service-1" .* of site "site-6"`},
-		"service in its own site's prefix": {"", "update service service-1 prefixes=10.0.1.9/32", ""},
+			"", "update site site-7 prefixes=10.0.7.0/24,10.0.6.128/25", `address-takeover: 10.0.6.128/25 of site "site-7" .* 10.0.6.0/24 of site "site-6"`},
+		"part of a service's prefix": {"", newSite + " prefixes=172.16.0.1/32", `of site "depot" .* of service "service-1"`},
+		"service in another site's prefix": {
+			"", "update service service-1 prefixes=172.16.0.0/24,10.0.6.9/32", `of service "service-1" .* of site "site-6"`},
+		"service in its own site's prefix": {"", "update service service-1 prefixes=172.16.0.0/24,10.0.1.9/32", ""},
 		"second part of a hub's LAN": {
-			"update site site-6 prefixes=10.0.1.0/26", "update site site-7 prefixes=10.0.1.64/26", `10.0.1.0/24 of site "site-1"`},
+			"update site site-6 prefixes=10.0.1.0/26", "update site site-7 prefixes=10.0.7.0/24,10.0.1.64/26", `10.0.1.0/24 of site "site-1"`},
 		"nested in one edit": {
-			"", "update site site-6 prefixes=fd00::/48; update site site-7 prefixes=fd00::/64", `fd00::/64 of site "site-7"`,
+			"", "update site site-6 prefixes=10.0.6.0/24,fd00::/48; update site site-7 prefixes=10.0.7.0/24,fd00::/64", `fd00::/64 of site "site-7"`,
 		},
-		"moved prefix":         {"", "update site site-6 !prefixes; update site site-7 prefixes=10.0.6.0/25,10.0.6.128/25", ""},
+		"moved prefix":         {"", "update site site-6 !prefixes; update site site-7 prefixes=10.0.7.0/24,10.0.6.0/25,10.0.6.128/25", ""},
 		"summary route":        {"", "update site site-1 prefixes=10.0.0.0/8", ""},
 		"within summary route": {"update site site-1 prefixes=10.0.0.0/8", newSite + " prefixes=10.9.0.0/24", ""},
 
 		"default route": {
-			"", "update site site-1 prefixes=0.0.0.0/0", `covered-endpoints: 0.0.0.0/0 of site "site-1" .* of site-1, site-2`,
+			"", "update site site-1 prefixes=10.0.1.0/24,0.0.0.0/0", `covered-endpoints: 0.0.0.0/0 of site "site-1" .* of site-1, site-2`,
 		},
 		"endpoint in a prefix": {
 			"", "update site site-7 uplinks.isp.endpoint=10.0.6.1:1", `10.0.6.0/24 of site "site-6" .* endpoints of site-7$`,
@@ -131,9 +143,6 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"same address in other networks": {"", "update site site-7 uplinks.mpls.endpoint=127.2.0.6:7470", ""},
 		"other address family": {
 			"", "update site site-7 uplinks.isp.endpoint=[2001:db8::1]:1", "unreachable-endpoints: .* site-7/isp is an IPv6",
-		},
-		"endpoints of three replicas": {
-			"", formatSiteEdits(3, "uplinks.isp.endpoint=127.9.0.#:1"), "replica-endpoints: replicas site-1, site-2, site-3 ",
 		},
 		"endpoints of two replicas": {"", formatSiteEdits(2, "uplinks.isp.endpoint=127.9.0.#:1"), ""},
 
@@ -187,22 +196,31 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 	}
 }
 
+func TestNoFlagAllowsReaddressingThreeReplicas(t *testing.T) {
+	previous, text := configtest.New(t, 8), formatSiteEdits(3, "uplinks.isp.endpoint=127.9.0.#:1")
+	edit := &config.Edit{Operations: configtest.ParseOperations(t, text), Allow: []config.Hazard{config.HazardAll}}
+	_, err := hazard.Review(previous, configtest.ApplyText(t, previous, text), edit)
+	if expected := "replicas site-1, site-2, site-3 at once"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
 func TestEditThatBlocksAnAutomaticRevertIsReported(t *testing.T) {
 	operations := configtest.ParseOperations(t, "update site site-6 prefixes=10.9.0.0/24")
 	previous, err := configtest.New(t, 8).ApplyUnverified(&config.Edit{ConfirmWithin: units.Duration(time.Minute), Operations: operations})
 	if err != nil {
 		t.Fatal(err)
 	}
-	findings := hazard.Detect(previous, configtest.ApplyText(t, previous, "update site site-7 prefixes=10.0.6.0/24"))
+	findings := hazard.Detect(previous, configtest.ApplyText(t, previous, "update site site-7 prefixes=10.0.7.0/24,10.0.6.0/24"))
 	if len(findings) != 1 || findings[0].Hazard != config.HazardBlockedRevert {
 		t.Errorf("findings are %v, expected %s", findings, config.HazardBlockedRevert)
 	}
 }
 
 func TestSigningKeyGoesOnlyWithProofOfAnother(t *testing.T) {
-	signer, successor, stranger := configtest.OperatorKey().Public(), configtest.SiteKey(1000), configtest.SiteKey(1001)
+	signer, successor, unrelatedKey := configtest.OperatorKey().Public(), configtest.SiteKey(1000), configtest.SiteKey(1001)
 	replacement := "update operator admin public_key=" + successor.Public().String()
-	forged := config.ProvePossession(stranger, signer)
+	forged := config.ProvePossession(unrelatedKey, signer)
 	forged.PublicKey = successor.Public()
 	for name, testCase := range map[string]struct {
 		operations    string
@@ -213,9 +231,9 @@ func TestSigningKeyGoesOnlyWithProofOfAnother(t *testing.T) {
 		"handover without proof": {
 			"delete operator admin; create operator bob public_key=" + successor.Public().String(), nil, "known to work",
 		},
-		"proof of another key":     {replacement, config.ProvePossession(stranger, signer), "belongs to no operator"},
+		"proof of another key":     {replacement, config.ProvePossession(unrelatedKey, signer), "belongs to no operator"},
 		"proof by another key":     {replacement, forged, "does not prove"},
-		"proof for another signer": {replacement, config.ProvePossession(successor, stranger.Public()), "does not prove"},
+		"proof for another signer": {replacement, config.ProvePossession(successor, unrelatedKey.Public()), "does not prove"},
 		"replacement with proof":   {replacement, config.ProvePossession(successor, signer), "<nil>"},
 		"addition":                 {"create operator bob public_key=" + successor.Public().String(), nil, "<nil>"},
 	} {

@@ -61,7 +61,7 @@ func (d *detector) listPolicyTransitions() (transitions []transition, policyName
 			beforeVersion = d.next
 		}
 		change := transition{before: view{beforeVersion, getConstraint(before)}, after: view{d.next, getConstraint(after)}}
-		// detectStrandedSites compares the unconstrained paths, and detectBlanketDenials judges denials.
+		// detectStrandedSites compares the unconstrained paths, and detectTotalDenials judges denials.
 		if change.before == change.after || change.after.constraint == unconstrained && change.before.constraint == unconstrained ||
 			before.Denies || after.Denies {
 			return
@@ -257,7 +257,7 @@ func (s *strandingDetector) checkAddedSites() {
 // detectRemovedSites reports the sites that a rollback or a revert takes out. Revoking a site names it, and is no hazard.
 func (d *detector) detectRemovedSites() {
 	var names []string
-	for site := range d.previous.Sites() {
+	for site := range d.previous.InstalledSites() {
 		if d.next.Site(site.ID) == nil && !d.next.IsRevoked(site.PublicKey) {
 			names = append(names, site.Name)
 		}

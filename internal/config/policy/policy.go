@@ -33,6 +33,7 @@ type Policy struct {
 	SLA         SLA
 	Transports  TransportSet // permitted on every uplink of a path
 	DefaultPath []Transport  // every permitted transport: those of default_path first, in its order
+	Prefer      []Transport
 	AllowRelay  bool
 	AllowShed   bool
 	Redundancy  Redundancy
@@ -96,4 +97,14 @@ func (s SLA) IsMetBy(metrics *Metrics) bool {
 	return metrics.LatencyMs*millisecond <= float64(s.Latency) &&
 		metrics.JitterMs*millisecond <= float64(s.Jitter) &&
 		metrics.LossPercent <= s.LossPercent
+}
+
+// GetPreference returns the position in Prefer of the least preferred of transports. One that Prefer omits comes last.
+func (p *Policy) GetPreference(transports TransportSet) int {
+	for index, transport := range p.Prefer {
+		if transports &^= NewTransportSet(transport); transports == 0 {
+			return index
+		}
+	}
+	return len(p.Prefer)
 }

@@ -14,7 +14,7 @@ type Redundancy uint8
 const (
 	// RedundancyNone keeps each flow on one path.
 	RedundancyNone Redundancy = iota
-	// RedundancyAuto sends copies on an unmetered second path, and on a metered one only while the first is in doubt.
+	// RedundancyAuto sends copies on an unmetered second path, and on a metered one only while the first is at risk.
 	RedundancyAuto
 	// RedundancyAlways sends copies on any second path that the policy permits.
 	RedundancyAlways

@@ -19,6 +19,7 @@ type Spec struct {
 	Cost        string            `json:"cost,omitempty"`
 	Transports  []Transport       `json:"transports,omitempty"`
 	DefaultPath []Transport       `json:"default_path,omitempty"`
+	Prefer      []Transport       `json:"prefer,omitempty" level:"4"`
 	AllowRelay  *bool             `json:"allow_relay,omitempty"`
 	AllowShed   *bool             `json:"allow_shed,omitempty"`
 	Redundancy  *Redundancy       `json:"redundancy,omitempty" level:"3"`

@@ -67,12 +67,20 @@ func foldRune(r rune) rune {
 // ValidatePrefixes checks that each prefix is in canonical form. An error is a *yamlfile.FieldError under path.
 func ValidatePrefixes(path string, prefixes []netip.Prefix) error {
 	for index, prefix := range prefixes {
-		switch {
-		case !prefix.IsValid() || prefix.Addr().Is4In6():
-			return yamlfile.Errorf(yamlfile.IndexPath(path, index), "invalid prefix, expected a form such as 10.1.0.0/16 or 2001:db8::/48")
-		case prefix != prefix.Masked():
-			return yamlfile.Errorf(yamlfile.IndexPath(path, index), "prefix %v has host bits set, expected %v", prefix, prefix.Masked())
+		if err := ValidatePrefix(prefix); err != nil {
+			return yamlfile.PrefixPath(yamlfile.IndexPath(path, index), err)
 		}
+	}
+	return nil
+}
+
+// ValidatePrefix checks that prefix is valid and has no host bits set.
+func ValidatePrefix(prefix netip.Prefix) error {
+	switch {
+	case !prefix.IsValid() || prefix.Addr().Is4In6():
+		return errors.New("invalid prefix, expected a form such as 10.1.0.0/16 or 2001:db8::/48")
+	case prefix != prefix.Masked():
+		return fmt.Errorf("prefix %v has host bits set, expected %v", prefix, prefix.Masked())
 	}
 	return nil
 }
@@ -93,6 +101,7 @@ func (s *Spec) validate() error {
 		yamlfile.PrefixPath("sla", s.SLA.validate()),
 		validateTransports("transports", s.Transports),
 		validateTransports("default_path", s.DefaultPath),
+		validateTransports("prefer", s.Prefer),
 		validateLabels(s.Labels),
 	)
 }

@@ -23,14 +23,14 @@ var fieldsByTitle = map[string]string{
 	"site": fieldSite, "name": fieldSite, "sitename": fieldSite, "region": "region", "relay": "relay",
 	"publickey": "public_key", "prefix": "prefixes", "prefixes": "prefixes",
 	"uplink": fieldUplink, "uplinkname": fieldUplink, "carrier": "carrier", "capacity": "capacity",
-	"metered": "metered", "nat": "nat", "endpoint": "endpoint",
+	"downloadcapacity": "download_capacity", "metered": "metered", "nat": "nat", "endpoint": "endpoint",
 	"note": fieldIgnored, "notes": fieldIgnored, "comment": fieldIgnored, "comments": fieldIgnored,
 	"remarks": fieldIgnored, "description": fieldIgnored,
 }
 
 var (
-	uplinkFields   = []string{fieldUplink, "carrier", "capacity", "metered", "nat", "endpoint"}
-	requiredFields = []string{fieldSite, "region", "public_key", "carrier", "capacity"}
+	uplinkFields   = []string{fieldUplink, "carrier", "capacity", "download_capacity", "metered", "nat", "endpoint"}
+	requiredFields = []string{fieldSite, "region", "carrier", "capacity"}
 
 	titleSeparators = strings.NewReplacer(" ", "", "\u00a0", "", "\n", "", "_", "", "-", "", ".", "")
 	// titlePattern matches "region", "carrier2", "uplink2carrier" and "capacity(Mbit)".
@@ -64,7 +64,7 @@ func parseColumn(title string) column {
 	if number != "" {
 		parsed.uplinkIndex = int(number[0] - '1')
 	}
-	if ((hasUplinkPrefix || number != "") && !parsed.isUplinkField()) || (parsed.unit != "" && parsed.field != "capacity") {
+	if ((hasUplinkPrefix || number != "") && !parsed.isUplinkField()) || (parsed.unit != "" && !strings.HasSuffix(parsed.field, "capacity")) {
 		parsed.field = ""
 	}
 	return parsed

@@ -15,6 +15,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 )
 
@@ -44,7 +45,7 @@ func (s *Site) LocateError(fileName string, err error) error {
 
 // Load reads the file at path and parses it as Parse does.
 func Load(path string) ([]Site, error) {
-	data, err := yamlfile.ReadFile(path, yamlfile.MaxFileSize)
+	data, err := limitedfile.Read(path, yamlfile.MaxFileSize)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -50,7 +51,7 @@ func (s kernelState) listRemotePrefixes() (prefixes []netip.Prefix) {
 			prefixes = append(prefixes, route.Prefix)
 		}
 	}
-	return sortPrefixes(prefixes)
+	return config.SortPrefixes(prefixes)
 }
 
 // applyState changes the kernel from installed to expected. It continues after a failure and returns the first error.

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -15,6 +17,8 @@ type Delivery struct {
 	isRoutable map[netip.Prefix]bool
 	// isForwarded holds those that have a route through an interface other than loopback.
 	isForwarded map[netip.Prefix]bool
+	// diverted is a part of a LAN's subnet that a carrier's route takes, or invalid.
+	diverted netip.Prefix
 	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
 	ForwardingInterfaces map[rtnl.Family][]string
 	// UplinksWithoutIPv6Router lists the interfaces of IPv6 uplinks that have no route through a router.
@@ -38,13 +42,18 @@ func (d *Delivery) CheckPrefix(prefix netip.Prefix, faults ForwardingFaults) err
 	return nil
 }
 
-// CheckSitePrefixes returns an error if the site has prefixes and none is routable. One alone may be a reserve or a summary.
+// CheckSitePrefixes returns an error if a carrier diverts the LAN's packets, or if the site has prefixes and none is routable.
+// One alone may be a reserve or a summary.
 func (d *Delivery) CheckSitePrefixes() error {
+	if d.diverted.IsValid() {
+		return fmt.Errorf("a route through an uplink takes %v from the LAN, so its packets are discarded; filter that route", d.diverted)
+	}
 	prefixes := d.inventory.Site
 	if len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return d.isRoutable[prefix] }) {
 		return nil
 	}
-	return fmt.Errorf("no working route to the site's prefix %v; the LAN is down, or needs a route for that prefix", prefixes[0])
+	return fmt.Errorf("no working route to the site's prefix %v; the LAN is down, or needs a route for that prefix; "+
+		"one through an uplink needs forwarder.cleartext_routes", prefixes[0])
 }
 
 func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
@@ -62,13 +71,22 @@ func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 	for _, route := range h.bestRoutes {
 		// Neither a subnet of the underlay nor a LAN within a default route shows that the shorter prefix is reachable.
 		prefix := own.findCovering(route.Prefix)
-		if !isDefaultRoute(prefix) && (!h.usesUplink(route) || route.NextHops[0].Gateway.IsValid()) {
+		switch {
+		case config.IsDefaultRoute(prefix):
+		case h.exposesPrefix(route, route.Prefix):
+			// The lowest prefix makes the message stable.
+			if h.isWithinLAN(route.Prefix) && (!delivery.diverted.IsValid() || route.Prefix.Compare(delivery.diverted) < 0) {
+				delivery.diverted = route.Prefix
+			}
+		default:
 			delivery.addRoute(h, prefix, route)
 		}
 	}
 	for _, link := range h.links {
 		for _, address := range link.Addresses {
-			if prefix := own.findCovering(newHostPrefix(address.Addr())); !isDefaultRoute(prefix) && link.IsUp {
+			hostPrefix := newHostPrefix(address.Addr())
+			prefix := own.findCovering(hostPrefix)
+			if !config.IsDefaultRoute(prefix) && link.IsUp && (prefix == hostPrefix || h.permitsCleartext(link.Index, hostPrefix)) {
 				delivery.isRoutable[prefix] = true
 			}
 		}
@@ -79,6 +97,13 @@ func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 	}
 	delivery.UplinksWithoutIPv6Router = h.listUplinksWithoutIPv6Router()
 	return delivery
+}
+
+func (h *hostState) isWithinLAN(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(h.links, func(link uplink.Link) bool {
+		return !h.isUplink[link.Index] &&
+			slices.ContainsFunc(link.Addresses, func(address netip.Prefix) bool { return config.CoversPrefix(address.Masked(), prefix) })
+	})
 }
 
 func (d *Delivery) addRoute(host *hostState, prefix netip.Prefix, route rtnl.Route) {

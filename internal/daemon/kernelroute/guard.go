@@ -1,15 +1,18 @@
 // Package kernelroute makes the kernel send the mesh's prefixes to the TUN device, and never to an uplink.
 //
-// The rules and the routes that discard packets are called the guard. They need neither the device nor the
+// The rules, the routes and the filter that discard packets are called the guard. They need neither the device nor the
 // process, so they stay after a crash, and a file restores them at boot. Data flows one way:
 //
 //	inventory.go  the prefixes of a configuration, as one site sees them
 //	host.go       the host's interfaces and main routing table
 //	guard.go      both combined into a Guard, which is what the file stores
 //	layout.go     a Guard as kernel rules and routes
+//	filter.go     a Guard as the packet filter that backs them up against other programs' rules
 //	apply.go      changes the kernel to match, in an order that opens no gap
 //	kernel.go     does all that once, at boot
 //	installer.go  repeats it after every change of the configuration or the host
+//
+// foreign_rules.go and delivery.go report what keeps packets from passing.
 package kernelroute
 
 import (
@@ -18,14 +21,19 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
-const guardFileFormat = 1
+const (
+	guardFileFormat = 1
+	// maxGuardFileSize holds the prefixes of the largest snapshot, whose text is at most four times their encoding.
+	maxGuardFileSize = 4 * config.MaxSnapshotSize
+)
 
 // Guard is everything that determines the rules and the discarding routes.
 type Guard struct {
@@ -35,6 +43,8 @@ type Guard struct {
 	Shared   []netip.Prefix `json:"shared"`
 	Local    []LocalPrefix  `json:"local"`
 	Underlay Underlay       `json:"underlay"`
+	// LANInterfaces are those that have an address of the site and are no uplink.
+	LANInterfaces []string `json:"lan_interfaces,omitempty"`
 }
 
 // LocalPrefix is a part of the mesh's address space that the main table delivers.
@@ -42,6 +52,9 @@ type LocalPrefix struct {
 	Prefix netip.Prefix `json:"prefix"`
 	// MinRouteLength excludes the shorter routes that remain when the LAN is down, such as an uplink's default route.
 	MinRouteLength int `json:"min_route_length"`
+	// Interfaces are the only ones by which a part of a remote or removed prefix may leave: those of its routes.
+	// It is nil, which permits any but an uplink, for the site's own prefixes and in a file of the previous release.
+	Interfaces []string `json:"interfaces,omitzero"`
 }
 
 // Underlay identifies the host's own traffic on its uplinks.
@@ -54,35 +67,45 @@ type Underlay struct {
 // newGuard returns the Guard for inventory on host. endpoints are the underlay addresses of all sites.
 func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Guard {
 	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay()}
-	remote, own := newPrefixSet(inventory.Remote), newPrefixSet(inventory.listOwnPrefixes())
+	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
+	guard.LANInterfaces = host.listLANInterfaces(own)
 	for _, address := range slices.Concat(endpoints, host.listUplinkAddresses()) {
 		for prefix := range remote.iterateCovering(newHostPrefix(address)) {
-			if !isDefaultRoute(prefix) {
+			if !config.IsDefaultRoute(prefix) {
 				guard.Shared = append(guard.Shared, prefix)
 			}
 		}
 	}
-	guard.Shared = sortPrefixes(guard.Shared)
+	guard.Shared = config.SortPrefixes(guard.Shared)
 
 	for _, prefix := range inventory.listOwnPrefixes() {
-		if isDefaultRoute(prefix) {
+		if config.IsDefaultRoute(prefix) {
 			continue // The site is the mesh's exit to the Internet.
 		}
 		local := LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits()}
-		if route, ok := host.findCoveringRoute(prefix, own); ok && !isDefaultRoute(route.Prefix) {
+		if route, ok := host.findCoveringRoute(prefix, own); ok && !config.IsDefaultRoute(route.Prefix) {
 			local.MinRouteLength = route.Prefix.Bits()
 		}
 		guard.Local = append(guard.Local, local)
 	}
-	for _, prefix := range host.listOverrides(remote, own) {
-		guard.Local = append(guard.Local, LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits()})
+	overrides := host.listOverrides(remote, own)
+	for _, prefix := range overrides {
+		guard.Local = append(guard.Local, LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits(), Interfaces: host.listRouteInterfaces(prefix)})
+	}
+	// A removed prefix may still be the site's LAN, from which an operator must be able to reach the gateway.
+	for _, prefix := range inventory.Removed {
+		route, ok := host.findCoveringRoute(prefix, own)
+		if ok && !host.usesUplink(route) && !config.IsDefaultRoute(route.Prefix) && !slices.Contains(overrides, prefix) {
+			local := LocalPrefix{Prefix: prefix, MinRouteLength: route.Prefix.Bits(), Interfaces: host.listRouteInterfaces(route.Prefix)}
+			guard.Local = append(guard.Local, local)
+		}
 	}
 	return guard
 }
 
 // loadGuard returns nil if the file at path does not exist.
 func loadGuard(path string) (*Guard, error) {
-	data, err := os.ReadFile(path)
+	data, err := limitedfile.Read(path, maxGuardFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -103,7 +126,7 @@ func parseGuard(data []byte) (*Guard, error) {
 	if guard.Format != guardFileFormat {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
-	prefixes := slices.Concat(guard.Inventory.Remote, guard.Inventory.listOwnPrefixes(), guard.Shared, guard.Underlay.Subnets)
+	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.Underlay.Subnets)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

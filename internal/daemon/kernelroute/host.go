@@ -4,14 +4,25 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
+// hostOptions gives the host's interfaces their roles.
+type hostOptions struct {
+	deviceName        string
+	bindings          []uplink.Binding
+	cleartextPrefixes map[string][]netip.Prefix // see Options
+	// previous identifies the interfaces while none has the address of an uplink. It may be nil.
+	previous *Guard
+	// retainedUplinks names further uplinks, which bindings may lack because their configuration is outdated.
+	retainedUplinks []string
+}
+
 // hostState is one reading of the host's interfaces and main routing table.
 type hostState struct {
-	deviceName    string
-	bindings      []uplink.Binding
+	hostOptions
 	links         []uplink.Link
 	linkByIndex   map[int]uplink.Link
 	isUplink      map[int]bool // by interface index
@@ -19,11 +30,13 @@ type hostState struct {
 	device        uplink.Link  // the TUN device; zero if it does not exist
 	// bestRoutes holds the route with the lowest metric for each prefix. It omits routes to the device.
 	bestRoutes map[netip.Prefix]rtnl.Route
+	// backupNextHops holds the next hops of the other routes for those prefixes.
+	backupNextHops map[netip.Prefix][]rtnl.NextHop
 	// installedRoutes are the routes of the main table that have routeProtocol.
 	installedRoutes []rtnl.Route
 }
 
-func readHostState(conn *rtnl.Conn, deviceName string, bindings []uplink.Binding) (*hostState, error) {
+func readHostState(conn *rtnl.Conn, options hostOptions) (*hostState, error) {
 	links, err := uplink.ReadLinks()
 	if err != nil {
 		return nil, err
@@ -32,48 +45,73 @@ func readHostState(conn *rtnl.Conn, deviceName string, bindings []uplink.Binding
 	if err != nil {
 		return nil, err
 	}
-	return newHostState(links, routes, deviceName, bindings), nil
+	return newHostState(links, routes, options), nil
 }
 
-func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, deviceName string, bindings []uplink.Binding) *hostState {
+func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOptions) *hostState {
 	host := &hostState{
-		deviceName: deviceName, bindings: bindings, links: links, hasIPv6Router: make(map[int]bool),
+		hostOptions: options, links: links, hasIPv6Router: make(map[int]bool), backupNextHops: make(map[netip.Prefix][]rtnl.NextHop),
 		linkByIndex: make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(map[netip.Prefix]rtnl.Route),
 	}
 	for _, link := range links {
 		host.linkByIndex[link.Index] = link
-		if link.Name == deviceName {
+		if link.Name == options.deviceName {
 			host.device = link
 		}
 	}
-	// A port with no interface of its own can use any that has a default route.
-	hasUnboundPort := len(bindings) == 0
-	for _, binding := range bindings {
-		if link, ok := binding.SelectLink(links); ok && !link.IsLoopback {
-			host.isUplink[link.Index] = true
-		} else if binding.Interface == "" {
-			hasUnboundPort = true
-		}
-	}
+	isCandidate := host.resolveBindings()
 	for _, route := range mainRoutes {
-		host.addRoute(route, hasUnboundPort)
+		host.addRoute(route, isCandidate)
 	}
 	return host
 }
 
-func (h *hostState) addRoute(route rtnl.Route, hasUnboundPort bool) {
+// resolveBindings marks the interfaces of the bindings as uplinks. It returns, by index, those that a default route makes uplinks too.
+func (h *hostState) resolveBindings() (isCandidate map[int]bool) {
+	// A port with no interface of its own can use any that has a default route.
+	hasUnboundPort, isAddressMissing := len(h.bindings) == 0, false
+	for _, binding := range h.bindings {
+		switch link, ok := binding.SelectLink(h.links); {
+		case ok && !link.IsLoopback:
+			h.isUplink[link.Index] = true
+		case binding.Interface != "":
+		case !ok && binding.DependsOnLinks() && h.previous != nil:
+			isAddressMissing = true
+		default:
+			hasUnboundPort = true
+		}
+	}
+	isCandidate = make(map[int]bool)
+	for _, link := range h.links {
+		isCandidate[link.Index] = hasUnboundPort || isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
+		if isAddressMissing && slices.Contains(h.previous.Underlay.Interfaces, link.Name) || slices.Contains(h.retainedUplinks, link.Name) {
+			h.isUplink[link.Index] = true
+		}
+	}
+	return isCandidate
+}
+
+func (h *hostState) addRoute(route rtnl.Route, isUplinkCandidate map[int]bool) {
 	if route.Protocol == routeProtocol {
 		h.installedRoutes = append(h.installedRoutes, route)
+		return
+	}
+	// An interface that is newer than h.links may be an uplink. Its notification causes another pass.
+	if slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.linkByIndex[nextHop.LinkIndex].Index != nextHop.LinkIndex }) {
 		return
 	}
 	if route.Type == rtnl.RouteUnicast && (len(route.NextHops) == 0 || route.NextHops[0].LinkIndex == h.device.Index) {
 		return
 	}
+	backup := route
 	if best, exists := h.bestRoutes[route.Prefix]; !exists || route.Metric < best.Metric {
-		h.bestRoutes[route.Prefix] = route
+		h.bestRoutes[route.Prefix], backup = route, best
+	}
+	if len(backup.NextHops) > 0 {
+		h.backupNextHops[route.Prefix] = append(h.backupNextHops[route.Prefix], backup.NextHops...)
 	}
 	for _, nextHop := range route.NextHops {
-		if hasUnboundPort && isDefaultRoute(route.Prefix) {
+		if isUplinkCandidate[nextHop.LinkIndex] && config.IsDefaultRoute(route.Prefix) {
 			h.isUplink[nextHop.LinkIndex] = true
 		}
 		if nextHop.Gateway.Is6() {
@@ -86,12 +124,52 @@ func (h *hostState) usesUplink(route rtnl.Route) bool {
 	return slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.isUplink[nextHop.LinkIndex] })
 }
 
+// exposesPrefix reports whether route would send the decrypted packets for prefix to an uplink that the settings do not permit.
+// A route's protocol does not show that an operator wrote it: DHCP clients install a carrier's routes as "boot" or "static".
+func (h *hostState) exposesPrefix(route rtnl.Route, prefix netip.Prefix) bool {
+	return slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return !h.permitsCleartext(nextHop.LinkIndex, prefix) })
+}
+
+func (h *hostState) permitsCleartext(linkIndex int, prefix netip.Prefix) bool {
+	isCovering := func(permitted netip.Prefix) bool {
+		return permitted.Bits() <= prefix.Bits() && permitted.Overlaps(prefix)
+	}
+	return !h.isUplink[linkIndex] || slices.ContainsFunc(h.cleartextPrefixes[h.linkByIndex[linkIndex].Name], isCovering)
+}
+
+// listRouteInterfaces returns the names of the interfaces, other than uplinks, that have a route for exactly prefix. It never returns nil.
+func (h *hostState) listRouteInterfaces(prefix netip.Prefix) []string {
+	names := []string{}
+	for _, nextHop := range slices.Concat(h.bestRoutes[prefix].NextHops, h.backupNextHops[prefix]) {
+		if link, exists := h.linkByIndex[nextHop.LinkIndex]; exists && !h.isUplink[link.Index] {
+			names = append(names, link.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (h *hostState) listLANInterfaces(own prefixSet) (names []string) {
+	for _, link := range h.links {
+		if !h.isUplink[link.Index] && h.hasSiteAddress(link.Index, own) {
+			names = append(names, link.Name)
+		}
+	}
+	return names
+}
+
+func (h *hostState) hasSiteAddress(linkIndex int, own prefixSet) bool {
+	return slices.ContainsFunc(h.linkByIndex[linkIndex].Addresses, func(address netip.Prefix) bool {
+		return own.hasSpecificCover(newHostPrefix(address.Addr()))
+	})
+}
+
 func (h *hostState) isWorking(route rtnl.Route) bool {
 	return slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.linkByIndex[nextHop.LinkIndex].IsUp })
 }
 
 func (h *hostState) describeUnderlay() Underlay {
-	var underlay Underlay
+	underlay := Underlay{Interfaces: slices.Clone(h.retainedUplinks)}
 	for _, binding := range h.bindings {
 		if binding.Interface != "" {
 			underlay.Interfaces = append(underlay.Interfaces, binding.Interface)
@@ -112,7 +190,7 @@ func (h *hostState) describeUnderlay() Underlay {
 	slices.Sort(underlay.Interfaces)
 	slices.Sort(underlay.TunnelPorts)
 	underlay.Interfaces, underlay.TunnelPorts = slices.Compact(underlay.Interfaces), slices.Compact(underlay.TunnelPorts)
-	underlay.Subnets = sortPrefixes(underlay.Subnets)
+	underlay.Subnets = config.SortPrefixes(underlay.Subnets)
 	return underlay
 }
 
@@ -127,8 +205,7 @@ func (h *hostState) listUplinkAddresses() (addresses []netip.Addr) {
 
 // findCoveringRoute returns the longest route that contains or equals prefix, one of the site's own, if it may carry decrypted packets.
 //
-// A route for exactly prefix is deliberate. A shorter one must not use an uplink, unless that interface is the LAN too.
-// A default route must use an interface with an address of the site, because it may otherwise lead to the Internet.
+// A default route must use a LAN with an address of the site, because it may otherwise lead to the Internet.
 func (h *hostState) findCoveringRoute(prefix netip.Prefix, own prefixSet) (rtnl.Route, bool) {
 	for length := prefix.Bits(); length >= 0; length-- {
 		route, exists := h.bestRoutes[netip.PrefixFrom(prefix.Addr(), length).Masked()]
@@ -136,16 +213,12 @@ func (h *hostState) findCoveringRoute(prefix netip.Prefix, own prefixSet) (rtnl.
 			continue
 		}
 		if length == prefix.Bits() || len(route.NextHops) == 0 {
-			return route, length == prefix.Bits()
+			return route, length == prefix.Bits() && (config.IsDefaultRoute(prefix) || !h.exposesPrefix(route, prefix))
 		}
-		nextHop := route.NextHops[0]
-		hasSiteAddress := slices.ContainsFunc(h.linkByIndex[nextHop.LinkIndex].Addresses, func(address netip.Prefix) bool {
-			return own.hasSpecificCover(newHostPrefix(address.Addr()))
-		})
-		if isDefaultRoute(route.Prefix) {
-			return route, hasSiteAddress && !h.usesUplink(route)
+		if config.IsDefaultRoute(route.Prefix) {
+			return route, h.hasSiteAddress(route.NextHops[0].LinkIndex, own) && !h.usesUplink(route)
 		}
-		return route, !h.usesUplink(route) || hasSiteAddress && !nextHop.Gateway.IsValid()
+		return route, !h.exposesPrefix(route, prefix)
 	}
 	return rtnl.Route{}, false
 }
@@ -154,7 +227,7 @@ func (h *hostState) findCoveringRoute(prefix netip.Prefix, own prefixSet) (rtnl.
 // subnet within a hub's summary. A route through an uplink never does: a carrier or its DHCP server can install one.
 func (h *hostState) listOverrides(remote, own prefixSet) (overrides []netip.Prefix) {
 	for prefix, route := range h.bestRoutes {
-		if h.usesUplink(route) || isDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
+		if h.usesUplink(route) || config.IsDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
 			continue
 		}
 		covering := remote.findCovering(prefix)
@@ -162,7 +235,7 @@ func (h *hostState) listOverrides(remote, own prefixSet) (overrides []netip.Pref
 			overrides = append(overrides, prefix)
 		}
 	}
-	return sortPrefixes(overrides)
+	return config.SortPrefixes(overrides)
 }
 
 // selectSource returns a local address in one of prefixes, or an invalid one. As the preferred source of

@@ -7,16 +7,17 @@ import (
 	"fmt"
 	"net/netip"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
 	"pathmesh.example/pathmesh/internal/daemon/readiness"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
@@ -37,9 +38,23 @@ type Options struct {
 	GuardFile  string
 	// ListBindings returns the ports of the site's uplinks under a configuration. It must be safe for concurrent use.
 	ListBindings func(active *config.Config) []uplink.Binding
+	// CleartextPrefixes lists, by the name of an uplink's interface, the site's addresses whose decrypted packets may leave by it.
+	CleartextPrefixes map[string][]netip.Prefix
 }
 
-// Handlers connects an Installer to the rest of the daemon. They are called from Reconcile.
+// getHostOptions accepts nil for active and for previous.
+func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchingUp bool) hostOptions {
+	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous}
+	if active != nil {
+		options.bindings = o.ListBindings(active)
+	}
+	if previous != nil && isCatchingUp {
+		options.retainedUplinks = previous.Underlay.Interfaces
+	}
+	return options
+}
+
+// Handlers connects an Installer to the rest of the daemon. They are called from Reconcile, and SetProblem from CheckHost too.
 type Handlers struct {
 	// RepairDevice restores the TUN device, which another program may have changed or deleted.
 	RepairDevice func() error
@@ -49,18 +64,22 @@ type Handlers struct {
 
 // Installer keeps the kernel's rules and routes, and the guard file, in step with the configuration and the host.
 type Installer struct {
-	options  Options
-	handlers Handlers
-	signal   chan struct{}
-	input    atomic.Pointer[installerInput]
+	options   Options
+	handlers  Handlers
+	signal    chan struct{}
+	input     atomic.Pointer[installerInput]
+	installed atomic.Pointer[config.Config] // that of the last pass that reached the kernel, or nil
 	// exclusive holds the prefixes of exclusiveTable.
-	exclusive atomic.Pointer[prefixSet]
+	exclusive   atomic.Pointer[prefixSet]
+	filter      kernelfilter.Table
+	ruleChecker atomic.Pointer[ruleChecker] // nil before the first pass
 
 	mutex sync.Mutex
 	// peerAddresses includes those that the inventory lacks, such as a NAT's.
 	peerAddresses map[mesh.SiteID][]netip.Addr
 
-	saved *Guard // the content of the guard file, or nil; only Reconcile uses it
+	passMutex sync.Mutex // held by Reconcile, and taken before mutex
+	saved     *Guard     // the content of the guard file, or nil
 }
 
 type installerInput struct {
@@ -80,13 +99,41 @@ func NewInstaller(options Options, handlers Handlers, genesis *config.Config) *I
 }
 
 // SetConfig selects the configuration. While isCatchingUp is set, active may be older than
-// one that was installed before, so no prefix is forgotten. It does not block and is safe for concurrent use.
+// one that was installed before, so no prefix is released. It does not block and is safe for concurrent use.
 func (i *Installer) SetConfig(active *config.Config, isCatchingUp bool) {
-	previous := i.input.Load()
-	if previous.isCatchingUp != isCatchingUp || previous.config != active && !previous.config.HasSameInventory(active) {
-		i.input.Store(&installerInput{config: active, isCatchingUp: isCatchingUp})
-		i.sendSignal()
+	for {
+		previous := i.input.Load()
+		if i.replaceInput(previous, installerInput{config: active, isCatchingUp: isCatchingUp}) {
+			return
+		}
 	}
+}
+
+// GuardVersion returns once the kernel and the guard file have the prefixes of next, or a pass has reported why not. A gateway
+// applies next only afterwards, so a crash at any time leaves every prefix of its version guarded. It is safe for concurrent use.
+func (i *Installer) GuardVersion(next *config.Config) {
+	if installed := i.installed.Load(); installed != nil && haveSamePrefixes(installed, next, i.options.Site) {
+		return
+	}
+	for {
+		previous := i.input.Load()
+		if i.replaceInput(previous, installerInput{config: next, isCatchingUp: previous.isCatchingUp}) {
+			i.Reconcile()
+			return
+		}
+	}
+}
+
+// replaceInput returns false if the input is no longer previous. It keeps a newer configuration, which GuardVersion has selected.
+func (i *Installer) replaceInput(previous *installerInput, next installerInput) bool {
+	if next.config.Version < previous.config.Version || previous.config.HasSameInventory(next.config) {
+		next.config = previous.config
+	}
+	if next == *previous {
+		return true
+	}
+	defer wakeup.Send(i.signal)
+	return i.input.CompareAndSwap(previous, new(next))
 }
 
 // SetPeerAddresses reports where the tunnels to site end, so that none is routed into itself. It is safe for concurrent use.
@@ -96,15 +143,18 @@ func (i *Installer) SetPeerAddresses(site mesh.SiteID, addresses []netip.Addr) {
 	i.peerAddresses[site] = addresses
 	for _, address := range addresses {
 		if i.exclusive.Load().findCovering(newHostPrefix(address)).IsValid() {
-			i.sendSignal()
+			wakeup.Send(i.signal)
 		}
 	}
 }
 
-func (i *Installer) sendSignal() {
-	select {
-	case i.signal <- struct{}{}:
-	default:
+// CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
+// Those show in counters, so it must be called periodically. It is safe for concurrent use.
+func (i *Installer) CheckHost() {
+	status := i.filter.ReadStatus(time.Now())
+	i.handlers.SetProblem(readiness.CauseHostFirewall, status.FirewallErr)
+	if checker := i.ruleChecker.Load(); checker != nil {
+		i.handlers.SetProblem(readiness.CauseForeignRule, checker.checkRules(status.IsDiscarding))
 	}
 }
 
@@ -114,6 +164,8 @@ func (i *Installer) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Without nftables the channel is nil, and each pass reports that the filter cannot be installed.
+	filterChanges, _ := rtnl.WatchFilterChanges(ctx)
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		isComplete := i.Reconcile()
@@ -122,15 +174,19 @@ func (i *Installer) Run(ctx context.Context) error {
 		if !isComplete {
 			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
 		}
+		var isOpen bool
 		select {
 		case <-retryTimer:
+			continue
 		case <-i.signal:
-		case _, isOpen := <-changes:
-			if !isOpen && ctx.Err() == nil {
-				return errors.New("the netlink socket for route notifications failed")
-			}
-			i.pausePasses(ctx, max(settleDelay, time.Until(resumeTime)))
+			continue
+		case _, isOpen = <-changes:
+		case _, isOpen = <-filterChanges:
 		}
+		if !isOpen && ctx.Err() == nil {
+			return errors.New("a netlink socket for notifications failed")
+		}
+		i.pausePasses(ctx, max(settleDelay, time.Until(resumeTime)))
 		select {
 		case <-changes: // The next pass reads the state after this change.
 		default:
@@ -148,38 +204,15 @@ func (i *Installer) pausePasses(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-// Reconcile makes one pass, reports its problems to the handlers, and returns whether it had none. Calls must be serialized.
+// Reconcile makes one pass, reports its problems to the handlers, and returns whether it had none. It is safe for concurrent use.
 func (i *Installer) Reconcile() bool {
-	guard, installErr := i.installGuard()
-	i.handlers.SetProblem(readiness.CauseRouteInstallation, installErr)
-	if guard == nil || reflect.DeepEqual(guard, i.saved) {
-		return installErr == nil
-	}
-	saveErr := saveGuard(i.options.GuardFile, guard)
-	if saveErr == nil {
-		i.saved = guard
-	} else {
-		// The error of the temporary file has a random name, which would log a new problem at each retry.
-		saveErr = fmt.Errorf("cannot save forwarder.guard_file %s, so a boot would not guard every prefix: %w",
-			i.options.GuardFile, findRootCause(saveErr))
-	}
-	i.handlers.SetProblem(readiness.CauseGuardFile, saveErr)
-	return installErr == nil && saveErr == nil
-}
-
-func findRootCause(err error) error {
-	for errors.Unwrap(err) != nil {
-		err = errors.Unwrap(err)
-	}
-	return err
-}
-
-// installGuard returns the expected Guard even if it could not be installed completely.
-func (i *Installer) installGuard() (*Guard, error) {
+	i.passMutex.Lock()
+	defer i.passMutex.Unlock()
 	input, deviceErr := i.input.Load(), i.handlers.RepairDevice()
-	kernel, err := openKernel(i.options.DeviceName, i.options.ListBindings(input.config))
+	kernel, err := openKernel(i.options.getHostOptions(input.config, i.saved, input.isCatchingUp))
 	if err != nil {
-		return nil, err
+		i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
+		return false
 	}
 	defer kernel.conn.Close()
 	endpoints := listEndpoints(input.config)
@@ -190,27 +223,65 @@ func (i *Installer) installGuard() (*Guard, error) {
 	i.mutex.Unlock()
 
 	guard := newGuard(selectInventory(input, i.options.Site, i.saved, kernel.installed), endpoints, kernel.host)
-	err = cmp.Or(deviceErr, kernel.applyGuard(guard))
+	// The file comes first, so that a boot guards every prefix that has carried a packet.
+	isSaved := i.updateGuardFile(guard)
+	err = cmp.Or(deviceErr, kernel.applyGuard(guard, &i.filter))
+	i.installed.Store(input.config)
+	i.ruleChecker.Store(&ruleChecker{guard, kernel.host})
 	i.exclusive.Store(new(newPrefixSet(guard.groupRemotePrefixes()[exclusiveTable])))
 	i.handlers.SetDelivery(kernel.host.describeDelivery(guard.Inventory))
-	return guard, err
+	i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
+	return err == nil && isSaved
 }
 
-// selectInventory returns the prefixes to guard. saved may be nil.
+// updateGuardFile reports whether the file holds guard afterwards.
+func (i *Installer) updateGuardFile(guard *Guard) bool {
+	var err error
+	if !reflect.DeepEqual(guard, i.saved) {
+		err = saveGuard(i.options.GuardFile, guard)
+	}
+	if err == nil {
+		i.saved = guard
+	} else {
+		// The error of the temporary file has a random name, which would log a new problem at each retry.
+		err = fmt.Errorf("cannot save forwarder.guard_file %s, so a boot would not guard every prefix: %w",
+			i.options.GuardFile, findRootCause(err))
+	}
+	i.handlers.SetProblem(readiness.CauseGuardFile, err)
+	return err == nil
+}
+
+func findRootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}
+
+// selectInventory returns the prefixes to guard. One that was guarded before stays so until a release. saved may be nil.
 func selectInventory(input *installerInput, site mesh.SiteID, saved *Guard, installed kernelState) Inventory {
 	inventory := newInventory(input.config, site)
+	var previous Inventory
 	if saved != nil && saved.Inventory.isSameSite(inventory) {
-		if input.isCatchingUp && saved.Inventory.Version >= inventory.Version || saved.Inventory.hasSamePrefixes(inventory) {
-			return saved.Inventory
-		}
+		previous = saved.Inventory
 	}
+	if input.isCatchingUp && previous.Version >= inventory.Version {
+		return previous
+	}
+	// A later version than input.config may have added a prefix again after its release.
+	isNewestVersion := !input.isCatchingUp && inventory.Version >= previous.Version
+	inventory.Removed = input.config.MergeRemovedPrefixes(previous.listAllPrefixes(), isNewestVersion)
 	if input.isCatchingUp {
-		known := newPrefixSet(slices.Concat(inventory.Remote, inventory.listOwnPrefixes()))
+		known := newPrefixSet(inventory.listAllPrefixes())
 		for _, prefix := range installed.listRemotePrefixes() {
 			if !known.members[prefix] {
 				inventory.Remote = append(inventory.Remote, prefix)
 			}
 		}
 	}
+	if previous.hasSamePrefixes(inventory) {
+		return previous
+	}
+	inventory.Version = max(inventory.Version, previous.Version)
 	return inventory
 }

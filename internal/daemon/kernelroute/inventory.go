@@ -18,6 +18,8 @@ type Inventory struct {
 	Site    []netip.Prefix `json:"site"`
 	Served  []netip.Prefix `json:"served"` // of the services that the site serves
 	Remote  []netip.Prefix `json:"remote"`
+	// Removed lists the prefixes that edits removed and no operator has released. They are guarded like Remote, without a route to the device.
+	Removed []netip.Prefix `json:"removed,omitempty"`
 }
 
 func newInventory(active *config.Config, site mesh.SiteID) Inventory {
@@ -37,13 +39,34 @@ func newInventory(active *config.Config, site mesh.SiteID) Inventory {
 
 func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }
 
+// listDiscardedPrefixes returns the prefixes that have a blackhole route.
+func (v Inventory) listDiscardedPrefixes() []netip.Prefix { return slices.Concat(v.Remote, v.Removed) }
+
+func (v Inventory) listAllPrefixes() []netip.Prefix {
+	return slices.Concat(v.Site, v.Served, v.Remote, v.Removed)
+}
+
+// intersectOwnPrefixes returns the parts of prefixes that belong to the site or its services. A part may contain longer remote prefixes.
+func (v Inventory) intersectOwnPrefixes(prefixes []netip.Prefix) []netip.Prefix {
+	own, remote, selected := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(v.listDiscardedPrefixes()), newPrefixSet(prefixes)
+	return slices.DeleteFunc(append(v.listOwnPrefixes(), prefixes...), func(prefix netip.Prefix) bool {
+		return !selected.findCovering(prefix).IsValid() || own.findCovering(prefix).Bits() <= remote.findCovering(prefix).Bits()
+	})
+}
+
 func (v Inventory) isSameSite(other Inventory) bool {
 	return v.MeshID == other.MeshID && v.SiteID == other.SiteID
 }
 
 func (v Inventory) hasSamePrefixes(other Inventory) bool {
-	return v.isSameSite(other) &&
-		slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) && slices.Equal(v.Remote, other.Remote)
+	return v.isSameSite(other) && slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) &&
+		slices.Equal(v.Remote, other.Remote) && slices.Equal(v.Removed, other.Removed)
+}
+
+// haveSamePrefixes reports whether site guards the same prefixes in the same way under both configurations.
+func haveSamePrefixes(first, second *config.Config, site mesh.SiteID) bool {
+	return first.HasSameInventory(second) ||
+		newInventory(first, site).hasSamePrefixes(newInventory(second, site)) && slices.Equal(first.RemovedPrefixes(), second.RemovedPrefixes())
 }
 
 func listEndpoints(active *config.Config) (endpoints []netip.Addr) {

@@ -1,10 +1,11 @@
 package kernelroute
 
 import (
+	"cmp"
 	"errors"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -16,13 +17,13 @@ type kernel struct {
 }
 
 // openKernel reads the state. The caller must close the connection.
-func openKernel(deviceName string, bindings []uplink.Binding) (*kernel, error) {
+func openKernel(options hostOptions) (*kernel, error) {
 	conn, err := rtnl.Dial()
 	if err != nil {
 		return nil, err
 	}
 	k := &kernel{conn: conn}
-	k.host, err = readHostState(conn, deviceName, bindings)
+	k.host, err = readHostState(conn, options)
 	if err == nil {
 		k.installed, err = readKernelState(conn, k.host)
 	}
@@ -33,8 +34,11 @@ func openKernel(deviceName string, bindings []uplink.Binding) (*kernel, error) {
 	return k, nil
 }
 
-func (k *kernel) applyGuard(guard *Guard) error {
-	return applyState(k.conn, k.installed, kernelState{rules: guard.listRules(), routes: guard.listRoutes(k.host)})
+// applyGuard installs each layer even if the other fails.
+func (k *kernel) applyGuard(guard *Guard, filter *kernelfilter.Table) error {
+	return cmp.Or(
+		applyState(k.conn, k.installed, kernelState{rules: guard.listRules(), routes: guard.listRoutes(k.host)}),
+		filter.Install(guard.newFilterSpec(k.host)))
 }
 
 // InstallGuard installs the guard once, without a gateway process, and writes no file. It uses the guard file unless genesis
@@ -44,11 +48,7 @@ func InstallGuard(options Options, genesis *config.Config) error {
 	if guard == nil && genesis == nil {
 		return loadErr
 	}
-	var bindings []uplink.Binding
-	if genesis != nil {
-		bindings = options.ListBindings(genesis)
-	}
-	k, err := openKernel(options.DeviceName, bindings)
+	k, err := openKernel(options.getHostOptions(genesis, guard, true))
 	if err != nil {
 		return errors.Join(loadErr, err)
 	}
@@ -59,15 +59,15 @@ func InstallGuard(options Options, genesis *config.Config) error {
 			guard = newGuard(inventory, listEndpoints(genesis), k.host)
 		}
 	}
-	return errors.Join(loadErr, k.applyGuard(guard))
+	return errors.Join(loadErr, k.applyGuard(guard, new(kernelfilter.Table)))
 }
 
-// RemoveGuard deletes every rule and route that this package installs.
+// RemoveGuard deletes every rule, route and filter that this package installs.
 func RemoveGuard() error {
-	k, err := openKernel("", nil)
+	k, err := openKernel(hostOptions{})
 	if err != nil {
 		return err
 	}
 	defer k.conn.Close()
-	return applyState(k.conn, k.installed, kernelState{})
+	return errors.Join(applyState(k.conn, k.installed, kernelState{}), kernelfilter.Remove())
 }

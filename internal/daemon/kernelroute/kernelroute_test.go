@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,7 @@ func TestKernelLookups(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := createHost(t)
+			options.CleartextPrefixes = map[string][]netip.Prefix{"isp": {netip.MustParsePrefix("198.18.6.0/24")}}
 			netnstest.RunCommands(t, testCase.commands)
 			active := setPrefixes(t, setPrefixes(t, configtest.New(t, 6), "site-1", testCase.hubPrefixes), "site-6", testCase.ownPrefixes)
 			newTestInstaller(t, options, active).Reconcile()
@@ -120,7 +122,56 @@ func TestKernelLookups(t *testing.T) {
 	}
 }
 
-func TestPrefixesAreForgottenOnlyAfterCatchingUp(t *testing.T) {
+func TestRestartKeepsUplinksThatGenesisLacks(t *testing.T) {
+	options, genesis := createHost(t), configtest.New(t, 6)
+	netnstest.RunCommands(t, "link add name mpls up type veth peer name mpls-peer\nlink set dev mpls-peer up\nlink show dev mpls\n"+
+		"address add 198.19.6.2/24 dev mpls\nroute add 10.0.1.0/25 via 198.19.6.1")
+	listGenesisBindings := options.ListBindings
+	options.ListBindings = func(active *config.Config) []uplink.Binding {
+		if active == genesis {
+			return listGenesisBindings(active)
+		}
+		return append(listGenesisBindings(active), uplink.Binding{Address: netip.MustParseAddrPort("198.19.6.2:7470")})
+	}
+	installer := newTestInstaller(t, options, genesis)
+	installer.SetConfig(setPrefixes(t, genesis, "site-2", "10.0.2.0/24,10.9.0.0/24"), false)
+	installer.Reconcile()
+	expectedByQuery := map[string]string{"10.0.1.2" + fromLAN: "device"}
+	checkLookups(t, expectedByQuery)
+	newTestInstaller(t, options, genesis).Reconcile()
+	checkLookups(t, expectedByQuery)
+}
+
+func TestInterfacesKeepTheirRolesWhileAnUplinkLacksItsAddress(t *testing.T) {
+	options := createHost(t)
+	options.ListBindings = func(*config.Config) []uplink.Binding {
+		return []uplink.Binding{{Address: netip.MustParseAddrPort("198.18.6.2:7470")}}
+	}
+	netnstest.RunCommands(t, "route add default via 10.0.6.9 metric 500")
+	installer := newTestInstaller(t, options, configtest.New(t, 6))
+	installer.Reconcile()
+	netnstest.RunCommands(t, "address delete 198.18.6.2/24 dev isp\naddress add 10.0.1.9/25 dev isp")
+	for range 2 {
+		installer.Reconcile()
+		checkLookups(t, map[string]string{"10.0.1.2" + fromLAN: "device"})
+		if names := installer.saved.Underlay.Interfaces; !slices.Equal(names, []string{"isp"}) {
+			t.Errorf("uplinks %v, expected only isp", names)
+		}
+	}
+}
+
+func TestGuardedVersionOutlastsTheActiveOne(t *testing.T) {
+	options, genesis := createHost(t), configtest.New(t, 6)
+	installer := newTestInstaller(t, options, genesis)
+	installer.Reconcile()
+	installer.GuardVersion(setPrefixes(t, genesis, "site-1", "10.9.0.0/24"))
+	checkLookups(t, map[string]string{"10.9.0.1": "device"})
+	installer.SetConfig(genesis, false)
+	installer.Reconcile()
+	checkLookups(t, map[string]string{"10.9.0.1": "device"})
+}
+
+func TestPrefixesAreForgottenOnlyAfterRelease(t *testing.T) {
 	options, genesis := createHost(t), configtest.New(t, 6)
 	// This is the state that a gateway of the first release leaves to the package's upgrade.
 	netnstest.RunCommands(t, "route add 10.9.0.0/24 dev device proto 74 metric 50")
@@ -134,9 +185,37 @@ func TestPrefixesAreForgottenOnlyAfterCatchingUp(t *testing.T) {
 	installer := newTestInstaller(t, options, genesis)
 	installer.Reconcile()
 	checkLookups(t, map[string]string{"10.9.0.1": "none"})
-	installer.SetConfig(genesis, false)
+	released := configtest.ApplyText(t, genesis, "release prefix 10.9.0.0/24")
+	for _, input := range []installerInput{{config: genesis}, {config: released, isCatchingUp: true}} {
+		installer.SetConfig(input.config, input.isCatchingUp)
+		installer.Reconcile()
+		checkLookups(t, map[string]string{"10.9.0.1": "none"})
+	}
+	installer.SetConfig(released, false)
 	installer.Reconcile()
 	checkLookups(t, map[string]string{"10.9.0.1": "isp", "10.0.1.1": "none"})
+}
+
+// At feature level 3 the configuration does not list removed prefixes, so the guard file alone keeps them.
+func TestGuardFileOfPreviousReleaseKeepsRemovedPrefixes(t *testing.T) {
+	options, genesis := createHost(t), configtest.WithFeatureLevel(t, configtest.New(t, 6), 3)
+	// The file has 10.9.0.0/24 in version 2. Its mesh ID depends on the feature level of a new mesh.
+	data, err := os.ReadFile("testdata/guard-format-1.json")
+	if err == nil {
+		data = regexp.MustCompile(`[0-9a-f]{64}`).ReplaceAll(data, []byte(genesis.MeshID.String()))
+		err = errors.Join(os.WriteFile(options.GuardFile, data, 0o600), InstallGuard(options, genesis))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkLookups(t, map[string]string{"10.9.0.1": "device"})
+	installer := newTestInstaller(t, options, genesis)
+	installer.SetConfig(configtest.ApplyText(t, genesis, "delete service service-1", "update site site-2 !prefixes"), false)
+	installer.Reconcile()
+	if err := errors.Join(RemoveGuard(), InstallGuard(options, genesis)); err != nil {
+		t.Fatal(err)
+	}
+	checkLookups(t, map[string]string{"10.9.0.1": "none", "10.0.2.1": "none", "172.16.0.1": "none", "10.0.3.1": "device"})
 }
 
 func TestBootUsesWhicheverFileIsIntact(t *testing.T) {
@@ -155,6 +234,14 @@ func TestBootUsesWhicheverFileIsIntact(t *testing.T) {
 		t.Errorf("error %v, expected one that names the damaged file", err)
 	}
 	checkLookups(t, map[string]string{"10.0.2.1": "none"})
+
+	if err := errors.Join(RemoveGuard(), os.Truncate(options.GuardFile, 64<<20)); err != nil {
+		t.Fatal(err)
+	}
+	if err := InstallGuard(options, genesis); err == nil || !strings.Contains(err.Error(), "file size exceeds") {
+		t.Errorf("error %v, expected one that names the size limit", err)
+	}
+	checkLookups(t, map[string]string{"10.0.2.1": "none"})
 }
 
 // A pass that changed something would notify the Installer of its own change, for ever.
@@ -164,7 +251,7 @@ func TestInstalledStateEqualsExpectedState(t *testing.T) {
 	active := setPrefixes(t, configtest.New(t, 6), "site-1", "10.0.0.0/8,198.18.0.0/16,0.0.0.0/0,::/0,fd00:1::/64")
 	installer := newTestInstaller(t, options, setPrefixes(t, active, "site-6", "10.0.6.0/24,fd00:6::/64,fd00:7::/64"))
 	installer.Reconcile()
-	k, err := openKernel(options.DeviceName, options.ListBindings(nil))
+	k, err := openKernel(options.getHostOptions(active, nil, false))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,7 +281,7 @@ func FuzzParseGuard(f *testing.F) {
 			return
 		}
 		guard.listRules()
-		for _, route := range guard.listRoutes(newHostState(nil, nil, "device", nil)) {
+		for _, route := range guard.listRoutes(newHostState(nil, nil, hostOptions{deviceName: "device"})) {
 			if !route.Prefix.IsValid() {
 				t.Errorf("route %+v has an invalid prefix", route)
 			}

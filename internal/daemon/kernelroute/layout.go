@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -28,8 +29,8 @@ const (
 	discardMetric = 100
 )
 
-// The priorities of the rules precede those that operators and VPN clients commonly use, so that none of theirs diverts
-// the mesh's traffic. Each kind of rule has its own, because the kernel deletes a rule by a partial match.
+// The priorities of the rules precede those that operators and VPN clients commonly use, but not one that is added
+// later without a priority. Each kind of rule has its own, because the kernel deletes a rule by a partial match.
 const (
 	priorityExclusive = 70 + iota
 	priorityTunnelPort
@@ -54,7 +55,7 @@ var linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
 
 // listRules returns the rules with the exemptions first, so that adding them in order never blocks the underlay.
 func (g *Guard) listRules() (rules []rtnl.Rule) {
-	prefixes := slices.Concat(g.Inventory.Remote, g.Inventory.listOwnPrefixes())
+	prefixes := g.Inventory.listAllPrefixes()
 	for _, family := range []rtnl.Family{rtnl.IPv4, rtnl.IPv6} {
 		if !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return rtnl.GetFamily(prefix) == family }) {
 			continue
@@ -84,7 +85,7 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 	for _, subnet := range g.Underlay.Subnets {
 		fromRule := rtnl.Rule{Priority: priorityFromUplink, From: subnet}
 		// If the uplink is the LAN too, its address is also the source of the host's traffic to other sites.
-		if slices.ContainsFunc(g.Inventory.Site, func(own netip.Prefix) bool { return !isDefaultRoute(own) && own.Overlaps(subnet) }) {
+		if slices.ContainsFunc(g.Inventory.Site, func(own netip.Prefix) bool { return !config.IsDefaultRoute(own) && own.Overlaps(subnet) }) {
 			fromRule.Priority = priorityFromSiteUplink
 		}
 		rules = append(rules, fromRule, rtnl.Rule{Priority: priorityToUplink, To: subnet})
@@ -105,12 +106,14 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 		rtnl.Rule{Priority: priorityLocalFallback, Table: localTable},
 		rtnl.Rule{Priority: priorityExclusive, Table: exclusiveTable},
 		rtnl.Rule{Priority: priorityShared, Table: sharedTable})
-	isFamilyDefault := func(prefix netip.Prefix) bool { return isDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family }
-	if !slices.ContainsFunc(g.Inventory.Remote, isFamilyDefault) {
+	isFamilyDefault := func(prefix netip.Prefix) bool {
+		return config.IsDefaultRoute(prefix) && rtnl.GetFamily(prefix) == family
+	}
+	if !slices.ContainsFunc(g.Inventory.listDiscardedPrefixes(), isFamilyDefault) {
 		return rules
 	}
 	for _, prefix := range g.Inventory.listOwnPrefixes() {
-		if !isDefaultRoute(prefix) {
+		if !config.IsDefaultRoute(prefix) {
 			rules = append(rules, rtnl.Rule{Priority: priorityFromSite, InputInterface: hostInterface, From: prefix, Table: defaultTable})
 		}
 	}
@@ -119,12 +122,12 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 		rtnl.Rule{Priority: priorityDefault, Table: defaultTable})
 }
 
-// groupRemotePrefixes returns the remote prefixes by table.
+// groupRemotePrefixes returns the remote and the removed prefixes by table.
 func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
 	groups, shared := make(map[uint32][]netip.Prefix), newPrefixSet(g.Shared)
-	for _, prefix := range g.Inventory.Remote {
+	for _, prefix := range g.Inventory.listDiscardedPrefixes() {
 		table := uint32(exclusiveTable)
-		if isDefaultRoute(prefix) {
+		if config.IsDefaultRoute(prefix) {
 			table = defaultTable
 		} else if shared.members[prefix] {
 			table = sharedTable
@@ -141,13 +144,13 @@ func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
 		localPrefixes = append(localPrefixes, local.Prefix)
 		routes = append(routes, rtnl.Route{Table: localTable, Prefix: local.Prefix, Metric: discardMetric, Type: rtnl.RouteUnreachable})
 		// No prefix length tells a LAN's default route from an uplink's. A copy does, and the kernel deletes it with its interface.
-		if route, ok := host.findCoveringRoute(local.Prefix, own); ok && isDefaultRoute(route.Prefix) {
+		if route, ok := host.findCoveringRoute(local.Prefix, own); ok && config.IsDefaultRoute(route.Prefix) {
 			routes = append(routes, rtnl.Route{
 				Table: localTable, Prefix: local.Prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast, NextHops: route.NextHops[:1],
 			})
 		}
 	}
-	localPrefixes = sortPrefixes(localPrefixes)
+	localPrefixes = config.SortPrefixes(localPrefixes)
 	groups := g.groupRemotePrefixes()
 	for table, prefixes := range groups {
 		// Unlike an unreachable route, a blackhole lets a connection attempt during a restart succeed on its retry.
@@ -179,6 +182,9 @@ func (g *Guard) listDeviceRoutes(host *hostState, groups map[uint32][]netip.Pref
 	nextHops := []rtnl.NextHop{{LinkIndex: host.device.Index}}
 	for table, prefixes := range groups {
 		for _, prefix := range prefixes {
+			if !remote.members[prefix] {
+				continue
+			}
 			route := rtnl.Route{
 				Table: table, Prefix: prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast,
 				Source: sources[rtnl.GetFamily(prefix)], NextHops: nextHops,

@@ -4,22 +4,12 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
 )
-
-// maxDefaultRouteLength is the longest prefix that stands for the Internet, such as 0.0.0.0/1 or 2000::/3.
-// The largest private block, fc00::/7, is longer.
-const maxDefaultRouteLength = 6
-
-func isDefaultRoute(prefix netip.Prefix) bool { return prefix.Bits() <= maxDefaultRouteLength }
 
 func newHostPrefix(address netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(address, address.BitLen())
-}
-
-// sortPrefixes sorts prefixes in place and removes duplicates.
-func sortPrefixes(prefixes []netip.Prefix) []netip.Prefix {
-	slices.SortFunc(prefixes, netip.Prefix.Compare)
-	return slices.Compact(prefixes)
 }
 
 // prefixSet is an immutable set of masked prefixes. A search costs one map lookup for each distinct length.
@@ -63,5 +53,5 @@ func (s prefixSet) findCovering(prefix netip.Prefix) netip.Prefix {
 
 // hasSpecificCover reports whether a member other than a default route contains or equals prefix.
 func (s prefixSet) hasSpecificCover(prefix netip.Prefix) bool {
-	return !isDefaultRoute(s.findCovering(prefix))
+	return !config.IsDefaultRoute(s.findCovering(prefix))
 }

@@ -18,30 +18,19 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
+// After a wake-up that has stopped busy shards, the core pauses for shardTimeRatio times its duration, but at most
+// for maxCorePause. A burst of events would otherwise keep them stopped, so that they ran one at a time.
+const (
+	shardTimeRatio = 4
+	maxCorePause   = 30 * time.Millisecond
+)
+
 // ErrStopped is returned by Call when the loop stops before running the task.
 var ErrStopped = errors.New("the gateway is shutting down")
-
-const (
-	// maxClockLag is how far the time passed to Gateway.Advance may lag before the loop reads
-	// the network and the clock again. Probes carry that time, so lag is measured as latency.
-	maxClockLag = 500 * time.Microsecond
-	// maxCatchUpCount bounds those additional reads, so that a packet flood cannot postpone Advance.
-	maxCatchUpCount = 2
-)
 
 // Task runs on the loop's goroutine with exclusive access to the core. It must not
 // block, and must not let g or any of its mutable state escape to another goroutine.
 type Task = func(now mesh.Time, g *gateway.Gateway)
-
-// Network is the datagram I/O of a Loop. Only the loop's goroutine calls it.
-type Network interface {
-	// ReceiveDatagrams passes every datagram that arrived before the call to handleDatagram,
-	// and returns a clock reading that is not before any time that it passed. If quietTime
-	// is not 0, it skips the watched sockets, which had received nothing new by that time.
-	ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time
-	// Flush transmits the datagrams that the core sent.
-	Flush()
-}
 
 // Loop serializes all access to one gateway. Its methods are safe for concurrent
 // use unless stated otherwise.
@@ -101,6 +90,9 @@ func (l *Loop) Post(task Task) {
 	}
 	l.queuedTasks = append(l.queuedTasks, task)
 }
+
+// Wake causes a wake-up.
+func (l *Loop) Wake() { l.Post(func(mesh.Time, *gateway.Gateway) {}) }
 
 // Call runs task and waits for it. If it returns an error, task has not run and
 // never will. It must not be called from the loop's goroutine.
@@ -166,31 +158,33 @@ func (l *Loop) Run(ctx context.Context, g *gateway.Gateway, network Network) err
 	var tasks []Task
 	receive := g.Receive
 	var timerErr error
+	var resumeTime mesh.Time
 	runWakeup := func(quietTime mesh.Time, callerTask Task) {
+		startTime := clock.Read()
+		if startTime < resumeTime {
+			time.Sleep(resumeTime.Sub(startTime))
+			startTime = clock.Read()
+		}
+		g.Shards().BeginWakeup()
 		// Tasks are taken before the clock is read. Wherever the process is paused,
 		// a request is therefore never decided at a time before it was made.
 		tasks = l.takeTasks(tasks)
 		if callerTask != nil {
 			tasks = append(tasks, callerTask)
 		}
-		// readTime precedes the read, because datagrams that arrive during a preemption in it stay unread.
-		readTime := quietTime
-		if readTime == 0 {
-			readTime = clock.Read()
-		}
-		now := network.ReceiveDatagrams(quietTime, receive)
-		for _, task := range tasks {
-			task(now, g)
-		}
-		for count := 0; count < maxCatchUpCount && clock.Read().Sub(readTime) > maxClockLag; count++ {
-			network.Flush()
-			readTime = clock.Read()
-			now = network.ReceiveDatagrams(0, receive)
-		}
+		now := receiveDatagrams(network, quietTime, receive, func(now mesh.Time) {
+			for _, task := range tasks {
+				task(now, g)
+			}
+		})
 		g.Advance(now)
 		network.Flush()
 		for flush := range l.flushSubscribers.all {
 			flush(now, g)
+		}
+		if g.Shards().EndWakeup() {
+			endTime := clock.Read()
+			resumeTime = endTime.Add(min(shardTimeRatio*endTime.Sub(startTime), maxCorePause))
 		}
 		network.Flush()
 		if err := l.poller.setDeadline(g.NextDeadline()); err != nil {

@@ -17,6 +17,8 @@ const (
 	CauseStrictRPFilter     Cause = "strict_rp_filter"
 	CauseAcceptRA           Cause = "accept_ra"
 	CauseRouteInstallation  Cause = "route_installation"
+	CauseForeignRule        Cause = "foreign_rule"
+	CauseHostFirewall       Cause = "host_firewall"
 	CauseLANUnreachable     Cause = "lan_unreachable"
 	CauseDisk               Cause = "disk"
 	CauseGuardFile          Cause = "guard_file"
@@ -28,6 +30,7 @@ const (
 // Causes lists every Cause. One that can explain another precedes it.
 var Causes = []Cause{
 	CauseRevoked, CauseDuplicateKey, CauseForwardingDisabled, CauseStrictRPFilter, CauseAcceptRA, CauseRouteInstallation,
+	CauseForeignRule, CauseHostFirewall,
 	CauseLANUnreachable, CauseDisk, CauseGuardFile, CauseEndpointMismatch, CauseCatchingUp, CauseNoPeer,
 }
 

@@ -32,6 +32,7 @@ type fileSpec struct {
 	KeyFile             string            `yaml:"key_file"`
 	GenesisFile         string            `yaml:"genesis_file"`
 	DataDirectory       string            `yaml:"data_directory"`
+	VersionFile         string            `yaml:"version_file"`
 	RuntimeDirectory    string            `yaml:"runtime_directory"`
 	APISocket           string            `yaml:"api_socket"`
 	HTTPListen          string            `yaml:"http_listen"`
@@ -78,6 +79,7 @@ func Load(path string) (*Settings, error) {
 		s.setUplinks(spec.Uplinks),
 		s.setServices(spec.Services),
 		s.setForwarder(spec.Forwarder),
+		validateCleartextRoutes(spec.Forwarder.CleartextRoutes),
 	)
 	if err != nil {
 		return nil, source.Locate(err)
@@ -110,6 +112,10 @@ func (s *Settings) setPaths(spec *fileSpec, baseDirectory string) error {
 	if isInsideDirectory(s.Forwarder.GuardFile, s.DataDirectory) {
 		return yamlfile.Errorf("forwarder.guard_file",
 			"%q is inside data_directory, but must survive the loss of that", s.Forwarder.GuardFile)
+	}
+	s.VersionFile = resolvePath(spec.VersionFile, filepath.Join(filepath.Dir(s.Forwarder.GuardFile), filepath.Base(s.DataDirectory)+".version"))
+	if isInsideDirectory(s.VersionFile, s.DataDirectory) || isInsideDirectory(s.VersionFile, s.RuntimeDirectory) && spec.VersionFile != "" {
+		return yamlfile.Errorf("version_file", "%q is inside data_directory or runtime_directory, but must outlast both", s.VersionFile)
 	}
 	if isInsideDirectory(s.RuntimeDirectory, s.DataDirectory) {
 		return yamlfile.Errorf("runtime_directory",

@@ -25,8 +25,9 @@ func TestLoadAppliesDefaultsHoweverTheFileIsTyped(t *testing.T) {
 		KeyFile: directory + "/site.key", GenesisFile: directory + "/genesis.bin", DataDirectory: directory + "/data",
 		RuntimeDirectory: "/run/pathmesh", APISocket: "/run/pathmesh/api.sock", HTTPListen: netip.MustParseAddrPort("127.0.0.1:7471"),
 		TickInterval: 20 * time.Millisecond, LogJSON: true,
-		Forwarder: Forwarder{Device: "pathmesh0", GuardFile: directory + "/data-guard/guard.json"},
-		Uplinks:   []Uplink{{Name: "isp", Listen: netip.MustParseAddrPort("192.0.2.1:7470")}},
+		VersionFile: directory + "/data-guard/data.version",
+		Forwarder:   Forwarder{Device: "pathmesh0", GuardFile: directory + "/data-guard/guard.json"},
+		Uplinks:     []Uplink{{Name: "isp", Listen: netip.MustParseAddrPort("192.0.2.1:7470")}},
 	}
 	for name, text := range map[string]string{
 		"clean": "data_directory: data\ntick_interval: 20ms\nlog_format: json\nuplinks: [{name: isp, listen: 192.0.2.1:7470}]\n",
@@ -60,11 +61,18 @@ var expectedErrorsByText = map[string]string{
 	"forwarder: {dscp: [{carrier: a, value: 0, priorities: [8]}]}": ":1: forwarder.dscp[0].priorities: 8 is out of range",
 	"forwarder: {dscp: [{carrier: a, value: EF, priorities: []}]}": ":1: forwarder.dscp[0].priorities: an empty list",
 
+	"forwarder: {cleartext_routes: [{interface: a}]}":                     ":1: forwarder.cleartext_routes[0].prefix: required",
+	"forwarder: {cleartext_routes: [{prefix: 10.0.0.0/8}]}":               ":1: forwarder.cleartext_routes[0].interface: required",
+	"forwarder: {cleartext_routes: [{prefix: 10.0.0.1/8, interface: a}]}": ":1: forwarder.cleartext_routes[0].prefix: ",
+
 	"services:\n- health_check: tcp://a:1":                                 ":2: services[0].name: required",
-	"services:\n- name: a":                                                 ":2: services[0].health_check: invalid health check",
+	"services:\n- name: a":                                                 `:2: services[0]: service "a" needs health_check`,
+	"services: [{name: a, virtual_address: 10.0.0.1/24}]":                  ":1: services[0].virtual_address: invalid address",
+	"services: [{name: a, virtual_address: 0.0.0.0}]":                      ":1: services[0].virtual_address: invalid address",
 	"services: [{name: a, health_check: 'tcp://a'}]":                       ":1: services[0].health_check: invalid health check",
 	"services: [{name: a, health_check: 'http://a', interval: 1h}]":        ":1: services[0].interval: 1h0m0s is out of range",
 	"data_directory: /a\nforwarder: {guard_file: /a/guard}":                ":2: forwarder.guard_file",
+	"data_directory: /a\nversion_file: /a/v":                               ":2: version_file",
 	"data_directory: /a\nruntime_directory: /a/run":                        ":2: runtime_directory",
 	"api_socket: /" + strings.Repeat("a", maxSocketPathLength):             ":1: api_socket",
 	"uplinks:\n- {name: a, interface: eth0}\n- {name: A, interface: eth1}": ":3: uplinks[1].name: duplicate",

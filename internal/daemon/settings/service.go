@@ -2,6 +2,8 @@ package settings
 
 import (
 	"cmp"
+	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -18,16 +20,19 @@ const (
 	maxCheckInterval = time.Minute
 )
 
-// Service gives a service that the site serves a health check.
+// Service states the conditions under which the site serves one of its services.
 type Service struct {
 	Name        string
-	HealthCheck healthcheck.Check
+	HealthCheck healthcheck.Check // its URL is nil if not given
+	// VirtualAddress, if valid, drains the service while no interface of the host has that address.
+	VirtualAddress netip.Addr
 }
 
 type serviceSpec struct {
-	Name        string          `yaml:"name"`
-	HealthCheck string          `yaml:"health_check"`
-	Interval    *units.Duration `yaml:"interval"`
+	Name           string          `yaml:"name"`
+	HealthCheck    string          `yaml:"health_check"`
+	Interval       *units.Duration `yaml:"interval"`
+	VirtualAddress string          `yaml:"virtual_address"`
 }
 
 func (s *Settings) setServices(specs []serviceSpec) error {
@@ -49,11 +54,32 @@ func (s *Settings) addService(spec serviceSpec) error {
 	if slices.ContainsFunc(s.Services, func(other Service) bool { return strings.EqualFold(other.Name, spec.Name) }) {
 		return yamlfile.Errorf("name", "duplicate service %q", spec.Name)
 	}
+	if spec.HealthCheck == "" && spec.VirtualAddress == "" {
+		return fmt.Errorf("service %q needs health_check, virtual_address or both", spec.Name)
+	}
+	service := Service{Name: spec.Name}
+	err := cmp.Or(service.setHealthCheck(spec), service.setVirtualAddress(spec.VirtualAddress))
+	s.Services = append(s.Services, service)
+	return err
+}
+
+func (s *Service) setHealthCheck(spec serviceSpec) error {
+	if spec.HealthCheck == "" && spec.Interval == nil {
+		return nil
+	}
 	target, urlErr := healthcheck.ParseURL(spec.HealthCheck)
-	check := healthcheck.Check{URL: target, Interval: healthcheck.DefaultInterval}
-	intervalErr := setInterval(&check.Interval, "interval", spec.Interval, func(interval time.Duration) error {
+	s.HealthCheck = healthcheck.Check{URL: target, Interval: healthcheck.DefaultInterval}
+	intervalErr := setInterval(&s.HealthCheck.Interval, "interval", spec.Interval, func(interval time.Duration) error {
 		return checkRange(interval, minCheckInterval, maxCheckInterval)
 	})
-	s.Services = append(s.Services, Service{Name: spec.Name, HealthCheck: check})
 	return cmp.Or(yamlfile.PrefixPath("health_check", urlErr), intervalErr)
+}
+
+func (s *Service) setVirtualAddress(text string) error {
+	address, _ := netip.ParseAddr(text)
+	if text != "" && (!address.IsGlobalUnicast() && !address.IsLinkLocalUnicast() || address.Zone() != "") {
+		return yamlfile.Errorf("virtual_address", "invalid address %.60q, expected a unicast address such as 10.50.0.1", text)
+	}
+	s.VirtualAddress = address.Unmap()
+	return nil
 }

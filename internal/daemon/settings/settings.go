@@ -28,6 +28,7 @@ type Settings struct {
 	KeyFile            string
 	GenesisFile        string
 	DataDirectory      string
+	VersionFile        string // outside DataDirectory
 	RuntimeDirectory   string // must be emptied by a reboot and by nothing else
 	APISocket          string
 	HTTPListen         netip.AddrPort // web page, metrics and health endpoints; invalid if disabled
@@ -61,6 +62,8 @@ type Forwarder struct {
 	// GuardFile holds the prefixes that must not reach an uplink, for the time before the gateway has a current configuration.
 	GuardFile string     `yaml:"guard_file"`
 	DSCP      []DSCPRule `yaml:"dscp"`
+
+	CleartextRoutes []CleartextRoute `yaml:"cleartext_routes"`
 }
 
 // GetGuardFile returns the default Forwarder.GuardFile. It is outside dataDirectory, so that it survives emptying that.

@@ -3,7 +3,6 @@
 package uplink
 
 import (
-	"cmp"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -22,26 +21,32 @@ const (
 	controlPriority = 6
 )
 
-// The sockets of one port. The kernel selects one by the packet's first byte.
-const (
-	routineSocketIndex = iota // read when the loop wakes for another reason
-	urgentSocketIndex         // wakes the loop
-	dataSocketIndex           // read by the forwarder, so probes never queue behind data
-)
-
 // hopLimits differ from each other and from the forwarder's, because a receiver's kernel coalesces only
 // datagrams with equal IP headers, and delivers them to one socket.
 var hopLimits = [...]uint8{mesh.Routine: 63, mesh.Urgent: 62}
 
+// Reader is the thread that reads one SocketSet.
+type Reader interface {
+	// WatchDescriptor is called with each socket whose datagrams must wake the thread.
+	WatchDescriptor(descriptor int) error
+	// Wake asks for a call to ReceiveDatagrams. It must not block.
+	Wake()
+}
+
 // Options configures Ports.
 type Options struct {
-	// WatchDescriptor is called with each socket whose datagrams must wake the loop.
-	WatchDescriptor func(descriptor int) error
-	// Wake asks for a call to ReceiveDatagrams. It must not block. Only a gateway with a forwarder needs it.
-	Wake func()
-	// SetDataSocket is called with an uplink's socket for data packets when it is
-	// bound, and with nil before it is closed. It is nil if there is no forwarder.
-	SetDataSocket func(uplink mesh.UplinkIndex, socket *udp.Socket)
+	// Readers has one element for each shard. With FirstShardedSite, it defines the mesh.Sharding of the senders.
+	Readers          []Reader
+	FirstShardedSite mesh.SiteID
+	// SetDataSockets is called with an uplink's sockets for data packets when they are
+	// bound, and with nil before they are closed. It is nil if there is no forwarder.
+	SetDataSockets func(uplink mesh.UplinkIndex, sockets []*udp.Socket)
+	// DataShardCount is the number of those sockets for each urgency. The sender's site ID selects one.
+	DataShardCount int
+	// SelectTrafficClass returns the DSCP and ECN byte of a datagram. If it is nil, that is 0. Every reader calls it.
+	SelectTrafficClass func(datagram mesh.Datagram) uint8
+	// DeferTransfer reports whether it will send a copy of a datagram with a TransferTunnel later. It may be nil. Every reader calls it.
+	DeferTransfer func(datagram mesh.Datagram) bool
 }
 
 // Counters are the totals of one uplink's control packets. Byte counts are of UDP payload.
@@ -50,38 +55,51 @@ type Counters struct {
 	SentPackets, SentBytes, SendDrops            uint64
 }
 
-// Ports is the set of a gateway's UDP ports. It implements mesh.DatagramSender
-// and loop.Network, and is not safe for concurrent use.
+// Ports is the set of a gateway's UDP ports. It is not safe for concurrent use.
 type Ports struct {
-	options   Options
-	converter *clock.Converter
-	ports     [mesh.MaxUplinks]*port // nil while the uplink is unbound
-	counters  [mesh.MaxUplinks]Counters
-	queues    []*receiveQueue
+	options    Options
+	socketSets []*SocketSet
+	ports      [mesh.MaxUplinks]*port  // nil while the uplink is unbound
+	dropCounts [mesh.MaxUplinks]uint64 // of the sockets that have been closed
 }
 
+// port has a routine socket for each reader, which is read when that wakes for another reason, and then an urgent one for
+// each, which wakes it. The forwarder's follow, so probes never queue behind data. The kernel selects one by the packet's header.
 type port struct {
 	binding   Binding
 	linkIndex int
 	sockets   []*udp.Socket
-	writer    *udp.Writer
 }
 
 // NewPorts returns a set with no bound uplink. The caller must close it.
 func NewPorts(options Options) (*Ports, error) {
-	converter, err := clock.NewConverter()
-	if err != nil {
-		return nil, err
+	p := &Ports{options: options}
+	for _, reader := range options.Readers {
+		converter, err := clock.NewConverter()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.socketSets = append(p.socketSets, &SocketSet{
+			reader: reader, converter: converter, selectTrafficClass: options.SelectTrafficClass, deferTransfer: options.DeferTransfer,
+		})
 	}
-	return &Ports{options: options, converter: converter}, nil
+	return p, nil
 }
+
+// GetSocketSet returns the sockets of the reader at index.
+func (p *Ports) GetSocketSet(index int) *SocketSet { return p.socketSets[index] }
+
+func (p *Ports) countControlSockets() int { return 2 * len(p.socketSets) }
 
 // Close unbinds all uplinks.
 func (p *Ports) Close() {
 	for uplink := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		p.Unbind(uplink)
 	}
-	_ = p.converter.Close()
+	for _, set := range p.socketSets {
+		_ = set.converter.Close()
+	}
 }
 
 // Bind makes the uplink's port match binding and links, and does nothing if it
@@ -101,47 +119,44 @@ func (p *Ports) Bind(uplink mesh.UplinkIndex, binding Binding, links []Link) err
 	if err != nil {
 		return err
 	}
-	p.ports[uplink] = &port{binding: binding, linkIndex: linkIndex, sockets: sockets, writer: sockets[routineSocketIndex].NewWriter(sendBatchSize)}
+	p.ports[uplink] = &port{binding: binding, linkIndex: linkIndex, sockets: sockets}
 	messageSize := maxDatagramSize
-	if p.options.SetDataSocket != nil {
+	if p.options.SetDataSockets != nil {
 		messageSize = udp.MaxCoalescedSize
 	}
-	for index, socket := range sockets[:dataSocketIndex] {
-		p.queues = append(p.queues, &receiveQueue{
-			uplink: uplink, isWatched: index == urgentSocketIndex, emptyTime: emptyTime,
-			socket: socket, reader: socket.NewReader(receiveBatchSize, messageSize),
-		})
+	if p.options.SetDataSockets != nil {
+		p.options.SetDataSockets(uplink, sockets[p.countControlSockets():])
 	}
-	if p.options.SetDataSocket != nil {
-		p.options.SetDataSocket(uplink, sockets[dataSocketIndex])
-	}
-	if err := sockets[urgentSocketIndex].Control(p.options.WatchDescriptor); err != nil {
-		p.Unbind(uplink)
-		return err
+	for index, set := range p.socketSets {
+		if err := set.attachSockets(uplink, sockets[index], sockets[len(p.socketSets)+index], emptyTime, messageSize); err != nil {
+			p.Unbind(uplink)
+			return err
+		}
 	}
 	return nil
 }
 
 func (p *Ports) openSockets(binding Binding) ([]*udp.Socket, error) {
-	hasForwarder := p.options.SetDataSocket != nil
-	queues := []udp.Queue{
-		routineSocketIndex: {Priority: controlPriority, ReportsQueueDrops: hasForwarder},
-		urgentSocketIndex:  {OnRedirect: p.options.Wake},
-		dataSocketIndex:    {Blocking: true, ProbesMTU: true, ReportsQueueDrops: true},
+	hasForwarder := p.options.SetDataSockets != nil
+	sharding := mesh.Sharding{Count: len(p.socketSets), FirstSite: p.options.FirstShardedSite}
+	queues := slices.Repeat([]udp.Queue{{Sharding: sharding, Priority: controlPriority, ReportsQueueDrops: hasForwarder}}, len(p.socketSets))
+	for _, set := range p.socketSets {
+		queues = append(queues, udp.Queue{Sharding: sharding, OnRedirect: set.reader.Wake})
 	}
-	if !hasForwarder {
-		queues = queues[:dataSocketIndex]
+	if hasForwarder {
+		data := udp.Queue{Sharding: mesh.Sharding{Count: p.options.DataShardCount}, Blocking: true, ProbesMTU: true, ReportsQueueDrops: true}
+		queues = append(queues, slices.Repeat([]udp.Queue{data}, 2*p.options.DataShardCount)...)
 	}
 	options := udp.Options{Address: binding.Address, Interface: binding.Interface, BufferSize: socketBufferSize, Timestamps: true, StickySource: true}
 	options.Coalesce = hasForwarder
 	return udp.ListenGroup(options, queues, func(firstByte byte) int {
 		switch packet := []byte{firstByte}; {
 		case hasForwarder && wire.IsData(packet):
-			return dataSocketIndex
+			return p.countControlSockets() + int(wire.GetUrgency(packet))*p.options.DataShardCount
 		case wire.IsUrgent(packet):
-			return urgentSocketIndex
+			return len(p.socketSets)
 		}
-		return routineSocketIndex
+		return 0
 	})
 }
 
@@ -151,36 +166,16 @@ func (p *Ports) Unbind(uplink mesh.UplinkIndex) {
 	if current == nil {
 		return
 	}
-	if p.options.SetDataSocket != nil {
-		p.options.SetDataSocket(uplink, nil)
+	if p.options.SetDataSockets != nil {
+		p.options.SetDataSockets(uplink, nil)
 	}
-	p.counters[uplink] = p.ReadCounters(uplink)
+	p.dropCounts[uplink] = p.ReadCounters(uplink).ReceiveDrops
 	p.ports[uplink] = nil
-	p.queues = slices.DeleteFunc(p.queues, func(queue *receiveQueue) bool { return queue.uplink == uplink })
+	for _, set := range p.socketSets {
+		set.detachSockets(uplink)
+	}
 	for _, socket := range current.sockets {
 		_ = socket.Close()
-	}
-}
-
-// SendDatagram queues datagram until Flush, or drops it if its uplink is unbound.
-func (p *Ports) SendDatagram(datagram mesh.Datagram) {
-	current, counters := p.ports[datagram.Uplink], &p.counters[datagram.Uplink]
-	if current == nil {
-		counters.SendDrops++
-		return
-	}
-	counters.SentPackets++
-	counters.SentBytes += uint64(len(datagram.Payload))
-	hopLimit := cmp.Or(datagram.HopLimit, hopLimits[wire.GetUrgency(datagram.Payload)])
-	current.writer.WriteCopy(udp.Message{Payload: datagram.Payload, Remote: datagram.Remote, HopLimit: hopLimit})
-}
-
-// Flush transmits the queued datagrams.
-func (p *Ports) Flush() {
-	for _, current := range p.ports {
-		if current != nil {
-			_ = current.writer.Flush() // Drops are counted, and the probes measure them as loss.
-		}
 	}
 }
 
@@ -194,10 +189,12 @@ func (p *Ports) GetLinkIndex(uplink mesh.UplinkIndex) int {
 
 // ReadCounters returns the uplink's totals since NewPorts.
 func (p *Ports) ReadCounters(uplink mesh.UplinkIndex) Counters {
-	counters := p.counters[uplink]
+	counters := Counters{ReceiveDrops: p.dropCounts[uplink]}
+	for _, set := range p.socketSets {
+		set.addCounters(&counters, uplink)
+	}
 	if current := p.ports[uplink]; current != nil {
-		counters.SendDrops += current.writer.DropCount()
-		for _, socket := range current.sockets[:dataSocketIndex] {
+		for _, socket := range current.sockets[:p.countControlSockets()] {
 			dropCount, _ := socket.ReadDropCount() // 0 on kernels without SO_MEMINFO
 			counters.ReceiveDrops += uint64(dropCount)
 		}

@@ -42,44 +42,45 @@ func (q *receiveQueue) takeDatagram() udp.Message {
 // so that splitting a port into several sockets reorders nothing. It reads at most
 // one batch per socket past the start of the call, so it returns even under a flood.
 // handleDatagram must not call Bind or Unbind.
-func (p *Ports) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time {
+func (s *SocketSet) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
 	startTime := quietTime
 	if quietTime == 0 {
 		startTime = clock.Read()
 	}
-	for _, queue := range p.queues {
+	for _, queue := range s.queues {
 		if quietTime == 0 || !queue.isWatched || queue.hasMore || queue.socket.HasRedirected() {
 			queue.readBatch()
 		}
 	}
-	now := p.converter.Synchronize()
-	for queue := p.findEarliestQueue(); queue != nil; queue = p.findEarliestQueue() {
+	now := s.converter.Synchronize()
+	for queue := s.findEarliestQueue(); queue != nil; queue = s.findEarliestQueue() {
 		message := queue.takeDatagram()
-		counters := &p.counters[queue.uplink]
-		counters.ReceivedPackets++
-		counters.ReceivedBytes += uint64(len(message.Payload))
-		arrivalTime := p.converter.ConvertTimestamp(message.Timestamp, queue.emptyTime, now)
+		s.received[queue.uplink].packetCount.Add(1)
+		s.received[queue.uplink].byteCount.Add(uint64(len(message.Payload)))
+		arrivalTime := s.converter.ConvertTimestamp(message.Timestamp, queue.emptyTime, now)
 		handleDatagram(now, mesh.Datagram{Uplink: queue.uplink, Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime})
 		if len(queue.pending) == 0 && queue.hasMore && arrivalTime < startTime {
 			queue.readBatch()
-			now = p.converter.Synchronize()
+			now = s.converter.Synchronize()
 		}
 	}
-	for _, queue := range p.queues {
+	for _, queue := range s.queues {
 		if !queue.hasMore {
 			queue.emptyTime = startTime
 		}
 		// Where urgent or data packets can arrive inside a routine message, every message must wake the loop.
 		if !queue.isWatched && queue.reader.HasReceivedOtherClass() {
-			queue.isWatched = queue.socket.Control(p.options.WatchDescriptor) == nil
+			queue.isWatched = queue.socket.Control(s.reader.WatchDescriptor) == nil
 		}
 	}
 	return now
 }
 
-func (p *Ports) findEarliestQueue() *receiveQueue {
+func (s *SocketSet) findEarliestQueue() *receiveQueue {
 	var earliest *receiveQueue
-	for _, queue := range p.queues {
+	for _, queue := range s.queues {
 		if len(queue.pending) > 0 && (earliest == nil || queue.pending[0].Timestamp < earliest.pending[0].Timestamp) {
 			earliest = queue
 		}

@@ -11,7 +11,7 @@ import (
 // the address that a request reached, and forgets which those were.
 func (p *Ports) SetSource(uplink mesh.UplinkIndex, source netip.Addr) {
 	if current := p.ports[uplink]; current != nil {
-		current.sockets[routineSocketIndex].SetSource(source)
+		current.sockets[0].SetSource(source) // All sockets of a port share their sources.
 	}
 }
 
@@ -25,6 +25,9 @@ type SourceSearch struct {
 	baseline  []netip.Addr // the addresses that were present when the uplink first worked, and ever since
 	source    netip.Addr   // invalid for the kernel's choice
 }
+
+// HasOverride reports whether the search has replaced the kernel's choice.
+func (s *SourceSearch) HasOverride() bool { return s.source.IsValid() }
 
 // SelectSource returns the source address for the next interval, and whether it must be passed to Ports.SetSource.
 // addresses are those of the interface. isWorking and isDown are both false while there is no verdict.

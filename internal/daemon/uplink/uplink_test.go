@@ -41,10 +41,10 @@ func TestFindLinkExplainsUnusableBinding(t *testing.T) {
 // bindLoopbackPort binds uplink 1, and returns a connection to it and the descriptor that would wake the loop.
 func bindLoopbackPort(t *testing.T) (ports *Ports, connection *net.UDPConn, watchedDescriptor int) {
 	t.Helper()
-	ports, err := NewPorts(Options{WatchDescriptor: func(descriptor int) error {
+	ports, err := NewPorts(Options{Readers: []Reader{watchingReader(func(descriptor int) error {
 		watchedDescriptor = descriptor
 		return nil
-	}})
+	})}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +75,7 @@ func waitForTimestamps(t *testing.T, ports *Ports, connection net.Conn) {
 	for attempt := 0; attempt < 500 && !isEnabled; attempt++ {
 		sendPacket(t, connection, 0)
 		time.Sleep(queueDelay)
-		ports.ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) { isEnabled = now.Sub(datagram.ArrivalTime) >= queueDelay })
+		ports.GetSocketSet(0).ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) { isEnabled = now.Sub(datagram.ArrivalTime) >= queueDelay })
 	}
 	if !isEnabled {
 		t.Fatal("arrival times do not include the time in the socket buffer")
@@ -101,7 +101,7 @@ func TestDatagramsAreMergedInArrivalOrderWithTheirTrueAge(t *testing.T) {
 	}
 	time.Sleep(queueDelay)
 	var receivedCount byte
-	ports.ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) {
+	ports.GetSocketSet(0).ReceiveDatagrams(0, func(now mesh.Time, datagram mesh.Datagram) {
 		if age := now.Sub(datagram.ArrivalTime); datagram.Payload[1] != receivedCount || datagram.Uplink != 1 || age < queueDelay {
 			t.Errorf("datagram %+v with age %v, expected index %d on uplink 1, at least %v old", datagram, age, receivedCount, queueDelay)
 		}
@@ -119,7 +119,7 @@ func TestDatagramAfterQuietTimeWaitsForNextRead(t *testing.T) {
 	sendPacket(t, connection, 0)
 	var received []byte
 	for _, quietTime := range []mesh.Time{quietTime, 0} {
-		ports.ReceiveDatagrams(quietTime, func(_ mesh.Time, datagram mesh.Datagram) { received = append(received, datagram.Payload...) })
+		ports.GetSocketSet(0).ReceiveDatagrams(quietTime, func(_ mesh.Time, datagram mesh.Datagram) { received = append(received, datagram.Payload...) })
 	}
 	if expected := []byte{0, wire.UrgentFlag}; !slices.Equal(received, expected) {
 		t.Errorf("received %v, expected %v", received, expected)
@@ -132,7 +132,7 @@ func TestReceiveReturnsWhileSocketKeepsFilling(t *testing.T) {
 		sendPacket(t, connection, 0)
 	}
 	receivedCount := 0
-	ports.ReceiveDatagrams(0, func(mesh.Time, mesh.Datagram) {
+	ports.GetSocketSet(0).ReceiveDatagrams(0, func(mesh.Time, mesh.Datagram) {
 		receivedCount++
 		if receivedCount > 10*receiveBatchSize {
 			t.Fatalf("still receiving after %d datagrams", receivedCount)
@@ -144,11 +144,17 @@ func TestReceiveReturnsWhileSocketKeepsFilling(t *testing.T) {
 func TestCountersSurviveUnbind(t *testing.T) {
 	ports, connection, _ := bindLoopbackPort(t)
 	datagram := mesh.Datagram{Uplink: 1, Remote: netip.MustParseAddrPort(connection.LocalAddr().String()), Payload: make([]byte, 10)}
-	ports.SendDatagram(datagram)
-	ports.Flush()
+	ports.GetSocketSet(0).SendDatagram(datagram)
+	ports.GetSocketSet(0).Flush()
 	ports.Unbind(1)
-	ports.SendDatagram(datagram)
+	ports.GetSocketSet(0).SendDatagram(datagram)
 	if counters, expected := ports.ReadCounters(1), (Counters{SentPackets: 1, SentBytes: 10, SendDrops: 1}); counters != expected {
 		t.Errorf("counters %+v, expected %+v", counters, expected)
 	}
 }
+
+// watchingReader is a Reader that passes each watched descriptor to a function.
+type watchingReader func(descriptor int) error
+
+func (r watchingReader) WatchDescriptor(descriptor int) error { return r(descriptor) }
+func (watchingReader) Wake()                                  {}

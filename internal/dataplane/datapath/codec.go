@@ -11,12 +11,14 @@
 package datapath
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
+	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -32,13 +34,16 @@ const (
 	legPriorityShift = 4
 	legCopyOffset    = 7
 
-	// rekeyCounter is the packet count of one stream at which its session should be replaced.
-	rekeyCounter = math.MaxUint32 / 2
+	// ExtendedVersion is the wire version from which each outer DSCP has its own counters, and the forwarder has more kinds of payload.
+	ExtendedVersion = 3
 )
 
 // Codec holds the data plane's view of all sessions. It is safe for concurrent use.
 type Codec struct {
 	site mesh.SiteID
+	// generation counts the calls of SetPeerState, which invalidate what an Opener has looked up.
+	generation atomic.Uint64
+	_          cpu.CacheLinePad
 
 	mutex      sync.RWMutex // guards the fields below, and every peer and session
 	peers      map[mesh.SiteID]*peer
@@ -57,6 +62,9 @@ type session struct {
 	keys    *transport.SessionKeys
 	streams map[streamKey]*stream
 	*peerProcess
+
+	keyUsage         atomic.Uint64 // of the key for sending, in keyUsageUnit
+	isRekeyRequested atomic.Bool
 }
 
 // peerProcess is shared by the sessions with one process of the peer.
@@ -69,6 +77,8 @@ type peerProcess struct {
 type pathState struct {
 	counters pathCounters
 	mtu      pmtu.Path
+	marks    marking.Validator
+	ecn      marking.ECNMonitor
 }
 
 // NewCodec returns a Codec for the local site, with no sessions.
@@ -80,6 +90,7 @@ func NewCodec(site mesh.SiteID) *Codec {
 func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.generation.Add(1)
 	if len(state.Sessions) == 0 {
 		delete(c.peers, site)
 		return
@@ -134,7 +145,7 @@ func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 	defer c.mutex.RUnlock()
 	if p := c.peers[path.Site]; p != nil && p.state.Current != nil {
 		if state := p.findSession(p.state.Current.ReceiveKeyID).paths[path]; state != nil {
-			return state.counters.read()
+			return state.counters.readCounters()
 		}
 	}
 	return mesh.DataCounters{}
@@ -142,21 +153,40 @@ func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 
 // GetPathMTU returns the discovery state of path, or nil if there is no session with its site.
 func (c *Codec) GetPathMTU(path mesh.Path) *pmtu.Path {
-	if found := c.getSendStream(path, wire.PacketData); found != nil {
-		return found.mtu
+	if found := c.getSendStream(path, wire.PacketData, mesh.Routine); found != nil {
+		return &found.state.mtu
 	}
 	return nil
 }
 
 // getSendStream returns a stream of the session for sending, or nil if there is none.
-func (c *Codec) getSendStream(path mesh.Path, packetType wire.PacketType) *stream {
-	if state := c.getPeerState(path.Site); state != nil && state.Current != nil {
-		return c.ensureStream(streamKey{path: path, packetType: packetType}, state.Current)
+func (c *Codec) getSendStream(path mesh.Path, packetType wire.PacketType, urgency mesh.Urgency) *stream {
+	current := c.getSendSession(path.Site)
+	if current == nil {
+		return nil
+	}
+	if current.keys.WireVersion < ExtendedVersion {
+		urgency = mesh.Routine
+	}
+	return c.ensureStream(current, streamKey{path: path, packetType: packetType, urgency: urgency})
+}
+
+func (c *Codec) getSendSession(site mesh.SiteID) *session {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if p := c.peers[site]; p != nil && p.state.Current != nil {
+		return p.findSession(p.state.Current.ReceiveKeyID)
 	}
 	return nil
 }
 
-// TakeRekeyRequests returns, once, the sites whose sessions have used half of a stream's counters.
+// IsExtended reports whether the session for sending to site has at least ExtendedVersion.
+func (c *Codec) IsExtended(site mesh.SiteID) bool {
+	current := c.getSendSession(site)
+	return current != nil && current.keys.WireVersion >= ExtendedVersion
+}
+
+// TakeRekeyRequests returns, once, the sites whose sessions have used half of their key's limit or of a stream's counters.
 func (c *Codec) TakeRekeyRequests() []mesh.SiteID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -193,28 +223,27 @@ func (p *peer) findSession(keyID uint8) *session {
 	return nil
 }
 
-// findStream returns the keys of a session and its stream, each nil if it does not exist.
-func (c *Codec) findStream(key streamKey, keyID uint8) (*transport.SessionKeys, *stream) {
+// findReceiveStream returns the session of a packet on path, the key of its stream, and that stream. Each is nil if it does not exist.
+func (c *Codec) findReceiveStream(path mesh.Path, header wire.SessionHeader) (*session, streamKey, *stream) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if s := c.peers[key.path.Site].findSession(keyID); s != nil {
-		return s.keys, s.streams[key]
+	s := c.peers[path.Site].findSession(header.KeyID)
+	if s == nil {
+		return nil, streamKey{}, nil
 	}
-	return nil, nil
+	key := s.newReceiveKey(path, header)
+	return s, key, s.streams[key]
 }
 
-// ensureStream returns a stream of the session with keys, or nil if that session has ended.
-func (c *Codec) ensureStream(key streamKey, keys *transport.SessionKeys) *stream {
-	if foundKeys, found := c.findStream(key, keys.ReceiveKeyID); foundKeys == keys && found != nil {
+func (c *Codec) ensureStream(s *session, key streamKey) *stream {
+	c.mutex.RLock()
+	found := s.streams[key]
+	c.mutex.RUnlock()
+	if found != nil {
 		return found
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	p := c.peers[key.path.Site]
-	s := p.findSession(keys.ReceiveKeyID)
-	if s == nil || s.keys != keys {
-		return nil
-	}
 	if s.streams[key] == nil {
 		s.streams[key] = s.newStream(key)
 	}

@@ -3,12 +3,12 @@ package datapath
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
@@ -36,6 +36,10 @@ type testMesh struct {
 	openers [target + 1]*Opener
 	clocks  [target + 1]mesh.Time
 	buffers [target + 1][2048]byte
+
+	// Of the following packets.
+	dscp       policy.DSCP
+	isCritical bool
 }
 
 func newTestMesh(tb testing.TB) *testMesh {
@@ -58,6 +62,7 @@ func (m *testMesh) sealPayload(site mesh.SiteID, route Route, payload []byte) []
 	if !ok {
 		m.tb.Fatalf("site %d has no route %+v", site, route)
 	}
+	m.sealers[site].SetDSCP(m.dscp)
 	datagram := m.sealers[site].Seal(m.buffers[site][:0], payload)
 	if len(datagram) != 0 && len(datagram) != len(payload)+hop.Overhead {
 		m.tb.Fatalf("datagram length %d, expected %d", len(datagram), len(payload)+hop.Overhead)
@@ -77,6 +82,10 @@ func (m *testMesh) deliverDatagram(path mesh.Path, datagram []byte) bool {
 	payload, route, ok := m.openers[target].Open(m.buffers[target][:0], path.Remote, m.clocks[target], datagram)
 	if expected := (Route{Path: path.Reverse(source)}); ok && (route != expected || !bytes.Equal(payload, testPayload)) {
 		m.tb.Fatalf("received %q on %+v, expected the test payload on %+v", payload, route, expected)
+	}
+	if receipt := m.openers[target].Receipt(); ok {
+		receipt.IsCritical = m.isCritical
+		CountDeliveries(m.clocks[target], []Receipt{receipt})
 	}
 	return ok
 }
@@ -139,7 +148,8 @@ func TestDelayIsSampledEndToEndOncePerMillisecond(t *testing.T) {
 		const expectedDelaySum = (69_000 + 3*clockOffset/time.Microsecond) % (1 << 32)
 		expected := mesh.DataCounters{
 			Received: 4, Expected: 4, DelayCount: 3, DelaySum: uint32(expectedDelaySum), JitterSum: 12_000,
-			LatestTransit: uint32((22_000 + clockOffset/time.Microsecond) % (1 << 32)),
+			LatestTransit:   uint32((22_000 + clockOffset/time.Microsecond) % (1 << 32)),
+			StandingTransit: uint32((20_000 + clockOffset/time.Microsecond) % (1 << 32)),
 		}
 		if counters := m.codecs[target].ReadCounters(path.Reverse(source)); counters != expected {
 			t.Errorf("counters of %+v are %+v, expected %+v", path, counters, expected)
@@ -188,8 +198,8 @@ func TestEndedSessionCarriesNothing(t *testing.T) {
 
 func TestCounterIsNeverReused(t *testing.T) {
 	m := newTestMesh(t)
-	counter := &m.codecs[source].getSendStream(relayedPath, wire.PacketData).sendCounter
-	for _, value := range []uint64{rekeyCounter, math.MaxUint32} {
+	counter := &m.codecs[source].getSendStream(relayedPath, wire.PacketData, mesh.Urgent).numbering.sentCount
+	for _, value := range []uint64{1 << (classCounterBits - 1), 1<<classCounterBits - 1} {
 		counter.Store(value)
 		m.transferPayload(relayedPath)
 	}

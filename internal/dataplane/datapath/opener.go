@@ -5,6 +5,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
+	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -13,7 +14,9 @@ import (
 type Opener struct {
 	codec      *Codec
 	nonce      wire.Nonce
-	duplicates *duplicate.Filter
+	receipt    Receipt // of the last plaintext
+	generation uint64  // of the codec, when lastFound was found
+	lastFound  *stream
 }
 
 // NewOpener returns an Opener.
@@ -52,17 +55,32 @@ func (o *Opener) Open(
 		return nil, Route{}, false
 	}
 	payload, stream := o.openPacket(buffer, path, header, datagram, directHeaderSize)
-	sendTime := timestamp(binary.BigEndian.Uint32(datagram[wire.SessionHeaderSize:]))
-	if stream == nil || !stream.acceptPacket(header.Counter, sendTime, arrivalTime) {
+	if stream == nil {
 		return nil, Route{}, false
 	}
-	stream.mtu.RecordReceived(size)
-	o.duplicates = stream.duplicates
+	stream.state.mtu.RecordReceived(size)
+	_, counter := stream.session.splitCounter(header.Counter)
+	sendTime := timestamp(binary.BigEndian.Uint32(datagram[wire.SessionHeaderSize:]))
+	o.receipt = Receipt{stream: stream, counter: counter, sendTime: sendTime, arrivalTime: arrivalTime}
 	return payload, Route{Path: path, IsProbe: header.Type == wire.PacketPathProbe}, true
 }
 
 // DuplicateFilter returns the filter for the process that sent the last plaintext that Open returned.
-func (o *Opener) DuplicateFilter() *duplicate.Filter { return o.duplicates }
+func (o *Opener) DuplicateFilter() *duplicate.Filter { return &o.receipt.stream.session.duplicates }
+
+// ECNMonitor returns the monitor for the path of the last plaintext that Open returned.
+func (o *Opener) ECNMonitor() *marking.ECNMonitor { return &o.receipt.stream.state.ecn }
+
+// MarkValidator returns the validator for the path of the last plaintext that Open returned.
+func (o *Opener) MarkValidator() *marking.Validator { return &o.receipt.stream.state.marks }
+
+// Receipt returns that of the last plaintext that Open returned, for CountDeliveries.
+func (o *Opener) Receipt() Receipt { return o.receipt }
+
+// ListArrivingDSCPs returns the DSCP with which the last plaintext was sent, and those that its path has delivered lately.
+func (o *Opener) ListArrivingDSCPs(now mesh.Time) marking.DSCPSet {
+	return marking.NewDSCPSet(o.receipt.stream.dscp) | o.receipt.stream.state.counters.listArrivingDSCPs(now)
+}
 
 // readLegClass takes a datagram that openLeg has accepted.
 func readLegClass(datagram []byte) (priority uint8, isCopy bool) {
@@ -83,7 +101,7 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 	}
 	tagOffset := len(datagram) - wire.TagSize
 	_, stream := o.openPacket(nil, header.Tunnel(), header, datagram, tagOffset)
-	if stream == nil || !stream.acceptPacket(header.Counter, 0, 0) {
+	if stream == nil {
 		return nil, mesh.Path{}
 	}
 	body := datagram[wire.SessionHeaderSize:tagOffset]
@@ -91,22 +109,36 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 }
 
 // openPacket authenticates packet and appends the decryption of packet[ciphertextOffset:] to buffer.
-// It returns the packet's stream, or nil. Only an authenticated packet creates state.
+// It returns the packet's stream, or nil if the packet is forged or replayed. Only an authenticated packet creates state.
 func (o *Opener) openPacket(
 	buffer []byte, path mesh.Path, header wire.SessionHeader, packet []byte, ciphertextOffset int,
 ) ([]byte, *stream) {
-	key := streamKey{path: path, packetType: header.Type}
-	keys, stream := o.codec.findStream(key, header.KeyID)
-	if keys == nil {
+	session, key, stream := o.findStream(path, header)
+	if session == nil {
 		return nil, nil
 	}
-	o.nonce = wire.NewNonce(header.Type, path.Reverse(o.codec.site), header.Counter)
-	plaintext, err := keys.ReceiveCipher.Open(buffer, o.nonce[:], packet[ciphertextOffset:], packet[:ciphertextOffset])
+	o.nonce = newNonce(header, path.Reverse(o.codec.site))
+	plaintext, err := session.keys.ReceiveCipher.Open(buffer, o.nonce[:], packet[ciphertextOffset:], packet[:ciphertextOffset])
 	if err != nil {
 		return nil, nil
 	}
 	if stream == nil {
-		stream = o.codec.ensureStream(key, keys)
+		stream = o.codec.ensureStream(session, key)
+	}
+	if _, counter := session.splitCounter(header.Counter); !stream.acceptCounter(counter) {
+		return nil, nil
 	}
 	return plaintext, stream
+}
+
+// findStream is Codec.findReceiveStream without its lock, which all cores share, for consecutive packets of one stream.
+func (o *Opener) findStream(path mesh.Path, header wire.SessionHeader) (*session, streamKey, *stream) {
+	generation := o.codec.generation.Load()
+	if last := o.lastFound; last != nil && generation == o.generation && last.session.keys.ReceiveKeyID == header.KeyID &&
+		last.streamKey == last.session.newReceiveKey(path, header) {
+		return last.session, last.streamKey, last
+	}
+	found, key, stream := o.codec.findReceiveStream(path, header)
+	o.generation, o.lastFound = generation, stream
+	return found, key, stream
 }

@@ -2,20 +2,40 @@ package datapath
 
 import (
 	"math"
-	"sync/atomic"
+	"sync"
 
 	"golang.zx2c4.com/wireguard/replay"
 
-	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
-	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
+const (
+	// classCounterBits of a header's counter number the packet, and the others are its DSCP. See ExtendedVersion.
+	classCounterBits = 26
+
+	// RFC 9001, appendix B.1.1, permits 2^28 packets of up to 2 KiB under one AES-GCM key. A larger packet counts as several.
+	// Control packets share the key, and maxKeyUsage leaves them a sixteenth.
+	keyUsageUnit = 2 << 10
+	maxKeyUsage  = 1<<28 - 1<<24
+	rekeyUsage   = 1 << 27
+)
+
+// streamKey has the packets' outer DSCP, because carriers reorder the packets of different classes (RFC 4301, section 4.1).
 type streamKey struct {
 	path       mesh.Path
 	packetType wire.PacketType
+	dscp       policy.DSCP  // as sent; always 0 below ExtendedVersion
+	urgency    mesh.Urgency // selects the receiver's socket; always mesh.Routine below ExtendedVersion
+}
+
+// newNonce returns the nonce of a packet with header on path, as its sender sees it.
+func newNonce(header wire.SessionHeader, path mesh.Path) wire.Nonce {
+	const urgencyIndex = 3
+	nonce := wire.NewNonce(header.Type, path, header.Counter)
+	nonce[urgencyIndex] = byte(header.Urgency)
+	return nonce
 }
 
 // isEndToEnd distinguishes a packet between the two ends of a path from the envelope of a relay leg.
@@ -23,53 +43,72 @@ func isEndToEnd(packetType wire.PacketType) bool {
 	return packetType == wire.PacketData || packetType == wire.PacketPathProbe
 }
 
-// stream numbers a session's packets of one type on one path.
+// stream numbers a session's packets of one type and traffic class on one path.
 type stream struct {
 	streamKey
-	keys        *transport.SessionKeys
-	counters    *pathCounters // reported only for wire.PacketData
-	mtu         *pmtu.Path    // nil for a relay leg
-	duplicates  *duplicate.Filter
-	sendCounter atomic.Uint64
+	session   *session
+	state     *pathState    // nil for a relay leg
+	counters  *pathCounters // reported only for wire.PacketData
+	class     *classCounters
+	numbering *numbering
+	sentBase  uint64 // see numbering
 
-	// counters.mutex guards these fields.
-	nextCounter  uint64 // one more than the highest received counter
-	replayFilter replay.Filter
+	replayMutex  sync.Mutex
+	replayFilter *replay.Filter // nil until a packet is received
+}
+
+// getCounterLimit returns the number of counters that each stream of s has.
+func (s *session) getCounterLimit() uint64 {
+	if s.keys.WireVersion < ExtendedVersion {
+		return 1 << 32
+	}
+	return 1 << classCounterBits
+}
+
+// splitCounter decodes the counter of a received header.
+func (s *session) splitCounter(field uint32) (dscp policy.DSCP, counter uint32) {
+	counter = field & uint32(s.getCounterLimit()-1)
+	return policy.DSCP((field - counter) >> classCounterBits), counter
+}
+
+func (s *session) newReceiveKey(path mesh.Path, header wire.SessionHeader) streamKey {
+	dscp, _ := s.splitCounter(header.Counter)
+	return streamKey{path: path, packetType: header.Type, dscp: dscp, urgency: header.Urgency}
 }
 
 // newStream continues the numbering of the path's previous session, so that the
 // receiver can count the packets that were lost at the end of that session.
 func (s *session) newStream(key streamKey) *stream {
-	created := &stream{streamKey: key, keys: s.keys, counters: new(pathCounters), duplicates: &s.duplicates}
+	created := &stream{streamKey: key, session: s, counters: new(pathCounters)}
 	if isEndToEnd(key.packetType) {
-		created.mtu = &s.ensurePath(key.path).mtu
+		created.state = s.ensurePath(key.path)
 	}
 	if key.packetType == wire.PacketData {
-		created.counters = &s.ensurePath(key.path).counters
+		created.counters = &created.state.counters
 	}
-	if sentCount := created.counters.sent.Load(); sentCount < rekeyCounter {
-		created.sendCounter.Store(uint64(sentCount))
+	created.class = created.counters.ensureClass(key.dscp)
+	shared := &created.class.numberings[key.urgency]
+	if sentCount := shared.sentCount.Load(); sentCount-shared.sentBase >= s.getCounterLimit()/2 {
+		shared.sentBase = sentCount
 	}
+	created.numbering, created.sentBase = shared, shared.sentBase
 	return created
 }
 
-// acceptPacket records an authenticated packet and reports whether it is not a replay.
-// If arrivalTime is 0, the packet is not a delay sample.
-func (s *stream) acceptPacket(counter uint32, sendTime timestamp, arrivalTime mesh.Time) bool {
-	s.counters.mutex.Lock()
-	defer s.counters.mutex.Unlock()
-	if !s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64) {
-		return false
+// takeCounter returns the counter for the header of a packet of size bytes. ok is false if the stream or its key is used up.
+func (s *stream) takeCounter(size int) (field uint32, needsRekey, ok bool) {
+	counter, limit := s.numbering.sentCount.Add(1)-1-s.sentBase, s.session.getCounterLimit()
+	usage := s.session.keyUsage.Add(1 + uint64(size)/keyUsageUnit)
+	field = uint32(s.dscp)<<classCounterBits | uint32(counter)
+	return field, counter >= limit/2 || usage >= rekeyUsage, counter < limit && usage <= maxKeyUsage
+}
+
+// acceptCounter records the counter of an authenticated packet and reports whether it is not a replay.
+func (s *stream) acceptCounter(counter uint32) bool {
+	s.replayMutex.Lock()
+	defer s.replayMutex.Unlock()
+	if s.replayFilter == nil {
+		s.replayFilter = new(replay.Filter)
 	}
-	inbound := &s.counters.inbound
-	if next := uint64(counter) + 1; next > s.nextCounter {
-		// A slightly lower number is from a replaced session. A much lower one means that the numbering restarted.
-		if uint32(next) > inbound.Expected || inbound.Expected-uint32(next) > rekeyCounter/2 {
-			inbound.Expected = uint32(next)
-		}
-		s.nextCounter = next
-	}
-	inbound.Received++
-	s.counters.sampleDelayLocked(sendTime, arrivalTime)
-	return true
+	return s.replayFilter.ValidateCounter(uint64(counter), math.MaxUint64)
 }

@@ -2,12 +2,11 @@ package duplicate
 
 import (
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
-	// MaxFlowRate admits a video call.
-	MaxFlowRate = 4 * units.Mbit
+	// MaxFlowRate leaves room for the peaks of a flow whose mean is within mesh.MaxCopiedRate.
+	MaxFlowRate = 2 * mesh.MaxCopiedRate
 	// MaxBurstSize admits a key frame or a transaction. It is also what a large transfer duplicates before it is recognized.
 	MaxBurstSize = 128 << 10
 )

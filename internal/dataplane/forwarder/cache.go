@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -14,10 +18,19 @@ import (
 
 // flowCache maps tuples, with the local address as source, to paths. It is safe for concurrent use.
 type flowCache struct {
+	mutex  sync.Mutex           // guards hosts, and serializes the writers of shards
+	hosts  map[netip.Addr]*host // those with entries
+	quotas quotas
+	shards [cacheShardCount]cacheShard
+}
+
+// cacheShardCount spreads the look-ups of all cores, each of which writes to a lock, over many cache lines.
+const cacheShardCount = 256
+
+type cacheShard struct {
 	mutex   sync.RWMutex
 	entries map[flow.TupleKey]*entry
-	hosts   map[netip.Addr]*host // those with entries
-	quotas  quotas
+	_       cpu.CacheLinePad
 }
 
 // entry is the data plane's state of one flow.
@@ -29,30 +42,36 @@ type entry struct {
 	mutex sync.Mutex
 	forwardingState
 	// otherSender is a site other than that of path from which a packet came since the last visit, or 0.
-	otherSender mesh.SiteID
-	heldPackets [][]byte // while not empty, later packets queue behind them
-	activity    activity
-	copies      *flowCopies // nil until a packet is duplicated
+	otherSender    mesh.SiteID
+	queriedSite    mesh.SiteID // may answer a query for the flow's origin
+	heldPackets    [][]byte    // while not empty, later packets queue behind them
+	activity       activity
+	copies         *flowCopies  // nil until a packet is duplicated
+	announcedCount atomic.Int32 // see maxAnnouncedCount
 
 	control entryControl // used only by the core's goroutine
 }
 
 // forwardingState determines how the packets of a flow are sent. Only the core's goroutine changes it.
 type forwardingState struct {
-	// path is the flow table's decision. Until a remote site's binding arrives, it is the
-	// path of that site's first packet. It is zero while a decision is pending and after a refusal.
-	path      mesh.Path
-	copyPath  mesh.Path // the second path; zero if there is none or it is paused
+	forwardingPaths
 	label     flowLabel
 	isRefused bool
 	isDenied  bool // by a policy; it overrides path
 }
 
+// forwardingPaths is the flow table's decision or, until a remote site's binding arrives, what its first packet showed of it.
+type forwardingPaths struct {
+	path     mesh.Path // zero while a decision is pending and after a refusal
+	copyPath mesh.Path // the second path; zero if there is none or it is paused
+}
+
 // firstPacket is what the classifier needs of a flow's first packet, and its verdict.
+// The core's goroutine may correct initiator and isMidstream, under the mutex of the entry.
 type firstPacket struct {
-	initiator   mesh.SiteID // sent it; the core's goroutine may correct that
+	initiator   mesh.SiteID // sent it
 	dscp        policy.DSCP
-	isMidstream bool // it was TCP, and not a SYN
+	isMidstream bool // it was TCP, and not the first SYN
 	isCritical  bool
 	priority    int
 	wasDenied   bool
@@ -67,6 +86,18 @@ type activity struct {
 // isEstablished applies to a TCP connection.
 func (a *activity) isEstablished() bool { return a.receivedBytes > 0 && !a.isClosing }
 
+// classify returns the activity of a flow that has had no packet for silence.
+func (a *activity) classify(silence time.Duration) flow.Activity {
+	const minSilence = 5 * time.Second // exceeds the pauses of a call, and TCP's first retransmission timeouts
+	switch {
+	case a.isClosing && silence > 0:
+		return flow.ActivityFinished
+	case silence >= minSilence:
+		return flow.ActivitySilent
+	}
+	return flow.ActivitySending
+}
+
 func (a *activity) recordFlags(flags ippacket.TCPFlags) {
 	if flags&(ippacket.FlagSYN|ippacket.FlagFIN|ippacket.FlagRST) != 0 {
 		a.isClosing = flags&ippacket.FlagSYN == 0
@@ -74,7 +105,10 @@ func (a *activity) recordFlags(flags ippacket.TCPFlags) {
 }
 
 func newFlowCache(maxEntryCount int) *flowCache {
-	cache := &flowCache{entries: make(map[flow.TupleKey]*entry), hosts: make(map[netip.Addr]*host)}
+	cache := &flowCache{hosts: make(map[netip.Addr]*host)}
+	for index := range cache.shards {
+		cache.shards[index].entries = make(map[flow.TupleKey]*entry)
+	}
 	cache.quotas.limits = [resourceCount]int64{
 		resourceEntries: int64(maxEntryCount), resourceNewEntries: maxNewEntryCount, resourceHeldBytes: maxHeldSize,
 	}
@@ -86,9 +120,27 @@ func (c *flowCache) findEntry(tuple policy.FiveTuple) *entry {
 }
 
 func (c *flowCache) findKey(key flow.TupleKey) *entry {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.entries[key]
+	shard := c.selectShard(&key)
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return shard.entries[key]
+}
+
+// selectShard needs no good hash: flows that share a shard are only slower to find.
+func (c *flowCache) selectShard(key *flow.TupleKey) *cacheShard {
+	return &c.shards[(key.SourcePort+key.DestinationPort+uint16(key.Source[15])+61*uint16(key.Destination[14]))%cacheShardCount]
+}
+
+// storeLocked sets the entry for key, or removes it if e is nil.
+func (c *flowCache) storeLocked(key flow.TupleKey, e *entry) {
+	shard := c.selectShard(&key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if e == nil {
+		delete(shard.entries, key)
+	} else {
+		shard.entries[key] = e
+	}
 }
 
 // checkAdmissionLocked returns why the host at address may not open a flow now, if it may not.
@@ -103,11 +155,11 @@ func (c *flowCache) checkAdmissionLocked(address netip.Addr, isCritical bool) (c
 // addEntry returns the entry with key, and creates it if there is none and the host at address is
 // within its quotas. Otherwise it returns nil and the cause, and allocates nothing, so a flood is cheap to refuse.
 func (c *flowCache) addEntry(
-	key flow.TupleKey, address netip.Addr, first firstPacket, path mesh.Path,
+	key flow.TupleKey, address netip.Addr, first firstPacket, paths forwardingPaths,
 ) (e *entry, isNew bool, cause DropCause) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if existing := c.entries[key]; existing != nil {
+	if existing := c.findKey(key); existing != nil {
 		return existing, false, 0
 	}
 	if cause, isAdmitted := c.checkAdmissionLocked(address, first.isCritical); !isAdmitted {
@@ -117,8 +169,8 @@ func (c *flowCache) addEntry(
 		c.hosts[address] = &host{address: address}
 	}
 	e = &entry{key: key, owner: c.hosts[address], firstPacket: first}
-	e.forwardingState = forwardingState{path: path, label: newFlowLabel(key.FiveTuple(), first.priority), isDenied: first.wasDenied}
-	c.entries[key] = e
+	e.forwardingState = forwardingState{forwardingPaths: paths, label: newFlowLabel(key.FiveTuple(), first.priority), isDenied: first.wasDenied}
+	c.storeLocked(key, e)
 	c.quotas.addUsage(resourceEntries, e.owner, 1)
 	c.quotas.addUsage(resourceNewEntries, e.owner, 1)
 	return e, true, 0
@@ -127,7 +179,7 @@ func (c *flowCache) addEntry(
 func (c *flowCache) deleteEntry(e *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.entries, e.key)
+	c.storeLocked(e.key, nil)
 	c.quotas.addUsage(resourceEntries, e.owner, -1)
 	if e.owner.usage[resourceEntries].Load() == 0 {
 		delete(c.hosts, e.owner.address)
@@ -138,17 +190,18 @@ func (c *flowCache) countEntries() int { return int(c.quotas.usage[resourceEntri
 
 // ensureEntry returns the entry for tuple. A new entry starts with path and is passed to Advance.
 // If the sender of the packet with header may not open one, it counts a drop and returns nil.
-func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, header *ippacket.Header, path mesh.Path) *entry {
+func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, header *ippacket.Header, paths forwardingPaths) *entry {
 	key := flow.NewTupleKey(tuple)
 	if existing := f.cache.findKey(key); existing != nil {
 		return existing
 	}
-	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && header.TCPFlags&ippacket.FlagSYN == 0}
-	first.initiator = cmp.Or(path.Site, f.options.Site)
+	isOpening := header.TCPFlags&(ippacket.FlagSYN|ippacket.FlagACK) == ippacket.FlagSYN
+	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && !isOpening}
+	first.initiator = cmp.Or(paths.path.Site, f.options.Site)
 	first.wasDenied = first.isDeniedBy(active, header.Tuple)
 	selected := first.selectPolicy(active, header.Tuple)
 	first.priority, first.isCritical = selected.Priority, !first.wasDenied && selected.IsCritical()
-	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, path)
+	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, paths)
 	if e == nil {
 		f.countDrop(cause)
 	}

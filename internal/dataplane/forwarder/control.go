@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -36,45 +37,80 @@ type controlState struct {
 	changedEntries []*entry
 	sweepQueue     []*entry // in order of visitTime; may contain deleted entries
 	nextSweepTime  mesh.Time
+	openTime       mesh.Time // when isLANOpen became true
+
+	cutOffs      cutOffSet
+	savedCutOffs []cutOffRecord // until openTime
+
+	newOriginChecks  []*entry
+	originRetries    []*entry // in order of queryTime
+	entryByReplyFlow map[flow.ID]*entry
+	queries          *transmitter
 }
 
 // entryControl is the part of an entry that only the core's goroutine uses.
 type entryControl struct {
-	isTracked       bool // Advance has taken the entry from newEntries
-	isDeleted       bool
-	isCutOff        bool   // the entry was allowed, and is now denied
-	judgedVersion   uint64 // of the last updateDenial
-	creationTime    mesh.Time
-	visitTime       mesh.Time
-	activityTime    mesh.Time // of the last visit that found new packets
-	visitedActivity activity
+	isTracked        bool // Advance has taken the entry from newEntries
+	isDeleted        bool
+	isCutOff         bool   // the entry was allowed, and is now denied
+	evaluatedVersion uint64 // of the last updateDenial
+	creationTime     mesh.Time
+	visitTime        mesh.Time
+	activityTime     mesh.Time // of the last visit that found new packets
+	visitedActivity  activity
+	origin           originCheck
+}
+
+func (f *Forwarder) initializeControl() {
+	savedCutOffs, err := readCutOffs(f.options.CutOffFile)
+	if err != nil {
+		f.options.Logger.Warn("the responders of denied flows may resume them", "path", f.options.CutOffFile, "error", err)
+	}
+	f.control = controlState{
+		cutOffs: cutOffSet{entries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1)}, savedCutOffs: savedCutOffs,
+		entryByReplyFlow: make(map[flow.ID]*entry), queries: f.newTransmitter(nil),
+	}
 }
 
 // HandleFlowEvent notes a change of the flow table for the next Advance. It must be called on the core's goroutine.
 func (f *Forwarder) HandleFlowEvent(event flow.Event) {
-	if e := f.cache.findKey(event.Tuple); e != nil && e.control.isTracked {
+	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
 		f.control.changedEntries = append(f.control.changedEntries, e)
 	}
 }
 
+func (f *Forwarder) findEventEntry(event *flow.Event) *entry {
+	if event.Tuple.IsZero() && !event.Inbound {
+		return f.control.entryByReplyFlow[event.ID]
+	}
+	return f.cache.findKey(event.Tuple)
+}
+
 // Advance opens flows for new tuples, copies the table's decisions, and reports rates.
 // It must be called on the core's goroutine, at the end of each wake-up.
-func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config) {
+//
+// While isCatchingUp, active may lack a denial or a revocation that the gateway once applied,
+// so no packet passes to or from the LAN (P2). It must not become true again.
+func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config, isCatchingUp bool) {
 	if f.config.Swap(active) != active {
 		f.configureUplinks(active)
 	}
+	if !isCatchingUp && !f.isLANOpen.Load() {
+		f.restoreCutOffs(now)
+		f.control.openTime = now
+	}
+	f.isLANOpen.Store(!isCatchingUp) // last, so that no packet is judged by the previous version
 	for _, e := range f.control.changedEntries {
 		if !e.control.isDeleted {
-			f.copyDecision(table, e)
+			f.copyDecision(now, table, e)
 		}
 	}
 	f.control.changedEntries = nil
-	f.followSenders(table)
+	f.followSenders(now, table)
 
 	entries, hasMore := f.newEntries.takeItems(maxOpensPerStep)
 	for _, e := range entries {
-		f.cache.quotas.addUsage(resourceNewEntries, e.owner, -1)
-		f.trackEntry(now, table, active, e)
+		f.trackEntry(now, table, e)
 	}
 	if hasMore {
 		f.options.Wake()
@@ -83,52 +119,72 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
 		f.sweepEntries(now, table)
 	}
+	f.advanceOriginChecks(now, table)
+	f.control.cutOffs.saveChanges(now)
 }
 
 // followSenders sends the replies of each inbound flow to the site that its packets now come from, if that site has bound it.
-func (f *Forwarder) followSenders(table *flow.Table) {
+func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 	for _, e := range f.divertedEntries.takeAll() {
 		e.mutex.Lock()
 		sender := e.otherSender
 		e.mutex.Unlock()
 		if e.control.isTracked && !e.control.isDeleted && table.FindByTuple(e.key.FiveTuple()) != nil {
 			table.PreferSender(e.key.FiveTuple(), sender)
-			f.copyDecision(table, e)
+			f.copyDecision(now, table, e)
 		}
 	}
 }
 
 // trackEntry connects a new entry to the table. If the local site sent the first packet and no flow has its tuple, it opens one.
-func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, active *config.Config, e *entry) {
-	tuple := e.key.FiveTuple()
+func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
-	current := table.FindByTuple(tuple)
+	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	switch {
 	case current != nil || e.isDenied:
-		f.copyDecision(table, e)
+		f.copyDecision(now, table, e)
 	case e.path == mesh.Path{}:
-		destination, _ := active.LookupDestination(tuple.Destination.Addr())
-		// After an error the table has no such flow, which copyDecision treats as a refusal.
-		_, _ = table.Open(now, flow.Request{
-			Destination: destination, Policy: e.selectPolicy(active, tuple), Tuple: tuple,
-			Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, IsEstablished: e.isMidstream, SupportsSecondPath: true,
-		})
-		f.copyDecision(table, e)
+		f.openFlow(now, table, e)
+		f.copyDecision(now, table, e)
 	}
+	f.startSweeping(now, e)
+}
+
+// startSweeping makes a new entry a tracked one.
+func (f *Forwarder) startSweeping(now mesh.Time, e *entry) {
+	f.cache.quotas.addUsage(resourceNewEntries, e.owner, -1)
 	e.control.isTracked, e.control.creationTime, e.control.visitTime, e.control.activityTime = true, now, now, now
 	f.control.sweepQueue = append(f.control.sweepQueue, e)
 }
 
+func (f *Forwarder) openFlow(now mesh.Time, table *flow.Table, e *entry) {
+	active, tuple := f.config.Load(), e.key.FiveTuple()
+	request := newFlowRequest(active, tuple)
+	request.Policy, request.Tuple, request.IsEstablished = e.selectPolicy(active, tuple), tuple, e.isMidstream
+	// After an error the table has no such flow, which copyDecision treats as a refusal.
+	_, _ = table.Open(now, request)
+}
+
+// newFlowRequest returns a request for the destination of tuple, without a policy and a tuple.
+func newFlowRequest(active *config.Config, tuple policy.FiveTuple) flow.Request {
+	destination, _ := active.LookupDestination(tuple.Destination.Addr())
+	return flow.Request{Destination: destination, Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, SupportsSecondPath: true}
+}
+
 // copyDecision makes e agree with the table.
-func (f *Forwarder) copyDecision(table *flow.Table, e *entry) {
-	current := table.FindByTuple(e.key.FiveTuple())
+func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
+	current := findFlow(table, e)
 	f.updateDenial(e, current)
+	if id := e.control.origin.replyFlowID; id != 0 && current != table.Find(id) {
+		f.closeReplyFlow(now, table, e)
+	}
 	switch {
+	case e.isDenied && f.awaitOrigin(now, e):
 	case e.isDenied:
 		f.setPaths(e, mesh.Decision{})
 	case current == nil && e.path != mesh.Path{}:
-		f.deleteEntry(e)
+		f.deleteEntry(now, table, e)
 	case current == nil:
 		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
@@ -156,11 +212,13 @@ func (f *Forwarder) setPaths(e *entry, decision mesh.Decision) {
 	hasHeldPackets := len(e.heldPackets) > 0
 	e.mutex.Unlock()
 	if hasHeldPackets && f.decidedEntries.pushItem(e, e.isCritical) {
-		sendSignal(f.releaseSignal)
+		wakeup.Send(f.releaseSignal)
 	}
 }
 
-func (f *Forwarder) deleteEntry(e *entry) {
+func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
+	f.closeReplyFlow(now, table, e)
+	f.control.cutOffs.setMember(e, false)
 	if e.path == (mesh.Path{}) {
 		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
@@ -187,14 +245,14 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 
 // visitEntry reports the rate of an owned flow and renews its lease if it had packets. The table expires it otherwise.
 func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
-	current := table.FindByTuple(e.key.FiveTuple())
+	current := findFlow(table, e)
 	active := f.config.Load()
-	if e.control.judgedVersion != active.Version {
+	if e.control.evaluatedVersion != active.Version {
 		f.updateDenial(e, current)
 	}
 	if current == nil && !e.isDenied {
 		if e.isRefused || now.Sub(e.control.creationTime) >= bindingTimeout {
-			f.deleteEntry(e)
+			f.deleteEntry(now, table, e)
 		}
 		return
 	}
@@ -210,6 +268,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 		f.visitDeniedEntry(now, table, e, current)
 		return
 	}
+	current.SetActivity(latest.classify(now.Sub(e.control.activityTime)))
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
 	timeout := selectIdleTimeout(active, info, latest)
@@ -226,11 +285,11 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	case info.Inbound || info.Client != 0:
 		// The remote site or a client of the Flow API controls the flow.
 		if isEvictable {
-			f.deleteEntry(e)
+			f.deleteEntry(now, table, e)
 		}
 	case isEvictable:
 		_ = table.Close(now, info.ID)
-		f.deleteEntry(e) // at once, so that the next visit sees the lower pressure
+		f.deleteEntry(now, table, e) // at once, so that the next visit sees the lower pressure
 	default:
 		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
 		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))

@@ -3,7 +3,6 @@ package forwarder
 import (
 	"sync/atomic"
 
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -13,6 +12,9 @@ import (
 
 // A packet that is sent twice carries a sequence number, and no other packet does. The receiver goes by that number
 // alone and never by the flow's binding, so the two ends need not agree on whether the flow has a second path.
+
+// maxAnnouncedCount packets at the start of a flow name both of its paths. They can overtake the binding, and their replies need copies too.
+const maxAnnouncedCount = 4
 
 // flowCopies is the state of a flow that has sent or received a duplicated packet. The mutex of its entry guards it.
 type flowCopies struct {
@@ -34,10 +36,10 @@ func (e *entry) ensureCopiesLocked() *flowCopies {
 	return e.copies
 }
 
-// sendDuplicated schedules a packet of e on its first path, and a copy on its second if the budgets allow one.
+// sendDuplicated schedules a packet of e on its first path, and a copy on its second if its rate allows one.
 func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []byte) {
 	f := t.forwarder
-	if !f.reserveCopy(e, state.copyPath, len(packet)) {
+	if !f.reserveCopy(e, len(packet)) {
 		t.sendPacket(state.path, state.label, packet)
 		return
 	}
@@ -45,22 +47,41 @@ func (t *transmitter) sendDuplicated(e *entry, state *forwardingState, packet []
 	label := state.label.newPacketLabel(state.path, packet)
 	// A peer that restarts while one of the two is queued has forgotten that it delivered the other.
 	label.Route.PeerBootNonce = peerBootNonce
-	t.duplicated = appendDuplicated(t.duplicated[:0], duplicateHeader{sequence: sequence}, packet)
+	header := duplicateHeader{sequence: sequence, isAnnouncing: f.takeAnnouncement(e, state.path.Site), otherPath: state.copyPath}
+	t.duplicated = appendDuplicated(t.duplicated[:0], header, packet)
 	t.schedulePayload(&label, t.duplicated)
 
 	label.Route.Path, label.Route.IsCopy = state.copyPath, true
-	label.Route.Priority = max(label.Route.Priority, policy.LowestCriticalPriority+1)
-	t.duplicated = appendDuplicated(t.duplicated[:0], duplicateHeader{sequence: sequence, isCopy: true}, packet)
+	label.Route.Priority = max(label.Route.Priority, datapath.CriticalCopyPriority)
+	header.isCopy, header.otherPath = true, state.path
+	t.duplicated = appendDuplicated(t.duplicated[:0], header, packet)
 	t.schedulePayload(&label, t.duplicated)
 }
 
-// reserveCopy reports whether the flow and the uplink of path may send a copy of packetSize bytes, and counts the outcome.
-func (f *Forwarder) reserveCopy(e *entry, path mesh.Path, packetSize int) bool {
+// takeAnnouncement reports whether the next duplicated packet of e, to site, must name both paths.
+func (f *Forwarder) takeAnnouncement(e *entry, site mesh.SiteID) bool {
+	return e.announcedCount.Load() < maxAnnouncedCount && e.announcedCount.Add(1) <= maxAnnouncedCount &&
+		e.owner.address == e.key.FiveTuple().Source.Addr() && f.options.Codec.IsExtended(site)
+}
+
+// inferPaths returns the paths for the replies to a packet that arrived on path. header is nil if it was sent once.
+func inferPaths(path mesh.Path, header *duplicateHeader) forwardingPaths {
+	if header == nil || !header.isAnnouncing {
+		return forwardingPaths{path: path}
+	}
+	other := header.otherPath.Reverse(path.Site)
+	if header.isCopy {
+		return forwardingPaths{path: other, copyPath: path}
+	}
+	return forwardingPaths{path: path, copyPath: other}
+}
+
+// reserveCopy reports whether the flow may send a copy of packetSize bytes, and counts the outcome.
+func (f *Forwarder) reserveCopy(e *entry, packetSize int) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	copies, now := e.ensureCopiesLocked(), clock.Read()
-	datagramSize := duplicateHeaderSize + packetSize + datapath.GetOverhead(path)
-	if !copies.policer.AdmitPacket(now, packetSize) || !f.uplinks[path.Local].reserveCopy(now, datagramSize) {
+	if !copies.policer.AdmitPacket(now, packetSize) {
 		copies.counters.SkippedPackets++
 		f.counters.copies.skipped.Add(1)
 		return false
@@ -71,11 +92,9 @@ func (f *Forwarder) reserveCopy(e *entry, path mesh.Path, packetSize int) bool {
 	return true
 }
 
-// reserveCopy assumes an IPv4 underlay, because the budget is checked before the route is looked up.
-func (u *uplinkState) reserveCopy(now mesh.Time, datagramSize int) bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.scheduler.ReserveCopy(now, datagramSize+ipv4HeadersSize+ethernetHeaderSize)
+// TakeCopyBytes implements mesh.CopyMeter.
+func (f *Forwarder) TakeCopyBytes(uplink mesh.UplinkIndex) int64 {
+	return f.uplinks[uplink].copyBytes.Swap(0)
 }
 
 // acceptDuplicated reports whether a packet is the first of its two to arrive, and counts it. e is nil if it has no flow of its own.

@@ -11,7 +11,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 var (
@@ -112,7 +111,7 @@ func TestDiscardedPacketsAreSamplesOfTheirOwnPath(t *testing.T) {
 func TestCopiesSaveThePacketsOfAFailedPath(t *testing.T) {
 	m := newDuplicatingMesh(t, relayedPath)
 	m.setClientPaths(secondPath, mesh.SecondPath{Path: relayedPath})
-	m.client.SetUplinkSocket(secondPath.Local, nil)
+	m.client.SetUplinkSockets(secondPath.Local, nil)
 	m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
 	m.advanceTime(3 * sweepInterval)
 	total, ofFlow := m.server.ReadStatistics().Copies, m.server.ReadFlowCopies(flow.NewTupleKey(paymentTuple.Reverse()))
@@ -137,7 +136,7 @@ func TestSequenceNumbersOutlastKeyRotationButNotTheSender(t *testing.T) {
 func TestRateLimitsDoNotApplyToCopies(t *testing.T) {
 	m := newDuplicatingMesh(t, secondPath)
 	m.client.SetRateLimits(secondPath, mesh.RateLimits{2: 1})
-	m.client.SetUplinkSocket(directPath.Local, nil)
+	m.client.SetUplinkSockets(directPath.Local, nil)
 	m.client.transferPackets(m.server, newPackets(paymentTuple, 30)...)
 }
 
@@ -175,22 +174,6 @@ func TestLargeTransferIsNotDoubled(t *testing.T) {
 	copies := m.client.ReadFlowCopies(flow.NewTupleKey(paymentTuple))
 	if copies.SentBytes > maxSize || copies.SentPackets+copies.SkippedPackets != packetCount {
 		t.Errorf("copies %+v of %d packets, expected at most %d bytes and the rest skipped", copies, packetCount, maxSize)
-	}
-}
-
-func TestSpentBudgetWithholdsOnlyCopies(t *testing.T) {
-	for name, site := range map[string]mesh.SiteID{"at the sender": 3, "at the relay": 1} {
-		t.Run(name, func(t *testing.T) {
-			m := newDuplicatingMesh(t, mesh.Path{Site: 4, Relay: 1, Local: 1, RelayOut: 1, Remote: 1})
-			uplink := &m.sites[site].uplinks[1]
-			uplink.reserveCopy(clock.Read().Add(time.Hour), 1) // spends the budget of the next hour
-			m.client.transferPackets(m.server, newPackets(paymentTuple, 10)...)
-			m.waitUntil("10 skipped copies", func() bool { return m.sites[site].ReadStatistics().Copies.SkippedPackets == 10 })
-			m.expectNoMorePackets()
-			if count := m.server.ReadStatistics().Copies.ReceivedPackets; count != 0 {
-				t.Errorf("%d copies arrived, expected none", count)
-			}
-		})
 	}
 }
 

@@ -12,12 +12,17 @@ import (
 // A packet pays only for reading entry.isDenied. The receiving end does not wait for a binding, nor rely on one.
 
 // isDeniedBy reports whether active denies the flow. tuple has its source at p.initiator.
-// If the flow was first seen in midstream, from the lower port, its server probably sent first, so both directions must be allowed.
+// If that may be its server, both directions must be allowed.
 func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) bool {
 	if active.FindDenial(p.initiator, policy.DefaultID, tuple) != nil {
 		return true
 	}
-	return p.isMidstream && tuple.Source.Port() < tuple.Destination.Port() && isReverseDenied(active, tuple)
+	return p.mayBeFromServer(tuple) && isReverseDenied(active, tuple)
+}
+
+// mayBeFromServer reports whether the flow was first seen in midstream, and tuple has the lower port as its source.
+func (p firstPacket) mayBeFromServer(tuple policy.FiveTuple) bool {
+	return p.isMidstream && tuple.Source.Port() < tuple.Destination.Port()
 }
 
 // isReverseDenied reports whether the destination of tuple could not open the flow.
@@ -48,21 +53,31 @@ func (f *Forwarder) isErrorDenied(active *config.Config, site mesh.SiteID, heade
 // knows the initiator better than an entry that was created by a reply after a restart or an eviction.
 func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	active := f.config.Load()
-	if current != nil && !e.control.isCutOff { // a peer that lags may have opened a flow for the replies since
-		e.initiator = f.options.Site
-		if info := current.Info(); info.Inbound {
-			e.initiator = info.Decision.Path.Site
-		}
+	// A peer that lags may have opened a flow for the replies of one that was cut off.
+	if current != nil && !e.control.isCutOff && e.control.origin.state != originConfirmed {
+		f.copyInitiator(e, current.Info())
 	}
 	tuple := e.key.FiveTuple()
 	if e.initiator != f.options.Site {
 		tuple = tuple.Reverse()
 	}
-	e.control.judgedVersion = active.Version
+	e.control.evaluatedVersion = active.Version
 	if isDenied := e.isDeniedBy(active, tuple); isDenied != e.isDenied {
-		e.control.isCutOff = isDenied && e.control.isTracked
+		f.control.cutOffs.setMember(e, isDenied && e.control.isTracked)
 		e.mutex.Lock()
 		e.isDenied = isDenied
+		e.mutex.Unlock()
+	}
+}
+
+func (f *Forwarder) copyInitiator(e *entry, info flow.Info) {
+	initiator := f.options.Site
+	if info.Inbound {
+		initiator = info.Decision.Path.Site
+	}
+	if initiator != e.initiator && !info.Tuple.IsZero() {
+		e.mutex.Lock()
+		e.initiator = initiator
 		e.mutex.Unlock()
 	}
 }
@@ -70,6 +85,9 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 // visitDeniedEntry ends the flow of a denied entry. If an edit cut it off, the entry stays while
 // packets arrive, or else those of its responder would open it again in the other direction.
 func (f *Forwarder) visitDeniedEntry(now mesh.Time, table *flow.Table, e *entry, current *flow.Flow) {
+	if f.awaitOrigin(now, e) {
+		return
+	}
 	if current != nil && !current.Info().Inbound {
 		_ = table.Close(now, current.Info().ID) // the flow exists and is owned
 	}
@@ -78,6 +96,6 @@ func (f *Forwarder) visitDeniedEntry(now mesh.Time, table *flow.Table, e *entry,
 		timeout = pressureIdleTimeout
 	}
 	if !e.control.isCutOff || now.Sub(e.control.activityTime) >= timeout {
-		f.deleteEntry(e)
+		f.deleteEntry(now, table, e)
 	}
 }

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
@@ -100,4 +102,72 @@ func TestServerCannotResumeDeniedConnection(t *testing.T) {
 	m.denyClient(m.client)
 	m.server.injectPackets(newPacket(serverTuple.Reverse(), 0))
 	m.client.expectDrops(DropDenied, 1)
+}
+
+func TestGatewayThatCatchesUpOnlyRelays(t *testing.T) {
+	m := newTestMesh(t)
+	m.hub.isCatchingUp = true
+	m.advanceCores()
+	m.client.decision.Path = relayedPath
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+
+	m.client.decision.Path = mesh.Path{Site: 1}
+	m.client.injectPackets(newPacket(serviceTuple, ippacket.FlagSYN))
+	m.hub.expectDrops(DropCatchingUp, 1)
+	m.hub.injectPackets(newPacket(serviceTuple.Reverse(), ippacket.FlagSYN)) // The binding gives it a path.
+	m.hub.expectDrops(DropCatchingUp, 2)
+	if count := len(m.hub.device.written) + len(m.client.device.written); count != 0 {
+		t.Errorf("%d packets reached a host, expected none", count)
+	}
+
+	m.hub.isCatchingUp = false
+	m.advanceCores()
+	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagSYN))
+}
+
+// denyServerPort denies the port of serverTuple at both ends.
+func (m *testMesh) denyServerPort() {
+	m.activateVersion(configtest.Apply(m.t, m.config, configtest.NewOperation(m.t, config.ActionCreate, config.KindPolicy, "closed",
+		"action=deny", fmt.Sprint("match.dst_ports=", serverTuple.Destination.Port()))), m.client, m.server)
+}
+
+// Later fragments pass a denial, so the first one must not, wherever the sender splits the packet.
+func TestFirstFragmentOfDeniedPacketIsNeverDelivered(t *testing.T) {
+	segment := ippackettest.NewSegment(serverTuple, byte(ippacket.FlagSYN))
+	for _, length := range []int{0, 8, 16} {
+		t.Run(fmt.Sprint(length, " bytes of the TCP header"), func(t *testing.T) {
+			m := newTestMesh(t)
+			m.denyServerPort()
+			fragment := ippackettest.MarkFragment(ippackettest.NewPacket(serverTuple, 0, segment[:length]), 7, 0)
+			m.client.injectPackets(fragment)
+			m.sendFromClient(directPath, fragment) // as a gateway that lacks the denial would
+			for _, end := range []*testSite{m.server, m.client} {
+				m.waitUntil("the drop of the fragment", func() bool {
+					m.advanceTime(originQueryInterval) // Without TCP flags, the fragment waits for an origin query.
+					drops := end.ReadStatistics().Drops
+					return drops[DropDenied]+drops[DropMalformed] == 1 || len(m.server.device.written) > 0
+				})
+			}
+			if count := len(m.server.device.written); count != 0 {
+				t.Errorf("%d fragments reached the server's host, expected none", count)
+			}
+		})
+	}
+}
+
+func TestErrorOfAllowedFlowReachesNoDeniedHost(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	request := newPacket(ippackettest.NewTuple(policy.ProtocolTCP, "10.0.4.2:50000", "10.0.3.2:22"), ippacket.FlagSYN)
+	m.server.transferPackets(m.client, request)
+	misaddressed := ippacket.NewUnreachableError(request)
+	misaddressed[19] = 9 // the last byte of the destination
+	m.client.injectPackets(misaddressed)
+	m.sendFromClient(directPath, misaddressed)
+	m.waitUntil("the drop of the error at both ends", func() bool {
+		return m.client.ReadStatistics().Drops[DropDenied]+m.server.ReadStatistics().Drops[DropDenied] == 2 || len(m.server.device.written) > 0
+	})
+	if count := len(m.server.device.written); count != 0 {
+		t.Errorf("%d errors reached another host of the server's site, expected none", count)
+	}
 }

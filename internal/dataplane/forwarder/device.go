@@ -3,8 +3,10 @@ package forwarder
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -13,42 +15,74 @@ import (
 
 const cloneDevicePath = "/dev/net/tun"
 
-// maxQueueCount bounds the goroutines that encrypt. More would mostly wait for the lock of an uplink's scheduler.
+// maxQueueCount bounds the goroutines that encrypt, and those that decrypt for one uplink and urgency.
+// More would mostly wait for the lock of an uplink's scheduler.
 const maxQueueCount = 8
+
+// maxSegmentCount is the device's gso_max_segs. The kernel itself splits a packet that has more segments.
+const maxSegmentCount = 128
 
 // Device is the part of a TUN device that carries packets. See tun.Device.
 type Device interface {
 	// Queues returns the same queues at each call. All packets of a flow are in one.
 	Queues() []DeviceQueue
+	// Write is safe for concurrent use.
 	Write(buffers [][]byte, offset int) (int, error)
 	Close() error
 }
 
 // DeviceQueue is one source of a Device's packets. It is not safe for concurrent use.
 type DeviceQueue interface {
-	Read(buffers [][]byte, sizes []int, offset int) (packetCount int, err error)
-	// HasQueuedPacket reports whether Read would return at once.
-	HasQueuedPacket() bool
+	// ReadFrame reads a packet with its offload header (see ippacket.Header.ParseFrame). size is 0 if
+	// none is queued, which is rare if mayBlock is true. An error is permanent.
+	ReadFrame(buffer []byte, mayBlock bool) (size int, err error)
 }
 
 // tunInterface is the open files of one network interface.
 type tunInterface struct {
 	index  int
-	queues []*batchingDevice
-	// output is detached from the interface's queues. The kernel would otherwise move each flow to the queue that wrote its replies.
-	output *batchingDevice
+	queues []*frameReader
+	// outputs are detached from the interface's queues. The kernel would otherwise move each flow to the queue that wrote its replies.
+	outputs []*tunOutput
 }
 
-func (i *tunInterface) Close() error {
-	err := i.output.Close()
+// tunOutput coalesces and writes packets for one goroutine at a time.
+type tunOutput struct {
+	mutex  sync.Mutex
+	device tun.Device
+}
+
+func (i *tunInterface) Write(buffers [][]byte, offset int) (int, error) {
+	output := i.lockOutput()
+	defer output.mutex.Unlock()
+	return output.device.Write(buffers, offset)
+}
+
+// lockOutput waits only if all outputs are in use.
+func (i *tunInterface) lockOutput() *tunOutput {
+	for _, output := range i.outputs {
+		if output.mutex.TryLock() {
+			return output
+		}
+	}
+	output := i.outputs[rand.N(len(i.outputs))]
+	output.mutex.Lock()
+	return output
+}
+
+func (i *tunInterface) Close() (err error) {
+	for _, output := range i.outputs {
+		err = errors.Join(err, output.device.Close())
+	}
 	for _, queue := range i.queues {
-		err = errors.Join(err, queue.Close())
+		err = errors.Join(err, queue.file.Close())
 	}
 	return err
 }
 
 func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
-	output, err := openQueue(name, unix.IFF_TUN_EXCL)
+	created := new(tunInterface)
+	err := created.addQueue(name, unix.IFF_TUN_EXCL)
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return nil, fmt.Errorf("create TUN device %q, which requires CAP_NET_ADMIN: %w", name, err)
@@ -57,8 +91,7 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	case err != nil:
 		return nil, fmt.Errorf("create TUN device %q: %w", name, err)
 	}
-	created := &tunInterface{output: output}
-	if err := created.attachQueues(name, queueCount); err != nil {
+	if err := created.openFiles(name, queueCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %d queues of TUN device %q: %w", queueCount, name, err), created.Close())
 	}
 	link, err := netlink.LinkByName(name)
@@ -72,21 +105,44 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	return created, nil
 }
 
-func (i *tunInterface) attachQueues(name string, queueCount int) error {
-	for range queueCount {
-		queue, err := openQueue(name, 0)
-		if err != nil {
-			return err
-		}
+// openFiles brings both queues and outputs to count.
+func (i *tunInterface) openFiles(name string, count int) (err error) {
+	for err == nil && len(i.queues) < count {
+		err = i.addQueue(name, 0)
+	}
+	for err == nil && len(i.outputs) < count {
+		err = i.addOutput(name)
+	}
+	return err
+}
+
+func (i *tunInterface) addQueue(name string, flags uint16) error {
+	descriptor, _, err := openQueue(name, flags)
+	if err != nil {
+		return err
+	}
+	queue, err := newFrameReader(descriptor)
+	if err == nil {
 		i.queues = append(i.queues, queue)
 	}
-	request, err := unix.NewIfreq(name)
+	return err
+}
+
+// addOutput is tun.CreateTUN without its monitoring goroutines, which wake the process every second. It enables the offloads.
+func (i *tunInterface) addOutput(name string) error {
+	descriptor, request, err := openQueue(name, 0)
 	if err != nil {
 		return err
 	}
 	request.SetUint16(unix.IFF_DETACH_QUEUE)
-	controlErr := i.output.rawConn.Control(func(descriptor uintptr) { err = unix.IoctlIfreq(int(descriptor), unix.TUNSETQUEUE, request) })
-	return errors.Join(controlErr, err)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETQUEUE, request); err != nil {
+		return errors.Join(err, unix.Close(descriptor))
+	}
+	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
+	if err == nil {
+		i.outputs = append(i.outputs, &tunOutput{device: device})
+	}
+	return err
 }
 
 // configureInterface changes only what differs, because each change is a notification that leads to another call.
@@ -97,7 +153,7 @@ func configureInterface(name string, index, mtu int) (isPresent bool, err error)
 		return false, nil
 	}
 	if err == nil && (link.Attrs().MTU != mtu || link.Attrs().Flags&net.FlagUp == 0) {
-		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, deviceBatchSize), netlink.LinkSetUp(link))
+		err = errors.Join(netlink.LinkSetMTU(link, mtu), netlink.LinkSetGSOMaxSegs(link, maxSegmentCount), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return true, fmt.Errorf("bring up TUN device %q with MTU %d: %w", name, mtu, err)
@@ -105,29 +161,17 @@ func configureInterface(name string, index, mtu int) (isPresent bool, err error)
 	return true, nil
 }
 
-// openQueue is tun.CreateTUN without its monitoring goroutines, which wake the process every second.
-func openQueue(name string, flags uint16) (*batchingDevice, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, err
+// openQueue returns a non-blocking descriptor of a new queue, and a request that names the interface.
+func openQueue(name string, flags uint16) (descriptor int, request *unix.Ifreq, err error) {
+	if request, err = unix.NewIfreq(name); err != nil {
+		return 0, nil, err
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE | flags)
-	descriptor, err := unix.Open(cloneDevicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, &os.PathError{Op: "open", Path: cloneDevicePath, Err: err}
+	if descriptor, err = unix.Open(cloneDevicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0); err != nil {
+		return 0, nil, &os.PathError{Op: "open", Path: cloneDevicePath, Err: err}
 	}
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+		return 0, nil, errors.Join(err, unix.Close(descriptor))
 	}
-	device, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
-	if err != nil {
-		return nil, err
-	}
-	return newBatchingDevice(device)
-}
-
-// isDeviceFailure distinguishes a failed read, which is permanent, from a malformed offload header.
-func isDeviceFailure(err error) bool {
-	_, isPathError := errors.AsType[*os.PathError](err)
-	return isPathError || errors.Is(err, os.ErrClosed)
+	return descriptor, request, nil
 }

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
@@ -18,10 +19,6 @@ const (
 	maxProbesPerInterval = 64
 	// ethernetMTU is the largest MTU that a search tries, unless the device's MTU needs more.
 	ethernetMTU = 1500
-
-	// The sizes of the IP and UDP headers.
-	ipv4HeadersSize = 28
-	ipv6HeadersSize = 48
 )
 
 // activePath is a path whose discovery needs periodic calls to Advance.
@@ -32,7 +29,7 @@ type activePath struct {
 
 func (f *Forwarder) activateDiscovery(path mesh.Path, mtu *pmtu.Path) {
 	if f.activatedPaths.pushItem(activePath{path: path, mtu: mtu}, false) {
-		sendSignal(f.discoverySignal)
+		wakeup.Send(f.discoverySignal)
 	}
 }
 
@@ -40,20 +37,7 @@ func (f *Forwarder) activateDiscovery(path mesh.Path, mtu *pmtu.Path) {
 func (f *Forwarder) runDiscovery(ctx context.Context) {
 	output := f.newTransmitter(nil)
 	var paths []activePath
-	for {
-		var signal <-chan struct{}
-		var timer <-chan time.Time
-		if len(paths) == 0 {
-			signal = f.discoverySignal
-		} else {
-			timer = time.After(discoveryInterval)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-signal:
-		case <-timer:
-		}
+	for waitForRound(ctx, len(paths) > 0, discoveryInterval, f.discoverySignal) {
 		paths = output.advancePaths(append(paths, f.activatedPaths.takeAll()...))
 	}
 }
@@ -81,9 +65,9 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 	defer t.flush()
 	route := datapath.Route{Path: active.path, IsProbe: true}
 	isUsable := t.selectRoute(route)
-	maxSize := ethernetMTU - ipv6HeadersSize
+	maxSize := ethernetMTU - mesh.IPv6HeadersSize
 	if isUsable {
-		maxSize = max(ethernetMTU-getHeadersSize(t.hop), t.forwarder.options.MTU+duplicateHeaderSize+t.hop.Overhead)
+		maxSize = max(ethernetMTU-mesh.GetHeadersSize(t.hop.Endpoint), t.forwarder.options.MTU+duplicateHeaderSize+t.hop.Overhead)
 	}
 	round, isActive = active.mtu.Advance(t.routeTime, maxSize)
 	if isUsable && round.ProbeSize != 0 {
@@ -94,13 +78,6 @@ func (t *transmitter) advancePath(active activePath) (round pmtu.Round, isActive
 		t.sendPayload(route, 0, appendQuery(nil, round.ID))
 	}
 	return round, isActive
-}
-
-func getHeadersSize(hop datapath.Hop) int {
-	if hop.Endpoint.Addr().Is4() {
-		return ipv4HeadersSize
-	}
-	return ipv6HeadersSize
 }
 
 // handleProbe processes a payload of path MTU discovery. The codec has already noted its size.
@@ -146,5 +123,5 @@ func (f *Forwarder) ReadPathMTU(path mesh.Path) (mtu int, isPending bool) {
 	if size == 0 {
 		return 0, isPending
 	}
-	return size + getHeadersSize(hop), isPending
+	return size + mesh.GetHeadersSize(hop.Endpoint), isPending
 }

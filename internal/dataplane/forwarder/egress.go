@@ -4,25 +4,30 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
+// The device's queue would delay and drop the packets of all priorities and hosts alike. Reading a packet costs a fraction of
+// forwarding it, so under overload each turn reads more than it forwards, and the queue forms in a backlog instead.
 const (
-	// deviceBatchSize is the number of packets into which one read can be split. It is the device's
-	// gso_max_segs, so the kernel itself splits a packet that has more segments.
-	deviceBatchSize   = 128
+	// turnCost is the frames' cost that one turn forwards of non-critical flows, in about 0.3 ms.
+	turnCost = 256 << 10
+	// readAheadCost is what it reads, and forwards of critical flows.
+	readAheadCost = 4 * turnCost
+
 	fragmentCacheSize = 256
-	// maxUnflushedReads keeps the route and the send time of a message about as fresh as a delay sample needs.
-	maxUnflushedReads = 4
 )
 
 // egress is the state of the goroutine that reads one queue of the device.
 type egress struct {
 	*Forwarder
-	output         *transmitter
-	unflushedCount int // reads since the last flush of output
-	guard          overloadGuard
+	critical, other *backlog
+	segmenter       ippacket.Segmenter
+	run             packetRun
+	order           routeOrder
+	fullBatchCount  int // consecutive
 
-	// The flow of the previous packet of this batch.
+	// The flow of the previous packet of this turn.
 	lastTuple policy.FiveTuple
 	lastEntry *entry
 
@@ -35,81 +40,128 @@ type firstFragment struct {
 	tuple policy.FiveTuple
 }
 
+func (f *Forwarder) newEgress() *egress {
+	return &egress{Forwarder: f, critical: newBacklog(), other: newBacklog(), run: packetRun{output: f.newTransmitter(&f.counters.sent)}}
+}
+
+func (w *egress) freeMemory() {
+	w.critical.freeMemory()
+	w.other.freeMemory()
+}
+
 func (f *Forwarder) runEgress(queue DeviceQueue) {
-	worker := &egress{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
-	const bufferCount = fullBatchSize + deviceBatchSize
-	buffers, freeBuffers := newDeviceBuffers(bufferCount)
-	defer freeBuffers()
-	sizes := make([]int, bufferCount)
-	for {
-		packetCount, err := queue.Read(buffers, sizes, deviceOffset)
-		worker.lastEntry = nil
-		if worker.guard.startBatch(packetCount) {
-			sendSignal(f.backlogSignal)
-		}
-		for index, size := range sizes[:packetCount] {
-			worker.forwardPacket(buffers[index][deviceOffset:][:size])
-		}
-		// An encapsulated 64 KiB segment exceeds one message. Its remainder shares the next one if that follows at once.
-		worker.unflushedCount++
-		if err != nil || packetCount == 1 || worker.unflushedCount == maxUnflushedReads || !queue.HasQueuedPacket() {
-			worker.output.flush()
-			worker.unflushedCount = 0
-		}
-		if isDeviceFailure(err) {
-			return
-		} else if err != nil {
-			f.countDrop(DropMalformed)
-		}
+	worker := f.newEgress()
+	defer worker.freeMemory()
+	var yielder yielder
+	defer yielder.close()
+	for worker.readFrames(queue) == nil {
+		startTime := clock.Read()
+		worker.forwardTurn()
+		yielder.countWork(clock.Read().Sub(startTime))
 	}
 }
 
-func (w *egress) forwardPacket(packet []byte) {
+func (w *egress) forwardTurn() {
+	w.forwardFrames(w.critical.takeFrames(readAheadCost))
+	w.forwardFrames(w.other.takeFrames(turnCost))
+}
+
+// readFrames moves frames from queue to the backlogs. It waits for one only if there is nothing to forward.
+func (w *egress) readFrames(queue DeviceQueue) error {
+	w.lastEntry = nil
+	frameCount := 0
+	for cost := 0; cost < readAheadCost; frameCount++ {
+		buffer := w.other.getFreeBuffer()
+		size, err := queue.ReadFrame(buffer, frameCount == 0 && w.critical.isEmpty() && w.other.isEmpty())
+		if err != nil {
+			return err
+		} else if size == 0 {
+			break
+		}
+		w.acceptFrame(buffer[:size])
+		cost += size + frameOverhead
+	}
+	w.countBatch(frameCount)
+	return nil
+}
+
+func (w *egress) acceptFrame(data []byte) {
+	if !w.isLANOpen.Load() {
+		w.countDrop(DropCatchingUp)
+		return
+	}
 	var header ippacket.Header
-	if !header.Parse(packet) {
+	offload, ok := header.ParseFrame(data)
+	if !ok {
 		w.countDrop(DropMalformed)
 		return
 	}
-	e := w.selectEntry(&header, packet)
-	if e == nil {
+	read := frame{packet: data[ippacket.OffloadHeaderSize:], offload: offload}
+	if read.entry = w.selectEntry(&header, read.packet); read.entry == nil {
 		return
 	}
-	header.ClampMSS(packet, w.options.MTU)
-	header.RepairZeroChecksum(packet)
-
-	e.mutex.Lock()
-	// TCP slows down by itself, and would take shedding for heavy loss.
-	isResponsive := header.Tuple.Protocol == policy.ProtocolTCP && e.activity.isEstablished()
-	if !isResponsive && !w.guard.admitPacket(sender{address: header.Tuple.Source.Addr(), isCritical: e.isCritical}) {
-		e.mutex.Unlock()
+	if header.TCPFlags&ippacket.FlagSYN != 0 && !offload.IsSegmented() {
+		header.ClampMSS(w.segmenter.CompletePacket(read.packet, offload)[0], w.options.MTU)
+		read.offload = ippacket.Offload{}
+	}
+	if w.recordFrame(&read, header.TCPFlags) && !w.selectBacklog(read.state.label.priority).pushFrame(&read) {
 		w.countDrop(DropOverload)
-		return
-	}
-	e.activity.sentBytes += uint64(len(packet))
-	e.activity.recordFlags(header.TCPFlags)
-	state := e.forwardingState
-	isWaiting := !state.isRefused && (state.path == mesh.Path{} || len(e.heldPackets) > 0)
-	if isWaiting {
-		w.holdPacket(e, packet)
-	}
-	e.mutex.Unlock()
-
-	if !isWaiting {
-		w.sendOrRefuse(w.output, e, &state, packet)
 	}
 }
 
+// recordFrame accounts for a frame and sets its state. If the flow is not decided, it holds the packets instead.
+func (w *egress) recordFrame(read *frame, flags ippacket.TCPFlags) (isDecided bool) {
+	e := read.entry
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.activity.sentBytes += uint64(len(read.packet))
+	e.activity.recordFlags(flags)
+	read.state = e.forwardingState
+	if e.isRefused || e.path != (mesh.Path{}) && len(e.heldPackets) == 0 {
+		return true
+	}
+	for _, packet := range w.segmenter.CompletePacket(read.packet, read.offload) {
+		w.holdPacket(e, packet)
+	}
+	return false
+}
+
+func (w *egress) selectBacklog(priority uint8) *backlog {
+	if priority <= policy.LowestCriticalPriority {
+		return w.critical
+	}
+	return w.other
+}
+
+// forwardFrames sends frames grouped by route, because the packets of one route share a system call.
+func (w *egress) forwardFrames(frames []frame) {
+	for index := range frames {
+		w.order.addItem(frames[index].state.path, frames[index].state.label.priority)
+	}
+	for index := range w.order.takeIndexes {
+		next := &frames[index]
+		for _, packet := range w.segmenter.CompletePacket(next.packet, next.offload) {
+			w.sendOrRefuse(&w.run, next.entry, &next.state, packet)
+		}
+		if next.offload.IsSegmented() {
+			w.run.schedulePayloads()
+		}
+	}
+	w.run.flush()
+}
+
 // sendOrRefuse takes a packet of the decided flow e, and a snapshot of its state.
-func (f *Forwarder) sendOrRefuse(output *transmitter, e *entry, state *forwardingState, packet []byte) {
+func (f *Forwarder) sendOrRefuse(run *packetRun, e *entry, state *forwardingState, packet []byte) {
 	switch {
 	case state.isDenied:
 		f.countDrop(DropDenied)
 	case state.path.Site == 0:
 		f.countDrop(DropUnreachable)
 	case state.copyPath.Site != 0:
-		output.sendDuplicated(e, state, packet)
+		run.schedulePayloads()
+		run.output.sendDuplicated(e, state, packet)
 	default:
-		output.sendPacket(state.path, state.label, packet)
+		run.addPayload(state.label.newPacketLabel(state.path, packet), packet)
 	}
 }
 
@@ -126,17 +178,24 @@ func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
 		w.countDrop(DropNoRoute)
 		return nil
 	}
-	if !active.OwnsAddress(w.options.Site, header.Tuple.Source.Addr()) {
-		w.countDrop(DropForeignSource)
-		return nil
-	}
 	// An ICMP error follows the flow that it reports on. For a service, only that path leads to the right site.
-	if quoted, ok := header.ParseQuotedTuple(packet); ok {
-		if e := w.cache.findEntry(quoted.Reverse()); e != nil {
-			return e
-		}
+	var reported *entry
+	quoted, isError := header.ParseQuotedTuple(packet)
+	if isError {
+		reported = w.cache.findEntry(quoted.Reverse())
 	}
-	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, mesh.Path{})
+	if !active.OwnsAddress(w.options.Site, header.Tuple.Source.Addr()) {
+		if reported == nil || !active.OwnsAddress(w.options.Site, quoted.Destination.Addr()) {
+			w.countDrop(DropForeignSource)
+			return nil
+		}
+		// A router's address is often outside the site's prefixes, and path MTU discovery needs its errors.
+		header.ReplaceErrorSource(packet, quoted.Destination.Addr())
+	}
+	if reported != nil {
+		return reported
+	}
+	w.lastTuple, w.lastEntry = header.Tuple, w.ensureEntry(active, header.Tuple, header, forwardingPaths{})
 	return w.lastEntry
 }
 

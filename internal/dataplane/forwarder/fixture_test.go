@@ -3,9 +3,12 @@ package forwarder
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,9 +17,11 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
@@ -27,21 +32,30 @@ const (
 // memoryDevice is a Device whose packets pass through channels.
 type memoryDevice struct {
 	batches chan [][]byte
+	unread  [][]byte
 	written chan []byte
+	isDown  atomic.Bool
 }
 
-func (d *memoryDevice) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
-	batch, ok := <-d.batches
-	if !ok {
-		return 0, os.ErrClosed
+func (d *memoryDevice) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
+	for len(d.unread) == 0 {
+		if !mayBlock {
+			return 0, nil
+		}
+		var isOpen bool
+		if d.unread, isOpen = <-d.batches; !isOpen {
+			return 0, os.ErrClosed
+		}
 	}
-	for index, packet := range batch {
-		sizes[index] = copy(buffers[index][offset:], packet)
-	}
-	return len(batch), nil
+	frame := append(make([]byte, ippacket.OffloadHeaderSize), d.unread[0]...)
+	d.unread = d.unread[1:]
+	return copy(buffer, frame), nil
 }
 
 func (d *memoryDevice) Write(buffers [][]byte, offset int) (int, error) {
+	if d.isDown.Load() {
+		return 0, syscall.EIO
+	}
 	for _, buffer := range buffers {
 		d.written <- bytes.Clone(buffer[offset:])
 	}
@@ -49,8 +63,6 @@ func (d *memoryDevice) Write(buffers [][]byte, offset int) (int, error) {
 }
 
 func (d *memoryDevice) Queues() []DeviceQueue { return []DeviceQueue{d} }
-
-func (*memoryDevice) HasQueuedPacket() bool { return false }
 
 func (d *memoryDevice) Close() error {
 	close(d.batches)
@@ -77,6 +89,8 @@ type testSite struct {
 	endpoints []netip.AddrPort
 	decision  mesh.Decision  // for every new flow
 	version   *config.Config // nil for that of the mesh
+
+	isCatchingUp bool
 }
 
 func newTestMesh(t *testing.T) *testMesh {
@@ -86,7 +100,7 @@ func newTestMesh(t *testing.T) *testMesh {
 	m.hub, m.client, m.server = m.addSite(1), m.addSite(3), m.addSite(4)
 	m.client.decision = mesh.Decision{Path: mesh.Path{Site: 4}, Reason: mesh.ReasonWithinSLA}
 	m.server.decision = mesh.Decision{Path: mesh.Path{Site: 3}, Reason: mesh.ReasonWithinSLA}
-	// A flow table that has just started waits for its peers to hand flows back.
+	// A flow table that has just started waits for its peers to return flows.
 	m.advanceTime(2 * time.Minute)
 	return m
 }
@@ -108,7 +122,7 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 			m.t.Fatal(err)
 		}
 		m.t.Cleanup(func() { _ = sockets[0].Close() })
-		s.SetUplinkSocket(uplink, sockets[0])
+		s.SetUplinkSockets(uplink, sockets)
 		s.endpoints = append(s.endpoints, sockets[0].LocalAddr())
 	}
 	for otherID, other := range m.sites {
@@ -127,7 +141,7 @@ func (m *testMesh) advanceCores() {
 	for _, s := range m.sites {
 		s.table.RetryPending(m.now)
 		s.table.Advance(m.now)
-		s.Advance(m.now, s.table, cmp.Or(s.version, m.config))
+		s.Advance(m.now, s.table, cmp.Or(s.version, m.config), s.isCatchingUp)
 	}
 }
 
@@ -173,6 +187,11 @@ func (s *testSite) transferPackets(receiver *testSite, packets ...[]byte) {
 	receiver.expectPackets(packets...)
 }
 
+func (s *testSite) expectCounters(path mesh.Path, expected mesh.DataCounters) {
+	s.mesh.t.Helper()
+	s.mesh.waitUntil(fmt.Sprintf("the counters %+v on %+v", expected, path), func() bool { return s.ReadCounters(path) == expected })
+}
+
 func (s *testSite) expectDrops(cause DropCause, count uint64) {
 	s.mesh.t.Helper()
 	s.mesh.waitUntil("drops with cause "+cause.String(), func() bool { return s.ReadStatistics().Drops[cause] == count })
@@ -186,8 +205,14 @@ func (*testSite) AddSecondPath(_ mesh.Time, decision mesh.Decision, _ *policy.Po
 	return decision
 }
 
-func (*testSite) AddGroup(mesh.Time, *flow.Group)      {}
-func (s *testSite) RemoveGroup(mesh.Time, *flow.Group) {}
+func (*testSite) GetEvidence(now mesh.Time, _ mesh.Path) flow.Evidence {
+	return flow.Evidence{RoundTripTime: now, IsMissing: true, HasFailed: true}
+}
+
+func (*testSite) GetWireVersion(mesh.SiteID) uint8      { return wire.MaxVersion }
+func (*testSite) RequestRoundTrip(mesh.Time, mesh.Path) {}
+func (*testSite) AddGroup(mesh.Time, *flow.Group)       {}
+func (s *testSite) RemoveGroup(mesh.Time, *flow.Group)  {}
 
 func (s *testSite) SelectControlPath(_ mesh.Time, site mesh.SiteID, _ int) (mesh.Path, time.Duration, bool) {
 	return mesh.Path{Site: site}, time.Millisecond, true

@@ -4,11 +4,12 @@
 // Packets never pass through the routing core. Each goroutine takes a batch from input to output:
 //
 //	egress.go   one per queue:  read the device, look up the flow, encrypt, send
-//	ingress.go  one per uplink: receive, decrypt, check the addresses, write the device; or relay
-//	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit
+//	ingress.go  one per socket: receive, decrypt, check the addresses, write the device; or relay
+//	uplink.go   one per uplink: send the packets that had to wait for the uplink or a rate limit, many through senderpool.go
 //	release.go  one goroutine:  send the packets that waited for their flow's first decision
 //	samples.go  one goroutine:  send padding on paths that seem to drop data
 //	discovery.go one goroutine: send the probes that find each path's MTU
+//	validation.go one goroutine: send the queries that validate each path's DSCPs and ECN
 //
 // None of them waits for an uplink: its scheduler queues or drops. They share a cache of the flow
 // table (cache.go), which the core's goroutine keeps current (control.go) and hosts divide (quota.go).
@@ -49,6 +50,8 @@ type Options struct {
 	MaxFlows int
 	// DSCPRules override the outer DSCP. The first that matches a packet applies.
 	DSCPRules []DSCPRule
+	// CutOffFile is the path at which the flows that an edit has denied outlast a restart. It may be empty.
+	CutOffFile string
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -57,6 +60,7 @@ type Options struct {
 type Forwarder struct {
 	options      Options
 	config       atomic.Pointer[config.Config]
+	isLANOpen    atomic.Bool // see Advance
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
 	uplinks      [mesh.MaxUplinks]uplinkState
 	cache        *flowCache
@@ -64,11 +68,13 @@ type Forwarder struct {
 	counters     counters
 	kernelDrops  kernelDrops
 	deviceOutput deviceOutput
+	validation   validationState
 
-	newEntries      workQueue[*entry]     // for Advance
-	divertedEntries workQueue[*entry]     // for Advance; see entry.otherSender
-	decidedEntries  workQueue[*entry]     // for the release goroutine
-	activatedPaths  workQueue[activePath] // for the discovery goroutine
+	newEntries      workQueue[*entry]       // for Advance
+	divertedEntries workQueue[*entry]       // for Advance; see entry.otherSender
+	originAnswers   workQueue[originAnswer] // for Advance
+	decidedEntries  workQueue[*entry]       // for the release goroutine
+	activatedPaths  workQueue[activePath]   // for the discovery goroutine
 	discoverySignal chan struct{}
 	backlogSignal   chan struct{}
 	releaseSignal   chan struct{}
@@ -77,7 +83,7 @@ type Forwarder struct {
 	stopWorkers     context.CancelFunc
 }
 
-// Start returns a running Forwarder, which owns options.Device.
+// Start returns a running Forwarder, which owns options.Device. It only relays until Advance permits more.
 func Start(options Options) *Forwarder {
 	options.MaxFlows = cmp.Or(options.MaxFlows, DefaultMaxFlows)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -88,6 +94,8 @@ func Start(options Options) *Forwarder {
 		paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
+	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
+	f.initializeControl()
 	f.config.Store(options.Config)
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
@@ -98,20 +106,25 @@ func Start(options Options) *Forwarder {
 	for _, queue := range options.Device.Queues() {
 		f.workers.Go(func() { f.runEgress(queue) })
 	}
-	for _, run := range []func(context.Context){f.runRelease, f.runPadding, f.runDiscovery, f.runQueueSizer} {
+	for _, run := range []func(context.Context){
+		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runQueueSizer, f.runCutOffWriter,
+	} {
 		f.workers.Go(func() { run(ctx) })
 	}
 	return f
 }
 
-// SetUplinkSocket sets the socket for an uplink's data packets, or nil. The Forwarder reads it until its owner closes it.
-func (f *Forwarder) SetUplinkSocket(uplink mesh.UplinkIndex, socket *udp.Socket) {
+// SetUplinkSockets sets the sockets for an uplink's data packets, or none. The Forwarder sends on the first, and reads each in its
+// own goroutine until its owner closes it. To stay in order, the packets of one tunnel and urgency must all arrive at one.
+func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Socket) {
 	f.collectSocketDrops(f.ports[uplink].Swap(nil))
-	if socket != nil {
+	if len(sockets) > 0 {
+		f.ports[uplink].Store(newPort(sockets))
+	}
+	for _, socket := range sockets {
 		if err := socket.EnableTrafficClass(); err != nil {
 			f.options.Logger.Warn("the underlay's ECN marks are ignored", "uplink_index", uplink, "error", err)
 		}
-		f.ports[uplink].Store(newPort(socket))
 		f.workers.Go(func() { f.runIngress(uplink, socket) })
 	}
 }

@@ -45,12 +45,9 @@ func TestBothDirectionsFollowEveryMove(t *testing.T) {
 	for _, path := range []mesh.Path{secondPath, relayedPath} {
 		m.client.table.Move(m.now, m.client.table.FindByTuple(serverTuple), mesh.Decision{Path: path, Reason: mesh.ReasonPathFailed})
 		m.advanceTime(time.Second)
-		m.client.transferPackets(m.server, newPackets(serverTuple, deviceBatchSize)...)
+		m.client.transferPackets(m.server, newPackets(serverTuple, maxSegmentCount)...)
 		m.server.transferPackets(m.client, newPackets(serverTuple.Reverse(), 5)...)
-		if counters, expected := m.client.options.Codec.ReadCounters(path),
-			(mesh.DataCounters{Sent: deviceBatchSize, Received: 5, Expected: 5}); counters != expected {
-			t.Errorf("counters of %+v are %+v, expected %+v", path, counters, expected)
-		}
+		m.client.expectCounters(path, mesh.DataCounters{Sent: maxSegmentCount, Received: 5, Expected: 5})
 	}
 }
 
@@ -87,8 +84,9 @@ func TestReplyBeforeBindingOpensNoFlow(t *testing.T) {
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
 	m.advanceTime(2 * time.Second)
 	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagSYN))
-	if count := m.client.options.Codec.ReadCounters(secondPath).Received; count != 1 || m.server.table.OwnedCount() != 0 {
-		t.Errorf("%d replies on the owner's path and %d flows owned by the server, expected 1 and 0", count, m.server.table.OwnedCount())
+	m.client.expectCounters(secondPath, mesh.DataCounters{Sent: 1, Received: 1, Expected: 1})
+	if count := m.server.table.OwnedCount(); count != 0 {
+		t.Errorf("the server owns %d flows, expected 0", count)
 	}
 }
 

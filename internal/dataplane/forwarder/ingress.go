@@ -8,26 +8,39 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
-// socketBatchSize is the number of messages, each of up to 64 KiB, in one system call.
-const socketBatchSize = 16
+const (
+	// socketBatchSize is the number of messages, each of up to 64 KiB, in one system call.
+	socketBatchSize = 16
+	// initialBatchSize saves the memory of the many sockets at which no queue ever forms.
+	initialBatchSize = 2
+)
 
-// ingress is the state of the goroutine that reads one uplink's socket.
+// ingress is the state of the goroutine that reads one of an uplink's sockets.
 type ingress struct {
 	*Forwarder
 	uplink      mesh.UplinkIndex
 	opener      *datapath.Opener
-	transit     *transmitter
+	transit     packetRun
 	answers     *transmitter
 	reassembler reassembler
 
-	now        mesh.Time             // when the current batch was read
-	outerClass ippacket.TrafficClass // of the current message
-	buffers    [][]byte
-	packets    [][]byte // the filled prefixes of buffers, for the next write to the device
-	received   Traffic
+	now         mesh.Time             // when the current batch was read
+	outerClass  ippacket.TrafficClass // of the current message
+	headersSize int                   // of each of its datagrams
+	buffers     [][]byte
+	packets     [][]byte // the filled prefixes of buffers, for the next write to the device
+	received    Traffic
+	// receipts are those of the datagrams since that write. A datagram that is discarded for what it holds, such as
+	// a duplicate or a denied packet, counts too, because no other path would deliver it either.
+	receipts []datapath.Receipt
+
+	// The current datagram.
+	isFragment bool // and so was sent as Not-ECT
+	isCritical bool
 
 	// The previous accepted packet of this batch.
 	lastSite  mesh.SiteID
@@ -40,7 +53,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 	defer freeBuffers()
 	worker := &ingress{
 		Forwarder: f, uplink: uplink, opener: f.options.Codec.NewOpener(),
-		transit: f.newTransmitter(&f.counters.relayed), answers: f.newTransmitter(nil),
+		transit: packetRun{output: f.newTransmitter(&f.counters.relayed)}, answers: f.newTransmitter(nil),
 		buffers: buffers,
 	}
 	arrivals, err := newArrivalClock()
@@ -48,8 +61,9 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		f.options.Logger.Warn("data packets are not delay samples", "uplink_index", uplink, "error", err)
 	}
 	defer arrivals.close()
-	reader := socket.NewReader(socketBatchSize, udp.MaxCoalescedSize)
-	for {
+	var yielder yielder
+	defer yielder.close()
+	for reader, batchSize := socket.NewReader(initialBatchSize, udp.MaxCoalescedSize), initialBatchSize; ; {
 		messages, err := reader.Read()
 		if errors.Is(err, os.ErrClosed) {
 			return
@@ -59,6 +73,7 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		for _, message := range messages {
 			arrivalTime := arrivals.convertTimestamp(message.Timestamp)
 			worker.outerClass = ippacket.TrafficClass(message.TrafficClass)
+			worker.headersSize = mesh.GetHeadersSize(message.Remote)
 			for len(message.Payload) > 0 {
 				worker.receiveDatagram(arrivalTime, message.TakeDatagram().Payload)
 			}
@@ -73,6 +88,10 @@ func (f *Forwarder) runIngress(uplink mesh.UplinkIndex, socket *udp.Socket) {
 		if lostCount := worker.reassembler.expirePackets(worker.now); lostCount > 0 {
 			f.countDrops(DropIncomplete, lostCount)
 		}
+		if batchSize < socketBatchSize && !reader.IsDrained() {
+			reader, batchSize = socket.NewReader(socketBatchSize, udp.MaxCoalescedSize), socketBatchSize
+		}
+		yielder.countWork(clock.Read().Sub(worker.now))
 	}
 }
 
@@ -89,10 +108,26 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 	case route.IsProbe:
 		w.handleProbe(w.now, route, payload[deviceOffset:])
 		w.handleRateProbe(arrivalTime, route, payload[deviceOffset:])
-	case hasKind(payload[deviceOffset:], kindFragment):
-		w.receiveFragment(route.Path, payload)
-	case !hasKind(payload[deviceOffset:], kindPadding):
-		w.receivePacket(route.Path, payload)
+		w.handleOriginProbe(route, payload[deviceOffset:])
+		w.handleMarkProbe(route, payload[deviceOffset:])
+	default:
+		w.receiveData(route.Path, payload)
+	}
+}
+
+// receiveData takes a device buffer that holds the payload of a datagram that is a sample of path.
+func (w *ingress) receiveData(path mesh.Path, buffer []byte) {
+	receipt, packetCount := w.opener.Receipt(), len(w.packets)
+	w.isCritical, w.isFragment = false, hasKind(buffer[deviceOffset:], kindFragment)
+	if w.isFragment {
+		w.receiveFragment(path, buffer)
+	} else if !hasKind(buffer[deviceOffset:], kindPadding) {
+		w.receivePacket(path, buffer)
+	}
+	receipt.IsCritical = w.isCritical
+	w.receipts = append(w.receipts, receipt)
+	if len(w.packets) > packetCount && !mayCoalesce(w.lastTuple) {
+		w.flushPackets()
 	}
 }
 
@@ -110,20 +145,19 @@ func (w *ingress) receiveFragment(path mesh.Path, buffer []byte) {
 func (w *ingress) receivePacket(path mesh.Path, buffer []byte) {
 	var duplicated *duplicateHeader
 	if header, ok := parseDuplicateHeader(buffer[deviceOffset:]); ok {
-		duplicated, buffer = &header, buffer[duplicateHeaderSize:]
+		if header.isCopy {
+			w.uplinks[w.uplink].copyBytes.Add(int64(len(buffer) - deviceOffset + datapath.GetOverhead(path) + w.headersSize))
+		}
+		duplicated, buffer = &header, buffer[header.getSize():]
 	}
-	if !w.acceptPacket(path, duplicated, buffer[deviceOffset:]) {
-		return
-	}
-	w.packets = append(w.packets, buffer)
-	if !mayCoalesce(w.lastTuple) {
-		w.flushPackets()
+	if w.acceptPacket(path, duplicated, buffer[deviceOffset:]) {
+		w.packets = append(w.packets, buffer)
 	}
 }
 
 func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 	if local := w.config.Load().Site(w.options.Site); local != nil && local.Relay {
-		w.transit.sendTransit(route, w.outerClass, payload)
+		w.transit.addTransit(route, w.outerClass, payload)
 	} else {
 		w.countDrop(DropNoRoute)
 	}
@@ -132,38 +166,26 @@ func (w *ingress) relayPayload(route datapath.Route, payload []byte) {
 // acceptPacket reports whether the site at the end of path may send packet to the local site, and accounts for it.
 // duplicated is nil if the packet was sent once.
 func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, packet []byte) bool {
+	if !w.isLANOpen.Load() {
+		w.countDrop(DropCatchingUp)
+		return false
+	}
 	var header ippacket.Header
 	if !header.Parse(packet) {
 		w.countDrop(DropMalformed)
 		return false
 	}
-	if !ippacket.DecapsulateECN(packet, w.outerClass.ECN()) {
-		w.countDrop(DropCongestionMark)
-		return false
+	if !w.isFragment {
+		outer := w.opener.ECNMonitor().ValidateField(w.now, ippacket.ReadTrafficClass(packet).ECN(), w.outerClass.ECN())
+		ippacket.DecapsulateECN(packet, outer)
 	}
 	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError
-	if !isSameFlow && !w.acceptFlow(path, &header, packet) {
+	if !isSameFlow && !w.acceptFlow(inferPaths(path, duplicated), &header, packet) {
 		return false
 	}
-	if duplicated != nil && !w.acceptDuplicated(w.opener.DuplicateFilter(), w.lastEntry, *duplicated, len(packet)) {
+	isFirst := duplicated == nil || w.acceptDuplicated(w.opener.DuplicateFilter(), w.lastEntry, *duplicated, len(packet))
+	if w.lastEntry != nil && !w.recordArrival(w.lastEntry, path.Site, &header, len(packet), isFirst) || !isFirst {
 		return false
-	}
-	if e := w.lastEntry; e != nil {
-		e.mutex.Lock()
-		e.activity.receivedBytes += uint64(len(packet))
-		e.activity.recordFlags(header.TCPFlags)
-		isDenied, isDiverted := e.isDenied, e.otherSender == 0 && e.path.Site != path.Site && e.path.Site != 0
-		if isDiverted {
-			e.otherSender = path.Site
-		}
-		e.mutex.Unlock()
-		if isDiverted && w.divertedEntries.pushItem(e, e.isCritical) {
-			w.options.Wake()
-		}
-		if isDenied {
-			w.countDrop(DropDenied)
-			return false
-		}
 	}
 	// The remote host's MSS limits what the local host sends, which is the direction whose MTU this site knows.
 	if header.TCPFlags&ippacket.FlagSYN != 0 {
@@ -173,9 +195,31 @@ func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, pack
 	return true
 }
 
+// recordArrival notes a packet of e from sender, and returns false if e is denied. isFirst is false for a duplicate.
+func (w *ingress) recordArrival(e *entry, sender mesh.SiteID, header *ippacket.Header, packetSize int, isFirst bool) bool {
+	e.mutex.Lock()
+	w.isCritical = e.label.priority <= policy.LowestCriticalPriority
+	if isFirst {
+		e.activity.receivedBytes += uint64(packetSize)
+		e.activity.recordFlags(header.TCPFlags)
+	}
+	isDenied, isDiverted := e.isDenied, isFirst && e.otherSender == 0 && e.path.Site != sender && e.path.Site != 0
+	if isDiverted {
+		e.otherSender = sender
+	}
+	e.mutex.Unlock()
+	if isDiverted && w.divertedEntries.pushItem(e, e.isCritical) {
+		w.options.Wake()
+	}
+	if isDenied && isFirst {
+		w.countDrop(DropDenied)
+	}
+	return !isDenied
+}
+
 // acceptFlow checks the addresses of a packet and looks up its flow.
-func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header, packet []byte) bool {
-	active := w.config.Load()
+func (w *ingress) acceptFlow(paths forwardingPaths, header *ippacket.Header, packet []byte) bool {
+	active, path := w.config.Load(), paths.path
 	if !active.OwnsAddress(path.Site, header.Tuple.Source.Addr()) {
 		w.countDrop(DropForeignSource)
 		return false
@@ -191,7 +235,7 @@ func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header, packet []b
 	var e *entry
 	// The first packet can overtake its binding. The entry keeps the reply from opening a second flow.
 	if !header.IsLaterFragment && !header.IsICMPError {
-		e = w.ensureEntry(active, header.Tuple.Reverse(), header, path)
+		e = w.ensureEntry(active, header.Tuple.Reverse(), header, paths)
 		if e == nil {
 			return false
 		}
@@ -200,10 +244,15 @@ func (w *ingress) acceptFlow(path mesh.Path, header *ippacket.Header, packet []b
 	return true
 }
 
+// flushPackets writes the accepted packets to the device. If that refuses them, their paths count them as lost.
 func (w *ingress) flushPackets() {
+	isDelivered := true
 	if len(w.packets) > 0 {
 		w.received.flushTo(&w.counters.received)
-		w.writeDevice(w.packets)
-		w.packets = w.packets[:0]
+		isDelivered = w.writeDevice(w.packets)
 	}
+	if isDelivered {
+		datapath.CountDeliveries(w.now, w.receipts)
+	}
+	w.packets, w.receipts = w.packets[:0], w.receipts[:0]
 }

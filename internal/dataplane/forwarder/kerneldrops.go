@@ -28,9 +28,11 @@ func (f *Forwarder) collectSocketDrops(current *port) {
 	}
 	f.kernelDrops.mutex.Lock()
 	defer f.kernelDrops.mutex.Unlock()
-	if count, err := current.socket.ReadDropCount(); err == nil {
-		f.countDrops(DropSocketQueue, uint64(count-current.countedDrops))
-		current.countedDrops = count
+	for index, socket := range current.sockets {
+		if count, err := socket.ReadDropCount(); err == nil {
+			f.countDrops(DropSocketQueue, uint64(count-current.countedDrops[index]))
+			current.countedDrops[index] = count
+		}
 	}
 }
 

@@ -92,13 +92,9 @@ func (t *transmitter) sendPacket(path mesh.Path, label flowLabel, packet []byte)
 	t.schedulePayload(&packetLabel, packet)
 }
 
-// sendTransit schedules a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.
-func (t *transmitter) sendTransit(route datapath.Route, outer ippacket.TrafficClass, payload []byte) {
-	if route.IsCopy && t.selectRoute(route) && !t.forwarder.uplinks[t.hop.Uplink].reserveCopy(t.routeTime, len(payload)+t.hop.Overhead) {
-		t.forwarder.counters.copies.skipped.Add(1)
-		return
-	}
-	t.schedulePayload(&scheduler.Label{
+// addTransit adds a relayed packet. A relay cannot see hosts or flows, so it is fair between senders and their destinations.
+func (r *packetRun) addTransit(route datapath.Route, outer ippacket.TrafficClass, payload []byte) {
+	r.addPayload(scheduler.Label{
 		Route: route, HostID: uint64(route.InboundLeg.Site), FlowID: uint64(route.Path.Site), TrafficClass: outer,
 	}, payload)
 }

@@ -21,14 +21,19 @@ const (
 	deviceErrorLogInterval = time.Minute
 )
 
-// newDeviceBuffers allocates outside the heap if it can, because the garbage collector would let garbage grow by the unused pages too.
-func newDeviceBuffers(count int) (buffers [][]byte, freeBuffers func()) {
-	memory, err := unix.Mmap(-1, 0, count*deviceBufferStride, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	buffers, freeBuffers = make([][]byte, count), func() { _ = unix.Munmap(memory) }
+// allocateSparse allocates outside the heap if it can, because the garbage collector would let garbage grow by the unused pages too.
+func allocateSparse(size int) (memory []byte, freeMemory func()) {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		memory, freeBuffers = make([]byte, count*deviceBufferStride), func() {}
+		return make([]byte, size), func() {}
 	}
-	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // A huge page would back 30 buffers at the first packet.
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // A huge page would back 2 MiB at the first packet.
+	return memory, func() { _ = unix.Munmap(memory) }
+}
+
+func newDeviceBuffers(count int) (buffers [][]byte, freeBuffers func()) {
+	memory, freeBuffers := allocateSparse(count * deviceBufferStride)
+	buffers = make([][]byte, count)
 	for index := range buffers {
 		buffers[index] = memory[index*deviceBufferStride:][:deviceBufferSize:deviceBufferSize]
 	}
@@ -42,16 +47,17 @@ type deviceOutput struct {
 }
 
 // writeDevice delivers packets to the local site. The device coalesces those of one call, and may reorder buffers.
-func (f *Forwarder) writeDevice(buffers [][]byte) {
+// It returns false if the device refused them all.
+func (f *Forwarder) writeDevice(buffers [][]byte) (isDelivered bool) {
 	if len(buffers) > 1 && f.deviceOutput.isCoalescingRefused.Load() {
 		for index := range buffers {
-			f.writeDevice(buffers[index : index+1])
+			isDelivered = f.writeDevice(buffers[index:index+1]) || isDelivered
 		}
-		return
+		return isDelivered
 	}
 	writtenSize, err := f.options.Device.Write(buffers, deviceOffset)
 	if err == nil {
-		return
+		return true
 	}
 	// The device does not say how many packets a failed write held, so a partial failure counts as one.
 	if writtenSize == 0 {
@@ -64,6 +70,7 @@ func (f *Forwarder) writeDevice(buffers [][]byte) {
 		f.options.Logger.Warn("the kernel refuses coalesced packets, so the forwarder writes them singly, which is slower", "error", err)
 	}
 	f.deviceOutput.errorLog.Do(func() { f.options.Logger.Warn("writing to the TUN device failed", "error", err) })
+	return writtenSize > 0
 }
 
 // mayCoalesce is false for VXLAN and Geneve, which kernels up to 6.8.4 drop when they are coalesced.

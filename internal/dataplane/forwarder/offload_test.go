@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -39,18 +41,32 @@ func TestRefusedCoalescingIsCountedAndNotRepeated(t *testing.T) {
 
 func TestTunnelPacketsAreNotCoalesced(t *testing.T) {
 	m := newTestMesh(t)
+	sealer := m.client.options.Codec.NewSealer()
+	sealer.SetRoute(0, datapath.Route{Path: directPath})
 	for destination, expected := range map[string][]int{"10.0.4.2:4789": {1, 1}, "10.0.4.2:443": {2}} {
 		device := new(batchRecorder)
 		f := &Forwarder{options: Options{Site: 4, Device: device, Wake: func() {}}, cache: newFlowCache(testMaxFlows)}
 		f.config.Store(m.config)
-		worker := &ingress{Forwarder: f}
+		f.isLANOpen.Store(true)
+		worker := &ingress{Forwarder: f, opener: m.server.options.Codec.NewOpener()}
+		worker.buffers = [][]byte{make([]byte, DefaultMTU), make([]byte, DefaultMTU)}
 		tuple := ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:1000", destination)
 		for range 2 {
-			worker.receivePacket(mesh.Path{Site: 3}, append(make([]byte, deviceOffset), newPacket(tuple, 0)...))
+			worker.receiveDatagram(0, sealer.Seal(nil, newPacket(tuple, 0)))
 		}
 		worker.flushPackets()
 		if !slices.Equal(device.batchSizes, expected) {
 			t.Errorf("packets to %s were written in batches of %v, expected %v", destination, device.batchSizes, expected)
 		}
 	}
+}
+
+func TestPacketThatTheDeviceRefusesCountsAsLost(t *testing.T) {
+	m, packet := newTestMesh(t), newPacket(serverTuple, ippacket.FlagSYN)
+	m.server.device.isDown.Store(true)
+	m.client.injectPackets(packet)
+	m.server.expectDrops(DropOutputError, 1)
+	m.server.device.isDown.Store(false)
+	m.client.transferPackets(m.server, packet)
+	m.server.expectCounters(directPath.Reverse(3), mesh.DataCounters{Received: 1, Expected: 2})
 }

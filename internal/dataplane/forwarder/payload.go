@@ -2,10 +2,13 @@ package forwarder
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
+	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // payloadKind is the first byte of a decrypted payload. An IP packet starts with 0x4 or 0x6 in the upper four bits.
@@ -18,7 +21,14 @@ import (
 //	rate answer: kind, that send time (8), its arrival time (8), expected and received data packets of the path (4 each)
 //	original, copy: kind, sequence number (4), IP packet; as a whole, it may be the packet of fragments
 //
-// Queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
+// These are sent only from datapath.ExtendedVersion on:
+//
+//	mark query:  kind, set of DSCPs (8)
+//	mark answer: kind, those of them that arrive (8), the others (8), 1 if the ECN field is invalid (1)
+//	announcing original, announcing copy: kind, sequence number (4), the other one's relay (4) and uplinks (4), IP packet
+//	origin query, origin answer: kind, the tuple as the asker sends it (37), origin (1)
+//
+// All queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
 
 const (
@@ -30,13 +40,23 @@ const (
 	kindRateAnswer
 	kindOriginal
 	kindCopy
+	kindMarkQuery
+	kindMarkAnswer
+	kindAnnouncingOriginal
+	kindAnnouncingCopy
+	kindOriginQuery
+	kindOriginAnswer
 
-	duplicateHeaderSize = 5
-	fragmentHeaderSize  = 9
-	querySize           = 5
-	answerSize          = 7
-	rateProbeSize       = 9
-	rateAnswerSize      = 25
+	duplicateHeaderSize  = 5
+	fragmentHeaderSize   = 9
+	querySize            = 5
+	answerSize           = 7
+	rateProbeSize        = 9
+	rateAnswerSize       = 25
+	markQuerySize        = 9
+	markAnswerSize       = 18
+	announcingHeaderSize = 13
+	originProbeSize      = 39
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {
@@ -47,30 +67,75 @@ func hasKind(payload []byte, kind payloadKind) bool {
 type duplicateHeader struct {
 	sequence duplicate.Sequence
 	isCopy   bool
+	// If isAnnouncing, otherPath is the path of the other of the two packets, as the sender sees it. Its Site is not sent.
+	isAnnouncing bool
+	otherPath    mesh.Path
+}
+
+func (h *duplicateHeader) getSize() int {
+	if h.isAnnouncing {
+		return announcingHeaderSize
+	}
+	return duplicateHeaderSize
 }
 
 func appendDuplicated(buffer []byte, header duplicateHeader, packet []byte) []byte {
 	kind := kindOriginal
-	if header.isCopy {
-		kind = kindCopy
+	if header.isAnnouncing {
+		kind = kindAnnouncingOriginal
 	}
-	return append(binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(header.sequence)), packet...)
+	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(kind)+encodeBool(header.isCopy)), uint32(header.sequence))
+	if path := header.otherPath; header.isAnnouncing {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(path.Relay))
+		buffer = append(buffer, byte(path.Local), byte(path.Remote), byte(path.RelayIn), byte(path.RelayOut))
+	}
+	return append(buffer, packet...)
 }
 
 func parseDuplicateHeader(payload []byte) (header duplicateHeader, ok bool) {
-	isCopy := hasKind(payload, kindCopy)
-	if len(payload) < duplicateHeaderSize || !isCopy && !hasKind(payload, kindOriginal) {
+	header.isCopy = hasKind(payload, kindCopy) || hasKind(payload, kindAnnouncingCopy)
+	header.isAnnouncing = hasKind(payload, kindAnnouncingOriginal) || hasKind(payload, kindAnnouncingCopy)
+	if len(payload) < header.getSize() || !header.isCopy && !header.isAnnouncing && !hasKind(payload, kindOriginal) {
 		return duplicateHeader{}, false
 	}
-	return duplicateHeader{sequence: duplicate.Sequence(binary.BigEndian.Uint32(payload[1:])), isCopy: isCopy}, true
+	header.sequence = duplicate.Sequence(binary.BigEndian.Uint32(payload[1:]))
+	if !header.isAnnouncing {
+		return header, true
+	}
+	header.otherPath = mesh.Path{
+		Relay: mesh.SiteID(binary.BigEndian.Uint32(payload[5:])), Local: mesh.UplinkIndex(payload[9]), Remote: mesh.UplinkIndex(payload[10]),
+		RelayIn: mesh.UplinkIndex(payload[11]), RelayOut: mesh.UplinkIndex(payload[12]),
+	}
+	return header, slices.Max(payload[9:announcingHeaderSize]) < mesh.MaxUplinks
 }
 
 // trimDuplicateHeader returns the IP packet of a local flow's payload.
 func trimDuplicateHeader(payload []byte) []byte {
-	if _, ok := parseDuplicateHeader(payload); ok {
-		return payload[duplicateHeaderSize:]
+	if header, ok := parseDuplicateHeader(payload); ok {
+		return payload[header.getSize():]
 	}
 	return payload
+}
+
+// originProbe is a query for the origin of a flow, or its answer.
+type originProbe struct {
+	kind   payloadKind
+	key    flow.TupleKey
+	origin origin
+}
+
+func encodeOriginProbe(probe originProbe) []byte {
+	buffer, _ := binary.Append([]byte{byte(probe.kind)}, binary.BigEndian, probe.key) // fails only for a type without a fixed size
+	return append(buffer, byte(probe.origin))
+}
+
+func parseOriginProbe(payload []byte) (originProbe, bool) {
+	if len(payload) != originProbeSize || !hasKind(payload, kindOriginQuery) && !hasKind(payload, kindOriginAnswer) {
+		return originProbe{}, false
+	}
+	probe := originProbe{kind: payloadKind(payload[0]), origin: origin(payload[originProbeSize-1])}
+	_, err := binary.Decode(payload[1:], binary.BigEndian, &probe.key)
+	return probe, err == nil
 }
 
 // fragmentHeader is what all fragments of one packet have in common.
@@ -154,4 +219,37 @@ func parseRateAnswer(payload []byte) (answer scheduler.Answer, ok bool) {
 		SendTime: mesh.Time(binary.BigEndian.Uint64(payload[1:])), ArrivalTime: mesh.Time(binary.BigEndian.Uint64(payload[9:])),
 		ExpectedCount: binary.BigEndian.Uint32(payload[17:]), ReceivedCount: binary.BigEndian.Uint32(payload[21:]),
 	}, true
+}
+
+func appendMarkQuery(buffer []byte, dscps marking.DSCPSet) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(kindMarkQuery)), uint64(dscps))
+}
+
+func parseMarkQuery(payload []byte) (dscps marking.DSCPSet, ok bool) {
+	if len(payload) != markQuerySize || !hasKind(payload, kindMarkQuery) {
+		return 0, false
+	}
+	return marking.DSCPSet(binary.BigEndian.Uint64(payload[1:])), true
+}
+
+func appendMarkAnswer(buffer []byte, answer marking.Answer) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(kindMarkAnswer)), uint64(answer.Arriving))
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(answer.Missing)), encodeBool(answer.IsECNInvalid))
+}
+
+func parseMarkAnswer(payload []byte) (answer marking.Answer, ok bool) {
+	if len(payload) != markAnswerSize || !hasKind(payload, kindMarkAnswer) {
+		return marking.Answer{}, false
+	}
+	return marking.Answer{
+		Arriving: marking.DSCPSet(binary.BigEndian.Uint64(payload[1:])), Missing: marking.DSCPSet(binary.BigEndian.Uint64(payload[9:])),
+		IsECNInvalid: payload[17] != 0,
+	}, true
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
 }

@@ -12,9 +12,10 @@ import (
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
+// dataHopLimits differ from each other and from those of control packets, so that a receiver's kernel does not coalesce them.
+var dataHopLimits = [...]uint8{mesh.Routine: 64, mesh.Urgent: 65}
+
 const (
-	// dataHopLimit differs from those of control packets, so that a receiver's kernel does not coalesce the two.
-	dataHopLimit = 64
 	// neighborQueueSize exceeds what the kernel holds for one next hop that does not answer (unres_qlen_bytes).
 	neighborQueueSize = 256 << 10
 	// neighborCountInterval bounds the rate of netlink requests while a queue stands.
@@ -23,11 +24,11 @@ const (
 	neighborCountLifetime = time.Second
 )
 
-// port is the sending side of one uplink's data socket. It is safe for concurrent use.
+// port is the sending side of one uplink's data sockets. It is safe for concurrent use.
 type port struct {
-	socket       *udp.Socket
+	sockets      []*udp.Socket // only the first sends, so that its unsent size is that of the uplink
 	queue        queueLimit
-	countedDrops uint32 // see kernelDrops
+	countedDrops []uint32 // by socket; see kernelDrops
 
 	// The socket's unsent datagrams include those for unresolved neighbors, which delay no others.
 	unresolvedCount     atomic.Int64
@@ -35,8 +36,8 @@ type port struct {
 	isCountingNeighbors atomic.Bool
 }
 
-func newPort(socket *udp.Socket) *port {
-	created := &port{socket: socket}
+func newPort(sockets []*udp.Socket) *port {
+	created := &port{sockets: sockets, countedDrops: make([]uint32, len(sockets))}
 	created.queue.limit.Store(initialQueueLimit)
 	return created
 }
@@ -59,7 +60,7 @@ func (p *port) getUnresolvedSize(now mesh.Time) int {
 
 // countUnresolvedNeighbors counts on all interfaces if the socket is bound to none, and counts none after an error.
 func (p *port) countUnresolvedNeighbors() (count int64) {
-	interfaceIndex, _ := p.socket.ReadInterfaceIndex()
+	interfaceIndex, _ := p.sockets[0].ReadInterfaceIndex()
 	neighbors, _ := netlink.NeighList(interfaceIndex, netlink.FAMILY_ALL)
 	for _, neighbor := range neighbors {
 		if neighbor.State&netlink.NUD_INCOMPLETE != 0 {
@@ -77,7 +78,7 @@ type portWriter struct {
 
 func (w *portWriter) setPort(current *port) {
 	if w.port != current {
-		*w = portWriter{port: current, writer: current.socket.NewWriter(socketBatchSize)}
+		*w = portWriter{port: current, writer: current.sockets[0].NewWriter(socketBatchSize)}
 	}
 }
 
@@ -92,7 +93,6 @@ func (w *portWriter) hasRoom(now mesh.Time) bool {
 
 // writeMessage returns an error unless the kernel accepted every datagram of message.
 func (w *portWriter) writeMessage(message udp.Message) error {
-	message.HopLimit = dataHopLimit
 	w.port.queue.countMessage(len(message.Payload))
 	w.writer.Write(message)
 	err := w.writer.Flush()

@@ -1,9 +1,11 @@
 package forwarder
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync"
+	"time"
 )
 
 // workQueue passes items between goroutines without blocking the sender. Critical items overtake the others.
@@ -47,10 +49,17 @@ func takePrefix[Item any](items *[]Item, maxCount int) (prefix []Item) {
 	return prefix
 }
 
-// sendSignal wakes the receiver of signal, a channel of capacity 1, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
+// waitForRound waits for interval if hasWork is true, and otherwise for signal. It returns false once ctx has ended.
+func waitForRound(ctx context.Context, hasWork bool, interval time.Duration, signal <-chan struct{}) bool {
+	var timer <-chan time.Time
+	if hasWork {
+		timer, signal = time.After(interval), nil
 	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-signal:
+	case <-timer:
+	}
+	return true
 }

@@ -44,7 +44,16 @@ type queueLimit struct {
 }
 
 func (q *queueLimit) getMaxMessageSize() int {
-	return min(int(q.limit.Load())/messagesPerQueue, udp.MaxSegmentedSize)
+	return min(q.getMaxBatchSize(), udp.MaxSegmentedSize)
+}
+
+// getMaxBatchSize returns the bytes that may follow one call of hasRoom.
+func (q *queueLimit) getMaxBatchSize() int {
+	limit := int(q.limit.Load())
+	if limit >= initialQueueLimit { // No queue has stood, or the interface sends this much within maxQueueDelay.
+		return initialQueueLimit
+	}
+	return limit / messagesPerQueue
 }
 
 // hasRoom reports whether a message may join a queue of queuedSize.

@@ -16,7 +16,7 @@ const (
 	reassemblyTimeout  = time.Second
 )
 
-// reassembler joins the fragments that arrive on one uplink. It is not safe for concurrent use.
+// reassembler joins the fragments that arrive at one socket. It is not safe for concurrent use.
 type reassembler struct {
 	incomplete map[reassemblyKey]*reassembly
 	ring       [maxIncompleteCount]reassembly // in order of the first fragment's arrival

@@ -102,18 +102,31 @@ func FuzzParsePayload(f *testing.F) {
 			if ok && !bytes.Equal(appendDuplicated(nil, header, trimDuplicateHeader(payload)), payload) {
 				t.Errorf("duplicated packet %x does not encode to itself", payload)
 			}
-			if roundID, ok := parseQuery(payload); ok && !bytes.Equal(appendQuery(nil, roundID), payload) {
-				t.Errorf("query %x does not encode to itself", payload)
-			}
-			if roundID, size, ok := parseAnswer(payload); ok && !bytes.Equal(appendAnswer(nil, roundID, size), payload) {
-				t.Errorf("answer %x does not encode to itself", payload)
-			}
-			if sendTime, ok := parseRateProbe(payload); ok && !bytes.Equal(appendRateProbe(nil, sendTime), payload) {
-				t.Errorf("rate probe %x does not encode to itself", payload)
-			}
-			if answer, ok := parseRateAnswer(payload); ok && !bytes.Equal(appendRateAnswer(nil, answer), payload) {
-				t.Errorf("rate answer %x does not encode to itself", payload)
-			}
+			checkProbeEncoding(t, payload)
 		}
 	})
+}
+
+func checkProbeEncoding(t *testing.T, payload []byte) {
+	if roundID, ok := parseQuery(payload); ok && !bytes.Equal(appendQuery(nil, roundID), payload) {
+		t.Errorf("query %x does not encode to itself", payload)
+	}
+	if roundID, size, ok := parseAnswer(payload); ok && !bytes.Equal(appendAnswer(nil, roundID, size), payload) {
+		t.Errorf("answer %x does not encode to itself", payload)
+	}
+	if probe, ok := parseOriginProbe(payload); ok && !bytes.Equal(encodeOriginProbe(probe), payload) {
+		t.Errorf("origin probe %x does not encode to itself", payload)
+	}
+	if dscps, ok := parseMarkQuery(payload); ok && !bytes.Equal(appendMarkQuery(nil, dscps), payload) {
+		t.Errorf("mark query %x does not encode to itself", payload)
+	}
+	if answer, ok := parseMarkAnswer(payload); ok && !bytes.HasPrefix(appendMarkAnswer(nil, answer), payload[:markAnswerSize-1]) {
+		t.Errorf("mark answer %x does not encode to itself", payload)
+	}
+	if sendTime, ok := parseRateProbe(payload); ok && !bytes.Equal(appendRateProbe(nil, sendTime), payload) {
+		t.Errorf("rate probe %x does not encode to itself", payload)
+	}
+	if answer, ok := parseRateAnswer(payload); ok && !bytes.Equal(appendRateAnswer(nil, answer), payload) {
+		t.Errorf("rate answer %x does not encode to itself", payload)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
@@ -33,12 +34,12 @@ func (f *Forwarder) holdPacket(e *entry, packet []byte) {
 // releaser is the state of the goroutine that sends or refuses held packets, so that the core does not encrypt them.
 type releaser struct {
 	*Forwarder
-	output       *transmitter
+	run          packetRun
 	errorLimiter *rate.Limiter
 }
 
 func (f *Forwarder) runRelease(ctx context.Context) {
-	worker := &releaser{Forwarder: f, output: f.newTransmitter(&f.counters.sent)}
+	worker := &releaser{Forwarder: f, run: packetRun{output: f.newTransmitter(&f.counters.sent)}}
 	worker.errorLimiter = rate.NewLimiter(totalErrorRate, totalErrorRate)
 	for {
 		select {
@@ -48,7 +49,7 @@ func (f *Forwarder) runRelease(ctx context.Context) {
 		}
 		entries, hasMore := f.decidedEntries.takeItems(releaseBatchSize)
 		if hasMore {
-			sendSignal(f.releaseSignal)
+			wakeup.Send(f.releaseSignal)
 		}
 		for _, e := range entries {
 			worker.releasePackets(e)
@@ -72,9 +73,9 @@ func (w *releaser) releasePackets(e *entry) {
 		}
 		for _, packet := range packets {
 			w.cache.quotas.addUsage(resourceHeldBytes, e.owner, -len(packet)-heldPacketOverhead)
-			w.sendOrRefuse(w.output, e, &state, packet)
+			w.sendOrRefuse(&w.run, e, &state, packet)
 		}
-		w.output.flush()
+		w.run.flush()
 		if state.isRefused && w.allowError(e.owner) {
 			w.reportRefusal(packets[0], state.isDenied)
 		}

@@ -23,18 +23,18 @@ const (
 	DropOutputError                      // the kernel refused a write
 	DropUplinkQueue                      // the uplink sends slower than packets arrive for it
 	DropRateLimit                        // the flow exceeded a rate limit or the remote capacity of its path
-	DropCongestionMark                   // the underlay marked a packet whose transport does not support ECN
 	DropIncomplete                       // a fragment was lost
 	DropOverload                         // the sender exceeded its share while the forwarder could not keep up
 	DropDeviceQueue                      // the TUN device's queue overflowed, because the forwarder read too slowly
 	DropSocketQueue                      // an uplink's receive buffer overflowed, likewise
 	DropDenied                           // a policy denies the flow
+	DropCatchingUp                       // the gateway does not know that its configuration is current
 	dropCauseCount
 )
 
 var dropCauseNames = [dropCauseCount]string{
 	"malformed", "unauthenticated", "foreign_source", "no_route", "table_full", "queue_full", "unreachable", "no_tunnel", "output_error",
-	"uplink_queue", "rate_limit", "congestion_mark", "incomplete", "overload", "device_queue", "socket_queue", "denied",
+	"uplink_queue", "rate_limit", "incomplete", "overload", "device_queue", "socket_queue", "denied", "catching_up",
 }
 
 // String returns the name that metrics use.

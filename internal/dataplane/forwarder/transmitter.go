@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -48,10 +49,7 @@ type transmitter struct {
 }
 
 func (f *Forwarder) newTransmitter(total *trafficCounter) *transmitter {
-	return &transmitter{
-		forwarder: f, sealer: f.options.Codec.NewSealer(), total: total,
-		fragmentID: rand.Uint32(), buffer: make([]byte, 0, udp.MaxSegmentedSize),
-	}
+	return &transmitter{forwarder: f, sealer: f.options.Codec.NewSealer(), total: total, fragmentID: rand.Uint32()}
 }
 
 // schedulePayload is sendPayload if the uplink's scheduler admits payload, and otherwise queues a copy there. It sets label.WireSize.
@@ -62,8 +60,7 @@ func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	}
 	label.WireSize = t.getWireSize(len(payload))
 	uplink := &t.forwarder.uplinks[t.hop.Uplink]
-	t.hasRoom = t.hasRoom || t.writer.hasRoom(t.routeTime)
-	if t.hasRoom && uplink.admitPacket(t.routeTime, label) {
+	if t.checkRoom() && uplink.admitPacket(t.routeTime, label) {
 		t.sendPayload(label.Route, label.TrafficClass, payload)
 		return
 	}
@@ -71,9 +68,15 @@ func (t *transmitter) schedulePayload(label *scheduler.Label, payload []byte) {
 	uplink.enqueuePacket(t.routeTime, label, payload)
 }
 
+// checkRoom reports whether the interface of the current route has room for a message.
+func (t *transmitter) checkRoom() bool {
+	t.hasRoom = t.hasRoom || t.writer.hasRoom(t.routeTime)
+	return t.hasRoom
+}
+
 // getWireSize returns the bytes that a payload occupies on the uplink of the current route.
 func (t *transmitter) getWireSize(payloadSize int) int {
-	overhead := t.hop.Overhead + getHeadersSize(t.hop) + ethernetHeaderSize
+	overhead := t.hop.Overhead + mesh.GetHeadersSize(t.hop.Endpoint) + ethernetHeaderSize
 	if payloadSize+t.hop.Overhead <= t.maxDatagramSize {
 		return payloadSize + overhead
 	}
@@ -115,9 +118,14 @@ func (t *transmitter) countUnusableRoute() {
 
 // selectClass sets the outer traffic class of the following datagrams from that of their payloads.
 func (t *transmitter) selectClass(inner ippacket.TrafficClass) {
-	if outer := t.dscps.getOuterClass(t.route.Priority, inner); outer != t.trafficClass {
+	outer := inner
+	if !t.route.IsProbe {
+		outer = t.restrictClass(t.dscps.getOuterClass(t.route.Priority, inner))
+	}
+	if outer != t.trafficClass {
 		t.sendMessage()
 		t.trafficClass = outer
+		t.sealer.SetDSCP(outer.DSCP())
 	}
 }
 
@@ -127,7 +135,7 @@ func (t *transmitter) selectRoute(route datapath.Route) bool {
 		return t.writer != nil
 	}
 	t.flush()
-	t.route, t.routeTime, t.writer, t.hasRoom = route, clock.Read(), nil, false
+	t.route, t.routeTime, t.writer, t.hasRoom, t.trafficClass = route, clock.Read(), nil, false, 0
 	hop, ok := t.sealer.SetRoute(t.routeTime, route)
 	port := t.forwarder.ports[hop.Uplink].Load()
 	if !ok || port == nil {
@@ -165,7 +173,7 @@ func (t *transmitter) appendDatagram(payload []byte) bool {
 		t.segmentSize = size
 	}
 	previousLength := len(t.buffer)
-	t.buffer = t.sealer.Seal(t.buffer, payload)
+	t.buffer = t.sealer.Seal(slices.Grow(t.buffer, size), payload)
 	if len(t.buffer) == previousLength {
 		return false
 	}
@@ -191,10 +199,14 @@ func (t *transmitter) sendMessage() {
 	}
 	err := t.writer.writeMessage(udp.Message{
 		Payload: t.buffer, Remote: t.hop.Endpoint, SegmentSize: t.segmentSize, TrafficClass: uint8(t.trafficClass),
+		HopLimit: dataHopLimits[t.hop.Urgency],
 	})
 	isQueueFull := errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.EAGAIN)
 	if !isQueueFull && t.isLimitedByMTU() && t.hop.MTU.RecordSent(t.routeTime, t.segmentSize) {
 		t.forwarder.activateDiscovery(t.route.Path, t.hop.MTU)
+	}
+	if t.route.IsCopy && err == nil {
+		t.forwarder.uplinks[t.hop.Uplink].copyBytes.Add(int64(len(t.buffer) + t.segmentCount*mesh.GetHeadersSize(t.hop.Endpoint)))
 	}
 	if t.isCounted() {
 		t.countMessage(err == nil, isQueueFull)

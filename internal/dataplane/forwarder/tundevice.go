@@ -50,13 +50,12 @@ func (d *TUNDevice) Queues() (queues []DeviceQueue) {
 	return queues
 }
 
-// Read implements DeviceQueue. It fails permanently only after the device's Close.
-func (q tunQueue) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
+// ReadFrame implements DeviceQueue. It fails permanently only after the device's Close.
+func (q tunQueue) ReadFrame(buffer []byte, mayBlock bool) (int, error) {
 	for {
 		current := q.device.current.Load()
-		packetCount, err := current.queues[q.index].Read(buffers, sizes, offset)
-		if !isDeviceFailure(err) {
-			return packetCount, err
+		if size, err := current.queues[q.index].ReadFrame(buffer, mayBlock); err == nil {
+			return size, nil
 		}
 		for q.device.replaceInterface(current) != nil {
 			select {
@@ -91,12 +90,7 @@ func (d *TUNDevice) replaceInterface(failed *tunInterface) error {
 
 // Write implements Device.
 func (d *TUNDevice) Write(buffers [][]byte, offset int) (int, error) {
-	return d.current.Load().output.Write(buffers, offset)
-}
-
-// HasQueuedPacket implements DeviceQueue.
-func (q tunQueue) HasQueuedPacket() bool {
-	return q.device.current.Load().queues[q.index].HasQueuedPacket()
+	return d.current.Load().Write(buffers, offset)
 }
 
 // Repair undoes another program's changes to the interface: its name, namespace, MTU and administrative state.
@@ -106,7 +100,7 @@ func (d *TUNDevice) Repair() error {
 	current := d.current.Load()
 	isPresent, err := configureInterface(d.name, current.index, d.mtu)
 	if !isPresent && err == nil {
-		_ = current.Close() // The next Read creates another.
+		_ = current.Close() // The next ReadFrame creates another.
 		return cmp.Or(d.recreateErr, fmt.Errorf("TUN device %q was deleted or renamed, and is being created again", d.name))
 	}
 	return err

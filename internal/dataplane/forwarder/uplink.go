@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -24,6 +25,7 @@ type uplinkState struct {
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
 	signal    chan struct{} // wakes runScheduler
+	copyBytes atomic.Int64  // see TakeCopyBytes
 	dscps     atomic.Pointer[dscpTable]
 }
 
@@ -47,14 +49,15 @@ func (f *Forwarder) configureUplinks(active *config.Config) {
 	}
 }
 
-// getPathCapacity returns the capacity of the remote uplink of path if it is below that of the local one, and otherwise 0.
-func (f *Forwarder) getPathCapacity(path mesh.Path) units.Rate {
+// getPathCapacity returns the download rate of the remote uplink of path, unless the local uplink is no faster.
+func (f *Forwarder) getPathCapacity(path mesh.Path) scheduler.PathCapacity {
 	active := f.config.Load()
-	capacity := listUplinks(active, path.Site)[path.Remote].Capacity
-	if capacity >= listUplinks(active, f.options.Site)[path.Local].Capacity {
-		return 0
+	remote := listUplinks(active, path.Site)[path.Remote]
+	rate := cmp.Or(remote.DownloadCapacity, remote.Capacity)
+	if rate >= listUplinks(active, f.options.Site)[path.Local].Capacity {
+		return scheduler.PathCapacity{}
 	}
-	return capacity
+	return scheduler.PathCapacity{Rate: rate, IsLowerBound: remote.DownloadCapacity == 0}
 }
 
 var _ mesh.RateMeter = (*Forwarder)(nil)
@@ -65,7 +68,7 @@ func (f *Forwarder) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
 	uplink.mutex.Lock()
 	defer uplink.mutex.Unlock()
 	uplink.scheduler.SetRateLimits(clock.Read(), path, limits)
-	sendSignal(uplink.signal)
+	wakeup.Send(uplink.signal)
 }
 
 // ReadSentBytes implements mesh.RateMeter.
@@ -80,17 +83,32 @@ func (f *Forwarder) ReadSentBytes(path mesh.Path) mesh.SentBytes {
 func (u *uplinkState) admitPacket(now mesh.Time, label *scheduler.Label) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.scheduler.IsProbeDue(now) {
-		sendSignal(u.signal)
-	}
+	u.signalDueProbeLocked(now)
 	return u.scheduler.Admit(now, label)
+}
+
+// admitPackets returns how many of the first packets the caller may send at once.
+func (u *uplinkState) admitPackets(now mesh.Time, packets []labeledPayload) (count int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.signalDueProbeLocked(now)
+	for count < len(packets) && u.scheduler.Admit(now, &packets[count].label) {
+		count++
+	}
+	return count
+}
+
+func (u *uplinkState) signalDueProbeLocked(now mesh.Time) {
+	if u.scheduler.IsProbeDue(now) {
+		wakeup.Send(u.signal)
+	}
 }
 
 func (u *uplinkState) enqueuePacket(now mesh.Time, label *scheduler.Label, payload []byte) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.scheduler.Enqueue(now, label, payload) {
-		sendSignal(u.signal)
+		wakeup.Send(u.signal)
 	}
 }
 
@@ -109,19 +127,26 @@ func (u *uplinkState) readStatistics() (scheduler.Drops, units.Rate) {
 // queueSender is the state of the goroutine that sends what had to wait for one uplink.
 type queueSender struct {
 	*uplinkState
-	port                   *atomic.Pointer[port]
-	writer                 portWriter
-	local, transit, probes *transmitter
-	batch                  []*scheduler.Packet
-	probePaths             []mesh.Path
+	port       *atomic.Pointer[port]
+	writer     portWriter
+	sender     batchSender
+	pool       *senderPool
+	probes     *transmitter
+	batch      []*scheduler.Packet
+	probePaths []mesh.Path
 }
 
 func (f *Forwarder) runScheduler(ctx context.Context, uplink mesh.UplinkIndex) {
 	var worker *queueSender // created at the first backlog, because most sites use few of their uplink indexes
+	var yielder yielder
+	defer yielder.close()
 	timer := time.NewTimer(0)
 	for timer.Stop(); ; {
 		select {
 		case <-ctx.Done():
+			if worker != nil {
+				worker.pool.stopWorkers()
+			}
 			return
 		case <-f.uplinks[uplink].signal:
 		case <-timer.C:
@@ -129,20 +154,21 @@ func (f *Forwarder) runScheduler(ctx context.Context, uplink mesh.UplinkIndex) {
 		if worker == nil {
 			worker = &queueSender{
 				uplinkState: &f.uplinks[uplink], port: &f.ports[uplink],
-				local: f.newTransmitter(&f.counters.sent), transit: f.newTransmitter(&f.counters.relayed), probes: f.newTransmitter(nil),
+				sender: f.newBatchSender(), pool: f.startSenderPool(&f.uplinks[uplink]), probes: f.newTransmitter(nil),
 			}
 		}
-		if delay, hasBacklog := worker.sendBatch(); hasBacklog && delay > 0 {
+		startTime := clock.Read()
+		if delay, hasBacklog := worker.sendBatch(startTime); hasBacklog && delay > 0 {
 			timer.Reset(delay)
 		} else if hasBacklog {
-			sendSignal(worker.signal)
+			wakeup.Send(worker.signal)
 		}
+		yielder.countWork(clock.Read().Sub(startTime))
 	}
 }
 
 // sendBatch returns the delay until the next batch is due, if packets remain.
-func (w *queueSender) sendBatch() (delay time.Duration, hasBacklog bool) {
-	now := clock.Read()
+func (w *queueSender) sendBatch(now mesh.Time) (delay time.Duration, hasBacklog bool) {
 	maxSize := w.getBatchSize(now)
 	w.mutex.Lock()
 	w.batch = w.scheduler.Dequeue(now, w.batch[:0], maxSize)
@@ -154,18 +180,13 @@ func (w *queueSender) sendBatch() (delay time.Duration, hasBacklog bool) {
 		w.probes.sendPayload(datapath.Route{Path: path, IsProbe: true}, 0, appendRateProbe(probe[:0], clock.Read()))
 	}
 	w.probes.flush()
+	w.batch = w.pool.delegatePackets(w.batch)
+	w.sender.sendPackets(w.batch)
 	for _, packet := range w.batch {
-		if packet.IsMarked {
-			markCongestion(packet)
+		if packet.Transfer != nil {
+			w.sendTransfer(packet)
 		}
-		output := w.local
-		if packet.Route.IsTransit() {
-			output = w.transit
-		}
-		output.sendPayload(packet.Route, packet.TrafficClass, packet.Payload)
 	}
-	w.local.flush()
-	w.transit.flush()
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -187,7 +208,7 @@ func (w *queueSender) getBatchSize(now mesh.Time) int {
 	if !w.writer.hasRoom(now) {
 		return 0
 	}
-	return current.queue.getMaxMessageSize()
+	return current.queue.getMaxBatchSize()
 }
 
 // handleRateProbe processes a payload of the scheduler's rate search, and ignores any other.

@@ -1,12 +1,15 @@
 package forwarder
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -25,7 +28,7 @@ func TestRateLimitHoldsOnlyItsPriorityUntilItEnds(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // for the third packet, if it were sent
 	m.client.transferPackets(m.server, payment)
 
-	overhead := datapath.GetOverhead(path) + ipv4HeadersSize + ethernetHeaderSize
+	overhead := datapath.GetOverhead(path) + mesh.IPv4HeadersSize + ethernetHeaderSize
 	expectedBytes := initialBytes
 	expectedBytes[0] += uint64(len(payment) + overhead)
 	expectedBytes[policy.DefaultPriority] += uint64(2 * (len(bulk) + overhead))
@@ -35,3 +38,29 @@ func TestRateLimitHoldsOnlyItsPriorityUntilItEnds(t *testing.T) {
 	m.client.SetRateLimits(path, mesh.RateLimits{})
 	m.server.expectPackets(bulk)
 }
+
+func TestLongQueueLeavesInOrder(t *testing.T) {
+	m := newTestMesh(t)
+	uplink := &m.client.uplinks[0]
+	m.client.options.Device = queueRepeater{m.client.device}
+	pool := m.client.startSenderPool(uplink)
+	defer pool.stopWorkers()
+	packets, sender := newPackets(serverTuple, minParallelPacketCount+10), m.client.newBatchSender()
+	for part := range slices.Chunk(packets, minParallelPacketCount) {
+		var batch []*scheduler.Packet
+		for _, packet := range part {
+			label := flowLabel{priority: policy.DefaultPriority}.newPacketLabel(directPath, packet)
+			batch = append(batch, &scheduler.Packet{Label: label, Payload: bytes.Clone(packet)})
+		}
+		if batch = pool.delegatePackets(batch); len(batch) == minParallelPacketCount {
+			t.Fatal("the large batch was not delegated")
+		}
+		sender.sendPackets(batch)
+	}
+	m.server.expectPackets(packets...)
+}
+
+// queueRepeater is a Device that seems to have two queues.
+type queueRepeater struct{ *memoryDevice }
+
+func (d queueRepeater) Queues() []DeviceQueue { return []DeviceQueue{d, d} }

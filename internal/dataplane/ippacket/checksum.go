@@ -2,37 +2,33 @@ package ippacket
 
 import (
 	"encoding/binary"
-
-	"golang.org/x/net/ipv6"
-
-	"pathmesh.example/pathmesh/internal/config/policy"
+	"math/bits"
 )
 
 // sumWords adds the big-endian 16-bit words of data to initial in one's complement arithmetic (RFC 1071).
+// That sum is independent of the byte order and of the word size, so it adds little-endian words of 64 bits.
 func sumWords(initial uint16, data []byte) uint16 {
-	sum := uint64(initial)
+	sum := uint64(bits.ReverseBytes16(initial))
+	for ; len(data) >= 64; data = data[64:] {
+		var carry uint64
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data), 0)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[8:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[16:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[24:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[32:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[40:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[48:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[56:]), carry)
+		sum, _ = bits.Add64(sum, 0, carry)
+	}
+	for sum = sum>>32 + sum&0xffffffff; len(data) >= 4; data = data[4:] {
+		sum += uint64(binary.LittleEndian.Uint32(data))
+	}
 	for index, value := range data {
-		sum += uint64(value) << (8 * (1 - index%2))
+		sum += uint64(value) << (8 * index)
 	}
 	for sum > 0xffff {
 		sum = sum>>16 + sum&0xffff
 	}
-	return uint16(sum)
-}
-
-// RepairZeroChecksum replaces an IPv6 UDP checksum that computes to 0 by 0xffff (RFC 8200, section 8.1), which
-// the TUN library omits. A tunnel's 0 for "no checksum" (RFC 6935) is kept unless it verifies. h must describe packet.
-func (h *Header) RepairZeroChecksum(packet []byte) {
-	const udpHeaderSize, checksumOffset, addressesOffset = 8, 6, 8
-	if h.Tuple.Protocol != policy.ProtocolUDP || h.IsFragment || h.Tuple.Source.Addr().Is4() {
-		return
-	}
-	datagram := packet[h.payloadOffset:]
-	if len(datagram) < udpHeaderSize || binary.BigEndian.Uint16(datagram[checksumOffset:]) != 0 {
-		return
-	}
-	pseudoHeaderSum := sumWords(uint16(len(datagram))+uint16(policy.ProtocolUDP), packet[addressesOffset:ipv6.HeaderLen])
-	if sumWords(pseudoHeaderSum, datagram) == 0xffff {
-		binary.BigEndian.PutUint16(datagram[checksumOffset:], 0xffff)
-	}
+	return bits.ReverseBytes16(uint16(sum))
 }

@@ -47,19 +47,17 @@ func SetECN(packet []byte, ecn ECN) {
 		packet[1] = packet[1]&^(byte(CE)<<4) | byte(ecn)<<4
 		return
 	}
-	const checksumOffset = 10
 	previous := [2]byte{^packet[0], ^packet[1]}
 	packet[1] = packet[1]&^byte(CE) | byte(ecn)
-	sum := sumWords(sumWords(^binary.BigEndian.Uint16(packet[checksumOffset:]), previous[:]), packet[:2])
-	binary.BigEndian.PutUint16(packet[checksumOffset:], ^sum)
+	sum := sumWords(sumWords(^binary.BigEndian.Uint16(packet[ipv4ChecksumOffset:]), previous[:]), packet[:2])
+	binary.BigEndian.PutUint16(packet[ipv4ChecksumOffset:], ^sum)
 }
 
 // DecapsulateECN applies the outer header's ECN field to a packet that Header.Parse accepts (RFC 6040, section 4.2).
-// It returns false if the packet must be dropped, because its transport understands no other congestion signal.
-func DecapsulateECN(packet []byte, outer ECN) bool {
+// Unlike there, a mark on a Not-ECT packet is ignored: its outer header was sent as Not-ECT too, which no queue may mark.
+func DecapsulateECN(packet []byte, outer ECN) {
 	inner := ReadTrafficClass(packet).ECN()
 	if outer == CE && inner != NotECT || outer == ECT1 && inner == ECT0 {
 		SetECN(packet, outer)
 	}
-	return outer != CE || inner != NotECT
 }

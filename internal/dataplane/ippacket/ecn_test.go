@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-func TestDecapsulationFollowsRFC6040(t *testing.T) {
-	const dropped, dscp = ECN(0xff), 46
+func TestDecapsulationFollowsRFC6040ButDropsNothing(t *testing.T) {
+	const dscp = 46
 	// By inner, then outer field.
 	for inner, row := range [][4]ECN{
-		NotECT: {NotECT: NotECT, ECT0: NotECT, ECT1: NotECT, CE: dropped},
+		NotECT: {NotECT: NotECT, ECT0: NotECT, ECT1: NotECT, CE: NotECT},
 		ECT0:   {NotECT: ECT0, ECT0: ECT0, ECT1: ECT1, CE: CE},
 		ECT1:   {NotECT: ECT1, ECT0: ECT1, ECT1: ECT1, CE: CE},
 		CE:     {NotECT: CE, ECT0: CE, ECT1: CE, CE: CE},
@@ -20,9 +20,9 @@ func TestDecapsulationFollowsRFC6040(t *testing.T) {
 			binary.BigEndian.PutUint16(ipv4Header[10:], ^sumWords(0, ipv4Header))
 			ipv6Header := []byte{0x60 | class>>4, class<<4 | 0x0f}
 			for _, packet := range [][]byte{ipv4Header, ipv6Header} {
-				isKept := DecapsulateECN(packet, ECN(outer))
-				if isKept != (expected != dropped) || isKept && ReadTrafficClass(packet) != NewTrafficClass(dscp, expected) {
-					t.Errorf("inner %d, outer %d: header %x (kept: %t), expected ECN field %d", inner, outer, packet, isKept, expected)
+				DecapsulateECN(packet, ECN(outer))
+				if ReadTrafficClass(packet) != NewTrafficClass(dscp, expected) {
+					t.Errorf("inner %d, outer %d: header %x, expected ECN field %d", inner, outer, packet, expected)
 				}
 			}
 			if sumWords(0, ipv4Header) != 0xffff || ipv6Header[1]&0x0f != 0x0f {

@@ -2,6 +2,7 @@ package ippacket
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/net/ipv4"
@@ -46,6 +47,19 @@ func (h *Header) ParseQuotedTuple(packet []byte) (tuple policy.FiveTuple, ok boo
 	var quoted Header
 	ok = h.IsICMPError && quoted.parsePrefix(packet[h.payloadOffset+icmpHeaderSize:])
 	return quoted.Tuple, ok && quoted.Tuple.Source.Addr() == h.Tuple.Destination.Addr()
+}
+
+// ReplaceErrorSource sets the source of packet, an ICMP error that h describes, to an address of the same family.
+func (h *Header) ReplaceErrorSource(packet []byte, source netip.Addr) {
+	field, checksum := packet[12:16], packet[10:]
+	if source.Is6() {
+		field, checksum = packet[8:24], packet[h.payloadOffset+2:] // ICMPv6 covers the addresses, and IPv6 has no checksum.
+	}
+	// RFC 1624, equation 3.
+	removed := binary.BigEndian.AppendUint16(nil, ^sumWords(0, field))
+	copy(field, source.AsSlice())
+	binary.BigEndian.PutUint16(checksum, ^sumWords(sumWords(^binary.BigEndian.Uint16(checksum), removed), field))
+	h.Tuple.Source = netip.AddrPortFrom(source, 0)
 }
 
 // NewUnreachableError returns an ICMP error that tells the source of packet that its destination is unreachable.

@@ -22,14 +22,19 @@ const (
 	maxExtensionCount = 8
 )
 
+// portsSize is the size of the source and destination ports, with which a TCP, UDP or SCTP header starts.
+const portsSize = 4
+
 // TCPFlags is the flags byte of a TCP header.
 type TCPFlags uint8
 
-// The flags that start and end a connection.
+// The lower flags.
 const (
 	FlagFIN TCPFlags = 1 << iota
 	FlagSYN
 	FlagRST
+	FlagPSH
+	FlagACK
 )
 
 // Header summarizes a packet.
@@ -51,7 +56,12 @@ type Header struct {
 
 // Parse fills h from packet, and reports whether packet is one complete IPv4 or IPv6 packet.
 func (h *Header) Parse(packet []byte) bool {
-	return h.parsePrefix(packet) && h.totalLength == len(packet)
+	return h.parsePrefix(packet) && h.totalLength == len(packet) && !h.isFirstFragmentWithoutPorts()
+}
+
+// isFirstFragmentWithoutPorts reports a packet that would bypass every match on ports, and that RFC 7112 forbids.
+func (h *Header) isFirstFragmentWithoutPorts() bool {
+	return h.IsFragment && !h.IsLaterFragment && h.Tuple.Protocol.HasPorts() && h.totalLength-h.payloadOffset < portsSize
 }
 
 // parsePrefix is Parse for a packet that may be truncated after its IP headers.
@@ -112,7 +122,7 @@ func (h *Header) parseIPv6(packet []byte) bool {
 
 func (h *Header) parseUpperLayer(payload []byte) (sourcePort, destinationPort uint16) {
 	switch protocol := h.Tuple.Protocol; {
-	case protocol.HasPorts() && len(payload) >= 4:
+	case protocol.HasPorts() && len(payload) >= portsSize:
 		if protocol == policy.ProtocolTCP && len(payload) >= tcpHeaderSize {
 			h.TCPFlags = TCPFlags(payload[13])
 		}

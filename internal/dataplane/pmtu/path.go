@@ -51,7 +51,7 @@ type Path struct {
 	size       int  // in use; 0 before the first round
 	result     int  // of the last complete search; 0 before the first
 	resultTime mesh.Time
-	search     search
+	search     sizeSearch
 	isDue      bool // the next round starts a search
 
 	round         Round
@@ -62,10 +62,10 @@ type Path struct {
 	isSilent      bool // the last round timed out
 }
 
-// RecordReceived notes the arrival of an authenticated datagram. Calls must be serialized.
+// RecordReceived notes the arrival of an authenticated datagram.
 func (p *Path) RecordReceived(size int) {
-	if int32(size) > p.receivedSize.Load() {
-		p.receivedSize.Store(int32(size))
+	for largest := p.receivedSize.Load(); int32(size) > largest && !p.receivedSize.CompareAndSwap(largest, int32(size)); {
+		largest = p.receivedSize.Load()
 	}
 }
 
@@ -157,7 +157,7 @@ func (p *Path) Advance(now mesh.Time, maxSize int) (round Round, isActive bool) 
 }
 
 func (p *Path) startSearchLocked(maxSize int, isSizeTrusted bool) {
-	p.search, p.isDue = newSearch(cmp.Or(p.result, maxSize), maxSize), false
+	p.search, p.isDue = newSizeSearch(cmp.Or(p.result, maxSize), maxSize), false
 	if p.size == 0 || !isSizeTrusted {
 		p.size = min(cmp.Or(p.size, BaseSize), BaseSize)
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	// burstDuration is how late a timer may fire without a loss of throughput, and the most that a burst adds to the next queue.
 	burstDuration = 4 * time.Millisecond
+	// limitBurstDuration is that of a rate limit, whose controller would mistake the tokens that a busy host loses for a lower demand.
+	limitBurstDuration = 15 * time.Millisecond
 	// fullPacketSize is the wire size of a packet that fills an Ethernet frame.
 	fullPacketSize = 1514
 )
@@ -17,22 +19,22 @@ const (
 type tokenBucket struct {
 	rate       float64 // bytes per second
 	tokens     float64
+	burstSize  float64
 	refillTime mesh.Time
 }
 
-func (b *tokenBucket) setRate(now mesh.Time, rate float64) {
+func (b *tokenBucket) setRate(now mesh.Time, rate float64, burst time.Duration) {
 	b.refillTokens(now)
 	if b.rate == 0 {
 		b.tokens = fullPacketSize
 	}
-	b.rate = rate
+	b.rate, b.burstSize = rate, max(rate*burst.Seconds(), fullPacketSize)
 }
 
 // refillTokens ignores a time before the last one, because each caller reads the clock before it takes the lock.
 func (b *tokenBucket) refillTokens(now mesh.Time) {
 	if now > b.refillTime {
-		burstSize := max(b.rate*burstDuration.Seconds(), fullPacketSize)
-		b.tokens, b.refillTime = min(b.tokens+b.rate*now.Sub(b.refillTime).Seconds(), burstSize), now
+		b.tokens, b.refillTime = min(b.tokens+b.rate*now.Sub(b.refillTime).Seconds(), b.burstSize), now
 	}
 }
 

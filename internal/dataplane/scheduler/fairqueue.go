@@ -1,19 +1,15 @@
 package scheduler
 
 import (
-	"time"
-
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// maxDelay drops the packets of a flow that ignores congestion signals. A sender would have retransmitted them by then.
-const maxDelay = 250 * time.Millisecond
-
 // fairQueue divides its service equally among hosts, and each host's among its flows. The zero value is empty.
 type fairQueue struct {
-	hosts roundRobin[roundRobin[flowQueue]]
-	size  int // the sum of the packets' WireSize
+	hosts     roundRobin[roundRobin[flowQueue]]
+	size      int  // the sum of the packets' WireSize
+	isLimited bool // by rate control
 }
 
 type flowQueue struct {
@@ -39,8 +35,13 @@ func (q *fairQueue) popPacket(now mesh.Time) (packet *Packet, mustDrop bool) {
 	flow := host.queue.selectMember()
 	packet = q.removeHead(host, flow)
 	delay := now.Sub(packet.enqueueTime)
-	isSignal := flow.queue.codel.shouldSignal(now, delay, flow.size)
-	if isSignal && packet.TrafficClass.ECN() == ippacket.NotECT || delay > maxDelay && flow.size > 0 {
+	limits := &shaperDelays
+	if q.isLimited {
+		limits = &rateLimitDelays
+	}
+	// The window of a transfer bounds its queue.
+	isSignal := packet.Transfer == nil && flow.queue.codel.shouldSignal(now, delay, limits, flow.size)
+	if isSignal && packet.TrafficClass.ECN() == ippacket.NotECT || delay > limits.maxDelay && flow.size > 0 {
 		return packet, true
 	}
 	packet.IsMarked = packet.IsMarked || isSignal
@@ -58,8 +59,8 @@ func (q *fairQueue) evictPacket() *Packet {
 func (q *fairQueue) removeHead(host *member[roundRobin[flowQueue]], flow *member[flowQueue]) *Packet {
 	packet := flow.queue.head
 	flow.queue.head = packet.next
-	flow.size -= packet.WireSize
-	host.size -= packet.WireSize
+	host.queue.resizeMember(flow, -packet.WireSize)
+	q.hosts.resizeMember(host, -packet.WireSize)
 	q.size -= packet.WireSize
 	return packet
 }

@@ -7,17 +7,27 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
 	// pathSweepInterval is the least time for which a path without packets, limits or readers keeps its state.
 	pathSweepInterval = time.Minute
-	// A path is shaped for shapingDuration after a critical packet, and no longer: a download
-	// rate is often many times the inventory's capacity, and the search for it takes seconds.
+	// A path is shaped for shapingDuration after a critical packet, and no longer: the
+	// inventory's capacity may be too low, and the search for the true one takes seconds.
 	shapingDuration = 5 * time.Second
 	// capacityLifetime is how long a path's capacity is used before it is looked up again.
 	capacityLifetime = time.Second
+	// A rate within symmetryFactor of a PathCapacity that is a lower bound shows that the bound is the link's rate.
+	symmetryFactor = 1.5
 )
+
+// PathCapacity is the rate of a link on a path that is slower than the uplink. The zero value means that none is known.
+type PathCapacity struct {
+	Rate units.Rate
+	// IsLowerBound means that Rate is that of the link's other direction, which on many lines is far slower.
+	IsLowerBound bool
+}
 
 // pathState is what the local site sends on one path. Its stage stands for the links beyond the uplink.
 type pathState struct {
@@ -27,6 +37,7 @@ type pathState struct {
 	pendingCounts [mesh.PriorityCount]int32
 	criticalTime  mesh.Time // of a critical packet, at most capacityLifetime before the latest; 0 while the path is not shaped
 	hasLimits     bool
+	isSymmetric   bool // a limit has been near a PathCapacity that is a lower bound, and the search has not passed that
 	isBacklogged  bool // it is in Scheduler.backloggedPaths
 	isProbeQueued bool // it is in Scheduler.duePaths
 	isUsed        bool // since the last sweep
@@ -37,8 +48,23 @@ func (s *Scheduler) SetRateLimits(now mesh.Time, path mesh.Path, limits mesh.Rat
 	state := s.ensurePath(now, path)
 	state.hasLimits = limits != mesh.RateLimits{}
 	for priority, limit := range limits {
-		state.limits[priority].setRate(now, float64(limit)/8)
+		state.limits[priority].setRate(now, float64(limit)/8, limitBurstDuration)
+		state.queues[priority].isLimited = limit != 0
 	}
+	if capacity := s.getPathCapacity(path); capacity.IsLowerBound && state.criticalTime != 0 && !state.isSymmetric {
+		ratio := float64(slices.Max(limits[:])) / float64(capacity.Rate)
+		state.isSymmetric = ratio > 1/symmetryFactor && ratio < symmetryFactor
+		state.updateShaper(now, capacity)
+	}
+}
+
+func (p *pathState) updateShaper(now mesh.Time, capacity PathCapacity) {
+	p.isSymmetric = p.isSymmetric && p.search.rate <= symmetryFactor*p.search.minRate
+	if capacity.IsLowerBound && !p.isSymmetric {
+		capacity.Rate = 0
+	}
+	p.search.setCapacity(capacity.Rate)
+	p.shaper.setRate(now, p.search.rate, burstDuration)
 }
 
 // ReadSentBytes returns the wire bytes that the local site has originated on path. They exclude queued and dropped packets.
@@ -54,6 +80,9 @@ func (s *Scheduler) ReadSentBytes(path mesh.Path) mesh.SentBytes {
 // preparePath returns the path of a packet, and starts or ends its shaping. It returns nil for a transit packet, and
 // for a copy: loss lowers the rate limits just when copies are needed, and the routing core pauses them on a congested path.
 func (s *Scheduler) preparePath(now mesh.Time, label *Label) *pathState {
+	if label.Route.Priority <= policy.LowestCriticalPriority {
+		s.criticalTime = now
+	}
 	if label.Route.IsTransit() || label.Route.IsCopy {
 		return nil
 	}
@@ -61,11 +90,10 @@ func (s *Scheduler) preparePath(now mesh.Time, label *Label) *pathState {
 	switch age := now.Sub(state.criticalTime); {
 	case label.Route.Priority <= policy.LowestCriticalPriority && age >= capacityLifetime:
 		state.criticalTime = now
-		state.search.setCapacity(s.getPathCapacity(label.Route.Path))
-		state.shaper.setRate(now, state.search.rate)
+		state.updateShaper(now, s.getPathCapacity(label.Route.Path))
 	case state.criticalTime != 0 && age >= shapingDuration:
 		state.criticalTime = 0
-		state.shaper.setRate(now, 0)
+		state.shaper.setRate(now, 0, burstDuration)
 	}
 	return state
 }

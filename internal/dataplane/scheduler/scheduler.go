@@ -2,10 +2,9 @@
 //
 //	stage of the packet's path (path.go) -> stage of the uplink
 //
-// A stage (stage.go) is a shaper, whose rate search.go finds, behind a queue for each priority. A path's stage also has its
+// A stage (stage.go) is a shaper, whose rate rate_search.go finds, behind a queue for each priority. A path's stage also has its
 // rate limits. Each queue is fair between hosts and flows (fairqueue.go), and signals congestion to each flow (codel.go).
 // While nothing has to wait, Admit lets the caller send a packet itself, without a copy.
-// The packets of second paths need room in a budget first (copybudget.go).
 //
 // The package does no I/O and is not safe for concurrent use.
 package scheduler
@@ -39,9 +38,10 @@ type Scheduler struct {
 	memorySize          int // of all packets between Enqueue and FinishBatch
 	pendingTransitCount int // see pathState.pendingCounts
 	drops               Drops
-	copyBudget          copyBudget
+	criticalTime        mesh.Time // of the latest critical packet
+	transferDueTime     mesh.Time // when transfers fall below minTransferRate
 
-	getPathCapacity func(mesh.Path) units.Rate
+	getPathCapacity func(mesh.Path) PathCapacity
 	paths           map[mesh.Path]*pathState
 	backloggedPaths []*pathState
 	duePaths        []*pathState // need a probe
@@ -51,15 +51,14 @@ type Scheduler struct {
 }
 
 // New returns a Scheduler that does not shape the uplink until SetCapacity is called.
-// getPathCapacity returns the capacity of a link on a path that is slower than the uplink, or 0 if none is known.
-func New(getPathCapacity func(mesh.Path) units.Rate) *Scheduler {
+func New(getPathCapacity func(mesh.Path) PathCapacity) *Scheduler {
 	return &Scheduler{getPathCapacity: getPathCapacity, paths: make(map[mesh.Path]*pathState)}
 }
 
 // SetCapacity sets the rate that the uplink is known to have. 0 turns its shaper off.
 func (s *Scheduler) SetCapacity(now mesh.Time, capacity units.Rate) {
 	s.uplink.search.setCapacity(capacity)
-	s.uplink.shaper.setRate(now, s.uplink.search.rate)
+	s.uplink.shaper.setRate(now, s.uplink.search.rate, burstDuration)
 }
 
 // ShaperRate returns the rate at which the Scheduler sends at most, or 0 if there is no limit.
@@ -79,7 +78,6 @@ func (s *Scheduler) Admit(now mesh.Time, label *Label) bool {
 		return false
 	}
 	s.uplink.countSent(label)
-	s.chargeCopyBudget(now, label)
 	if path != nil {
 		path.countSent(label)
 		path.sentBytes[priority] += uint64(label.WireSize)
@@ -94,7 +92,6 @@ func (s *Scheduler) Enqueue(now mesh.Time, label *Label, payload []byte) (isEarl
 	path, priority := s.preparePath(now, label), label.Route.Priority
 	packet := newPacket(label, payload, path)
 	s.countPending(packet, 1)
-	s.chargeCopyBudget(now, label)
 	if path != nil && !path.canBypass(now, priority) {
 		if !path.isBacklogged {
 			path.isBacklogged, s.backloggedPaths = true, append(s.backloggedPaths, path)
@@ -113,18 +110,22 @@ func (s *Scheduler) pushPacket(now mesh.Time, target *stage, packet *Packet, dro
 	priority := packet.Route.Priority
 	wasEmpty = target.queues[priority].size == 0
 	target.pushPacket(now, packet)
-	for target.queues[priority].size > s.getQueueLimit(target.getRate(priority)) {
+	for target.queues[priority].size > s.getQueueLimit(target, priority) {
 		s.dropPacket(target.evictPacket(priority), dropCount)
 	}
 	return wasEmpty
 }
 
-func (s *Scheduler) getQueueLimit(rate float64) int {
+func (s *Scheduler) getQueueLimit(target *stage, priority uint8) int {
 	if s.memorySize > maxMemorySize {
 		return reservedQueueSize
 	}
+	duration := queueDuration
+	if target.queues[priority].isLimited && s.memorySize <= maxMemorySize/2 {
+		duration = rateLimitDelays.maxDelay
+	}
 	// The upper bound leaves memory for the other queues.
-	return min(max(int(rate*queueDuration.Seconds()), minQueueSize), maxMemorySize/4)
+	return min(max(int(target.getRate(priority)*duration.Seconds()), minQueueSize), maxMemorySize/4)
 }
 
 // Dequeue appends the packets that may leave now to batch, until they reach maxSize wire bytes.
@@ -142,6 +143,9 @@ func (s *Scheduler) Dequeue(now mesh.Time, batch []*Packet, maxSize int) []*Pack
 		}
 		if packet.path != nil {
 			packet.path.sentBytes[packet.Route.Priority] += uint64(packet.WireSize)
+		}
+		if packet.Transfer != nil {
+			s.countTransfer(now, packet.WireSize)
 		}
 		batch, maxSize = append(batch, packet), maxSize-packet.WireSize
 	}

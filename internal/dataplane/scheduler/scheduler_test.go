@@ -51,7 +51,7 @@ type testLink struct {
 	t   *testing.T
 	now mesh.Time
 
-	pathCapacity                 units.Rate
+	pathCapacity                 PathCapacity
 	modemRate                    units.Rate // 0 for an infinite rate, with probes that get no answer
 	modemBuffer, modemDelay      time.Duration
 	expectedCount, receivedCount uint32
@@ -60,7 +60,7 @@ type testLink struct {
 
 func newTestLink(t *testing.T) *testLink {
 	link := &testLink{t: t, now: mesh.Time(time.Hour)}
-	link.Scheduler = New(func(mesh.Path) units.Rate { return link.pathCapacity })
+	link.Scheduler = New(func(mesh.Path) PathCapacity { return link.pathCapacity })
 	link.SetCapacity(link.now, testCapacity)
 	return link
 }
@@ -93,9 +93,6 @@ func (l *testLink) offerPackets(index int, s *source) {
 		s.offeredCount++
 		if s.hasManyFlows {
 			s.FlowID++
-		}
-		if s.Route.IsCopy && !l.ReserveCopy(l.now, s.WireSize) {
-			continue
 		}
 		if l.Admit(l.now, &s.Label) {
 			l.transmitPacket(s, l.now, false)
@@ -199,6 +196,7 @@ func TestRateLimitAppliesToOnePriorityOfOnePathUntilItEnds(t *testing.T) {
 	if sentBytes := link.ReadSentBytes(testPath); sentBytes != expectedBytes {
 		t.Errorf("sent bytes %v, expected %v", sentBytes, expectedBytes)
 	}
+	maxDelay := rateLimitDelays.maxDelay
 	if drops := link.Drops(); drops.Path == 0 || drops.Uplink != 0 || limited.maxDelay > maxDelay+stepDuration {
 		t.Errorf("drops %+v and delay %v, expected drops by the limit only, and at most %v", drops, limited.maxDelay, maxDelay)
 	}
@@ -280,7 +278,7 @@ func TestShaperFindsTheRateOfTheLink(t *testing.T) {
 
 func TestPathIsShapedToItsRemoteCapacityOnlyBesideCriticalTraffic(t *testing.T) {
 	link, voice, flood := newTestLink(t), newVoiceSource(), newSource(7, 1, 1, 15*units.Mbit)
-	link.pathCapacity, link.modemRate, link.modemBuffer = 10*units.Mbit, 10*units.Mbit, time.Second
+	link.pathCapacity.Rate, link.modemRate, link.modemBuffer = 10*units.Mbit, 10*units.Mbit, time.Second
 	utilization := link.runSources(10*time.Second, flood, voice)[0] / float64(link.modemRate)
 	if utilization < 0.9 || voice.maxDelay > 15*time.Millisecond {
 		t.Errorf("utilization %.3f and voice delay %v, expected at least 0.9 and at most 15 ms", utilization, voice.maxDelay)
@@ -292,6 +290,26 @@ func TestPathIsShapedToItsRemoteCapacityOnlyBesideCriticalTraffic(t *testing.T) 
 	link.modemRate, link.modemDelay = 100*units.Mbit, 0
 	link.runSources(20*time.Second, flood, voice)
 	expectRates(t, link.runSources(time.Second, flood, voice), float64(flood.rate))
+}
+
+func TestUploadCapacityShapesADownloadOnlyWhileTheLineSeemsSymmetric(t *testing.T) {
+	link, voice, flood := newTestLink(t), newVoiceSource(), newSource(7, 1, 1, 15*units.Mbit)
+	link.pathCapacity = PathCapacity{Rate: 2 * units.Mbit, IsLowerBound: true}
+	runAfterLimit := func(limit units.Rate) []float64 {
+		link.SetRateLimits(link.now, testPath, mesh.RateLimits{7: limit})
+		link.SetRateLimits(link.now, testPath, mesh.RateLimits{})
+		return link.runSources(2*time.Second, flood, voice)
+	}
+	expectRates(t, runAfterLimit(0), float64(flood.rate))
+	expectRates(t, runAfterLimit(10*units.Mbit), float64(flood.rate))
+	expectRates(t, runAfterLimit(100*units.Kbit), float64(flood.rate))
+	expectRates(t, runAfterLimit(2*units.Mbit), capacityShare*float64(link.pathCapacity.Rate)-float64(voice.rate))
+
+	link.modemRate, link.modemBuffer = 100*units.Mbit, time.Second
+	link.runSources(10*time.Second, flood, voice)
+	if rate := link.paths[testPath].shaper.rate; rate != 0 {
+		t.Errorf("the path is shaped to %v bytes/s after the search passed its upload capacity, expected no shaper", rate)
+	}
 }
 
 func TestShaperFollowsASlowerLinkDownToTheCapacity(t *testing.T) {

@@ -118,6 +118,6 @@ func (s *stage) getReadyTime() mesh.Time {
 func (s *stage) handleAnswer(now mesh.Time, path mesh.Path, answer Answer) {
 	if s.shaper.rate != 0 {
 		s.search.handleAnswer(now, path, answer)
-		s.shaper.setRate(now, s.search.rate)
+		s.shaper.setRate(now, s.search.rate, burstDuration)
 	}
 }

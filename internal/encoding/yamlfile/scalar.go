@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"fmt"
 	"math"
+	"net/netip"
 	"reflect"
 	"strconv"
 	"strings"
@@ -17,7 +18,11 @@ var booleans = map[string]bool{
 func ParseScalar(text string, target reflect.Value) error {
 	trimmed := strings.TrimSpace(text)
 	if unmarshaler, ok := target.Addr().Interface().(encoding.TextUnmarshaler); ok {
-		return unmarshaler.UnmarshalText([]byte(trimmed))
+		err := unmarshaler.UnmarshalText([]byte(trimmed))
+		if _, isEndpoint := unmarshaler.(*netip.AddrPort); isEndpoint && err != nil {
+			return fmt.Errorf("invalid value %q, expected an address and a port, such as 192.0.2.1:7470 or [2001:db8::1]:7470", text)
+		}
+		return err
 	}
 	switch {
 	case target.Kind() == reflect.String:

@@ -12,10 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 
 	"go.yaml.in/yaml/v3"
+
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 )
 
 // MaxFileSize is the maximum size of a file in bytes. An inventory of 30,000 sites takes about 12 MB.
@@ -23,25 +24,11 @@ const MaxFileSize = 32 << 20
 
 // Load reads the file at path and decodes it as Decode does.
 func Load[T any](path string, target *T) (*Source, error) {
-	data, err := ReadFile(path, MaxFileSize)
+	data, err := limitedfile.Read(path, MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
 	return Decode(path, data, target)
-}
-
-// ReadFile returns the contents of the file at path, or an error if it exceeds maxSize bytes.
-func ReadFile(path string, maxSize int) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
-	if len(data) > maxSize {
-		return nil, fmt.Errorf("%s: file size exceeds the maximum of %d bytes", path, maxSize)
-	}
-	return data, err
 }
 
 // Decode decodes the single YAML document in data into the struct target. name

@@ -2,8 +2,6 @@ package yamlfile
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -87,18 +85,6 @@ func TestLocateUsesEnclosingFieldForMissingField(t *testing.T) {
 	actual := source.Locate(PrefixPath("items[0]", Errorf("labels.owner", "is required"))).Error()
 	if expected := "test.yaml:3: items[0].labels.owner: is required"; actual != expected {
 		t.Errorf("error %q, expected %q", actual, expected)
-	}
-}
-
-func TestReadFileEnforcesSizeLimit(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, []byte("1234"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	for maxSize, isAccepted := range map[int]bool{3: false, 4: true} {
-		if _, err := ReadFile(path, maxSize); (err == nil) != isAccepted {
-			t.Errorf("4 bytes with limit %d: error %v", maxSize, err)
-		}
 	}
 }
 

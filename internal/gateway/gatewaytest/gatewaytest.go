@@ -11,9 +11,11 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // StepDuration is the resolution of virtual time, and the duration of every transmission and disk write.
@@ -43,6 +45,7 @@ type Node struct {
 	Impairments   [mesh.MaxUplinks]Impairment
 	IsDiskStalled bool
 	IsPaused      bool
+	IsCoreHung    bool            // only the shards with threads run
 	Events        []gateway.Event // all so far
 	OnFlowEvent   func(event flow.Event)
 	// OnWakeup receives the real time that each wake-up took.
@@ -63,7 +66,7 @@ type Impairment func(isOutbound bool) (delay time.Duration, isDropped bool)
 func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.Options)) *Mesh {
 	tb.Helper()
 	m := &Mesh{Now: mesh.Time(time.Hour), uplinks: make(map[netip.AddrPort]nodeUplink)}
-	for site := range genesis.Sites() {
+	for site := range genesis.InstalledSites() {
 		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
 		options := gateway.Options{
 			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID),
@@ -84,6 +87,12 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 	return m
 }
 
+// WithShardThreads is a modifier for NewMesh that spreads the peers of every gateway over three shards with threads.
+func WithShardThreads(options *gateway.Options) {
+	thread := shard.Thread{Sender: options.Sender, Wake: func() {}} // Every thread runs at every step.
+	options.Threads = shard.Threads{Shards: []shard.Thread{thread, thread, thread}, WakeCore: func() {}}
+}
+
 // Restart replaces the node's gateway with a new one on the same storage.
 func (n *Node) Restart(tb testing.TB) {
 	tb.Helper()
@@ -101,10 +110,28 @@ func (m *Mesh) RunFor(duration time.Duration) {
 	for end := m.Now.Add(duration); m.Now < end; {
 		m.Now = m.Now.Add(StepDuration)
 		for _, node := range m.Nodes {
-			for isDue := !node.IsPaused; isDue; isDue = node.NextDeadline() <= m.Now {
+			for isDue := !node.IsPaused; isDue; isDue = node.hasWork(m.Now) {
 				node.handleWakeup(m.Now)
 			}
 		}
+	}
+}
+
+func (n *Node) hasWork(now mesh.Time) bool {
+	for index := range n.options.Threads.Shards {
+		if n.Shards().GetShard(index).NextDeadline() <= now {
+			return true
+		}
+	}
+	return !n.IsCoreHung && n.NextDeadline() <= now
+}
+
+func (n *Node) deliverDatagram(now mesh.Time, datagram mesh.Datagram) {
+	sharding := mesh.Sharding{Count: len(n.options.Threads.Shards)}
+	if header, _ := wire.ParsePacketHeader(datagram.Payload); sharding.Count > 0 {
+		n.Shards().GetShard(sharding.FindIndex(header.Sender)).Receive(now, datagram)
+	} else {
+		n.Receive(now, datagram)
 	}
 }
 
@@ -112,9 +139,15 @@ func (n *Node) handleWakeup(now mesh.Time) {
 	startTime := time.Now()
 	arrivedCount := 0
 	for ; arrivedCount < len(n.inbox) && n.inbox[arrivedCount].ArrivalTime <= now; arrivedCount++ {
-		n.Receive(now, n.inbox[arrivedCount])
+		n.deliverDatagram(now, n.inbox[arrivedCount])
 	}
 	n.inbox = slices.Delete(n.inbox, 0, arrivedCount)
+	for index := range n.options.Threads.Shards {
+		n.Shards().GetShard(index).Advance(now)
+	}
+	if n.IsCoreHung {
+		return
+	}
 	jobs := n.jobs
 	if !n.IsDiskStalled {
 		n.jobs = nil

@@ -2,9 +2,11 @@
 package affinity
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -28,7 +30,20 @@ func ListAllowedCPUs() (CPUs, error) {
 
 // RestrictThread restricts the calling thread, and the processes that it starts later, to c.
 // The goroutine must be locked to its thread.
-func (c CPUs) RestrictThread() error {
+func (c CPUs) RestrictThread() error { return c.restrictThread(0) }
+
+// RestrictProcess restricts all threads of the calling process to c.
+func (c CPUs) RestrictProcess() error {
+	threads, err := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		if threadErr := c.restrictThread(thread.PID); !errors.Is(threadErr, unix.ESRCH) { // A thread may have ended.
+			err = errors.Join(err, threadErr)
+		}
+	}
+	return err
+}
+
+func (c CPUs) restrictThread(threadID int) error {
 	if len(c) == 0 {
 		return nil
 	}
@@ -36,7 +51,7 @@ func (c CPUs) RestrictThread() error {
 	for _, cpu := range c {
 		set.Set(cpu)
 	}
-	if err := unix.SchedSetaffinity(0, &set); err != nil {
+	if err := unix.SchedSetaffinity(threadID, &set); err != nil {
 		return fmt.Errorf("restrict a thread to CPUs %v: %w", c, err)
 	}
 	return nil

@@ -2,7 +2,9 @@ package checker
 
 import (
 	"iter"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -13,24 +15,26 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// deliversInTime reports whether a path completes at least half of its round trips, within maxDetectionTime.
+// maxDeliveryRoundTrip is the longest round trip of a path that delivers.
+const maxDeliveryRoundTrip = 2500 * time.Millisecond
+
+// deliversInTime reports whether a path completes at least half of its round trips, within maxDeliveryRoundTrip.
 func deliversInTime(quality underlay.Quality) bool {
 	return groundtruth.Delivers(quality) && quality.RoundTripDelivery() >= groundtruth.MinDelivery &&
-		quality.Latency() <= maxDetectionTime
+		quality.Latency() <= maxDeliveryRoundTrip
 }
 
 // listDeliveringPaths yields the permitted paths of flow to site, once for each maximal part of interval in which they deliver.
-func (c *checker) listDeliveringPaths(
-	flow *history.FlowLog, site mesh.SiteID, interval history.Interval,
-) iter.Seq2[mesh.Path, history.Interval] {
+// A tunnel with a NAT at both ends must be open already. The gateway behind any other NAT can open it with one packet.
+func (c *checker) listDeliveringPaths(flow *flowLog, site mesh.SiteID, interval history.Interval) iter.Seq2[mesh.Path, history.Interval] {
 	return func(yield func(mesh.Path, history.Interval) bool) {
-		for _, path := range c.listPermittedPaths(flow, site, interval) {
-			route := groundtruth.NewSymmetricRoute(flow.Source, path)
+		for path := range c.listPermittedPaths(flow, site, interval) {
+			route := newAlternativeRoute(flow.Source, path)
 			for _, span := range groundtruth.Trace(c.model, route, interval, deliversInTime) {
-				if !span.Class || !c.isOpen(flow.Source, path, span.Start) {
+				if !span.Class {
 					continue
 				}
-				span.Start = c.findServiceStart(route, span.Start)
+				span.Start = c.findDeliveryStart(flow.Source, path, span.Start)
 				if !span.IsEmpty() && !yield(path, span.Interval) {
 					return
 				}
@@ -39,31 +43,63 @@ func (c *checker) listDeliveringPaths(
 	}
 }
 
-// listPermittedPaths returns the paths of flow to site that exist at some time in interval. The source
-// may run any version so far, so a path counts only if every version of the flow's policy permits it.
-func (c *checker) listPermittedPaths(flow *history.FlowLog, site mesh.SiteID, interval history.Interval) []mesh.Path {
-	versions := c.listPolicyVersions(flow, interval.End)
-	var paths []mesh.Path
-	visited := map[mesh.Path]bool{}
-	for part := range c.model.SplitByEpoch(interval) {
-		for path := range c.model.GetUnloadedSnapshot(part.Start).Paths(flow.Source, site, versions[0]) {
-			isForbidden := func(version *policy.Policy) bool { return !c.isPermitted(flow.Source, path, version) }
-			if !visited[path] && !slices.ContainsFunc(versions, isForbidden) {
-				paths = append(paths, path)
-			}
-			visited[path] = true
-		}
-	}
-	return paths
+func newAlternativeRoute(source mesh.SiteID, path mesh.Path) groundtruth.Route {
+	return groundtruth.Route{Source: source, Forward: path, Return: path, OpensNAT: true}
 }
 
-// listPolicyVersions returns the versions of the flow's policy that its source may have applied by endTime.
-func (c *checker) listPolicyVersions(flow *history.FlowLog, endTime time.Duration) []*policy.Policy {
-	var versions []*policy.Policy
-	// A gateway can apply an edit before its reply, from which the ground truth counts it.
-	for instant := -scenario.Forever; instant < endTime+maxEditTime; {
-		version, end := c.model.GetPolicy(flow.Policy, instant)
-		versions, instant = append(versions, version), end
+// findDeliveryStart returns the first time, from instant on, at which each gateway on source's
+// path has opened its sockets, and each tunnel with a NAT at both ends is open.
+func (c *checker) findDeliveryStart(source mesh.SiteID, path mesh.Path, instant time.Duration) time.Duration {
+	startup, _ := c.model.FindStartup(source, instant)
+	start := max(instant, startup.End)
+	tunnels, tunnelCount := underlay.SplitPath(source, path)
+	for _, tunnel := range tunnels[:tunnelCount] {
+		startup, _ = c.model.FindStartup(tunnel.To.Site, instant)
+		start = max(start, startup.End, c.findDoubleNATOpenTime(tunnel, instant))
+	}
+	return start
+}
+
+// findDoubleNATOpenTime is findTunnelOpenTime for a tunnel with a NAT at both ends. Any other delivers without being open.
+func (c *checker) findDoubleNATOpenTime(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
+	if !c.model.Topology.Uplink(tunnel.From).NAT {
+		return instant
+	}
+	return c.findTunnelOpenTime(tunnel, instant)
+}
+
+// listPermittedPaths yields the paths of flow to site that exist at some time in interval,
+// and that the flow's policy permits in every version that the source may have run then.
+func (c *checker) listPermittedPaths(flow *flowLog, site mesh.SiteID, interval history.Interval) iter.Seq[mesh.Path] {
+	return func(yield func(mesh.Path) bool) {
+		versions := c.listAppliedPolicies(flow, interval)
+		visited := map[mesh.Path]bool{}
+		for part := range c.model.SplitByEpoch(interval) {
+			for path := range c.model.GetUnloadedSnapshot(part.Start).Paths(flow.Source, site, versions[0]) {
+				isForbidden := func(version *policy.Policy) bool { return !c.isPermitted(flow.Source, path, version) }
+				if !visited[path] && !slices.ContainsFunc(versions, isForbidden) && !yield(path) {
+					return
+				}
+				visited[path] = true
+			}
+		}
+	}
+}
+
+// listAppliedPolicies returns the contents of the flow's policy in the versions that its source may have run during interval.
+func (c *checker) listAppliedPolicies(flow *flowLog, interval history.Interval) []*policy.Policy {
+	return c.model.ListPolicyRevisions(flow.Policy, c.findVersionRange(flow.Source, interval), interval.End+c.getTolerance())
+}
+
+// findVersionRange bounds the versions that site ran during interval. It reports none while its version is provisional.
+func (c *checker) findVersionRange(site mesh.SiteID, interval history.Interval) groundtruth.VersionRange {
+	versions, reports := groundtruth.VersionRange{Last: math.MaxUint64}, c.model.History.Site(site).Versions
+	if count := sort.Search(len(reports), func(index int) bool { return reports[index].Time >= interval.Start }); count > 0 {
+		versions.First = reports[count-1].Version
+	}
+	count := sort.Search(len(reports), func(index int) bool { return c.getEarliestTime(site, reports[index].Time) >= interval.End })
+	if count > 0 && !c.model.WasStopped(site, history.Interval{Start: reports[count-1].Time, End: interval.End}) {
+		versions.Last = max(versions.First, reports[count-1].Version)
 	}
 	return versions
 }
@@ -86,17 +122,24 @@ func (c *checker) isOpen(source mesh.SiteID, path mesh.Path, instant time.Durati
 }
 
 // findOpenTime returns the first time, from instant on, at which source's path has passed each NAT on it.
-// The ground truth does not model mappings, so a tunnel into a NAT counts only while the history shows its deliveries.
 func (c *checker) findOpenTime(source mesh.SiteID, path mesh.Path, instant time.Duration) time.Duration {
-	openTime := instant
 	tunnels, tunnelCount := underlay.SplitPath(source, path)
-	for _, tunnel := range tunnels[:tunnelCount] {
-		if !c.model.Topology.Uplink(tunnel.To).NAT {
-			continue
-		}
-		if _, arrivalTime := c.model.FindLastDelivery(tunnel, instant); instant-arrivalTime > mesh.MaxMeasurementAge {
-			openTime = max(openTime, c.model.FindNextDelivery(tunnel, instant))
-		}
+	return max(c.findTunnelOpenTime(tunnels[0], instant), c.findTunnelOpenTime(tunnels[tunnelCount-1], instant))
+}
+
+// findTunnelOpenTime returns the first time, from instant on, at which the receiver's NAT, if any, passes the packets of tunnel.
+// The ground truth does not model mappings, so a tunnel into a NAT counts only while the history shows its deliveries.
+// A sender that has restarted since then has forgotten the endpoint, and the mapping of a receiver that was down may be about to expire.
+func (c *checker) findTunnelOpenTime(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
+	if !c.model.Topology.Uplink(tunnel.To).NAT {
+		return instant
 	}
-	return openTime
+	window := history.NewClosedInterval(instant-mesh.MaxMeasurementAge, instant)
+	sendTime, arrivalTime := c.model.FindLastDelivery(tunnel, instant)
+	_, refreshTime := c.model.FindLastDelivery(underlay.Tunnel{From: tunnel.To, To: tunnel.From}, instant)
+	if !window.Contains(arrivalTime) || c.model.WasStopped(tunnel.From.Site, history.Interval{Start: sendTime, End: instant}) ||
+		!window.Contains(refreshTime) && c.model.WasStopped(tunnel.To.Site, window) {
+		return c.model.FindNextDelivery(tunnel, instant)
+	}
+	return instant
 }

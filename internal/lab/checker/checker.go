@@ -1,4 +1,5 @@
-// Package checker judges a run's history against the six promises, and the rules for failover, service affinity and permitted paths.
+// Package checker judges a run's history against the six promises, and the rules for failover, service affinity,
+// permitted paths and availability.
 //
 // A decision may take effect at any time between its request and its reply, and an
 // event may be recorded up to the run's observation delay after it happened. A check
@@ -39,15 +40,18 @@ type Promises struct {
 	Failover        Verdict `json:"failover"`
 	ServiceAffinity Verdict `json:"service_affinity"`
 	PermittedPath   Verdict `json:"permitted_path"`
+	Availability    Verdict `json:"availability"`
 }
 
 // Verdict is the result of the checks of one promise.
 type Verdict struct {
-	Checked    int         `json:"checked"`
+	CheckCounts
 	Violations int         `json:"violations"`
 	Examples   []Violation `json:"examples,omitempty"` // the earliest MaxExamples violations
 	// Informational means that the run's strategy is a baseline that does not make this promise, so violations do not fail the run.
 	Informational bool `json:"informational,omitempty"`
+	// WorstWindow has the highest share of undecided checks.
+	WorstWindow EventWindow `json:"worst_window,omitzero"`
 }
 
 // Violation describes one failed check.
@@ -72,6 +76,7 @@ func (p *Promises) List() []NamedVerdict {
 		{"P3", "failed_link", &p.FailedLink}, {"P4", "measurement_age", &p.MeasurementAge},
 		{"P5", "dwell", &p.Dwell}, {"P6", "symmetry", &p.Symmetry},
 		{"", "failover", &p.Failover}, {"", "service_affinity", &p.ServiceAffinity}, {"", "permitted_path", &p.PermittedPath},
+		{"", "availability", &p.Availability},
 	}
 }
 
@@ -86,65 +91,76 @@ func (p *Promises) CountViolations() int {
 	return count
 }
 
+// flowChecks are the checks of a flow that a late host can put in doubt. That excludes P2.
+var flowChecks = []func(*checker, *flowLog){
+	(*checker).checkFailedLink, (*checker).checkMeasurementAge, (*checker).checkRetention, (*checker).checkDwell, (*checker).checkSymmetry,
+	(*checker).checkFailover, (*checker).checkServiceAffinity, (*checker).checkPermittedPaths, (*checker).checkAvailability,
+}
+
 // Check judges every promise.
 func Check(model *groundtruth.Model) Promises {
-	total := checker{model: model}
+	total := checker{model: model, lateness: newHostLateness(model), acknowledged: listAcknowledgedVersions(model.History)}
 	total.checkEditDurability()
 	total.checkVersionOrder()
-	chunks := parallel.MapChunks(model.Flows, flowsPerChunk, func(flows []history.FlowLog) Promises {
-		chunk := checker{model: model}
+	chunks := parallel.MapChunks(model.Flows, flowsPerChunk, func(flows []history.FlowLog) *checker {
+		chunk := &checker{model: model, lateness: total.lateness}
 		for index := range flows {
-			chunk.checkFailedLink(&flows[index])
-			chunk.checkMeasurementAge(&flows[index])
-			chunk.checkSecondPathAge(&flows[index])
-			chunk.checkDwell(&flows[index])
-			chunk.checkSymmetry(&flows[index])
-			chunk.checkFailover(&flows[index])
-			chunk.checkServiceAffinity(&flows[index])
-			chunk.checkPermittedPaths(&flows[index])
+			flow := chunk.classifyEvents(&flows[index])
+			chunk.checkRestorationVersions(flow)
+			for _, check := range flowChecks {
+				chunk.allowForLateHosts(func() []mesh.SiteID { return chunk.listFlowSites(flow) }, func(c *checker) { check(c, flow) })
+			}
 		}
-		return chunk.Promises
+		return chunk
 	})
 	for index, verdict := range total.List() {
 		for _, chunk := range chunks {
 			part := chunk.List()[index]
-			verdict.Checked += part.Checked
+			verdict.add(part.CheckCounts)
 			verdict.Violations += part.Violations
 			verdict.Examples = append(verdict.Examples, part.Examples...)
+			for bin, counts := range chunk.bins[part.Verdict] {
+				total.addToBin(verdict.Verdict, bin, counts)
+			}
+		}
+		if verdict.Undecided > 0 {
+			verdict.WorstWindow = total.lateness.findWorstWindow(total.bins[verdict.Verdict])
 		}
 		slices.SortStableFunc(verdict.Examples, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 		verdict.Examples = slices.Clone(verdict.Examples[:min(len(verdict.Examples), MaxExamples)])
 	}
 	isBaseline := slices.Contains(baselineStrategies, model.History.Run.Strategy)
-	total.Failover.Informational, total.ServiceAffinity.Informational = isBaseline, isBaseline
+	total.Failover.Informational, total.ServiceAffinity.Informational, total.Availability.Informational = isBaseline, isBaseline, isBaseline
 	return total.Promises
 }
 
 // checker accumulates the verdicts of one goroutine.
 type checker struct {
 	Promises
-	model *groundtruth.Model
+	model        *groundtruth.Model
+	acknowledged versionObservations // only the checks of edits and lost disks need it
+
+	lateness     *hostLateness              // nil without disturbances
+	bins         map[*Verdict][]CheckCounts // by index in lateness.binEnds
+	checkTime    time.Duration              // of the last check that was counted
+	failedChecks []failedCheck              // in the current call of allowForLateHosts
+	faultLag     time.Duration              // how late the lab may have applied a fault
+	isFirstPass  bool                       // of allowForLateHosts
 }
 
 func (c *checker) addViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, detail string) {
 	verdict.Violations++
+	c.failedChecks = append(c.failedChecks, failedCheck{verdict: verdict, checkTime: c.checkTime, failureTime: instant})
 	verdict.Examples = append(verdict.Examples, Violation{Time: instant, Site: c.model.Topology.Site(site).Name, Detail: detail})
 }
 
-func (c *checker) addFlowViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, flow *history.FlowLog, detail string) {
+func (c *checker) addFlowViolation(verdict *Verdict, instant time.Duration, site mesh.SiteID, flow *flowLog, detail string) {
 	c.addViolation(verdict, instant, site, fmt.Sprintf("%s flow requested at %v: %s", flow.Policy, flow.RequestTime, detail))
 	verdict.Examples[len(verdict.Examples)-1].Flow = history.FlowID{Source: flow.Source, Number: flow.Number}
 }
 
-// listDecisions returns the events in which the flow's source chose its paths, which excludes restorations.
-func listDecisions(flow *history.FlowLog) []history.PathChange {
-	return slices.DeleteFunc(flow.ListPathEvents(), func(event history.PathChange) bool {
-		return event.Site != flow.Source || event.Kind == history.FlowBound
-	})
-}
-
 // getEffectWindow returns the times at which event may have taken effect.
-func (c *checker) getEffectWindow(flow *history.FlowLog, event history.SiteFlowEvent) history.Interval {
+func (c *checker) getEffectWindow(flow *flowLog, event history.SiteFlowEvent) history.Interval {
 	earliest := flow.RequestTime
 	if event.Kind != history.FlowPlaced {
 		earliest = max(earliest, c.getEarliestTime(event.Site, event.Time))
@@ -155,8 +171,14 @@ func (c *checker) getEffectWindow(flow *history.FlowLog, event history.SiteFlowE
 // getEarliestTime returns the earliest time of an event in a gateway that was recorded at recordTime.
 // A paused gateway delivers no notification, so only its running time counts as observation delay.
 func (c *checker) getEarliestTime(site mesh.SiteID, recordTime time.Duration) time.Duration {
-	earliest := recordTime
-	for remainder := c.model.History.Run.ObservationDelay; remainder > 0; {
+	earliest := c.subtractRunningTime(site, recordTime, c.getObservationDelay())
+	return earliest - c.model.FindLabLag(site, history.NewClosedInterval(earliest-1, recordTime))
+}
+
+// subtractRunningTime returns the time that precedes instant by duration, not counting the pauses of site.
+func (c *checker) subtractRunningTime(site mesh.SiteID, instant, duration time.Duration) time.Duration {
+	earliest := instant
+	for remainder := duration; remainder > 0; {
 		state, period := c.model.GetProcessState(site, earliest-1)
 		step := earliest - period.Start
 		if state != history.ProcessPaused {
@@ -168,7 +190,22 @@ func (c *checker) getEarliestTime(site mesh.SiteID, recordTime time.Duration) ti
 	return earliest
 }
 
+// getObservationDelay returns the longest time from an event to its record. A slow gateway lengthens
+// the run's, so a check that needs more than maxObservationDelay of it is undecided.
+func (c *checker) getObservationDelay() time.Duration {
+	delay := c.model.History.Run.ObservationDelay
+	if c.isFirstPass {
+		return min(delay, maxObservationDelay)
+	}
+	return delay
+}
+
+// getTolerance returns the largest error of the time from a fault to a gateway's recorded reaction.
+func (c *checker) getTolerance() time.Duration {
+	return c.getObservationDelay() + 2*c.model.History.Run.ClockUncertainty + c.faultLag
+}
+
 func (c *checker) addClockUncertainty(interval history.Interval) history.Interval {
 	uncertainty := c.model.History.Run.ClockUncertainty
-	return history.Interval{Start: interval.Start - uncertainty, End: interval.End + uncertainty}
+	return history.Interval{Start: interval.Start - uncertainty - c.faultLag, End: interval.End + uncertainty}
 }

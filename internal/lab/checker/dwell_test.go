@@ -60,6 +60,7 @@ func TestDwell(t *testing.T) {
 			moveTwice(20)(b)
 		}
 	}
+	pauseSource := []string{"{at: 17s, for: 2s, action: pause, sites: {name: east-1}}"}
 	failSlowPath := []string{
 		"{at: 0s, action: degrade, trunk: {region: east, carrier: isp}, delay: 2s}",
 		"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: isp}}",
@@ -115,10 +116,12 @@ func TestDwell(t *testing.T) {
 		},
 		"destination sees under 30 s":   {nil, bindLate, "29.6s after its previous change"},
 		"destination mirrors a failure": {faultISP("at: 31s, action: fail"), bindLate, ""},
-		"destination moves first":       {faultISP("at: 16s, for: 1500ms, action: fail"), bindFirst, ""},
-		"queue of 1.1 s within 100 ms":  {nil, fillQueue(0.1, 1100*time.Millisecond), ""},
-		"queue of 1 s within 100 ms":    {nil, fillQueue(0.1, time.Second), violation},
-		"queue of 2 s within 1 s":       {nil, fillQueue(1, 2*time.Second), violation},
+		"destination moves first":       {faultISP("at: 16s, for: 1500ms, action: fail"), bindFirst, violation},
+		"queue of 1.1 s at once":        {nil, fillQueue(0, 1100*time.Millisecond), ""},
+		"queue of 2 s within 100 ms":    {nil, fillQueue(0.1, 2*time.Second), violation},
+		"queue of 1 s at once":          {nil, fillQueue(0, time.Second), violation},
+		"1.1 s of queue during a pause": {pauseSource, fillQueue(1, 1100*time.Millisecond), ""},
+		"1 s of queue during a pause":   {pauseSource, fillQueue(1, time.Second), violation},
 		"30% of packets held for 15 s":  {faultISP("at: 18s, action: degrade, reorder: 30%, reorder_delay: 15s"), moveTwice(20), violation},
 		"slow path after an outage":     {failSlowPath, moveTwice(21), ""},
 		"slow path that answers again":  {failSlowPath, moveTwice(23), violation},

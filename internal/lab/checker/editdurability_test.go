@@ -25,6 +25,9 @@ func TestEditDurability(t *testing.T) {
 	splitAt := func(fields string) []string {
 		return listEditEvents("{action: partition, side: {regions: [east, west]}, " + fields + "}")
 	}
+	refuseAt := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) { b.AddEdit("a", instant, instant+1, history.EditRefused, 0) }
+	}
 	const expectedRefusal = "expected a refusal"
 	timeOut := recordEdit(history.EditUnknown, 14.5, 1)
 	commitEdit := recordEdit(history.EditAcknowledged, 11, 2, "a")
@@ -65,6 +68,12 @@ func TestEditDurability(t *testing.T) {
 		"rebooted replicas unproven": {
 			listEditEvents(reboot, "{at: 11s, action: pause, sites: {name: dc-far}}"), recordEdit(history.EditAcknowledged, 11, 1), "",
 		},
+		"three replicas cut off until the end": {
+			listEditEvents("{at: 11s, action: fail, uplinks: {names: [dc-west, dc-north, dc-south]}}"),
+			recordEdit(history.EditAcknowledged, 11, 1), "",
+		},
+		"refused 30 s after a split": {splitAt("at: 1s, for: 9s"), refuseAt(40), "edits had not resumed"},
+		"refused 29 s after a split": {splitAt("at: 1s, for: 9s"), refuseAt(39), ""},
 		"no quorum at the end": {
 			listEditEvents("{at: 12s, action: kill, sites: {names: [dc-west, dc-north, dc-south]}}"),
 			recordEdit(history.EditAcknowledged, 11, 1), "",

@@ -13,36 +13,43 @@ import (
 // maxDetectionTime is how long after the onset of a failure a new flow may still start on the failed link (P3).
 const maxDetectionTime = 3 * time.Second
 
-// checkFailedLink checks P3: neither the flow nor any of its second paths started on
-// a link that had delivered nothing in one direction for maxDetectionTime.
-func (c *checker) checkFailedLink(flow *history.FlowLog) {
-	for _, decision := range listDecisions(flow) {
-		if decision.Kind == history.FlowPlaced {
-			c.checkPathStart(flow, decision.SiteFlowEvent, decision.To)
-		}
-		if decision.IsAdded(decision.ToSecond) {
-			c.checkPathStart(flow, decision.SiteFlowEvent, decision.ToSecond)
+// checkFailedLink checks P3: no decision gave the flow a path on a link that had delivered nothing in one direction for maxDetectionTime.
+func (c *checker) checkFailedLink(flow *flowLog) {
+	for _, event := range flow.pathEvents {
+		for _, path := range [...]mesh.Path{event.To, event.ToSecond} {
+			if event.isDecision && event.IsAdded(path) {
+				c.checkPathStart(flow, event, path)
+			}
 		}
 	}
 }
 
-func (c *checker) checkPathStart(flow *history.FlowLog, placement history.SiteFlowEvent, path mesh.Path) {
-	c.FailedLink.Checked++
-	window := c.getEffectWindow(flow, placement)
+func (c *checker) checkPathStart(flow *flowLog, decision pathEvent, path mesh.Path) {
+	c.countCheck(&c.FailedLink, decision.Time)
+	window := c.getEffectWindow(flow, decision.SiteFlowEvent)
 	onset := c.model.FindFailureOnset(groundtruth.NewSymmetricRoute(flow.Source, path), window.End-1)
 	if onset+maxDetectionTime > window.Start {
 		return
 	}
+	isDefault := decision.Reason == mesh.ReasonDefaultPath && path == decision.To
+	if isDefault && decision.isChange() && c.findDefaultMoveProblem(flow, decision, window) == "" {
+		return // P4's own move
+	}
+	detail := fmt.Sprintf("%s with reason %v on [%s], which has delivered no round trip since %v",
+		decision.Kind, decision.Reason, c.model.FormatPath(flow.Source, path), max(onset, 0))
+	if decision.Kind != history.FlowPlaced || path != decision.To {
+		c.addFlowViolation(&c.FailedLink, decision.Time, flow.Source, flow, detail)
+		return
+	}
 	if contact, isConnected := c.findContact(flow.Source, window); isConnected {
-		c.addFlowViolation(&c.FailedLink, placement.Time, flow.Source, flow, fmt.Sprintf(
-			"placed with reason %v on [%s], which has delivered no round trip since %v, although the gateway could reach %s",
-			placement.Reason, c.model.FormatPath(flow.Source, path), max(onset, 0), c.model.Topology.Site(contact).Name))
+		c.addFlowViolation(&c.FailedLink, decision.Time, flow.Source, flow,
+			detail+", although the gateway could reach "+c.model.Topology.Site(contact).Name)
 		return
 	}
 	// Only the unchecked default path of P4 may start a flow on a failed link.
-	c.MeasurementAge.Checked++
-	if problem := c.findUncheckedDefaultProblem(flow.Source, placement.Reason, window); problem != "" {
-		c.addFlowViolation(&c.MeasurementAge, placement.Time, flow.Source, flow,
+	c.countCheck(&c.MeasurementAge, decision.Time)
+	if problem := c.findUncheckedDefaultProblem(flow.Source, decision.Reason, window); problem != "" {
+		c.addFlowViolation(&c.MeasurementAge, decision.Time, flow.Source, flow,
 			fmt.Sprintf("placed unchecked on [%s], but %s", c.model.FormatPath(flow.Source, path), problem))
 	}
 }

@@ -25,11 +25,20 @@ func TestFailedLink(t *testing.T) {
 		}
 	}
 	isolation := []string{failUplink, "{at: 10s, for: 20s, action: fail, uplinks: {name: east-1}}"}
+	moveAt := func(instant float64, reason mesh.Reason) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).Place(1, fixture.ISPPath).Move(instant, fixture.MPLSPath, reason)
+		}
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
-		"just before 3 s":      {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
-		"at 3 s":               {[]string{failUplink}, placeAtDeadline, violation},
-		"requested before 3 s": {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
-		"another uplink":       {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
+		"just before 3 s":           {[]string{failUplink}, placeFlow(12.999, 12.999, fixture.MPLSPath), ""},
+		"at 3 s":                    {[]string{failUplink}, placeAtDeadline, violation},
+		"requested before 3 s":      {[]string{failUplink}, placeFlow(12.9, 15, fixture.MPLSPath), ""},
+		"move just before 3 s":      {[]string{failUplink}, moveAt(12.999, mesh.ReasonLowerCost), ""},
+		"move at 3 s":               {[]string{failUplink}, moveAt(13, mesh.ReasonLowerCost), violation},
+		"move to the default":       {isolation, moveAt(20, mesh.ReasonDefaultPath), ""},
+		"early move to the default": {isolation, moveAt(16, mesh.ReasonDefaultPath), violation},
+		"another uplink":            {[]string{failUplink}, placeFlow(15, 15, fixture.ISPPath), ""},
 		"repaired before the reply": {
 			[]string{"{at: 10s, for: 5s, action: fail, trunk: {region: east, carrier: mpls}}"}, placeFlow(14, 15, fixture.MPLSPath), "",
 		},

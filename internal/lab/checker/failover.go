@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/groundtruth"
@@ -9,18 +10,24 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// maxFailoverTime is how long a flow may stay on a path that delivers nothing while a permitted path to its site delivers.
-const maxFailoverTime = 3 * time.Second
+const (
+	// A flow may stay on a path that delivers nothing, while a permitted path to its site delivers,
+	// for maxFailoverTime, or for slowFailoverBase plus 1.5 round trips of that path if that is longer.
+	maxFailoverTime  = 3 * time.Second
+	slowFailoverBase = 1200 * time.Millisecond
+	// maxSubtractedPause is the longest pause of the source that does not restart that count.
+	maxSubtractedPause = time.Second
+)
 
 // checkFailover counts one check for each period in which the flow's source kept it on a path that delivered nothing.
 // Each path of a pair is checked by itself. A flow is not on a paused path, which carries none of its packets.
-func (c *checker) checkFailover(flow *history.FlowLog) {
+func (c *checker) checkFailover(flow *flowLog) {
 	c.checkTenures(flow, func(owner history.Binding) mesh.Path { return owner.Path })
 	c.checkTenures(flow, func(owner history.Binding) mesh.Path { return history.GetCopyPath(owner.Second) })
 }
 
 // checkTenures checks each period for which getPath returns one path.
-func (c *checker) checkTenures(flow *history.FlowLog, getPath func(owner history.Binding) mesh.Path) {
+func (c *checker) checkTenures(flow *flowLog, getPath func(owner history.Binding) mesh.Path) {
 	var tenure history.Interval
 	var path mesh.Path
 	for interval, state := range flow.States() {
@@ -36,7 +43,7 @@ func (c *checker) checkTenures(flow *history.FlowLog, getPath func(owner history
 	c.checkTenure(flow, path, tenure)
 }
 
-func (c *checker) checkTenure(flow *history.FlowLog, path mesh.Path, tenure history.Interval) {
+func (c *checker) checkTenure(flow *flowLog, path mesh.Path, tenure history.Interval) {
 	if path == (mesh.Path{}) {
 		return
 	}
@@ -44,7 +51,7 @@ func (c *checker) checkTenure(flow *history.FlowLog, path mesh.Path, tenure hist
 		if !span.Class {
 			continue
 		}
-		c.Failover.Checked++
+		c.countCheck(&c.Failover, span.Start)
 		if alternative, period, found := c.findMissedAlternative(flow, path.Site, span.Interval); found {
 			c.addFlowViolation(&c.Failover, period.Start+maxFailoverTime, flow.Source, flow, fmt.Sprintf(
 				"stayed on [%s], which delivered nothing from %v, while [%s] delivered for %v from %v",
@@ -53,23 +60,51 @@ func (c *checker) checkTenure(flow *history.FlowLog, path mesh.Path, tenure hist
 	}
 }
 
-// findMissedAlternative returns a path to site that delivered for over maxFailoverTime of outage, while the source could decide.
-func (c *checker) findMissedAlternative(
-	flow *history.FlowLog, site mesh.SiteID, outage history.Interval,
-) (mesh.Path, history.Interval, bool) {
-	limit := maxFailoverTime + c.model.History.Run.ObservationDelay + 2*c.model.History.Run.ClockUncertainty
-	for outage.Length() > limit {
-		state, period := c.model.GetProcessState(flow.Source, outage.Start)
-		active := history.Interval{Start: c.findDecisionStart(flow.Source, outage.Start), End: min(outage.End, period.End)}
-		outage.Start = period.End
-		if state != history.ProcessRunning || active.Length() <= limit {
-			continue
-		}
-		for alternative, delivering := range c.listDeliveringPaths(flow, site, active) {
-			if delivering.Length() > limit {
-				return alternative, delivering, true
+// findMissedAlternative returns a path to site that delivered during outage for longer than a failover to it may take.
+func (c *checker) findMissedAlternative(flow *flowLog, site mesh.SiteID, outage history.Interval) (mesh.Path, history.Interval, bool) {
+	outage.Start = c.findDecisionStart(flow.Source, outage)
+	if c.measureFailoverTime(flow.Source, outage) <= maxFailoverTime+c.getTolerance() {
+		return mesh.Path{}, history.Interval{}, false
+	}
+	for _, part := range c.listPolicyPeriods(flow, outage) {
+		for alternative, period := range c.listDeliveringPaths(flow, site, part) {
+			elapsedTime := c.measureFailoverTime(flow.Source, period) - c.getTolerance()
+			if elapsedTime > maxFailoverTime &&
+				elapsedTime > slowFailoverBase+c.model.FindMaxLatency(newAlternativeRoute(flow.Source, alternative), period)*3/2 {
+				return alternative, period, true
 			}
 		}
 	}
 	return mesh.Path{}, history.Interval{}, false
+}
+
+// listPolicyPeriods returns interval and, if the source applied edits of the flow's policy in it, the parts between those.
+func (c *checker) listPolicyPeriods(flow *flowLog, interval history.Interval) []history.Interval {
+	periods, remainder := []history.Interval{interval}, interval
+	for _, report := range c.model.History.Site(flow.Source).Versions {
+		if remainder.Contains(report.Time) && !slices.Equal(
+			c.listAppliedPolicies(flow, history.NewClosedInterval(report.Time, report.Time+1)),
+			c.listAppliedPolicies(flow, history.NewClosedInterval(report.Time+1, report.Time+1))) {
+			periods = append(periods, history.Interval{Start: remainder.Start, End: c.getEarliestTime(flow.Source, report.Time)})
+			remainder.Start = report.Time + 1
+		}
+	}
+	if remainder != interval {
+		periods = append(periods, remainder)
+	}
+	return periods
+}
+
+// measureFailoverTime returns the highest count of site's running time in period, which a stop or a long pause restarts.
+func (c *checker) measureFailoverTime(site mesh.SiteID, period history.Interval) (longest time.Duration) {
+	var count time.Duration
+	for state, statePeriod := range c.model.ListProcessStates(site, period) {
+		if state == history.ProcessRunning {
+			count += statePeriod.Intersect(period).Length()
+		} else if state == history.ProcessStopped || statePeriod.Length() > maxSubtractedPause {
+			count = 0
+		}
+		longest = max(longest, count)
+	}
+	return longest
 }

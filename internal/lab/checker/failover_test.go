@@ -26,6 +26,29 @@ func TestFailover(t *testing.T) {
 			leaveAt("payment", instant)(b)
 		}
 	}
+	pauseBriefly := withUplinkFailure("{at: 12s, for: 1s, action: pause, sites: {name: east-1}}")
+	delayAlternatives := func(delay string) []string {
+		return withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, direction: out, delay: " + delay + "}")
+	}
+	// Version 2 permits broadband for the policy backup.
+	permitBroadband := []string{"{action: edit, via: east-1, policy: {name: backup, transports: [private, broadband]}}", failUplink}
+	leaveAfterEdit := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddEdit("a", 0, 0.1, history.EditAcknowledged, 2)
+			b.AddVersion(fixture.EastBranch, 0, 1, "11")
+			b.AddVersion(fixture.EastBranch, 20, 2, "22")
+			leaveAt("backup", instant)(b)
+		}
+	}
+	failWiredUplinks := func(selector string) []string {
+		return []string{
+			"{at: 10s, action: fail, uplinks: {carrier: mpls, " + selector + "}}", "{at: 10s, action: fail, uplinks: {carrier: isp, " + selector + "}}",
+			"{action: kill, sites: {role: relay}}",
+		}
+	}
+	stayOnPathToBranch := func(b *fixture.Builder) {
+		b.OpenFlowTo(mesh.Destination{Site: fixture.WestBranch}, "payment", 1, 90).Place(1, mesh.Path{Site: fixture.WestBranch})
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.Failover }, map[string]promiseCase{
 		"after 3 s":  {[]string{failUplink}, leaveAt("payment", 13), ""},
 		"1 ms later": {[]string{failUplink}, leaveAt("payment", 13.001), violation},
@@ -35,6 +58,15 @@ func TestFailover(t *testing.T) {
 		"delayed alternatives": {
 			withUplinkFailure("{at: 9s, action: degrade, uplinks: {name: east-1}, delay: 20ms}"), leaveAt("payment", 14), violation,
 		},
+		"3 s and a pause of 1 s":     {pauseBriefly, leaveAt("payment", 14), ""},
+		"3.1 s and a pause of 1 s":   {pauseBriefly, leaveAt("payment", 14.1), violation},
+		"4.2 s, round trip of 2 s":   {delayAlternatives("1970ms"), leaveAt("payment", 14.2), ""},
+		"4.3 s, round trip of 2 s":   {delayAlternatives("1970ms"), leaveAt("payment", 14.3), violation},
+		"round trip over 2.5 s":      {delayAlternatives("2471ms"), leaveAt("payment", 60), ""},
+		"3 s after an edit":          {permitBroadband, leaveAfterEdit(23), ""},
+		"4 s after an edit":          {permitBroadband, leaveAfterEdit(24), violation},
+		"idle tunnel with one NAT":   {failWiredUplinks("name: west-1"), stayOnPathToBranch, "[east-1/isp > west-1/lte] delivered"},
+		"idle tunnel with two NATs":  {failWiredUplinks("profile: branch"), stayOnPathToBranch, ""},
 		"no permitted path":          {[]string{failUplink}, leaveAt("backup", 60), ""},
 		"3 s after the first repair": {failAlternatives, leaveAt("payment", 23), ""},
 		"4 s after the first repair": {failAlternatives, leaveAt("payment", 24), "delivered for 4s from 30s"},

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,17 +15,11 @@ import (
 // checkLostDisks checks that a gateway whose data was lost decides nothing until it holds a version
 // that a quorum read after its start (P2). Such a version includes every edit that was acknowledged before.
 func (c *checker) checkLostDisks() {
-	var acknowledged versionObservations
-	for _, edit := range c.model.History.ListEdits() {
-		if edit.Outcome == history.EditAcknowledged {
-			acknowledged.add(versionObservation{time: edit.ReplyTime, version: edit.Version})
-		}
-	}
 	for _, activation := range c.model.Activations {
 		if !losesDisk(&activation) {
 			continue
 		}
-		required := acknowledged.findNewestBefore(activation.End - c.model.History.Run.ClockUncertainty)
+		required := c.acknowledged.findNewestBefore(activation.End - c.model.History.Run.ClockUncertainty)
 		for _, site := range activation.Event.Sites {
 			c.checkFirstDecision(site, activation.End, required.version)
 		}
@@ -57,8 +52,32 @@ func (c *checker) checkFirstDecision(site mesh.SiteID, startTime time.Duration, 
 	default:
 		return
 	}
-	c.addFlowViolation(&c.VersionOrder, event.Time, site, &history.FlowLog{Flow: &records.Flows[event.Number], Source: site},
+	flow := &flowLog{FlowLog: &history.FlowLog{Flow: &records.Flows[event.Number], Source: site}}
+	c.addFlowViolation(&c.VersionOrder, event.Time, site, flow,
 		fmt.Sprintf("%s under version %d after a start with a lost disk at %v, but %s", event.Kind, event.Version, startTime, problem))
+}
+
+// checkRestorationVersions checks P2 on the restorations that are decisions. A gateway with a lost disk makes none before it has a version.
+func (c *checker) checkRestorationVersions(flow *flowLog) {
+	for _, event := range flow.pathEvents {
+		if !event.isDecision || event.Kind != history.FlowBound {
+			continue
+		}
+		c.VersionOrder.Checked++
+		window := c.getEffectWindow(flow, event.SiteFlowEvent)
+		var problem string
+		if version := c.findVersionRange(flow.Source, window).First; event.Version < version {
+			problem = fmt.Sprintf("had reported version %d", version)
+		}
+		if c.findDecisionStart(flow.Source, window) >= window.End+c.getTolerance() {
+			problem = "had lost its disk, and held no version that a quorum had read"
+		}
+		if problem != "" {
+			c.addFlowViolation(&c.VersionOrder, event.Time, flow.Source, flow, fmt.Sprintf(
+				"restored under version %d on [%s], which its peer was not using, but the gateway %s",
+				event.Version, c.model.FormatPair(flow.Source, event.Path, event.Second), problem))
+		}
+	}
 }
 
 // hadIndirectRead reports whether a site that reached a quorum between startTime and endTime could have passed its read on to site.
@@ -69,20 +88,29 @@ func (c *checker) hadIndirectRead(site mesh.SiteID, startTime, endTime time.Dura
 	})
 }
 
-// findDecisionStart returns the first time, from instant on, at which P2 lets site decide: after a start
+// findDecisionStart returns the time from which P2 lets site decide until the end of interval: after a start
 // with a lost disk, that is when it reports a version.
-func (c *checker) findDecisionStart(site mesh.SiteID, instant time.Duration) time.Duration {
-	start, versions := instant, c.model.History.Site(site).Versions
-	for index := range c.model.Activations {
-		activation := &c.model.Activations[index]
-		if !losesDisk(activation) || activation.Start > instant || !activation.StopsGateway(site) {
-			continue
+func (c *checker) findDecisionStart(site mesh.SiteID, interval history.Interval) time.Duration {
+	start := interval.Start
+	for _, period := range c.model.ListLostDisks(site) {
+		if period.Overlaps(interval) {
+			start = max(start, period.End)
 		}
-		firstIndex := slices.IndexFunc(versions, func(applied history.AppliedVersion) bool { return applied.Time >= activation.End })
-		if firstIndex < 0 {
-			return scenario.Forever
-		}
-		start = max(start, versions[firstIndex].Time)
 	}
 	return start
+}
+
+// listDecidingPeriods yields the maximal parts of interval in which site runs and P2 lets it decide.
+func (c *checker) listDecidingPeriods(site mesh.SiteID, interval history.Interval) iter.Seq[history.Interval] {
+	return func(yield func(history.Interval) bool) {
+		for remainder := interval; !remainder.IsEmpty(); {
+			state, period := c.model.GetProcessState(site, remainder.Start)
+			part := remainder.Intersect(period)
+			part.Start = c.findDecisionStart(site, part)
+			if state == history.ProcessRunning && !part.IsEmpty() && !yield(part) {
+				return
+			}
+			remainder.Start = period.End
+		}
+	}
 }

@@ -44,6 +44,17 @@ func TestMeasurementAge(t *testing.T) {
 			b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(bindingTime, fixture.ISPPath).Move(25, fixture.ISPPath, mesh.ReasonLowerCost)
 		}
 	}
+	moveAt := func(instant float64, reason mesh.Reason) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.ISPPath, 0, 10, 0)
+			b.AddDeliveries(fixture.MPLSPath, 0, 10, 0)
+			b.OpenFlow(1, 90).Place(1, fixture.ISPPath).Move(instant, fixture.MPLSPath, reason)
+		}
+	}
+	degradeMPLS := func(fields string) []string {
+		return []string{"{action: degrade, trunk: {region: east, carrier: mpls}, " + fields + "}"}
+	}
+	placeOnSecondDefault := placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0)
 	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
 		"stated age of 10 s":          {nil, placeAfterDeliveries(20, 0, 10*time.Second), ""},
 		"stated age over 10 s":        {nil, placeAfterDeliveries(30, 0, 10*time.Second+1), "exceeds 10s"},
@@ -59,13 +70,37 @@ func TestMeasurementAge(t *testing.T) {
 		"unchecked after a pause": {
 			[]string{isolation, "{at: 20s, for: 1s, action: pause, sites: {name: east-1}}"}, placeUnchecked(10), "run for only 9s",
 		},
+		"slower first default path": {degradeMPLS("delay: 19ms"), placeOnSecondDefault, "default_path prefers"},
+		"lossy first default path":  {degradeMPLS("loss: 5%"), placeOnSecondDefault, "default_path prefers"},
+		"over twice as slow":        {degradeMPLS("delay: 20ms"), placeOnSecondDefault, ""},
+		"over twice as slow, after a wait": {degradeMPLS("delay: 100ms"), func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.ISPPath, 29, 90, 0)
+			b.OpenFlow(29, 90).AddEvent(fixture.EastBranch, 30,
+				history.FlowEvent{Kind: history.FlowPlaced, Path: fixture.ISPPath, Reason: mesh.ReasonDefaultPath})
+		}, "default_path prefers"},
+		"first default path was just repaired": {
+			[]string{"{at: 10s, for: 19s, action: fail, uplinks: {name: east-1, carrier: mpls}}"}, placeOnSecondDefault, "default_path prefers",
+		},
+		"default move after a return of 2 s": {
+			[]string{"{at: 10s, for: 3s, action: fail, uplinks: {name: east-1}}", "{at: 15s, action: fail, uplinks: {name: east-1}}"},
+			moveAt(21, mesh.ReasonDefaultPath), "delivered for 2s",
+		},
+		"default move beside a live second path": {[]string{"{at: 10s, action: fail, uplinks: {name: east-1, carrier: isp}}"}, func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.ISPPath, 0, 10, 0)
+			b.AddDeliveries(fixture.LTEPath, 0, 90, 0)
+			b.OpenFlow(1, 90).PlacePair(1, fixture.ISPPath, mesh.SecondPath{Path: fixture.LTEPath}).Move(21, fixture.MPLSPath, mesh.ReasonDefaultPath)
+		}, "[east-1/lte"},
+		"move understates its age":     {nil, moveAt(11, mesh.ReasonLowerCost), "last delivered a packet to east-1 1s earlier"},
+		"default move after 10 s":      {[]string{isolation}, moveAt(20, mesh.ReasonDefaultPath), ""},
+		"default move after 6 s":       {[]string{isolation}, moveAt(16, mesh.ReasonDefaultPath), "delivered for"},
+		"default move after a pause":   {[]string{isolation, pause}, moveAt(26, mesh.ReasonDefaultPath), "delivered for"},
 		"flow dropped":                 {nil, removeFlow, "dropped by its gateway"},
 		"flow lost in a source's kill": {[]string{"{at: 20s, action: kill, sites: {name: east-1}}"}, removeFlow, ""},
 		"no delivery on the second leg": {nil, func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.RelayedPath.FirstLeg(), 0, 90, 0)
 			placeFlow(fixture.RelayedPath, mesh.ReasonWithinSLA, time.Second)(b)
 		}, "never delivered a packet to dc-north"},
-		"acknowledgement read after a pause": {[]string{pause}, moveAroundPause(10.1), ""},
+		"acknowledgement read after a pause": {[]string{pause}, moveAroundPause(10.1), "was sent 15s earlier"},
 		"move decided after a pause":         {[]string{pause}, moveAroundPause(25), "was sent 15s earlier"},
 		"move on stale measurements": {nil, func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.MPLSPath, 0, 90, 0)

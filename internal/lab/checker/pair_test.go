@@ -63,9 +63,10 @@ func TestMeasurementAgeCoversSecondPath(t *testing.T) {
 		}
 	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
-		"10 s old":       {nil, addSecondPath(15, secondMPLS), ""},
-		"over 10 s old":  {nil, addSecondPath(15.1, secondMPLS), "was sent 10.1s earlier"},
-		"never measured": {nil, addSecondPath(2, secondLTE), "never delivered a packet"},
+		"fresh":           {nil, addSecondPath(5, secondMPLS), ""},
+		"understated age": {nil, addSecondPath(8, secondMPLS), "last delivered a packet to east-1 3s earlier"},
+		"over 10 s old":   {nil, addSecondPath(15.1, secondMPLS), "was sent 10.1s earlier"},
+		"never measured":  {nil, addSecondPath(2, secondLTE), "never delivered a packet"},
 	})
 }
 
@@ -89,13 +90,13 @@ func TestDwellCoversBothPaths(t *testing.T) {
 		"failed second replaced":       {failSecond, continueWith(newISPStep(11, secondLTE)), ""},
 		"failed second permits a move": {failSecond, continueWith(pairStep{11, fixture.LTEPath, noSecond}), ""},
 		"failed first replaced":        {failFirst, continueWith(pairStep{11, fixture.MPLSPath, secondLTE}), ""},
-		"replaced 3 s after the drop":  {failSecond, continueWith(newISPStep(11, noSecond), newISPStep(14, secondLTE)), ""},
-		"replaced 4 s after the drop":  {failSecond, continueWith(newISPStep(11, noSecond), newISPStep(15, secondLTE)), violation},
+		"replaced after a pause":       {failSecond, continueWith(newISPStep(11, pausedMPLS), newISPStep(15, secondLTE)), ""},
+		"replaced after the drop":      {failSecond, continueWith(newISPStep(11, noSecond), newISPStep(12, secondLTE)), violation},
 		"first dropped and added": {
 			nil, continueWith(pairStep{3, fixture.MPLSPath, noSecond}, pairStep{4, fixture.MPLSPath, secondISP}), violation,
 		},
 		"two changes for one failure": {
-			failSecond, continueWith(newISPStep(11, noSecond), newISPStep(12, secondLTE), newISPStep(13, relayed)), violation,
+			failSecond, continueWith(newISPStep(12, secondLTE), newISPStep(13, relayed)), violation,
 		},
 		"replaced at the destination": {nil, func(b *fixture.Builder) {
 			b.OpenFlow(1, 90).PlacePair(1, fixture.ISPPath, noSecond).

@@ -6,33 +6,31 @@ import (
 	"slices"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/lab/groundtruth"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// minNoticedReturn is the total time for which a site must deliver during an outage before a gateway has to notice it.
+const minNoticedReturn = time.Second
+
 // checkServiceAffinity checks that the flow left a site of its service only after that site was unreachable for the failover delay.
-func (c *checker) checkServiceAffinity(flow *history.FlowLog) {
+func (c *checker) checkServiceAffinity(flow *flowLog) {
 	if flow.Destination.Service == 0 {
 		return
 	}
 	delay := c.model.Topology.Services[flow.Destination.Service-1].FailoverDelay
-	for _, change := range flow.ListPathChanges() {
-		if change.Site != flow.Source {
+	for _, change := range flow.pathEvents {
+		if change.Site != flow.Source || !change.isChange() || change.From == change.To {
 			continue
 		}
-		c.ServiceAffinity.Checked++
+		c.countCheck(&c.ServiceAffinity, change.Time)
 		if change.To.Site == change.From.Site {
 			continue
 		}
-		var outage time.Duration
-		for _, observed := range listObservations(flow, change) {
-			// As for P5, a move may follow its cause by up to failureLookback.
-			window := c.getEffectWindow(flow, observed.SiteFlowEvent)
-			window.Start -= delay + failureLookback
-			outage = max(outage, c.measureLongestOutage(flow, change.From.Site, window))
-		}
-		if outage < delay {
+		// As for P5, a move may follow its cause by up to failureLookback.
+		window := c.getEffectWindow(flow, change.SiteFlowEvent)
+		lookback := history.Interval{Start: window.Start - delay - failureLookback, End: window.End}
+		if outage := measureLongestOutage(c.listOutages(flow, change.From.Site, lookback), window); outage < delay {
 			c.addFlowViolation(&c.ServiceAffinity, change.Time, flow.Source, flow, fmt.Sprintf(
 				"%s from [%s] to [%s] with reason %v, but its site had been unreachable for at most %v, expected %v",
 				change.Kind, c.model.FormatPath(flow.Source, change.From), c.model.FormatPath(flow.Source, change.To),
@@ -41,19 +39,38 @@ func (c *checker) checkServiceAffinity(flow *history.FlowLog) {
 	}
 }
 
-// measureLongestOutage returns the length of the longest part of interval in which no permitted path of flow to site delivered.
-func (c *checker) measureLongestOutage(flow *history.FlowLog, site mesh.SiteID, interval history.Interval) time.Duration {
-	var periods []history.Interval
+// listOutages returns, in order, the maximal parts of interval in which no permitted path of flow to site delivered.
+func (c *checker) listOutages(flow *flowLog, site mesh.SiteID, interval history.Interval) []history.Interval {
+	var periods, outages []history.Interval
 	for path, period := range c.listDeliveringPaths(flow, site, interval) {
 		// A period that is shorter than the round trip completes none.
-		if period.Length() >= c.model.MeasureRoute(groundtruth.NewSymmetricRoute(flow.Source, path), period.Start).Latency() {
+		if period.Length() >= c.model.MeasureRoute(newAlternativeRoute(flow.Source, path), period.Start).Latency() {
 			periods = append(periods, period)
 		}
 	}
 	slices.SortFunc(periods, func(a, b history.Interval) int { return cmp.Compare(a.Start, b.Start) })
-	longest, outageStart := time.Duration(0), interval.Start
 	for _, period := range periods {
-		longest, outageStart = max(longest, period.Start-outageStart), max(outageStart, period.End)
+		outages = append(outages, history.Interval{Start: interval.Start, End: period.Start})
+		interval.Start = max(interval.Start, period.End)
 	}
-	return max(longest, interval.End-1-outageStart)
+	return slices.DeleteFunc(append(outages, interval), history.Interval.IsEmpty)
+}
+
+// measureLongestOutage returns the longest time from the start of one of outages to the end of
+// one, or to a move during window, in which the returns between them total under minNoticedReturn.
+func measureLongestOutage(outages []history.Interval, window history.Interval) (longest time.Duration) {
+	for index, first := range outages {
+		end, remainder := first.End, minNoticedReturn
+		for _, next := range outages[index+1:] {
+			if next.Start-end >= remainder {
+				break
+			}
+			end, remainder = next.End, remainder-(next.Start-end)
+		}
+		if end+remainder > window.Start {
+			end += remainder
+		}
+		longest = max(longest, min(end, window.End-1)-first.Start)
+	}
+	return longest
 }

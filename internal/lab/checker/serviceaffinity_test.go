@@ -32,6 +32,9 @@ func TestServiceAffinity(t *testing.T) {
 		"return for less than a round trip": {
 			append(pauseSite("2s"), "{at: 12010ms, action: kill, sites: {name: dc-west}}"), leaveSite(13), "",
 		},
+		"return for 999 ms":        {append(pauseSite("1s"), "{at: 11999ms, action: kill, sites: {name: dc-west}}"), leaveSite(13), ""},
+		"return for 1 s":           {append(pauseSite("1s"), "{at: 12s, action: kill, sites: {name: dc-west}}"), leaveSite(13), "at most 1s"},
+		"move 1 s into a return":   {pauseSite("2500ms"), leaveSite(13.5), "at most 2.5s"},
 		"restored at another site": {nil, changePath(40, history.FlowBound, southPath), "bound from"},
 		"longer failover_delay": {pauseSite("20s"), func(b *fixture.Builder) {
 			b.Scenario.Topology.Services[0].FailoverDelay = 10 * time.Second

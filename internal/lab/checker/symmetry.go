@@ -8,32 +8,33 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const (
 	// maxBindingDelay, plus a round trip, is how long the ends of a flow may differ (P6).
 	maxBindingDelay = time.Second
-	// maxStartTime is the time within which a restarted gateway routes (P2).
-	maxStartTime = 2 * time.Second
 	// heavyLossDelivery is the highest one-way delivery probability that counts as heavy loss.
 	heavyLossDelivery = 0.9
 )
 
-// checkSymmetry checks P6 on every period in which the flow's ends differ, and counts one check for each decision.
-func (c *checker) checkSymmetry(flow *history.FlowLog) {
+// checkSymmetry checks P6 on every period in which the flow's ends differ, and counts one check for each
+// decision, and for each further period in which they differ for over maxBindingDelay.
+func (c *checker) checkSymmetry(flow *flowLog) {
 	var owner history.Binding
 	for interval, state := range flow.States() {
 		if state.Phase != history.PhaseRouted {
 			continue
 		}
-		if state.Owner != owner {
+		isLate := state.Peer != state.Owner && interval.Length() > maxBindingDelay
+		if state.Owner != owner || isLate {
 			owner = state.Owner
-			c.Symmetry.Checked++
+			c.countCheck(&c.Symmetry, interval.Start)
 		}
-		if state.Peer == state.Owner || interval.Length() <= maxBindingDelay {
+		if !isLate {
 			continue
 		}
-		if deadline, found := c.findBindingDeadline(groundtruth.NewSymmetricRoute(flow.Source, owner.Path), interval); found {
+		if deadline, found := c.findBindingDeadline(newAlternativeRoute(flow.Source, owner.Path), interval); found {
 			c.addFlowViolation(&c.Symmetry, deadline, owner.Path.Site, flow, fmt.Sprintf(
 				"from %v to %v the source followed [%s] under version %d, but the destination followed [%s] under version %d",
 				interval.Start, interval.End, c.model.FormatPair(flow.Source, owner.Path, owner.Second), owner.Version,
@@ -44,7 +45,7 @@ func (c *checker) checkSymmetry(flow *history.FlowLog) {
 
 // isUsable reports whether a path delivers without heavy loss.
 func isUsable(quality underlay.Quality) bool {
-	return min(quality.Forward.Delivery, quality.Reverse.Delivery, 1-quality.Loss()) > heavyLossDelivery
+	return deliversInTime(quality) && min(quality.Forward.Delivery, quality.Reverse.Delivery, 1-quality.Loss()) > heavyLossDelivery
 }
 
 // findBindingDeadline returns the first time in interval by which a binding that
@@ -54,12 +55,13 @@ func (c *checker) findBindingDeadline(route groundtruth.Route, interval history.
 	for !interval.IsEmpty() {
 		sourceState, period := c.model.GetProcessState(route.Source, interval.Start)
 		for _, span := range groundtruth.Trace(c.model, route, interval.Intersect(period), isUsable) {
-			start := c.findOpenTime(route.Source, route.Forward, c.findServiceStart(route, span.Start))
+			start := c.findReadyTime(route.Source, route.Forward, span.Start)
 			if !span.Class || sourceState != history.ProcessRunning || start >= span.End {
 				continue
 			}
-			deadline := start + maxBindingDelay + run.ObservationDelay + run.ClockUncertainty
+			deadline := start + maxBindingDelay + c.getObservationDelay() + run.ClockUncertainty + c.faultLag
 			deadline += max(c.model.MeasureRoute(route, start).Latency(), c.model.MeasureRoute(route, deadline).Latency())
+			deadline += c.model.FindDisturbanceDelay(route, history.Interval{Start: start, End: deadline})
 			if deadline < span.End {
 				return deadline, true
 			}
@@ -69,25 +71,26 @@ func (c *checker) findBindingDeadline(route groundtruth.Route, interval history.
 	return 0, false
 }
 
-// findServiceStart returns the first time, from instant on, at which every gateway on route has finished starting.
-// A restarted process delivers nothing until it has opened its sockets, which its first packet shows. It has
-// maxStartTime for that. A tunnel with a NAT opens only with the help of other tunnels, so it has no such limit.
-func (c *checker) findServiceStart(route groundtruth.Route, instant time.Duration) time.Duration {
-	start := instant
-	tunnels, _ := route.AppendTunnels(nil)
-	for _, tunnel := range tunnels {
-		_, period := c.model.GetProcessState(tunnel.From.Site, instant)
-		if period.Start == -scenario.Forever {
-			continue
+// findReadyTime returns the first time, from instant on, at which source's path carries a binding.
+// After a restart, that is the first packet that the new process delivers to the other end, or at the latest groundtruth.MaxStartTime.
+func (c *checker) findReadyTime(source mesh.SiteID, path mesh.Path, instant time.Duration) time.Duration {
+	readyTime, limit := instant, -scenario.Forever
+	tunnels, forwardCount := groundtruth.NewSymmetricRoute(source, path).AppendTunnels(nil)
+	for index, tunnel := range tunnels {
+		otherEnd := source
+		if index < forwardCount {
+			otherEnd, readyTime = path.Site, max(readyTime, c.findDoubleNATOpenTime(tunnel, instant))
 		}
-		if previous, _ := c.model.GetProcessState(tunnel.From.Site, period.Start-1); previous != history.ProcessStopped {
-			continue
+		if startup, hasRestarted := c.model.FindStartup(tunnel.From.Site, instant); hasRestarted {
+			// The history shows only the first leg of a relayed packet.
+			arrivalTime := min(
+				c.model.FindNextDelivery(tunnel, startup.Start), c.model.FindNextSiteDelivery(tunnel.From.Site, otherEnd, startup.Start))
+			startDeadline := startup.Start + groundtruth.MaxStartTime
+			readyTime, limit = max(readyTime, min(arrivalTime, startDeadline)), max(limit, startDeadline)
 		}
-		firstDelivery := c.model.FindNextDelivery(tunnel, period.Start)
-		if !c.model.Topology.Uplink(tunnel.From).NAT && !c.model.Topology.Uplink(tunnel.To).NAT {
-			firstDelivery = min(firstDelivery, period.Start+maxStartTime)
-		}
-		start = max(start, firstDelivery)
 	}
-	return start
+	if limit >= instant {
+		return min(readyTime, limit)
+	}
+	return readyTime
 }

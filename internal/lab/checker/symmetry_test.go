@@ -29,14 +29,18 @@ func TestSymmetry(t *testing.T) {
 		}
 	}
 	// The path enters the NAT of the destination's cellular uplink, and first delivers at 10 s.
-	bindBehindNAT := func(instant float64) func(*fixture.Builder) {
+	bindBehindNAT := func(local mesh.UplinkIndex, instant float64) func(*fixture.Builder) {
 		return func(b *fixture.Builder) {
-			path, destination := mesh.Path{Site: fixture.WestBranch, Local: fixture.ISP, Remote: fixture.LTE}, b.Site(fixture.WestBranch)
+			path, destination := mesh.Path{Site: fixture.WestBranch, Local: local, Remote: fixture.LTE}, b.Site(fixture.WestBranch)
 			destination.Deliveries = []history.DeliveryPeriod{
 				{FromSite: fixture.EastBranch, FromUplink: path.Local, ToUplink: path.Remote, Start: fixture.At(10), End: fixture.At(90)},
 			}
 			b.OpenFlowTo(mesh.Destination{Site: path.Site}, "payment", 1, 90).Place(1, path).Bind(instant, path)
 		}
+	}
+	restartBranch := []string{"{at: 1s, for: 1s, action: kill, sites: {name: west-1}}"}
+	delayISP := func(delay string) []string {
+		return []string{"{at: 5s, action: degrade, trunk: {region: east, carrier: isp}, delay: " + delay + "}"}
 	}
 	degradeISP := func(loss string) []string {
 		return []string{"{at: 5s, for: 15s, action: degrade, trunk: {region: east, carrier: isp}, loss: " + loss + "}"}
@@ -48,13 +52,18 @@ func TestSymmetry(t *testing.T) {
 		"never bound":                      {nil, func(b *fixture.Builder) { placeFlow(b) }, unbound},
 		"heavy loss":                       {degradeISP("10%"), bindMove(21), ""},
 		"too long after heavy loss":        {degradeISP("10%"), bindMove(21.1), outdated},
+		"round trip of 2.5 s":              {delayISP("1235ms"), bindMove(20), outdated},
+		"round trip over 2.5 s":            {delayISP("1236ms"), bindMove(20), ""},
 		"light loss":                       {degradeISP("5%"), bindMove(12), outdated},
 		"paused source":                    {[]string{"{at: 10001ms, for: 10s, action: pause, sites: {name: east-1}}"}, bindMove(21), ""},
 		"paused destination":               {[]string{"{at: 9s, for: 11s, action: pause, sites: {name: dc-west}}"}, bindMove(21), ""},
 		"1 s after a restart's first send": {restart, bindAfterRestart(17), ""},
 		"2 s after a restart's first send": {restart, bindAfterRestart(18), unbound},
-		"1 s after a NAT opens":            {nil, bindBehindNAT(11), ""},
-		"2 s after a NAT opens":            {nil, bindBehindNAT(12), unbound},
+		"1 s after one NAT opens":          {nil, bindBehindNAT(fixture.ISP, 11), unbound},
+		"1 s after two NATs open":          {nil, bindBehindNAT(fixture.LTE, 11), ""},
+		"2 s after two NATs open":          {nil, bindBehindNAT(fixture.LTE, 12), unbound},
+		"3 s after a restart behind a NAT": {restartBranch, bindBehindNAT(fixture.LTE, 5), ""},
+		"4 s after a restart behind a NAT": {restartBranch, bindBehindNAT(fixture.LTE, 6), unbound},
 		"another version": {nil, func(b *fixture.Builder) {
 			placeFlow(b).AddEvent(fixture.DCWest, 1.1, history.FlowEvent{
 				Kind: history.FlowBound, Path: fixture.MPLSPath.Reverse(fixture.EastBranch), Version: 2,

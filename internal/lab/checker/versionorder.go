@@ -84,7 +84,7 @@ func (c *checker) checkDecisionVersions(site mesh.SiteID) {
 			observed.add(versionObservation{time: versions[0].Time, version: versions[0].Version})
 		}
 		c.VersionOrder.Checked++
-		flow := history.FlowLog{Flow: &records.Flows[event.Number], Source: site}
+		flow := flowLog{FlowLog: &history.FlowLog{Flow: &records.Flows[event.Number], Source: site}}
 		window := c.getEffectWindow(&flow, history.SiteFlowEvent{Site: site, FlowEvent: &event})
 		if newest := observed.findNewestBefore(window.Start); event.Version < newest.version {
 			c.addFlowViolation(&c.VersionOrder, event.Time, site, &flow,
@@ -105,6 +105,15 @@ type versionObservation struct {
 
 // versionObservations holds the observations that raised the highest version, in time order.
 type versionObservations []versionObservation
+
+func listAcknowledgedVersions(h *history.History) (acknowledged versionObservations) {
+	for _, edit := range h.ListEdits() {
+		if edit.Outcome == history.EditAcknowledged {
+			acknowledged.add(versionObservation{time: edit.ReplyTime, version: edit.Version})
+		}
+	}
+	return acknowledged
+}
 
 // add includes next, which must not precede an earlier observation.
 func (o *versionObservations) add(next versionObservation) {

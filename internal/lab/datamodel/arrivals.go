@@ -28,6 +28,7 @@ type inboundStream struct {
 	counters      mesh.DataCounters // without Sent
 	expectedCount int64             // counters.Expected, without wrapping
 	sampleTime    time.Duration     // of the latest delay sample; 0 before the first
+	standing      mesh.TransitFilter
 }
 
 func (s *inboundStream) addArrival(added arrival) {
@@ -39,26 +40,32 @@ func (s *inboundStream) addArrival(added arrival) {
 }
 
 // countArrivals adds the packets that have arrived at now to the counters.
-func (s *inboundStream) countArrivals(now time.Duration) {
+func (s *inboundStream) countArrivals(now time.Duration, isOtherClass bool) {
+	var change mesh.ClassCounters
 	arrivedCount := 0
 	for ; arrivedCount < len(s.inFlight) && s.inFlight[arrivedCount].time <= now; arrivedCount++ {
 		arrived := &s.inFlight[arrivedCount]
-		s.counters.Received += uint32(arrived.receivedCount)
+		change.Received += uint32(arrived.receivedCount)
 		s.expectedCount = max(s.expectedCount, arrived.expectedCount)
 		if arrived.time-s.sampleTime >= delaySampleInterval {
-			s.sampleDelay(arrived)
+			change.DelayCount++
+			change.JitterSum += s.sampleDelay(arrived)
+			change.DelaySum += s.counters.LatestTransit
 		}
 	}
-	s.counters.Expected = uint32(s.expectedCount)
+	change.Expected = uint32(s.expectedCount) - s.counters.Expected
+	s.counters.AddClass(change, isOtherClass)
 	s.inFlight = slices.Delete(s.inFlight, 0, arrivedCount)
 }
 
-func (s *inboundStream) sampleDelay(arrived *arrival) {
+// sampleDelay returns the absolute change of the transit time since the previous sample.
+func (s *inboundStream) sampleDelay(arrived *arrival) (jitter uint32) {
 	if s.sampleTime != 0 {
 		difference := int32(arrived.transitTime - s.counters.LatestTransit)
-		s.counters.JitterSum += uint32(max(difference, -difference))
+		jitter = uint32(max(difference, -difference))
 	}
-	s.counters.DelayCount++
-	s.counters.DelaySum += arrived.transitTime
 	s.sampleTime, s.counters.LatestTransit = arrived.time, arrived.transitTime
+	s.standing.AddSample(mesh.Time(arrived.time), arrived.transitTime)
+	s.counters.StandingTransit = s.standing.GetMinimum()
+	return jitter
 }

@@ -136,6 +136,7 @@ func TestPacketIsCountedOnlyAfterItArrives(t *testing.T) {
 	f.advance(10 * time.Millisecond)
 	transitTime := uint32((westClockOffset + 22*time.Millisecond).Microseconds())
 	expected := mesh.DataCounters{Received: 1, Expected: 1, DelayCount: 1, DelaySum: transitTime, LatestTransit: transitTime}
+	expected.StandingTransit = transitTime
 	if _, receiver := f.readCounters(privatePath); receiver != expected {
 		t.Errorf("counters %+v after 30 ms, expected %+v", receiver, expected)
 	}
@@ -334,6 +335,31 @@ func TestSecondPathCountsCopiesUnlessPaused(t *testing.T) {
 		f.advance(time.Second)
 		if count := f.countReceivedPackets(privatePath, time.Second); count != expectedCount {
 			t.Errorf("paused %v: %d copies in 1 s, expected %d", isPaused, count, expectedCount)
+		}
+	}
+}
+
+func TestDrawingOncePerStepKeepsLossDelayAndJitter(t *testing.T) {
+	var results [2][3]float64
+	for index := range results {
+		f := newFixture(t)
+		f.planes[west].options.DrawsOncePerStep = index == 1
+		f.planes[west].SetClockOffset(0)
+		f.setFault("{action: degrade, trunk: {region: east, carrier: mpls}, loss: 10%, jitter: 0.3ms}", true)
+		f.bindFlow(east, privatePath, 3*units.Mbit, false)
+		f.advance(100 * time.Second)
+		atEast, atWest := f.readCounters(privatePath)
+		if atWest.Expected > atEast.Sent {
+			t.Errorf("%d packets were expected, of %d sent", atWest.Expected, atEast.Sent)
+		}
+		sampleCount := float64(atWest.DelayCount)
+		results[index] = [3]float64{
+			1 - float64(atWest.Received)/float64(atEast.Sent), float64(atWest.DelaySum) / sampleCount, float64(atWest.JitterSum) / sampleCount,
+		}
+	}
+	for index, name := range []string{"loss", "delay", "jitter"} {
+		if actual, expected := results[1][index], results[0][index]; !(math.Abs(actual/expected-1) < 0.08) {
+			t.Errorf("%s %v, expected %v within 8%%", name, actual, expected)
 		}
 	}
 }

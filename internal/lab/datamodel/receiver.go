@@ -17,6 +17,9 @@ import (
 // maxBufferedCount is the number of full packets that fill the socket buffer of a paused gateway.
 const maxBufferedCount = 8192
 
+// maxStepLag bounds the work of a Step that follows skipped ones: a stream's older packets form one group.
+const maxStepLag = 100 * time.Millisecond
+
 // receiver is the part of a Plane that receives.
 type receiver struct {
 	scheduleMutex    sync.Mutex
@@ -74,7 +77,7 @@ func (p *Plane) applySchedules(now time.Duration) {
 		if schedule.ReceiverRestartCount != p.restartCount {
 			continue // the local process does not have the keys
 		}
-		s := p.ensureStream(schedule.Path.Reverse(schedule.Sender))
+		s := p.ensureClass(schedule.Path.Reverse(schedule.Sender), schedule.IsExpedited)
 		s.inbound.schedule = schedule
 		s.inbound.paddingCount += int64(schedule.PaddingCount)
 		p.activateStream(s)
@@ -95,7 +98,7 @@ func (p *Plane) drawDueStreams(now time.Duration, streams []activeStream, transm
 	for index := range streams {
 		active := &streams[index]
 		if active.nextSendTime < endTime {
-			active.stream.inbound.countArrivals(now)
+			active.stream.inbound.countArrivals(now, active.stream.isOtherClass())
 			p.drawStreamPackets(active.stream, endTime, transmitter)
 			active.nextSendTime = active.stream.inbound.schedule.getSendTime(active.stream.inbound.drawnCount)
 		}
@@ -129,26 +132,48 @@ func (p *Plane) drawStreamPackets(s *stream, endTime time.Duration, transmitter 
 	tunnels, tunnelCount := underlay.SplitPath(sender, path)
 	if p.isBlocked(path, tunnels[tunnelCount-1]) {
 		inbound.drawnCount, inbound.paddingCount = endCount, 0
+	} else if p.options.DrawsOncePerStep && endCount-inbound.drawnCount > 1 {
+		p.drawOneGroup(s, endCount)
 	}
 	for inbound.drawnCount < endCount {
 		sendTime := schedule.getSendTime(inbound.drawnCount)
-		groupEnd := min(max(schedule.countPackets(sendTime+delaySampleInterval), inbound.drawnCount+1), endCount)
+		groupEndTime := max(sendTime+delaySampleInterval, endTime-maxStepLag)
+		groupEnd := min(max(schedule.countPackets(groupEndTime), inbound.drawnCount+1), endCount)
 		groupSize := groupEnd - inbound.drawnCount
-		delay, isDelivered := p.transmitPacket(transmitter, tunnels[:tunnelCount])
+		delay, isDelivered := p.transmitPacket(transmitter, s.queues, tunnels[:tunnelCount])
 		group := arrival{expectedCount: groupEnd, receivedCount: 1}
 		if !isDelivered {
 			group.expectedCount, group.receivedCount = groupEnd-1, 0
 		}
 		if groupSize > 1 {
-			quality := p.options.Environment.Network.MeasureOneWay(sender, path, underlay.CurrentQueues)
+			quality := p.options.Environment.Network.MeasureOneWay(sender, path, s.queues)
 			group.receivedCount += drawBinomial(p.options.Random, groupSize-1, quality.Delivery)
 			delay = cmp.Or(delay, quality.Delay)
 		}
 		group.time = sendTime + delay
-		group.transitTime = uint32((delay + p.clockOffset - schedule.ClockOffset).Microseconds())
+		group.transitTime = uint32((delay + p.getClockDifference(schedule, sendTime)).Microseconds())
 		p.admitGroup(s, group, groupSize)
 		inbound.drawnCount = groupEnd
 	}
+}
+
+// drawOneGroup draws the packets before number endCount, which arrive together with the last.
+func (p *Plane) drawOneGroup(s *stream, endCount int64) {
+	schedule, groupSize := &s.inbound.schedule, endCount-s.inbound.drawnCount
+	quality := p.options.Environment.Network.MeasureOneWay(schedule.Sender, schedule.Path, s.queues)
+	sendTime, delay := schedule.getSendTime(endCount-1), quality.DrawDelay(p.options.Random)
+	p.admitGroup(s, arrival{
+		time: sendTime + delay, expectedCount: endCount, receivedCount: drawBinomial(p.options.Random, groupSize, quality.Delivery),
+		transitTime: uint32((delay + p.getClockDifference(schedule, sendTime)).Microseconds()),
+	}, groupSize)
+	s.inbound.drawnCount = endCount
+}
+
+// getClockDifference returns the local clock minus that of the sender of schedule, at now.
+func (p *Plane) getClockDifference(schedule *Schedule, now time.Duration) time.Duration {
+	topology := p.options.Environment.Network.Topology()
+	gain := topology.Site(p.options.Site).GetClockGain(now) - topology.Site(schedule.Sender).GetClockGain(now)
+	return p.clockOffset - schedule.ClockOffset + gain
 }
 
 // isBlocked reports whether something other than a link drops the packets of a path that ends in lastTunnel.
@@ -163,9 +188,11 @@ func (p *Plane) isBlocked(path mesh.Path, lastTunnel underlay.Tunnel) bool {
 }
 
 // transmitPacket draws the delay of one packet across tunnels. The replay window discards a duplicate.
-func (p *Plane) transmitPacket(transmitter *underlay.Transmitter, tunnels []underlay.Tunnel) (delay time.Duration, isDelivered bool) {
+func (p *Plane) transmitPacket(
+	transmitter *underlay.Transmitter, queues underlay.QueueMode, tunnels []underlay.Tunnel,
+) (delay time.Duration, isDelivered bool) {
 	for _, tunnel := range tunnels {
-		transmission := transmitter.Transmit(p.options.Random, tunnel, 0)
+		transmission := transmitter.TransmitThrough(queues, p.options.Random, tunnel, 0)
 		if transmission.CopyCount == 0 {
 			return 0, false
 		}

@@ -13,6 +13,8 @@ import (
 type Schedule struct {
 	Sender mesh.SiteID
 	Path   mesh.Path // as Sender sees it
+	// IsExpedited selects the traffic class, of which each has its own Schedule.
+	IsExpedited, HasCriticalFlows bool
 
 	Time       time.Duration
 	Position   float64 // in packets, at Time

@@ -65,8 +65,10 @@ type Emulator struct {
 	deliveries []siteDelivery // owned by recordDeliveries
 
 	updateMutex      sync.Mutex    // serializes UpdateNetwork
-	backlogDropCount atomic.Uint64 // packets that exceeded maxBacklog or that ForwardPacket refused
-	drainedDropCount uint64        // the drops that DrainStatistics has returned; owned by it
+	backlogDropCount atomic.Uint64 // packets that exceeded maxBacklog or were not forwarded, since DrainStatistics
+	drainedDropCount uint64        // the sockets' drops that DrainStatistics has returned; owned by it
+	drainTime        time.Duration // of its previous call; likewise
+	disturbances     history.DisturbanceLog
 }
 
 // New returns an emulator with one shard for each set of options.Sockets.

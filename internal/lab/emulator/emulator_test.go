@@ -300,3 +300,34 @@ func TestUpdateNetworkReachesEveryShard(t *testing.T) {
 		}
 	}
 }
+
+func TestLateAndDroppedPacketsAreDisturbancesOfTheirPair(t *testing.T) {
+	e := newEmulator(t, underlaytest.NewScenario(t, 1), Ports{}, 1, west)
+	const now = 10 * time.Second
+	e.options.Now = func() time.Duration { return now }
+	for lag, expectedKind := range map[time.Duration]history.DisturbanceKind{
+		LateThreshold: "", LateThreshold + 1: history.DisturbanceDelay, maxBacklog + 1: history.DisturbanceLoss,
+	} {
+		p := packet{
+			sendTime: time.Second, dueTime: now - lag, payload: []byte("probe"),
+			source: e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: east}), destination: e.plan.GetInventoryEndpoint(scenario.UplinkID{Site: west}),
+		}
+		if err := e.InjectPacket(p.appendFrame(nil)); err != nil {
+			t.Fatal(err)
+		}
+		shard := e.shards[0]
+		shard.queue.nextTick = 0
+		shard.acceptInjectedPackets()
+		shard.queue.removeDuePackets(now, shard.deliverPackets)
+		expected := []history.Disturbance{{Start: time.Second, End: now, Kind: expectedKind, Site: west, Peer: east}}
+		switch expectedKind {
+		case "":
+			expected = nil
+		case history.DisturbanceDelay:
+			expected[0].Delay = lag
+		}
+		if records := e.DrainDisturbances(); !slices.Equal(records, expected) {
+			t.Errorf("lag %v: disturbances %+v, expected %+v", lag, records, expected)
+		}
+	}
+}

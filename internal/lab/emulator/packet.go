@@ -56,10 +56,9 @@ func parseEndpoint(field []byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(field)), binary.BigEndian.Uint16(field[4:]))
 }
 
-// InjectPacket takes a frame from another host's Options.ForwardPacket. It does not retain frame.
-func (e *Emulator) InjectPacket(frame []byte) error {
+func parseFrame(frame []byte, plan underlay.AddressPlan) (packet, error) {
 	if len(frame) < frameHeaderSize {
-		return fmt.Errorf("packet frame length %d, expected at least %d", len(frame), frameHeaderSize)
+		return packet{}, fmt.Errorf("packet frame length %d, expected at least %d", len(frame), frameHeaderSize)
 	}
 	p := packet{
 		sendTime:    time.Duration(binary.BigEndian.Uint64(frame)),
@@ -68,7 +67,28 @@ func (e *Emulator) InjectPacket(frame []byte) error {
 		destination: parseEndpoint(frame[22:]),
 		payload:     frame[frameHeaderSize:],
 	}
-	if !p.resolveTunnel(e.plan) || !e.isLocal[p.getNextSite()] {
+	if !p.resolveTunnel(plan) {
+		return packet{}, fmt.Errorf("packet from %s to %s belongs to no site", p.source, p.destination)
+	}
+	return p, nil
+}
+
+// RecordDroppedFrame takes a frame of Options.ForwardPacket that this host could not pass on. It does not retain frame.
+func (e *Emulator) RecordDroppedFrame(frame []byte) error {
+	p, err := parseFrame(frame, e.plan)
+	if err == nil {
+		e.recordDrop(&p)
+	}
+	return err
+}
+
+// InjectPacket takes a frame from another host's Options.ForwardPacket. It does not retain frame.
+func (e *Emulator) InjectPacket(frame []byte) error {
+	p, err := parseFrame(frame, e.plan)
+	if err != nil {
+		return err
+	}
+	if !e.isLocal[p.getNextSite()] {
 		return fmt.Errorf("packet from %s to %s belongs to no site of this host", p.source, p.destination)
 	}
 	shard := e.shards[e.options.Sockets.sharding.selectShard(p.tunnel)]

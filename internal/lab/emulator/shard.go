@@ -4,12 +4,14 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
@@ -66,6 +68,10 @@ func newShard(emulator *Emulator, sockets shardSockets, random *rand.Rand) *shar
 func (s *shard) run(ctx context.Context) error {
 	now := s.emulator.options.Now
 	s.queue.nextTick = int64(now() / tickInterval)
+	sleep := SleepThread
+	if runtime.GOMAXPROCS(0) == 1 {
+		sleep = time.Sleep // A blocked thread would keep the only processor from the goroutines that write to other hosts.
+	}
 	for ctx.Err() == nil {
 		tickTime := now().Truncate(tickInterval)
 		isDrained := true
@@ -83,7 +89,7 @@ func (s *shard) run(ctx context.Context) error {
 		}
 		s.queue.removeDuePackets(tickTime, s.deliverPackets)
 		if isDrained {
-			SleepThread(tickTime + tickInterval - now())
+			sleep(tickTime + tickInterval - now())
 		}
 	}
 	return nil
@@ -136,10 +142,13 @@ func (s *shard) acceptInjectedPackets() {
 // because an atomic operation keeps the CPU from overlapping the cache misses around it.
 func (s *shard) acceptPackets(now time.Duration, packets []packet) {
 	e := s.emulator
-	timely := slices.DeleteFunc(packets, func(p packet) bool { return now-max(p.sendTime, p.dueTime) > maxBacklog })
-	if dropCount := len(packets) - len(timely); dropCount > 0 {
-		e.backlogDropCount.Add(uint64(dropCount))
-	}
+	timely := slices.DeleteFunc(packets, func(p packet) bool {
+		isStale := now-max(p.sendTime, p.dueTime) > maxBacklog
+		if isStale {
+			e.recordDrop(&p)
+		}
+		return isStale
+	})
 	for index := range timely {
 		if p := &timely[index]; p.dueTime == 0 && e.isLocal[p.tunnel.From.Site] {
 			p.source = e.getUplink(p.tunnel.From).sendPacket(p)
@@ -160,7 +169,7 @@ func (s *shard) routePacket(p *packet) {
 	case !s.emulator.isLocal[site]:
 		s.frame = p.appendFrame(s.frame[:0])
 		if !s.emulator.options.ForwardPacket(site, s.frame, p.dueTime) {
-			s.emulator.backlogDropCount.Add(1)
+			s.emulator.recordDrop(p)
 		}
 	case p.dueTime != 0:
 		s.queue.addPacket(*p)
@@ -205,6 +214,13 @@ func (s *shard) deliverPackets(packets []packet) {
 	s.sendDropCount = sendDropCount
 	s.deliveries = append(s.deliveries, s.admitted...)
 	for index := range packets {
-		s.statistics.AddPacket(now - packets[index].dueTime)
+		p := &packets[index]
+		lag := now - p.dueTime
+		s.statistics.AddPacket(lag)
+		if lag > LateThreshold {
+			e.disturbances.Add(history.Disturbance{
+				Start: min(p.sendTime, now), End: now, Kind: history.DisturbanceDelay, Site: p.tunnel.To.Site, Peer: p.tunnel.From.Site, Delay: lag,
+			})
+		}
 	}
 }

@@ -1,6 +1,10 @@
 package emulator
 
-import "time"
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+)
 
 const (
 	// LateThreshold is the lag above which a packet counts as late.
@@ -47,7 +51,7 @@ func (s *Statistics) Add(other Statistics) {
 // DrainStatistics returns the statistics since the previous call. Calls must be serialized.
 func (e *Emulator) DrainStatistics() (Statistics, error) {
 	var total Statistics
-	dropCount := e.backlogDropCount.Load()
+	var dropCount uint64
 	for index, shard := range e.shards {
 		shard.mutex.Lock()
 		total.Add(shard.statistics)
@@ -62,6 +66,24 @@ func (e *Emulator) DrainStatistics() (Statistics, error) {
 			dropCount += uint64(receiveDropCount)
 		}
 	}
-	total.DropCount, e.drainedDropCount = dropCount-e.drainedDropCount, dropCount
+	now := e.options.Now()
+	if dropCount > e.drainedDropCount { // The kernel does not tell which packets a socket dropped, or when.
+		for _, site := range e.options.LocalSites {
+			e.disturbances.Add(history.Disturbance{Start: e.drainTime, End: now, Kind: history.DisturbanceLoss, Site: site})
+		}
+	}
+	total.DropCount = dropCount - e.drainedDropCount + e.backlogDropCount.Swap(0)
+	e.drainedDropCount, e.drainTime = dropCount, now
 	return total, nil
+}
+
+// DrainDisturbances returns the late and dropped packets since the previous call. A socket's drops appear after DrainStatistics.
+func (e *Emulator) DrainDisturbances() []history.Disturbance { return e.disturbances.Drain() }
+
+func (e *Emulator) recordDrop(p *packet) {
+	e.backlogDropCount.Add(1)
+	e.disturbances.Add(history.Disturbance{
+		Start: p.sendTime, End: max(p.sendTime, p.dueTime, e.options.Now()),
+		Kind: history.DisturbanceLoss, Site: p.tunnel.To.Site, Peer: p.tunnel.From.Site,
+	})
 }

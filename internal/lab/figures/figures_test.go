@@ -11,6 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/metrics"
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/suite"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 func newRun(family string, criticalPercent float64) suite.Run {
@@ -76,7 +77,7 @@ func TestReportTablesQuoteTheWorstEventAndTheWorstRun(t *testing.T) {
 	directory := t.TempDir()
 	run := report.Report{
 		Scenario: "a", Strategy: "default", Mode: history.ModeProcess, Valid: true, Seed: 1, GatewayCount: 30, HostCount: 2,
-		DataPlane: history.DataPlaneModel,
+		DataPlane: history.DataPlaneModel, Conclusive: true,
 	}
 	for index, p99 := range []float64{200, 900, 300} {
 		var event metrics.Event
@@ -91,8 +92,8 @@ func TestReportTablesQuoteTheWorstEventAndTheWorstRun(t *testing.T) {
 	run.Strategy, run.Valid = "tuned", false
 	saveFile(t, directory, "3/report.json", run)
 	assertTableContains(t, directory, "processes", "| `a` | Default | 1 | 30 | 2 | 0 | 900 (11) |")
-	assertTableContains(t, directory, "packets", "| `a` | Default | 1 | 30 | 1000 | 0.5 |", "| `tuned` | 1 | 30 | failed |")
-	assertTableContains(t, directory, "headline", "critical packets lost (%) | 0.5 | - | failed | - |")
+	assertTableContains(t, directory, "packets", "| `a` | Default | 1 | 30 | 1000 | 0.5 |", "| `tuned` | 1 | 30 | invalid run |")
+	assertTableContains(t, directory, "headline", "critical packets lost (%) | 0.5 | - | invalid run | - |")
 }
 
 func TestLoadRejectsResultsThatAreNotComparable(t *testing.T) {
@@ -112,6 +113,7 @@ func TestLoadRejectsResultsThatAreNotComparable(t *testing.T) {
 }
 
 func TestMeasureSavesWhatLoadReads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	options := MeasureOptions{
 		Suite:        suite.Options{Shard: suite.WholePlan, CoreCount: 1, OnProgress: func(suite.Run, int, int) {}},
 		Plans:        []suite.Plan{{Builtin: true, Families: []string{"demo"}, SeedSet: suite.ReportingSeeds, SeedCount: 1, GatewayCount: 40}},

@@ -78,15 +78,15 @@ func (t *table) addReportRow(level, figure string, reports []variantReport, getF
 		return
 	}
 	largest := slices.MaxFunc(reports, func(a, b variantReport) int { return a.GatewayCount - b.GatewayCount })
-	cells, worstFigures := map[string]string{}, map[string]float64{}
+	cells, worstFigures, hasFailed := map[string]string{}, map[string]float64{}, map[string]bool{}
 	for _, next := range reports {
-		if next.Scenario != largest.Scenario || next.GatewayCount != largest.GatewayCount || cells[next.name] == failedCell {
+		if next.Scenario != largest.Scenario || next.GatewayCount != largest.GatewayCount || hasFailed[next.name] {
 			continue
 		}
 		worstFigures[next.name] = max(worstFigures[next.name], getFigure(next.Report))
 		cells[next.name] = report.FormatNumber(worstFigures[next.name])
 		if !next.Passed() {
-			cells[next.name] = failedCell
+			cells[next.name], hasFailed[next.name] = describeFailure(next.Report), true
 		}
 	}
 	t.addVariantRow(fmt.Sprintf("%s, %d gateways, `%s`: %s", level, largest.GatewayCount, largest.Scenario, figure), cells)

@@ -54,6 +54,14 @@ func (r *Results) buildPacketTable() table {
 	return buildReportTable("Real packets through the forwarder, as the applications measured them.", r.listReports(true), packetColumns)
 }
 
+// describeFailure returns the cell of a run that did not pass.
+func describeFailure(run *report.Report) string {
+	if run.Valid && run.Promises.CountViolations() > 0 {
+		return "promise violated"
+	}
+	return "invalid run"
+}
+
 func buildReportTable(caption string, reports []variantReport, columns []reportColumn) table {
 	runs := table{caption: caption, columns: []string{"Scenario", "Variant", "Seed", "Gateways"}}
 	for _, next := range columns {
@@ -62,7 +70,7 @@ func buildReportTable(caption string, reports []variantReport, columns []reportC
 	for _, run := range reports {
 		row := []string{formatCode(run.Scenario), run.title, strconv.FormatUint(run.Seed, 10), strconv.Itoa(run.GatewayCount)}
 		for _, next := range columns {
-			cell := failedCell
+			cell := describeFailure(run.Report)
 			if run.Passed() {
 				cell = next.formatCell(run.Report)
 			}

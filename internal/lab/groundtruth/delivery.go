@@ -47,8 +47,8 @@ func (m *Model) FindLastDelivery(tunnel underlay.Tunnel, instant time.Duration) 
 	sendTime, arrivalTime = -scenario.Forever, -scenario.Forever
 	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
 		if belongsToTunnel(period, tunnel) && period.Start <= instant {
-			arrivalTime = min(period.End, instant)
-			sendTime = arrivalTime - period.MinDelay
+			end := min(period.End, instant)
+			sendTime, arrivalTime = max(sendTime, end-period.MinDelay), max(arrivalTime, end)
 		}
 	}
 	return sendTime, arrivalTime
@@ -57,9 +57,19 @@ func (m *Model) FindLastDelivery(tunnel underlay.Tunnel, instant time.Duration) 
 // FindNextDelivery returns a lower bound on the arrival time of the first packet
 // that was sent into tunnel at or after instant, or scenario.Forever if none arrived.
 func (m *Model) FindNextDelivery(tunnel underlay.Tunnel, instant time.Duration) time.Duration {
-	for _, period := range m.ListDeliveries(tunnel.From.Site, tunnel.To.Site) {
-		if belongsToTunnel(period, tunnel) && period.End-period.MinDelay >= instant {
-			return max(period.Start, instant)
+	isSelected := func(period history.DeliveryPeriod) bool { return belongsToTunnel(period, tunnel) }
+	return findNextArrival(m.ListDeliveries(tunnel.From.Site, tunnel.To.Site), instant, isSelected)
+}
+
+// FindNextSiteDelivery is FindNextDelivery for all tunnels from sender to receiver.
+func (m *Model) FindNextSiteDelivery(sender, receiver mesh.SiteID, instant time.Duration) time.Duration {
+	return findNextArrival(m.ListDeliveries(sender, receiver), instant, func(history.DeliveryPeriod) bool { return true })
+}
+
+func findNextArrival(periods []history.DeliveryPeriod, sendTime time.Duration, isSelected func(history.DeliveryPeriod) bool) time.Duration {
+	for _, period := range periods {
+		if isSelected(period) && period.End-period.MinDelay >= sendTime {
+			return max(period.Start, sendTime+period.MinDelay)
 		}
 	}
 	return scenario.Forever

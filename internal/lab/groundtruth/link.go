@@ -64,6 +64,28 @@ func buildLinkTimelines(samples []history.LinkSample, linkCount int) []linkTimel
 	return links
 }
 
+func buildExpeditedTimelines(samples []history.LinkSample, network *underlay.Network) []linkTimeline {
+	var expedited []history.LinkSample
+	for _, sample := range samples {
+		if network.Queue(sample.Link).HasPriorityQueue {
+			sample.QueueDelay, sample.OverflowLoss = network.GetExpeditedEffect(&sample.LinkState)
+			expedited = append(expedited, sample)
+		}
+	}
+	if expedited == nil {
+		return nil
+	}
+	return buildLinkTimelines(expedited, network.LinkCount())
+}
+
+// getLink returns the effects of a link on expedited packets, or on the others.
+func (m *Model) getLink(id underlay.LinkID, isExpedited bool) *linkTimeline {
+	if isExpedited && m.expeditedLinks != nil && m.HealthyNetwork.Queue(id).HasPriorityQueue {
+		return &m.expeditedLinks[id]
+	}
+	return &m.links[id]
+}
+
 // computeRange bounds the values with indexes from first to last, inclusive.
 func (l *linkTimeline) computeRange(first, last int) effectRange {
 	bounds := effectRange{l.values[first], l.values[first]}

@@ -28,18 +28,27 @@ type Model struct {
 	// HealthyNetwork has no fault and empty queues.
 	HealthyNetwork *underlay.Network
 
-	networks   timeline[*underlay.Network] // with faults, without link states
-	links      []linkTimeline              // by link ID
-	processes  []timeline[history.ProcessState]
-	policies   map[string]timeline[*policy.Policy]
-	deliveries [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
-	rebinds    map[scenario.UplinkID][]time.Duration // ascending
-	lostDisks  map[mesh.SiteID][]history.Interval    // see buildLostDisks
-	epochs     timeline[Epoch]                       // see SplitByEpoch
-	pathEpochs timeline[Epoch]                       // see GetPathEpoch
+	networks       timeline[*underlay.Network] // with faults, without link states
+	links          []linkTimeline              // by link ID
+	expeditedLinks []linkTimeline              // of the links with a priority queue; nil if there are none
+	processes      []timeline[history.ProcessState]
+	policies       map[string]timeline[*policy.Policy]
+	deliveries     [][]history.DeliveryPeriod            // by receiving site index; see sortDeliveries
+	rebinds        map[scenario.UplinkID][]time.Duration // ascending
+	lostDisks      map[mesh.SiteID][]history.Interval    // see buildLostDisks
+	epochs         timeline[Epoch]                       // see SplitByEpoch
+	pathEpochs     timeline[Epoch]                       // see GetPathEpoch
 
+	startups        map[mesh.SiteID][]history.Interval // see buildStartups
+	policyRevisions map[string][]policyRevision
+	initialPolicies *policy.Set
 	elasticBackoffs map[underlay.LinkID]*timeline[float64]
 	throttles       map[history.TrafficClass]*timeline[history.Withheld]
+
+	// These are set only by WithDisturbances.
+	undisturbed          *Model
+	packetDisturbances   map[packetScope]*timeline[disturbanceEffect]
+	labLags, saturations map[mesh.SiteID]*timeline[disturbanceEffect]
 }
 
 // NewModel indexes h, which must not change afterwards.
@@ -47,18 +56,23 @@ func NewModel(h *history.History) (*Model, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	policies, err := buildPolicyTimelines(h)
+	initialPolicies, err := policy.NewSet(h.Scenario.Policies)
+	if err != nil {
+		return nil, fmt.Errorf("compile the scenario's policies: %w", err)
+	}
+	policies, err := buildPolicyTimelines(h, initialPolicies)
 	if err != nil {
 		return nil, err
 	}
 	m := &Model{
-		History:        h,
-		Topology:       h.Scenario.Topology,
-		Flows:          h.JoinFlows(),
-		HealthyNetwork: underlay.NewNetwork(h.Scenario.Topology),
-		processes:      buildProcessTimelines(h),
-		policies:       policies,
-		deliveries:     sortDeliveries(h),
+		History:         h,
+		Topology:        h.Scenario.Topology,
+		Flows:           h.JoinFlows(),
+		HealthyNetwork:  underlay.NewNetwork(h.Scenario.Topology),
+		processes:       buildProcessTimelines(h),
+		policies:        policies,
+		initialPolicies: initialPolicies,
+		deliveries:      sortDeliveries(h),
 	}
 	for _, site := range m.Topology.Sites {
 		if site.Relay {
@@ -66,6 +80,7 @@ func NewModel(h *history.History) (*Model, error) {
 		}
 	}
 	m.links = buildLinkTimelines(h.Links, m.HealthyNetwork.LinkCount())
+	m.expeditedLinks = buildExpeditedTimelines(h.Links, m.HealthyNetwork)
 	m.elasticBackoffs = buildElasticBackoffs(h.Links)
 	m.throttles = buildThrottles(h.Throttles)
 	m.buildActivations()
@@ -73,7 +88,8 @@ func NewModel(h *history.History) (*Model, error) {
 	m.buildRebinds()
 	m.buildEpochs()
 	m.buildLostDisks()
-	return m, nil
+	m.buildStartups()
+	return m, m.buildPolicyRevisions()
 }
 
 // buildNetworks creates one network for each distinct set of active link faults, so flaps share theirs.
@@ -104,26 +120,12 @@ func (m *Model) buildNetworks() {
 	}
 }
 
-func buildProcessTimelines(h *history.History) []timeline[history.ProcessState] {
-	timelines := make([]timeline[history.ProcessState], len(h.Sites))
-	for index := range timelines {
-		timelines[index] = newTimeline(history.ProcessRunning)
-		for _, change := range h.Sites[index].ProcessChanges {
-			timelines[index].set(change.Time, change.State)
-		}
+// ListDestinationSites returns the sites that can serve destination.
+func (m *Model) ListDestinationSites(destination mesh.Destination) []mesh.SiteID {
+	if destination.Service != 0 {
+		return m.Topology.Service(destination.Service).Sites
 	}
-	return timelines
-}
-
-// GetProcessState returns the state of a gateway at instant, and the period for which that state lasted.
-func (m *Model) GetProcessState(site mesh.SiteID, instant time.Duration) (history.ProcessState, history.Interval) {
-	return m.processes[site-1].get(instant)
-}
-
-// IsRunning reports whether a gateway was neither paused nor stopped at instant.
-func (m *Model) IsRunning(site mesh.SiteID, instant time.Duration) bool {
-	state, _ := m.GetProcessState(site, instant)
-	return state == history.ProcessRunning
+	return []mesh.SiteID{destination.Site}
 }
 
 // FormatPath names the sites and carriers of source's path, as in "east-1/mpls > dc-east/mpls".

@@ -27,6 +27,9 @@ func (m *Model) findPairSegment(route Route, instant time.Duration) pairSegment 
 	second, source := route.GetSecondRoute(), route.Source
 	segment.second = m.findSegment(second, instant)
 	segment.end = min(segment.end, segment.second.end)
+	if route.HasIndependentCopies {
+		return segment
+	}
 	segment.forwardLinks = m.listSharedLinks(source, route.Forward, second.Forward)
 	segment.returnLinks = m.listSharedLinks(route.Return.Site, route.Return.Reverse(source), second.Return.Reverse(source))
 	return segment
@@ -74,7 +77,7 @@ func (s *pairSegment) boundLinks(links []underlay.LinkID, interval history.Inter
 	best = linkEffect{}.getQuality()
 	worst = best
 	for _, id := range links {
-		link, unloaded := &s.first.model.links[id], s.first.network.MeasureLink(id, underlay.EmptyQueues)
+		link, unloaded := s.first.model.getLink(id, s.route.IsExpedited), s.first.network.MeasureLink(id, underlay.EmptyQueues)
 		bounds := link.computeRange(link.findIndex(interval.Start), link.findIndex(interval.End-1))
 		best, worst = best.Append(unloaded).Append(bounds.best.getQuality()), worst.Append(unloaded).Append(bounds.worst.getQuality())
 	}

@@ -25,10 +25,10 @@ type Snapshot struct {
 	instant time.Duration
 }
 
-// GetUnloadedSnapshot returns the paths at instant as they would be with empty queues.
+// GetUnloadedSnapshot returns the paths at instant as they would be with empty queues and without disturbances.
 func (m *Model) GetUnloadedSnapshot(instant time.Duration) Snapshot {
 	network, _ := m.networks.get(instant)
-	return Snapshot{model: m, network: network, instant: instant}
+	return Snapshot{model: m.WithoutDisturbances(), network: network, instant: instant}
 }
 
 // leg is both directions of one tunnel.

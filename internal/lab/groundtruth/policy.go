@@ -19,11 +19,15 @@ func (m *Model) GetPolicy(name string, instant time.Duration) (*policy.Policy, t
 	return current, period.End
 }
 
-func buildPolicyTimelines(h *history.History) (map[string]timeline[*policy.Policy], error) {
-	set, err := policy.NewSet(h.Scenario.Policies)
-	if err != nil {
-		return nil, fmt.Errorf("compile the scenario's policies: %w", err)
-	}
+// IsValidEdit reports whether edit leaves its policy valid. The replicas refuse any other.
+func (m *Model) IsValidEdit(edit *history.Edit) bool {
+	patch := m.History.Scenario.Events[edit.Event].Edit.Policy
+	current, _ := m.GetPolicy(m.initialPolicies.ByName(patch.Name).Name, edit.RequestTime)
+	_, err := policy.Compile(current.ID, mergeRoutingFields(current.Spec(), patch))
+	return err == nil
+}
+
+func buildPolicyTimelines(h *history.History, set *policy.Set) (map[string]timeline[*policy.Policy], error) {
 	timelines := map[string]timeline[*policy.Policy]{}
 	for _, initial := range set.All() {
 		timelines[initial.Name] = newTimeline(initial)
@@ -57,6 +61,8 @@ func mergeRoutingFields(spec, patch policy.Spec) policy.Spec {
 	spec.Priority = cmp.Or(patch.Priority, spec.Priority)
 	spec.Cost = cmp.Or(patch.Cost, spec.Cost)
 	spec.AllowRelay = cmp.Or(patch.AllowRelay, spec.AllowRelay)
+	spec.AllowShed = cmp.Or(patch.AllowShed, spec.AllowShed)
+	spec.Action = cmp.Or(patch.Action, spec.Action)
 	if len(patch.Transports) > 0 {
 		spec.Transports = patch.Transports
 	}

@@ -27,6 +27,9 @@ func (m *Model) buildLostDisks() {
 	}
 }
 
+// ListLostDisks returns the periods from each loss of site's disk until its gateway applied a version again.
+func (m *Model) ListLostDisks(site mesh.SiteID) []history.Interval { return m.lostDisks[site] }
+
 // findLostDiskEnd returns when the gateway recovers from the loss of its disk. That is instant if its disk is not lost then.
 func (m *Model) findLostDiskEnd(site mesh.SiteID, instant time.Duration) time.Duration {
 	endTime := instant

@@ -13,6 +13,13 @@ type Route struct {
 	Forward, Return mesh.Path
 	// ForwardCopy and ReturnCopy carry a second copy of each packet. They are zero in a direction without copies.
 	ForwardCopy, ReturnCopy mesh.Path
+	// IsExpedited selects the links' priority queues.
+	IsExpedited bool
+	// HasIndependentCopies lets a link that both copies cross lose each by itself, as it does with
+	// real packets. Without it the link takes both, which is the cautious rule by which flows are judged.
+	HasIndependentCopies bool
+	// OpensNAT means that a rebind blocks only a tunnel with a NAT at both ends, because one packet opens any other again.
+	OpensNAT bool
 }
 
 // NewSymmetricRoute returns the route that uses source's path in both directions.
@@ -25,12 +32,14 @@ func (r Route) HasCopies() bool { return r.ForwardCopy.Site != 0 || r.ReturnCopy
 
 // WithoutCopies returns the route of the first paths.
 func (r Route) WithoutCopies() Route {
-	return Route{Source: r.Source, Forward: r.Forward, Return: r.Return}
+	return Route{Source: r.Source, Forward: r.Forward, Return: r.Return, IsExpedited: r.IsExpedited}
 }
 
 // GetSecondRoute returns the route of the copies, which r must have. A direction without copies has the other's path.
 func (r Route) GetSecondRoute() Route {
-	return Route{Source: r.Source, Forward: cmp.Or(r.ForwardCopy, r.ReturnCopy), Return: cmp.Or(r.ReturnCopy, r.ForwardCopy)}
+	return Route{
+		Source: r.Source, Forward: cmp.Or(r.ForwardCopy, r.ReturnCopy), Return: cmp.Or(r.ReturnCopy, r.ForwardCopy), IsExpedited: r.IsExpedited,
+	}
 }
 
 // AppendTunnels appends the tunnels of r in the order in which a round trip crosses them, and then

@@ -62,13 +62,24 @@ func (m *Model) MeasureRoute(route Route, instant time.Duration) underlay.Qualit
 	return quality
 }
 
+// FindMaxLatency returns an upper bound on the true round-trip time of route during interval.
+func (m *Model) FindMaxLatency(route Route, interval history.Interval) (latency time.Duration) {
+	for !interval.IsEmpty() {
+		segment := m.findPairSegment(route, interval.Start)
+		_, worst, _ := segment.computeBounds(history.Interval{Start: interval.Start, End: min(interval.End, segment.end)})
+		latency, interval.Start = max(latency, worst.Latency()), segment.end
+	}
+	return latency
+}
+
 // routeSegment is a route without copies during a period in which only its links' queues and loss bursts change.
 type routeSegment struct {
-	model     *Model
-	network   *underlay.Network
-	route     Route
-	isBlocked bool // by a gateway that is not running, or by a NAT
-	end       time.Duration
+	model       *Model
+	network     *underlay.Network
+	route       Route
+	isBlocked   bool // by a gateway that is not running, or by a NAT
+	end         time.Duration
+	addedDelays [4]time.Duration // by late hosts, for each tunnel of the route
 }
 
 func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
@@ -78,8 +89,13 @@ func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 		segment.isBlocked, segment.end = segment.isBlocked || isBlocked, min(segment.end, period.End)
 	}
 	tunnels, _ := route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
-	for _, tunnel := range tunnels {
-		addCondition(m.getNATState(tunnel, instant))
+	for index, tunnel := range tunnels {
+		if m.undisturbed != nil {
+			segment.addDisturbances(index, tunnel, instant)
+		}
+		if !route.OpensNAT || m.Topology.Uplink(tunnel.From).NAT {
+			addCondition(m.getNATState(tunnel, instant))
+		}
 		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
 			if state, period := m.GetProcessState(site, instant); site != route.Source {
 				addCondition(state != history.ProcessRunning, period)
@@ -104,9 +120,10 @@ func (s *routeSegment) computeBounds(interval history.Interval) (best, worst und
 	worst, split.time = best, interval.Start
 	tunnels, forwardCount := s.route.AppendTunnels(make([]underlay.Tunnel, 0, 4))
 	for index, tunnel := range tunnels {
+		initial.Delay = s.addedDelays[index]
 		bestLoad, worstLoad := initial, initial
 		for _, id := range s.model.appendTunnelLinks(make([]underlay.LinkID, 0, 8), tunnel) {
-			link := &s.model.links[id]
+			link := s.model.getLink(id, s.route.IsExpedited)
 			first, last := link.findIndex(interval.Start), link.findIndex(interval.End-1)
 			if last-first > split.changeCount {
 				split = intervalSplit{time: link.starts[(first+last+1)/2], changeCount: last - first}

@@ -57,6 +57,15 @@ type deliveryLog struct {
 	tunnelIndexes map[tunnelKey]int32
 	tunnels       []tunnelState
 	periods       []DeliveryPeriod
+	restartTimes  map[mesh.SiteID]time.Duration // the latest of each sender
+}
+
+func (l *deliveryLog) addRestart(sender mesh.SiteID, restartTime time.Duration) {
+	l.mergePendingPackets()
+	if l.restartTimes == nil {
+		l.restartTimes = map[mesh.SiteID]time.Duration{}
+	}
+	l.restartTimes[sender] = restartTime
 }
 
 func (l *deliveryLog) addDelivery(delivery Delivery) {
@@ -89,8 +98,10 @@ func (l *deliveryLog) mergePacket(tunnel *tunnelState, packet deliveredPacket) {
 	if packet.sendTime < tunnel.sendTime {
 		return // a reordered packet carries no newer measurement
 	}
+	restartTime, hasRestarted := l.restartTimes[packet.tunnel.fromSite]
+	isFromNewProcess := hasRestarted && tunnel.sendTime < restartTime && restartTime <= packet.sendTime
 	switch {
-	case packet.ports == tunnel.ports && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
+	case !isFromNewProcess && packet.ports == tunnel.ports && packet.arrivalTime-tunnel.arrivalTime <= MaxDeliveryGap &&
 		(delay-tunnel.minDelay).Abs() <= maxDelayChange:
 		tunnel.sendTime, tunnel.arrivalTime, tunnel.minDelay = packet.sendTime, packet.arrivalTime, min(tunnel.minDelay, delay)
 	default:

@@ -22,9 +22,10 @@ const (
 
 // runFile is the content of run.json.
 type runFile struct {
-	FormatVersion int     `json:"format_version"`
-	Scale         float64 `json:"scale"`
-	HasThrottles  bool    `json:"has_throttles,omitempty"`
+	FormatVersion   int     `json:"format_version"`
+	Scale           float64 `json:"scale"`
+	HasThrottles    bool    `json:"has_throttles,omitempty"`
+	HasDisturbances bool    `json:"has_disturbances,omitempty"`
 	Run
 }
 
@@ -34,7 +35,7 @@ type recordFile struct {
 	write, read func(path string) error
 }
 
-func (h *History) listRecordFiles(hasThrottles bool) []recordFile {
+func (h *History) listRecordFiles(run runFile) []recordFile {
 	files := []recordFile{
 		newGlobalFile("faults", &h.Faults),
 		newGlobalFile("links", &h.Links),
@@ -49,7 +50,10 @@ func (h *History) listRecordFiles(hasThrottles bool) []recordFile {
 		newSiteFile(h, "traffic", func(site *Site) *[]TrafficSample { return &site.Traffic }),
 		newSiteFile(h, "usage", func(site *Site) *[]UsageSample { return &site.Usage }),
 	}
-	if hasThrottles {
+	if run.HasDisturbances {
+		files = append(files, newGlobalFile("disturbances", &h.Disturbances))
+	}
+	if run.HasThrottles {
 		files = append(files, newGlobalFile("throttles", &h.Throttles))
 	}
 	if h.Run.DataPlane == DataPlanePackets {
@@ -112,8 +116,11 @@ func (h *History) Write(directory string) error {
 	if err := cmp.Or(os.MkdirAll(directory, 0o755), os.RemoveAll(runPath)); err != nil {
 		return err
 	}
-	run := runFile{FormatVersion: formatVersion, Scale: h.Scenario.Scale, HasThrottles: len(h.Throttles) > 0, Run: h.Run}
-	files := h.listRecordFiles(run.HasThrottles)
+	run := runFile{
+		FormatVersion: formatVersion, Scale: h.Scenario.Scale, Run: h.Run,
+		HasThrottles: len(h.Throttles) > 0, HasDisturbances: len(h.Disturbances) > 0,
+	}
+	files := h.listRecordFiles(run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.write(getRecordPath(directory, file.name)) })
 	errs = append(errs,
 		jsonfile.WriteLines(getRecordPath(directory, "sites"), h.describeSites()),
@@ -159,7 +166,7 @@ func Read(directory string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Run: run.Run, Scenario: expanded, Sites: make([]Site, len(expanded.Topology.Sites))}
-	files := h.listRecordFiles(run.HasThrottles)
+	files := h.listRecordFiles(*run)
 	errs := parallel.Map(files, func(file recordFile) error { return file.read(getRecordPath(directory, file.name)) })
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err

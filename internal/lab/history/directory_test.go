@@ -17,6 +17,7 @@ import (
 func writeExample(t *testing.T) (*history.History, string) {
 	t.Helper()
 	example, directory := fixture.BuildExample(t, 0.2), filepath.Join(t.TempDir(), "history")
+	example.Disturbances = []history.Disturbance{{Start: 1, End: 3, Kind: history.DisturbanceDelay, Site: 2, Peer: 1, Delay: 2}}
 	if err := example.Write(directory); err != nil {
 		t.Fatal(err)
 	}

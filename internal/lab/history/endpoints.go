@@ -12,6 +12,8 @@ type EndpointSample struct {
 	Number  uint32         `json:"number"`  // of a flow that the site opened
 	Forward EndpointCounts `json:"forward,omitzero"`
 	Reverse EndpointCounts `json:"reverse,omitzero"`
+	// CompletionTime is when the client of a transaction had the response, if that was in this interval.
+	CompletionTime time.Duration `json:"completion_ns,omitzero"`
 }
 
 // EndpointCounts describes one direction of a flow. For TCP, only ReceivedBytes is set.

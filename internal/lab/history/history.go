@@ -26,7 +26,9 @@ type History struct {
 	Links     []LinkSample
 	Leaders   []LeaderSample
 	Throttles []Throttle
-	Sites     []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
+	// Disturbances is in order of Start. It is empty in a simulation.
+	Disturbances []Disturbance
+	Sites        []Site // Sites[i] belongs to site ID i+1; it is the zero value if the site's host was lost
 }
 
 // Site returns the records of the site with the given ID, which must exist.
@@ -78,6 +80,8 @@ type Run struct {
 	HostCount        int      `json:"host_count"`
 	// InvalidReasons is empty unless the lab fell behind, dropped packets or lost a host.
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// Failures are the InvalidReasons that no Disturbance describes: gateways that crashed and hosts that were lost.
+	Failures []string `json:"failures,omitempty"`
 	// StartupTime is the time from the launch of the first gateway until all were ready.
 	StartupTime time.Duration `json:"startup_ns"`
 	// RampPeriod is the longest Scenario.RampPeriod of any host.

@@ -1,6 +1,11 @@
 package history
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
 
 // Recorder collects the records of one site. The zero value is ready for use.
 // It is safe for concurrent use, and recorders of different sites share nothing.
@@ -17,6 +22,13 @@ func (r *Recorder) RecordDelivery(delivery Delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.deliveries.addDelivery(delivery)
+}
+
+// RecordSenderRestart makes the first packet that sender sends after restartTime begin a DeliveryPeriod, because P6 counts from that packet.
+func (r *Recorder) RecordSenderRestart(sender mesh.SiteID, restartTime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.deliveries.addRestart(sender, restartTime)
 }
 
 // RecordFlow records a request and returns the Number that it assigned: 0 for the site's first flow, then 1, and so on.

@@ -3,8 +3,10 @@ package history
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Site holds everything that was observed at one site. It is plain data, so hosts can exchange it with encoding/gob.
@@ -30,13 +32,14 @@ type FlowID struct {
 // Flow is a client's request to open a flow. A flow that is due while its
 // gateway is stopped is recorded too, followed by a FlowAborted event.
 type Flow struct {
-	Number      uint32           `json:"number"`
-	Policy      string           `json:"policy"`
-	Destination mesh.Destination `json:"destination"`
-	Rate        units.Rate       `json:"rate"`
-	Elastic     bool             `json:"elastic,omitempty"`
-	RequestTime time.Duration    `json:"request_ns"` // read before the request is sent
-	EndTime     time.Duration    `json:"end_ns"`     // planned; the client does not close the flow earlier
+	Number      uint32                `json:"number"`
+	Policy      string                `json:"policy"`
+	Destination mesh.Destination      `json:"destination"`
+	Rate        units.Rate            `json:"rate"`
+	Elastic     bool                  `json:"elastic,omitempty"`
+	Pattern     scenario.PatternIndex `json:"pattern,omitempty"`
+	RequestTime time.Duration         `json:"request_ns"` // read before the request is sent
+	EndTime     time.Duration         `json:"end_ns"`     // planned; the client does not close the flow earlier
 	// IsRetry means that the request replaces that with PreviousNumber, which was refused, shed or lost.
 	IsRetry        bool   `json:"retry,omitempty"`
 	PreviousNumber uint32 `json:"previous_number,omitempty"`
@@ -150,7 +153,16 @@ type TrafficSample struct {
 // UsageSample holds the operating system's counters for the gateway's process.
 // A process run takes one at the end of warmup, one at the end, and any number between.
 type UsageSample struct {
-	Time        time.Duration `json:"time_ns"`
-	CPUTime     time.Duration `json:"cpu_ns"`       // user plus system, since the current process started
-	MemoryBytes int64         `json:"memory_bytes"` // PSS; 0 if it was not read
+	Time        time.Duration      `json:"time_ns"`
+	CPUTime     time.Duration      `json:"cpu_ns"`             // user plus system, since the current process started
+	MemoryBytes int64              `json:"memory_bytes"`       // PSS; 0 if it was not read
+	Received    *ReceivedDatagrams `json:"received,omitempty"` // only at a named site
+}
+
+// ReceivedDatagrams counts the control datagrams that the current process has read.
+type ReceivedDatagrams struct {
+	Counts [wire.KindCount]uint64 `json:"counts"` // by wire.Kind
+	// UrgentWaitTime is the total time for which UrgentCount urgent datagrams waited to be read.
+	UrgentCount    uint64        `json:"urgent_count"`
+	UrgentWaitTime time.Duration `json:"urgent_wait_ns"`
 }

@@ -36,6 +36,7 @@ func (h *History) Validate() error {
 		validateRecords("fault", h.Faults, v.validateFault),
 		validateRecords("link sample", h.Links, v.validateLinkSample),
 		validateRecords("throttle", h.Throttles, v.validateThrottle),
+		validateRecords("disturbance", h.Disturbances, v.validateDisturbance),
 		validateRecords("leader sample", h.Leaders, func(sample *LeaderSample) (time.Duration, error) {
 			return sample.Time, v.validateSiteID(max(sample.Leader, 1))
 		}),

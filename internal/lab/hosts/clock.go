@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	// clockProbeInterval is also the interval of the heartbeats between the root and each other host.
 	clockProbeInterval = 500 * time.Millisecond
 	// clockSampleCount samples span 8 s, in which clocks that differ by 50 ppm drift 0.4 ms apart.
 	clockSampleCount = 16
@@ -20,7 +19,8 @@ type clock struct {
 	startTime    time.Time
 	offset       atomic.Int64  // the root's clock minus the local one
 	lastReading  atomic.Int64  // keeps Now monotonic when offset decreases
-	maxError     atomic.Int64  // the highest error bound of any offset in use since synchronization
+	currentError atomic.Int64  // the error bound of offset
+	maxError     atomic.Int64  // the highest currentError since DrainClockError
 	synchronized chan struct{} // closed after clockSampleCount samples
 	samples      []clockSample // the newest; owned by the goroutine that reads from the root
 }
@@ -43,11 +43,13 @@ func (g *Group) Now() time.Duration {
 	}
 }
 
-// ClockError returns the highest bound so far on the difference between Now and the root's clock.
-func (g *Group) ClockError() time.Duration { return time.Duration(g.clock.maxError.Load()) }
+// DrainClockError returns the highest bound, since the previous call, on the difference between Now and the root's clock.
+func (g *Group) DrainClockError() time.Duration {
+	return time.Duration(g.clock.maxError.Swap(g.clock.currentError.Load()))
+}
 
 func (g *Group) probeClock() {
-	ticker := time.NewTicker(min(clockProbeInterval, g.options.SilenceTimeout/8))
+	ticker := time.NewTicker(clockProbeInterval)
 	defer ticker.Stop()
 	// Until the clock is synchronized, each reply triggers the next request.
 	g.sendClockRequest()
@@ -103,6 +105,7 @@ func (c *clock) addSample(requestTime, rootTime, replyTime time.Duration) bool {
 	c.samples = c.samples[len(c.samples)-clockSampleCount:]
 	best := slices.MinFunc(c.samples, func(a, b clockSample) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	c.offset.Store(int64(best.offset))
+	c.currentError.Store(int64(best.roundTrip / 2))
 	c.maxError.Store(max(c.maxError.Load(), int64(best.roundTrip/2)))
 	if isFirstEstimate {
 		c.lastReading.Store(0) // earlier readings were of the local clock

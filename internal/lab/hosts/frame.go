@@ -5,25 +5,61 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 )
 
 // A frame is its kind (1 byte), the payload length (4 bytes, big-endian) and the payload.
 //
 // The dialer's first frame is a hello: protocol version (8 bytes), host index (8) and run
 // digest (32). The listener answers with a hello whose payload is empty, or is the reason
-// for a refusal. After that, frames flow in both directions. Of two hosts, the one with the higher index dials.
+// for a refusal. After that, frames flow in both directions.
+//
+// The payload of a kindForward frame is the destination's index (2 bytes), the due time (8), the inner kind (1) and the inner payload.
 const (
-	protocolVersion = 3
-	frameHeaderSize = 5
-	helloSize       = 48
-	maxRefusalSize  = 1 << 10
+	protocolVersion   = 4
+	frameHeaderSize   = 5
+	forwardHeaderSize = 11
+	helloSize         = 48
+	maxRefusalSize    = 1 << 10
 	// maxFrameSize holds the records of a hub with 30,000 peers.
 	maxFrameSize = 1 << 30
 )
 
 func appendFrame(buffer []byte, kind Kind, payload []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(len(payload)))
-	return append(buffer, payload...)
+	return append(appendFrameHeader(buffer, kind, len(payload)), payload...)
+}
+
+func appendFrameHeader(buffer []byte, kind Kind, payloadSize int) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(payloadSize))
+}
+
+// addressedFrame is a frame that its destination needs at the lab time dueTime.
+type addressedFrame struct {
+	destination int
+	dueTime     time.Duration
+	kind        Kind
+	payload     []byte
+}
+
+// appendFor appends the frame that carries f to the host nextHop.
+func (f addressedFrame) appendFor(buffer []byte, nextHop int) []byte {
+	if nextHop == f.destination {
+		return appendFrame(buffer, f.kind, f.payload)
+	}
+	buffer = appendFrameHeader(buffer, kindForward, forwardHeaderSize+len(f.payload))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(f.destination))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.dueTime))
+	return append(append(buffer, byte(f.kind)), f.payload...)
+}
+
+func parseForwardFrame(payload []byte) (addressedFrame, error) {
+	if len(payload) < forwardHeaderSize {
+		return addressedFrame{}, fmt.Errorf("frame length %d, expected at least %d", len(payload), forwardHeaderSize)
+	}
+	return addressedFrame{
+		destination: int(binary.BigEndian.Uint16(payload)), dueTime: time.Duration(binary.BigEndian.Uint64(payload[2:])),
+		kind: Kind(payload[10]), payload: payload[forwardHeaderSize:],
+	}, nil
 }
 
 // readFrame reads a frame of at most maxSize payload bytes. The payload reuses buffer.

@@ -1,11 +1,11 @@
 // Package hosts connects the machines of a lab run. Every host runs the same
 // command and plays its own sites. Hosts exchange data, never commands:
 //
-//	packets                        directly, from the sender's host to the receiver's
-//	link loads and link states     up and down a tree whose root is host 0
-//	clock probes, barriers, results with host 0
+//	packets                         through a grid, with at most one host between the sender's and the receiver's
+//	link loads and link states      up and down a tree whose root is host 0
+//	clock probes, barriers, results directly with host 0
 //
-// All of it travels as frames on one TCP connection for each pair of hosts,
+// All of it travels as frames on one TCP connection for each pair of neighbors,
 // so the real network's loss and MTU never appear as emulated loss. A run on one
 // machine is a group of one host, which opens no socket.
 package hosts
@@ -26,11 +26,9 @@ import (
 const (
 	// rootIndex is the host that owns the clock, the link queues and the report.
 	rootIndex = 0
-	// treeFanout puts 1,000 hosts within two hops of the root.
-	treeFanout = 32
 
 	defaultJoinTimeout    = 2 * time.Minute
-	defaultSilenceTimeout = 15 * time.Second
+	defaultSilenceTimeout = 30 * time.Second
 	closeTimeout          = time.Second
 )
 
@@ -44,70 +42,84 @@ const (
 	KindLinkStates
 	KindSchedules
 	KindResult
+	// KindDroppedPacket is a KindPacket that this host could not forward. It is never sent.
+	KindDroppedPacket
 
 	kindHello
 	kindClockRequest
 	kindClockReply
 	kindBarrierArrival
 	kindBarrierRelease
+	kindHeartbeat
+	kindForward
 )
 
 // Options configures a Group.
 type Options struct {
-	// Addresses lists the hosts. It may be empty for a run on one machine.
-	Addresses []netip.AddrPort
-	Index     int
+	// Hosts may be empty for a run on one machine.
+	Hosts []Host
+	Index int
 	// RunDigest identifies the scenario and its options. Hosts with different digests refuse each other.
 	RunDigest [32]byte
 	// JoinTimeout is how far apart hosts may start. The default is 2 minutes.
 	JoinTimeout time.Duration
-	// SilenceTimeout is how long a host may send nothing before it is lost. The default is 15 s.
+	// SilenceTimeout is how long a host may send nothing before it is lost. The default is 30 s.
 	SilenceTimeout time.Duration
 }
 
 // Handler receives the frames of the exported kinds, in order for each sender and
 // concurrently for different senders. payload is valid only during the call. After
-// an error, the sender is lost.
+// an error, the sender is lost. For a forwarded frame, senderIndex is the last hop.
 type Handler func(senderIndex int, kind Kind, payload []byte) error
 
 // Group is one host's view of the run's hosts. It is safe for concurrent use.
 type Group struct {
-	options Options
-	handler Handler
-	clock   clock
-	peers   []*peer // by host index; nil for this host
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers sync.WaitGroup
+	options             Options
+	handler             Handler
+	clock               clock
+	grid                grid
+	peers               []*peer // by host index; nil for a host to which this one has no connection
+	neighbors, children []*peer // in the grid, and in the tree
+	ctx                 context.Context
+	cancel              context.CancelCauseFunc
+	workers             sync.WaitGroup
 }
 
-// peer is another host.
+// peer is a neighbor in the grid. Every host is also a peer of the root.
 type peer struct {
 	index         int
 	ctx           context.Context // canceled, with the cause, when the host is lost
 	markLost      context.CancelCauseFunc
 	outbox        outbox
-	silenceTimer  *time.Timer // nil unless either end is the root
+	connected     chan struct{} // closed once frames flow
 	barrierValues chan int64
-	isConnected   atomic.Bool // it has opened its connection to this host
+	hasConnection atomic.Bool // either end has begun to open it
 }
 
 // NewGroup returns a group that is not connected yet. Its Context derives from ctx.
 func NewGroup(ctx context.Context, options Options) (*Group, error) {
-	hostCount := max(len(options.Addresses), 1)
+	hostCount := max(len(options.Hosts), 1)
 	if options.Index < 0 || options.Index >= hostCount {
 		return nil, fmt.Errorf("host index %d, expected 0 to %d", options.Index, hostCount-1)
 	}
 	options.JoinTimeout = cmp.Or(options.JoinTimeout, defaultJoinTimeout)
 	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
-	g := &Group{options: options, peers: make([]*peer, hostCount)}
+	g := &Group{options: options, grid: newGrid(hostCount), peers: make([]*peer, hostCount)}
 	g.clock.startTime, g.clock.synchronized = time.Now(), make(chan struct{})
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
 	for index := range g.peers {
-		if index != options.Index {
-			p := &peer{index: index, barrierValues: make(chan int64, 1), outbox: outbox{ready: make(chan struct{}, 1)}}
-			p.ctx, p.markLost = context.WithCancelCause(g.ctx)
-			g.peers[index] = p
+		isNeighbor := g.grid.areNeighbors(index, options.Index)
+		if !isNeighbor && (index == rootIndex) == g.IsRoot() {
+			continue
+		}
+		p := &peer{index: index, connected: make(chan struct{}), barrierValues: make(chan int64, 1), outbox: outbox{ready: make(chan struct{}, 1)}}
+		p.ctx, p.markLost = context.WithCancelCause(g.ctx)
+		g.peers[index] = p
+		if isNeighbor {
+			g.neighbors = append(g.neighbors, p)
+		}
+		if index != rootIndex && g.grid.getParent(index) == options.Index {
+			g.children = append(g.children, p)
 		}
 	}
 	return g, nil
@@ -119,11 +131,7 @@ func (g *Group) Join(handler Handler) error {
 		return nil
 	}
 	g.handler = handler
-	for _, p := range g.listMonitoredPeers() {
-		p.silenceTimer = time.AfterFunc(g.options.JoinTimeout, func() { p.markLost(errors.New("timed out waiting for a message")) })
-		context.AfterFunc(g.ctx, func() { p.silenceTimer.Stop() })
-	}
-	address := netip.AddrPortFrom(g.getBindAddress(), g.options.Addresses[g.options.Index].Port())
+	address := netip.AddrPortFrom(g.getBindAddress(), g.options.Hosts[g.options.Index].Address.Port())
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return fmt.Errorf("listen for the other hosts: %w", err)
@@ -135,7 +143,11 @@ func (g *Group) Join(handler Handler) error {
 	} else {
 		root := g.peers[rootIndex]
 		context.AfterFunc(root.ctx, func() { g.cancel(g.describeLoss(root)) })
-		g.workers.Go(func() { root.markLost(g.connectPeer(root)) })
+	}
+	if err := g.connectPeers(g.listMonitoredPeers()); err != nil {
+		return err
+	}
+	if !g.IsRoot() {
 		g.workers.Go(g.probeClock)
 		select {
 		case <-g.clock.synchronized:
@@ -146,10 +158,47 @@ func (g *Group) Join(handler Handler) error {
 	if _, err := g.ReduceMax(0); err != nil {
 		return err
 	}
-	for index := rootIndex + 1; index < g.options.Index; index++ {
-		g.workers.Go(func() { g.peers[index].markLost(g.connectPeer(g.peers[index])) })
+	if err := g.connectPeers(g.neighbors); err != nil {
+		return err
+	}
+	if _, err := g.ReduceMax(0); err != nil {
+		return err
 	}
 	return errors.Join(g.ListLostHosts()...)
+}
+
+// connectPeers waits for at most JoinTimeout until all of peers are connected. Of two hosts, the one with the higher index dials.
+func (g *Group) connectPeers(peers []*peer) error {
+	for _, p := range peers {
+		if p.index < g.options.Index && !p.hasConnection.Swap(true) {
+			g.workers.Go(func() { p.markLost(g.connectPeer(p)) })
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), g.options.JoinTimeout)
+	defer cancel()
+	for _, p := range peers {
+		select {
+		case <-p.connected:
+		case <-p.ctx.Done():
+		case <-ctx.Done():
+		}
+		if !p.isConnected() {
+			p.markLost(fmt.Errorf("no connection within %v", g.options.JoinTimeout))
+		}
+	}
+	if g.ctx.Err() != nil {
+		return context.Cause(g.ctx)
+	}
+	return errors.Join(g.ListLostHosts()...)
+}
+
+func (p *peer) isConnected() bool {
+	select {
+	case <-p.connected:
+		return true
+	default:
+		return false
+	}
 }
 
 // Close sends the queued frames, then closes all connections.
@@ -158,7 +207,7 @@ func (g *Group) Close() {
 	defer lingerTimer.Stop()
 	for _, p := range g.listMonitoredPeers() {
 		g.flushOutbox(p.index)
-		if g.IsRoot() && p.isConnected.Load() {
+		if g.IsRoot() && p.isConnected() {
 			<-p.ctx.Done() // The root disconnects last, so that no host misses the last barrier's release.
 		}
 	}
@@ -180,15 +229,22 @@ func (g *Group) IsRoot() bool { return g.options.Index == rootIndex }
 
 // SendToParent sends a frame one level up the tree. This host must not be the root.
 func (g *Group) SendToParent(kind Kind, payload []byte) {
-	g.Send((g.options.Index-1)/treeFanout, kind, payload)
+	g.Send(g.grid.getParent(g.options.Index), kind, payload)
 }
 
 // SendToChildren sends a frame one level down the tree.
 func (g *Group) SendToChildren(kind Kind, payload []byte) {
-	firstChild := g.options.Index*treeFanout + 1
-	for index := firstChild; index < min(firstChild+treeFanout, len(g.peers)); index++ {
-		g.Send(index, kind, payload)
+	for _, child := range g.children {
+		g.Send(child.index, kind, payload)
 	}
+}
+
+// TreeDepth returns the number of levels between this host and the root.
+func (g *Group) TreeDepth() (depth int) {
+	for index := g.options.Index; index != rootIndex; index = g.grid.getParent(index) {
+		depth++
+	}
+	return depth
 }
 
 // SendToRoot sends a frame to host 0 and waits until it is written, so that bulk data needs little memory.
@@ -217,14 +273,14 @@ func (g *Group) listMonitoredPeers() []*peer {
 }
 
 func (g *Group) describeLoss(p *peer) error {
-	return fmt.Errorf("host %d (%s) was lost: %w", p.index, g.options.Addresses[p.index], context.Cause(p.ctx))
+	return fmt.Errorf("host %d (%s) was lost: %w", p.index, g.options.Hosts[p.index].Address, context.Cause(p.ctx))
 }
 
 // getBindAddress returns this host's listed address if all hosts are on loopback. Otherwise it returns the zero
 // value, which binds all addresses: a machine's own name may resolve to a loopback or a translated address.
 func (g *Group) getBindAddress() netip.Addr {
-	if slices.ContainsFunc(g.options.Addresses, func(address netip.AddrPort) bool { return !address.Addr().IsLoopback() }) {
+	if slices.ContainsFunc(g.options.Hosts, func(host Host) bool { return !host.Address.Addr().IsLoopback() }) {
 		return netip.Addr{}
 	}
-	return g.options.Addresses[g.options.Index].Addr()
+	return g.options.Hosts[g.options.Index].Address.Addr()
 }

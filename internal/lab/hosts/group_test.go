@@ -7,16 +7,22 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/hosts/hoststest"
 )
 
+// gridHostCount hosts form a grid whose last row is incomplete.
+const gridHostCount = maxDirectHostCount + 3
+
 // newGroups returns hostCount groups whose clocks start at different times.
 func newGroups(t *testing.T, hostCount int, options Options) []*Group {
 	t.Helper()
-	options.Addresses = hoststest.NewLoopbackList(t, hostCount)
+	for _, address := range hoststest.NewLoopbackList(t, hostCount) {
+		options.Hosts = append(options.Hosts, Host{Address: address})
+	}
 	groups := make([]*Group, hostCount)
 	for options.Index = range groups {
 		group, err := NewGroup(t.Context(), options)
@@ -65,14 +71,14 @@ func TestHostsAgreeOnClockAndBarrierValue(t *testing.T) {
 			t.Errorf("host %d: barrier value %d (error %v), expected 2", group.Index(), value, err)
 		}
 		before, reading, after := groups[0].Now(), group.Now(), groups[0].Now()
-		if bound := group.ClockError(); reading < before-bound || reading > after+bound {
+		if bound := group.DrainClockError(); reading < before-bound || reading > after+bound {
 			t.Errorf("host %d: clock %v, expected %v to %v ± %v", group.Index(), reading, before, after, bound)
 		}
 	})
 }
 
 func TestTreeConnectsEveryHostToTheRoot(t *testing.T) {
-	groups := newGroups(t, treeFanout+4, Options{})
+	groups := newGroups(t, gridHostCount, Options{})
 	replies := make(chan byte, len(groups))
 	joinGroups(t, groups, func(group *Group, kind Kind, payload []byte) {
 		switch {
@@ -124,7 +130,6 @@ func TestBarrierContinuesWithoutLostHost(t *testing.T) {
 	for name, loseHost := range map[string]func(*testing.T, *Group){
 		"disconnected": func(_ *testing.T, group *Group) { group.Close() },
 		"silent": func(t *testing.T, group *Group) {
-			group.peers[rootIndex].silenceTimer.Stop()
 			group.peers[rootIndex].outbox.mutex.Lock()
 			t.Cleanup(group.peers[rootIndex].outbox.mutex.Unlock)
 		},
@@ -172,7 +177,7 @@ func TestRootRefusesOtherRunsAndUnlistedAddresses(t *testing.T) {
 	assertErrorContains(t, groups[1].Join(nil), "the scenario, seed, scale")
 
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
-	connection, err := dialer.Dial("tcp", groups[0].options.Addresses[0].String())
+	connection, err := dialer.Dial("tcp", groups[0].options.Hosts[0].Address.String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -209,6 +214,65 @@ func TestHostMayStartTheNextRunBeforeTheRoot(t *testing.T) {
 		}
 		if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestFramesReachEveryHostOfAGridInOrder(t *testing.T) {
+	const framesPerPair = 3
+	groups := newGroups(t, gridHostCount, Options{})
+	var receivedCounts [gridHostCount][gridHostCount]atomic.Int32
+	var totalCount atomic.Int32
+	joinGroups(t, groups, func(group *Group, kind Kind, payload []byte) {
+		source, destination, sequence := payload[0], int(payload[1]), int32(payload[2])
+		if expected := receivedCounts[source][destination].Add(1) - 1; kind != KindPacket || destination != group.Index() || sequence != expected {
+			t.Errorf("host %d received %v of kind %d, expected packet %d for itself", group.Index(), payload, kind, expected)
+		}
+		totalCount.Add(1)
+	})
+	for source, group := range groups {
+		for index := range framesPerPair * gridHostCount {
+			if destination := index % gridHostCount; destination != source {
+				group.QueueFrame(destination, KindPacket, []byte{byte(source), byte(destination), byte(index / gridHostCount)}, 0)
+			}
+		}
+	}
+	const expectedCount = framesPerPair * gridHostCount * (gridHostCount - 1)
+	for deadline := time.Now().Add(time.Minute); totalCount.Load() < expectedCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d frames arrived, expected %d", totalCount.Load(), expectedCount)
+		}
+		runOnEach(groups, (*Group).WriteDueBatches)
+	}
+}
+
+func TestForwardingHostReportsThePacketThatItDrops(t *testing.T) {
+	group := newGroups(t, 3, Options{})[1]
+	var dropped []byte
+	group.handler = func(_ int, kind Kind, payload []byte) error {
+		if kind == KindDroppedPacket {
+			dropped = append(dropped, payload...)
+		}
+		return nil
+	}
+	for _, payload := range [][]byte{make([]byte, maxOutboxSize), []byte("excess")} {
+		frame := addressedFrame{destination: 2, kind: KindPacket, payload: payload}.appendFor(nil, 1)
+		if err := group.forwardFrame(group.peers[0], frame[frameHeaderSize:]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if string(dropped) != "excess" {
+		t.Errorf("%d bytes were reported as dropped, expected the second packet", len(dropped))
+	}
+	frame := addressedFrame{destination: 3}.appendFor(nil, 1)
+	assertErrorContains(t, group.forwardFrame(group.peers[0], frame[frameHeaderSize:]), "destination 3 is no neighbor")
+}
+
+func FuzzParseForwardFrame(f *testing.F) {
+	f.Add(addressedFrame{destination: 7, dueTime: time.Second, kind: KindSchedules, payload: []byte("x")}.appendFor(nil, 1)[frameHeaderSize:])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if frame, err := parseForwardFrame(payload); err == nil && !bytes.Equal(frame.appendFor(nil, -1)[frameHeaderSize:], payload) {
+			t.Errorf("payload %x does not encode to itself", payload)
 		}
 	})
 }

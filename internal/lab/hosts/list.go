@@ -13,8 +13,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 const (
@@ -23,19 +21,23 @@ const (
 	// MaxHosts is the maximum length of a host list.
 	MaxHosts = 4096
 
-	// The unit of a host's cost is one peer of a branch. A site that provides a service has every
-	// site as a peer, with critical flows. Any other hub has only those that use it as a relay.
-	idleGatewayCost    = 40
-	hubCostPerSite     = 1
-	serviceCostPerSite = 5
+	// defaultCoreCount applies to a host whose line gives none. Only the ratios of the counts affect a run.
+	defaultCoreCount = 8
+	maxCoreCount     = 1024
 
 	maxListSize = 2 << 20
 	// maxPort leaves room for the emulator's ports, which follow the first host's port.
 	maxPort = 65532
 )
 
-// ReadList reads a host list: one HOST or HOST:PORT per line, with comments from "#". It resolves names.
-func ReadList(ctx context.Context, path string) ([]netip.AddrPort, error) {
+// Host is one line of a host list.
+type Host struct {
+	Address   netip.AddrPort
+	CoreCount int
+}
+
+// ReadList reads a host list: one HOST[:PORT] [cores=COUNT] per line, with comments from "#". It resolves names.
+func ReadList(ctx context.Context, path string) ([]Host, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read host list: %w", err)
@@ -55,35 +57,49 @@ func ReadList(ctx context.Context, path string) ([]netip.AddrPort, error) {
 
 type resolveFunc func(name string) ([]netip.Addr, error)
 
-func parseList(path, text string, resolveName resolveFunc) ([]netip.AddrPort, error) {
-	var addresses []netip.AddrPort
+func parseList(path, text string, resolveName resolveFunc) ([]Host, error) {
+	var list []Host
 	for index, line := range strings.Split(text, "\n") {
 		entry, _, _ := strings.Cut(line, "#")
 		entry = strings.TrimSpace(entry)
 		if entry == "" {
 			continue
 		}
-		address, err := parseEntry(entry, resolveName)
+		host, err := parseEntry(entry, resolveName)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
-		case slices.Contains(addresses, address):
-			return nil, fmt.Errorf("%s:%d: address %s is listed twice", path, index+1, address)
-		case len(addresses) == MaxHosts:
+		case slices.ContainsFunc(list, func(listed Host) bool { return listed.Address == host.Address }):
+			return nil, fmt.Errorf("%s:%d: address %s is listed twice", path, index+1, host.Address)
+		case len(list) == MaxHosts:
 			return nil, fmt.Errorf("%s:%d: more than %d hosts", path, index+1, MaxHosts)
 		}
-		addresses = append(addresses, address)
+		list = append(list, host)
 	}
-	if len(addresses) == 0 {
+	if len(list) == 0 {
 		return nil, fmt.Errorf("%s: no hosts, expected one HOST or HOST:PORT per line", path)
 	}
-	return addresses, nil
+	return list, nil
 }
 
-func parseEntry(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
-	if len(strings.Fields(entry)) > 1 {
-		return netip.AddrPort{}, fmt.Errorf("entry %q contains a space, expected HOST or HOST:PORT", entry)
+func parseEntry(entry string, resolveName resolveFunc) (host Host, err error) {
+	fields := strings.Fields(entry)
+	host.CoreCount = defaultCoreCount
+	if len(fields) > 1 {
+		countText, isCoreCount := strings.CutPrefix(fields[1], "cores=")
+		if !isCoreCount || len(fields) > 2 {
+			return Host{}, fmt.Errorf("entry %q, expected HOST[:PORT] [cores=COUNT]", entry)
+		}
+		host.CoreCount, err = strconv.Atoi(countText)
+		if err != nil || host.CoreCount < 1 || host.CoreCount > maxCoreCount {
+			return Host{}, fmt.Errorf("core count %q, expected 1 to %d", countText, maxCoreCount)
+		}
 	}
+	host.Address, err = parseAddress(fields[0], resolveName)
+	return host, err
+}
+
+func parseAddress(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
 	name, port := entry, uint64(DefaultPort)
 	if hostText, portText, err := net.SplitHostPort(entry); err == nil {
 		name = hostText
@@ -102,52 +118,3 @@ func parseEntry(entry string, resolveName resolveFunc) (netip.AddrPort, error) {
 	}
 	return netip.AddrPortFrom(address.Unmap(), uint16(port)), nil
 }
-
-// AssignSites returns the host index of each site, by site ID. The replicas go to
-// different hosts if there are enough, and every other site to the host with the least work.
-func AssignSites(topology *scenario.Topology, hostCount int) []int {
-	hostIndexes, hostCosts := make([]int, len(topology.Sites)+1), make([]int, hostCount)
-	assignSite := func(site *scenario.Site, hostIndex int) {
-		hostIndexes[site.ID] = hostIndex
-		hostCosts[hostIndex] += computeBranchCost(site)
-		switch {
-		case slices.ContainsFunc(topology.Services, func(service scenario.Service) bool { return slices.Contains(service.Sites, site.ID) }):
-			hostCosts[hostIndex] += serviceCostPerSite * len(topology.Sites)
-		case site.Named:
-			hostCosts[hostIndex] += hubCostPerSite * len(topology.Sites)
-		}
-	}
-	for replicaIndex, id := range topology.Replicas {
-		assignSite(topology.Site(id), hostCount-1-replicaIndex%hostCount) // host 0 has other work
-	}
-	for index := range topology.Sites {
-		if site := &topology.Sites[index]; !slices.Contains(topology.Replicas, site.ID) {
-			assignSite(site, slices.Index(hostCosts, slices.Min(hostCosts)))
-		}
-	}
-	groupBranchesByRegion(topology, hostIndexes, hostCount)
-	return hostIndexes
-}
-
-// groupBranchesByRegion reassigns the branches so that each region is on as few hosts as possible, and each host
-// keeps its cost. Only the frames within a region are urgent, and all others have time to form batches.
-func groupBranchesByRegion(topology *scenario.Topology, hostIndexes []int, hostCount int) {
-	var branches []*scenario.Site
-	branchCosts := make([]int, hostCount)
-	for index := range topology.Sites {
-		if site := &topology.Sites[index]; !site.Named && !slices.Contains(topology.Replicas, site.ID) {
-			branches = append(branches, site)
-			branchCosts[hostIndexes[site.ID]] += computeBranchCost(site)
-		}
-	}
-	slices.SortStableFunc(branches, func(a, b *scenario.Site) int { return a.Region - b.Region })
-	unassignedCost := 0
-	for hostIndex, cost := range branchCosts {
-		for unassignedCost += cost; unassignedCost > 0; branches = branches[1:] {
-			hostIndexes[branches[0].ID] = hostIndex
-			unassignedCost -= computeBranchCost(branches[0])
-		}
-	}
-}
-
-func computeBranchCost(site *scenario.Site) int { return idleGatewayCost + len(site.Peers) }

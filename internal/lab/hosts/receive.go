@@ -27,7 +27,7 @@ func (g *Group) acceptConnections(listener *net.TCPListener) {
 			return
 		}
 		source, err := netip.ParseAddrPort(connection.RemoteAddr().String())
-		if err != nil || !slices.ContainsFunc(g.options.Addresses, func(listed netip.AddrPort) bool { return listed.Addr() == source.Addr() }) {
+		if err != nil || !slices.ContainsFunc(g.options.Hosts, func(listed Host) bool { return listed.Address.Addr() == source.Addr() }) {
 			_ = connection.Close()
 			continue
 		}
@@ -66,13 +66,28 @@ func (g *Group) verifyHello(hello []byte, source netip.Addr) (*peer, error) {
 	case version != protocolVersion:
 		return nil, fmt.Errorf("lab protocol version %d, expected %d", version, protocolVersion)
 	case !bytes.HasSuffix(hello, g.options.RunDigest[:]):
-		return nil, errors.New("the scenario, seed, scale, warmup, strategy, tick interval, idle probe interval or host count differs")
-	case index <= int64(g.options.Index) || index >= int64(len(g.peers)) || g.options.Addresses[index].Addr() != source:
+		return nil, errors.New("the scenario, seed, scale, warmup, strategy, tick interval, idle probe interval or host list differs")
+	case index <= int64(g.options.Index) || index >= int64(len(g.peers)) || g.options.Hosts[index].Address.Addr() != source:
 		return nil, fmt.Errorf("host index %d does not belong to address %s", index, source)
-	case g.peers[index].isConnected.Swap(true):
+	case g.peers[index] == nil:
+		return nil, fmt.Errorf("host %d is no neighbor of host %d", index, g.options.Index)
+	case g.peers[index].hasConnection.Swap(true):
 		return nil, fmt.Errorf("host index %d is already in use", index)
 	}
 	return g.peers[index], nil
+}
+
+// timeoutReader fails once connection has been silent for timeout. A large frame may take longer.
+type timeoutReader struct {
+	connection net.Conn
+	timeout    time.Duration
+}
+
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
+		return 0, err
+	}
+	return r.connection.Read(buffer)
 }
 
 func (g *Group) readFrames(p *peer, reader *bufio.Reader) error {
@@ -81,9 +96,6 @@ func (g *Group) readFrames(p *peer, reader *bufio.Reader) error {
 		kind, payload, err := readFrame(reader, buffer, maxFrameSize)
 		if err != nil {
 			return err
-		}
-		if kind != KindPacket && p.silenceTimer != nil {
-			p.silenceTimer.Reset(g.options.SilenceTimeout)
 		}
 		if err := g.handleFrame(p, kind, payload); err != nil {
 			return fmt.Errorf("frame of kind %d: %w", kind, err)
@@ -100,7 +112,25 @@ func (g *Group) handleFrame(p *peer, kind Kind, payload []byte) error {
 		return g.handleClockReply(p, payload)
 	case kindBarrierArrival, kindBarrierRelease:
 		return p.handleBarrierFrame(payload)
+	case kindHeartbeat:
+		return nil
+	case kindForward:
+		return g.forwardFrame(p, payload)
 	default:
 		return g.handler(p.index, kind, payload)
 	}
+}
+
+func (g *Group) forwardFrame(sender *peer, payload []byte) error {
+	frame, err := parseForwardFrame(payload)
+	if err != nil {
+		return err
+	}
+	if frame.destination >= len(g.peers) || g.peers[frame.destination] == nil {
+		return fmt.Errorf("destination %d is no neighbor of host %d", frame.destination, g.options.Index)
+	}
+	if !g.queueFrame(g.peers[frame.destination], frame) && frame.kind == KindPacket {
+		return g.handler(sender.index, KindDroppedPacket, frame.payload)
+	}
+	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
@@ -16,9 +18,11 @@ const (
 	// transitAllowance is the time that a frame is expected to need from its write to its handler.
 	transitAllowance = 4 * time.Millisecond
 	// maxOutboxSize bounds the memory for a host that does not read.
-	maxOutboxSize     = 4 << 20
-	dialRetryInterval = 200 * time.Millisecond
-	flushPollInterval = time.Millisecond
+	maxOutboxSize        = 4 << 20
+	heartbeatsPerTimeout = 4
+	dialTimeout          = 5 * time.Second
+	dialRetryInterval    = 200 * time.Millisecond
+	flushPollInterval    = time.Millisecond
 )
 
 // outbox holds the frames for one host. Frames that are queued during a write form the next batch.
@@ -32,29 +36,39 @@ type outbox struct {
 	pendingBytes int // queued or being written
 }
 
-// Send starts to write a frame to another host. It neither blocks nor retains payload.
+// Send starts to write a frame to a peer. It neither blocks nor retains payload.
 func (g *Group) Send(hostIndex int, kind Kind, payload []byte) {
-	g.QueueFrame(hostIndex, kind, payload, 0)
-	g.peers[hostIndex].outbox.wakeWriter()
+	g.queueFrame(g.peers[hostIndex], addressedFrame{destination: hostIndex, kind: kind, payload: payload})
+	wakeup.Send(g.peers[hostIndex].outbox.ready)
 }
 
-// QueueFrame is Send for a frame that its receiver needs at the lab time dueTime. WriteDueBatches writes it
-// shortly before. It returns false if that host is lost, or for a packet if that host has fallen behind.
+// QueueFrame is Send for a frame that any other host needs at the lab time dueTime. WriteDueBatches writes it
+// shortly before. It returns false if the next hop is lost, or for a packet if the next hop has fallen behind.
 func (g *Group) QueueFrame(hostIndex int, kind Kind, payload []byte, dueTime time.Duration) bool {
+	nextHop := g.peers[g.grid.selectNextHop(g.options.Index, hostIndex)]
+	return g.queueFrame(nextHop, addressedFrame{destination: hostIndex, dueTime: dueTime, kind: kind, payload: payload})
+}
+
+// queueFrame gives each remaining hop of frame an equal share of its spare time.
+func (g *Group) queueFrame(p *peer, frame addressedFrame) bool {
 	now := g.Now()
-	deadline := int64(now + min(max(dueTime-now-transitAllowance, 0), maxBatchDelay))
-	p := g.peers[hostIndex]
+	hopTime := frame.dueTime - now
+	if p.index != frame.destination {
+		hopTime /= 2
+	}
+	deadline := int64(now + min(max(hopTime-transitAllowance, 0), maxBatchDelay))
 	box := &p.outbox
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	if p.ctx.Err() != nil || kind == KindPacket && len(box.frames) > maxOutboxSize {
+	if p.ctx.Err() != nil || frame.kind == KindPacket && len(box.frames) > maxOutboxSize {
 		return false
 	}
 	if len(box.frames) == 0 || deadline < box.writeDeadline.Load() {
 		box.writeDeadline.Store(deadline)
 	}
-	box.frames = appendFrame(box.frames, kind, payload)
-	box.pendingBytes += frameHeaderSize + len(payload)
+	previousSize := len(box.frames)
+	box.frames = frame.appendFor(box.frames, p.index)
+	box.pendingBytes += len(box.frames) - previousSize
 	return true
 }
 
@@ -62,9 +76,9 @@ func (g *Group) QueueFrame(hostIndex int, kind Kind, payload []byte, dueTime tim
 // calls it after each of its own batches and every few milliseconds, because a timer would be up to 1 ms late.
 func (g *Group) WriteDueBatches() {
 	now := int64(g.Now())
-	for _, p := range g.peers {
-		if p != nil && p.outbox.isDue(now) {
-			p.outbox.wakeWriter()
+	for _, p := range g.neighbors {
+		if p.outbox.isDue(now) {
+			wakeup.Send(p.outbox.ready)
 		}
 	}
 }
@@ -73,7 +87,7 @@ func (g *Group) WriteDueBatches() {
 func (g *Group) flushOutbox(hostIndex int) {
 	p := g.peers[hostIndex]
 	for p.ctx.Err() == nil && !p.outbox.isEmpty() {
-		p.outbox.wakeWriter()
+		wakeup.Send(p.outbox.ready)
 		time.Sleep(flushPollInterval)
 	}
 }
@@ -81,13 +95,6 @@ func (g *Group) flushOutbox(hostIndex int) {
 func (o *outbox) isDue(now int64) bool {
 	deadline := o.writeDeadline.Load()
 	return deadline != 0 && deadline <= now
-}
-
-func (o *outbox) wakeWriter() {
-	select {
-	case o.ready <- struct{}{}:
-	default:
-	}
 }
 
 func (o *outbox) isEmpty() bool {
@@ -112,17 +119,20 @@ func (g *Group) connectPeer(p *peer) error {
 // exchangeFrames uses one connection for both directions, so that frames carry most of TCP's acknowledgments.
 func (g *Group) exchangeFrames(p *peer, connection net.Conn) error {
 	// A write fails only on a broken connection, which the reader reports once it has handled the remaining frames.
-	g.workers.Go(func() { _ = p.writeFrames(connection) })
-	return g.readFrames(p, bufio.NewReaderSize(connection, readBufferSize))
+	g.workers.Go(func() { _ = g.writeFrames(p, connection) })
+	close(p.connected)
+	return g.readFrames(p, bufio.NewReaderSize(timeoutReader{connection: connection, timeout: g.options.SilenceTimeout}, readBufferSize))
 }
 
 // writeFrames writes the outbox until an error occurs.
-func (p *peer) writeFrames(connection net.Conn) error {
+func (g *Group) writeFrames(p *peer, connection net.Conn) error {
 	box := &p.outbox
 	var batch []byte
-	for {
+	for heartbeats := time.Tick(g.options.SilenceTimeout / heartbeatsPerTimeout); ; {
 		select {
 		case <-box.ready:
+		case <-heartbeats:
+			g.Send(p.index, kindHeartbeat, nil)
 		case <-p.ctx.Done():
 			return p.ctx.Err()
 		}
@@ -142,15 +152,15 @@ func (p *peer) writeFrames(connection net.Conn) error {
 	}
 }
 
-// dialPeer retries until the root has started. Every other host listens before the first barrier ends.
+// dialPeer retries until p listens or is lost.
 func (g *Group) dialPeer(p *peer) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: g.options.SilenceTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout}
 	if address := g.getBindAddress(); address.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: address.AsSlice()}
 	}
 	for {
-		connection, err := dialer.DialContext(p.ctx, "tcp", g.options.Addresses[p.index].String())
-		if err == nil || p.index != rootIndex || p.ctx.Err() != nil {
+		connection, err := dialer.DialContext(p.ctx, "tcp", g.options.Hosts[p.index].Address.String())
+		if err == nil || p.ctx.Err() != nil {
 			return connection, err
 		}
 		time.Sleep(dialRetryInterval)

@@ -6,7 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 )
+
+// maxFileSize bounds the memory that Read takes. What grows with the length of a run is in JSON Lines files.
+const maxFileSize = 256 << 20
 
 // Write stores value at path. An empty indent gives a single line.
 func Write[Value any](path string, value Value, indent string) error {
@@ -22,7 +27,7 @@ func Write[Value any](path string, value Value, indent string) error {
 
 // Read loads the value at path.
 func Read[Value any](path string) (*Value, error) {
-	data, err := os.ReadFile(path)
+	data, err := limitedfile.Read(path, maxFileSize)
 	if err != nil {
 		return nil, err
 	}

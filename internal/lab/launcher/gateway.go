@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -37,9 +38,10 @@ type Gateway struct {
 	directory string
 	logPath   string
 
-	// diskMutex serializes Start and SaveDisk, and guards savedDisk. It is acquired before mutex.
-	diskMutex sync.Mutex
-	savedDisk diskImage
+	// diskMutex serializes Start and SaveDisk, and guards the next two fields. It is acquired before mutex.
+	diskMutex  sync.Mutex
+	savedDisk  diskImage
+	hasStarted bool
 
 	// mutex guards the fields below. It is never held while waiting for the disk or for a process.
 	mutex     sync.Mutex
@@ -78,6 +80,9 @@ func (g *Gateway) forkProcess() error {
 	}
 	defer log.Close()
 	binary, environment := g.launcher.options.Binary, os.Environ()
+	if !g.hasStarted {
+		binary, g.hasStarted = cmp.Or(g.launcher.options.PreviousBinary, binary), true
+	}
 	if g.Nice > 0 {
 		// A branch selects this value itself, but only after the runtime has started
 		// more threads, of which 3,000 gateways would have more than a pid_max of 32,768.

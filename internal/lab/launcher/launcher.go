@@ -28,6 +28,8 @@ const (
 type Options struct {
 	// Binary is the gateway's executable. The default is the pathmesh beside this program or on PATH.
 	Binary string
+	// PreviousBinary, if not empty, is the executable of each gateway until its first restart.
+	PreviousBinary string
 	// Directory holds the gateways' files and is kept. The default is a temporary directory that Close removes.
 	Directory string
 	// LogDirectory receives SITE.log for each gateway. The default is each gateway's own directory.
@@ -65,6 +67,11 @@ func New(options Options) (*Launcher, error) {
 	var err error
 	if l.options.Binary, err = findBinary(options.Binary); err != nil {
 		return nil, err
+	}
+	if options.PreviousBinary != "" {
+		if l.options.PreviousBinary, err = exec.LookPath(options.PreviousBinary); err != nil {
+			return nil, fmt.Errorf("find the previous release's gateway binary: %w", err)
+		}
 	}
 	if options.LogDirectory != "" {
 		if err := os.MkdirAll(options.LogDirectory, 0o755); err != nil {

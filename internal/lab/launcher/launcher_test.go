@@ -39,12 +39,22 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-// startGateway starts a shell script in place of the gateway binary.
-func startGateway(t *testing.T, script string) *Gateway {
+func writeScript(t *testing.T, script string) string {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "gateway")
 	assertNoError(t, os.WriteFile(binary, []byte("#!/bin/sh\n"+script+"\n"), 0o700))
-	l, err := New(Options{Binary: binary, TickInterval: 20 * time.Millisecond})
+	return binary
+}
+
+// startGateway starts a shell script in place of the gateway binary.
+func startGateway(t *testing.T, script string) *Gateway {
+	t.Helper()
+	return startGatewayWith(t, Options{Binary: writeScript(t, script), TickInterval: 20 * time.Millisecond})
+}
+
+func startGatewayWith(t *testing.T, options Options) *Gateway {
+	t.Helper()
+	l, err := New(options)
 	assertNoError(t, err)
 	t.Cleanup(func() { assertNoError(t, l.Close()) })
 	s := underlaytest.NewScenario(t, 1)
@@ -76,6 +86,14 @@ func TestGatewayAcceptsItsSettingsFile(t *testing.T) {
 	}
 }
 
+func TestFirstRestartUpgradesTheGateway(t *testing.T) {
+	gateway := startGatewayWith(t, Options{Binary: writeScript(t, "echo new;"+idleScript), PreviousBinary: writeScript(t, "echo old;"+idleScript)})
+	for _, expected := range []string{"old\n", "old\nnew\n", "old\nnew\nnew\n"} {
+		waitUntil(t, "the log is "+expected, func() bool { log, _ := os.ReadFile(gateway.logPath); return string(log) == expected })
+		assertNoError(t, gateway.Kill(), gateway.Start(scenario.DiskIntact, false))
+	}
+}
+
 func TestSignalsAndUsage(t *testing.T) {
 	gateway := startGateway(t, idleScript)
 	processID := gateway.processID
@@ -85,6 +103,9 @@ func TestSignalsAndUsage(t *testing.T) {
 	waitUntil(t, "the process sleeps", func() bool { return readProcessState(processID) == "S" })
 	if cpuTime, isRunning := gateway.ReadCPUTime(); !isRunning || cpuTime <= 0 || gateway.ReadMemory() <= 0 {
 		t.Errorf("CPU time %v and memory %d, expected positive values", cpuTime, gateway.ReadMemory())
+	}
+	if _, exists := gateway.ReadWaitTimes()[processID]; !exists {
+		t.Error("the main thread has no wait time")
 	}
 	assertNoError(t, gateway.Kill(), gateway.CheckRunning())
 	waitUntil(t, "the process has ended", func() bool { return readProcessState(processID) == "Z" })

@@ -6,20 +6,41 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // ReadCPUTime returns the user plus system time of the current process. It returns false if there is none.
-// It reads the process's CPU clock, because /proc/PID/stat counts in steps of 10 ms.
 func (g *Gateway) ReadCPUTime() (time.Duration, bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	const schedulerClock = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
-	var reading unix.Timespec
-	if g.processID == 0 || unix.ClockGettime(int32(^g.processID<<3|schedulerClock), &reading) != nil {
+	if g.processID == 0 {
 		return 0, false
 	}
-	return time.Duration(reading.Nano()), true
+	cpuTime, err := ReadProcessCPUTime(g.processID)
+	return cpuTime, err == nil
+}
+
+// ReadProcessCPUTime reads the CPU clock of a process, because /proc/PID/stat counts in steps of 10 ms.
+func ReadProcessCPUTime(processID int) (time.Duration, error) {
+	const schedulerClock = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	var reading unix.Timespec
+	err := unix.ClockGettime(int32(^processID<<3|schedulerClock), &reading)
+	return time.Duration(reading.Nano()), os.NewSyscallError("clock_gettime", err)
+}
+
+// ReadWaitTimes returns how long each thread of the current process has been runnable without a CPU, by thread ID.
+func (g *Gateway) ReadWaitTimes() map[int]time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	waitTimes := map[int]time.Duration{}
+	threads, _ := procfs.AllThreads(g.processID) // none if there is no process
+	for _, thread := range threads {
+		if statistics, err := thread.Schedstat(); err == nil { // A thread may have ended.
+			waitTimes[thread.PID] = time.Duration(statistics.WaitingNanoseconds)
+		}
+	}
+	return waitTimes
 }
 
 // ReadMemory returns the proportional set size of the current process in bytes, or 0 if there is none.

@@ -38,7 +38,7 @@ func (e flowEvaluator) addBreach(flow *evaluatedFlow, state history.FlowState, n
 	for remainder := range e.SplitByEpoch(next.Interval) {
 		for !remainder.IsEmpty() {
 			var changeTime time.Duration
-			next.avoidability, next.isReachable, changeTime = e.judgeBreach(flow, state, remainder.Start)
+			next.avoidability, next.isReachable, changeTime = e.classifyBreach(flow, state, remainder.Start)
 			next.Interval = history.Interval{Start: remainder.Start, End: min(remainder.End, changeTime)}
 			if last := len(flow.breaches) - 1; last >= firstIndex &&
 				flow.breaches[last].avoidability == next.avoidability && flow.breaches[last].isReachable == next.isReachable {
@@ -51,8 +51,8 @@ func (e flowEvaluator) addBreach(flow *evaluatedFlow, state history.FlowState, n
 	}
 }
 
-// judgeBreach judges a flow that is out of SLA at instant. The result holds until changeTime or the end of the epoch.
-func (e flowEvaluator) judgeBreach(
+// classifyBreach judges a flow that is out of SLA at instant. The result holds until changeTime or the end of the epoch.
+func (e flowEvaluator) classifyBreach(
 	flow *evaluatedFlow, state history.FlowState, instant time.Duration,
 ) (result avoidability, isReachable bool, changeTime time.Duration) {
 	anySite := e.findAlternatives(flow, instant, func(mesh.SiteID) bool { return true })
@@ -68,9 +68,9 @@ func (e flowEvaluator) judgeBreach(
 	}
 	// Another site of a service counts if it could meet the SLA when the source chose a site that could not.
 	chosenSite := state.Owner.Path.Site
-	wasChoiceAdequate := e.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA
+	didChoiceMeetSLA := e.getAvailability(flow, chosenSite, state.SiteChoiceTime).meetsSLA
 	pinned := e.findAlternatives(flow, instant, func(site mesh.SiteID) bool {
-		return site == chosenSite || !wasChoiceAdequate && e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA
+		return site == chosenSite || !didChoiceMeetSLA && e.getAvailability(flow, site, state.SiteChoiceTime).meetsSLA
 	})
 	switch {
 	case pinned.meetsSLA || flow.Destination.Service == 0:
@@ -100,7 +100,7 @@ func (e flowEvaluator) findFailoverTime(flow *evaluatedFlow, site mesh.SiteID, i
 // findAlternatives describes the paths, at instant, to those of the flow's destination sites that isIncluded accepts.
 func (e flowEvaluator) findAlternatives(flow *evaluatedFlow, instant time.Duration, isIncluded func(mesh.SiteID) bool) availability {
 	var result availability
-	for _, site := range e.listDestinationSites(flow.Destination) {
+	for _, site := range e.ListDestinationSites(flow.Destination) {
 		if !isIncluded(site) {
 			continue
 		}
@@ -111,13 +111,6 @@ func (e flowEvaluator) findAlternatives(flow *evaluatedFlow, instant time.Durati
 		}
 	}
 	return result
-}
-
-func (a *analysis) listDestinationSites(destination mesh.Destination) []mesh.SiteID {
-	if destination.Service != 0 {
-		return a.Topology.Service(destination.Service).Sites
-	}
-	return []mesh.SiteID{destination.Site}
 }
 
 func (e flowEvaluator) getAvailability(flow *evaluatedFlow, site mesh.SiteID, instant time.Duration) availability {

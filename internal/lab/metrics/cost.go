@@ -128,7 +128,7 @@ func (a *analysis) measureCostRatio(snapshot groundtruth.Snapshot, sample costSa
 	flowPolicy, _ := a.GetPolicy(flow.Policy, sample.instant)
 	best := a.findBestPath(snapshot, flow.Source, flowPolicy, state.Owner.Path.Site)
 	if flow.Destination.Service != 0 {
-		otherSites := a.listDestinationSites(flow.Destination)
+		otherSites := a.ListDestinationSites(flow.Destination)
 		if best.exists() {
 			bestAtPlacement := a.findBestPath(a.GetUnloadedSnapshot(state.SiteChoiceTime), flow.Source, flowPolicy, otherSites...)
 			otherSites = nil
@@ -143,7 +143,7 @@ func (a *analysis) measureCostRatio(snapshot groundtruth.Snapshot, sample costSa
 	if !best.exists() || best.cost <= 0 {
 		return 0, false
 	}
-	return a.measureRouteCost(getRoute(flow.Source, state), flowPolicy, sample.instant) / best.cost, true
+	return a.measureRouteCost(flow.getRoute(state), flowPolicy, sample.instant) / best.cost, true
 }
 
 // measureRouteCost returns the true cost of route at instant. Of two paths that carry packets, the cheaper

@@ -38,46 +38,23 @@ type endpointTotals struct {
 
 // computeEndpoints returns nil unless the run had real packets.
 func (a *analysis) computeEndpoints() *ByPriority[Endpoints] {
-	if a.History.Run.DataPlane != history.DataPlanePackets {
+	if !a.hasRealPackets() {
 		return nil
 	}
-	window := history.Interval{
-		Start: (a.window.Start + history.EndpointInterval - 1).Truncate(history.EndpointInterval),
-		End:   (a.window.End - inFlightTime).Truncate(history.EndpointInterval),
-	}
-	samples := a.groupEndpointSamples(window)
+	window := a.getSettledWindow()
 	var totals ByPriority[endpointTotals]
 	for index := range a.flows {
 		flow := &a.flows[index]
-		flowSamples := flow.collectEndpointSamples(samples)
+		if flow.pattern.IsTransaction {
+			continue
+		}
+		flowSamples := a.listEndpointSamples(flow, window)
 		totals.All.addFlow(a.Model, flow, window, flowSamples)
 		if flow.isCritical {
 			totals.Critical.addFlow(a.Model, flow, window, flowSamples)
 		}
 	}
 	return &ByPriority[Endpoints]{Critical: totals.Critical.summarize(), All: totals.All.summarize()}
-}
-
-// groupEndpointSamples returns the samples that begin in window, by attempt.
-func (a *analysis) groupEndpointSamples(window history.Interval) map[history.FlowID][]history.EndpointSample {
-	samples := map[history.FlowID][]history.EndpointSample{}
-	for _, site := range a.History.ListSiteIDs() {
-		for _, sample := range a.History.Site(site).Endpoints {
-			if id := (history.FlowID{Source: site, Number: sample.Number}); window.Contains(sample.Time) {
-				samples[id] = append(samples[id], sample)
-			}
-		}
-	}
-	return samples
-}
-
-// collectEndpointSamples returns the samples of all attempts at f.
-func (f *evaluatedFlow) collectEndpointSamples(byAttempt map[history.FlowID][]history.EndpointSample) []history.EndpointSample {
-	var samples []history.EndpointSample
-	for attempt := range f.Attempts() {
-		samples = append(samples, byAttempt[history.FlowID{Source: f.Source, Number: attempt.Number}]...)
-	}
-	return samples
 }
 
 func sumReceivedBytes(samples []history.EndpointSample) (byteCount float64) {
@@ -95,6 +72,14 @@ func (t *endpointTotals) addFlow(model *groundtruth.Model, flow *evaluatedFlow, 
 		}
 	}
 	t.offeredBytes += offeredBytes
+	if flow.pattern.Burst != 0 { // Its bursts offer more or less than its mean rate.
+		share, hasSent := computeReceivedShare(samples)
+		if hasSent || flow.GetState(flow.counted.End-1).Phase != history.PhaseRouted {
+			offeredBytes *= share
+		}
+		t.receivedBytes += offeredBytes
+		return
+	}
 	t.receivedBytes += min(sumReceivedBytes(samples), offeredBytes)
 }
 
@@ -109,7 +94,7 @@ func (t *endpointTotals) addSample(model *groundtruth.Model, flow *evaluatedFlow
 	midpoint := interval.Start + interval.Length()/2
 	state := flow.GetState(midpoint)
 	if state.Phase == history.PhaseRouted && forward.ReceivedPackets > 0 && reverse.ReceivedPackets > 0 {
-		quality := model.MeasureRoute(getRoute(flow.Source, state), midpoint)
+		quality := model.MeasureRoute(flow.getRoute(state), midpoint)
 		t.roundTrips = append(t.roundTrips, units.ToMilliseconds(forward.MeanDelay+reverse.MeanDelay))
 		t.pathRoundTrips = append(t.pathRoundTrips, units.ToMilliseconds(quality.Latency()))
 		t.jitters = append(t.jitters, units.ToMilliseconds(max(forward.Jitter, reverse.Jitter)))
@@ -127,7 +112,7 @@ func computeMeanPathLosses(model *groundtruth.Model, flow *evaluatedFlow, interv
 		if state.Phase != history.PhaseRouted {
 			continue
 		}
-		for _, span := range groundtruth.Trace(model, getRoute(flow.Source, state), period.Intersect(interval), getLosses) {
+		for _, span := range groundtruth.Trace(model, flow.getPacketRoute(state), period.Intersect(interval), getLosses) {
 			seconds := span.Length().Seconds()
 			losses[0], losses[1] = losses[0]+span.Class[0]*seconds, losses[1]+span.Class[1]*seconds
 			routedSeconds += seconds

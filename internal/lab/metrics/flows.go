@@ -88,7 +88,7 @@ func (a *analysis) computeFlowMetrics() (FlowMetrics, map[string]FlowMetrics) {
 
 // summarizeFlows returns the metrics of flows, except the cost ratio.
 func (a *analysis) summarizeFlows(flows []*evaluatedFlow) FlowMetrics {
-	metrics := FlowMetrics{FlowCount: len(flows), Moves: a.countMoves(flows)}
+	metrics := FlowMetrics{FlowCount: len(flows), Moves: countMoves(flows)}
 	var criticalFlows []*evaluatedFlow
 	for _, flow := range flows {
 		if flow.isCritical {
@@ -131,30 +131,38 @@ func sumFlowSeconds(flows []*evaluatedFlow) FlowSeconds {
 	return seconds
 }
 
-func (a *analysis) countMoves(flows []*evaluatedFlow) Moves {
+func countMoves(flows []*evaluatedFlow) Moves {
 	moves, movedFlowCount := Moves{ByReason: map[mesh.Reason]int{}}, 0
 	for _, flow := range flows {
-		previousTotal := moves.Total
-		for attempt := range flow.Attempts() {
-			a.addMoves(&moves, attempt, flow.counted)
+		for _, move := range flow.moves {
+			moves.ByReason[move.reason]++
+			if move.isFalseFailure {
+				moves.FalseFailures++
+			}
 		}
-		movedFlowCount += min(moves.Total-previousTotal, 1)
+		moves.Total += len(flow.moves)
+		movedFlowCount += min(len(flow.moves), 1)
 	}
 	moves.OnFailure = moves.ByReason[mesh.ReasonPathFailed]
 	moves.MovedFlowsPercent = roundToThousandths(computePercent(movedFlowCount, len(flows)))
 	return moves
 }
 
-// addMoves adds the moves of one attempt during counted.
-func (a *analysis) addMoves(moves *Moves, attempt *history.FlowLog, counted history.Interval) {
-	for _, change := range attempt.ListPathChanges() {
-		if change.Kind != history.FlowMoved || !counted.Contains(change.Time) {
-			continue
-		}
-		moves.Total++
-		moves.ByReason[change.Reason]++
-		if change.Reason == mesh.ReasonPathFailed && !checker.HadPathFailed(a.Model, attempt, change) {
-			moves.FalseFailures++
+// evaluatedMove is a change of a flow's first path at its source.
+type evaluatedMove struct {
+	reason         mesh.Reason
+	isFalseFailure bool
+}
+
+// listMoves returns the counted moves of all attempts at flow.
+func (a *analysis) listMoves(flow *evaluatedFlow) (moves []evaluatedMove) {
+	for attempt := range flow.Attempts() {
+		for _, change := range attempt.ListPathChanges() {
+			if change.Kind == history.FlowMoved && flow.counted.Contains(change.Time) {
+				isFalseFailure := change.Reason == mesh.ReasonPathFailed && !checker.HadPathFailed(a.Model, attempt, change)
+				moves = append(moves, evaluatedMove{reason: change.Reason, isFalseFailure: isFalseFailure})
+			}
 		}
 	}
+	return moves
 }

@@ -30,12 +30,15 @@ type dataVolume struct {
 	metered                  float64 // counted once for each metered uplink, copies included
 	copies, meteredCopies    float64
 	savedPacketCount         float64 // the packets of which only the second copy arrived
+
+	criticalSent, criticalLost float64 // by critical UDP flows
 }
 
 func (v *dataVolume) add(other dataVolume) {
 	v.offered, v.delivered, v.metered = v.offered+other.offered, v.delivered+other.delivered, v.metered+other.metered
 	v.sent, v.copies, v.meteredCopies = v.sent+other.sent, v.copies+other.copies, v.meteredCopies+other.meteredCopies
 	v.savedPacketCount += other.savedPacketCount
+	v.criticalSent, v.criticalLost = v.criticalSent+other.criticalSent, v.criticalLost+other.criticalLost
 }
 
 // scale multiplies all but the offered bytes by factor.
@@ -46,11 +49,10 @@ func (v *dataVolume) scale(factor float64) {
 }
 
 func (a *analysis) computeGoodput() (goodput Goodput, total dataVolume) {
-	endpointSamples := a.groupEndpointSamples(a.window)
 	volumes := slices.Concat(parallel.MapChunks(a.flows, flowsPerChunk, func(flows []evaluatedFlow) []dataVolume {
 		volumes := make([]dataVolume, len(flows))
 		for index := range flows {
-			volumes[index] = a.measureVolume(&flows[index], endpointSamples)
+			volumes[index] = a.measureVolume(&flows[index])
 		}
 		return volumes
 	})...)
@@ -75,21 +77,26 @@ func convertToGigabytes(byteCount float64) float64 {
 	return math.Round(byteCount/bytesPerKilobyte) * bytesPerKilobyte / bytesPerGigabyte
 }
 
-func (a *analysis) measureVolume(flow *evaluatedFlow, endpointSamples map[history.FlowID][]history.EndpointSample) dataVolume {
+func (a *analysis) measureVolume(flow *evaluatedFlow) dataVolume {
 	volume := dataVolume{offered: 2 * getByteRate(flow) * flow.counted.Length().Seconds()}
 	for interval, state := range flow.States() {
 		for remainder := interval.Intersect(a.window); state.Phase == history.PhaseRouted && !remainder.IsEmpty(); {
 			sourceState, period := a.GetProcessState(flow.Source, remainder.Start)
 			if sourceState == history.ProcessRunning {
-				volume.add(a.measureRouteVolume(flow, getRoute(flow.Source, state), remainder.Intersect(period)))
+				volume.add(a.measureRouteVolume(flow, flow.getRoute(state), remainder.Intersect(period)))
 			}
 			remainder.Start = period.End
 		}
 	}
-	// Only its endpoints show how far a real TCP connection backed off.
-	if flow.Elastic && a.History.Run.DataPlane == history.DataPlanePackets && volume.delivered > 0 {
-		share := min(1, sumReceivedBytes(flow.collectEndpointSamples(endpointSamples))/volume.delivered)
-		volume.scale(share)
+	if a.hasRealPackets() {
+		a.applyReceivedVolume(flow, &volume)
+	}
+	if flow.isCritical && !flow.Elastic && !flow.pattern.IsTransaction {
+		volume.criticalSent, volume.criticalLost = volume.sent, volume.sent-volume.delivered
+		if !a.hasRealPackets() {
+			losses := computeMeanPathLosses(a.Model, flow, flow.counted)
+			volume.criticalLost = volume.sent * (losses[0] + losses[1]) / 2
+		}
 	}
 	return volume
 }

@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -27,8 +28,13 @@ type Metrics struct {
 	Edits          Edits                  `json:"edits"`
 	Branch         Resources              `json:"branch"`
 	Hub            Resources              `json:"hub"`
+	HubLoads       []HubLoad              `json:"hub_loads"`
 	// Endpoints is nil unless the run had real packets.
 	Endpoints *ByPriority[Endpoints] `json:"endpoints,omitempty"`
+	// Transactions is nil unless the run had any.
+	Transactions *Transactions `json:"transactions,omitempty"`
+	// CriticalLossPercent is the share of their packets that critical flows lost, other than TCP flows.
+	CriticalLossPercent float64 `json:"critical_loss_percent"`
 }
 
 // analysis holds what all figures of one run share.
@@ -36,11 +42,14 @@ type analysis struct {
 	*groundtruth.Model
 	window history.Interval // the counted part of the run
 	flows  []evaluatedFlow  // the counted flows
+
+	endpointSamples map[history.FlowID][]history.EndpointSample
 }
 
 // Compute returns the figures of a run, and the series from which charts and pooled percentiles are made.
 func Compute(model *groundtruth.Model) (Metrics, Series) {
 	a := &analysis{Model: model, window: history.Interval{Start: model.History.Scenario.Warmup, End: model.History.Scenario.EndTime()}}
+	a.endpointSamples = groupEndpointSamples(model.History)
 	a.flows = slices.Concat(parallel.MapChunks(model.Flows, flowsPerChunk, a.evaluateFlows)...)
 
 	var metrics Metrics
@@ -52,6 +61,7 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	tasks.Go(func() { metrics.FlowMetrics, metrics.Policies = a.computeFlowMetrics() })
 	tasks.Go(func() {
 		goodput, volume := a.computeGoodput()
+		metrics.CriticalLossPercent = computePercent(math.Round(volume.criticalLost), volume.criticalSent)
 		metrics.GoodputPercent, metrics.MeteredDataGB = goodput, convertToGigabytes(volume.metered)
 		metrics.Redundancy = a.computeRedundancy(volume)
 	})
@@ -59,8 +69,10 @@ func Compute(model *groundtruth.Model) (Metrics, Series) {
 	tasks.Go(func() { metrics.Events, series.Recoveries, series.Recovered = a.computeEvents() })
 	tasks.Go(func() { metrics.Edits = a.computeEdits() })
 	tasks.Go(func() { metrics.Branch, metrics.Hub = a.computeResources() })
+	tasks.Go(func() { metrics.HubLoads = a.computeHubLoads() })
 	tasks.Go(func() { series.TimeSeries = a.computeTimeSeries() })
 	tasks.Go(func() { metrics.Endpoints = a.computeEndpoints() })
+	tasks.Go(func() { metrics.Transactions = a.computeTransactions() })
 	tasks.Wait()
 	return metrics, series
 }

@@ -10,7 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-func TestPairIsJudgedOnTheFirstCopy(t *testing.T) {
+func TestPairIsEvaluatedOnTheFirstCopy(t *testing.T) {
 	const (
 		failFirst   = "{at: 10s, for: 5s, action: fail, uplinks: {name: east-1, carrier: isp}}"
 		delayFirst  = "{at: 10s, for: 5s, action: degrade, delay: 1s, uplinks: {name: east-1, carrier: isp}}"

@@ -79,7 +79,7 @@ func (f FlowSpec) Tuple() policy.FiveTuple {
 		Source:      netip.AddrPortFrom(getSiteAddress(f.ID.Source, f.ID.Number), clientPort),
 		Destination: netip.AddrPortFrom(getServerAddress(f.Destination), serverPort),
 	}
-	if f.Elastic {
+	if f.isTCP() {
 		tuple.Protocol = policy.ProtocolTCP
 	}
 	return tuple

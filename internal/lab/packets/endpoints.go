@@ -111,7 +111,7 @@ func (e *Endpoints) SetFlowSite(id history.FlowID, site mesh.SiteID) {
 		return
 	}
 	if current := f.session.Load(); current != nil && current.isActive() {
-		if site == current.site || site != 0 && !f.Elastic {
+		if site == current.site || site != 0 && !f.isTCP() {
 			return
 		}
 		current.cancel()
@@ -122,7 +122,7 @@ func (e *Endpoints) SetFlowSite(id history.FlowID, site mesh.SiteID) {
 	next := &session{flow: f, site: site}
 	next.ctx, next.cancel = context.WithCancel(e.ctx)
 	f.session.Store(next)
-	if client := e.hosts[id.Source-1]; f.Elastic {
+	if client := e.hosts[id.Source-1]; f.isTCP() {
 		e.connections.Go(func() { e.runClient(client, next) })
 	} else {
 		client.addStream(next, forward, e.now())

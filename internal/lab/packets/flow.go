@@ -7,9 +7,13 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
+
+// ecnBitCount bits follow the DSCP in a packet's traffic class.
+const ecnBitCount = 2
 
 // direction is the direction of a flow's packets.
 type direction int
@@ -27,17 +31,25 @@ type FlowSpec struct {
 	Rate units.Rate
 	// Elastic selects TCP, for which Rate is an upper limit, instead of UDP.
 	Elastic bool
+	Pattern scenario.Pattern
 }
+
+func (f FlowSpec) isTCP() bool { return f.Elastic || f.Pattern.IsTransaction }
+
+// getTrafficClass returns the DSCP and ECN byte of the flow's packets.
+func (f FlowSpec) getTrafficClass() uint8 { return uint8(f.Pattern.DSCP) << ecnBitCount }
 
 // flow holds the measurements of both ends of one flow.
 type flow struct {
 	FlowSpec
-	session  atomic.Pointer[session] // the current or the last one
-	hasEnded atomic.Bool
+	session    atomic.Pointer[session] // the current or the last one
+	hasEnded   atomic.Bool
+	isComplete atomic.Bool // a transaction has had its response
 
-	mutex      sync.Mutex // guards the fields below
-	buckets    map[time.Duration]*[2]bucket
-	lastDelays [2]time.Duration // of the last packet received, by direction; 0 before the first
+	mutex          sync.Mutex // guards the fields below
+	completionTime time.Duration
+	buckets        map[time.Duration]*[2]bucket
+	lastDelays     [2]time.Duration // of the last packet received, by direction; 0 before the first
 }
 
 // session is a period in which a flow sends. A flow has several if it is lost and placed again.
@@ -96,9 +108,21 @@ func (f *flow) recordStreamBytes(direction direction, arrivalTime time.Duration,
 	f.getBucketLocked(arrivalTime, direction).ReceivedBytes += int64(wireSize)
 }
 
+func (f *flow) recordCompletion(now time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isComplete.Swap(true) {
+		f.completionTime = now
+	}
+}
+
 func (f *flow) appendSamples(samples []history.EndpointSample) []history.EndpointSample {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isComplete.Load() {
+		start := f.completionTime.Truncate(history.EndpointInterval)
+		return append(samples, history.EndpointSample{Time: start, Number: f.ID.Number, CompletionTime: f.completionTime})
+	}
 	for start, buckets := range f.buckets {
 		samples = append(samples, history.EndpointSample{
 			Time: start, Number: f.ID.Number, Forward: buckets[forward].computeCounts(), Reverse: buckets[reverse].computeCounts(),

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
@@ -22,6 +23,7 @@ type packet struct {
 	dueTime        time.Duration
 	remainingLinks []underlay.LinkBytes
 	isLost         bool // the last of remainingLinks loses it
+	trafficClass   uint8
 	payload        []byte
 
 	linkStorage    [8]underlay.LinkBytes
@@ -33,7 +35,7 @@ var packetPool = sync.Pool{New: func() any { return &packet{} }}
 // newPacket copies payload, and leaves the other fields for the caller to set.
 func newPacket(payload []byte) *packet {
 	p := packetPool.Get().(*packet)
-	p.payload = append(p.payloadStorage[:0], payload...)
+	p.payload, p.trafficClass = append(p.payloadStorage[:0], payload...), 0
 	return p
 }
 
@@ -99,7 +101,8 @@ func (l *links) sendPacket(p *packet) {
 // crossLink passes p through the queue of its next link. If the queue drops p, it releases p and returns false.
 func (l *links) crossLink(p *packet) bool {
 	next := p.remainingLinks[0]
-	delay, isAdmitted := l.queues[next.Link].offerPacket(l.random, p.dueTime, int(next.ByteCount))
+	isExpedited := scenario.IsExpedited(policy.DSCP(p.trafficClass >> ecnBitCount))
+	delay, isAdmitted := l.queues[next.Link].offerPacket(l.random, p.dueTime, int(next.ByteCount), isExpedited)
 	if !isAdmitted {
 		p.release()
 		return false

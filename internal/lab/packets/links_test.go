@@ -123,3 +123,22 @@ func BenchmarkLinks(b *testing.B) {
 		}
 	}
 }
+
+func TestExpeditedPacketsOvertakeAFullQueue(t *testing.T) {
+	for _, hasPriorityQueue := range []bool{false, true} {
+		q := queue{LinkConditions: underlay.LinkConditions{Capacity: 8e6, Buffer: 100 * time.Millisecond, HasPriorityQueue: hasPriorityQueue}}
+		for now := time.Duration(0); now < 10*time.Second; now += 2 * time.Millisecond {
+			q.offerPacket(nil, now, 1000, true) // half of the capacity
+			q.offerPacket(nil, now, 1000, false)
+			q.offerPacket(nil, now+time.Millisecond, 1000, false)
+		}
+		state := q.drainState(10*time.Second, 10*time.Second)
+		expectedLoss, expectedDelay := 1.0/3, time.Duration(0)
+		if hasPriorityQueue {
+			expectedLoss, expectedDelay = 0.5, time.Millisecond
+		}
+		if math.Abs(state.OverflowLoss-expectedLoss) > 0.02 || state.ExpeditedDelay != expectedDelay || state.ExpeditedLoss != 0 {
+			t.Errorf("priority queue %t: %+v, expected loss %v and expedited delay %v", hasPriorityQueue, state, expectedLoss, expectedDelay)
+		}
+	}
+}

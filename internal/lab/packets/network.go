@@ -131,7 +131,7 @@ func (n *Network) acceptPackets(a *attachment) error {
 			to, isDestinationKnown := n.plan.LookupUplink(message.Local)
 			if isSourceKnown && isDestinationKnown && from.Site == a.site && len(message.Payload) > 0 {
 				p := newPacket(message.Payload)
-				p.tunnel, p.sendTime = underlay.Tunnel{From: from, To: to}, sendTime
+				p.tunnel, p.sendTime, p.trafficClass = underlay.Tunnel{From: from, To: to}, sendTime, message.TrafficClass
 				p.destination = netip.AddrPortFrom(message.Local, n.plan.Ports[index])
 				a.batch = append(a.batch, p)
 			}
@@ -176,7 +176,9 @@ func (n *Network) deliverPackets(a *attachment) {
 			SendTime: p.sendTime, ArrivalTime: now,
 		})
 		receiver := netip.AddrPortFrom(underlay.GetLocalAddress(p.tunnel.To), GatewayPort)
-		a.ports[p.source.Port()-firstPublicPort].writer.Write(udp.Message{Payload: p.payload, Local: p.source.Addr(), Remote: receiver})
+		a.ports[p.source.Port()-firstPublicPort].writer.Write(udp.Message{
+			Payload: p.payload, Local: p.source.Addr(), Remote: receiver, TrafficClass: p.trafficClass,
+		})
 	}
 	for _, port := range a.ports {
 		if port.writer.Flush() != nil {

@@ -49,7 +49,8 @@ func CheckPrivileges() error {
 }
 
 // kernelSettings are the files under /proc/sys/net, and their values, that docs/guide/forwarder.md requires of a gateway's host.
-var kernelSettings = map[string]string{"ipv4/ip_forward": "1", "ipv4/conf/all/rp_filter": "2"}
+// The last one makes a TCP server answer with its client's DSCP.
+var kernelSettings = map[string]string{"ipv4/ip_forward": "1", "ipv4/conf/all/rp_filter": "2", "ipv4/tcp_reflect_tos": "1"}
 
 // configureNamespace applies kernelSettings to the calling thread's namespace, which must
 // be the site's, and brings up its loopback interface with the addresses of the site's applications.
@@ -85,6 +86,9 @@ func listenPort(number uint16) (*port, error) {
 	socket, err := udp.ListenShared(udp.Options{Address: address, BufferSize: socketBufferSize, Timestamps: true}, false)
 	if err != nil {
 		return nil, err
+	}
+	if err := socket.EnableTrafficClass(); err != nil {
+		return nil, errors.Join(err, socket.Close())
 	}
 	return &port{socket: socket, reader: socket.NewReader(batchSize, underlayMTU), writer: socket.NewWriter(batchSize)}, nil
 }

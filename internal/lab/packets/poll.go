@@ -11,8 +11,12 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/emulator"
 )
 
-// coresPerWorker leaves most cores to the gateways, which spend more time on a packet than the lab does.
-const coresPerWorker = 6
+// One worker carries about 30,000 packets/s, and must also catch up after each delay. The lab takes about a third of
+// a run's CPU time, so half of the cores leave it that slack. Beyond maxWorkerCount, workers wait for the links' mutex.
+const (
+	coresPerWorker = 2
+	maxWorkerCount = 8
+)
 
 // pollState serializes the polls of one site.
 type pollState struct {
@@ -39,7 +43,7 @@ func pollSites[Site any](ctx context.Context, sites []Site, interval time.Durati
 		return poll(sites[index])
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	workerCount := min(max(runtime.GOMAXPROCS(0)/coresPerWorker, 1), len(sites))
+	workerCount := min(max(runtime.GOMAXPROCS(0)/coresPerWorker, 1), maxWorkerCount, len(sites))
 	for workerIndex := range workerCount {
 		// The workers' phases differ, so that their sites do not all send at one instant.
 		phase := interval * time.Duration(workerIndex) / time.Duration(workerCount)

@@ -23,20 +23,35 @@ const (
 type queue struct {
 	underlay.LinkConditions
 	arrivalTime time.Duration // of the latest packet
-	emptyTime   time.Duration
 	// nextForeignTime is when the next foreign packet arrives, or 0 if none is scheduled.
 	nextForeignTime time.Duration
+	offeredBytes    int // in the current sample interval
 
+	ordinary, expedited queueClass
+}
+
+// queueClass is the packets that wait for each other.
+type queueClass struct {
+	emptyTime time.Duration
 	// The totals of the current sample interval.
-	offeredBytes            int
 	offeredCount, dropCount int
 	delaySum                time.Duration
 }
 
 // offerPacket returns how long a packet of size bytes stays in the queue, or false if the queue drops it.
-func (q *queue) offerPacket(random *rand.Rand, arrivalTime time.Duration, size int) (time.Duration, bool) {
+func (q *queue) offerPacket(random *rand.Rand, arrivalTime time.Duration, size int, isExpedited bool) (time.Duration, bool) {
 	q.offerForeignPackets(random, arrivalTime)
-	return q.admitPacket(arrivalTime, size)
+	if !isExpedited || !q.HasPriorityQueue {
+		return q.admitPacket(&q.ordinary, arrivalTime, size)
+	}
+	delay, isAdmitted := q.admitPacket(&q.expedited, arrivalTime, size)
+	if isAdmitted {
+		// The packets that it overtakes have their departure times already, so the next ones wait for it instead.
+		// A link that expedited packets fill must not collect a debt beyond a full buffer.
+		emptyTime := max(q.ordinary.emptyTime, q.arrivalTime) + computeSerializationDelay(size, q.Capacity)
+		q.ordinary.emptyTime = min(emptyTime, q.expedited.emptyTime+2*max(q.Buffer, policerBurst))
+	}
+	return delay, isAdmitted
 }
 
 // offerForeignPackets offers the packets of a Poisson process at the rate of the foreign load, up to now.
@@ -50,31 +65,31 @@ func (q *queue) offerForeignPackets(random *rand.Rand, now time.Duration) {
 		if q.nextForeignTime == 0 {
 			q.nextForeignTime = now
 		} else {
-			q.admitPacket(q.nextForeignTime, foreignPacketSize)
+			q.admitPacket(&q.ordinary, q.nextForeignTime, foreignPacketSize)
 		}
 		q.nextForeignTime += max(time.Duration(meanInterval*random.ExpFloat64()), 1)
 	}
 }
 
-func (q *queue) admitPacket(arrivalTime time.Duration, size int) (time.Duration, bool) {
+func (q *queue) admitPacket(class *queueClass, arrivalTime time.Duration, size int) (time.Duration, bool) {
 	q.offeredBytes += size
-	q.offeredCount++
+	class.offeredCount++
 	if q.Capacity == 0 {
 		return 0, true
 	}
 	// Sites are polled one after another, so a packet can be offered slightly after a later one.
 	q.arrivalTime = max(q.arrivalTime, arrivalTime)
-	backlog, isPolicer := max(q.emptyTime-q.arrivalTime, 0), q.Buffer == 0
+	backlog, isPolicer := max(class.emptyTime-q.arrivalTime, 0), q.Buffer == 0
 	if isPolicer && backlog > policerBurst || !isPolicer && backlog > q.Buffer {
-		q.dropCount++
+		class.dropCount++
 		return 0, false
 	}
 	delay := backlog + computeSerializationDelay(size, q.Capacity)
-	q.emptyTime = q.arrivalTime + delay
+	class.emptyTime = q.arrivalTime + delay
 	if isPolicer {
 		return 0, true
 	}
-	q.delaySum += delay
+	class.delaySum += delay
 	return delay, true
 }
 
@@ -86,13 +101,19 @@ func computeSerializationDelay(size int, rate units.Rate) time.Duration {
 func (q *queue) drainState(now, length time.Duration) underlay.LinkState {
 	state := underlay.LinkState{Load: units.Rate(8 * float64(q.offeredBytes) / length.Seconds())}
 	state.Overloaded = q.Capacity != 0 && state.Load > q.Capacity
-	if admittedCount := q.offeredCount - q.dropCount; admittedCount > 0 {
-		state.QueueDelay = q.delaySum / time.Duration(admittedCount)
-	} else if q.Buffer > 0 {
-		state.QueueDelay = max(q.emptyTime-now, 0)
-	}
-	state.QueueDelay = state.QueueDelay.Round(delayResolution)
-	state.OverflowLoss = float64(q.dropCount) / float64(max(q.offeredCount, 1))
-	q.offeredBytes, q.offeredCount, q.dropCount, q.delaySum = 0, 0, 0, 0
+	q.offeredBytes = 0
+	state.QueueDelay, state.OverflowLoss = q.drainClass(&q.ordinary, now)
+	state.ExpeditedDelay, state.ExpeditedLoss = q.drainClass(&q.expedited, now)
 	return state
+}
+
+func (q *queue) drainClass(class *queueClass, now time.Duration) (delay time.Duration, loss float64) {
+	if admittedCount := class.offeredCount - class.dropCount; admittedCount > 0 {
+		delay = class.delaySum / time.Duration(admittedCount)
+	} else if q.Buffer > 0 {
+		delay = max(class.emptyTime-now, 0)
+	}
+	loss = float64(class.dropCount) / float64(max(class.offeredCount, 1))
+	*class = queueClass{emptyTime: class.emptyTime}
+	return delay.Round(delayResolution), loss
 }

@@ -44,6 +44,7 @@ func (r *stateRecorder) recordInterval(now time.Duration, queues []queue) {
 func (r *stateRecorder) buildSample(instant time.Duration, id underlay.LinkID) history.LinkSample {
 	state, conditions := r.queueStates[id], r.conditionStates[id]
 	state.Link, state.QueueDelay, state.Outage = id, state.QueueDelay+conditions.QueueDelay, conditions.Outage
+	state.ExpeditedDelay += conditions.QueueDelay
 	return history.LinkSample{Time: instant, LinkState: state}
 }
 

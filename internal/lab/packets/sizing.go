@@ -6,32 +6,39 @@ import (
 	"strconv"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
-	// defaultSiteCount sites have hubs, relays and shared trunks, and leave each gateway about half a core of a large machine.
-	defaultSiteCount = 50
-	// MaxPacketRatePerCore is the rate of the flows' packets, per second and core, that keeps a machine about a third busy.
+	// maxDefaultSiteCount sites have hubs, relays and shared trunks. Probes grow with the peers, so more would leave little for data.
+	maxDefaultSiteCount = 50
+	// sitesPerCore leaves each gateway the time for its wake-ups, which do not shrink with the flows' rates.
+	sitesPerCore = 3
+	// MaxPacketRatePerCore is the rate of all packets, per second and core, that keeps a machine under half busy.
 	MaxPacketRatePerCore = 4000
+	// controlPacketRate is the probes and other control packets that a gateway sends each second while it is in doubt about its paths.
+	controlPacketRate = 400
+	// minRateScale leaves a 50 Mbit/s uplink the capacity for its probes.
+	minRateScale = 0.02
 	// rateScaleStep is the ratio between two rate scales that SelectRateScale tries.
 	rateScaleStep = 0.8
 )
 
-// SelectScale returns the scale at which s, which was expanded at scale 1, has about defaultSiteCount sites, or 1 if it has fewer.
-func SelectScale(s *scenario.Scenario) float64 {
-	sites := s.Topology.Sites
+// SelectScale returns the scale at which s, which was expanded at scale 1, has as many sites as coreCount cores carry, or 1 if it has fewer.
+func SelectScale(s *scenario.Scenario, coreCount int) float64 {
+	sites, siteCount := s.Topology.Sites, min(sitesPerCore*coreCount, maxDefaultSiteCount)
 	namedCount := slices.IndexFunc(sites, func(site scenario.Site) bool { return !site.Named })
-	if len(sites) <= defaultSiteCount || namedCount < 0 {
+	if len(sites) <= siteCount || namedCount < 0 {
 		return 1
 	}
-	return roundFactor(float64(max(defaultSiteCount-namedCount, 1)) / float64(len(sites)-namedCount))
+	return roundFactor(float64(max(siteCount-namedCount, 1)) / float64(len(sites)-namedCount))
 }
 
-// SelectRateScale returns the factor for all of the scenario's rates, at most 1, with which
-// the busiest second of its flows has at most maxPacketRate packets. It also returns that second's packets.
+// SelectRateScale returns the factor for all of the scenario's rates, at most 1, with which its busiest second
+// has at most maxPacketRate packets, copies and control packets included. It also returns that second's packets.
 func SelectRateScale(s *scenario.Scenario, maxPacketRate float64) (rateScale, packetRate float64, err error) {
 	if err := checkLimits(s); err != nil {
 		return 0, 0, err
@@ -40,26 +47,34 @@ func SelectRateScale(s *scenario.Scenario, maxPacketRate float64) (rateScale, pa
 	for index := range flows {
 		flows[index] = listFlows(s, &s.Topology.Sites[index])
 	}
-	for rateScale = 1; ; rateScale = roundFactor(rateScale * rateScaleStep) {
+	for rateScale = 1; rateScale >= minRateScale; rateScale = roundFactor(rateScale * rateScaleStep) {
 		packetRates := make([]float64, s.EndTime()/time.Second+2)
 		for index := range flows {
-			addPacketRates(packetRates, &s.Topology.Sites[index], flows[index], rateScale)
+			addPacketRates(packetRates, s, &s.Topology.Sites[index], flows[index], rateScale)
 		}
-		packetRate = slices.Max(packetRates)
+		packetRate = slices.Max(packetRates) + controlPacketRate*float64(len(flows))
 		if packetRate <= maxPacketRate {
 			return rateScale, packetRate, nil
 		}
 	}
+	return 0, 0, fmt.Errorf("%d sites send %.0f packets/s even at the lowest rate scale, and this machine carries %.0f; "+
+		"use more cores or fewer sites, or set --rate-scale to run anyway", len(flows), packetRate, maxPacketRate)
 }
 
 // addPacketRates adds the packets of one site's flows to packetRates, by second. However
 // high the rates of elastic flows are, together they send no more than the site's uplinks carry.
-func addPacketRates(packetRates []float64, site *scenario.Site, flows []traffic.Flow, rateScale float64) {
+func addPacketRates(packetRates []float64, s *scenario.Scenario, site *scenario.Site, flows []traffic.Flow, rateScale float64) {
 	scaleRate := func(rate units.Rate) units.Rate { return units.Rate(float64(rate) * rateScale) }
 	udpChanges, tcpChanges := make([]float64, len(packetRates)), make([]float64, len(packetRates))
 	for _, flow := range flows {
 		first, end := flow.Start.Round(time.Second)/time.Second, min(int(flow.End.Round(time.Second)/time.Second), len(packetRates)-1)
 		rate := traffic.GetPacketRate(scaleRate(flow.Rate), flow.Elastic)
+		if s.GetPattern(flow.Pattern).IsTransaction {
+			rate, end = scenario.TransactionPacketCount, min(int(first)+1, len(packetRates)-1)
+		}
+		if s.PolicySet.ByName(flow.Policy).Redundancy != policy.RedundancyNone {
+			rate *= 2
+		}
 		changes := udpChanges
 		if flow.Elastic {
 			changes = tcpChanges

@@ -18,18 +18,21 @@ func loadScenario(t *testing.T, scale float64) *scenario.Scenario {
 	return s
 }
 
-func TestSelectScaleGivesAboutFiftySites(t *testing.T) {
-	small := loadScenario(t, SelectScale(loadScenario(t, 1)))
-	if siteCount := len(small.Topology.Sites); siteCount < 45 || siteCount > 55 {
-		t.Errorf("%d sites at scale %v, expected 45 to 55", siteCount, small.Scale)
+func TestSelectScaleFollowsTheCores(t *testing.T) {
+	full := loadScenario(t, 1)
+	for coreCount, expectedCount := range map[int]int{6: 18, 8: 24, 32: 50} {
+		small := loadScenario(t, SelectScale(full, coreCount))
+		if siteCount := len(small.Topology.Sites); siteCount < expectedCount-4 || siteCount > expectedCount+4 {
+			t.Errorf("%d sites at scale %v for %d cores, expected about %d", siteCount, small.Scale, coreCount, expectedCount)
+		}
 	}
-	if scale := SelectScale(underlaytest.NewScenario(t, 1)); scale != 1 {
+	if scale := SelectScale(underlaytest.NewScenario(t, 1), 2); scale != 1 {
 		t.Errorf("scale %v for 6 sites, expected 1", scale)
 	}
 }
 
 func TestRateScaleLimitsPacketsAndPreservesUtilization(t *testing.T) {
-	const maxPacketRate = 8000
+	const maxPacketRate = 32000
 	original := loadScenario(t, 0.013)
 	rateScale, _, err := SelectRateScale(original, maxPacketRate)
 	if err != nil || rateScale >= 1 {
@@ -59,6 +62,21 @@ func TestRateScaleLimitsPacketsAndPreservesUtilization(t *testing.T) {
 		if ratio := rate / originalRates[name]; math.Abs(ratio/rateScale-1) > 0.001 {
 			t.Errorf("the %s rate changed by the factor %v, expected %v", name, ratio, rateScale)
 		}
+	}
+}
+
+func TestPacketRateIncludesCopiesAndControlPackets(t *testing.T) {
+	countDataPackets := func(redundancy string, maxPacketRate float64) (float64, error) {
+		_, packetRate, err := SelectRateScale(underlaytest.NewExtendedScenario(t, "policies: [{name: call, redundancy: "+redundancy+"}]\n"+
+			"traffic: [{policy: call, to: {any: true}, flows_per_second: 1, flow_duration: 10s, flow_rate: 96kbit}]"), maxPacketRate)
+		return packetRate - 6*controlPacketRate, err
+	}
+	single, _ := countDataPackets("none", 1e6)
+	if double, _ := countDataPackets("always", 1e6); single <= 0 || double != 2*single {
+		t.Errorf("%v data packets/s with copies, expected twice %v", double, single)
+	}
+	if _, err := countDataPackets("none", 6*controlPacketRate); err == nil || !strings.Contains(err.Error(), "more cores") {
+		t.Errorf("error %v with room only for control packets, expected a refusal", err)
 	}
 }
 

@@ -69,24 +69,42 @@ func (e *Endpoints) acceptConnections(h *host) {
 		}
 		id, _ := DecodeClient(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 		if f := e.findFlow(id); f != nil {
-			e.connections.Go(func() { e.exchangeData(f.session.Load(), conn, forward) })
+			e.connections.Go(func() { e.serveConnection(f.session.Load(), conn) })
 		} else {
 			_ = conn.Close()
 		}
 	}
 }
 
-// runClient keeps a TCP flow connected until its session ends.
+func (e *Endpoints) serveConnection(s *session, conn *net.TCPConn) {
+	if s.Pattern.IsTransaction {
+		serveTransaction(s, conn)
+	} else {
+		e.exchangeData(s, conn, forward)
+	}
+}
+
+// configureClientSocket also sets the flow's DSCP, which the server's kernel reflects.
+func (s *session) configureClientSocket(network, address string, conn syscall.RawConn) (optionErr error) {
+	err := conn.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_TOS, int(s.getTrafficClass()))
+	})
+	return errors.Join(err, optionErr, configureSocket(network, address, conn))
+}
+
+// runClient keeps a TCP flow connected until its session ends, or its transaction is complete.
 func (e *Endpoints) runClient(h *host, s *session) {
 	tuple := s.Tuple()
-	dialer := net.Dialer{Control: configureSocket, KeepAlive: -1}
-	for s.isActive() {
+	dialer := net.Dialer{Control: s.configureClientSocket, KeepAlive: -1}
+	for s.isActive() && !s.isComplete.Load() {
 		var conn *net.TCPConn
 		err := h.namespace.Run(func() (err error) {
 			conn, err = dialer.DialTCP(s.ctx, "tcp4", tuple.Source, tuple.Destination)
 			return err
 		})
 		switch {
+		case err == nil && s.Pattern.IsTransaction:
+			e.requestTransaction(s, conn)
 		case err == nil:
 			e.exchangeData(s, conn, reverse)
 		case errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE):
@@ -102,11 +120,10 @@ func (e *Endpoints) runClient(h *host, s *session) {
 // exchangeData sends as much as the flow's rate and the congestion window allow, and counts
 // what it receives, until conn fails or the session ends. It closes conn.
 func (e *Endpoints) exchangeData(s *session, conn *net.TCPConn, inbound direction) {
-	closeConn := func() { _ = conn.Close() } // ends the pending Read and Write
+	closeConn := closeWithSession(s, conn)
 	if err := setPacingRate(conn, int(s.Rate)/8*tcpPayloadSize/tcpWireSize); err != nil {
 		e.cancel(fmt.Errorf("set the pacing rate of a TCP flow: %w", err))
 	}
-	defer context.AfterFunc(s.ctx, closeConn)()
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer closeConn()

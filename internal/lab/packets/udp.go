@@ -22,7 +22,7 @@ const (
 	timestampSize = 8
 )
 
-// stream sends one direction of a UDP flow at a constant rate.
+// stream sends one direction of a UDP flow at a constant rate, or in bursts of one.
 type stream struct {
 	*session
 	host         *host
@@ -30,20 +30,34 @@ type stream struct {
 	wireSize     int
 	interval     time.Duration
 	nextSendTime time.Duration
+	phases       *traffic.Phases // nil unless it is an on/off flow
 }
 
 // addStream starts a stream at a random phase. The lab opens flows on a common tick,
 // which would otherwise synchronize their packets.
 func (h *host) addStream(s *session, direction direction, now time.Duration) {
-	added := &stream{session: s, host: h, direction: direction, wireSize: traffic.GetPacketSize(s.Rate, false)}
-	added.interval = max(computeSerializationDelay(added.wireSize, s.Rate), 1)
-	added.nextSendTime = now + rand.N(added.interval)
+	rate := s.Pattern.GetBurstRate(s.Rate)
+	added := &stream{session: s, host: h, direction: direction, wireSize: traffic.GetPacketSize(rate, false)}
+	added.interval = max(computeSerializationDelay(added.wireSize, rate), 1)
+	if s.Pattern.Burst != 0 {
+		added.phases = traffic.NewPhases(s.Pattern, s.ID, direction == reverse, now)
+	}
+	added.scheduleSend(now + rand.N(added.interval))
 	if direction == reverse {
 		s.replyStream.Store(added)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.streams = append(h.streams, added)
+}
+
+// scheduleSend sets the next send time to the first one from sendTime on, in steps of the interval, that is not in a pause.
+func (s *stream) scheduleSend(sendTime time.Duration) {
+	for s.nextSendTime = sendTime; s.phases != nil; s.nextSendTime += (s.phases.End - s.nextSendTime).Truncate(s.interval) + s.interval {
+		if s.phases.Advance(s.nextSendTime); s.phases.IsBurst {
+			return
+		}
+	}
 }
 
 func (s *stream) isStopped() bool {
@@ -66,10 +80,11 @@ func (e *Endpoints) sendDatagrams(h *host) {
 			binary.BigEndian.PutUint64(payload[:], uint64(sendTime))
 			h.ports[s.direction].writer.WriteCopy(udp.Message{
 				Payload: payload[:max(s.wireSize-datagramOverhead, timestampSize)], Local: tuple.Source.Addr(), Remote: tuple.Destination,
+				TrafficClass: s.getTrafficClass(),
 			})
 			s.recordSend(s.direction, sendTime)
 			h.statistics.AddPacket(sendTime - s.nextSendTime)
-			s.nextSendTime += s.interval
+			s.scheduleSend(s.nextSendTime + s.interval)
 		}
 	}
 	for _, port := range h.ports {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
@@ -57,7 +58,18 @@ func SignEdit(
 	spec := event.Edit.Policy
 	spec.Labels = map[string]string{string(id): editLabelValue}
 	maps.Copy(spec.Labels, event.Edit.Policy.Labels)
-	return config.NewPolicyEdit(genesis, s.OperatorKey(), id, signTime, spec)
+	operations := []config.Operation{{Action: config.ActionSet, Kind: config.KindPolicy, Name: spec.Name, Changes: fields.Flatten(spec)}}
+	for _, siteID := range event.Edit.ChangedSites {
+		site, changes := genesis.Site(siteID), slices.Clone(event.Edit.SiteChanges)
+		if repeatIndex%2 == 1 {
+			original := fields.NewIndex(fields.Flatten(genesis.ExportSite(site)))
+			for index, change := range changes {
+				changes[index] = original.Get(change.Path)
+			}
+		}
+		operations = append(operations, config.Operation{Action: config.ActionSet, Kind: config.KindSite, Name: site.Name, Changes: changes})
+	}
+	return genesis.SignEdit(s.OperatorKey(), config.Edit{ID: id, Time: signTime, Operations: operations, Allow: []config.Hazard{config.HazardAll}})
 }
 
 func (s *Site) getNextEditTime() time.Duration {

@@ -10,10 +10,8 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
-	"pathmesh.example/pathmesh/internal/lab/shaping"
 	"pathmesh.example/pathmesh/internal/lab/traffic"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 type flowState uint8
@@ -33,14 +31,15 @@ type liveFlow struct {
 	gatewayFlowID uint64
 	planned       traffic.Flow
 	requestTime   time.Duration
-	hasEnded      bool // Advance has passed planned.End
+	isPaused      [2]bool // by flowDirection.index
+	hasEnded      bool    // Advance has passed planned.End
 }
 
 // openFlow makes an attempt at planned. previous is the attempt before it, or nil.
 func (s *Site) openFlow(now time.Duration, planned traffic.Flow, previous *liveFlow) {
 	record := history.Flow{
 		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate, Elastic: planned.Elastic,
-		RequestTime: now, EndTime: max(planned.End, now),
+		Pattern: planned.Pattern, RequestTime: now, EndTime: max(planned.End, now),
 	}
 	if previous != nil {
 		record.IsRetry, record.PreviousNumber = true, previous.number
@@ -53,8 +52,9 @@ func (s *Site) openFlow(now time.Duration, planned traffic.Flow, previous *liveF
 	}
 	s.flows[number] = flow
 	heap.Push(&s.flowEnds, flow)
+	s.startPhases(now, flow)
 	s.options.Client.OpenFlow(OpenRequest{
-		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}, planned.Elastic),
+		Number: number, Tuple: encodeTuple(history.FlowID{Source: s.options.Site, Number: number}, planned.Elastic, planned.Pattern),
 		Policy: planned.Policy, Destination: planned.Destination, Rate: planned.Rate,
 	})
 }
@@ -150,34 +150,6 @@ func (s *Site) reopenLostFlows(now time.Duration) {
 func (s *Site) recordOwnEvent(now time.Duration, flow *liveFlow, kind history.FlowEventKind) {
 	id := history.FlowID{Source: s.options.Site, Number: flow.number}
 	s.options.Recorder.RecordFlowEvent(history.FlowEvent{Time: now, FlowID: id, Kind: kind})
-}
-
-// setFlowPaths moves the load of flow to path, and that of its copies to copyPath. Each is zero for no path.
-func (s *Site) setFlowPaths(flow *liveFlow, path, copyPath mesh.Path) {
-	s.reportLoad(flow, -flow.planned.Rate)
-	flow.path, flow.copyPath = path, copyPath
-	if s.options.OnFlowPath != nil {
-		s.options.OnFlowPath(flow.number, path)
-	}
-	s.reportLoad(flow, flow.planned.Rate)
-}
-
-func (s *Site) reportLoad(flow *liveFlow, rate units.Rate) {
-	s.reportPathLoad(flow, flow.path, rate)
-	s.reportPathLoad(flow, flow.copyPath, rate)
-}
-
-func (s *Site) reportPathLoad(flow *liveFlow, path mesh.Path, rate units.Rate) {
-	if path == (mesh.Path{}) {
-		return
-	}
-	load := shaping.FlowLoad{
-		Source: s.options.Site, Path: path, Rate: rate, Elastic: flow.planned.Elastic,
-		Priority: uint8(s.options.Genesis.Policies.ByName(flow.planned.Policy).Priority),
-	}
-	s.options.OnFlowLoad(load)
-	load.Source, load.Path = path.Site, path.Reverse(s.options.Site)
-	s.options.OnFlowLoad(load)
 }
 
 // GetPriority returns the priority by which the lab limits the flows of a policy: that of the first version.

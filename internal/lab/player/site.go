@@ -60,6 +60,7 @@ type Site struct {
 	generator *traffic.Generator
 	flows     map[uint32]*liveFlow // by number
 	flowEnds  flowEndHeap
+	phases    traffic.PhaseQueue[flowDirection]
 	retries   []retry // sorted by time
 	// restoreDeadline is when the flows that the restarted gateway has not got back are opened again.
 	restoreDeadline time.Duration
@@ -81,12 +82,14 @@ func NewSite(options SiteOptions) (*Site, error) {
 
 // NextDeadline returns when Advance is next due, or scenario.Forever.
 func (s *Site) NextDeadline() time.Duration {
-	return min(s.generator.NextStart(), s.flowEnds.getFirstEnd(), s.restoreDeadline, s.getNextRetryTime(), s.getNextEditTime())
+	return min(s.generator.NextStart(), s.flowEnds.getFirstEnd(), s.phases.NextChange(),
+		s.restoreDeadline, s.getNextRetryTime(), s.getNextEditTime())
 }
 
 // Advance closes and opens the flows, and submits the edits, that are due at now.
 func (s *Site) Advance(now time.Duration) {
 	s.endDueFlows(now)
+	s.phases.Advance(now, s.applyPhase)
 	if s.restoreDeadline <= now {
 		s.restoreDeadline = scenario.Forever
 		s.reopenLostFlows(now)

@@ -243,13 +243,16 @@ func TestEachRepeatIsALabelledEditWithOneOutcome(t *testing.T) {
 
 func TestTupleIdentifiesAFlowAtBothEnds(t *testing.T) {
 	expected := history.FlowID{Source: 1 << 16, Number: 0x12345678}
-	tuple := encodeTuple(expected, true)
+	tuple := encodeTuple(expected, true, 250)
 	forward, _ := DecodeTuple(tuple)
 	reverse, isLabFlow := DecodeTuple(tuple.Reverse())
 	if forward != expected || reverse != expected || !isLabFlow {
 		t.Errorf("decoded %v and %v (%t), expected %v", forward, reverse, isLabFlow, expected)
 	}
-	if !IsElastic(tuple.Reverse()) || IsElastic(encodeTuple(expected, false)) {
+	if pattern := DecodePattern(tuple.Reverse()); pattern != 250 {
+		t.Errorf("pattern index %d, expected 250", pattern)
+	}
+	if !IsElastic(tuple.Reverse()) || IsElastic(encodeTuple(expected, false, 0)) {
 		t.Error("expected IsElastic to return the argument of encodeTuple")
 	}
 	tuple.Destination = tuple.Source

@@ -5,19 +5,21 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // A lab flow's tuple only identifies it: the request names the policy and the destination.
 // The source address is 10.0.0.0 plus the source's site ID, and the two ports hold the flow's number.
+// The destination address is 192.0.2.1 plus the index of the flow's pattern.
 const sourceNetwork = 10
 
 // ElasticProtocol is the protocol in the tuple of an elastic flow. The other flows have UDP.
 const ElasticProtocol = policy.ProtocolTCP
 
-var destinationAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
+var destinationPrefix = netip.MustParsePrefix("192.0.2.0/24")
 
-func encodeTuple(id history.FlowID, elastic bool) policy.FiveTuple {
+func encodeTuple(id history.FlowID, elastic bool, pattern scenario.PatternIndex) policy.FiveTuple {
 	protocol := policy.ProtocolUDP
 	if elastic {
 		protocol = ElasticProtocol
@@ -26,20 +28,28 @@ func encodeTuple(id history.FlowID, elastic bool) policy.FiveTuple {
 	return policy.FiveTuple{
 		Protocol:    protocol,
 		Source:      netip.AddrPortFrom(sourceAddress, uint16(id.Number>>16)),
-		Destination: netip.AddrPortFrom(destinationAddress, uint16(id.Number)),
+		Destination: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1 + byte(pattern)}), uint16(id.Number)),
 	}
 }
 
 // IsElastic reports whether tuple, or its reverse, is that of an elastic flow.
 func IsElastic(tuple policy.FiveTuple) bool { return tuple.Protocol == ElasticProtocol }
 
+// DecodePattern returns the pattern of a flow whose tuple DecodeTuple accepts.
+func DecodePattern(tuple policy.FiveTuple) scenario.PatternIndex {
+	if destinationPrefix.Contains(tuple.Source.Addr()) {
+		tuple = tuple.Reverse()
+	}
+	return scenario.PatternIndex(tuple.Destination.Addr().As4()[3] - 1)
+}
+
 // DecodeTuple returns the flow whose OpenRequest.Tuple is tuple or its reverse.
 // It returns false for the tuple of a flow that no Site opened.
 func DecodeTuple(tuple policy.FiveTuple) (history.FlowID, bool) {
-	if tuple.Source.Addr() == destinationAddress {
+	if destinationPrefix.Contains(tuple.Source.Addr()) {
 		tuple = tuple.Reverse()
 	}
-	if tuple.Destination.Addr() != destinationAddress || !tuple.Source.Addr().Is4() {
+	if !destinationPrefix.Contains(tuple.Destination.Addr()) || !tuple.Source.Addr().Is4() {
 		return history.FlowID{}, false
 	}
 	octets := tuple.Source.Addr().As4()

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The plot area of a chart, in the units of the viewBox in report.html.
+	// The plot area of a chart, in the units of the viewBox in report.html. The height is also in pixels.
 	plotWidth  = 480
 	plotHeight = 170
 
@@ -27,10 +27,10 @@ type chart struct {
 
 // line is one curve of a chart.
 type line struct {
-	Label      string // empty for a line that the legend omits
-	ColorIndex int
-	IsDashed   bool
-	Points     []point
+	Label       string // empty for a line that the legend omits
+	ColorIndex  int
+	DashPattern string // the SVG attribute stroke-dasharray; empty for a solid line
+	Points      []point
 }
 
 type point struct{ x, y float64 }
@@ -43,8 +43,8 @@ type eventBand struct {
 	Label       string // empty if the label of an earlier band includes Number
 }
 
-// labelCharacterWidth is the width of one character of a label, as a share of the x axis.
-const labelCharacterWidth = 0.014
+// labelCharacterWidth is the width of one character of a label, as a share of the x axis on a phone.
+const labelCharacterWidth = 0.022
 
 // labelEventBands sorts bands by start and sets their labels, joining the numbers that would overlap.
 func labelEventBands(bands []eventBand, axisLength float64) {
@@ -106,8 +106,24 @@ func (a axis) GetOffset(value float64) float64 {
 	return math.Round(10*a.Length*min(value/a.maxValue, 1)) / 10
 }
 
-// GetDistance returns the distance between two values, but at least 1, so that an instant is visible.
-func (a axis) GetDistance(start, end float64) float64 { return max(a.GetOffset(end-start), 1) }
+// GetPercent returns GetOffset as a percentage of the axis.
+func (a axis) GetPercent(value float64) float64 {
+	return math.Round(1e4*a.GetOffset(value)/a.Length) / 100
+}
+
+// GetSpanPercent returns the distance between two values as a percentage of the axis, but enough that an instant is visible.
+func (a axis) GetSpanPercent(start, end float64) float64 { return max(a.GetPercent(end-start), 0.3) }
+
+// GetY returns the distance of value from the top of the plot area.
+func (c chart) GetY(value float64) float64 {
+	return math.Round(10*(c.Y.Length-c.Y.GetOffset(value))) / 10
+}
+
+// formatDashPattern returns dashes for one of lineCount lines, in a phase that none of the others has. So equal lines all show.
+func formatDashPattern(index, lineCount int) string {
+	const dashLength = 6
+	return fmt.Sprintf("0 %d %d %d", index*dashLength, dashLength, (lineCount-index)*dashLength)
+}
 
 // FormatPoints returns the "points" attribute of a polyline. The SVG y axis points down, so y is negated.
 func (c chart) FormatPoints(line line) string {

@@ -19,7 +19,7 @@ func WriteComparison(output io.Writer, reports []*Report) error {
 	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int {
 		return cmp.Or(cmp.Compare(a.describeSetup(), b.describeSetup()), cmp.Compare(a.Seed, b.Seed))
 	})
-	tables := []table{buildRunTable(reports)}
+	tables := []table{buildRunTable(reports), buildApplicationTable(reports)}
 	passed := slices.DeleteFunc(reports, func(report *Report) bool { return !report.Passed() })
 	for len(passed) > 0 {
 		count := 1
@@ -65,6 +65,25 @@ func buildRunTable(reports []*Report) table {
 				FormatNumber(overloadMs), formatLoadSwing(r.Events...), FormatNumber(r.Branch.ControlKbit.Mean))
 		}
 		result.addRow(append(row, slices.Repeat([]string{"-"}, len(result.Columns)-len(row))...)...)
+	}
+	return result
+}
+
+// buildApplicationTable has a row for each run that passed, if any run had real packets or transactions.
+func buildApplicationTable(reports []*Report) table {
+	result := table{Title: "What the applications got", Columns: append([]string{
+		"scenario", "data plane", "seed", "critical out of SLA (s)", "critical loss", "goodput",
+	}, transactionColumns...)}
+	if !slices.ContainsFunc(reports, func(r *Report) bool { return r.Endpoints != nil || r.Transactions != nil }) {
+		return result
+	}
+	for _, r := range reports {
+		if r.Passed() {
+			result.addRow(append([]string{
+				r.Scenario, string(r.DataPlane) + r.DisabledFeatures.DescribeDisabled(), strconv.FormatUint(r.Seed, 10),
+				FormatNumber(r.FlowSeconds.Critical.OutOfSLA), formatPercent(r.CriticalLossPercent), fmt.Sprintf("%.3f%%", r.GoodputPercent.All),
+			}, r.formatTransactions()...)...)
+		}
 	}
 	return result
 }

@@ -11,12 +11,29 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/metrics"
 )
 
-// The first release (commit 255e171) wrote this output directory. No definition that has changed since applies to its flows.
-const firstReleaseDirectory = "testdata/first-release"
+// Commits 255e171 and a5dadaf wrote these output directories. No definition that has changed since applies to their flows.
+const (
+	firstReleaseDirectory  = "testdata/first-release"
+	secondReleaseDirectory = "testdata/second-release"
+)
 
 func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
+	checkStoredFigures(t, firstReleaseDirectory, history.DataPlaneNone,
+		cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.IgnoreFields(metrics.Series{}, "Recovered"),
+		cmpopts.IgnoreFields(metrics.Redundancy{}, "MeteredGBPerMonth"),
+		cmpopts.IgnoreMapEntries(func(cause metrics.Cause, seconds float64) bool {
+			return cause == metrics.CauseRateLimit && seconds == 0
+		}))
+}
+
+func TestHistoryOfTheSecondReleaseGivesTheSameFigures(t *testing.T) {
+	checkStoredFigures(t, secondReleaseDirectory, history.DataPlaneModel)
+}
+
+// checkStoredFigures computes a stored report again. options ignore the figures that its release lacked.
+func checkStoredFigures(t *testing.T, storedDirectory string, dataPlane history.DataPlane, options ...cmp.Option) {
 	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS(firstReleaseDirectory)); err != nil {
+	if err := os.CopyFS(directory, os.DirFS(storedDirectory)); err != nil {
 		t.Fatal(err)
 	}
 	expected, err := Load(directory)
@@ -27,19 +44,12 @@ func TestHistoryOfTheFirstReleaseGivesTheSameFigures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := cmp.Options{
-		cmpopts.IgnoreFields(metrics.Metrics{}, "GoodputPercent"), cmpopts.IgnoreFields(metrics.Series{}, "Recovered"),
-		cmpopts.IgnoreFields(metrics.Redundancy{}, "MeteredGBPerMonth"),
-		cmpopts.IgnoreMapEntries(func(cause metrics.Cause, seconds float64) bool {
-			return cause == metrics.CauseRateLimit && seconds == 0
-		}),
-		cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0),
-	}
-	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options) +
-		cmp.Diff(expected.Series, actual.Series, options); difference != "" {
+	options = append(options, cmpopts.IgnoreFields(metrics.Metrics{}, "CriticalLossPercent"), cmpopts.EquateEmpty(), cmpopts.EquateApprox(1e-9, 0))
+	if difference := cmp.Diff(expected.Metrics, actual.Metrics, options...) +
+		cmp.Diff(expected.Series, actual.Series, options...); difference != "" {
 		t.Errorf("figures differ (-expected +actual):\n%s", difference)
 	}
-	if !actual.Passed() || actual.DataPlane != history.DataPlaneNone || expected.DataPlane != history.DataPlaneNone {
-		t.Errorf("error %v and data planes %q and %q, expected no error and none", actual.Err(), actual.DataPlane, expected.DataPlane)
+	if !actual.Passed() || actual.DataPlane != dataPlane || expected.DataPlane != dataPlane {
+		t.Errorf("error %v and data planes %q and %q, expected no error and %q", actual.Err(), actual.DataPlane, expected.DataPlane, dataPlane)
 	}
 }

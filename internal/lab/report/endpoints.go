@@ -1,6 +1,9 @@
 package report
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 // buildEndpointTable has no rows unless the run had real packets.
 func (r *Report) buildEndpointTable() table {
@@ -21,6 +24,29 @@ func (r *Report) buildEndpointTable() table {
 			formatPair(FormatNumber, figures.RoundTripMs.P99, figures.PathRoundTripMs.P99),
 			formatPair(FormatNumber, figures.JitterMs.P50, figures.PathJitterMs.P50),
 			formatPair(FormatNumber, figures.JitterMs.P99, figures.PathJitterMs.P99))
+	}
+	return result
+}
+
+var transactionColumns = []string{"transactions", "timeouts", "p50 (ms)", "p99", "p99.9"}
+
+// formatTransactions returns one cell for each of transactionColumns.
+func (r *Report) formatTransactions() []string {
+	if r.Transactions == nil {
+		return slices.Repeat([]string{"-"}, len(transactionColumns))
+	}
+	times := r.Transactions.CompletionMs
+	return []string{
+		strconv.Itoa(times.Count), strconv.Itoa(r.Transactions.TimeoutCount),
+		FormatNumber(times.P50), FormatNumber(times.P99), FormatNumber(times.P999),
+	}
+}
+
+// buildTransactionTable has no rows unless the run had transactions.
+func (r *Report) buildTransactionTable() table {
+	result := table{Title: "Completion time of transactions", Columns: transactionColumns}
+	if r.Transactions != nil {
+		result.addRow(r.formatTransactions()...)
 	}
 	return result
 }

@@ -14,9 +14,28 @@ import (
 
 func (r *Report) buildFigureTables(maxPolicyCount int) []table {
 	return []table{
-		r.buildSLATable(), r.buildEndpointTable(), r.buildRecoveryTable(), r.buildEventTable(), r.buildRedundancyTable(),
-		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(),
+		r.buildSLATable(), r.buildEndpointTable(), r.buildTransactionTable(),
+		r.buildRecoveryTable(), r.buildEventTable(), r.buildRedundancyTable(),
+		r.buildPolicyTable(maxPolicyCount), r.buildCountTable(), r.buildDistributionTable(), r.buildHubTable(),
 	}
+}
+
+func (r *Report) buildHubTable() table {
+	const maxHubCount = 5
+	result := table{Title: "Busiest hubs", Columns: []string{"site", "CPU (% of a core)", "peak backlog (ms)", "final backlog (ms)", "messages/s"}}
+	loads := slices.DeleteFunc(slices.Clone(r.HubLoads), func(load metrics.HubLoad) bool { return len(load.MeanRates) == 0 })
+	slices.SortStableFunc(loads, func(a, b metrics.HubLoad) int { return cmp.Compare(b.CPUPercent, a.CPUPercent) })
+	for _, load := range loads[:min(len(loads), maxHubCount)] {
+		var rates []string
+		for _, kind := range slices.Sorted(maps.Keys(load.MeanRates)) {
+			if load.MeanRates[kind] >= 1 {
+				rates = append(rates, FormatNumber(load.MeanRates[kind])+" "+kind)
+			}
+		}
+		result.addRow(load.Site, FormatNumber(load.CPUPercent), FormatNumber(load.PeakBacklogMs), FormatNumber(load.FinalBacklogMs),
+			strings.Join(rates, ", "))
+	}
+	return result
 }
 
 func (r *Report) buildSLATable() table {
@@ -128,6 +147,7 @@ func (r *Report) buildPolicyTable(maxPolicyCount int) table {
 func (r *Report) buildCountTable() table {
 	result := table{Title: "Data, moves, edits and startup", Columns: []string{"figure", "value"}}
 	result.addRow("goodput", fmt.Sprintf("%.3f%%", r.GoodputPercent.All))
+	result.addRow("critical UDP packets lost", formatPercent(r.CriticalLossPercent))
 	result.addRow("data on metered uplinks (GB)", FormatNumber(r.MeteredDataGB))
 	for _, reason := range slices.Sorted(maps.Keys(r.Moves.ByReason)) {
 		result.addRow("moves for "+reason.String(), strconv.Itoa(r.Moves.ByReason[reason]))

@@ -96,9 +96,12 @@ func (r *Report) buildTrunkCharts() (affected, others []chart) {
 		colorIndex := len(lines) / 2 % colorCount
 		lines = append(lines,
 			line{Label: trunk.Carrier, ColorIndex: colorIndex, Points: r.getTimePoints(trunk.LoadMbit)},
-			line{ColorIndex: colorIndex, IsDashed: true, Points: []point{{0, trunk.CapacityMbit}, {r.DurationSeconds, trunk.CapacityMbit}}})
+			line{ColorIndex: colorIndex, Points: []point{{0, trunk.CapacityMbit}, {r.DurationSeconds, trunk.CapacityMbit}}})
 		if index+1 < len(r.Series.Trunks) && r.Series.Trunks[index+1].Region == trunk.Region {
 			continue
+		}
+		for trunkIndex := range len(lines) / 2 {
+			lines[2*trunkIndex+1].DashPattern = formatDashPattern(trunkIndex, len(lines)/2)
 		}
 		regionChart := r.buildTimeChart(trunk.Region, "Mbit/s", lines)
 		if slices.ContainsFunc(r.Events, func(event metrics.Event) bool { return slices.Contains(event.Regions, trunk.Region) }) {

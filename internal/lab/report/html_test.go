@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/lab/metrics"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/browsertest"
 )
@@ -24,7 +25,7 @@ func TestPageInBrowser(t *testing.T) {
 		"#injected, script, [src], [href^=http]": {},
 		"#outcome.failed":                        {"FAILED: a promise was violated, so the figures do not count"},
 		"#verdicts > :nth-child(2) td:nth-child(2)": {
-			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held",
+			"held", "VIOLATED", "held", "held", "held", "held", "not exercised", "not exercised", "held", "held",
 		},
 		"#flows figcaption b":                         {"Critical flows", "All flows"},
 		"#recovery figcaption b":                      {"2. fail trunk east/mpls"},
@@ -45,11 +46,18 @@ func TestPageInBrowser(t *testing.T) {
 		t.Errorf("the verdicts have the colors %q, expected VIOLATED alone to differ", colors)
 	}
 	terms := strings.Join(page.ListTexts("#terms dt"), "\n")
-	for _, term := range append(page.ListTexts("#verdicts > :nth-child(2) td:nth-child(-n+2)"), "unrecovered", "load swing", "avoidable") {
+	verdicts, causes := page.ListTexts("#verdicts > :nth-child(2) td:nth-child(-n+2)"), page.ListTexts("#figures > :nth-child(2) th:nth-child(n+3)")
+	for _, term := range slices.Concat(verdicts, causes, []string{"unrecovered", "load swing", "rate limit"}) {
 		if !strings.Contains(terms, term) {
 			t.Errorf("the term %q is not explained", term)
 		}
 	}
+	dashes := browsertest.Evaluate[[]string](page, `[...document.querySelectorAll("#trunks > .charts > :first-child [stroke-dasharray]")]
+		.map(line => getComputedStyle(line).strokeDasharray)`)
+	if expected := []string{"0px, 0px, 6px, 18px", "0px, 6px, 6px, 12px", "0px, 12px, 6px, 6px"}; !slices.Equal(dashes, expected) {
+		t.Errorf("the capacities have the dashes %q, expected %q, of which none covers another", dashes, expected)
+	}
+	page.SaveScreenshot("desktop")
 	// The isp trunk rises to 12.3% of the axis's 1,000 Mbit/s, and its line spans the run.
 	size := browsertest.Evaluate[[]int](page,
 		`(box => [box.width, box.height].map(Math.round))(document.querySelector("#trunks polyline.color-1").getBBox())`)
@@ -75,6 +83,19 @@ func TestPageShowsWhatDidNotRecoverOrWasNotMeasured(t *testing.T) {
 	}
 	page.ExpectTexts("#figures > :nth-child(4) tbody tr:last-child td:nth-child(n+3)", "1", "0", "1", "-", "-", "-")
 	page.ExpectTexts("#figures > :nth-child(6) tr > :nth-child(4)", "load swing", "-", "-")
-	page.SetViewportWidth(browsertest.PhoneWidth)
-	page.ExpectNoneCutOff("#outcome, td, #recovery svg, #terms dd")
+	page.ExpectReadableOnPhone()
+	page.ExpectNoneCutOff("#outcome, td, #recovery svg, #recovery text, #terms dd")
+	page.SaveScreenshot("phone")
+}
+
+func TestMeteredUseThatGrewAfterARepairIsNoShare(t *testing.T) {
+	report := &Report{}
+	report.Redundancy.CopyGB = 1
+	report.Events = []metrics.Event{{MeteredUse: metrics.MeteredUse{
+		ObservedSeconds: 60, AtRepair: metrics.MeteredCounts{Flows: 1}, Remaining: metrics.MeteredCounts{Flows: 1, Copies: 2},
+	}}}
+	rows := report.buildRedundancyTable().Rows
+	if actual, expected := rows[len(rows)-1][1], "flows: 1 (1 at its end), copies: 2 (0 at its end)"; actual != expected {
+		t.Errorf("the metered use reads %q, expected %q", actual, expected)
+	}
 }

@@ -21,7 +21,7 @@ func (r *Report) buildRedundancyTable() table {
 		use := event.MeteredUse
 		if use.ObservedSeconds > 0 {
 			result.addRow(fmt.Sprintf("on metered uplinks %.0f s after event %d", use.ObservedSeconds, index+1),
-				fmt.Sprintf("%s (%d of %d flows, %d of %d copies)", formatPercent(use.RemainingPercent),
+				fmt.Sprintf("flows: %d (%d at its end), copies: %d (%d at its end)",
 					use.Remaining.Flows, use.AtRepair.Flows, use.Remaining.Copies, use.AtRepair.Copies))
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +22,9 @@ import (
 // formatVersion identifies the layout of report.json and series.json.
 const formatVersion = 1
 
+// maxClockUncertainty bounds what late hosts may add to the tolerance of every check. It is P5's shortest failure.
+const maxClockUncertainty = 100 * time.Millisecond
+
 // The entries of an output directory.
 const (
 	JSONFileName         = "report.json"
@@ -30,30 +35,32 @@ const (
 
 // Report is the result of one run.
 type Report struct {
-	FormatVersion      int               `json:"format_version"`
-	Scenario           string            `json:"scenario"`
-	Seed               uint64            `json:"seed"`
-	Scale              float64           `json:"scale"`
-	Strategy           string            `json:"strategy"`
-	Mode               history.Mode      `json:"mode"`
-	DataPlane          history.DataPlane `json:"data_plane"`
-	DisabledFeatures   history.Features  `json:"disabled_features,omitempty"`
-	Valid              bool              `json:"valid"`
-	InvalidReasons     []string          `json:"invalid_reasons"`
-	GatewayCount       int               `json:"gateway_count"`
-	HostCount          int               `json:"host_count"`
-	WarmupSeconds      float64           `json:"warmup_s"`
-	DurationSeconds    float64           `json:"duration_s"`
-	ObservationDelayMs float64           `json:"observation_delay_ms"`
-	ClockUncertaintyMs float64           `json:"clock_uncertainty_ms"`
-	RampMs             float64           `json:"ramp_ms"`
+	FormatVersion       int               `json:"format_version"`
+	Scenario            string            `json:"scenario"`
+	Seed                uint64            `json:"seed"`
+	Scale               float64           `json:"scale"`
+	Strategy            string            `json:"strategy"`
+	Mode                history.Mode      `json:"mode"`
+	DataPlane           history.DataPlane `json:"data_plane"`
+	DisabledFeatures    history.Features  `json:"disabled_features,omitempty"`
+	Valid               bool              `json:"valid"`
+	InvalidReasons      []string          `json:"invalid_reasons"`
+	Conclusive          bool              `json:"conclusive"`
+	InconclusiveReasons []string          `json:"inconclusive_reasons"`
+	GatewayCount        int               `json:"gateway_count"`
+	HostCount           int               `json:"host_count"`
+	WarmupSeconds       float64           `json:"warmup_s"`
+	DurationSeconds     float64           `json:"duration_s"`
+	ObservationDelayMs  float64           `json:"observation_delay_ms"`
+	ClockUncertaintyMs  float64           `json:"clock_uncertainty_ms"`
+	RampMs              float64           `json:"ramp_ms"`
 
 	Promises checker.Promises `json:"promises"`
 	metrics.Metrics
 	Series metrics.Series `json:"-"` // stored in series.json
 }
 
-// Passed reports whether the run was valid and violated no promise.
+// Passed reports whether the run was valid and conclusive, and violated no promise.
 func (r *Report) Passed() bool { return r.Err() == nil }
 
 // Err returns why the run did not pass, or nil if it did.
@@ -61,10 +68,31 @@ func (r *Report) Err() error {
 	if !r.Valid {
 		return fmt.Errorf("the run is not valid: %s", strings.Join(r.InvalidReasons, "; "))
 	}
+	return r.CheckPromises()
+}
+
+// CheckPromises is Err for the promises alone, which a run can show to hold although late hosts have made it invalid.
+func (r *Report) CheckPromises() error {
 	if count := r.Promises.CountViolations(); count > 0 {
 		return fmt.Errorf("the count of promise violations is %d, expected 0", count)
 	}
+	if !r.Conclusive {
+		return fmt.Errorf("the run is not conclusive: %s", strings.Join(r.InconclusiveReasons, "; "))
+	}
 	return nil
+}
+
+// listUnrecordedProblems returns the lab's own problems that no disturbance describes, so that the checker cannot allow for them.
+func listUnrecordedProblems(h *history.History) []string {
+	problems := append([]string{}, h.Run.Failures...)
+	switch {
+	case len(h.Run.InvalidReasons) == 0:
+	case len(h.Disturbances) == 0:
+		return slices.Clone(h.Run.InvalidReasons)
+	case h.Run.ClockUncertainty > maxClockUncertainty:
+		problems = append(problems, fmt.Sprintf("the clock uncertainty is %v, expected at most %v", h.Run.ClockUncertainty, maxClockUncertainty))
+	}
+	return problems
 }
 
 // Build judges h and computes its figures. It fails only if h is malformed.
@@ -93,6 +121,8 @@ func Build(h *history.History) (*Report, error) {
 		RampMs:             1000 * h.Run.RampPeriod.Seconds(),
 		Promises:           checker.Check(model),
 	}
+	report.InconclusiveReasons = append(listUnrecordedProblems(h), report.Promises.ListInconclusiveReasons()...)
+	report.Conclusive = len(report.InconclusiveReasons) == 0
 	report.Metrics, report.Series = metrics.Compute(model)
 	return report, nil
 }
@@ -150,6 +180,9 @@ func Load(outputDirectory string) (*Report, error) {
 	if len(series.Recoveries) != len(report.Events) {
 		return nil, fmt.Errorf("%s: recovery_ms has %d events, expected the %d of %s",
 			seriesPath, len(series.Recoveries), len(report.Events), JSONFileName)
+	}
+	if report.InconclusiveReasons == nil { // The report is older than that verdict.
+		report.Conclusive, report.InconclusiveReasons = report.Valid, report.InvalidReasons
 	}
 	report.Series, report.DataPlane = *series, cmp.Or(report.DataPlane, history.DataPlaneNone)
 	return report, nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -59,7 +60,7 @@ func TestJSONFileHasThePublicFields(t *testing.T) {
 	}
 	for path, expected := range map[string]string{
 		"mode": `"simulated"`, "valid": "true", "invalid_reasons": "[]", "gateway_count": "7", "host_count": "1", "mean_peer_count": "0.286",
-		"promises.edit_durability.checked": "1", "promises.version_order.checked": "10", "promises.failed_link.checked": "1",
+		"promises.edit_durability.checked": "1", "promises.version_order.checked": "10", "promises.failed_link.checked": "2",
 		"promises.measurement_age.checked": "2", "promises.dwell.checked": "2", "promises.symmetry.violations": "0",
 		"flow_seconds.critical.total": "90", "flow_seconds.critical.out_of_sla": "0.2", "flow_seconds.all.avoidable": "0.2",
 		"cost_ratio": "1.136", "moves.total": "1", "moves.on_failure": "1",
@@ -133,6 +134,27 @@ func TestSummaryStatesTheOutcome(t *testing.T) {
 			t.Errorf("%s: Passed is %t, expected %t", name, report.Passed(), testCase.expectedPassed)
 		}
 		assertLines(t, report.WriteSummary, testCase.expectedLines...)
+	}
+}
+
+func TestInvalidRunIsConclusiveOnlyIfDisturbancesDescribeIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change             func(*history.History)
+		expectedConclusive bool
+	}{
+		"late host":        {func(*history.History) {}, true},
+		"nothing recorded": {func(h *history.History) { h.Disturbances = nil }, false},
+		"lost host":        {func(h *history.History) { h.Run.Failures = []string{"host 1 was lost"} }, false},
+		"uncertain clocks": {func(h *history.History) { h.Run.ClockUncertainty = 101 * time.Millisecond }, false},
+	} {
+		h := fixture.BuildExample(t, 0.2)
+		h.Run.InvalidReasons = []string{"the emulator dropped 3 packets"}
+		h.Disturbances = []history.Disturbance{{Kind: history.DisturbanceLoss, Site: fixture.DCFar, End: time.Second}}
+		testCase.change(h)
+		report, _ := generateReport(t, h)
+		if err := report.CheckPromises(); report.Conclusive != testCase.expectedConclusive || (err == nil) != report.Conclusive || report.Passed() {
+			t.Errorf("%s: conclusive is %t with error %v, expected %t and no pass", name, report.Conclusive, err, testCase.expectedConclusive)
+		}
 	}
 }
 

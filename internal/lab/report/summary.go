@@ -48,10 +48,14 @@ func (r *Report) describeCluster() string {
 
 func (r *Report) describeOutcome() string {
 	switch {
+	case !r.Valid && r.CheckPromises() == nil:
+		return "INVALID but CONCLUSIVE: no promise was violated, but the figures do not count: " + strings.Join(r.InvalidReasons, "; ")
 	case !r.Valid:
 		return "INVALID: the figures do not count: " + strings.Join(r.InvalidReasons, "; ")
-	case !r.Passed():
+	case r.Promises.CountViolations() > 0:
 		return "FAILED: a promise was violated, so the figures do not count"
+	case !r.Conclusive:
+		return "INCONCLUSIVE: " + strings.Join(r.InconclusiveReasons, "; ")
 	}
 	return "PASSED: the run is valid and no promise was violated"
 }
@@ -66,8 +70,13 @@ func (r *Report) buildVerdictTables(maxViolationCount int) []table {
 			verdict = "not promised"
 		case promise.Violations > 0:
 			verdict = "VIOLATED"
+		case !promise.IsConclusive():
+			verdict = "INCONCLUSIVE"
 		case promise.Checked == 0:
 			verdict = "not exercised"
+		}
+		if promise.Undecided > 0 {
+			verdict += fmt.Sprintf(" (%d undecided)", promise.Undecided)
 		}
 		verdicts.addRow(name, verdict, strconv.Itoa(promise.Checked), strconv.Itoa(promise.Violations))
 		for _, violation := range promise.Examples[:min(len(promise.Examples), maxViolationCount)] {

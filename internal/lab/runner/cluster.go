@@ -8,11 +8,12 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ type Options struct {
 	Gateways  launcher.Options
 	DataPlane history.DataPlane // the zero value means history.DataPlaneNone
 	// Hosts and HostIndex select this host's share of a run on many machines. Hosts is empty on one machine.
-	Hosts     []netip.AddrPort
+	Hosts     []hosts.Host
 	HostIndex int
 	// Interactive makes the cluster keep no history, and save every disk for faults that are added later.
 	Interactive bool
@@ -39,6 +40,14 @@ type Options struct {
 	Logf func(format string, arguments ...any)
 	// OnFlowMove, if not nil, is called concurrently for each move. It must not block.
 	OnFlowMove func(now time.Duration, site *scenario.Site, event *pathmeshv1.FlowEvent)
+}
+
+// CountCores returns the cores of all hosts.
+func (o *Options) CountCores() (coreCount int) {
+	for _, host := range o.Hosts {
+		coreCount += host.CoreCount
+	}
+	return cmp.Or(coreCount, runtime.GOMAXPROCS(0))
 }
 
 // Cluster is one host's running share of a scenario.
@@ -55,15 +64,16 @@ type Cluster struct {
 	// gatewayPort is the UDP port that every uplink binds.
 	gatewayPort uint16
 	// The parts of network: either emulator and links, or packets.
-	emulator  *emulator.Emulator
-	links     *linkFeedback
-	packets   *packetNetwork
-	dataModel *modelledDataPlane // nil unless options.DataPlane is history.DataPlaneModel
-	faults    *faultDriver
-	sites     map[mesh.SiteID]*site // the sites of this host
-	monitor   monitor
-	results   resultCollector
-	leaders   []history.LeaderSample // owned by runSampler
+	emulator     *emulator.Emulator
+	links        *linkFeedback
+	packets      *packetNetwork
+	dataModel    *modelledDataPlane // nil unless options.DataPlane is history.DataPlaneModel
+	faults       *faultDriver
+	sites        map[mesh.SiteID]*site // the sites of this host
+	monitor      monitor
+	disturbances disturbanceRecorder
+	results      resultCollector
+	leaders      []history.LeaderSample // owned by runSampler
 
 	// origin is the lab time of run time 0. It is set before anything reads the run time.
 	origin      time.Duration
@@ -79,14 +89,17 @@ type Cluster struct {
 // and starts playing s, whose RampPeriod it may set.
 // The cluster runs until ctx is canceled or Close is called.
 func Start(ctx context.Context, s *scenario.Scenario, options Options) (*Cluster, error) {
+	if s.HasClockDrift() {
+		return nil, errors.New("clock_drift_ppm requires --simulate, because the processes of one machine share its clock")
+	}
 	c := &Cluster{options: options, scenario: s, sites: map[mesh.SiteID]*site{}}
 	var err error
-	c.group, err = hosts.NewGroup(ctx, hosts.Options{Addresses: options.Hosts, Index: options.HostIndex, RunDigest: c.computeRunDigest()})
+	c.group, err = hosts.NewGroup(ctx, hosts.Options{Hosts: options.Hosts, Index: options.HostIndex, RunDigest: c.computeRunDigest()})
 	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancelCause(c.group.Context())
-	c.hostIndexes = hosts.AssignSites(s.Topology, c.group.HostCount())
+	c.hostIndexes = hosts.AssignSites(s.Topology, options.Hosts)
 	for _, step := range []func() error{
 		c.createNetwork, c.createGateways, c.joinHosts, c.startGateways, c.saveAllDisks, c.waitForEmulators, c.startPlayback,
 	} {
@@ -121,8 +134,12 @@ func (c *Cluster) Now() time.Duration { return c.group.Now() - c.origin }
 
 func (c *Cluster) computeRunDigest() [sha256.Size]byte {
 	gateways := c.options.Gateways
+	var coreCounts []int // A name may resolve to another address on its own machine.
+	for _, host := range c.options.Hosts {
+		coreCounts = append(coreCounts, host.CoreCount)
+	}
 	return sha256.Sum256(fmt.Appendln(c.scenario.Source(), c.scenario.Scale, gateways.Strategy,
-		gateways.TickInterval, gateways.IdleProbeInterval, gateways.DisabledFeatures, c.options.DataPlane, len(c.options.Hosts)))
+		gateways.TickInterval, gateways.IdleProbeInterval, gateways.DisabledFeatures, c.options.DataPlane, coreCounts))
 }
 
 // startWorker runs work in a goroutine. An error stops the cluster.
@@ -147,12 +164,4 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)
-}
-
-// notify sends on a channel of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/datamodel"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -41,9 +42,22 @@ func decodeLoadUpdate(payload []byte, network *underlay.Network) (update loadUpd
 	return update, err
 }
 
-func decodeLinkStates(payload []byte, network *underlay.Network) ([]underlay.LinkState, error) {
-	states, _, err := decodeRecords(payload, func(state underlay.LinkState) bool { return hasLink(network, state.Link) })
-	return states, err
+// stateUpdate is the link states that changed at one lab time. Its frame holds the list, then the time (8 bytes).
+type stateUpdate struct {
+	time   time.Duration
+	states []underlay.LinkState
+}
+
+func (u stateUpdate) encode() []byte {
+	return binary.BigEndian.AppendUint64(appendRecords(nil, u.states), uint64(u.time))
+}
+
+func decodeStateUpdate(payload []byte, network *underlay.Network) (update stateUpdate, err error) {
+	update.states, payload, err = decodeRecords(payload, func(state underlay.LinkState) bool { return hasLink(network, state.Link) })
+	if err == nil {
+		_, err = binary.Decode(payload, binary.BigEndian, &update.time)
+	}
+	return update, err
 }
 
 func hasPath(topology *scenario.Topology, source mesh.SiteID, path mesh.Path) bool {

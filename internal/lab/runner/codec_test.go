@@ -24,11 +24,12 @@ func TestFramesRoundTrip(t *testing.T) {
 		t.Errorf("load %+v (error %v), expected %+v", decoded, err, sampleUpdate)
 	}
 	states := []underlay.LinkState{{Link: 3, Load: 1e9, QueueDelay: time.Millisecond, OverflowLoss: 0.25, Overloaded: true}}
-	if decoded, err := decodeLinkStates(appendRecords(nil, states), network); err != nil || !slices.Equal(decoded, states) {
-		t.Errorf("states %+v (error %v), expected %+v", decoded, err, states)
+	update := stateUpdate{time: time.Second, states: states}
+	if decoded, err := decodeStateUpdate(update.encode(), network); err != nil || !reflect.DeepEqual(decoded, update) {
+		t.Errorf("states %+v (error %v), expected %+v", decoded, err, update)
 	}
 	states[0].Link = underlay.LinkID(network.LinkCount())
-	if _, err := decodeLinkStates(appendRecords(nil, states), network); err == nil {
+	if _, err := decodeStateUpdate(update.encode(), network); err == nil {
 		t.Error("no error for a link outside the topology")
 	}
 }
@@ -48,5 +49,17 @@ func FuzzDecodeLoadUpdate(f *testing.F) {
 		shaping.NewShaper(dynamics).Apply(time.Second, update.flowLoads, update.limitChanges, nil)
 		dynamics.AddControlBytes(update.controlBytes)
 		dynamics.Step(time.Second)
+	})
+}
+
+func FuzzDecodeStateUpdate(f *testing.F) {
+	network := underlay.NewNetwork(underlaytest.NewScenario(f, 1).Topology)
+	f.Add(stateUpdate{time: time.Second, states: []underlay.LinkState{{Link: 1}}}.encode())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		update, err := decodeStateUpdate(payload, network)
+		if err == nil && (len(update.encode()) > len(payload) ||
+			slices.ContainsFunc(update.states, func(state underlay.LinkState) bool { return !hasLink(network, state.Link) })) {
+			t.Errorf("payload %x was decoded as %+v, expected an error", payload, update)
+		}
 	})
 }

@@ -8,12 +8,13 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/affinity"
 	"pathmesh.example/pathmesh/internal/lab/emulator"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 const (
 	// sitesPerShard leaves each emulator shard capacity for several times the steady packet rate.
 	sitesPerShard = 100
-	// baseShardCount shards carry the probes between hubs, whose rate does not fall with the scale.
+	// baseShardCount shards are added. Gateways answer a shard's drops with ten times their steady probes, which one shard cannot drain.
 	baseShardCount = 3
 	// maxBurstSitesPerCore is how many gateways can share a core and still open all their
 	// initial flows, and contact all their peers, at once. That takes each about 100 ms of CPU time.
@@ -25,8 +26,8 @@ const (
 	shardCPUFraction   = 0.35
 	serviceCPUFraction = 0.1
 
-	// oversubscribedGCPercent makes collections rare, because their workers compete with the shards.
-	oversubscribedGCPercent = 400
+	// largeClusterGCPercent makes collections rare, because their workers compete with the shards.
+	largeClusterGCPercent = 400
 )
 
 // cpuLayout divides the CPUs of an oversubscribed host. A late packet or a late hub looks like a fault on
@@ -46,39 +47,64 @@ func newCPULayout(cpus affinity.CPUs, maxShardCount int) cpuLayout {
 	return cpuLayout{shards: cpus[:shardCount], hubs: cpus[shardCount:], branches: cpus[shardCount+serviceCount:]}
 }
 
-// isOversubscribed counts a host with few sites as an average one, because those are hubs with as much work.
+// newHubLayout gives a hub that is alone on its host coreCount of cpus, which must leave two. One of those has no shard.
+func newHubLayout(cpus affinity.CPUs, coreCount, maxShardCount int) cpuLayout {
+	return cpuLayout{shards: cpus[:min(len(cpus)-coreCount-1, maxShardCount)], hubs: cpus[len(cpus)-coreCount:]}
+}
+
+func (c *Cluster) exceedsCores(siteCount, coreCount int) bool {
+	return len(c.scenario.Topology.Sites) > smallClusterSize && siteCount > maxBurstSitesPerCore*coreCount
+}
+
+// isOversubscribed is false for a host with one core among others. Its gateways would get no time at a low priority,
+// and the lab records only its own lateness.
 func (c *Cluster) isOversubscribed() bool {
-	siteCount := max(len(c.sites), len(c.scenario.Topology.Sites)/c.group.HostCount())
-	return siteCount > max(maxBurstSitesPerCore*runtime.GOMAXPROCS(0), smallClusterSize)
+	coreCount := runtime.GOMAXPROCS(0)
+	return c.exceedsCores(len(c.sites), coreCount) && (coreCount > 1 || c.group.HostCount() == 1)
+}
+
+// findOnlyHub returns nil unless this host's only site is a hub.
+func (c *Cluster) findOnlyHub() *scenario.Site {
+	for _, site := range c.sites {
+		if site.spec.Named && len(c.sites) == 1 {
+			return site.spec
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) countNeededShards() int {
+	senderCount := len(c.sites)
 	for _, site := range c.sites {
 		if site.spec.Named { // The sites of all hosts send to a hub.
-			return len(c.scenario.Topology.Sites)/sitesPerShard + baseShardCount
+			senderCount = len(c.scenario.Topology.Sites)
 		}
 	}
-	return len(c.sites)/sitesPerShard + 1
+	return senderCount/sitesPerShard + baseShardCount
 }
 
-// allocateCPUs sets c.cpus, tunes the garbage collector of an oversubscribed host and returns the emulator's sharding.
+// allocateCPUs sets c.cpus, tunes the garbage collector and returns the emulator's sharding.
 func (c *Cluster) allocateCPUs() (emulator.Sharding, error) {
 	sites, coreCount := c.scenario.Topology.Sites, runtime.GOMAXPROCS(0)
 	sharding := emulator.Sharding{ShardCount: min(c.countNeededShards(), max(coreCount*3/4, 1))}
 	for sharding.HubCount < len(sites) && sites[sharding.HubCount].Named {
 		sharding.HubCount++
 	}
-	if !c.isOversubscribed() {
-		return sharding, nil
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(oversubscribedGCPercent)
+	if os.Getenv("GOGC") == "" && len(sites) > smallClusterSize {
+		debug.SetGCPercent(largeClusterGCPercent)
 	}
 	cpus, err := affinity.ListAllowedCPUs()
-	if hasQuota := coreCount < len(cpus); err != nil || hasQuota || len(cpus) == 1 {
+	hasQuota, hub := coreCount < len(cpus), c.findOnlyHub()
+	switch {
+	case err != nil || hasQuota || len(cpus) == 1:
 		return sharding, err
+	case hub != nil && len(cpus) >= hub.CoreCount+2:
+		c.cpus = newHubLayout(cpus, hub.CoreCount, sharding.ShardCount)
+	case c.isOversubscribed():
+		c.cpus = newCPULayout(cpus, sharding.ShardCount)
+	default:
+		return sharding, nil
 	}
-	c.cpus = newCPULayout(cpus, sharding.ShardCount)
 	sharding.ShardCount = len(c.cpus.shards)
 	return sharding, nil
 }

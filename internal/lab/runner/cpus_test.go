@@ -22,3 +22,10 @@ func TestCPULayoutKeepsGatewaysOffTheShardsCPUs(t *testing.T) {
 		}
 	}
 }
+
+func TestHubLayoutGivesTheHubItsCores(t *testing.T) {
+	layout := newHubLayout(affinity.CPUs{0, 1, 2, 3, 4, 5, 6, 7}, 4, 30)
+	if !slices.Equal(layout.shards, affinity.CPUs{0, 1, 2}) || !slices.Equal(layout.hubs, affinity.CPUs{4, 5, 6, 7}) {
+		t.Errorf("layout %+v, expected shards on the first three CPUs and the hub on the last four", layout)
+	}
+}

@@ -30,7 +30,9 @@ const (
 	// sitesPerDataWorker keeps each goroutine below a tenth of a core or so.
 	sitesPerDataWorker = 50
 	// streamsPerDataWorker does the same for a hub, whose step can exceed one core.
-	streamsPerDataWorker = 2000
+	streamsPerDataWorker = 4000
+	// From minCoarseHubSiteCount sites, drawing each packet of a hub would take much of its host.
+	minCoarseHubSiteCount = 500
 )
 
 // modelledDataPlane is the external data plane of this host's gateways: it
@@ -56,7 +58,8 @@ func newModelledDataPlane(c *Cluster) *modelledDataPlane {
 	for id, site := range c.sites {
 		site.dataPlane = datamodel.NewPlane(datamodel.Options{
 			Site: id, Environment: d.environment, StepInterval: dataStepInterval, StreamsPerWorker: streamsPerDataWorker,
-			Random: c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
+			DrawsOncePerStep: len(c.scenario.Topology.Sites) >= minCoarseHubSiteCount && site.spec.Named,
+			Random:           c.scenario.NewRandom("data packets", int(id)), SendSchedule: d.sendSchedule,
 			OnLimitChange: func(change shaping.LimitChange) { c.links.addLimitChange(change) },
 		}, 0)
 	}
@@ -194,28 +197,31 @@ func (d *modelledDataPlane) runSteps(sites []*site) error {
 	c := d.cluster
 	transmitter := underlay.NewTransmitter(d.environment.Network)
 	var minPause time.Duration
-	for stepIndex := 0; ; stepIndex++ {
-		stepTime := time.Duration(stepIndex) * dataStepInterval
-		if err := sleep(c.ctx, max(stepTime-c.Now(), minPause)); err != nil {
+	for dueIndex := 0; ; {
+		dueTime := time.Duration(dueIndex) * dataStepInterval
+		if err := sleep(c.ctx, max(dueTime-c.Now(), minPause)); err != nil {
 			return err
 		}
+		// One step replaces all that are due, so that lag cannot accumulate.
 		startTime := c.Now()
+		stepIndex := max(dueIndex, int(startTime/dataStepInterval))
+		stepTime := time.Duration(stepIndex) * dataStepInterval
 		d.updateEnvironment(d.applyLinkStates)
 		for _, site := range sites {
 			d.usePlane(site, func(plane *datamodel.Plane) {
 				plane.Step(stepTime, transmitter)
 				// The sites take turns, so that their gateways do not all wake together.
-				if (stepIndex+int(site.spec.ID))%stepsPerReport == 0 {
+				if (stepIndex+int(site.spec.ID))%stepsPerReport <= stepIndex-dueIndex {
 					d.reportCountersLocked(site, stepTime)
 				}
 			})
 		}
-		lag := c.Now() - stepTime
-		previousMax := c.monitor.observeLag(queueLag, lag)
+		lag := c.Now() - dueTime
+		previousMax := c.observeLag(dataStepLag, lag)
 		if lag/maxLag > previousMax/maxLag {
 			c.options.Logf("%s a step of the data plane ended %v late", FormatRunTime(c.Now()), lag.Round(time.Millisecond))
 		}
-		minPause = (c.Now() - startTime) / stepTimePerPause
+		dueIndex, minPause = stepIndex+1, (c.Now()-startTime)/stepTimePerPause
 	}
 }
 

@@ -37,6 +37,12 @@ func (p playerClient) SubmitEdit(edit *config.Edit) {
 }
 
 func (s *session) submitEdit(edit *config.Edit) player.EditResult {
+	// Like a flow command, an edit waits for the API of a starting process.
+	for !s.isConnected.Load() {
+		if sleep(s.ctx, pollInterval) != nil {
+			break
+		}
+	}
 	response, err := s.client.Config.SubmitEdit(s.ctx, &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()})
 	if err != nil {
 		return player.EditResult{ID: edit.ID, Outcome: history.EditUnknown, Detail: err.Error()}

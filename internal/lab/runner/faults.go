@@ -58,7 +58,7 @@ func (f *faultDriver) advanceTimeline() (time.Duration, error) {
 	defer f.mutex.Unlock()
 	deadline := f.timeline.NextDeadline()
 	err := f.timeline.Advance(min(c.Now(), c.scenario.EndTime()-1))
-	c.monitor.observeLag(faultLag, c.Now()-deadline)
+	c.observeLag(faultLag, c.Now()-deadline)
 	for _, fault := range f.timeline.Faults()[f.loggedCount:] {
 		f.loggedCount++
 		if fault.RampStep > 0 {

@@ -14,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/history"
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -100,7 +101,7 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 			site.flows.Refused++
 			id := history.FlowID{Source: site.spec.ID, Number: uint32(failure.RequestId - 1)}
 			site.player.HandleFlowEvent(history.FlowEvent{Time: c.Now(), FlowID: id, Kind: history.FlowRefused}, 0)
-			notify(site.deadlineChanged)
+			wakeup.Send(site.deadlineChanged)
 		}
 	}
 	return nil
@@ -137,27 +138,33 @@ func (s *site) handleFlowEventLocked(event *pathmeshv1.FlowEvent) error {
 		plane.HandleFlowEvent(record, datamodel.Traffic{
 			Rate: units.Rate(event.Flow.RateBps), Elastic: event.Flow.Tuple.Protocol == player.ElasticProtocol.String(),
 			Priority: s.player.GetPriority(policy.ID(event.Flow.PolicyId)),
+			Pattern:  s.cluster.scenario.GetPattern(player.DecodePattern(decodeEndpoints(event.Flow.Tuple))),
 		})
 	})
 	deadline := s.player.NextDeadline()
 	s.player.HandleFlowEvent(record, event.Flow.Id)
 	if id.Source == s.spec.ID && s.player.NextDeadline() < deadline {
-		notify(s.deadlineChanged)
+		wakeup.Send(s.deadlineChanged)
 	}
 	return nil
 }
 
 func (s *site) decodeFlowID(event *pathmeshv1.FlowEvent) (history.FlowID, bool) {
-	tuple := event.GetFlow().GetTuple()
-	source, sourceErr := netip.ParseAddrPort(tuple.GetSource())
-	destination, destinationErr := netip.ParseAddrPort(tuple.GetDestination())
-	if sourceErr != nil || destinationErr != nil {
+	tuple := decodeEndpoints(event.GetFlow().GetTuple())
+	if !tuple.Source.IsValid() || !tuple.Destination.IsValid() {
 		return history.FlowID{}, false
 	}
 	if s.cluster.packets != nil {
-		return s.decodePacketFlowID(source, destination, event)
+		return s.decodePacketFlowID(tuple.Source, tuple.Destination, event)
 	}
-	return player.DecodeTuple(policy.FiveTuple{Source: source, Destination: destination})
+	return player.DecodeTuple(tuple)
+}
+
+// decodeEndpoints returns tuple without its protocol. An endpoint that is missing is invalid.
+func decodeEndpoints(tuple *pathmeshv1.FiveTuple) policy.FiveTuple {
+	source, _ := netip.ParseAddrPort(tuple.GetSource())
+	destination, _ := netip.ParseAddrPort(tuple.GetDestination())
+	return policy.FiveTuple{Source: source, Destination: destination}
 }
 
 func encodePath(path mesh.Path) *pathmeshv1.Path {

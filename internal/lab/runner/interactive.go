@@ -9,6 +9,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // Fault is a fault of the scenario, or one that AddEvent added.
@@ -38,7 +39,7 @@ func (c *Cluster) AddEvent(ctx context.Context, text []byte) (EventResult, error
 	} else {
 		_, err = c.faults.advanceTimeline() // The fault is in effect when AddEvent returns.
 	}
-	notify(c.faults.deadlineChanged)
+	wakeup.Send(c.faults.deadlineChanged)
 	return result, err
 }
 
@@ -99,7 +100,7 @@ func (c *Cluster) HealFaults(ids []int) ([]Fault, error) {
 		}
 	}
 	faults = slices.DeleteFunc(faults, func(fault Fault) bool { return len(ids) > 0 && !slices.Contains(ids, fault.ID) })
-	defer notify(c.faults.deadlineChanged)
+	defer wakeup.Send(c.faults.deadlineChanged)
 	c.faults.mutex.Lock()
 	defer c.faults.mutex.Unlock()
 	for _, fault := range faults {

@@ -12,6 +12,9 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 )
 
+// treeLevelTime is how much earlier than its parent a host steps, so that a load crosses three levels within one step.
+const treeLevelTime = underlay.StepInterval / 3
+
 // linkFeedback turns the load that gateways place on links into the delay and loss
 // of their packets. On each step, load travels one level up the tree of hosts.
 // The root integrates the queues and sends the changed link states down.
@@ -48,11 +51,12 @@ func newLinkFeedback(c *Cluster) *linkFeedback {
 
 func (l *linkFeedback) run() error {
 	c := l.cluster
+	leadTime := time.Duration(c.group.TreeDepth()) * treeLevelTime
 	var sampleTime time.Duration
 	var byteCounts []underlay.LinkBytes
 	for {
-		stepTime := c.group.Now().Truncate(underlay.StepInterval) + underlay.StepInterval
-		if err := sleep(c.ctx, stepTime-c.group.Now()); err != nil {
+		stepTime := (c.group.Now() + leadTime).Truncate(underlay.StepInterval) + underlay.StepInterval
+		if err := sleep(c.ctx, stepTime-leadTime-c.group.Now()); err != nil {
 			return err
 		}
 		// Draining in the middle of a sample interval lets the counts reach the root within that interval.
@@ -66,7 +70,7 @@ func (l *linkFeedback) run() error {
 		} else if len(update.flowLoads)+len(update.limitChanges)+len(update.controlBytes) > 0 {
 			c.group.SendToParent(hosts.KindLoad, update.encode())
 		}
-		c.monitor.observeLag(queueLag, c.group.Now()-stepTime)
+		c.observeLag(queueLag, c.group.Now()-stepTime)
 	}
 }
 
@@ -115,8 +119,8 @@ func (l *linkFeedback) stepDynamics(update loadUpdate) {
 	if len(states) == 0 {
 		return
 	}
-	l.publishStates(states)
 	now := c.group.Now()
+	l.publishStates(stateUpdate{time: now, states: states})
 	for _, state := range states {
 		l.network.SetLinkState(state)
 		l.states[state.Link] = state
@@ -126,13 +130,13 @@ func (l *linkFeedback) stepDynamics(update loadUpdate) {
 	}
 }
 
-// publishStates applies states to this host's emulator and sends them to its children.
-func (l *linkFeedback) publishStates(states []underlay.LinkState) {
+// publishStates applies update to this host's emulator and sends it to its children.
+func (l *linkFeedback) publishStates(update stateUpdate) {
 	if group := l.cluster.group; group.HostCount() > 1 {
-		group.SendToChildren(hosts.KindLinkStates, appendRecords(nil, states))
+		group.SendToChildren(hosts.KindLinkStates, update.encode())
 	}
-	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { setLinkStates(network, states) })
-	l.cluster.dataModel.queueLinkStates(states)
+	l.cluster.emulator.UpdateNetwork(func(network *underlay.Network) { setLinkStates(network, update.states) })
+	l.cluster.dataModel.queueLinkStates(update.states)
 }
 
 func setLinkStates(network *underlay.Network, states []underlay.LinkState) {
@@ -158,9 +162,10 @@ func (l *linkFeedback) handleLoadFrame(payload []byte) error {
 }
 
 func (l *linkFeedback) handleStateFrame(payload []byte) error {
-	states, err := decodeLinkStates(payload, l.network)
+	update, err := decodeStateUpdate(payload, l.network)
 	if err == nil {
-		l.publishStates(states)
+		l.publishStates(update)
+		l.cluster.observeLag(linkStateLag, l.cluster.group.Now()-update.time)
 	}
 	return err
 }

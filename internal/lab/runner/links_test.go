@@ -19,7 +19,7 @@ func TestFlowLoadReachesTheEmulatorAndTheStatus(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := &Cluster{scenario: s, group: group, hostIndexes: hosts.AssignSites(s.Topology, 1), sites: map[mesh.SiteID]*site{}}
+		c := &Cluster{scenario: s, group: group, hostIndexes: hosts.AssignSites(s.Topology, nil), sites: map[mesh.SiteID]*site{}}
 		if err := c.createNetwork(); err != nil {
 			t.Fatal(err)
 		}

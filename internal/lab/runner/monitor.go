@@ -28,6 +28,8 @@ const (
 	notificationLag
 	faultLag
 	queueLag
+	linkStateLag
+	dataStepLag
 	lagKindCount
 )
 
@@ -36,6 +38,8 @@ var lagDescriptions = [lagKindCount]string{
 	notificationLag: "a client received a flow event",
 	faultLag:        "a fault was applied",
 	queueLag:        "the link queues were updated",
+	linkStateLag:    "a host received the link states",
+	dataStepLag:     "a step of the modelled data plane ended",
 }
 
 // Health holds the lags and failures of one or more hosts, which decide whether a run is valid.
@@ -63,7 +67,8 @@ func (h *Health) add(other Health) {
 func (h *Health) ListInvalidReasons() []string {
 	reasons, packets := slices.Clone(h.Failures), h.Packets
 	if packets.DropCount > 0 {
-		reasons = append(reasons, fmt.Sprintf("the emulator dropped %d packets; lower --scale or raise net.core.rmem_max", packets.DropCount))
+		reasons = append(reasons, fmt.Sprintf("the emulator dropped %d packets that had waited too long or found a buffer full; lower --scale",
+			packets.DropCount))
 	}
 	if float64(packets.LateCount) > maxLateFraction*float64(packets.PacketCount) {
 		reasons = append(reasons, fmt.Sprintf("the emulator delivered %d of %d packets over %v late, expected at most %v%%; lower --scale",

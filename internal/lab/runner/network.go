@@ -27,6 +27,7 @@ type network interface {
 	MarkSiteStarting(site mesh.SiteID)
 	ReadUplinkBytes(site mesh.SiteID) [mesh.MaxUplinks]int64
 	DrainStatistics() (emulator.Statistics, error)
+	DrainDisturbances() []history.Disturbance
 	ListLinkSamples() []history.LinkSample
 	Close() error
 }
@@ -75,7 +76,7 @@ func (c *Cluster) createEmulatedNetwork(recordDelivery func(mesh.SiteID, history
 	// The genesis file contains the public port, so all hosts need the same one.
 	var ports emulator.Ports
 	if c.group.HostCount() > 1 {
-		basePort := c.options.Hosts[0].Port()
+		basePort := c.options.Hosts[0].Address.Port()
 		ports = emulator.Ports{Public: [2]uint16{basePort + 1, basePort + 2}, Gateway: basePort + 3}
 	}
 	sharding, err := c.allocateCPUs()
@@ -125,6 +126,8 @@ func (c *Cluster) handleFrame(senderIndex int, kind hosts.Kind, payload []byte) 
 	switch kind {
 	case hosts.KindPacket:
 		return c.emulator.InjectPacket(payload)
+	case hosts.KindDroppedPacket:
+		return c.emulator.RecordDroppedFrame(payload)
 	case hosts.KindLoad:
 		return c.links.handleLoadFrame(payload)
 	case hosts.KindLinkStates:

@@ -3,6 +3,7 @@ package runner
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -16,7 +17,10 @@ import (
 // packetNetwork is the network of history.DataPlanePackets, and the applications that load it.
 type packetNetwork struct {
 	*packets.Network
-	endpoints *packets.Endpoints
+	endpoints    *packets.Endpoints
+	cluster      *Cluster
+	drainTime    time.Duration // of the previous DrainStatistics
+	disturbances history.DisturbanceLog
 }
 
 func (c *Cluster) createPacketNetwork(recordDelivery func(mesh.SiteID, history.Delivery)) error {
@@ -31,7 +35,7 @@ func (c *Cluster) createPacketNetwork(recordDelivery func(mesh.SiteID, history.D
 	if err != nil {
 		return errors.Join(err, network.Close())
 	}
-	c.packets = &packetNetwork{Network: network, endpoints: endpoints}
+	c.packets = &packetNetwork{Network: network, endpoints: endpoints, cluster: c}
 	c.network, c.gatewayPort = c.packets, packets.GatewayPort
 	c.options.Gateways.Forwarder = true
 	return nil
@@ -41,8 +45,25 @@ func (n *packetNetwork) DrainStatistics() (emulator.Statistics, error) {
 	total, networkErr := n.Network.DrainStatistics()
 	sent, endpointErr := n.endpoints.DrainStatistics()
 	total.Add(emulator.Statistics{DropCount: sent.DropCount, MaxLag: sent.MaxLag}) // The network counts the same packets.
+	n.recordDisturbances(total)
 	return total, errors.Join(networkErr, endpointErr)
 }
+
+// recordDisturbances names all sites, because they share the threads that carry their packets.
+func (n *packetNetwork) recordDisturbances(statistics emulator.Statistics) {
+	now := n.cluster.group.Now()
+	for site := range n.cluster.sites {
+		if statistics.DropCount > 0 {
+			n.disturbances.Add(history.Disturbance{Start: n.drainTime, End: now, Kind: history.DisturbanceLoss, Site: site})
+		}
+		if statistics.LateCount > 0 {
+			n.disturbances.Add(history.Disturbance{Start: n.drainTime, End: now, Kind: history.DisturbanceDelay, Site: site, Delay: statistics.MaxLag})
+		}
+	}
+	n.drainTime = now
+}
+
+func (n *packetNetwork) DrainDisturbances() []history.Disturbance { return n.disturbances.Drain() }
 
 // A site's own kernel discards what arrives while no process has bound the port.
 func (n *packetNetwork) MarkSiteStopped(mesh.SiteID)  {}
@@ -58,6 +79,7 @@ func (s *site) addPacketFlow(request player.OpenRequest) policy.FiveTuple {
 	spec := packets.FlowSpec{
 		ID:          history.FlowID{Source: s.spec.ID, Number: request.Number},
 		Destination: request.Destination, Rate: request.Rate, Elastic: player.IsElastic(request.Tuple),
+		Pattern: s.cluster.scenario.GetPattern(player.DecodePattern(request.Tuple)),
 	}
 	s.cluster.packets.endpoints.AddFlow(spec)
 	return spec.Tuple()

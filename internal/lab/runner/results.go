@@ -2,9 +2,11 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,16 +15,14 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// minObservationDelay is the least tolerance that the checker gets for the time at which a client saw an event.
-const minObservationDelay = 50 * time.Millisecond
-
 // resultFrame is one part of a host's results: the records of one site or, last, the summary.
 type resultFrame struct {
-	SiteID     mesh.SiteID // 0 in the summary
-	Site       history.Site
-	Health     Health
-	RampPeriod time.Duration
-	Leaders    []history.LeaderSample
+	SiteID           mesh.SiteID // 0 in the summary
+	Site             history.Site
+	Health           Health
+	Leaders          []history.LeaderSample
+	Disturbances     []history.Disturbance
+	ObservationDelay time.Duration
 }
 
 // resultCollector holds the results that the root has received.
@@ -50,7 +50,8 @@ func (c *Cluster) Wait() (*history.History, error) {
 	if _, err := c.group.ReduceMax(0); err != nil {
 		return nil, err
 	}
-	summary := resultFrame{Health: c.monitor.readHealth(), RampPeriod: c.scenario.RampPeriod, Leaders: c.leaders}
+	summary := resultFrame{Health: c.monitor.readHealth(), Leaders: c.leaders}
+	summary.Disturbances, summary.ObservationDelay = c.drainDisturbances()
 	c.cancel(nil)
 	for _, site := range c.sites {
 		if err := site.gateway.Kill(); err != nil {
@@ -143,9 +144,10 @@ func (c *Cluster) buildHistory() *history.History {
 		DisabledFeatures: c.options.Gateways.DisabledFeatures,
 		HostCount:        c.group.HostCount(),
 		InvalidReasons:   health.ListInvalidReasons(),
+		Failures:         health.Failures,
 		StartupTime:      c.startupTime,
-		RampPeriod:       h.Run.RampPeriod,
-		ObservationDelay: min(max(health.MaxLags[notificationLag], minObservationDelay), maxLag),
+		RampPeriod:       c.scenario.RampPeriod,
+		ObservationDelay: h.Run.ObservationDelay,
 		ClockUncertainty: 2 * health.ClockError,
 	}
 	return h
@@ -163,7 +165,8 @@ func (r *resultCollector) mergeInto(h *history.History, hostCount int) (health H
 		}
 		summary := frames[len(frames)-1]
 		health.add(summary.Health)
-		h.Run.RampPeriod = max(h.Run.RampPeriod, summary.RampPeriod)
+		h.Run.ObservationDelay = max(h.Run.ObservationDelay, summary.ObservationDelay)
+		h.Disturbances = append(h.Disturbances, summary.Disturbances...)
 		// All hosts sample at the same run times, and only the leader's host names it.
 		for index := range min(len(summary.Leaders), len(h.Leaders)) {
 			h.Leaders[index].Leader = max(h.Leaders[index].Leader, summary.Leaders[index].Leader)
@@ -172,5 +175,6 @@ func (r *resultCollector) mergeInto(h *history.History, hostCount int) (health H
 			*h.Site(frame.SiteID) = frame.Site
 		}
 	}
+	slices.SortFunc(h.Disturbances, func(a, b history.Disturbance) int { return cmp.Compare(a.Start, b.Start) })
 	return health
 }

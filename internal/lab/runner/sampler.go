@@ -62,6 +62,7 @@ func (c *Cluster) runInteractiveSampler() error {
 		}
 		nextPeriodStart := c.Now()
 		packets, err := c.sampleHealth()
+		c.drainDisturbances()
 		if packets.MaxLag > minLoggedLag || packets.DropCount > 0 {
 			now := c.Now()
 			c.options.Logf("%s the emulator fell behind in the last %v: lag up to %v, %d packets dropped",
@@ -76,7 +77,8 @@ func (c *Cluster) runInteractiveSampler() error {
 // sampleHealth updates the monitor and returns the emulator's statistics since the previous call.
 func (c *Cluster) sampleHealth() (emulator.Statistics, error) {
 	packets, err := c.network.DrainStatistics()
-	c.monitor.addHealth(Health{Packets: packets, ClockError: c.group.ClockError()})
+	c.monitor.addHealth(Health{Packets: packets, ClockError: c.group.DrainClockError()})
+	c.recordLatePackets(c.network.DrainDisturbances(), packets)
 	for _, loss := range c.group.ListLostHosts() {
 		c.monitor.addFailure(loss)
 	}

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // session is the lifetime of one gateway process and of the flow stream to it.
@@ -124,7 +125,7 @@ func (s *session) sendCommands(stream *client.FlowStream) {
 
 func (s *session) queueCommandLocked(command *pathmeshv1.FlowCommand) {
 	s.commands = append(s.commands, command)
-	notify(s.commandsQueued)
+	wakeup.Send(s.commandsQueued)
 }
 
 func (s *session) markStateChangeLocked() { s.stateChangeTime = clock.Read() }
@@ -132,7 +133,7 @@ func (s *session) markStateChangeLocked() { s.stateChangeTime = clock.Read() }
 // observeNotificationLagLocked measures how long the running gateway took to report an event at eventTime.
 func (s *session) observeNotificationLagLocked(eventTime mesh.Time) {
 	c, lag := s.site.cluster, clock.Read().Sub(max(eventTime, s.stateChangeTime))
-	if previousMax := c.monitor.observeLag(notificationLag, lag); lag/maxLag > previousMax/maxLag {
+	if previousMax := c.observeNotificationLag(s.site.spec.ID, lag); lag/maxLag > previousMax/maxLag {
 		c.options.Logf("%s a flow event of %s arrived %v late", FormatRunTime(c.Now()), s.site.spec.Name, lag.Round(time.Millisecond))
 	}
 }

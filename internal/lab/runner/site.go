@@ -10,6 +10,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/player"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/shaping"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // requestInterval is the resolution of request times. All sites wake at its multiples, and so share the threads' wake-ups.
@@ -17,10 +18,11 @@ const requestInterval = 10 * time.Millisecond
 
 // site connects one player.Site to one gateway process.
 type site struct {
-	cluster  *Cluster
-	spec     *scenario.Site
-	gateway  *launcher.Gateway
-	recorder *history.Recorder
+	cluster    *Cluster
+	spec       *scenario.Site
+	gateway    *launcher.Gateway
+	recorder   *history.Recorder
+	metricsURL string // empty unless the lab samples the gateway's load
 	// deadlineChanged wakes runPlayer.
 	deadlineChanged chan struct{}
 
@@ -87,7 +89,7 @@ func (s *site) advancePlayer() time.Duration {
 	if now >= s.cluster.scenario.EndTime() {
 		return scenario.Forever
 	}
-	s.cluster.monitor.observeLag(requestLag, now-s.player.NextDeadline())
+	s.cluster.observeLag(requestLag, now-s.player.NextDeadline())
 	s.player.Advance(now)
 	return s.player.NextDeadline()
 }
@@ -102,7 +104,7 @@ func (s *site) setProcessState(state history.ProcessState) {
 	s.state = state
 	s.player.HandleProcessChange(s.cluster.Now(), state)
 	s.cluster.dataModel.usePlaneLocked(s, func(plane *datamodel.Plane) { plane.SetProcessState(s.cluster.Now(), state) })
-	notify(s.deadlineChanged)
+	wakeup.Send(s.deadlineChanged)
 }
 
 func (s *site) killGateway() error {
@@ -116,6 +118,9 @@ func (s *site) killGateway() error {
 // restartGateway does not wait for the process, so that many restarts do not delay the next fault.
 func (s *site) restartGateway(disk scenario.Disk, reboot bool) {
 	s.cluster.network.MarkSiteStarting(s.spec.ID)
+	for _, receiver := range s.cluster.sites {
+		receiver.recorder.RecordSenderRestart(s.spec.ID, s.cluster.group.Now())
+	}
 	s.startSession(disk, reboot)
 	s.setProcessState(history.ProcessRunning)
 }

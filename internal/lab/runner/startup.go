@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/lab/launcher"
 	"pathmesh.example/pathmesh/internal/lab/packets"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
@@ -35,16 +36,21 @@ func (c *Cluster) createGateways() (err error) {
 	if c.packets != nil {
 		packets.AddPrefixes(&inventory)
 	}
-	if c.genesis, err = c.scenario.BuildGenesisFrom(inventory); err != nil {
+	level := config.MaxFeatureLevel
+	if c.options.Gateways.PreviousBinary != "" {
+		level = config.PreviousFeatureLevel
+	}
+	if c.genesis, err = c.scenario.BuildGenesisFrom(inventory, level); err != nil {
 		return err
 	}
+	c.enableHubMetrics()
 	if c.launcher, err = launcher.New(c.options.Gateways); err != nil {
 		return err
 	}
 	if err := c.launcher.WriteSharedFiles(c.scenario, c.genesis); err != nil {
 		return err
 	}
-	if c.isOversubscribed() {
+	if c.exceedsCores(len(c.scenario.Topology.Sites), c.options.CountCores()) {
 		c.scenario.RampPeriod = c.scenario.Warmup / 2
 	}
 	for _, site := range c.sites {
@@ -182,12 +188,17 @@ func (c *Cluster) startPlayback() error {
 	if _, err := c.network.DrainStatistics(); err != nil {
 		return err
 	}
+	c.network.DrainDisturbances()
+	c.group.DrainClockError()
 	c.monitor.resetHealth()
 	c.dataModel.start()
 	c.faults = newFaultDriver(c)
 	tasks := []func() error{c.faults.run, c.runSampler, c.runUsageSampler}
 	if c.options.Interactive {
 		tasks = []func() error{c.faults.run, c.runInteractiveSampler}
+	} else {
+		c.startWorker(c.runStallDetector)
+		c.startWorker(c.runStarvationDetector)
 	}
 	for _, task := range tasks {
 		c.playback.Go(func() { c.stopOnError(task()) })
@@ -197,6 +208,9 @@ func (c *Cluster) startPlayback() error {
 	}
 	for _, site := range c.sites {
 		c.startWorker(site.runPlayer)
+		if site.metricsURL != "" {
+			c.startWorker(site.runLoadSampler)
+		}
 	}
 	return nil
 }

@@ -39,6 +39,11 @@ func (s *site) recordUsage(includeMemory bool) {
 	if includeMemory {
 		sample.MemoryBytes = s.gateway.ReadMemory()
 	}
+	s.recordUsageSample(session, sample)
+}
+
+// recordUsageSample adds the time and the CPU time to sample, which was read during session.
+func (s *site) recordUsageSample(session *session, sample history.UsageSample) {
 	cpuTime, isRunning := s.gateway.ReadCPUTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

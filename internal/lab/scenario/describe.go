@@ -34,6 +34,8 @@ func (s *Scenario) describeTarget(event Event) string {
 	switch {
 	case event.TargetsLeader:
 		return "the leader"
+	case event.Edit != nil && event.Edit.SiteChanges != nil:
+		return fmt.Sprintf("the inventory of %d sites via %s", len(event.Edit.ChangedSites), topology.Site(event.Sites[0]).Name)
 	case event.Edit != nil:
 		return fmt.Sprintf("policy %s via %s", event.Edit.Policy.Name, topology.Site(event.Sites[0]).Name)
 	case event.Trunk != nil:

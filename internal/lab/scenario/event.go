@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
@@ -131,11 +132,14 @@ type Degradation struct {
 	ReorderDelay time.Duration // added to the delay of a held packet
 }
 
-// Edit is a series of identical policy edits.
+// Edit is a series of edits.
 type Edit struct {
 	Policy policy.Spec // the fields to set
-	Repeat int         // the number of edits, at least 1
-	Every  time.Duration
+	// The repeats alternately apply SiteChanges to the inventory entries of ChangedSites, and undo them. The underlay does not change.
+	ChangedSites []mesh.SiteID
+	SiteChanges  []fields.Field
+	Repeat       int // the number of edits, at least 1
+	Every        time.Duration
 }
 
 // RampStepCount is the number of equal steps in which a ramp reaches its full effect.

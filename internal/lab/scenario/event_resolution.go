@@ -93,6 +93,7 @@ func checkEventFields(spec *eventSpec) error {
 		{"disk", false, spec.Disk != "", is(ActionKill)},
 		{"reboot", false, spec.Reboot, is(ActionKill)},
 		{"policy", false, spec.Policy != nil, is(ActionEdit)},
+		{"inventory", false, spec.Inventory != nil, is(ActionEdit)},
 		{"repeat", false, spec.Repeat != nil, is(ActionEdit)},
 		{"every", false, spec.Every != 0, is(ActionEdit)},
 	} {
@@ -186,14 +187,16 @@ func (s *Scenario) resolveDegradation(event *Event, spec *eventSpec) error {
 }
 
 func (s *Scenario) resolveEdit(event *Event, spec *eventSpec) error {
-	if spec.Policy == nil {
+	if spec.Policy == nil && spec.Inventory == nil {
 		return checkPresent("policy", false)
 	}
-	event.Edit = &Edit{Policy: *spec.Policy, Repeat: yamlfile.GetOrDefault(spec.Repeat, 1), Every: spec.Every.Duration()}
-	_, compileError := policy.Compile(policy.DefaultID, *spec.Policy)
+	patch := yamlfile.GetOrDefault(spec.Policy, policy.Spec{Name: policy.DefaultName})
+	event.Edit = &Edit{Policy: patch, Repeat: yamlfile.GetOrDefault(spec.Repeat, 1), Every: spec.Every.Duration()}
+	_, compileError := policy.Compile(policy.DefaultID, patch)
 	return cmp.Or(
-		s.checkPolicyName("policy.name", spec.Policy.Name),
+		s.checkPolicyName("policy.name", patch.Name),
 		yamlfile.PrefixPath("policy", compileError),
+		yamlfile.PrefixPath("inventory", s.resolveInventoryEdit(event, spec.Inventory)),
 		checkRange("repeat", event.Edit.Repeat, 1, maxEditRepeatCount),
 		checkRange("every", spec.Every, 0, maxDuration),
 	)

@@ -13,6 +13,8 @@ import (
 const (
 	defaultQueueDelay = units.Duration(time.Millisecond)
 	replicaCount      = 5
+	// maxClockDriftPPM is the fastest that NTP slews a clock.
+	maxClockDriftPPM = 500
 )
 
 // expandFile validates and expands file. Its errors are of type *yamlfile.FieldError.
@@ -39,6 +41,7 @@ func expandFile(file *fileSpec, scale float64) (*Scenario, error) {
 		s.addTrunks,
 		func() error { return addEach("peerings", file.Peerings, s.addPeering) },
 		s.addSites,
+		s.drawClockDrifts,
 		s.addReplicas,
 		func() error { return addEach("services", file.Services, s.addService) },
 		s.addPolicies,
@@ -78,6 +81,14 @@ func (s *Scenario) checkLimits() error {
 		checkLength("traffic", len(file.Traffic), 0, maxTrafficClassCount),
 		checkLength("events", len(file.Events), 0, maxEventCount),
 	)
+}
+
+func (s *Scenario) drawClockDrifts() error {
+	random := s.NewRandom("clock drift", 0)
+	for index := range s.Topology.Sites {
+		s.Topology.Sites[index].ClockDrift = (2*random.Float64() - 1) * s.file.ClockDriftPPM / 1e6
+	}
+	return checkRange("clock_drift_ppm", s.file.ClockDriftPPM, 0, maxClockDriftPPM)
 }
 
 func (s *Scenario) addRegion(spec *regionSpec) error {

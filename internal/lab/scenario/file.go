@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -14,6 +15,7 @@ type fileSpec struct {
 	Warmup            units.Duration  `json:"warmup"`
 	Duration          units.Duration  `json:"duration"`
 	QueueDelay        *units.Duration `json:"queue_delay,omitzero"`
+	ClockDriftPPM     float64         `json:"clock_drift_ppm,omitzero"`
 	Regions           []regionSpec    `json:"regions"`
 	Carriers          []carrierSpec   `json:"carriers"`
 	Trunks            []trunkSpec     `json:"trunks,omitzero"`
@@ -85,6 +87,7 @@ type siteSpec struct {
 	Region  string `json:"region"`
 	Profile string `json:"profile"`
 	Relay   bool   `json:"relay,omitzero"`
+	Cores   *int   `json:"cores,omitzero"`
 }
 
 type serviceSpec struct {
@@ -110,7 +113,10 @@ type trafficSpec struct {
 	FlowsPerSecond *float64        `json:"flows_per_second"`
 	SourceZipf     float64         `json:"source_zipf,omitzero"`
 	FlowDuration   units.Duration  `json:"flow_duration"`
-	FlowRate       *units.Rate     `json:"flow_rate"`
+	FlowRate       *units.Rate     `json:"flow_rate,omitzero"`
+	DSCP           policy.DSCP     `json:"dscp,omitzero"`
+	OnOff          *onOffSpec      `json:"on_off,omitzero"`
+	Transaction    bool            `json:"transaction,omitzero"`
 	Elastic        bool            `json:"elastic,omitzero"`
 	Start          *units.Duration `json:"start,omitzero"`
 	Stop           *units.Duration `json:"stop,omitzero"`
@@ -180,8 +186,14 @@ type eventSpec struct {
 	Disk   Disk `json:"disk,omitzero"`
 	Reboot bool `json:"reboot,omitzero"`
 
-	Via    string         `json:"via,omitzero"`
-	Policy *policy.Spec   `json:"policy,omitzero"`
-	Repeat *int           `json:"repeat,omitzero"`
-	Every  units.Duration `json:"every,omitzero"`
+	Via       string             `json:"via,omitzero"`
+	Policy    *policy.Spec       `json:"policy,omitzero"`
+	Inventory *inventoryEditSpec `json:"inventory,omitzero"`
+	Repeat    *int               `json:"repeat,omitzero"`
+	Every     units.Duration     `json:"every,omitzero"`
+}
+
+type inventoryEditSpec struct {
+	Sites siteSelector   `json:"sites"`
+	Set   []fields.Field `json:"set"`
 }

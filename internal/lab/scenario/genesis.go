@@ -23,7 +23,7 @@ func (s *Scenario) OperatorKey() config.PrivateKey { return s.DeriveSeed("operat
 // those of the topology. getEndpoint returns the endpoint that the inventory lists
 // for an uplink, which is invalid if it lists none.
 func (s *Scenario) BuildGenesis(getEndpoint func(UplinkID) netip.AddrPort) (*config.Config, error) {
-	return s.BuildGenesisFrom(s.BuildInventory(getEndpoint))
+	return s.BuildGenesisFrom(s.BuildInventory(getEndpoint), config.MaxFeatureLevel)
 }
 
 // BuildInventory returns the inventory of BuildGenesis, with the sites and services in order of ID.
@@ -47,8 +47,8 @@ func (s *Scenario) BuildInventory(getEndpoint func(UplinkID) netip.AddrPort) con
 }
 
 // BuildGenesisFrom is BuildGenesis for a result of BuildInventory that the caller has extended.
-func (s *Scenario) BuildGenesisFrom(inventory config.InventorySpec) (*config.Config, error) {
-	genesis, err := config.NewGenesis(inventory, s.Policies)
+func (s *Scenario) BuildGenesisFrom(inventory config.InventorySpec, level config.FeatureLevel) (*config.Config, error) {
+	genesis, err := config.NewGenesisAtLevel(level, inventory, s.Policies)
 	if err != nil {
 		return nil, fmt.Errorf("build the genesis configuration of scenario %q: %w", s.Name, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/encoding/yamlfile"
 	"pathmesh.example/pathmesh/internal/units"
 	"pathmesh.example/pathmesh/scenarios"
@@ -85,7 +86,7 @@ func findDocument(path, builtinName string) (document, error) {
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || (err == nil && info.IsDir()) {
 		return findBuiltinDocument(builtinName)
 	}
-	data, err := yamlfile.ReadFile(path, yamlfile.MaxFileSize)
+	data, err := limitedfile.Read(path, yamlfile.MaxFileSize)
 	return document{path: path, data: data}, err
 }
 

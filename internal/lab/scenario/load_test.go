@@ -159,18 +159,32 @@ var invalidFiles = map[string]string{
 	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1e6, " +
 		"flow_duration: 1s, flow_rate: 1kbit}]": "traffic: the run would open about",
 
+	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit, transaction: true}]": "traffic[0].flow_rate: a transaction has a fixed size",
+	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1, flow_duration: " +
+		"1s, elastic: true, transaction: true}]": "traffic[0]: expected at most one of",
+	"traffic: [{policy: default, to: {any: true}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit, dscp: ef}]": "traffic[0].dscp: ef selects the priority queue",
+	"traffic: [{policy: voice, to: {any: true}, flows_per_second: 1, flow_duration: " +
+		"1s, flow_rate: 1kbit, on_off: {pause: 1s}}]": "traffic[0].on_off.burst",
+	"clock_drift_ppm: 501": "clock_drift_ppm",
+
 	"events: [{at: 1s, sites: {}}]": "events[0].action: field is required",
 	"events: [{action: explode}]":   `events[0].action: unknown action "explode"`,
 	"events: [{action: fail}]": "events[0].action: " +
 		"action fail has 0 targets, expected exactly one of [uplinks trunk core peering]",
-	"events: [{action: fail, uplinks: {}, delay: 1s}]":                    "events[0].delay: action fail does not take this field",
-	"events: [{action: fail, uplinks: {}, flap: {down: 1s}}]":             "events[0].flap.up: value is missing or zero",
-	"events: [{action: fail, core: {between: [south]}}]":                  "events[0].core.between: list has 1 elements, expected 2",
-	"events: [{action: degrade, uplinks: {}, loss_burst: 1s}]":            "events[0].loss: field is required",
-	"events: [{action: kill, sites: {count: 1, fraction: 5%}}]":           "events[0].sites.count: a selector takes fraction or count",
-	"events: [{action: kill, sites: {name: south-451}}]":                  `events[0].sites.name: unknown site "south-451"`,
-	"events: [{action: kill, sites: {carrier: lte}}]":                     "events[0].sites.carrier: unknown field",
-	"events: [{action: edit, via: south-1, policy: {name: payments}}]":    `events[0].policy.name: unknown policy "payments"`,
+	"events: [{action: fail, uplinks: {}, delay: 1s}]":                       "events[0].delay: action fail does not take this field",
+	"events: [{action: fail, uplinks: {}, flap: {down: 1s}}]":                "events[0].flap.up: value is missing or zero",
+	"events: [{action: fail, core: {between: [south]}}]":                     "events[0].core.between: list has 1 elements, expected 2",
+	"events: [{action: degrade, uplinks: {}, loss_burst: 1s}]":               "events[0].loss: field is required",
+	"events: [{action: kill, sites: {count: 1, fraction: 5%}}]":              "events[0].sites.count: a selector takes fraction or count",
+	"events: [{action: kill, sites: {name: south-451}}]":                     `events[0].sites.name: unknown site "south-451"`,
+	"events: [{action: kill, sites: {carrier: lte}}]":                        "events[0].sites.carrier: unknown field",
+	"events: [{action: edit, via: south-1, policy: {name: payments}}]":       `events[0].policy.name: unknown policy "payments"`,
+	"events: [{action: edit, via: south-1, inventory: {sites: {count: 1}}}]": "events[0].inventory.set: field is required",
+	"events: [{action: edit, via: south-1, inventory: {sites: {count: 1}, set: [relay=true]}}]": "events[0].inventory.set: " +
+		`cannot set field "relay"`,
+	"sites: [{name: dc-south, region: south, profile: office, cores: 9}]": "sites[0].cores: ",
 	"events: [{action: partition, side: {regions: [south, antarctica]}}]": `events[0].side.regions[1]: unknown region "antarctica"`,
 }
 

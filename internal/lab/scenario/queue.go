@@ -26,6 +26,8 @@ type Queue struct {
 	ForeignLoad       float64
 	CapacityVariation CapacityVariation
 	DelayVariation    DelayVariation
+	// HasPriorityQueue gives the packets that IsExpedited selects a queue of their own, which is always served first.
+	HasPriorityQueue bool
 }
 
 // CapacityVariation lowers a link's capacity by a fraction that is uniform from 0 to Depth.
@@ -46,6 +48,7 @@ type queueSpec struct {
 	ForeignLoad       units.Percent          `json:"foreign_load,omitzero"`
 	CapacityVariation *capacityVariationSpec `json:"capacity_variation,omitzero"`
 	DelayVariation    *delayVariationSpec    `json:"delay_variation,omitzero"`
+	PriorityQueue     bool                   `json:"priority_queue,omitzero"`
 }
 
 type capacityVariationSpec struct {
@@ -60,7 +63,7 @@ type delayVariationSpec struct {
 
 func (spec *queueSpec) resolveQueue() (Queue, error) {
 	buffer := yamlfile.GetOrDefault(spec.Buffer, units.Duration(DefaultBuffer))
-	queue := Queue{Buffer: buffer.Duration(), ForeignLoad: spec.ForeignLoad.Fraction()}
+	queue := Queue{Buffer: buffer.Duration(), ForeignLoad: spec.ForeignLoad.Fraction(), HasPriorityQueue: spec.PriorityQueue}
 	err := checkRange("buffer", buffer, 0, maxBuffer)
 	if variation := spec.CapacityVariation; variation != nil {
 		queue.CapacityVariation = CapacityVariation{Depth: variation.Depth.Fraction(), Period: variation.Period.Duration()}

@@ -21,7 +21,20 @@ func (g *fileGenerator) addEvents() {
 	g.addCombinations()
 }
 
-// drawFault returns an event that lasts under 4 s, up to 40 s or, rarely, to the end of the run.
+// addHealedPeriod ends all faults and edits in time for the checker to judge every edit's durability, and adds an edit that must commit.
+func (g *fileGenerator) addHealedPeriod() {
+	for index := range g.file.Events {
+		event := &g.file.Events[index]
+		if event.Action == ActionEdit {
+			event.Repeat = new(min(*event.Repeat, 1+int((randomLastEditTime-event.At)/event.Every)))
+		} else if event.Action != ActionRebind && (event.For == nil || event.At+*event.For > randomHealTime) {
+			event.For = new(randomHealTime - event.At)
+		}
+	}
+	g.file.Events = append(g.file.Events, g.drawEditSeries(randomLastEditTime, drawElement(g, g.siteNames...), 1))
+}
+
+// drawFault returns an event that lasts under 4 s, up to 40 s or, rarely, until the healed period.
 func (g *fileGenerator) drawFault(action Action) eventSpec {
 	event := eventSpec{Action: action, At: g.drawMilliseconds(0, 55_000)}
 	if g.drawBool(0.95) {

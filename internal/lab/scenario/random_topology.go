@@ -14,8 +14,11 @@ import (
 const RandomName = "random"
 
 const (
-	randomWarmup   = units.Duration(8 * time.Second)
-	randomDuration = units.Duration(75 * time.Second)
+	randomWarmup = units.Duration(8 * time.Second)
+	// Every fault ends by randomHealTime. P1 then gives the replicas 30 s to accept edits again, and an edit 5 s to apply.
+	randomHealTime     = units.Duration(75 * time.Second)
+	randomLastEditTime = randomHealTime + units.Duration(31*time.Second)
+	randomDuration     = randomLastEditTime + units.Duration(6*time.Second)
 )
 
 // fileGenerator draws a small random scenario file.
@@ -39,6 +42,7 @@ func generateFile(seed uint64) *fileSpec {
 	g.addPolicies()
 	g.addTraffic()
 	g.addEvents()
+	g.addHealedPeriod()
 	return &g.file
 }
 

@@ -31,12 +31,16 @@ type Scenario struct {
 	Traffic    []TrafficClass
 	Events     []Event // in file order
 
-	file  *fileSpec
-	names nameIndexes
+	file     *fileSpec
+	names    nameIndexes
+	patterns []Pattern
 }
 
 // EndTime returns the run time at which the run ends.
 func (s *Scenario) EndTime() time.Duration { return s.Warmup + s.Duration }
+
+// HasClockDrift reports whether the sites' clocks run at different rates.
+func (s *Scenario) HasClockDrift() bool { return s.file.ClockDriftPPM > 0 }
 
 // HasEdits reports whether any event is an edit.
 func (s *Scenario) HasEdits() bool {
@@ -48,9 +52,10 @@ type TrafficClass struct {
 	Policies     []string // each flow draws one uniformly
 	Sources      []TrafficSource
 	Target       TrafficTarget
-	FlowDuration time.Duration // the mean of an exponential distribution
+	FlowDuration time.Duration // the mean of an exponential distribution, or the timeout of a transaction
 	FlowRate     units.Rate    // offered in each direction
 	Elastic      bool
+	Pattern      PatternIndex
 	Start, Stop  time.Duration // flows open in [Start, Stop)
 }
 

@@ -11,6 +11,9 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
+// defaultNamedSiteCoreCount is the size of a small server. A branch has one core.
+const defaultNamedSiteCoreCount = 4
+
 // profile is a resolved profileSpec.
 type profile struct {
 	name    string
@@ -95,7 +98,8 @@ func (s *Scenario) resolveUplink(spec *uplinkSpec, carrier int) (Uplink, error) 
 func (s *Scenario) addNamedSite(spec *siteSpec, profiles []profile) error {
 	region, regionError := s.names.regions.findIndex("region", spec.Region)
 	profileIndex, profileError := s.names.profiles.findIndex("profile", spec.Profile)
-	if err := cmp.Or(regionError, profileError); err != nil {
+	coreCount := yamlfile.GetOrDefault(spec.Cores, defaultNamedSiteCoreCount)
+	if err := cmp.Or(regionError, profileError, checkRange("cores", coreCount, 1, maxCoreCount)); err != nil {
 		return err
 	}
 	uplinks := slices.Clone(profiles[profileIndex].uplinks)
@@ -104,7 +108,9 @@ func (s *Scenario) addNamedSite(spec *siteSpec, profiles []profile) error {
 		uplink.Capacity = s.scaleCapacity(uplink.Capacity)
 		uplink.OutCapacity, uplink.InCapacity = s.scaleCapacity(uplink.OutCapacity), s.scaleCapacity(uplink.InCapacity)
 	}
-	return s.addSite(Site{Name: spec.Name, Region: region, Profile: spec.Profile, Named: true, Relay: spec.Relay, Uplinks: uplinks})
+	return s.addSite(Site{
+		Name: spec.Name, Region: region, Profile: spec.Profile, Named: true, Relay: spec.Relay, CoreCount: coreCount, Uplinks: uplinks,
+	})
 }
 
 func (s *Scenario) addSite(site Site) error {
@@ -126,7 +132,7 @@ func (s *Scenario) addBranches(spec *regionSpec, profiles []profile, referencedN
 		}
 		branch := Site{
 			Name: formatBranchName(spec.Name, number), Region: s.names.regions.getIndex(spec.Name),
-			Profile: drawn.name, Uplinks: drawn.uplinks,
+			Profile: drawn.name, CoreCount: 1, Uplinks: drawn.uplinks,
 		}
 		if err := s.addSite(branch); err != nil {
 			return err
@@ -203,6 +209,9 @@ func (f *fileSpec) listSiteReferences() []string {
 		names = append(names, event.Via)
 		addSelector(event.Side)
 		addSelector(event.Sites)
+		if event.Inventory != nil {
+			addSelector(&event.Inventory.Sites)
+		}
 		if event.Uplinks != nil {
 			addSelector(&event.Uplinks.siteSelector)
 		}

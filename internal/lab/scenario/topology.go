@@ -53,8 +53,17 @@ type Site struct {
 	Profile string
 	Named   bool // listed under "sites"; the report calls it a hub
 	Relay   bool
-	Uplinks []Uplink
-	Peers   []mesh.SiteID // sorted; the relation is symmetric
+	// CoreCount is the number of cores of a simulated gateway.
+	CoreCount int
+	Uplinks   []Uplink
+	Peers     []mesh.SiteID // sorted; the relation is symmetric
+	// ClockDrift is the fraction by which the site's clock runs fast, or slow if it is negative.
+	ClockDrift float64
+}
+
+// GetClockGain returns how far ClockDrift has advanced the site's clock at runTime.
+func (s *Site) GetClockGain(runTime time.Duration) time.Duration {
+	return time.Duration(s.ClockDrift * float64(runTime))
 }
 
 // Uplink is a site's access link. Each value applies to each direction.

@@ -22,9 +22,13 @@ func (s *Scenario) addTrafficClass(spec *trafficSpec) error {
 	if err := cmp.Or(policiesError, yamlfile.PrefixPath("from", sitesError), yamlfile.PrefixPath("to", targetError)); err != nil {
 		return err
 	}
+	pattern, err := s.addPattern(spec, policies)
+	if err != nil {
+		return err
+	}
 	class := TrafficClass{
 		Policies: policies, Target: target, FlowDuration: spec.FlowDuration.Duration(),
-		FlowRate: *spec.FlowRate, Elastic: spec.Elastic, Stop: Forever,
+		FlowRate: spec.getFlowRate(), Elastic: spec.Elastic, Pattern: pattern, Stop: Forever,
 	}
 	if spec.Start != nil {
 		class.Start = s.Warmup + spec.Start.Duration()
@@ -44,13 +48,16 @@ func checkTrafficSpec(spec *trafficSpec) error {
 	if spec.From.Role == roleLeader {
 		return yamlfile.Errorf("from.role", "the leader is resolved when an event fires, so traffic cannot select it")
 	}
+	if spec.Transaction && spec.FlowRate != nil {
+		return yamlfile.Errorf("flow_rate", "a transaction has a fixed size, so it takes no rate")
+	}
 	start := yamlfile.GetOrDefault(spec.Start, 0)
 	return cmp.Or(
 		checkPresent("flows_per_second", spec.FlowsPerSecond != nil),
 		checkRange("flows_per_second", yamlfile.GetOrDefault(spec.FlowsPerSecond, 0), 0, maxFlowCount),
 		checkRange("source_zipf", spec.SourceZipf, 0, maxZipfExponent),
 		checkRange("flow_duration", spec.FlowDuration, minDuration, maxDuration),
-		checkPresent("flow_rate", spec.FlowRate != nil),
+		checkPresent("flow_rate", spec.FlowRate != nil || spec.Transaction),
 		checkRange("flow_rate", yamlfile.GetOrDefault(spec.FlowRate, 0), 0, units.Tbit),
 		checkRange("start", start, 0, maxDuration),
 		checkRange("stop", yamlfile.GetOrDefault(spec.Stop, start), start, maxDuration),

@@ -19,6 +19,8 @@ const (
 	maxRegionCount       = 256
 	maxTrunkCount        = 2048 // regions times carriers
 	maxPeeringCount      = 256
+	maxCoreCount         = 8
+	maxChangedSiteCount  = 500
 	maxJitterTail        = 2
 	maxMeanPeerCount     = 1000
 	maxTrafficClassCount = 1000

@@ -44,6 +44,8 @@ type FlowLoad struct {
 	Rate     units.Rate // negative when load is removed
 	Elastic  bool
 	Priority uint8
+	// IsExpedited selects the links' priority queues. Such flows are critical and inelastic, so no limit applies to them.
+	IsExpedited bool
 }
 
 // LimitChange replaces the limits of one direction of a path.
@@ -58,6 +60,7 @@ type LimitChange struct {
 // Links receives the load that the limits admit. *underlay.Dynamics implements it.
 type Links interface {
 	AddFlowLoad(source mesh.SiteID, path mesh.Path, rate units.Rate, elastic bool)
+	AddExpeditedLoad(source mesh.SiteID, path mesh.Path, rate units.Rate)
 }
 
 // class is the flows that share one limit.
@@ -84,6 +87,10 @@ func NewShaper(links Links) *Shaper {
 // fractions, with time now. The result does not depend on the order of loads or of changes, which it sorts.
 func (s *Shaper) Apply(now time.Duration, loads []FlowLoad, changes []LimitChange, throttles []history.Throttle) []history.Throttle {
 	for _, load := range loads {
+		if load.IsExpedited {
+			s.links.AddExpeditedLoad(load.Source, load.Path, load.Rate)
+			continue
+		}
 		key := history.TrafficClass{Source: load.Source, Path: load.Path, Priority: load.Priority}
 		changed := s.classes[key]
 		changed.demand.Add(load.Rate, load.Elastic)

@@ -16,6 +16,8 @@ func (l *linkLoad) AddFlowLoad(_ mesh.SiteID, _ mesh.Path, rate units.Rate, elas
 	l.Add(rate, elastic)
 }
 
+func (l *linkLoad) AddExpeditedLoad(_ mesh.SiteID, _ mesh.Path, rate units.Rate) { l.Add(rate, false) }
+
 func TestLimitAppliesToItsClassOnly(t *testing.T) {
 	links, path := &linkLoad{}, mesh.Path{Site: 2}
 	shaper := NewShaper(links)

@@ -67,7 +67,7 @@ func (c apiClient) SubmitEdit(edit *config.Edit) {
 
 // handleFlowEvent passes an event of the flow table to the player.
 func (n *node) handleFlowEvent(event flow.Event) {
-	n.process.cpu.charge(flowEventCost)
+	n.process.charge(flowEventCost)
 	id, isLabFlow := player.DecodeTuple(event.Tuple.FiveTuple())
 	if !isLabFlow {
 		return
@@ -80,6 +80,7 @@ func (n *node) handleFlowEvent(event flow.Event) {
 	if n.dataPlane != nil {
 		n.dataPlane.HandleFlowEvent(record, datamodel.Traffic{
 			Rate: event.Rate, Elastic: player.IsElastic(event.Tuple.FiveTuple()), Priority: n.player.GetPriority(event.Policy),
+			Pattern: n.simulation.scenario.GetPattern(player.DecodePattern(event.Tuple.FiveTuple())),
 		})
 	}
 	n.player.HandleFlowEvent(record, uint64(event.ID))

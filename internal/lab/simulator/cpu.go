@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 )
 
 // The CPU time of the daemon's loop, measured on real processes on virtual AMD EPYC cores (journal/simulated-cpu.md).
@@ -14,38 +16,69 @@ const (
 	warmWakeUpCost = 10 * time.Microsecond
 	coolingDivisor = 20
 
-	stepCost      = 2 * time.Microsecond   // of reading the sockets and the clock once
-	sendCost      = 9 * time.Microsecond   // of one packet
-	receiveCost   = 4 * time.Microsecond   // of one packet
-	handshakeCost = 275 * time.Microsecond // of one end
-	flowEventCost = 3 * time.Microsecond   // of a decision or a binding, with its report to the client
+	stepCost        = 2 * time.Microsecond   // of reading the sockets and the clock once
+	sendCost        = 9 * time.Microsecond   // of one packet
+	receiveCost     = 4 * time.Microsecond   // of one packet
+	discardCost     = 1500 * time.Nanosecond // replaces receiveCost for a packet that is read but not decrypted
+	handshakeCost   = 275 * time.Microsecond // of one end
+	flowEventCost   = 3 * time.Microsecond   // of a decision or a binding, with its report to the client
+	counterReadCost = 1500 * time.Nanosecond // of one path's data counters, with their samples
+	taskCost        = time.Microsecond       // of passing a task to another thread
+	signalCost      = 3 * time.Microsecond   // of waking another thread
 )
 
-// processor is the core that runs a gateway's loop. The loop works in steps. All of a step takes effect at its
-// start, except that a packet leaves after the work before it. The next step waits for the step's cost.
-type processor struct {
-	speed     float64       // Options.CPUSpeed
-	idleTime  time.Duration // when the work that was charged so far ends
-	totalTime time.Duration // since the process started
-}
-
-// wakeUp begins a wake-up at now, which is not before idleTime. A loop that had no time to sleep pays nothing.
-func (c *processor) wakeUp(now time.Duration) {
-	sleepTime := now - c.idleTime
-	c.idleTime = now
-	if sleepTime > 0 {
-		c.charge(min(wakeUpCost, warmWakeUpCost+sleepTime/coolingDivisor))
+// computeWakeUpCost is 0 for a thread that had no time to sleep.
+func computeWakeUpCost(sleepTime time.Duration) time.Duration {
+	if sleepTime <= 0 {
+		return 0
 	}
+	return min(wakeUpCost, warmWakeUpCost+sleepTime/coolingDivisor)
 }
 
-func (c *processor) charge(cost time.Duration) {
-	cost = time.Duration(float64(cost) / c.speed)
-	c.idleTime += cost
-	c.totalTime += cost
+// charge adds cost to the step of the running thread.
+func (p *process) charge(cost time.Duration) {
+	cost = time.Duration(float64(cost) / p.cpuSpeed)
+	p.running.idleTime += cost
+	p.cpuTime += cost
+}
+
+// findNextThread returns the thread that has waited longest or is due first, and when it can run.
+func (p *process) findNextThread() (next *thread, startTime time.Duration) {
+	startTime = scenario.Forever
+	for _, t := range p.threads {
+		deadline := t.deadline
+		if t == p.coreThread {
+			deadline = min(deadline, p.executor.completionTime)
+		}
+		if readyTime := max(deadline, t.idleTime); readyTime < startTime {
+			next, startTime = t, readyTime
+		}
+	}
+	return next, max(startTime, slices.Min(p.cpuIdleTimes))
+}
+
+// runNextStep runs a step of the next thread, if that is due, on the core that has been idle longest.
+func (p *process) runNextStep() {
+	next, startTime := p.findNextThread()
+	if startTime > p.node.now {
+		return
+	}
+	p.running = next
+	next.runStep()
+	p.running = nil
+	p.cpuIdleTimes[slices.Index(p.cpuIdleTimes, slices.Min(p.cpuIdleTimes))] = next.idleTime
 }
 
 func (n *node) recordUsage(now time.Duration) {
-	if n.process != nil {
-		n.recorder.RecordUsage(history.UsageSample{Time: now, CPUTime: n.process.cpu.totalTime})
+	if n.process == nil {
+		return
 	}
+	sample := history.UsageSample{Time: now, CPUTime: n.process.cpuTime}
+	if n.site.Named {
+		counters := n.process.gateway.Transport().Counters()
+		sample.Received = &history.ReceivedDatagrams{
+			Counts: counters.Received, UrgentCount: counters.UrgentCount, UrgentWaitTime: counters.UrgentWaitTime,
+		}
+	}
+	n.recorder.RecordUsage(sample)
 }

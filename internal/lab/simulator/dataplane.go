@@ -38,6 +38,7 @@ type modelledForwarder struct{ node *node }
 
 // ReadCounters implements mesh.DataPlane.
 func (f modelledForwarder) ReadCounters(path mesh.Path) mesh.DataCounters {
+	f.node.process.charge(counterReadCost)
 	return f.node.dataPlane.ReadCounters(f.node.now, path)
 }
 

@@ -16,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/server/fleetview"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 var (
@@ -73,6 +74,7 @@ func formatSilentRegions(regions ...string) (faults []string) {
 }
 
 func TestFleetQuery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	silentWest := formatSilentRegions("south", "plains", "mountain", "northwest", "southwest")
 	silentEast := formatSilentRegions("northeast", "southeast", "midwest", "britain", "europe")
 	for name, testCase := range map[string]struct {

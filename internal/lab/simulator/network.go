@@ -17,15 +17,19 @@ const packetCountBits = 44
 // The links' state in the current window decides loss and delay.
 func (n *node) SendDatagram(datagram mesh.Datagram) {
 	sim := n.simulation
-	n.process.cpu.charge(sendCost)
-	sendTime := n.process.cpu.idleTime
+	n.process.charge(sendCost)
+	sendTime := n.process.running.idleTime
 	source := n.interfaces[datagram.Uplink].SendPacket(n.now, datagram.Remote, len(datagram.Payload))
 	to, exists := sim.plan.LookupUplink(datagram.Remote.Addr())
 	if !exists {
 		return
 	}
 	from := scenario.UplinkID{Site: n.site.ID, Index: datagram.Uplink}
-	transmission := n.worker.transmitter.Transmit(n.random, underlay.Tunnel{From: from, To: to}, len(datagram.Payload))
+	tunnel, queues := underlay.Tunnel{From: from, To: to}, underlay.CurrentQueues
+	if n.dataPlane != nil {
+		queues = n.dataPlane.SelectControlQueues(n.now, tunnel, datagram.Payload)
+	}
+	transmission := n.worker.transmitter.TransmitThrough(queues, n.random, tunnel, len(datagram.Payload))
 	urgency := mesh.Routine
 	if wire.IsUrgent(datagram.Payload) {
 		urgency = mesh.Urgent

@@ -36,7 +36,7 @@ type node struct {
 	now        time.Duration // the run time of the current event
 	launchTime time.Duration // of the first process; scenario.Forever once it has started
 
-	clockOffset time.Duration // the machine's clock minus the run time
+	clockOffset time.Duration // the machine's clock minus the run time, without its drift
 	disk        *store.Memory
 	savedDisk   *store.Memory // for scenario.DiskOld
 	process     *process      // nil while the gateway is stopped
@@ -85,7 +85,16 @@ func (n *node) drawDuration(limit time.Duration) time.Duration {
 
 // convertTime returns the reading of the machine's clock at a run time.
 func (n *node) convertTime(runTime time.Duration) mesh.Time {
-	return mesh.Time(runTime + n.clockOffset)
+	return mesh.Time(runTime + n.clockOffset + n.site.GetClockGain(runTime))
+}
+
+// convertTimeout returns the run time in which the machine's clock advances by at least timeout.
+func (n *node) convertTimeout(timeout time.Duration) time.Duration {
+	if n.site.ClockDrift == 0 || timeout == 0 || timeout == scenario.Forever {
+		return timeout
+	}
+	const roundingMargin = 2 * time.Nanosecond
+	return time.Duration(float64(timeout)/(1+n.site.ClockDrift)) + roundingMargin
 }
 
 func (n *node) isRunning() bool { return n.process != nil && !n.process.isPaused }
@@ -142,8 +151,8 @@ func (n *node) processEvents() error {
 		n.player.Advance(n.now)
 	}
 	// An urgent packet that the NAT dropped does not wake the gateway.
-	if n.isRunning() && n.process.getWakeTime(scenario.Forever) <= n.now {
-		n.process.runStep()
+	if n.isRunning() {
+		n.process.runNextStep()
 	}
 	return nil
 }

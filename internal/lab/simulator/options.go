@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/underlay"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -35,6 +36,9 @@ type Options struct {
 	DataPlane history.DataPlane
 	// CPUSpeed is the speed of every gateway's core, relative to the one on which the costs were measured. The default is 1.
 	CPUSpeed float64
+	// HubLoad is a gateway count. If the scenario has fewer, its named sites' cores are slower in proportion, so that
+	// they are as busy as in a mesh of that size. It has no effect at MaxCPUSpeed.
+	HubLoad int
 	// Window is the period for which sites run independently. A packet whose delay is shorter
 	// may become readable up to this much after it was sent. Its arrival timestamp is exact.
 	Window time.Duration
@@ -56,6 +60,9 @@ func (o *Options) applyDefaults(siteCount int) error {
 	if isInRange := o.CPUSpeed >= minCPUSpeed && o.CPUSpeed <= MaxCPUSpeed; !isInRange {
 		return fmt.Errorf("CPU speed %v is out of range, expected %v to %v", o.CPUSpeed, minCPUSpeed, MaxCPUSpeed)
 	}
+	if o.HubLoad < 0 || o.HubLoad > scenario.MaxSiteCount {
+		return fmt.Errorf("hub load %d is out of range, expected 0 to %d gateways", o.HubLoad, scenario.MaxSiteCount)
+	}
 	o.Window = cmp.Or(o.Window, DefaultWindow)
 	if o.Window < minWindow || o.Window > underlay.StepInterval {
 		return fmt.Errorf("window %v is out of range, expected %v to %v", o.Window, minWindow, underlay.StepInterval)
@@ -65,6 +72,24 @@ func (o *Options) applyDefaults(siteCount int) error {
 		return fmt.Errorf("worker count %d is out of range, expected 1 to %d", o.WorkerCount, maxWorkerCount)
 	}
 	return nil
+}
+
+// relayPeerWeight is the number of branches that send a relay as many probes as one other relay does.
+const relayPeerWeight = 20
+
+// getLoadFactor returns the factor by which HubLoad multiplies the cost of the work of site.
+// The probes between relays do not grow with the mesh, and in a small one they are most of that work.
+func (o *Options) getLoadFactor(site *scenario.Site, sites []scenario.Site) float64 {
+	if !site.Named || o.CPUSpeed == MaxCPUSpeed {
+		return 1
+	}
+	fixedLoad := 0
+	for index := range sites {
+		if site.Relay && sites[index].Relay && sites[index].ID != site.ID {
+			fixedLoad += relayPeerWeight
+		}
+	}
+	return max(float64(o.HubLoad+fixedLoad)/float64(len(sites)+fixedLoad), 1)
 }
 
 func (o *Options) hasRedundancy() bool {

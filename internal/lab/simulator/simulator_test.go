@@ -28,7 +28,7 @@ profiles:
   - {name: hub, weight: 0, uplinks: [{carrier: isp, capacity: 1Gbit, delay: 1ms, jitter: 1ms}]}
   - {name: branch, uplinks: [{carrier: isp, capacity: 100Mbit, delay: 2ms, loss: 1%, nat: true}]}
 sites:
-  - {name: a, region: r1, profile: hub, relay: true}
+  - {name: a, region: r1, profile: hub, relay: true, cores: 1}
   - {name: b, region: r2, profile: hub, relay: true}
   - {name: c, region: r3, profile: hub}
   - {name: d, region: r4, profile: hub}
@@ -80,6 +80,7 @@ func injectPacket(sim *simulation, urgency mesh.Urgency, payload []byte) {
 func TestOnlyAnUrgentPacketWakesAGateway(t *testing.T) {
 	sim := startSimulation(t, "events: [{action: fail, uplinks: {name: a}}]")
 	process := sim.getNode(1).process
+	reader := process.threads[0]
 	for urgency, isWakeUpExpected := range map[mesh.Urgency]bool{mesh.Routine: false, mesh.Urgent: true} {
 		advanceTo(t, sim, sim.now+100*time.Millisecond)
 		for process.getWakeTime(scenario.Forever) <= sim.now+time.Millisecond {
@@ -89,12 +90,12 @@ func TestOnlyAnUrgentPacketWakesAGateway(t *testing.T) {
 		injectPacket(sim, urgency, []byte{0})
 		advanceTo(t, sim, arrivalTime+time.Millisecond)
 		sim.synchronizeNode(1)
-		if hasWoken := process.readTime >= arrivalTime; hasWoken != isWakeUpExpected || hasWoken == (len(process.bufferedPackets) > 0) {
+		if hasWoken := reader.readTime >= arrivalTime; hasWoken != isWakeUpExpected || hasWoken == (len(reader.bufferedPackets) > 0) {
 			t.Errorf("urgency %d: woken %t with %d buffered packets, expected woken %t",
-				urgency, hasWoken, len(process.bufferedPackets), isWakeUpExpected)
+				urgency, hasWoken, len(reader.bufferedPackets), isWakeUpExpected)
 		}
 		advanceTo(t, sim, sim.now+gateway.DefaultTickInterval)
-		if len(process.bufferedPackets) > 0 {
+		if len(reader.bufferedPackets) > 0 {
 			t.Errorf("urgency %d: the packet is unread after a tick", urgency)
 		}
 	}
@@ -103,21 +104,22 @@ func TestOnlyAnUrgentPacketWakesAGateway(t *testing.T) {
 func TestPausedGatewayKeepsABoundedSocketBuffer(t *testing.T) {
 	sim := startSimulation(t, "events: [{for: 1s, action: pause, sites: {name: a}}]")
 	process := sim.getNode(1).process
+	reader := process.threads[0]
 	advanceTo(t, sim, 500*time.Millisecond)
 	const payloadSize = 1 << 20
-	expectedCount := len(process.bufferedPackets) + socketBufferSize/payloadSize
+	expectedCount := len(reader.bufferedPackets) + socketBufferSize/payloadSize
 	for range 2 * socketBufferSize / payloadSize {
 		process.bufferPacket(&packet{payload: make([]byte, payloadSize)})
 	}
-	if len(process.bufferedPackets) != expectedCount || process.readTime >= 0 {
+	if len(reader.bufferedPackets) != expectedCount || reader.readTime >= 0 {
 		t.Errorf("%d buffered packets and a wake-up at %v, expected %d and none during the pause",
-			len(process.bufferedPackets), process.readTime, expectedCount)
+			len(reader.bufferedPackets), reader.readTime, expectedCount)
 	}
 	advanceTo(t, sim, time.Second-1)
-	backlogCount := len(process.bufferedPackets) // The other sockets have kept receiving.
+	backlogCount := len(reader.bufferedPackets) // The other sockets have kept receiving.
 	advanceTo(t, sim, time.Second+wakeUpCost)
-	if len(process.bufferedPackets) >= backlogCount || process.readTime != time.Second {
-		t.Errorf("%d buffered packets and a wake-up at %v, expected the backlog to be read at 1s", len(process.bufferedPackets), process.readTime)
+	if len(reader.bufferedPackets) >= backlogCount || reader.readTime != time.Second {
+		t.Errorf("%d buffered packets and a wake-up at %v, expected the backlog to be read at 1s", len(reader.bufferedPackets), reader.readTime)
 	}
 }
 
@@ -130,10 +132,10 @@ func TestPacketFloodDelaysTheLoopByItsCPUTime(t *testing.T) {
 	}
 	var callTime time.Duration
 	process.queueCall(func(mesh.Time, *gateway.Gateway) { callTime = process.node.now })
-	initialCPUTime := process.cpu.totalTime
+	initialCPUTime := process.cpuTime
 	advanceTo(t, sim, 100*time.Millisecond)
 	const minTime, maxTime = packetCount * receiveCost, packetCount * receiveCost * 11 / 10
-	if cpuTime := process.cpu.totalTime - initialCPUTime; min(callTime, cpuTime) < minTime || max(callTime, cpuTime) > maxTime {
+	if cpuTime := process.cpuTime - initialCPUTime; min(callTime, cpuTime) < minTime || max(callTime, cpuTime) > maxTime {
 		t.Errorf("a request waited %v and the CPU time grew by %v, expected %v to %v", callTime, cpuTime, minTime, maxTime)
 	}
 }
@@ -143,7 +145,7 @@ func TestBothEndsOfAFlowCountItsPackets(t *testing.T) {
 		"traffic: [{policy: default, from: {name: b}, to: {site: c}, flows_per_second: 5, flow_duration: 2s, flow_rate: 64kbit}]")
 	advanceTo(t, sim, 2*time.Second)
 	for local, remote := range map[mesh.SiteID]mesh.SiteID{2: 3, 3: 2} {
-		if counters := (modelledForwarder{sim.getNode(local)}).ReadCounters(mesh.Path{Site: remote}); counters.Sent < 100 ||
+		if counters := sim.getNode(local).dataPlane.ReadCounters(sim.getNode(local).now, mesh.Path{Site: remote}); counters.Sent < 100 ||
 			counters.Received < 100 {
 			t.Errorf("site %d has the counters %+v, expected at least 100 packets in each direction", local, counters)
 		}

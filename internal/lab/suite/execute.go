@@ -81,7 +81,7 @@ func describeSubject(options simulator.Options) Subject {
 	return Subject{
 		Version: buildinfo.Version(), Strategy: options.Strategy.String(), DataPlane: options.DataPlane,
 		TickInterval: options.TickInterval, IdleProbeInterval: options.IdleProbeInterval,
-		DisabledFeatures: options.DisabledFeatures.String(),
+		DisabledFeatures: options.DisabledFeatures.String(), CPUSpeed: options.CPUSpeed, HubLoad: options.HubLoad,
 	}
 }
 
@@ -97,6 +97,9 @@ func executeRun(ctx context.Context, plan Plan, id RunID, options simulator.Opti
 		return run, err
 	}
 	run.ScenarioDigest = computeDigest(s)
+	if plan.Builtin { // Some are small on purpose, so their hubs carry at most the load of their full size.
+		options.HubLoad = min(options.HubLoad, int(float64(len(s.Topology.Sites))/s.Scale))
+	}
 	record, err := simulator.Run(ctx, s, options)
 	if err != nil {
 		return run, err

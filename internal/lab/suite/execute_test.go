@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/lab/suite/family"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 func newSmallOptions() Options {
@@ -17,6 +18,7 @@ func newSmallOptions() Options {
 }
 
 func TestShardGivesTheSameFiguresAsTheWholeSuite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	options := newSmallOptions()
 	whole, err := Execute(t.Context(), options)
 	if err != nil || len(whole.Runs) != 2 {

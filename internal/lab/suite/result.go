@@ -34,12 +34,20 @@ type Subject struct {
 	TickInterval      time.Duration     `json:"tick_interval_ns"`
 	IdleProbeInterval time.Duration     `json:"idle_probe_interval_ns"`
 	DisabledFeatures  string            `json:"disabled_features,omitempty"` // separated by commas
+	CPUSpeed          float64           `json:"cpu_speed,omitempty"`
+	HubLoad           int               `json:"hub_load,omitempty"`
 }
 
 func (s Subject) String() string {
 	text := fmt.Sprintf("strategy %s, data plane %s, version %s", s.Strategy, s.DataPlane, s.Version)
 	if s.DisabledFeatures != "" {
 		text += ", without " + s.DisabledFeatures
+	}
+	if s.CPUSpeed != 0 && s.CPUSpeed != 1 {
+		text += fmt.Sprintf(", CPU speed %v", s.CPUSpeed)
+	}
+	if s.HubLoad != 0 {
+		text += fmt.Sprintf(", hub load of %d gateways", s.HubLoad)
 	}
 	return text
 }

@@ -33,6 +33,7 @@ type Flow struct {
 	Destination mesh.Destination
 	Rate        units.Rate // offered in each direction
 	Elastic     bool
+	Pattern     scenario.PatternIndex
 	Start, End  time.Duration // run times; End may be after the end of the run
 }
 

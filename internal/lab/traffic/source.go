@@ -20,6 +20,7 @@ type classSource struct {
 	random         *rand.Rand
 	site           mesh.SiteID
 	siteCount      int
+	isTransaction  bool
 	flowsPerSecond float64
 	targetSites    []mesh.SiteID // the destinations of a peers or region target
 	nextStart      time.Duration
@@ -37,6 +38,7 @@ func newClassSource(s *scenario.Scenario, classIndex int, site mesh.SiteID, site
 		class:          class,
 		random:         s.NewRandom("flows of class "+strconv.Itoa(classIndex), int(site)),
 		site:           site,
+		isTransaction:  s.GetPattern(class.Pattern).IsTransaction,
 		siteCount:      len(s.Topology.Sites),
 		flowsPerSecond: class.Sources[sourceIndex].FlowsPerSecond,
 	}
@@ -89,14 +91,19 @@ func (c *classSource) scheduleNextStart(previousStart time.Duration) {
 }
 
 func (c *classSource) drawFlow(start time.Duration) Flow {
-	return Flow{
+	flow := Flow{
 		Policy:      c.class.Policies[c.random.IntN(len(c.class.Policies))],
 		Destination: c.drawDestination(),
 		Rate:        c.class.FlowRate,
 		Elastic:     c.class.Elastic,
+		Pattern:     c.class.Pattern,
 		Start:       start,
 		End:         start + time.Duration(c.random.ExpFloat64()*float64(c.class.FlowDuration)),
 	}
+	if c.isTransaction {
+		flow.End = start + c.class.FlowDuration
+	}
+	return flow
 }
 
 func (c *classSource) drawDestination() mesh.Destination {

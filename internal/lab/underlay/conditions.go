@@ -14,12 +14,14 @@ type LinkConditions struct {
 	Buffer      time.Duration // see scenario.Queue
 	AddedDelay  time.Duration // of scenario.DelayVariation
 	Outage      bool          // a loss burst is in progress
+
+	HasPriorityQueue bool
 }
 
 // GetConditions returns a link's conditions as of the last Step.
 func (d *Dynamics) GetConditions(id LinkID) LinkConditions {
 	return LinkConditions{
 		Capacity: d.Capacity(id), ForeignLoad: d.network.ForeignLoad(id), Buffer: d.network.Queue(id).Buffer,
-		AddedDelay: d.queues[id].addedDelay, Outage: d.queues[id].published.Outage,
+		AddedDelay: d.queues[id].addedDelay, Outage: d.queues[id].published.Outage, HasPriorityQueue: d.network.Queue(id).HasPriorityQueue,
 	}
 }

@@ -47,6 +47,8 @@ type Dynamics struct {
 // queue is the load and backlog of one link.
 type queue struct {
 	inelasticLoad     units.Rate
+	expeditedLoad     units.Rate // a part of inelasticLoad
+	expeditedBacklog  time.Duration
 	controlLoad       units.Rate
 	controlBytes      int64      // since Dynamics.sampleTime
 	elasticDemand     units.Rate // what elastic flows would send without congestion
@@ -189,8 +191,10 @@ func (d *Dynamics) advanceQueue(id LinkID, elapsedTime time.Duration) LinkState 
 		state.OverflowLoss = 1 - 1/utilization
 	}
 	if buffer > 0 {
-		utilization = min(utilization, 1)
-		state.QueueDelay += queue.backlog + time.Duration(math.Round(float64(d.network.topology.QueueDelay)*utilization/(1.1-utilization)))
+		state.QueueDelay += queue.backlog + d.computeWaitingTime(utilization)
+	}
+	if d.network.Queue(id).HasPriorityQueue {
+		d.advancePriorityQueue(&state, elapsedTime)
 	}
 	return state
 }
@@ -228,6 +232,8 @@ func (s LinkState) differsFrom(published LinkState) bool {
 	return s.Overloaded != published.Overloaded || s.Outage != published.Outage ||
 		(s.QueueDelay-published.QueueDelay).Abs() >= delayResolution ||
 		math.Abs(s.OverflowLoss-published.OverflowLoss) >= lossResolution ||
+		(s.ExpeditedDelay-published.ExpeditedDelay).Abs() >= delayResolution ||
+		math.Abs(s.ExpeditedLoss-published.ExpeditedLoss) >= lossResolution ||
 		math.Abs(s.ElasticBackoff-published.ElasticBackoff) >= backoffResolution ||
 		(s.ElasticBackoff == 0) != (published.ElasticBackoff == 0)
 }

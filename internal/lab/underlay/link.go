@@ -39,6 +39,9 @@ type LinkState struct {
 	Outage       bool          `json:"outage,omitempty"`         // a loss burst is in progress
 	// ElasticBackoff is the fraction of their demand that elastic flows withhold because this link is their bottleneck.
 	ElasticBackoff float64 `json:"elastic_backoff,omitempty"`
+	// On a link with a priority queue, these replace QueueDelay and OverflowLoss for expedited packets.
+	ExpeditedDelay time.Duration `json:"expedited_delay_ns,omitempty"`
+	ExpeditedLoss  float64       `json:"expedited_loss,omitempty"`
 }
 
 // link is one direction of a link, with its active faults applied.
@@ -56,6 +59,8 @@ type link struct {
 	capacity       units.Rate // 0 means unlimited
 	foreignLoad    units.Rate
 	queue          *scenario.Queue
+	expeditedDelay time.Duration
+	expeditedLoss  float64
 }
 
 // impairments are the effects that only a degraded link has.

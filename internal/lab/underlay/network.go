@@ -94,6 +94,7 @@ func (n *Network) SetLinkState(state LinkState) {
 	link := &n.links[state.Link]
 	link.queueDelay, link.overflowLoss, link.outage = state.QueueDelay, state.OverflowLoss, state.Outage
 	link.elasticBackoff = state.ElasticBackoff
+	link.expeditedDelay, link.expeditedLoss = n.GetExpeditedEffect(&state)
 }
 
 // GetElasticShare returns the fraction of their demand that elastic flows send from source on path.
@@ -173,6 +174,7 @@ func (n *Network) rebuildLink(id LinkID) {
 		next.foreignLoad += units.Rate(fault.Degradation.ForeignLoad * float64(healthyCapacity))
 	}
 	next.queueDelay, next.overflowLoss, next.elasticBackoff = previous.queueDelay, previous.overflowLoss, previous.elasticBackoff
+	next.expeditedDelay, next.expeditedLoss = previous.expeditedDelay, previous.expeditedLoss
 	next.outage = previous.outage && next.hasLossBursts()
 	n.links[id] = next
 }

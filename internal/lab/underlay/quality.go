@@ -8,12 +8,13 @@ import (
 )
 
 // QueueMode selects whether a measurement includes the effects of load.
-type QueueMode bool
+type QueueMode uint8
 
 // The queue modes.
 const (
-	CurrentQueues QueueMode = false
-	EmptyQueues   QueueMode = true
+	CurrentQueues QueueMode = iota
+	EmptyQueues
+	PriorityQueues // the current queues, as expedited packets meet them
 )
 
 // OneWayQuality is the true behavior of one direction of a path. Probabilities range from 0 to 1.
@@ -96,7 +97,7 @@ func (n *Network) measureTunnel(tunnel Tunnel, mode QueueMode, quality OneWayQua
 	}
 	reordering := OneWayQuality{MeanDelivery: 1, Delivery: 1}
 	for _, id := range route.links[:route.linkCount] {
-		quality = quality.Append(n.MeasureLink(id, mode))
+		n.links[id].appendQuality(&quality, mode)
 		if added := n.links[id].impairments; added != nil {
 			holdTime := float64(added.reorderDelay)
 			reordering.Delay += time.Duration(added.reorder * holdTime)
@@ -120,9 +121,14 @@ func (l *link) appendQuality(quality *OneWayQuality, mode QueueMode) {
 	quality.Delay += l.delay
 	quality.Variance += variance
 	quality.TailWeight += variance * l.jitterTail
-	if mode == CurrentQueues {
+	switch mode {
+	case CurrentQueues:
 		quality.Delay += l.queueDelay
 		delivery *= 1 - l.overflowLoss
+	case PriorityQueues:
+		quality.Delay += l.expeditedDelay
+		delivery *= 1 - l.expeditedLoss
+	case EmptyQueues:
 	}
 	meanDelivery := delivery
 	if l.impairments != nil {

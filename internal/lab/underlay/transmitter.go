@@ -36,6 +36,11 @@ func NewTransmitter(network *Network) *Transmitter {
 
 // Transmit draws the loss and delay of a UDP datagram with payloadSize bytes.
 func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int) Transmission {
+	return t.TransmitThrough(CurrentQueues, random, tunnel, payloadSize)
+}
+
+// TransmitThrough is Transmit for a datagram that meets the given queues.
+func (t *Transmitter) TransmitThrough(queues QueueMode, random *rand.Rand, tunnel Tunnel, payloadSize int) Transmission {
 	route := t.network.findRoute(tunnel)
 	if !route.connected || t.network.isPartitioned(tunnel) {
 		t.countPacket(route.links[0], payloadSize)
@@ -48,7 +53,7 @@ func (t *Transmitter) Transmit(random *rand.Rand, tunnel Tunnel, payloadSize int
 	var holdTime time.Duration
 	for _, id := range route.links[:route.linkCount] {
 		t.countPacket(id, payloadSize)
-		t.network.links[id].appendQuality(&quality, CurrentQueues)
+		t.network.links[id].appendQuality(&quality, queues)
 		if lossDraw >= quality.Delivery {
 			return Transmission{}
 		}

@@ -16,6 +16,9 @@ const (
 	// A route that shares a fault shows it in at least one of minImpairedShare observations. Light loss
 	// misses most of the few probes of an idle tunnel, and a healthy route shows some in under a tenth.
 	minImpairedShare = 3
+	// The asking gateway is cut off if under one in minReachedShare of all sites answer it, and under half of the hubs.
+	// One fault near it then explains more than one in each other region. The halves of an even split are not cut off.
+	minReachedShare = 3
 )
 
 // Scope is the part of the network that a Fault is in.
@@ -28,17 +31,19 @@ const (
 	ScopeRoute
 	// ScopeRegion is a region in which most sites did not answer.
 	ScopeRegion
+	// ScopeLocal is the gateway that asked, which is cut off from most of the mesh. It replaces every ScopeRegion.
+	ScopeLocal
 )
 
 // Fault is a suspected fault that several sites share.
 type Fault struct {
 	Scope Scope
-	// Group has no carrier for ScopeRegion. Remote is set for ScopeRoute.
+	// Group has no carrier for ScopeRegion, and is zero for ScopeLocal. Remote is set for ScopeRoute.
 	Group, Remote Group
 	Symptom       Symptom
 	// Magnitude is a mean over the observations: a percentage for SymptomLoss, or milliseconds.
 	Magnitude float64
-	// AffectedCount of TotalCount uplinks show the fault, or sites for ScopeRegion.
+	// AffectedCount of TotalCount uplinks show the fault, or sites for ScopeRegion and ScopeLocal.
 	AffectedCount, TotalCount uint64
 }
 
@@ -104,14 +109,24 @@ func (s *Summary) FindFaults(active *config.Config) []Fault {
 }
 
 func (s *Summary) findSilentRegions(active *config.Config) (faults []Fault) {
-	regions := map[config.RegionID]Fault{}
-	for site := range active.Sites() {
+	regions, local, hubBalance := map[config.RegionID]Fault{}, Fault{Scope: ScopeLocal, Symptom: SymptomDown}, 0
+	for site := range active.InstalledSites() {
 		region := regions[site.RegionID]
 		region.TotalCount++
+		local.TotalCount++
+		vote := 1
 		if !s.HasAnswered(site.ID) {
 			region.AffectedCount++
+			local.AffectedCount++
+			vote = -1
+		}
+		if active.IsHub(site.ID) {
+			hubBalance += vote
 		}
 		regions[site.RegionID] = region
+	}
+	if hubBalance < 0 && minReachedShare*(local.TotalCount-local.AffectedCount) < local.TotalCount {
+		return []Fault{local}
 	}
 	for _, id := range slices.Sorted(maps.Keys(regions)) {
 		if fault := regions[id]; fault.AffectedCount >= minWitnessCount && 2*fault.AffectedCount > fault.TotalCount {

@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -108,6 +109,57 @@ func TestDownUplinksWithoutLivePeersBlameNoCarrier(t *testing.T) {
 		}
 		if faults := summary.FindFaults(active); len(faults) != expectedCount {
 			t.Errorf("3 of 10 uplinks are %+v: faults %v, expected %d", silent, faults, expectedCount)
+		}
+	}
+}
+
+func TestGatewayThatReachesFewSitesBlamesNoRegion(t *testing.T) {
+	active := configtest.New(t, 50)
+	for name, testCase := range map[string]struct {
+		hasAnswered    func(site *config.Site) bool
+		expectedScopes []Scope
+	}{
+		"alone":              {func(site *config.Site) bool { return site.ID == 50 }, []Scope{ScopeLocal}},
+		"with its region":    {func(site *config.Site) bool { return site.RegionID == 2 }, []Scope{ScopeLocal}},
+		"one silent region":  {func(site *config.Site) bool { return site.RegionID != 2 }, []Scope{ScopeRegion}},
+		"only hubs answered": {func(site *config.Site) bool { return active.IsHub(site.ID) }, slices.Repeat([]Scope{ScopeRegion}, 5)},
+	} {
+		var summary Summary
+		for site := range active.Sites() {
+			if testCase.hasAnswered(site) {
+				summary.AddReport(site, &Report{})
+			}
+		}
+		var scopes []Scope
+		for _, fault := range summary.FindFaults(active) {
+			scopes = append(scopes, fault.Scope)
+		}
+		if !slices.Equal(scopes, testCase.expectedScopes) {
+			t.Errorf("%s: faults with the scopes %v, expected %v", name, scopes, testCase.expectedScopes)
+		}
+	}
+}
+
+func TestEvaluateHealth(t *testing.T) {
+	site := configtest.New(t, 5).Site(1)
+	for name, testCase := range map[string]struct {
+		report          Report
+		expectedHealthy bool
+	}{
+		"two dead hubs of a branch": {Report{Peers: PeerCounts{Total: 5, Reachable: 3}}, true},
+		"a tenth of a hub's peers":  {Report{Peers: PeerCounts{Total: 3000, Reachable: 2700}}, true},
+		"more of a hub's peers":     {Report{Peers: PeerCounts{Total: 3000, Reachable: 2699}}, false},
+		"withdrawn service":         {Report{WithdrawnServices: []mesh.ServiceID{1}}, false},
+		"drained uplink":            {Report{Uplinks: []UplinkReport{{Index: isp, IsDrained: true}}}, false},
+		"dead uplink":               {Report{Uplinks: []UplinkReport{{Index: isp, IsDown: true}}}, false},
+		"lossy uplink":              {Report{Uplinks: []UplinkReport{{Index: isp, Symptom: SymptomLoss}}}, false},
+		"working uplink":            {Report{Uplinks: []UplinkReport{{Index: isp}}}, true},
+		"flow out of SLA":           {Report{Flows: map[policy.ID]FlowCounts{1: {}, 2: {OutOfSLA: 1}}}, false},
+		"readiness problem":         {Report{Problems: []string{"disk"}}, false},
+		"unknown uplink index":      {Report{Uplinks: []UplinkReport{{Index: 200, IsDown: true}}}, true},
+	} {
+		if detail := testCase.report.EvaluateHealth(site); detail.IsHealthy() != testCase.expectedHealthy {
+			t.Errorf("%s: verdict %+v, expected healthy: %t", name, detail, testCase.expectedHealthy)
 		}
 	}
 }

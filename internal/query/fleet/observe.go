@@ -82,8 +82,8 @@ func (o *Observer) AddPeer(peer *config.Site, tunnels []Tunnel) {
 	}
 	for _, tunnel := range tunnels {
 		local, remote := o.site.Uplink(tunnel.Local), peer.Uplink(tunnel.Remote)
-		isPeerInDoubt := tunnel.IsDown && aliveTime.Sub(tunnel.RoundTripTime) < minSurvivalTime
-		if local == nil || remote == nil || isPeerInDoubt {
+		isPeerSuspect := tunnel.IsDown && aliveTime.Sub(tunnel.RoundTripTime) < minSurvivalTime
+		if local == nil || remote == nil || isPeerSuspect {
 			continue
 		}
 		cellularCount := 0.0

@@ -35,6 +35,15 @@ type Report struct {
 	Problems []string                 `cbor:"2,keyasint,omitempty"`
 	Uplinks  []UplinkReport           `cbor:"3,keyasint,omitempty"`
 	Flows    map[policy.ID]FlowCounts `cbor:"4,keyasint,omitempty"`
+	Peers    PeerCounts               `cbor:"5,keyasint,omitzero"`
+	// WithdrawnServices holds the services of the site that take no new flows there.
+	WithdrawnServices []mesh.ServiceID `cbor:"6,keyasint,omitempty"`
+}
+
+// PeerCounts counts the sites that a gateway probes.
+type PeerCounts struct {
+	_                struct{} `cbor:",toarray"`
+	Total, Reachable uint64
 }
 
 // UplinkReport describes one uplink of a site.

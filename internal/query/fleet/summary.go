@@ -76,15 +76,6 @@ func (e Evidence) add(other Evidence) Evidence {
 	return e
 }
 
-// SiteDetail describes a site that is not ready, has flows out of SLA, or has an uplink that is not up, or is drained.
-type SiteDetail struct {
-	Site     mesh.SiteID `cbor:"1,keyasint"`
-	Problems []string    `cbor:"2,keyasint,omitempty"`
-	// Uplinks holds only those uplinks, without their load and observations.
-	Uplinks           []UplinkReport `cbor:"3,keyasint,omitempty"`
-	OutOfSLAFlowCount uint64         `cbor:"4,keyasint,omitempty"`
-}
-
 // MeteredUse is the load on the metered uplinks of one site.
 type MeteredUse struct {
 	_               struct{} `cbor:",toarray"`
@@ -105,32 +96,18 @@ func truncateText(text string) string { return fmt.Sprintf("%.*s", maxTextLength
 // AddReport adds the report of site, which it must not hold yet. It ignores uplinks that site does not have.
 func (s *Summary) AddReport(site *config.Site, report *Report) {
 	s.ensureSoftware(Software{Version: report.Software.Version, Release: truncateText(report.Software.Release)}).Add(site.ID)
-	detail, metered := SiteDetail{Site: site.ID}, MeteredUse{Site: site.ID}
-	for _, problem := range report.Problems[:min(len(report.Problems), maxProblemCount)] {
-		detail.Problems = append(detail.Problems, truncateText(problem))
-	}
-	var added mesh.UplinkSet
-	for _, uplink := range report.Uplinks {
+	metered := MeteredUse{Site: site.ID}
+	for _, uplink := range report.ListUplinks(site) {
 		entry := site.Uplink(uplink.Index)
-		if entry == nil || added.Contains(uplink.Index) {
-			continue
-		}
-		added = added.With(uplink.Index, true)
 		s.addUplink(GetGroup(site, entry), &uplink)
-		if uplink.IsDown || uplink.IsUnknown || uplink.IsDrained || uplink.Symptom != SymptomNone {
-			state := uplink
-			state.FlowCount, state.Rate, state.Observations = 0, 0, nil
-			detail.Uplinks = append(detail.Uplinks, state)
-		}
 		if entry.Metered {
 			metered.FlowCount, metered.Rate = metered.FlowCount+uplink.FlowCount, metered.Rate+uplink.Rate
 		}
 	}
 	for policyID, counts := range report.Flows {
 		addEntry(&s.Flows, policyID, counts, FlowCounts.Add)
-		detail.OutOfSLAFlowCount += counts.OutOfSLA
 	}
-	if len(detail.Problems) > 0 || len(detail.Uplinks) > 0 || detail.OutOfSLAFlowCount > 0 {
+	if detail := report.EvaluateHealth(site); !detail.IsHealthy() {
 		s.UnhealthySites = append(s.UnhealthySites, detail)
 	}
 	if metered.FlowCount > 0 {

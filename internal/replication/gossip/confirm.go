@@ -179,7 +179,7 @@ func (g *Gossip) saveState(state State, onSaved func(now mesh.Time)) {
 func (g *Gossip) requestReports(now mesh.Time) {
 	c, active := &g.confirmation, g.current.config
 	// The whole mesh may be starting at once, and its queries must not keep the replicas from starting.
-	maxDelay := min(2*now.Sub(c.startTime), time.Duration(active.SiteCount())*queryDelayPerSite, maxQueryDelay)
+	maxDelay := min(2*now.Sub(c.startTime), time.Duration(active.InstalledSiteCount())*queryDelayPerSite, maxQueryDelay)
 	c.nextQueryTime = now.Add(queryInterval + maxDelay/2 + time.Duration(g.options.Random.Int64N(int64(maxDelay/2)+1)))
 	sites := slices.Clone(active.Replicas())
 	if c.queryRound == 0 {

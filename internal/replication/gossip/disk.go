@@ -24,9 +24,11 @@ type versionLog struct {
 	log         *store.Log
 	genesis     *config.Config
 	version     uint64 // the last that was loaded or saved
-	isBound     bool   // the data is not lost, so each version is followed by the bound file
+	isBound     bool   // the data is not lost, so each version is followed by bindVersion
 	baseVersion uint64 // the genesis configuration or snapshot that the deltas build on
 	deltaBytes  int
+
+	hasBoundDirectory bool // this process has written BoundFileName with a version
 }
 
 func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog, *certifiedVersion, error) {

@@ -42,7 +42,16 @@ func (h endpointHistory) extend(previous, next *config.Config) endpointHistory {
 	return extended
 }
 
+func (h endpointHistory) listEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+	return h[uplinkKey{site, uplink}]
+}
+
 // ListFormerEndpoints returns the endpoints that earlier versions gave an uplink, newest first. The caller must not modify them.
 func (g *Gossip) ListFormerEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
-	return g.current.formerEndpoints[uplinkKey{site, uplink}]
+	return g.current.formerEndpoints.listEndpoints(site, uplink)
+}
+
+// SnapshotFormerEndpoints returns ListFormerEndpoints as of the active version. The result is safe for concurrent use.
+func (g *Gossip) SnapshotFormerEndpoints() func(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {
+	return g.current.formerEndpoints.listEndpoints
 }

@@ -12,8 +12,10 @@ package gossip
 
 import (
 	"fmt"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -33,6 +35,8 @@ type Network interface {
 	// SendReliable retransmits message for a few seconds, and retains it. Each
 	// process of the receiving site gets it at most once.
 	SendReliable(now mesh.Time, site mesh.SiteID, message []byte)
+	// SendBulk is SendReliable for a message that may take minutes. It finishes bulk, and stops if the caller does.
+	SendBulk(now mesh.Time, site mesh.SiteID, bulk *mesh.BulkTransfer)
 }
 
 // Peers lists the sites that answer this gateway's probes.
@@ -43,6 +47,8 @@ type Peers interface {
 	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
 	// GetMaxFeatureLevel returns the highest level that the running process of site supports, or 0 if that is unknown.
 	GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel
+	// ListHeardTunnels yields each direct path on which a packet of site arrived after startTime, and the endpoint that it came from.
+	ListHeardTunnels(site mesh.SiteID, startTime mesh.Time) iter.Seq2[mesh.Path, netip.AddrPort]
 }
 
 // Options configures the configuration plane of one gateway.
@@ -56,6 +62,10 @@ type Options struct {
 	Network  Network
 	Peers    Peers
 	Logger   *slog.Logger
+	// ReadWallClock serves only the leader's check of an enrollment token's expiry. If it is nil, no enrollment commits.
+	ReadWallClock func() time.Time
+	// PrepareVersion is called on the executor with each verified version, before that is stored and applied. It may be nil.
+	PrepareVersion func(next *config.Config)
 	// OnApply is called with each new version, in any State, but not with the one loaded at start.
 	OnApply func(now mesh.Time, next *config.Config)
 	// OnStateChange is called with each new State. It may be nil.
@@ -98,6 +108,15 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 
 // Config returns the active version.
 func (g *Gossip) Config() *config.Config { return g.current.config }
+
+// GetSnapshotEncoder returns a function, safe for concurrent use, that encodes the active version
+// with its certificates. It returns nil for the genesis configuration, which has none.
+func (g *Gossip) GetSnapshotEncoder() func() []byte {
+	if g.current.config == g.options.Genesis {
+		return nil
+	}
+	return g.current.encodeSnapshot
+}
 
 // CheckUpgrade returns an error if the gateway has stopped applying versions, because they need a newer release.
 func (g *Gossip) CheckUpgrade() error { return g.upgradeError }
@@ -186,6 +205,9 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 		}
 		if next, err = current.applyUpdate(update); err != nil {
 			return err
+		}
+		if g.options.PrepareVersion != nil {
+			g.options.PrepareVersion(next.config)
 		}
 		return disk.saveVersion(current, next)
 	}, func(now mesh.Time, err error) {

@@ -8,43 +8,75 @@ import (
 	"pathmesh.example/pathmesh/internal/replication/store"
 )
 
-// BoundFileName is the bound file (package store) that tells a reboot from lost data. It holds the version of
-// the log as 8 big-endian bytes, and is written after each version. While the data is lost, it holds no version.
-const BoundFileName = "versions.inode"
+// Two bound files (package store) tell a reboot from lost data. Each holds a version as 8 big-endian bytes.
+// store.VersionFileName is outside the data directory, and is written after each version.
+const (
+	// BoundFileName is the one in the data directory. It is empty while the data is lost.
+	BoundFileName = "versions.inode"
+	// externalVersion is its version once the other file exists. The second release, which
+	// lacks that file, stored the log's version instead, and takes this value for a reboot.
+	externalVersion = 0
 
-const boundVersionSize = 8
+	boundVersionSize = 8
+)
+
+// boundVersion is the contents of a bound file.
+type boundVersion struct {
+	exists, isCopy, hasVersion bool
+	version                    uint64
+}
+
+func (l *versionLog) readBoundVersion(name string) (boundVersion, error) {
+	switch data, err := l.storage.ReadBoundFile(name); {
+	case errors.Is(err, store.ErrCopied):
+		return boundVersion{exists: true, isCopy: true}, nil
+	case err != nil:
+		return boundVersion{}, fmt.Errorf("open %s: %w", name, err)
+	case len(data) != boundVersionSize:
+		return boundVersion{exists: data != nil}, nil
+	default:
+		return boundVersion{exists: true, hasVersion: true, version: binary.BigEndian.Uint64(data)}, nil
+	}
+}
+
+func (l *versionLog) writeBoundVersion(name string, version uint64) error {
+	if err := l.storage.WriteBoundFile(name, binary.BigEndian.AppendUint64(nil, version)); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return nil
+}
 
 // detectLoss returns why the log, which holds version, may lack a version that this gateway has applied, or "".
-// mustRevoke reports whether the bound file would hide that from the next process.
+// mustRevoke reports whether the bound files could hide that from the next process.
 func (l *versionLog) detectLoss(version uint64) (reason string, mustRevoke bool, err error) {
-	data, err := l.storage.ReadBoundFile(BoundFileName)
-	isCopy := errors.Is(err, store.ErrCopied)
-	if err != nil && !isCopy {
-		return "", false, fmt.Errorf("open %s: %w", BoundFileName, err)
-	}
-	hasVersion := len(data) == boundVersionSize
+	internal, internalErr := l.readBoundVersion(BoundFileName)
+	external, externalErr := l.readBoundVersion(store.VersionFileName)
 	switch {
 	case l.log.IsCorrupt():
 		reason = LogName + " is corrupt"
 	case !l.log.CanAppend():
 		reason = LogName + " is missing or empty"
-	case isCopy:
+	case internal.isCopy:
 		reason = "the data directory is a copy"
-	case l.log.ContradictsMarker() || hasVersion && binary.BigEndian.Uint64(data) > version:
+	case l.log.ContradictsMarker() || max(internal.version, external.version) > version:
 		reason = LogName + " was rolled back"
-	case !hasVersion && (data != nil || !l.log.HasLegacyFormat()): // the legacy format had no bound file
+	case !internal.hasVersion && (internal.exists || !l.log.HasLegacyFormat()): // the legacy format had no bound file
 		reason = "no quorum has confirmed this data directory"
+	case !external.hasVersion && (external.exists || internal.hasVersion && internal.version == externalVersion):
+		reason = store.VersionFileName + " is missing or a copy"
 	}
-	return reason, reason != "" && hasVersion, nil
+	return reason, reason != "" && (internal.hasVersion || l.log.HasLegacyFormat()), errors.Join(internalErr, externalErr)
 }
 
 // bindVersion durably records that the log holds version, and has lost no earlier one.
 func (l *versionLog) bindVersion(version uint64) error {
 	l.isBound = true
-	if err := l.storage.WriteBoundFile(BoundFileName, binary.BigEndian.AppendUint64(nil, version)); err != nil {
-		return fmt.Errorf("write %s: %w", BoundFileName, err)
+	err := l.writeBoundVersion(store.VersionFileName, version)
+	if err == nil && !l.hasBoundDirectory {
+		err = l.writeBoundVersion(BoundFileName, externalVersion)
+		l.hasBoundDirectory = err == nil
 	}
-	return nil
+	return err
 }
 
 // prepare makes the verdict of detectLoss durable, and then brings the log to the current format.

@@ -101,12 +101,12 @@ func (g *Gossip) pollNeighbor(now mesh.Time, entry *neighbor, drawReplacement fu
 }
 
 func (g *Gossip) isRemoteSite(site mesh.SiteID) bool {
-	return site != g.options.Site && g.current.config.Site(site) != nil
+	return site != g.options.Site && g.current.config.Site(site).IsInstalled()
 }
 
-// drawSite returns a random site ID, which may be revoked or local.
+// drawSite returns a random installed site, which may be the local one.
 func (g *Gossip) drawSite() mesh.SiteID {
-	return 1 + mesh.SiteID(g.options.Random.Uint32N(uint32(g.current.config.MaxSiteID())))
+	return g.current.config.GetInstalledSite(int(g.options.Random.Uint32N(uint32(g.current.config.InstalledSiteCount()))))
 }
 
 // sampleSites returns up to count consecutive elements of sites, from a random index.

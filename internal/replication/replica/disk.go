@@ -92,7 +92,8 @@ type storedLog struct {
 	file      *store.Log
 	state     *stateMachine // at the snapshot
 	// finalState has every entry applied, committed or not. It is nil if the runtime marker proves the log current.
-	finalState *stateMachine
+	finalState  *stateMachine
+	finalDigest []byte // of finalState
 }
 
 // loadLog reads the log. An empty disk holds genesis at term 1, index 1. It blocks.
@@ -132,8 +133,9 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 				log.finalState.applyEdit(edit)
 			}
 		}
+		log.finalDigest, err = log.finalState.computeDigest()
 	}
-	return log, nil
+	return log, err
 }
 
 // ReadVersion returns the last version in the log of storage, committed or not, without starting a replica.

@@ -47,6 +47,8 @@ func (m *member) scheduleCampaign(now mesh.Time) {
 	status, timeout := m.node.BasicStatus(), campaignTimeout<<m.campaignBackoff
 	if status.RaftState == raft.StateFollower {
 		timeout = max(timeout, leaderTimeout)
+	} else if roundTrip := m.replica.getQuorumRoundTrip(now, raft.None); roundTrip < mesh.MaxRoundTripAge {
+		timeout = max(timeout, 2*roundTrip) // The next campaign discards the votes in flight.
 	}
 	randomDelay := time.Duration(m.replica.options.Random.Int64N(int64(maxRandomDelay << m.campaignBackoff)))
 	m.timerDeadline = now.Add(timeout + m.replica.getDistanceDelay(now, status.Lead) + randomDelay)
@@ -64,12 +66,17 @@ func (m *member) deferToCandidate(now mesh.Time, candidateIndex int, candidateLa
 
 // getDistanceDelay returns the campaign delay for this replica's distance from a quorum that excludes leaderID.
 func (r *Replica) getDistanceDelay(now mesh.Time, leaderID uint64) time.Duration {
+	return min(roundTripWeight*r.getQuorumRoundTrip(now, leaderID), maxDistanceDelay)
+}
+
+// getQuorumRoundTrip returns the round-trip time to the nearest quorum that excludes leaderID, and at most mesh.MaxRoundTripAge.
+func (r *Replica) getQuorumRoundTrip(now mesh.Time, leaderID uint64) time.Duration {
 	var delays [wire.ReplicaCount]time.Duration
 	for index, site := range r.sites {
-		delays[index] = maxDistanceDelay
+		delays[index] = mesh.MaxRoundTripAge
 		if _, roundTrip, ok := r.options.Peers.SelectControlPath(now, site, 0); ok &&
 			(leaderID == raft.None || index != getReplicaIndex(leaderID)) {
-			delays[index] = min(roundTripWeight*roundTrip, maxDistanceDelay)
+			delays[index] = min(roundTrip, mesh.MaxRoundTripAge)
 		}
 	}
 	delays[r.index] = 0
@@ -81,7 +88,6 @@ func (m *member) handleTimer(now mesh.Time) {
 	role := m.node.BasicStatus().RaftState
 	if role == raft.StateLeader {
 		m.leaderContactTime, m.timerDeadline = now, now.Add(heartbeatInterval)
-		m.expireSnapshotTransfers(now)
 		m.node.Tick()
 		if now.Sub(m.electionTime) >= checkQuorumHeartbeats*heartbeatInterval && !m.hasLiveQuorum(now, contactTimeout) {
 			m.stepDown()
@@ -95,7 +101,9 @@ func (m *member) handleTimer(now mesh.Time) {
 		m.deferral = deferralUsed
 	}
 	m.scheduleCampaign(now)
-	m.logRaftError(m.node.Campaign()) // Raft ignores it on a learner
+	if !m.replica.isGroupForming(now) || m.replica.countVoters(now) >= wire.ReplicaQuorum {
+		m.logRaftError(m.node.Campaign()) // Raft ignores it on a learner
+	}
 }
 
 // stepDown ends the leadership, whose heartbeats keep the others from electing. Raft has no call for that, and its
@@ -108,7 +116,7 @@ func (m *member) stepDown() {
 
 func (m *member) handleRoleChange(now mesh.Time, role raft.StateType) {
 	if role == raft.StateCandidate {
-		m.deferral = deferralAllowed
+		m.deferral, m.candidacyTime = deferralAllowed, now
 	}
 	if role != raft.StateLeader {
 		m.scheduleCampaign(now)

@@ -11,6 +11,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // The configuration lists the edits that await confirmation, and the leader proposes the expiry of each when its timeout has
@@ -89,7 +90,8 @@ func (r *Replica) proposeExpiries(now mesh.Time, m *member) {
 		startTime, isKnown := r.confirmations.startTimes[edit.Version]
 		if isKnown && now.Sub(startTime) >= edit.Timeout.Duration() {
 			r.options.Logger.Warn("reverting an edit that was not confirmed", "version", edit.Version, "timeout", edit.Timeout)
-			m.logRaftError(m.node.Propose(config.NewExpiry(edit.Version).Encode()))
+			submission := &editSubmission{request: &wire.EditRequest{Term: m.getTerm()}, edit: config.NewExpiry(edit.Version)}
+			submission.propose(now, m)
 		} else if isKnown {
 			elapsed[edit.Version] = now.Sub(startTime)
 		}

@@ -36,22 +36,28 @@ type member struct {
 	state   *stateMachine
 	applied *raftpb.SnapshotMetadata // the position and membership of state; replaced, never modified
 
-	timerDeadline         mesh.Time // the next heartbeat of a leader, or the next campaign
-	leaderContactTime     mesh.Time // when the member last led or heard a leader, or started
-	electionTime          mesh.Time // when the member last became the leader
-	incompleteContactTime mesh.Time // when a leaderless member last saw two replicas out of contact
-	campaignBackoff       int
-	deferral              deferralState
-	confChangeTime        mesh.Time // when the pending membership change was proposed, or 0
-	transfers             [wire.ReplicaCount]transferState
-	keyChangeTimes        [wire.ReplicaCount]mesh.Time
-	voterContactTimes     [wire.ReplicaCount]mesh.Time // of the last response
-	roundTripTimes        [wire.ReplicaCount]mesh.Time // the local time that each leader last echoed
-	followerTimestamps    [wire.ReplicaCount]mesh.Time // for a leader to echo
-	proposals             []proposal
-	reviews               []*editSubmission // the executor is reviewing the first
-	lastRead              *readBatch        // the last read that a quorum confirmed
-	lostVersionDetail     string            // set once the log is known to lack a certified version
+	timerDeadline       mesh.Time // the next heartbeat of a leader, or the next campaign
+	leaderContactTime   mesh.Time // when the member last led or heard a leader, or started
+	candidacyTime       mesh.Time // when the member last became a candidate
+	electionTime        mesh.Time // when the member last became the leader
+	electionBlockedTime mesh.Time // when a leaderless member last saw two replicas out of contact, or one await its bootstrap
+	leaderMonitor       leaderMonitor
+	campaignBackoff     int
+	deferral            deferralState
+	confChangeTime      mesh.Time // when the pending membership change was proposed, or 0
+	largeAppends        [wire.ReplicaCount]largeAppend
+	stateTransfers      [wire.ReplicaCount]*stateTransfer
+	voterReports        [wire.ReplicaCount]voterReport
+	voterContactTimes   [wire.ReplicaCount]mesh.Time // of the last response
+	roundTripTimes      [wire.ReplicaCount]mesh.Time // the local time that each leader last echoed
+	followerTimestamps  [wire.ReplicaCount]mesh.Time // for a leader to echo
+	leaderTimestamps    [wire.ReplicaCount]mesh.Time // for a follower to echo
+	voterRoundTripTimes [wire.ReplicaCount]mesh.Time // the start of the last completed one
+	proposals           []proposal
+	reviews             []*editSubmission // the executor is reviewing the first
+	lastRead            *readBatch        // the last read that a quorum confirmed
+	lastReadEndTime     mesh.Time
+	lostVersionDetail   string // set once the log is known to lack a certified version
 }
 
 // raftStorage offers the applied state as the snapshot. sendSnapshot adds its data.
@@ -109,6 +115,7 @@ func (m *member) advance(now mesh.Time) {
 	if m.isLeader() {
 		m.reconcileMembers(now)
 	}
+	m.advanceTransfers(now)
 	m.processReady(now)
 	for m.isActive() && m.writer.pending != nil && !m.writer.isWriting {
 		m.startWrite(now)

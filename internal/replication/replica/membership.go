@@ -68,7 +68,7 @@ func (m *member) admitPeer(now mesh.Time, peerIndex int, status *wire.ReplicaSta
 	isFounder := m.groupID == m.raftID && m.state.isTentative
 	switch {
 	case status.Phase == wire.ReplicaRecovering && m.hasMember(status.RaftID) && (isFounder || m.isLeader()):
-		m.sendBootstrap(now, status.RaftID)
+		m.sendBootstrap(status)
 	case status.GroupID != 0 && (status.GroupID != m.groupID || !m.hasMember(status.RaftID)) && m.isEstablishedLeader():
 		m.replica.sendMessage(now, m.replica.sites[peerIndex], &wire.Eviction{RaftID: status.RaftID, GroupID: m.groupID, Term: m.getTerm()})
 	}

@@ -2,46 +2,17 @@ package replica
 
 import (
 	"flag"
-	"os"
-	"os/exec"
-	"regexp"
-	"slices"
-	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
+	"pathmesh.example/pathmesh/internal/testing/spintest"
 )
 
 var isFullModelCheck = flag.Bool("full-model", false, "also check the large instances of the Spin model (about 10 minutes and 5 GB)")
 
-// checkModel runs an exhaustive search of model/recovery.pml with space-separated preprocessor definitions.
-func checkModel(t *testing.T, definitions string) string {
-	t.Helper()
-	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS("model")); err != nil {
-		t.Fatal(err)
-	}
-	var output []byte
-	for _, arguments := range [][]string{
-		slices.Concat([]string{"spin"}, strings.Fields(definitions), []string{"-a", "recovery.pml"}),
-		{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"},
-		{"./pan", "-m1000000"},
-	} {
-		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-		command.Dir = directory
-		var err error
-		if output, err = command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", arguments, err, output)
-		}
-	}
-	return string(output)
-}
-
 func TestRecoveryRuleModel(t *testing.T) {
-	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed", program)
-		}
-	}
-	const noViolation, loss, fork = "errors: 0", "assertion violated no_loss", "assertion violated no_fork"
+	slowtest.SkipIfShort(t)
+	const noViolation, loss, fork = spintest.NoViolation, "assertion violated no_loss", "assertion violated no_fork"
 	for name, testCase := range map[string]struct {
 		definitions    string
 		expectedOutput string
@@ -62,12 +33,7 @@ func TestRecoveryRuleModel(t *testing.T) {
 				t.Skip("needs -full-model")
 			}
 			t.Parallel()
-			output := checkModel(t, testCase.definitions)
-			isIncomplete := strings.Contains(output, "depth too small") || strings.Contains(output, "Search not completed")
-			if !strings.Contains(output, testCase.expectedOutput) || testCase.expectedOutput == noViolation && isIncomplete {
-				t.Fatalf("expected %q, got:\n%s", testCase.expectedOutput, output)
-			}
-			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(output))
+			spintest.ExpectOutput(t, "model/recovery.pml", testCase.definitions, testCase.expectedOutput)
 		})
 	}
 }

@@ -17,9 +17,9 @@ type restoreRequest struct {
 	onResult     func(now mesh.Time, err error)
 }
 
-// Vouch resumes voting under the Raft ID on the disk, on the operator's word that the disk
-// has lost nothing. If that is wrong, an acknowledged edit can be lost. onResult may be called before Vouch returns.
-func (r *Replica) Vouch(now mesh.Time, onResult func(now mesh.Time, err error)) {
+// MarkCurrent resumes voting under the Raft ID on the disk, on the operator's word that the disk
+// has lost nothing. If that is wrong, an acknowledged edit can be lost. onResult may be called before MarkCurrent returns.
+func (r *Replica) MarkCurrent(now mesh.Time, onResult func(now mesh.Time, err error)) {
 	switch {
 	case r.recovery == nil:
 		onResult(now,

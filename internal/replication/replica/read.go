@@ -97,7 +97,7 @@ func (r *Replica) completeReads(now mesh.Time, readStates []raft.ReadState) {
 	}
 	for m := r.member; m != nil && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= m.applied.GetIndex() &&
 		!m.state.isTentative; {
-		m.recordRead(r.reads[0])
+		m.recordRead(now, r.reads[0])
 		if m.lostVersionDetail != "" {
 			r.finishOldestRead(now, nil)
 		} else {
@@ -108,12 +108,16 @@ func (r *Replica) completeReads(now mesh.Time, readStates []raft.ReadState) {
 
 // recordRead detects a group that formed after more than two disks were lost, while no
 // gateway with a later version was reachable. Another edit would reuse a version number.
-func (m *member) recordRead(batch *readBatch) {
-	m.lastRead = batch
-	certified, committed := batch.certified, m.state.config
-	if certified.Version > committed.Version || certified.Version == committed.Version && certified.Digest() != committed.Digest() {
-		m.lostVersionDetail = describeLostVersion(certified.Version, committed.Version)
+func (m *member) recordRead(now mesh.Time, batch *readBatch) {
+	m.lastRead, m.lastReadEndTime = batch, now
+	if m.lacksVersion(batch.certified) {
+		m.lostVersionDetail = describeLostVersion(batch.certified.Version, m.state.config.Version)
 	}
+}
+
+func (m *member) lacksVersion(certified *config.Config) bool {
+	applied := m.state.config
+	return certified.Version > applied.Version || certified.Version == applied.Version && certified.Digest() != applied.Digest()
 }
 
 func (r *Replica) finishOldestRead(now mesh.Time, m *member) {

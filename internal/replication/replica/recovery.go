@@ -38,6 +38,7 @@ func (c *recovery) fillStatus(status *wire.ReplicaStatus) {
 	status.Phase, status.RaftID, status.Detail = wire.ReplicaRecovering, c.raftID, c.detail
 	status.Term, status.LogVersion = c.log.hardState.GetTerm(), c.log.finalState.config.Version
 	status.LastTerm, status.LastIndex = c.log.getLastPosition()
+	status.StateDigest = c.log.finalDigest
 }
 
 // groupStatus holds the status of each participant in the formation of a group, and nil for other replicas.
@@ -93,24 +94,36 @@ func (r *Replica) advanceRecovery(now mesh.Time) {
 
 func (r *Replica) needsNewGroup(now mesh.Time) bool {
 	m := r.member
-	if !r.isContactComplete(now) {
-		m.incompleteContactTime = now
+	if !r.isContactComplete(now) || r.isGroupForming(now) {
+		m.electionBlockedTime = now
 		return false
 	}
-	voterCount := 0
+	return r.countVoters(now) < wire.ReplicaQuorum || now.Sub(max(m.leaderContactTime, m.electionBlockedTime)) >= electionFailureTimeout
+}
+
+// countVoters returns the number of voters of the member's group that are in contact, itself included.
+func (r *Replica) countVoters(now mesh.Time) int {
+	m, voterCount := r.member, 0
 	if m.isVoter() {
 		voterCount++
 	}
 	for _, status := range r.listPeerStatuses(now) {
-		isBootstrapPending := status.Phase == wire.ReplicaRecovering && m.state.isTentative && m.hasMember(status.RaftID)
-		if isBootstrapPending && now < m.transfers[getReplicaIndex(status.RaftID)].stateDeadline {
-			return false
-		}
-		if isBootstrapPending || status.Phase == wire.ReplicaVoter && status.GroupID == m.groupID {
+		if status.Phase == wire.ReplicaVoter && status.GroupID == m.groupID {
 			voterCount++
 		}
 	}
-	return voterCount < wire.ReplicaQuorum || now.Sub(max(m.leaderContactTime, m.incompleteContactTime)) >= electionFailureTimeout
+	return voterCount
+}
+
+// isGroupForming reports whether the founder of the member's new group is still sending its state to another member.
+func (r *Replica) isGroupForming(now mesh.Time) bool {
+	m := r.member
+	hasFounder, isBootstrapPending := m.raftID == m.groupID, false
+	for _, status := range r.listPeerStatuses(now) {
+		hasFounder = hasFounder || status.RaftID == m.groupID && status.Phase == wire.ReplicaVoter
+		isBootstrapPending = isBootstrapPending || status.Phase == wire.ReplicaRecovering && m.hasMember(status.RaftID)
+	}
+	return m.state.isTentative && hasFounder && isBootstrapPending
 }
 
 // isContactComplete reports whether all five replicas have a usable disk and hear each other. Otherwise
@@ -207,21 +220,28 @@ func (r *Replica) formGroup(group *groupStatus, term uint64, state stateSnapshot
 
 func (r *Replica) handleBootstrap(bootstrap *wire.Bootstrap) {
 	if r.recovery != nil && bootstrap.RaftID == r.recovery.raftID {
-		r.joinGroup(func() ([]byte, error) { return bootstrap.Record, validateBootstrap(bootstrap) })
+		log := r.recovery.log
+		r.joinGroup(func() ([]byte, error) { return log.resolveBootstrap(bootstrap) })
 	}
 }
 
-// validateBootstrap ensures that the record that replaces the log can be loaded.
-func validateBootstrap(bootstrap *wire.Bootstrap) error {
+// resolveBootstrap returns the checkpoint that replaces l, and ensures that it can be loaded.
+func (l *storedLog) resolveBootstrap(bootstrap *wire.Bootstrap) ([]byte, error) {
 	record, err := decodeRecord(bootstrap.Record)
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+		return nil, err
+	case record.raftID != bootstrap.RaftID:
+		return nil, fmt.Errorf("bootstrap record has Raft ID %#x, expected %#x", record.raftID, bootstrap.RaftID)
+	case bootstrap.StateDigest == nil:
+		_, err = decodeState(record.snapshot.GetData())
+		return bootstrap.Record, err
+	case !slices.Equal(bootstrap.StateDigest, l.finalDigest):
+		return nil, fmt.Errorf("bootstrap has state digest %.32x, expected %x", bootstrap.StateDigest, l.finalDigest)
 	}
-	if record.raftID != bootstrap.RaftID {
-		return fmt.Errorf("bootstrap record has Raft ID %#x, expected %#x", record.raftID, bootstrap.RaftID)
-	}
-	_, err = decodeState(record.snapshot.GetData())
-	return err
+	state := l.finalState.stateSnapshot
+	state.isTentative = bootstrap.IsTentative
+	return record.encodeCheckpoint(&state)
 }
 
 // joinGroup replaces the unproven log by a checkpoint, and marks it.

@@ -56,6 +56,7 @@ type Replica struct {
 	reads            []*readBatch
 	signatures       signatureCollector
 	confirmations    confirmationTimers
+	tunnels          tunnelWatcher
 	restore          *restoreRequest
 }
 
@@ -123,6 +124,7 @@ func (r *Replica) Advance(now mesh.Time) {
 	if r.storageError != nil && now >= r.storageRetryTime {
 		r.retryStorage()
 	}
+	r.tunnels.setConfig(now, r.versions.Config())
 	r.advanceConfirmations(now)
 	r.advanceReads(now)
 	if r.member != nil {
@@ -145,7 +147,7 @@ func (r *Replica) NextDeadline() mesh.Time {
 // reloadLog leaves the group, runs modifyLog on the executor, and continues as a new process would:
 // as a member if the log is marked, and otherwise recovering under a fresh Raft ID. onDone may be nil.
 func (r *Replica) reloadLog(modifyLog func() error, onDone func(now mesh.Time, err error)) {
-	r.member, r.recovery, r.storageError = nil, nil, nil
+	r.leaveGroup(nil)
 	storage, genesis := r.options.Storage, r.options.Genesis
 	var log *storedLog
 	r.options.Executor.Submit(func() (err error) {
@@ -170,11 +172,21 @@ func (r *Replica) reloadLog(modifyLog func() error, onDone func(now mesh.Time, e
 	})
 }
 
+// leaveGroup discards the member or the recovery. storageError may be nil.
+func (r *Replica) leaveGroup(storageError error) {
+	if r.member != nil {
+		for index := range r.sites {
+			r.member.cancelTransfer(index)
+		}
+	}
+	r.member, r.recovery, r.storageError = nil, nil, storageError
+}
+
 // failStorage discards all volatile Raft state, as a crash would, so that a failed write is never acknowledged.
 // A log that needs a newer release stops the replica in the same way, but for good.
 func (r *Replica) failStorage(now mesh.Time, err error) {
 	r.options.Logger.Error("replica stopped", "error", err)
-	r.member, r.recovery, r.storageError = nil, nil, err
+	r.leaveGroup(err)
 	r.storageRetryTime = now.Add(storageRetryInterval)
 	if errors.Is(err, config.ErrUnsupportedLevel) {
 		r.storageRetryTime = mesh.Never

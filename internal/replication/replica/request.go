@@ -19,13 +19,11 @@ const (
 	maxQuorumCheckAge = 200 * time.Millisecond
 	// proposalLifetime exceeds the time for which a gateway waits for an outcome.
 	proposalLifetime = 10 * time.Second
-	// keyChangeSettleTime is the time after a replica's key change in which messages under its old key may still arrive.
-	keyChangeSettleTime = 3 * time.Second
 
 	reasonNoQuorum = "no quorum: the leader cannot reach a majority of the replicas"
 )
 
-// requester is the address of a reply.
+// requester is the address of a reply. That of an expiry is zero, and gets none.
 type requester struct {
 	site      mesh.SiteID
 	follower  mesh.SiteID // the replica that forwarded the request, or 0
@@ -41,6 +39,9 @@ type proposal struct {
 }
 
 func (r *Replica) sendReply(now mesh.Time, to requester, reply wire.ReplicaReply) {
+	if to.site == 0 {
+		return
+	}
 	reply.RequestID = to.requestID
 	if to.follower != 0 {
 		r.options.Network.SendReliable(now, to.follower, wire.EncodeConfigMessage(&wire.ForwardedReply{Origin: to.site, Reply: reply}))
@@ -68,7 +69,7 @@ func (r *Replica) handleQuery(now mesh.Time, site mesh.SiteID, query *wire.Repli
 	if query.RequestID == 0 {
 		return
 	}
-	if query.PrecedesEdit && r.IsLeader() {
+	if r.IsLeader() && (query.PrecedesEdit || !r.member.hasRecentQuorum(now, contactTimeout)) {
 		r.requestRead(now)
 	}
 	status := r.getStatus(now)
@@ -91,17 +92,28 @@ func (r *Replica) handleEditRequest(now mesh.Time, from requester, request *wire
 		r.sendUnavailable(now, from, reasonNoQuorum)
 	default:
 		submission := &editSubmission{request: request, requester: from, edit: edit}
-		r.checkQuorum(now, r.requireQuorum(from, submission.propose))
+		if submission.needsQuorumCheck(r.member) {
+			r.checkQuorum(now, r.requireQuorum(from, submission.propose))
+		} else {
+			submission.propose(now, r.member)
+		}
 	}
 }
 
-// editSubmission is an EditRequest that the leader has not yet proposed or refused.
+// editSubmission is an EditRequest, or an expiry, that the leader has not yet proposed or refused.
 type editSubmission struct {
 	request   *wire.EditRequest
 	requester requester
 	edit      *config.Edit
 	// isStateCurrent means that a read that began after the request arrived has completed.
 	isStateCurrent bool
+}
+
+// needsQuorumCheck returns false for an edit with another copy, which no lack of a quorum refuses, and which has no time
+// for the check after an election. The check also settles any doubt about the state of m.
+func (s *editSubmission) needsQuorumCheck(m *member) bool {
+	isStateUnconfirmed := m.state.isTentative || m.lostVersionDetail != "" || m.lacksVersion(m.replica.versions.Config())
+	return s.request.IsOnlyCopy || s.needsReview() || isStateUnconfirmed
 }
 
 func (s *editSubmission) propose(now mesh.Time, m *member) {
@@ -116,13 +128,15 @@ func (s *editSubmission) propose(now mesh.Time, m *member) {
 		}
 		return
 	}
-	if hazard.NeedsReview(s.edit) {
+	if s.needsReview() {
 		m.queueReview(now, s)
 		return
 	}
-	next, err := m.state.config.Apply(s.edit)
-	s.proposeOrRefuse(now, m, next, err)
+	_, err := m.state.config.Apply(s.edit)
+	s.proposeOrRefuse(now, m, err)
 }
+
+func (s *editSubmission) needsReview() bool { return hazard.NeedsReview(s.edit) || s.edit.IsExpiry() }
 
 // answerWithoutProposal replies and returns true if the edit already has an outcome, or if m may not propose it.
 func (s *editSubmission) answerWithoutProposal(now mesh.Time, m *member) bool {
@@ -137,14 +151,14 @@ func (s *editSubmission) answerWithoutProposal(now mesh.Time, m *member) bool {
 	return false
 }
 
-// proposeOrRefuse takes the expected result of the edit.
-func (s *editSubmission) proposeOrRefuse(now mesh.Time, m *member, next *config.Config, err error) {
+// proposeOrRefuse takes the error with which the edit is expected to fail, or nil.
+func (s *editSubmission) proposeOrRefuse(now mesh.Time, m *member, err error) {
 	r := m.replica
 	if err != nil && s.canRefuseUncommitted(err) {
 		s.refuse(now, r, err)
 		return
 	}
-	if err := m.proposeEdit(now, s, next); err != nil {
+	if err := m.proposeEdit(now, s); err != nil {
 		r.sendUnavailable(now, s.requester, formatError(err))
 	}
 }
@@ -169,66 +183,43 @@ func (s *editSubmission) refuse(now mesh.Time, r *Replica, err error) {
 	r.requestRead(now, r.requireQuorum(s.requester, s.propose))
 }
 
-// proposeEdit appends the edit to the log. next is its expected result, or nil if it is expected to be invalid.
-func (m *member) proposeEdit(now mesh.Time, submission *editSubmission, next *config.Config) error {
-	if next != nil {
-		if err := m.checkKeyChange(now, next); err != nil {
-			return err
-		}
-	}
+// proposeEdit appends the edit to the log.
+func (m *member) proposeEdit(now mesh.Time, submission *editSubmission) error {
 	if err := m.node.Propose(submission.edit.Encode()); err != nil {
 		return fmt.Errorf("more than %d bytes of edits are waiting to commit: %w", maxUncommittedBytes, err)
 	}
-	m.proposals = slices.DeleteFunc(m.proposals, func(entry proposal) bool { return now >= entry.expiry })
+	// A proposal of the current term may still commit, so reviews must see it.
+	m.proposals = slices.DeleteFunc(m.proposals, func(entry proposal) bool { return now >= entry.expiry && entry.term != m.getTerm() })
 	m.proposals = append(m.proposals, proposal{
 		requester: submission.requester, edit: submission.edit, term: m.getTerm(), expiry: now.Add(proposalLifetime),
 	})
 	return nil
 }
 
-// checkKeyChange refuses to change a replica's key unless three others can commit without it.
-func (m *member) checkKeyChange(now mesh.Time, next *config.Config) error {
-	changedIndex := findKeyChange(m.state.config, next)
-	if changedIndex < 0 {
-		return nil
-	}
-	remainingCount := m.countLiveVoters(now, contactTimeout, func(index int) bool {
-		return index != changedIndex && (m.keyChangeTimes[index] == 0 || now.Sub(m.keyChangeTimes[index]) >= keyChangeSettleTime)
-	})
-	if remainingCount < wire.ReplicaQuorum {
-		return fmt.Errorf("changing the key of replica %s would leave %d voting replicas, expected at least %d",
-			next.Site(m.replica.sites[changedIndex]).Name, remainingCount, wire.ReplicaQuorum)
-	}
-	return nil
+// hasLiveQuorum reports whether the leader and the voters that responded within timeout are a majority.
+func (m *member) hasLiveQuorum(now mesh.Time, timeout time.Duration) bool {
+	return m.isQuorumWithin(now, timeout, &m.voterContactTimes)
 }
 
-// countLiveVoters counts the leader and the voters that responded within timeout, if isCounted is true for their replica index.
-func (m *member) countLiveVoters(now mesh.Time, timeout time.Duration, isCounted func(index int) bool) int {
+// hasRecentQuorum reports whether a majority still responds, in round trips that began under maxAge ago.
+// Responses that the network delayed keep arriving after a split.
+func (m *member) hasRecentQuorum(now mesh.Time, maxAge time.Duration) bool {
+	return m.hasLiveQuorum(now, quorumHintTimeout) && m.isQuorumWithin(now, maxAge, &m.voterRoundTripTimes)
+}
+
+func (m *member) isQuorumWithin(now mesh.Time, timeout time.Duration, voterTimes *[wire.ReplicaCount]mesh.Time) bool {
 	count := 0
-	for index, contactTime := range m.voterContactTimes {
-		if isCounted(index) && (index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < timeout) {
+	for index, contactTime := range voterTimes {
+		if index == m.replica.index || contactTime != 0 && now.Sub(contactTime) < timeout {
 			count++
 		}
 	}
-	return count
-}
-
-func (m *member) hasLiveQuorum(now mesh.Time, timeout time.Duration) bool {
-	return m.countLiveVoters(now, timeout, func(int) bool { return true }) >= wire.ReplicaQuorum
-}
-
-// findKeyChange returns the index of the replica whose key differs between two consecutive versions, or -1.
-func findKeyChange(previous, next *config.Config) int {
-	return slices.IndexFunc(next.Replicas(), func(site mesh.SiteID) bool { return previous.Site(site).PublicKey != next.Site(site).PublicKey })
+	return count >= wire.ReplicaQuorum
 }
 
 // applyEdit applies a committed edit, and answers the requests that proposed it.
 func (m *member) applyEdit(now mesh.Time, edit *config.Edit) {
-	previous := m.state.config
 	reply := m.state.applyEdit(edit)
-	if index := findKeyChange(previous, m.state.config); index >= 0 {
-		m.keyChangeTimes[index] = now
-	}
 	m.proposals = slices.DeleteFunc(m.proposals, func(entry proposal) bool {
 		isAnswered := bytes.Equal(entry.edit.Encode(), edit.Encode())
 		if isAnswered {

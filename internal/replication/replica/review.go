@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -20,8 +19,9 @@ type review struct {
 	applied  *config.Config
 	proposed []*config.Edit // in log order
 
-	next *config.Config // the expected result of edit; nil if it is invalid
-	err  error          // why edit must be refused
+	previous *config.Config // the expected result of proposed
+	next     *config.Config // the expected result of edit; nil if it is invalid
+	err      error          // why edit must be refused
 }
 
 func (r *review) run() error {
@@ -29,21 +29,20 @@ func (r *review) run() error {
 	if errors.Is(r.err, config.ErrUnauthorized) {
 		return nil
 	}
-	previous, next := r.applied, r.next
+	r.previous = r.applied
 	for _, edit := range r.proposed {
-		if result, err := previous.Apply(edit); err == nil {
-			previous = result
+		if result, err := r.previous.Apply(edit); err == nil {
+			r.previous = result
 		}
 	}
-	if previous != r.applied {
-		next, r.err = previous.Apply(r.edit)
+	if r.previous != r.applied {
+		r.next, r.err = r.previous.Apply(r.edit)
 	}
-	r.next = cmp.Or(r.next, next)
 	if errors.Is(r.err, config.ErrUnauthorized) {
 		r.err = errors.New(r.err.Error()) // not final, because the revocation has not committed
 	}
 	if r.err == nil {
-		_, r.err = hazard.Review(previous, next, r.edit)
+		_, r.err = hazard.Review(r.previous, r.next, r.edit)
 	}
 	return nil
 }
@@ -74,12 +73,42 @@ func (m *member) startReview(now mesh.Time) {
 	}
 	m.replica.options.Executor.Submit(job.run, func(now mesh.Time, _ error) {
 		if !submission.answerWithoutProposal(now, m) {
-			if job.err != nil && !submission.canRefuseUncommitted(job.err) {
-				submission.edit, job.next = submission.edit.WithRefusal(job.err), nil
-			}
-			submission.proposeOrRefuse(now, m, job.next, job.err)
+			submission.finishReview(now, m, job)
 		}
 		m.reviews = slices.Delete(m.reviews, 0, 1)
 		m.startReview(now)
 	})
+}
+
+func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
+	if job.err == nil {
+		job.err = m.replica.checkTokenExpiry(s.edit)
+	}
+	var unproven error
+	if job.err == nil {
+		unproven = m.checkReachability(now, job.previous, job.next)
+	}
+	switch {
+	case s.edit.IsExpiry() && job.err != nil: // a confirmation precedes it
+	case s.edit.IsExpiry() && unproven != nil:
+		m.replica.options.Logger.Warn("an automatic revert is postponed", "edit", s.edit.ID, "reason", unproven)
+	case unproven != nil:
+		m.replica.sendUnavailable(now, s.requester, formatError(unproven))
+	default:
+		if job.err != nil && !s.canRefuseUncommitted(job.err) {
+			s.edit = s.edit.WithRefusal(job.err)
+		}
+		s.proposeOrRefuse(now, m, job.err)
+	}
+}
+
+func (r *Replica) checkTokenExpiry(edit *config.Edit) error {
+	switch grant, _ := edit.GetEnrollment(); {
+	case grant == nil:
+		return nil
+	case r.options.ReadWallClock == nil:
+		return errors.New("the leader has no clock by which to check the token's expiry")
+	default:
+		return grant.CheckExpiry(r.options.ReadWallClock())
+	}
 }

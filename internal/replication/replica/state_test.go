@@ -143,7 +143,7 @@ func TestListEditsRequiresContiguousVersions(t *testing.T) {
 	}
 }
 
-func FuzzValidateBootstrap(f *testing.F) {
+func FuzzResolveBootstrap(f *testing.F) {
 	checkpoint := &logRecord{identity: identity{raftID: 8, groupID: 8}, hardState: &raftpb.HardState{}}
 	valid, err := checkpoint.encodeCheckpoint(&stateSnapshot{config: configtest.New(f, 5), outcomes: []*editOutcome{{ID: "edit"}}})
 	if err != nil {
@@ -151,7 +151,7 @@ func FuzzValidateBootstrap(f *testing.F) {
 	}
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, record []byte) {
-		if err := validateBootstrap(&wire.Bootstrap{RaftID: 8, Record: record}); err != nil && slices.Equal(record, valid) {
+		if _, err := new(storedLog).resolveBootstrap(&wire.Bootstrap{RaftID: 8, Record: record}); err != nil && slices.Equal(record, valid) {
 			t.Errorf("valid record: %v", err)
 		}
 	})

@@ -17,6 +17,8 @@ const (
 	// statusInterval is the interval at which a replica that is not a voter with a leader
 	// sends its status to the others, which answer. A healthy group sends none.
 	statusInterval = 100 * time.Millisecond
+	// formingStatusInterval leaves a slow link to the state that a new group's founder is sending.
+	formingStatusInterval = contactTimeout / 4
 	// contactTimeout is the age at which a peer's status is ignored.
 	contactTimeout = time.Second
 	// leaderHintTimeout is the silence after which a replica no longer refers gateways to its leader.
@@ -37,11 +39,19 @@ type peerState struct {
 	statusTime mesh.Time
 }
 
+// getPeerStatus returns the last status of the replica at index, or nil if it is out of contact.
+func (r *Replica) getPeerStatus(now mesh.Time, index int) *wire.ReplicaStatus {
+	if now.Sub(r.peers[index].statusTime) >= contactTimeout {
+		return nil
+	}
+	return r.peers[index].status
+}
+
 // listPeerStatuses yields the replica index and the last status of each other replica that is in contact.
 func (r *Replica) listPeerStatuses(now mesh.Time) iter.Seq2[int, *wire.ReplicaStatus] {
 	return func(yield func(int, *wire.ReplicaStatus) bool) {
-		for index, peer := range r.peers {
-			if peer.status != nil && now.Sub(peer.statusTime) < contactTimeout && !yield(index, peer.status) {
+		for index := range r.peers {
+			if status := r.getPeerStatus(now, index); status != nil && !yield(index, status) {
 				return
 			}
 		}
@@ -83,7 +93,7 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 	}
 	status.RaftID, status.GroupID, status.Term = m.raftID, m.groupID, m.getTerm()
 	status.LastIndex, status.LogVersion, status.Detail = m.getLastIndex(), m.state.config.Version, m.lostVersionDetail
-	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) {
+	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) && !m.isLeaderSlow(now) {
 		status.Leader = m.replica.sites[getReplicaIndex(leader)]
 	}
 }
@@ -92,7 +102,8 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 func (r *Replica) canReachLeader(now mesh.Time, leader mesh.SiteID) bool {
 	index := slices.Index(r.sites, leader)
 	if index == r.index {
-		return r.member.hasLiveQuorum(now, quorumHintTimeout)
+		// With longer round trips, the read that a query starts is the proof.
+		return r.member.hasRecentQuorum(now, contactTimeout) || now.Sub(r.member.lastReadEndTime) < leaderHintTimeout
 	}
 	return index >= 0 && now.Sub(r.member.roundTripTimes[index]) < maxLeaderRoundTripAge
 }
@@ -102,6 +113,9 @@ func (r *Replica) advanceStatus(now mesh.Time) {
 		return
 	}
 	r.nextStatusTime = now.Add(statusInterval)
+	if r.member != nil && r.isGroupForming(now) {
+		r.nextStatusTime = now.Add(formingStatusInterval)
+	}
 	if status := r.getStatus(now); !isHealthy(status) {
 		r.broadcastMessage(now, status)
 	}

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 // A bound file starts with its own inode number and birth time. No copy preserves those,
@@ -17,9 +20,19 @@ import (
 // ErrCopied is the error for a bound file that is a copy, or that was replaced since it was hard-linked.
 var ErrCopied = errors.New("the file is a copy")
 
+// VersionFileName stands for the one bound file that is outside the data directory, where moving an old directory back does not restore it.
+const VersionFileName = "version_file"
+
+func (d *Disk) boundPath(name string) string {
+	if name == VersionFileName {
+		return d.versionFile
+	}
+	return d.dataPath(name)
+}
+
 // ReadBoundFile implements Storage.
 func (d *Disk) ReadBoundFile(name string) ([]byte, error) {
-	path := d.dataPath(name)
+	path := d.boundPath(name)
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -40,7 +53,7 @@ func (d *Disk) ReadBoundFile(name string) ([]byte, error) {
 
 // WriteBoundFile implements Storage.
 func (d *Disk) WriteBoundFile(name string, data []byte) error {
-	path := d.dataPath(name)
+	path := d.boundPath(name)
 	nextPath, previousPath := path+".tmp", path+".previous"
 	if err := retireLink(previousPath, path); err != nil { // left by an interrupted call
 		return err
@@ -58,7 +71,7 @@ func (d *Disk) WriteBoundFile(name string, data []byte) error {
 	if err := os.Rename(nextPath, path); err != nil {
 		return err
 	}
-	if err := syncDirectory(d.dataDirectory); err != nil {
+	if err := durable.SyncDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return retireLink(previousPath, path)

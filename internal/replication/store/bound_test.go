@@ -19,7 +19,7 @@ func TestBoundFileExposesEveryKindOfRestore(t *testing.T) {
 		"hard link":             {os.Link, os.Rename},
 	} {
 		t.Run(kind, func(t *testing.T) {
-			disk, err := OpenDisk(t.TempDir(), t.TempDir())
+			disk, err := OpenDisk(t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "version"))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -44,7 +44,7 @@ func TestBoundFileExposesEveryKindOfRestore(t *testing.T) {
 
 func TestInterruptedBoundWriteKeepsCurrentFile(t *testing.T) {
 	const name = "bound"
-	disk, err := OpenDisk(t.TempDir(), t.TempDir())
+	disk, err := OpenDisk(t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "version"))
 	if err != nil {
 		t.Fatal(err)
 	}

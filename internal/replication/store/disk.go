@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/sys/durable"
 )
 
 const (
@@ -23,28 +25,36 @@ const (
 type Disk struct {
 	dataDirectory    string
 	runtimeDirectory string
+	versionFile      string
 	// bootID starts every marker, so that a reboot voids the markers even in a runtime directory that is no tmpfs.
 	bootID []byte
 	// openFiles holds, by path, the files that are written in place.
 	openFiles map[string]*openFile
 }
 
-// OpenDisk creates both directories if necessary. The caller must close the Disk.
-func OpenDisk(dataDirectory, runtimeDirectory string) (*Disk, error) {
+// OpenDisk creates the directories if necessary. versionFile is the path of VersionFileName. The caller must close the Disk.
+func OpenDisk(dataDirectory, runtimeDirectory, versionFile string) (*Disk, error) {
 	for _, directory := range []string{dataDirectory, runtimeDirectory} {
 		if err := os.MkdirAll(directory, directoryMode); err != nil {
 			return nil, fmt.Errorf("open storage: %w", err)
 		}
 	}
+	versionDirectory := filepath.Dir(versionFile)
+	if err := durable.MakeDirectories(versionDirectory, directoryMode); err != nil {
+		return nil, fmt.Errorf("%s must be on a persistent, writable disk: %w", VersionFileName, err)
+	}
 	// The previous process may have been killed between a rename and the directory's fsync.
-	if err := syncDirectory(dataDirectory); err != nil {
+	if err := errors.Join(durable.SyncDirectory(dataDirectory), durable.SyncDirectory(versionDirectory)); err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
 	bootID, err := readOptionalFile(bootIDPath)
 	if err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
-	return &Disk{dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory, bootID: bootID, openFiles: map[string]*openFile{}}, nil
+	return &Disk{
+		dataDirectory: dataDirectory, runtimeDirectory: runtimeDirectory, versionFile: versionFile,
+		bootID: bootID, openFiles: map[string]*openFile{},
+	}, nil
 }
 
 // ReadFile implements Storage.
@@ -56,7 +66,7 @@ func (d *Disk) ReplaceFile(name string, data []byte) error {
 	if err := replaceFile(d.dataPath(name), data); err != nil {
 		return err
 	}
-	return syncDirectory(d.dataDirectory)
+	return durable.SyncDirectory(d.dataDirectory)
 }
 
 // AppendFile implements Storage.
@@ -142,12 +152,4 @@ func writeSyncedFile(path string, data []byte) (err error) {
 		return err
 	}
 	return file.Sync()
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -21,7 +21,7 @@ func checkNoError(tb testing.TB, err error) {
 }
 
 func newDisk(tb testing.TB) *Disk {
-	disk, err := OpenDisk(filepath.Join(tb.TempDir(), "data"), filepath.Join(tb.TempDir(), "runtime"))
+	disk, err := OpenDisk(filepath.Join(tb.TempDir(), "data"), filepath.Join(tb.TempDir(), "runtime"), filepath.Join(tb.TempDir(), "version"))
 	checkNoError(tb, err)
 	tb.Cleanup(disk.Close)
 	return disk

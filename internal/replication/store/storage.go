@@ -8,6 +8,7 @@
 package store
 
 // Storage is a gateway's data directory and runtime directory. Its methods block.
+// Writes are serialized, but a starting gateway reads one file while its executor writes another.
 type Storage interface {
 	// ReadFile returns the contents of a data file, or nil if it does not exist. The caller must not modify them.
 	ReadFile(name string) ([]byte, error)

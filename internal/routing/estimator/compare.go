@@ -13,15 +13,14 @@ const (
 	ComparisonAffected
 )
 
-// CompareLoss tests whether the path has the loss of faulty, which became known at startTime. It takes only later samples, because
+// CompareLoss tests whether the path has a loss of percent in scope, known since startTime. It takes only later samples, because
 // the fault may have just begun: the path's own, or those of a risk group that crosses the part of the network where the fault is.
-func (p *Path) CompareLoss(now, startTime mesh.Time, faulty *Estimate) Comparison {
-	percent := faulty.Mean.LossPercent
+func (p *Path) CompareLoss(now, startTime mesh.Time, percent float64, scope Scope) Comparison {
 	if own := p.series.countLoss(now, startTime).compare(percent); own != ComparisonUnknown || p.path.IsRelayed() {
 		return own
 	}
 	var local, remote lossCount
-	switch faulty.LossScope {
+	switch scope {
 	case ScopeLocalUplink:
 		local = p.groups.uplink.recentCount
 	case ScopeRemoteUplink:

@@ -28,10 +28,11 @@ func TestCompareLossUsesOnlySamplesSinceTheFault(t *testing.T) {
 		faultTime := f.now.Add(time.Millisecond)
 		l.packetRate, l.lossPercent = testCase.packetRate, testCase.lossPercent
 		f.runFor(2 * time.Second)
-		if comparison := l.CompareLoss(f.now, faultTime, faulty); comparison != testCase.expected {
+		if comparison := l.CompareLoss(f.now, faultTime, faulty.Mean.LossPercent, faulty.LossScope); comparison != testCase.expected {
 			t.Errorf("%s: comparison %d, expected %d", name, comparison, testCase.expected)
 		}
-		if comparison := l.CompareLoss(f.now.Add(mesh.MaxMeasurementAge), faultTime, faulty); comparison != estimator.ComparisonUnknown {
+		expiryTime := f.now.Add(mesh.MaxMeasurementAge)
+		if comparison := l.CompareLoss(expiryTime, faultTime, faulty.Mean.LossPercent, faulty.LossScope); comparison != estimator.ComparisonUnknown {
 			t.Errorf("%s: comparison %d from expired samples", name, comparison)
 		}
 	}
@@ -51,12 +52,12 @@ func TestDataOnAnotherUplinkClearsItsIdlePaths(t *testing.T) {
 	for l, expected := range map[*link]estimator.Comparison{
 		onBusyUplink: estimator.ComparisonUnaffected, onIdleUplink: estimator.ComparisonUnknown,
 	} {
-		if comparison := l.CompareLoss(owner.now, owner.now, atOwner); comparison != expected {
+		if comparison := l.CompareLoss(owner.now, owner.now, atOwner.Mean.LossPercent, atOwner.LossScope); comparison != expected {
 			t.Errorf("comparison %d at the owner, expected %d", comparison, expected)
 		}
 		reverse := peer.addLink(mesh.Path{Site: 1}, 2, 0)
 		reverse.SetPathReports(peer.now, peer.now, l.AppendReports(owner.now, nil, true))
-		if comparison := reverse.CompareLoss(peer.now, peer.now, atPeer); comparison != expected {
+		if comparison := reverse.CompareLoss(peer.now, peer.now, atPeer.Mean.LossPercent, atPeer.LossScope); comparison != expected {
 			t.Errorf("comparison %d at the peer, expected %d", comparison, expected)
 		}
 	}

@@ -28,6 +28,9 @@ const (
 	fullLoadDelayMs = 20
 )
 
+// LightLoadShare of an uplink's capacity builds no queue, even if the true capacity is several times below the inventory's.
+const LightLoadShare = 0.2
+
 // Trunk identifies the link that all uplinks of one carrier in one region share.
 type Trunk struct {
 	Region  config.RegionID
@@ -40,8 +43,12 @@ type Estimator struct {
 	uplinks  [mesh.MaxUplinks]uplinkGroups
 	reports  mesh.SiteMap[siteReport] // only of the sites that report a fault
 
+	siblings []siblingEstimates // by shard index
+
 	hasFaults      bool      // some local group has a valid estimate
+	siteLoss       float32   // the highest lower bound among the pooled estimates that are reported
 	hasLoss        bool      // one of them is of loss
+	maxLossPercent float64   // the highest lower bound among those
 	lossStartTime  mesh.Time // when the latest of those began
 	nextExpiryTime mesh.Time
 	scratch        []memberLoss
@@ -53,9 +60,14 @@ type uplinkGroups struct {
 	routes        []*route
 	localRoute    *route        // the paths that do not cross the trunk; nil if there have been none
 	reportedTrunk groupEstimate // from a relay behind the same trunk
+	pooled        linkEstimates // the worst of uplink and trunk here and in the other shards
 
 	trunkQueue, localQueue queueGroup // of the paths that cross the trunk, and of the others
+	isLoadLight            bool
 	loadDelayMs            float64
+
+	noisePercent    float64
+	noiseExpiryTime mesh.Time
 }
 
 type route struct {
@@ -67,9 +79,15 @@ type route struct {
 // New returns an empty Estimator. Unless isPooled is true, a path's estimate is the plain mean of its own samples.
 func New(isPooled bool) *Estimator { return &Estimator{isPooled: isPooled} }
 
-// SetUtilization sets the share of a local uplink's capacity that its flows take.
+// SetUtilization sets the share of a local uplink's capacity that its flows take. It is 0 if that is unknown.
 func (e *Estimator) SetUtilization(uplink mesh.UplinkIndex, utilization float64) {
 	e.uplinks[uplink].loadDelayMs = max(0, utilization-loadThreshold) / (1 - loadThreshold) * fullLoadDelayMs
+	e.uplinks[uplink].isLoadLight = utilization > 0 && utilization < LightLoadShare
+}
+
+// HasLineFault reports whether a local uplink is blamed for loss that its load cannot explain.
+func (e *Estimator) HasLineFault(now mesh.Time, uplink mesh.UplinkIndex) bool {
+	return e.uplinks[uplink].isLoadLight && e.uplinks[uplink].pooled.uplink.isValid(now)
 }
 
 // Update recomputes the estimates of the local groups, and reports whether any shows a fault. Call it in every tick.
@@ -82,16 +100,18 @@ func (e *Estimator) Update(now mesh.Time) (hasFaults bool) {
 		e.expireReports(now)
 	}
 	queueScore := steadyQueueScore
-	if e.hasLoss {
+	if e.maxLossPercent > maxNoiseBound+backgroundLossPercent {
 		queueScore = lossyQueueScore
 	}
-	e.hasFaults, e.hasLoss = false, false
+	e.hasFaults, e.hasLoss, e.siteLoss, e.maxLossPercent = false, false, 0, 0
 	for index := range e.uplinks {
 		groups := &e.uplinks[index]
 		if len(groups.routes) == 0 {
 			continue
 		}
 		e.updateLoss(now, groups)
+		groups.updateNoise(now)
+		e.poolSiblings(now, mesh.UplinkIndex(index))
 		groups.trunkQueue.update(now, queueScore)
 		groups.localQueue.update(now, queueScore)
 		e.hasFaults = e.hasFaults || groups.trunkQueue.estimate.isValid(now) || groups.localQueue.estimate.isValid(now) || groups.loadDelayMs > 0
@@ -122,7 +142,7 @@ func (e *Estimator) updateLoss(now mesh.Time, groups *uplinkGroups) {
 		if now.Sub(group.lossTime) > time.Second {
 			e.lossStartTime = now
 		}
-		e.hasLoss, group.lossTime = true, now
+		e.hasLoss, e.maxLossPercent, group.lossTime = true, max(e.maxLossPercent, group.estimate.Lower), now
 	}
 	for _, existing := range groups.routes {
 		updateGroup(&existing.lossGroup)

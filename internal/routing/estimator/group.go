@@ -41,6 +41,10 @@ type lossGroup struct {
 	estimate     groupEstimate
 	lossTime     mesh.Time // when the estimate was last valid
 	recentCount  lossCount // since the latest group of this site began to show loss; zero while none does
+
+	// When isSteady last called for an update, and the unattributed loss then.
+	attributionTime mesh.Time
+	attributedLoss  float64
 }
 
 func (g *lossGroup) addLoss(now mesh.Time, from *member, added *samples) {
@@ -60,8 +64,32 @@ type memberLoss struct {
 	views  [spanCount]lossViews
 }
 
+// isSteady reports whether a large group may keep its estimate, because the loss of all its packets has hardly changed since.
+// A hub on ordinary lossy lines would otherwise spend a quarter of its time on attributing the same loss again.
+func (g *lossGroup) isSteady(now mesh.Time) bool {
+	const minMemberCount, maxChange, maxAge = 64, 0.15, 500 * time.Millisecond
+	if len(g.lossyMembers) < minMemberCount {
+		return false
+	}
+	totals := g.series.sumRuns(now, maxReportedAge)
+	loss := totals.boundUnattributedLoss().Lower
+	if now.Sub(g.attributionTime) < maxAge && math.Abs(loss-g.attributedLoss) <= maxChange*g.attributedLoss {
+		return true
+	}
+	g.attributionTime, g.attributedLoss = now, loss
+	return false
+}
+
+func (r *runs) boundUnattributedLoss() Interval {
+	interval, _ := selectRun(func(span int) Interval { return boundWorseLoss(r[span].listLossViews()) })
+	return interval
+}
+
 // update recomputes the estimate. It returns scratch, which it may have grown.
 func (g *lossGroup) update(now mesh.Time, scratch []memberLoss) []memberLoss {
+	if g.isSteady(now) {
+		return scratch
+	}
 	wasValid := g.estimate.Lower > 0
 	g.estimate = groupEstimate{}
 	if !wasValid && !g.hasNewLoss {
@@ -86,7 +114,7 @@ func (g *lossGroup) update(now mesh.Time, scratch []memberLoss) []memberLoss {
 
 func (g *lossGroup) estimateLoss(now mesh.Time, maxAge time.Duration, scratch []memberLoss) []memberLoss {
 	totals := g.series.sumRuns(now, maxAge)
-	if unattributed, _ := selectRun(func(span int) Interval { return boundWorseLoss(totals[span].listLossViews()) }); unattributed.Lower == 0 {
+	if totals.boundUnattributedLoss().Lower == 0 {
 		return scratch
 	}
 	members := scratch[:0]

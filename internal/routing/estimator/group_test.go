@@ -131,3 +131,35 @@ func TestNearlyFullUplinkCountsAsQueueing(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueThatProbesOvertakeCountsUntilItsSamplesExpire(t *testing.T) {
+	f := newFixture(1)
+	links := f.addPeers(20, 0, 2, 3, 4, 5)
+	for range 2 * mesh.MaxMeasurementAge / time.Second {
+		for _, l := range links {
+			l.SetBypassedQueue(f.now, 30*time.Millisecond, 0)
+		}
+		f.runFor(time.Second)
+	}
+	if estimate := links[0].Estimate(f.now); estimate.QueueDelayMs < 20 || estimate.Mean.LatencyMs > 41 {
+		t.Errorf("estimate %+v, expected a queue of about 30 ms beside a latency of 40 ms", estimate)
+	}
+	f.runFor(mesh.MaxMeasurementAge)
+	if delayMs := links[0].Estimate(f.now).QueueDelayMs; delayMs != 0 {
+		t.Errorf("queue delay %v ms after its last sample has expired, expected 0", delayMs)
+	}
+}
+
+func TestLossIsLineFaultOnlyAtKnownLightLoad(t *testing.T) {
+	for _, lossPercent := range []float64{0, 5} {
+		f := newFixture(1)
+		f.addPeers(dataRate, lossPercent, 1, 2, 3, 4)
+		f.runFor(mesh.MaxMeasurementAge)
+		for utilization, isLight := range map[float64]bool{0: false, 0.1: true, estimator.LightLoadShare: false} {
+			f.SetUtilization(0, utilization)
+			if hasFault := f.HasLineFault(f.now, 0); hasFault != (isLight && lossPercent > 0) {
+				t.Errorf("HasLineFault is %t at a loss of %v%% and a utilization of %v", hasFault, lossPercent, utilization)
+			}
+		}
+	}
+}

@@ -69,6 +69,8 @@ func boundLoss(packets sum) Interval {
 // Loss in both directions is significant in their sum first.
 type lossViews [3]sum
 
+const bothDirections = 2
+
 func (s *samples) listLossViews() lossViews {
 	both := s.loss[Inbound]
 	both.add(s.loss[Outbound])

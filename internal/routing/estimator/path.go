@@ -35,6 +35,9 @@ const (
 	ScopeTransit // a trunk, the core or a relay
 )
 
+// IsUplink reports whether the fault is on the access line at either end.
+func (s Scope) IsUplink() bool { return s == ScopeLocalUplink || s == ScopeRemoteUplink }
+
 // Topology holds the properties of a path that follow from the inventory.
 type Topology struct {
 	MeteredCount uint8
@@ -56,7 +59,9 @@ type Path struct {
 
 	series                    series
 	uplinkMember, routeMember member
+	latestRoundTripMs         float32
 	nextGrowthTime            mesh.Time
+	bypassedQueue             bypassedQueue
 
 	reportedRoute, reportedQueue groupEstimate // by the remote site
 	reportedCounts               reportedCounts
@@ -91,13 +96,17 @@ func (p *Path) getQueueGroup() *queueGroup {
 func (p *Path) AddRoundTrip(now, startTime mesh.Time, roundTrip time.Duration) {
 	roundTripMs := float32(units.ToMilliseconds(roundTrip))
 	p.series.add(now, &samples{oldestTime: startTime, roundTrip: newSum(roundTripMs), maxRoundTripMs: roundTripMs})
-	p.expiryTime = 0
+	p.expiryTime, p.latestRoundTripMs = 0, roundTripMs
 	if !p.isPooled() || now < p.nextGrowthTime {
 		return
 	}
 	p.nextGrowthTime = now.Add(shortestSpan) // so that a path with fast probes does not dominate the median
 	if baseline, oldestTime := p.series.sumBaseline(now); baseline.count > 0 {
-		p.getQueueGroup().addGrowth(float64(roundTripMs)-baseline.computeMean(), oldestTime)
+		growthMs := float64(roundTripMs) - baseline.computeMean()
+		if now.Sub(p.bypassedQueue.oldestTime) < minBaselineAge { // and so younger than oldestTime
+			growthMs += p.bypassedQueue.delayMs
+		}
+		p.getQueueGroup().addGrowth(growthMs, oldestTime)
 	}
 }
 
@@ -171,6 +180,8 @@ func (p *Path) updateOwnEstimate(now mesh.Time) {
 	e.Lower, e.Upper = e.Mean, e.Mean
 	if p.estimator.isPooled {
 		e.addBounds(&pathRuns)
+		// A test multiplies the samples of a spike, which would stay significant after its end.
+		e.Lower.LatencyMs = min(e.Lower.LatencyMs, float64(p.latestRoundTripMs)+delayScore*e.Lower.JitterMs)
 	}
 }
 
@@ -220,7 +231,7 @@ func (s *series) computeLossStddev(now mesh.Time) (percent float64) {
 	var seconds [mesh.MaxMeasurementAge / time.Second]samples
 	for index := range s.buckets {
 		if existing := &s.buckets[index]; !existing.isExpired(now) {
-			seconds[now.Sub(existing.startTime)/time.Second].add(&existing.samples)
+			seconds[max(0, now.Sub(existing.startTime))/time.Second].add(&existing.samples)
 		}
 	}
 	for direction := range 2 {
@@ -238,10 +249,10 @@ func (s *series) computeLossStddev(now mesh.Time) (percent float64) {
 // inheritGroups applies the estimates of the path's risk groups at both ends, the widest first.
 func (p *Path) inheritGroups(now mesh.Time) {
 	remote := cmp.Or(p.estimator.reports.Get(p.path.Site), &emptyReport)
-	p.inheritLoss(now, &p.groups.uplink.estimate, ScopeLocalUplink)
+	p.inheritLoss(now, &p.groups.pooled.uplink, ScopeLocalUplink)
 	p.inheritLoss(now, &remote.uplinks[p.path.Remote], ScopeRemoteUplink)
 	if p.topology.crossesLocalTrunk() {
-		p.inheritLoss(now, &p.groups.trunk.estimate, ScopeTransit)
+		p.inheritLoss(now, &p.groups.pooled.trunk, ScopeTransit)
 		p.inheritLoss(now, &p.groups.reportedTrunk, ScopeTransit)
 	}
 	if p.topology.CrossesRemoteTrunk {
@@ -252,8 +263,12 @@ func (p *Path) inheritGroups(now mesh.Time) {
 	if relay := p.estimator.reports.Get(p.path.Relay); relay != nil {
 		p.inheritLoss(now, &relay.uplinks[p.path.RelayIn], ScopeTransit)
 		p.inheritLoss(now, &relay.uplinks[p.path.RelayOut], ScopeTransit)
-		p.inheritLoss(now, &relay.trunks[p.path.RelayIn], ScopeTransit)
-		p.inheritLoss(now, &relay.trunks[p.path.RelayOut], ScopeTransit)
+		if p.topology.crossesLocalTrunk() { // Otherwise the relay is behind the same trunk.
+			p.inheritLoss(now, &relay.trunks[p.path.RelayIn], ScopeTransit)
+		}
+		if p.topology.CrossesRemoteTrunk {
+			p.inheritLoss(now, &relay.trunks[p.path.RelayOut], ScopeTransit)
+		}
 	}
 	p.inheritQueue(now, new(p.estimateLocalQueue(now)))
 	p.inheritQueue(now, &p.reportedQueue)

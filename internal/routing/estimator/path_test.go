@@ -175,3 +175,19 @@ func TestUnpooledEstimateIsThePlainMean(t *testing.T) {
 		t.Errorf("estimate %+v, expected 40 ms and 1%% without bounds", e)
 	}
 }
+
+func TestEndOfSpikeLowersLatencyBoundAtOnce(t *testing.T) {
+	f := newFixture(1)
+	l := f.addLink(mesh.Path{Site: 2}, 2, probeRate)
+	f.runFor(5500 * time.Millisecond)
+	for range 12 {
+		l.AddRoundTrip(f.now, f.now.Add(-400*time.Millisecond), 400*time.Millisecond)
+	}
+	if lowerMs := l.Estimate(f.now).Lower.LatencyMs; lowerMs < 300 {
+		t.Fatalf("lower bound %v ms during the spike, expected over 300", lowerMs)
+	}
+	l.AddRoundTrip(f.now, f.now.Add(-l.roundTrip), l.roundTrip)
+	if lowerMs := l.Estimate(f.now).Lower.LatencyMs; lowerMs > 50 {
+		t.Errorf("lower bound %v ms after the spike, expected at most 50", lowerMs)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 const (
@@ -100,4 +101,18 @@ func (s *series) sumBaseline(now mesh.Time) (baseline sum, oldestTime mesh.Time)
 		}
 	}
 	return baseline, oldestTime
+}
+
+// bypassedQueue is a queue that a path's probes and critical packets overtake, and that its other packets wait in.
+type bypassedQueue struct {
+	delayMs    float64
+	oldestTime mesh.Time
+}
+
+// SetBypassedQueue takes by how much the delay and the share of lost packets of the other traffic classes, sent after startTime, exceeded
+// those of the probes' class. It counts as growth of the next round trips, so that non-critical flows yield to that queue.
+func (p *Path) SetBypassedQueue(startTime mesh.Time, excessDelay time.Duration, excessLoss float64) {
+	// A policer drops without delay. Each percent of loss counts as the queue at which one more priority yields.
+	const delayMsPerLoss = 1000
+	p.bypassedQueue = bypassedQueue{delayMs: units.ToMilliseconds(excessDelay) + delayMsPerLoss*excessLoss, oldestTime: startTime}
 }

@@ -68,9 +68,9 @@ func (p *Path) visitReports(now mesh.Time, visit func(kind wire.ReportKind, upli
 	}
 	for index := range p.estimator.uplinks {
 		groups := &p.estimator.uplinks[index]
-		addReport(wire.ReportUplinkLoss, index, &groups.uplink.estimate, &summary.siteLoss)
-		if !groups.uplink.estimate.isValid(now) {
-			addReport(wire.ReportTrunkLoss, index, &groups.trunk.estimate, &summary.siteLoss)
+		addReport(wire.ReportUplinkLoss, index, &groups.pooled.uplink, &summary.siteLoss)
+		if !groups.pooled.uplink.isValid(now) {
+			addReport(wire.ReportTrunkLoss, index, &groups.pooled.trunk, &summary.siteLoss)
 		}
 	}
 	addReport(wire.ReportRouteLoss, int(p.path.Local), &p.route.estimate, &summary.routeLoss)
@@ -78,14 +78,23 @@ func (p *Path) visitReports(now mesh.Time, visit func(kind wire.ReportKind, upli
 	return summary
 }
 
-// HasNews reports whether the estimates of the local site, or those of the path's own
+// HasUnsentReport reports whether the estimates of the local site, or those of the path's own
 // groups, have risen so much that the remote site should not wait for the next probe.
-func (p *Path) HasNews(now mesh.Time) (ofSite, ofPath bool) {
+func (p *Path) HasUnsentReport(now mesh.Time) (ofSite, ofPath bool) {
 	const growthFactor = 1.4
-	current := p.visitReports(now, func(wire.ReportKind, int, *groupEstimate) {})
-	ofSite = current.siteLoss > growthFactor*p.sent.siteLoss+backgroundLossPercent
-	ofPath = current.routeLoss > growthFactor*p.sent.routeLoss+backgroundLossPercent ||
-		current.queueDelayMs > growthFactor*p.sent.queueDelayMs+2*minQueueDelayMs
+	current := reportSummary{siteLoss: p.estimator.siteLoss, queueDelayMs: float32(p.estimateLocalQueue(now).Lower)}
+	if p.route.estimate.isValid(now) {
+		current.routeLoss = float32(p.route.estimate.Lower)
+	}
+	// The estimates of a noisy uplink, and the queues of a path with jitter, come and go by chance.
+	var usualLoss float32
+	if p.NoisePercent() > 0 {
+		usualLoss = maxNoiseBound
+	}
+	minQueueGrowthMs := float32(max(2*minQueueDelayMs, p.own.Mean.JitterMs/2))
+	ofSite = current.siteLoss > growthFactor*max(p.sent.siteLoss, usualLoss)+backgroundLossPercent
+	ofPath = current.routeLoss > growthFactor*max(p.sent.routeLoss, usualLoss)+backgroundLossPercent ||
+		current.queueDelayMs > growthFactor*p.sent.queueDelayMs+minQueueGrowthMs
 	return ofSite, ofPath
 }
 

@@ -21,15 +21,17 @@ func TestReportAppliesOnlyToPathsThatCrossItsGroup(t *testing.T) {
 		region        config.RegionID
 		expectedScope estimator.Scope // ScopeUnknown for no loss
 	}{
-		"that uplink":           {uplinkLoss, false, mesh.Path{Site: reporter, Local: 2, Remote: 1}, 1, estimator.ScopeRemoteUplink},
-		"relayed to it":         {uplinkLoss, false, mesh.Path{Site: reporter, Relay: 9, Remote: 1}, 1, estimator.ScopeRemoteUplink},
-		"relayed through it":    {uplinkLoss, true, mesh.Path{Site: 3, Relay: reporter, RelayOut: 1}, 1, estimator.ScopeTransit},
-		"another uplink":        {uplinkLoss, false, mesh.Path{Site: reporter}, 1, estimator.ScopeUnknown},
-		"another site":          {uplinkLoss, true, mesh.Path{Site: 3, Remote: 1}, 1, estimator.ScopeUnknown},
-		"across that trunk":     {trunkLoss, false, mesh.Path{Site: reporter, Local: 1, Remote: 1}, 2, estimator.ScopeTransit},
-		"behind that trunk":     {trunkLoss, false, mesh.Path{Site: reporter, Remote: 1}, 1, estimator.ScopeUnknown},
-		"shared trunk, relay":   {trunkLoss, true, mesh.Path{Site: 3}, 2, estimator.ScopeTransit},
-		"shared trunk, no role": {trunkLoss, false, mesh.Path{Site: 3}, 2, estimator.ScopeUnknown},
+		"that uplink":            {uplinkLoss, false, mesh.Path{Site: reporter, Local: 2, Remote: 1}, 1, estimator.ScopeRemoteUplink},
+		"relayed to it":          {uplinkLoss, false, mesh.Path{Site: reporter, Relay: 9, Remote: 1}, 1, estimator.ScopeRemoteUplink},
+		"relayed through it":     {uplinkLoss, true, mesh.Path{Site: 3, Relay: reporter, RelayOut: 1}, 1, estimator.ScopeTransit},
+		"relay across its trunk": {trunkLoss, false, mesh.Path{Site: 3, Relay: reporter, RelayIn: 1}, 2, estimator.ScopeTransit},
+		"relay behind its trunk": {trunkLoss, false, mesh.Path{Site: 3, Relay: reporter, RelayIn: 1}, 1, estimator.ScopeUnknown},
+		"another uplink":         {uplinkLoss, false, mesh.Path{Site: reporter}, 1, estimator.ScopeUnknown},
+		"another site":           {uplinkLoss, true, mesh.Path{Site: 3, Remote: 1}, 1, estimator.ScopeUnknown},
+		"across that trunk":      {trunkLoss, false, mesh.Path{Site: reporter, Local: 1, Remote: 1}, 2, estimator.ScopeTransit},
+		"behind that trunk":      {trunkLoss, false, mesh.Path{Site: reporter, Remote: 1}, 1, estimator.ScopeUnknown},
+		"shared trunk, relay":    {trunkLoss, true, mesh.Path{Site: 3}, 2, estimator.ScopeTransit},
+		"shared trunk, no role":  {trunkLoss, false, mesh.Path{Site: 3}, 2, estimator.ScopeUnknown},
 	} {
 		f := newFixture(1)
 		f.addLink(mesh.Path{Site: reporter, Remote: 1}, localRegion, 0).SetSiteReports(f.now, []wire.Report{testCase.report}, testCase.isRelay)
@@ -77,8 +79,8 @@ func TestOwnerReportsItsLossyUplinkOnEveryPath(t *testing.T) {
 		l.lossPercent = 5
 	}
 	f.runFor(mesh.MaxMeasurementAge)
-	if ofSite, _ := other.HasNews(f.now); !ofSite {
-		t.Error("the new loss is no news")
+	if ofSite, _ := other.HasUnsentReport(f.now); !ofSite {
+		t.Error("HasUnsentReport is false after a new loss")
 	}
 	reports := other.AppendReports(f.now, nil, false)
 	if len(reports) != 1 || reports[0].Kind != wire.ReportUplinkLoss || reports[0].Uplink != 0 || reports[0].Mean < 3 {
@@ -88,7 +90,7 @@ func TestOwnerReportsItsLossyUplinkOnEveryPath(t *testing.T) {
 	if remainingTime := estimator.WindowDuration - reports[0].Age; remainingTime < time.Second {
 		t.Errorf("the report expires in %v, expected at least 1s", remainingTime)
 	}
-	if ofSite, ofPath := other.HasNews(f.now); ofSite || ofPath {
-		t.Error("the loss is still news after it was reported")
+	if ofSite, ofPath := other.HasUnsentReport(f.now); ofSite || ofPath {
+		t.Error("HasUnsentReport is true after the loss was reported")
 	}
 }

@@ -19,17 +19,18 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	if message.deadline != mesh.Never {
 		peer.inFlightCount--
 	}
-	peer.attempt, peer.contactTime, peer.needsKeepalive = 0, max(peer.contactTime, message.sendTime), false
+	peer.attempt, peer.contactTime, peer.needsKeepalive, peer.isPolled = 0, max(peer.contactTime, message.sendTime), false, false
 	t.closeRefusedFlows(now, peer, &message, ack.RefusedRecords, CausePeerTableFull)
 	t.closeRefusedFlows(now, peer, &message, ack.DeniedRecords, CauseDenied)
 	for _, flow := range message.flows {
 		t.acknowledgeFlow(now, peer, flow, ack.Sequence)
 	}
+	t.commitAcknowledgedFlows(now, peer.ackPath, &message)
 	peer.isResyncing = peer.isResyncing && (peer.inFlightCount > 0 || len(peer.urgentQueue) > 0)
 	t.sendTime = min(t.sendTime, peer.flushTime) // The window may have opened.
-	if !ack.IsHandingBack {
-		t.completeHandBack(now, peer)
-	} else if peer.isAwaitingHandBack(now) {
+	if !ack.IsRestoring {
+		t.completeRestore(now, peer)
+	} else if peer.isAwaitingRestore(now) {
 		peer.needsKeepalive = true // Only a later acknowledgement can end the wait.
 		t.scheduleFlush(peer, now.Add(minRoutineInterval))
 	}
@@ -48,13 +49,13 @@ func (t *Table) closeRefusedFlows(now mesh.Time, peer *peer, message *sentMessag
 
 // isCarriedBy reports whether the message with sequence, which listed the owned flow, carried its current state.
 func (f *Flow) isCarriedBy(peer *peer, sequence uint64) bool {
-	return f.path.Site == peer.site && f.sequence != sequenceUnsent && f.sequence <= sequence
+	return f.getRecordSite() == peer.site && f.sequence != sequenceUnsent && f.sequence <= sequence
 }
 
 func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence uint64) {
-	if flow.hasFlag(flagHandingBack) {
+	if flow.hasFlag(flagRestoring) {
 		// The owner now retransmits a binding or a close, unless it has since given up.
-		peer.stopHandBack(flow)
+		peer.stopRestore(flow)
 		flow.limitLifetime(now.Add(resyncGracePeriod))
 	}
 	if flow.state >= stateInbound || !flow.isCarriedBy(peer, sequence) {
@@ -65,8 +66,12 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		return
 	}
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath
-	if flow.dwellEnd == mesh.Never {
-		t.acknowledgeMove(now, flow)
+	offer := flow.group.Offer
+	if offer != nil && !offer.isLegacy {
+		flow.flags |= flagPeerHasOffer
+	}
+	if flow.dwellEnd == mesh.Never && (offer == nil || !offer.isSiteChange) {
+		flow.setDwellEnd(now.Add(dwellTime))
 	}
 	if flow.hasFlag(flagRateChanged) {
 		t.enqueueRate(now, peer, flow)

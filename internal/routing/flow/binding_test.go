@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,8 +109,8 @@ func TestSlowPathIsAcknowledgedDespiteShortTimeouts(t *testing.T) {
 	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{time.Second} }
 	id := owner.openFlow(owner.newRequest(remote)).ID
 	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
-	network.runFor(7 * time.Second) // The confirmation of the move follows its acknowledgement.
-	expectEqual(t, "end of the dwell time", owner.Find(id).DwellEnd(), startTime.Add(2*time.Second+dwellTime))
+	network.runFor(7 * time.Second) // The offer and the binding take a round trip each.
+	expectEqual(t, "end of the dwell time", owner.Find(id).DwellEnd(), startTime.Add(4*time.Second+dwellTime))
 	expectEqual(t, "messages in flight", len(network.messages), 0)
 }
 
@@ -135,6 +136,7 @@ func TestPartitionHealsWithoutLeakOrBacklog(t *testing.T) {
 		network.runFor(time.Second)
 		network.partition()
 		owner.closeID(closed)
+		owner.openFlow(owner.newRequest(remote))
 		for uplink := range mesh.UplinkIndex(uplinkCount) {
 			owner.moveID(moved, newPath(remote.id, uplink), mesh.ReasonPathFailed)
 			network.runFor(duration / uplinkCount)
@@ -144,7 +146,9 @@ func TestPartitionHealsWithoutLeakOrBacklog(t *testing.T) {
 		network.packetCount = 0
 		network.runFor(symmetryTimeout)
 		owner.checkBindings()
-		expectEqual(t, "packets after the heal", network.packetCount, 2)
+		if network.packetCount > 4 {
+			t.Errorf("%d packets after the heal, expected at most one message and its acknowledgement on each of two paths", network.packetCount)
+		}
 		network.runFor(resyncGracePeriod + 2*time.Second)
 		network.checkSymmetry()
 	}
@@ -210,4 +214,36 @@ func TestLongMeasuredRoundTripDoesNotDelayRetransmission(t *testing.T) {
 	runWithLoss()
 	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
 	runWithLoss()
+}
+
+func TestBindingTakesItsOwnPathBesideFlowsOnDeadPaths(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	ids, livePath := make([]ID, 20), mesh.Path{Site: remote.id, Local: 1, Remote: 1}
+	for index := range ids {
+		ids[index] = owner.openFlow(owner.newRequest(remote)).ID
+		network.runFor(time.Second)
+		if index == 15 {
+			owner.moveID(ids[index], livePath, mesh.ReasonSLABreach)
+		}
+	}
+	network.dropMessages(func(message testMessage) bool { return message.source == owner && message.path != livePath })
+	remote.restart(true)
+	id := ids[15]
+	network.runFor(symmetryTimeout)
+	if !slices.ContainsFunc(remote.listFlows(), func(info Info) bool { return info.ID == id }) {
+		t.Errorf("the remote site has no binding of flow %d after %v, although its path delivers", id, symmetryTimeout)
+	}
+}
+
+func TestNextMessageRepeatsTheBindingsThatTheBudgetRefused(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	owner.openSettledFlow(remote)
+	for index, hasBudget := range [...]bool{false, false, true} {
+		owner.hasNoBudget = !hasBudget
+		owner.openFlow(owner.newTupleRequest(remote, uint16(2+index)))
+		network.runFor(tickInterval)
+	}
+	owner.hasNoBudget = true
+	network.runFor(symmetryTimeout)
+	network.checkSymmetry()
 }

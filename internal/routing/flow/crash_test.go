@@ -25,7 +25,7 @@ func (s *testSite) openSettledFlow(remote *testSite) ID {
 
 // startDefaultMove cuts s off, and moves the flow with id to the default path, which it returns.
 func (s *testSite) startDefaultMove(id ID, remote *testSite) mesh.Path {
-	path, _ := s.config.FindDefaultPath(s.id, remote.id, s.Find(id).Group().Policy)
+	path := mesh.Path{Site: remote.id}
 	s.network.partition()
 	s.hasNoLivePath = true
 	expectEqual(s.network.tb, "move to the default path", s.moveID(id, path, mesh.ReasonDefaultPath), true)
@@ -38,32 +38,27 @@ func (s *testSite) reconnect() {
 }
 
 func TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
-	for name, restart := range map[string]func(owner *testSite, copied *store.Memory){
-		"intact disk": func(owner *testSite, _ *store.Memory) { owner.restart(true) },
-		"empty disk":  func(owner *testSite, _ *store.Memory) { owner.restartWithEmptyDisk() },
-		"disk restored from a copy": func(owner *testSite, copied *store.Memory) {
-			owner.storage = copied
+	for name, restart := range map[string]func(owner *testSite){
+		"crash":       func(owner *testSite) { owner.restart(true) },
+		"legacy peer": func(owner *testSite) { owner.restart(true) },
+		"reboot": func(owner *testSite) {
+			expectNoError(t, owner.storage.WriteMarker(journalMarkerName, nil))
 			owner.restart(true)
 		},
-		"second crash before the hand-back": func(owner *testSite, _ *store.Memory) {
+		"second crash before the restore": func(owner *testSite) {
 			owner.restart(true)
-			owner.network.runFor(time.Second)
-			owner.restart(true)
-		},
-		"empty disk, then a second crash": func(owner *testSite, _ *store.Memory) {
-			owner.restartWithEmptyDisk()
 			owner.network.runFor(time.Second)
 			owner.restart(true)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, owner, remote, _ := newTestNetwork(t, 1)
+			network.isLegacy = name == "legacy peer"
 			id := owner.openSettledFlow(remote)
-			copied := owner.storage.Clone()
 			defaultPath := owner.startDefaultMove(id, remote)
 			network.runFor(time.Second)
 			expectEqual(t, "path while cut off", owner.getOnlyEvent(EventMoved).Decision.Path, defaultPath)
-			restart(owner, copied)
+			restart(owner)
 			owner.reconnect()
 			network.runFor(mesh.MinDwellTime - time.Second)
 			expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, defaultPath)
@@ -111,6 +106,16 @@ func TestUnacknowledgedMoveToDefaultPathWaitsForJournal(t *testing.T) {
 	expectEqual(t, "moves after the timeout of the write", len(owner.listEvents(EventMoved)), 1)
 }
 
+func TestLostDiskTakesNoUnprobedPath(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	expected := owner.Find(owner.openSettledFlow(remote)).Info().Decision.Path
+	owner.restartWithEmptyDisk()
+	network.runFor(time.Second)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, expected)
+	id := owner.getOnlyEvent(EventRestored).ID
+	expectEqual(t, "move within 30 s of one that the disk held", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
+}
+
 func TestLostDiskKeepsPathOfFlowWithinDwellTime(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	expected := owner.restartAfterMove(remote)
@@ -119,7 +124,7 @@ func TestLostDiskKeepsPathOfFlowWithinDwellTime(t *testing.T) {
 	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, expected.Decision.Path)
 }
 
-func TestUnacknowledgedMeasuredMoveIsReverted(t *testing.T) {
+func TestUnacknowledgedOfferExpires(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.openSettledFlow(remote)
 	network.partition()
@@ -155,26 +160,45 @@ func TestPreviousSiteKeepsBindingUntilSiteChangeTakesEffect(t *testing.T) {
 	}
 }
 
-func TestPendingMoveTakesEffectUnderActiveVersion(t *testing.T) {
+func TestLegacyPeerSeesOnlyCommittedMoves(t *testing.T) {
+	for expectedCount, isEdited := range []bool{true, false} {
+		network, owner, remote, _ := newTestNetwork(t, 1)
+		network.isLegacy = true
+		owner.moveID(owner.openSettledFlow(remote), newPath(remote.id, 1), mesh.ReasonSLABreach)
+		if isEdited { // The guard then refuses the decision of the previous version.
+			owner.SetConfig(network.now, configtest.ApplyText(t, owner.config, "set policy voice priority=0"))
+		}
+		network.runFor(2 * offerLifetime)
+		expectEqual(t, "moves at the owner", len(owner.listEvents(EventMoved)), expectedCount)
+		expectEqual(t, "moves at the remote site", len(remote.listEvents(EventRebound)), expectedCount)
+		network.checkSymmetry()
+	}
+}
+
+func TestLostAcknowledgementsDoNotMoveLegacyPeerTwice(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.isLegacy = true
 	id := owner.openSettledFlow(remote)
-	network.partition()
-	owner.moveID(id, mesh.Path{Site: remote.id, Local: 1, Remote: 1}, mesh.ReasonSLABreach)
-	next := configtest.ApplyText(t, network.config, "set policy voice priority=0")
-	owner.SetConfig(network.now, next)
-	network.runFor(time.Second)
-	expectEqual(t, "moves before the acknowledgement", len(owner.listEvents(EventMoved)), 0)
-	network.heal()
-	network.runFor(symmetryTimeout)
-	expectEqual(t, "version of the move", owner.getOnlyEvent(EventMoved).Decision.Version, next.Version)
+	network.dropMessages(testMessage.isAck)
+	owner.hasNoLivePath = true
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(2 * offerLifetime)
+	expectEqual(t, "moves at the remote site", len(remote.listEvents(EventRebound)), 1)
 	network.checkSymmetry()
 }
 
-func TestPendingMoveToForbiddenPathPrecedesVersion(t *testing.T) {
+func TestCrashKeepsMoveWhoseBindingLegacyPeerMissed(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
-	owner.moveID(owner.openSettledFlow(remote), mesh.Path{Site: remote.id, Local: 1, Remote: 1}, mesh.ReasonSLABreach)
-	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "set policy voice transports=[private]"))
-	expectEqual(t, "version of the move", owner.getOnlyEvent(EventMoved).Decision.Version, network.config.Version)
+	network.isLegacy = true
+	id, target := owner.openSettledFlow(remote), newPath(remote.id, 1)
+	network.partition()
+	owner.moveID(id, target, mesh.ReasonSLABreach)
+	network.runFor(time.Second)
+	expectEqual(t, "path before the crash", owner.getOnlyEvent(EventMoved).Decision.Path, target)
+	owner.restart(true)
+	network.heal()
+	network.runFor(mesh.MinDwellTime - time.Second)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, target)
 }
 
 func TestRevertedMoveKeepsVersionThatOwnerReported(t *testing.T) {
@@ -247,5 +271,74 @@ func TestDamagedJournalCoversNoFlow(t *testing.T) {
 			bootNonces, _ = decodeJournal(damaged)
 			expectEqual(t, "boot count", len(bootNonces), 0)
 		}
+	}
+}
+
+func TestCrashDoesNotUndoFailoverThatOnlyTheJournalStored(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	network.partition()
+	owner.OfferMove(network.now, owner.Find(id).Group(), mesh.Decision{Path: newPath(remote.id, 1), Reason: mesh.ReasonPathFailed}, OfferUrgent)
+	network.runFor(maxFailoverWait + tickInterval)
+	expected := owner.getOnlyEvent(EventMoved).Decision.Path
+	owner.restart(true)
+	network.heal()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, expected)
+	network.checkSymmetry()
+}
+
+func TestCrashRestoresOnlyTheJournaledFlowOnTheDefaultPath(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	unmoved := owner.openFlow(owner.newRequest(remote))
+	owner.startDefaultMove(owner.openSettledFlow(remote), remote)
+	network.runFor(time.Second)
+	owner.restart(true)
+	owner.reconnect()
+	network.runFor(5 * time.Second)
+	expectEqual(t, "path of the other flow", owner.Find(unmoved.ID).Info().Decision.Path, unmoved.Decision.Path)
+}
+
+func TestJournaledMoveOutlastsTheWaitForItsPath(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	defaultPath := owner.startDefaultMove(owner.openSettledFlow(remote), remote)
+	network.runFor(time.Second)
+	owner.restart(true)
+	owner.reconnect()
+	owner.evidence = map[mesh.Path]Evidence{defaultPath: {}}
+	owner.openFlow(owner.newTupleRequest(remote, 2)) // Its wait confirms that the restore is complete.
+	network.runFor(2 * time.Second)
+	owner.evidence = nil
+	network.runFor(time.Second)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, defaultPath)
+}
+
+func TestCrashBetweenJournalAndCommitKeepsDwellTime(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	flow, expected := owner.Find(owner.openSettledFlow(remote)), newPath(remote.id, 1)
+	owner.moveID(flow.id, expected, mesh.ReasonSLABreach)
+	network.runFor(time.Second)
+	network.partition()
+	owner.isDiskStalled = true
+	owner.OfferMove(network.now, flow.Group(), mesh.Decision{Path: newPath(remote.id, 2), Reason: mesh.ReasonPathFailed}, OfferUrgent)
+	network.runFor(2 * maxFailoverWait)
+	owner.isDiskStalled = false
+	owner.runJobs()
+	owner.restart(true)
+	owner.evidence = map[mesh.Path]Evidence{expected: {}}
+	network.heal()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "restored path", owner.getOnlyEvent(EventRestored).Decision.Path, expected)
+}
+
+func TestRestartedSiteGetsNoBindingWithTheEpochOfAnotherSite(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	request := owner.newRequest(previous)
+	request.Destination = mesh.Destination{Service: testService}
+	id := owner.openFlow(request).ID
+	network.runFor(time.Second)
+	owner.moveID(id, newPath(current.id, 1), mesh.ReasonPathFailed)
+	for range owner.EncodeBindings(network.now, newPath(previous.id, 0)) {
+		t.Error("the previous site is sent the binding, expected none, because a restoration could not tell it from the next site's")
 	}
 }

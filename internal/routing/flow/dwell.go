@@ -16,14 +16,12 @@ func (f *Flow) setDwellEnd(dwellEnd mesh.Time) {
 	f.group.extendDwellBounds(dwellEnd)
 }
 
-// encodeDwell returns the dwell state of a binding or a hand-back. It never understates the remaining time.
+// encodeDwell returns the dwell state of a binding or a restore record. It never understates the remaining time.
 func (f *Flow) encodeDwell(now mesh.Time) wire.FlowDwell {
-	if f.dwellEnd == mesh.Never {
-		return wire.FlowDwell{RemainingTime: dwellTime, IsUnconfirmed: true}
-	}
+	remainingTime := max(min(f.dwellEnd, now.Add(dwellTime)).Sub(now), 0)
 	return wire.FlowDwell{
-		RemainingTime: (max(f.dwellEnd.Sub(now), 0) + wire.FlowDwellUnit - 1).Truncate(wire.FlowDwellUnit),
-		IsUnconfirmed: f.state == stateInbound && f.hasFlag(flagMoveUnconfirmed),
+		RemainingTime: (remainingTime + wire.FlowDwellUnit - 1).Truncate(wire.FlowDwellUnit),
+		IsUnconfirmed: f.hasFlag(flagMoveUnconfirmed),
 	}
 }
 
@@ -36,9 +34,9 @@ func (f *Flow) applyDwell(now mesh.Time, dwell wire.FlowDwell) {
 	}
 }
 
-// decodeDwellEnd returns the end of a restored flow's dwell time. An unconfirmed move may take effect only with the restoration.
+// decodeDwellEnd returns the end of a restored flow's dwell time. An unconfirmed move may take effect, or be undone, only with the restoration.
 func decodeDwellEnd(now mesh.Time, dwell wire.FlowDwell) mesh.Time {
-	if dwell.IsUnconfirmed {
+	if dwell.IsUnconfirmed || dwell.HasOffer {
 		return now.Add(dwellTime)
 	}
 	return now.Add(min(dwell.RemainingTime, dwellTime))

@@ -41,7 +41,7 @@ const (
 	EventMoved
 	// EventClosed reports the end of an owned flow, placed or pending. None follows a refusal.
 	EventClosed
-	// EventRestored reports that a peer handed back a flow that the local site owned before it restarted.
+	// EventRestored reports that a peer returned a flow that the local site owned before it restarted.
 	// The flow expires after OrphanTimeout unless it is renewed.
 	EventRestored
 	// EventBound reports a new inbound binding.

@@ -19,21 +19,19 @@ const (
 	stateUnbound // was inbound
 )
 
-type flowFlags uint8
+type flowFlags uint16
 
 const (
-	flagProvisional    flowFlags = 1 << iota
-	flagInRoutineQueue           // the peer's routine queue has a current entry
-	flagInUrgentQueue            // the peer's urgent queue has a current entry
-	flagPeerMayKnow              // the peer may hold a binding, so a close must be sent
-	flagPeerHasTuple             // the peer acknowledged a record with the tuple
-	flagPeerHasPath              // the peer acknowledged the current decision
-	flagRateChanged              // the rate changed after an unacknowledged record was sent
-	flagHandingBack              // inbound only: the restarted owner has not acknowledged the hand-back
-
-	// flagMoveUnconfirmed is set on an inbound binding whose last move may not have taken effect at the owner.
-	// It shares its bit with a flag that only owned flows have.
-	flagMoveUnconfirmed = flagRateChanged
+	flagProvisional     flowFlags = 1 << iota
+	flagInRoutineQueue            // the peer's routine queue has a current entry
+	flagInUrgentQueue             // the peer's urgent queue has a current entry
+	flagPeerMayKnow               // the peer may hold a binding, so a close must be sent
+	flagPeerHasTuple              // the peer acknowledged a record with the tuple
+	flagPeerHasPath               // the peer acknowledged the current decision
+	flagPeerHasOffer              // the peer acknowledged the current offer
+	flagRateChanged               // the rate changed after an unacknowledged record was sent
+	flagRestoring                 // inbound only: the restarted owner has not acknowledged the restore record
+	flagMoveUnconfirmed           // inbound only: the last move may not have taken effect at the owner
 )
 
 // Values of an owned flow's sequence field, besides a message's sequence number.
@@ -42,12 +40,11 @@ const (
 	sequenceAcknowledged = math.MaxUint64
 )
 
-// Flow is an owned flow or an inbound binding. Its 128 bytes fill an allocator size class.
+// Flow is an owned flow or an inbound binding. It fits the allocator's size class of 128 bytes.
 type Flow struct {
 	id           ID
-	group        *Group       // nil unless statePlaced
-	tuple        *tupleEntry  // nil if the flow has no tuple
-	move         *pendingMove // nil unless the decision below is a move that has not taken effect
+	group        *Group      // nil unless statePlaced
+	tuple        *tupleEntry // nil if the flow has no tuple
 	rate         units.Rate
 	decisionTime mesh.Time // the time of the request while statePending
 	dwellEnd     mesh.Time
@@ -67,6 +64,7 @@ type Flow struct {
 	siteEpoch    uint8 // the number of moves to another site, modulo 256
 	state        flowState
 	reason       mesh.Reason
+	activity     Activity
 
 	isCopyingPaused    bool
 	supportsSecondPath bool // see Request
@@ -76,6 +74,9 @@ type Flow struct {
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before
 // the first move, and mesh.Never while the last move of an owned flow is unacknowledged.
 func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }
+
+// Rate returns the flow's rate in each direction.
+func (f *Flow) Rate() units.Rate { return f.rate }
 
 // Group returns the flow's group, or nil if the flow is pending, closed or inbound.
 func (f *Flow) Group() *Group { return f.group }
@@ -97,15 +98,11 @@ func (f *Flow) fillInfo(info *Info) {
 		info.Tuple = f.tuple.key
 	}
 	measurementAge := info.Decision.MeasurementAge
-	info.Decision = f.getEffectiveDecision()
+	info.Decision = f.getDecision()
 	info.Decision.MeasurementAge = measurementAge
 }
 
-// getEffectiveDecision returns the decision that the local site's packets follow.
-func (f *Flow) getEffectiveDecision() Decision {
-	if f.move != nil {
-		return f.move.previous
-	}
+func (f *Flow) getDecision() Decision {
 	return Decision{
 		Decision: mesh.Decision{Path: f.path, Second: f.getSecondPath(), Reason: f.reason},
 		Version:  f.version, Provisional: f.hasFlag(flagProvisional), Time: f.decisionTime,

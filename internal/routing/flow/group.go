@@ -9,26 +9,29 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Group is a non-empty set of owned flows with the same paths, destination and policy. Only the table
+// Group is a non-empty set of owned flows with the same paths, destination, policy and offer. Only the table
 // modifies its fields. Flows whose policy or service was deleted keep a group of their own.
 type Group struct {
 	Path        mesh.Path
 	Second      mesh.SecondPath
 	Destination mesh.Destination
 	Policy      *policy.Policy
+	Offer       *Offer // nil if the flows have none
 
 	key              groupKey
 	peerIndex        int32 // index in peer.groups
 	peer             *peer
 	flows            flowSet
+	activityCounts   [ActivityCount]int32
 	rate             units.Rate
-	earliestDwellEnd mesh.Time  // a lower bound over flows
-	latestDwellEnd   mesh.Time  // an upper bound over flows
-	move             *groupMove // nil unless a MoveGroup is unfinished
+	earliestDwellEnd mesh.Time // a lower bound over flows
+	latestDwellEnd   mesh.Time // an upper bound over flows
+	bindingSendTime  mesh.Time // when an unacknowledged binding of its flows last took Path
+	move             *move     // nil unless a MoveGroup is unfinished
 }
 
 type groupKey struct {
-	paths             pathPair
+	paths, offered    pathPair
 	policy            policy.ID
 	service           mesh.ServiceID
 	mayHaveSecondPath bool
@@ -85,6 +88,11 @@ func (g *Group) HasDwellingFlow(now mesh.Time) bool {
 	return now < g.latestDwellEnd
 }
 
+// permitsAnyFlow reports whether m permits the move of at least one flow.
+func (g *Group) permitsAnyFlow(now mesh.Time, m *transition) bool {
+	return m.check(now, mesh.Never) == nil || m.check(now, 0) == nil && g.HasMovableFlow(now)
+}
+
 // extendDwellBounds must follow every change of a flow's dwellEnd in the group.
 func (g *Group) extendDwellBounds(dwellEnd mesh.Time) {
 	g.earliestDwellEnd, g.latestDwellEnd = min(g.earliestDwellEnd, dwellEnd), max(g.latestDwellEnd, dwellEnd)
@@ -112,9 +120,17 @@ func (t *Table) resolvePolicy(id policy.ID) *policy.Policy {
 	return t.config.ResolvePolicy(t.site, id)
 }
 
+// changeGroup moves flow to a group with the same paths.
+func (t *Table) changeGroup(now mesh.Time, flow *Flow, target *Group) {
+	t.leaveGroup(now, flow)
+	flow.isCopyingPaused = target.Second.IsPaused
+	t.joinGroup(now, flow, target)
+}
+
 func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 	flow.group = group
 	group.flows.add(flow)
+	group.activityCounts[flow.activity]++
 	group.rate += flow.rate
 	group.extendDwellBounds(flow.dwellEnd)
 	t.uplinks.add(flow)
@@ -122,16 +138,23 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 		t.groups[group.key] = group
 		group.peerIndex = int32(len(group.peer.groups))
 		group.peer.groups = append(group.peer.groups, group)
+		if !group.peer.isDestination {
+			group.peer.isDestination, t.destinationPeers = true, append(t.destinationPeers, group.peer)
+		}
+		if group.Offer != nil {
+			t.offeringGroups = append(t.offeringGroups, group)
+		}
 		t.selector.AddGroup(now, group)
 	}
 }
 
 func (t *Table) leaveGroup(now mesh.Time, flow *Flow) {
 	group := flow.group
+	t.uplinks.remove(flow)
 	flow.group = nil
 	group.flows.remove(flow)
+	group.activityCounts[flow.activity]--
 	group.rate -= flow.rate
-	t.uplinks.remove(flow)
 	if group.Len() == 0 {
 		delete(t.groups, group.key)
 		groups, lastIndex := group.peer.groups, len(group.peer.groups)-1

@@ -1,9 +1,8 @@
 package flow
 
 import (
-	"encoding/binary"
-	"hash/crc32"
-	"maps"
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,13 +13,14 @@ import (
 
 const (
 	journalFileName = "moves.journal"
-	journalFormat   = 1
-	// The marker holds markerDirty from the start of a write until one succeeds. A failing disk keeps an outdated journal.
-	journalMarkerName        = "moves"
-	markerClean, markerDirty = "0", "1"
+	journalFormat   = 2
+	// The marker holds a copy of the journal, which outlives a crash even if the disk fails.
+	journalMarkerName = "moves"
 	// maxJournalBoots is the number of starts after which the journal no longer covers a flow.
 	maxJournalBoots = 64
-	// journalTimeout is how long a move waits for a failing disk. With pollInterval it stays within P6's second.
+	// maxJournaledFlows is the number of flows that the entry of one site names. Beyond that it names only their policy and path.
+	maxJournaledFlows = 1024
+	// journalTimeout is how long a move waits for a failing disk. It stays within P6's second.
 	journalTimeout = 700 * time.Millisecond
 	// staleBindingLifetime is how long a site may keep a stale binding after it has acknowledged everything: see resyncPeer.
 	staleBindingLifetime = 2 * resyncGracePeriod
@@ -37,13 +37,13 @@ type Storage interface {
 	WriteMarker(name string, marker []byte) error
 }
 
-// journal names the sites whose bindings may be outdated, so that a restarted owner can trust the hand-backs of all others.
+// journal names the sites whose bindings may be outdated, so that a restarted owner can trust the restore records of all others.
 // Ordinary moves do not change it. An obsolete entry is safe, and so is a lost journal, which covers no flow.
 //
 //	format (1) | boot count | boot nonces (4 each) | entries | CRC-32 (4)
-//	entry: site | has stale bindings (1) | default path count | for each, policy | local uplink (1) | remote uplink (1)
+//	entry: site | has stale bindings (1) | length | an update message with one record for each move
 //
-// Fields without a size are varints.
+// Fields without a size are varints. In format 1, an entry ends with a count and, for each move, policy | local uplink (1) | remote uplink (1).
 type journal struct {
 	storage  Storage
 	executor mesh.Executor
@@ -54,23 +54,34 @@ type journal struct {
 	generation        uint32 // counts the changes
 	durableGeneration uint32
 	nextWriteTime     mesh.Time // mesh.Never during a write
-	waitingFlows      []*Flow   // their moves are acknowledged, but not journaled
+}
+
+// moveKey identifies either one flow by its ID, or the flows of one policy on one path. The zero path stands for any.
+type moveKey struct {
+	id     ID
+	policy policy.ID
+	path   mesh.Path
 }
 
 type journalEntry struct {
-	defaultPaths      map[policy.ID]mesh.Path // flows of these policies may have moved there without an acknowledgement
-	hasStaleBindings  bool                    // service flows have left the site, which may have missed their closes
+	// moves holds the offers that flows may have committed without the site's knowledge.
+	// IsUnconfirmed means that they have committed one within their dwell time.
+	moves             map[moveKey]wire.FlowDwell
+	hasStaleBindings  bool // service flows have left the site, which may have missed their closes
 	isFromEarlierBoot bool
+	generation        uint32    // of its last change
+	changeTime        mesh.Time // of its first change that is not on the disk
 	useTime           mesh.Time // when the entry was last known to be needed
 }
 
-// loadJournal treats an unreadable, copied, corrupt or outdated file as a lost one.
+// loadJournal treats an unreadable, copied or corrupt file as a lost one.
 func loadJournal(options Options, bootNonce uint32) journal {
 	j := journal{storage: options.Storage, executor: options.Executor, generation: 1}
 	if j.storage != nil {
-		marker, markerErr := j.storage.ReadMarker(journalMarkerName)
-		data, err := j.storage.ReadBoundFile(journalFileName)
-		if err == nil && markerErr == nil && string(marker) != markerDirty {
+		if marker, err := j.storage.ReadMarker(journalMarkerName); err == nil {
+			j.bootNonces, j.entries = decodeJournal(marker)
+		}
+		if data, err := j.storage.ReadBoundFile(journalFileName); err == nil && j.entries == nil {
 			j.bootNonces, j.entries = decodeJournal(data)
 		}
 	}
@@ -84,11 +95,13 @@ func loadJournal(options Options, bootNonce uint32) journal {
 // covers reports whether the journal has been kept since the flow with id was opened.
 func (j *journal) covers(id ID) bool { return slices.Contains(j.bootNonces, uint32(id>>32)) }
 
-func (j *journal) findDefaultPath(site mesh.SiteID, policyID policy.ID) (path mesh.Path, ok bool) {
-	if entry := j.entries[site]; entry != nil {
-		path, ok = entry.defaultPaths[policyID]
+// findMove returns the move of the flow with key, or the zero value.
+func (j *journal) findMove(key moveKey) (move wire.FlowDwell) {
+	if entry := j.entries[key.path.Site]; entry != nil {
+		move = cmp.Or(
+			entry.moves[moveKey{id: key.id}], entry.moves[moveKey{policy: key.policy, path: key.path}], entry.moves[moveKey{policy: key.policy}])
 	}
-	return path, ok
+	return move
 }
 
 func (j *journal) mayHaveStaleBindings(site mesh.SiteID) bool {
@@ -100,35 +113,55 @@ func (j *journal) mayHaveStaleBindings(site mesh.SiteID) bool {
 func (j *journal) useEntry(now mesh.Time, site mesh.SiteID) *journalEntry {
 	entry := j.entries[site]
 	if entry == nil {
-		entry = &journalEntry{defaultPaths: make(map[policy.ID]mesh.Path)}
+		entry = &journalEntry{moves: make(map[moveKey]wire.FlowDwell)}
 		j.entries[site] = entry
 	}
 	entry.useTime = now
 	return entry
 }
 
-// recordDefaultPath returns false if flows of the policy may be on another default path, from before an edit.
-func (t *Table) recordDefaultPath(now mesh.Time, policyID policy.ID, path mesh.Path) bool {
-	entry := t.journal.useEntry(now, path.Site)
-	if recorded, exists := entry.defaultPaths[policyID]; exists {
-		return recorded == path
+func (j *journal) markChanged(entry *journalEntry) {
+	if entry.generation <= j.durableGeneration {
+		entry.changeTime = entry.useTime
 	}
-	entry.defaultPaths[policyID] = path
-	t.journal.generation++
-	return true
+	j.generation++
+	entry.generation = j.generation
 }
 
-func (t *Table) recordSiteChange(now mesh.Time, previousSite mesh.SiteID) {
-	if entry := t.journal.useEntry(now, previousSite); !entry.hasStaleBindings {
+func (j *journal) recordSiteChange(now mesh.Time, previousSite mesh.SiteID) {
+	if entry := j.useEntry(now, previousSite); !entry.hasStaleBindings {
 		entry.hasStaleBindings = true
-		t.journal.generation++
+		j.markChanged(entry)
 	}
 }
 
-// isJournaled reports whether the pending move of flow has waited long enough for the journal. A failing disk must not stop routing.
-func (t *Table) isJournaled(now mesh.Time, flow *Flow) bool {
-	return flow.move.journalGeneration <= t.journal.durableGeneration || t.journal.storage == nil ||
-		now.Sub(flow.decisionTime) >= journalTimeout
+// recordMove stores the offer of flow, and reports whether it could. Flows that the entry does not name share the first offer of their path.
+func (j *journal) recordMove(now mesh.Time, flow *Flow, isUnconfirmed bool) bool {
+	entry, key := j.useEntry(now, flow.path.Site), moveKey{id: flow.id}
+	if !j.hasMove(flow) && len(entry.moves) >= maxJournaledFlows {
+		key = moveKey{policy: flow.policy, path: flow.path}
+	}
+	move, offer := entry.moves[key], encodeDecision(Decision{Decision: flow.group.Offer.Decision.Decision}, 0)
+	if !move.HasOffer || key.id != 0 {
+		move.HasOffer, move.Offer = true, offer
+	}
+	if move.IsUnconfirmed = move.IsUnconfirmed || isUnconfirmed; move != entry.moves[key] {
+		entry.moves[key] = move
+		j.markChanged(entry)
+	}
+	return move.Offer == offer
+}
+
+// hasMove reports whether the journal names flow.
+func (j *journal) hasMove(flow *Flow) bool {
+	entry := j.entries[flow.path.Site]
+	return entry != nil && entry.moves[moveKey{id: flow.id}].HasOffer
+}
+
+// isDurable reports whether the entry of site is on the disk, or has been awaited for long enough. A failing disk must not stop routing.
+func (j *journal) isDurable(now mesh.Time, site mesh.SiteID) bool {
+	entry := j.entries[site]
+	return entry.generation <= j.durableGeneration || j.storage == nil || now.Sub(entry.changeTime) >= journalTimeout
 }
 
 // pruneJournal deletes the entries of the sites whose bindings are current again.
@@ -136,7 +169,7 @@ func (t *Table) pruneJournal(now mesh.Time) {
 	for site, entry := range t.journal.entries {
 		if t.needsJournalEntry(now, t.peerBySite[site], entry) {
 			entry.useTime = now
-		} else if !entry.hasStaleBindings || now.Sub(entry.useTime) >= staleBindingLifetime {
+		} else if now.Sub(entry.useTime) >= staleBindingLifetime || !entry.hasStaleBindings && now.Sub(entry.useTime) >= pollInterval {
 			delete(t.journal.entries, site)
 			t.journal.generation++
 		}
@@ -145,17 +178,26 @@ func (t *Table) pruneJournal(now mesh.Time) {
 
 // needsJournalEntry reports whether peer, which may be nil, may still hold the outdated bindings that entry describes.
 func (t *Table) needsJournalEntry(now mesh.Time, peer *peer, entry *journalEntry) bool {
-	mayHandBack := now.Sub(t.bootTime) < bindingTimeout && (peer == nil || !peer.hasHandedBack)
-	if entry.isFromEarlierBoot && (mayHandBack || len(t.serviceHandBacks) > 0) {
+	mayRestore := now.Sub(t.bootTime) < bindingTimeout && (peer == nil || !peer.isRestoreComplete)
+	if entry.isFromEarlierBoot && (mayRestore || len(t.serviceRestores)+len(t.heldRestores) > 0) {
 		return true
 	}
 	if peer == nil {
 		return false
 	}
-	for range t.listUnacknowledgedFlows(peer) {
-		return true
+	return t.hasUnacknowledgedMove(peer) || peer.needsKeepalive // A resync has discarded the closes.
+}
+
+// hasUnacknowledgedMove reports whether peer has yet to acknowledge a commit, or the close after one.
+func (t *Table) hasUnacknowledgedMove(peer *peer) bool {
+	isUnacknowledged := func(flow *Flow) bool {
+		return (flow.dwellEnd == mesh.Never || flow.state == statePlaced && !flow.hasFlag(flagPeerHasPath)) && t.needsTransmission(peer, flow)
 	}
-	return peer.needsKeepalive // A resync has discarded the closes.
+	return slices.ContainsFunc(peer.urgentQueue, isUnacknowledged) || slices.ContainsFunc(peer.routineQueue, isUnacknowledged) ||
+		slices.ContainsFunc(peer.sentMessages, func(message sentMessage) bool {
+			// The flows of a message that timed out are in a queue or in a later message.
+			return message.deadline != mesh.Never && slices.ContainsFunc(message.flows, isUnacknowledged)
+		})
 }
 
 // writeJournal starts a write if the journal has changed. It retries a failed one after maintenanceInterval.
@@ -172,65 +214,10 @@ func (t *Table) writeJournal(now mesh.Time) {
 			return
 		}
 		j.nextWriteTime, j.durableGeneration = now, generation
-		t.completeJournaledMoves(now)
+		t.offerReviewTime, t.deadline = now, now
 	})
 }
 
 func storeJournal(storage Storage, data []byte) error {
-	_ = storage.WriteMarker(journalMarkerName, []byte(markerDirty)) // It matters only if the write below fails too.
-	if err := storage.WriteBoundFile(journalFileName, data); err != nil {
-		return err
-	}
-	_ = storage.WriteMarker(journalMarkerName, []byte(markerClean)) // A dirty marker is safe, as a lost journal is.
-	return nil
-}
-
-func (j *journal) encode() []byte {
-	data := binary.AppendUvarint([]byte{journalFormat}, uint64(len(j.bootNonces)))
-	for _, nonce := range j.bootNonces {
-		data = binary.BigEndian.AppendUint32(data, nonce)
-	}
-	for _, site := range slices.Sorted(maps.Keys(j.entries)) {
-		entry := j.entries[site]
-		var staleFlag byte
-		if entry.hasStaleBindings {
-			staleFlag = 1
-		}
-		data = append(binary.AppendUvarint(data, uint64(site)), staleFlag)
-		data = binary.AppendUvarint(data, uint64(len(entry.defaultPaths)))
-		for _, policyID := range slices.Sorted(maps.Keys(entry.defaultPaths)) {
-			path := entry.defaultPaths[policyID]
-			data = append(binary.AppendUvarint(data, uint64(policyID)), byte(path.Local), byte(path.Remote))
-		}
-	}
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-}
-
-// decodeJournal returns nil results unless data is a complete journal of the current format.
-func decodeJournal(data []byte) (bootNonces []uint32, entries map[mesh.SiteID]*journalEntry) {
-	length := len(data) - crc32.Size
-	if length < 1 || data[0] != journalFormat || crc32.ChecksumIEEE(data[:length]) != binary.BigEndian.Uint32(data[length:]) {
-		return nil, nil
-	}
-	reader := wire.NewReader(data[1:length])
-	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
-		bootNonces = append(bootNonces, reader.ReadUint32())
-	}
-	entries = make(map[mesh.SiteID]*journalEntry)
-	for reader.Len() > 0 {
-		site := mesh.SiteID(reader.ReadUvarint())
-		entry := &journalEntry{isFromEarlierBoot: true, defaultPaths: make(map[policy.ID]mesh.Path)}
-		entry.hasStaleBindings = reader.ReadUint8() != 0
-		for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
-			policyID := policy.ID(reader.ReadUvarint())
-			entry.defaultPaths[policyID] = mesh.Path{
-				Site: site, Local: mesh.UplinkIndex(reader.ReadUint8()), Remote: mesh.UplinkIndex(reader.ReadUint8()),
-			}
-		}
-		entries[site] = entry
-	}
-	if reader.Err() != nil {
-		return nil, nil
-	}
-	return bootNonces, entries
+	return errors.Join(storage.WriteMarker(journalMarkerName, data), storage.WriteBoundFile(journalFileName, data))
 }

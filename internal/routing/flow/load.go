@@ -57,5 +57,7 @@ func (l *uplinkLoads) addMultiple(flow *Flow, factor int) {
 	l[flow.path.Local].flowCount += factor
 	if flow.getSecondPath().IsActive() {
 		l[flow.secondPath.Local].copyRate += rate
+	} else if flow.group != nil && flow.group.key.offered.second.IsActive() { // so that many offers cannot exceed a budget together
+		l[flow.group.key.offered.second.Path.Local].copyRate += rate
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestMoveEnforcesDwellTime(t *testing.T) {
-	const ackDelay = 2 * oneWayDelay
+	const ackDelay = 4 * oneWayDelay // of the offer and of the binding
 	for name, testCase := range map[string]struct {
 		firstReason, secondReason mesh.Reason
 		elapsedTime               time.Duration
@@ -18,7 +18,7 @@ func TestMoveEnforcesDwellTime(t *testing.T) {
 	}{
 		"before dwell time":          {mesh.ReasonSLABreach, mesh.ReasonSLABreach, ackDelay + dwellTime - time.Nanosecond, false},
 		"at dwell time":              {mesh.ReasonSLABreach, mesh.ReasonSLABreach, ackDelay + dwellTime, true},
-		"failure overrides":          {mesh.ReasonSLABreach, mesh.ReasonPathFailed, 0, true},
+		"failure overrides":          {mesh.ReasonSLABreach, mesh.ReasonPathFailed, ackDelay, true},
 		"failover starts dwell time": {mesh.ReasonPathFailed, mesh.ReasonLowerCost, 29 * time.Second, false},
 		"policy change waits":        {mesh.ReasonSLABreach, mesh.ReasonPolicyChange, time.Second, false},
 		"default path waits":         {mesh.ReasonSLABreach, mesh.ReasonDefaultPath, time.Second, false},
@@ -41,19 +41,22 @@ func TestMoveTakesEffectAfterRemoteSiteStoresIt(t *testing.T) {
 	network.runFor(time.Second)
 	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonPathFailed)
 	network.runFor(oneWayDelay)
-	expectEqual(t, "path changes at the remote site", len(remote.listEvents(EventRebound)), 1)
+	expectEqual(t, "path changes at the remote site", len(remote.listEvents(EventRebound)), 0)
 	expectEqual(t, "path before the acknowledgement", owner.Find(id).Info().Decision.Path, newPath(remote.id, 0))
 	network.runFor(oneWayDelay)
 	expectEqual(t, "path after the acknowledgement", owner.Find(id).Info().Decision.Path, newPath(remote.id, 1))
 	expectEqual(t, "move events", len(owner.listEvents(EventMoved)), 1)
+	network.runFor(oneWayDelay)
+	network.checkSymmetry()
 }
 
 func TestDwellTimeCountsFromAcknowledgement(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.openFlow(owner.newRequest(remote)).ID
 	network.runFor(time.Second)
+	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(oneWayDelay)
 	network.partition()
-	owner.moveID(id, newPath(remote.id, 1), mesh.ReasonDefaultPath) // Other moves would be reverted.
 	network.runFor(20 * time.Second)
 	network.heal()
 	for step := range 400 {
@@ -75,6 +78,7 @@ func TestMovableSkipsDwellingFlows(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	dwelling := owner.openFlow(owner.newRequest(remote)).ID
 	owner.moveID(dwelling, newPath(remote.id, 1), mesh.ReasonSLABreach)
+	network.runFor(time.Second)
 	owner.placementUplink = 1
 	for range 3 {
 		owner.openFlow(owner.newRequest(remote))
@@ -84,7 +88,8 @@ func TestMovableSkipsDwellingFlows(t *testing.T) {
 		expectEqual(t, "move of a movable flow", owner.moveID(flow.id, newPath(remote.id, 2), mesh.ReasonSLABreach), true)
 	}
 	owner.openFlow(owner.newRequest(remote))
-	owner.MoveMovable(network.now, group, mesh.Decision{Path: newPath(remote.id, 2), Reason: mesh.ReasonPathFailed})
+	owner.evidence = map[mesh.Path]Evidence{group.Path: {IsMissing: true}}
+	owner.MoveGroup(network.now, group, mesh.Decision{Path: newPath(remote.id, 2), Reason: mesh.ReasonPathFailed})
 	expectEqual(t, "remaining flows", group.Len(), 1)
 	network.runFor(dwellTime + time.Second)
 	expectEqual(t, "movable flows after the dwell time", len(slices.Collect(group.Movable(network.now))), 1)
@@ -111,7 +116,7 @@ func TestMoveGroupBoundsWorkAndMovesCriticalFlowsFirst(t *testing.T) {
 		owner.Advance(network.now)
 		expectEqual(t, "backup and voice flows on the failed path", [2]int{backup.Len(), voice.Len()}, expectedLengths)
 	}
-	network.runFor(2 * oneWayDelay)
+	network.runFor(3 * oneWayDelay)
 	network.checkSymmetry()
 }
 

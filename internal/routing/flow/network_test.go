@@ -36,6 +36,7 @@ type testNetwork struct {
 	random   *rand.Rand
 	sites    []*testSite
 	messages []testMessage
+	isLegacy bool // every session has the wire version before offers
 	// getDelays returns the delay of each copy of message that is delivered. If nil, one copy takes oneWayDelay.
 	getDelays              func(message testMessage) []time.Duration
 	packetCount, byteCount int
@@ -66,14 +67,22 @@ type testSite struct {
 	isDiskFull        bool
 	jobs              []func(now mesh.Time) // submitted to the executor
 	isDiskStalled     bool
+	hasNoBudget       bool // Send refuses every message
 	isPaused          bool
-	hasNoLivePath     bool             // SelectControlPath fails
+	hasNoLivePath     bool                   // SelectControlPath fails
+	evidence          map[mesh.Path]Evidence // A path without an entry permits every move to and from it.
+	testedPaths       []mesh.Path
 	changeTimes       map[ID]mesh.Time // the last path change of each flow that checkDwellTime saw; survives a restart
 }
 
+// newTestConfig returns a configuration in which every uplink reaches every other.
 func newTestConfig(tb testing.TB, siteCount int) *config.Config {
 	tb.Helper()
-	return configtest.New(tb, siteCount, policy.Spec{Name: "voice", Priority: new(1)}, policy.Spec{Name: "backup"})
+	inventory := configtest.NewInventory(siteCount)
+	inventory.Carriers[0].Network = inventory.Carriers[1].Network
+	genesis, err := config.NewGenesis(inventory, []policy.Spec{{Name: "voice", Priority: new(1)}, {Name: "backup"}})
+	expectNoError(tb, err)
+	return genesis
 }
 
 func newTestNetwork(tb testing.TB, seed uint64) (network *testNetwork, site1, site2, site6 *testSite) {
@@ -134,6 +143,24 @@ func (*testSite) AddSecondPath(_ mesh.Time, decision mesh.Decision, _ *policy.Po
 	return decision
 }
 
+func (s *testSite) GetEvidence(now mesh.Time, path mesh.Path) Evidence {
+	if evidence, exists := s.evidence[path]; exists {
+		return evidence
+	}
+	return Evidence{RoundTripTime: now, IsMissing: true, HasFailed: true}
+}
+
+func (s *testSite) RequestRoundTrip(_ mesh.Time, path mesh.Path) {
+	s.testedPaths = append(s.testedPaths, path)
+}
+
+func (s *testSite) GetWireVersion(mesh.SiteID) uint8 {
+	if s.network.isLegacy {
+		return wire.OfferVersion - 1
+	}
+	return wire.OfferVersion
+}
+
 func (s *testSite) AddGroup(_ mesh.Time, group *Group) {
 	if s.registeredGroups[group] || group.Len() == 0 {
 		s.network.tb.Fatalf("AddGroup with an empty or registered group on path %+v", group.Path)
@@ -157,6 +184,9 @@ func (s *testSite) Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, pay
 	network := s.network
 	if len(payload) > wire.MaxMessageSize {
 		network.tb.Fatalf("message of %d bytes, expected at most %d", len(payload), wire.MaxMessageSize)
+	}
+	if s.hasNoBudget {
+		return false
 	}
 	network.packetCount++
 	network.byteCount += len(payload)
@@ -297,6 +327,9 @@ func (s *testSite) checkAggregates() {
 		if info.Decision.Reason != mesh.ReasonPending {
 			loads[info.Decision.Path.Local].rate += info.Rate
 			loads[info.Decision.Path.Local].flowCount++
+			if second := info.Decision.Second; second.IsActive() {
+				loads[second.Path.Local].copyRate += info.Rate
+			}
 			if !info.Inbound {
 				owned.rate, owned.flowCount = owned.rate+info.Rate, owned.flowCount+1
 			}

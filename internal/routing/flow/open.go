@@ -152,7 +152,7 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}
 	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
-	if key.hasTuple && decision.Path.Site != 0 && (t.handBackByTuple[flow.tuple.key] != nil || t.awaitHandBack(now, key)) {
+	if key.hasTuple && decision.Path.Site != 0 && (t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key)) {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	if flow.mayHaveSecondPath && decision.Path.Site != 0 {
@@ -202,7 +202,7 @@ func (t *Table) RetryPending(now mesh.Time) {
 
 // retryFlow reports whether flow leaves its pending queue.
 func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
-	if flow.state != statePending || t.attachToHandBack(flow, key) {
+	if flow.state != statePending || t.attachToRestore(flow, key) {
 		return true
 	}
 	decision := mesh.Decision{Reason: mesh.ReasonUnreachable}
@@ -236,7 +236,7 @@ func (t *Table) setOwnedRate(now mesh.Time, flow *Flow, rate units.Rate) {
 		return
 	}
 	if quantizeRate(rate) != quantizeRate(flow.rate) {
-		t.enqueueRate(now, group.peer, flow)
+		t.enqueueRate(now, t.getRecordPeer(now, flow), flow)
 	}
 	group.rate += rate - flow.rate
 	t.uplinks.remove(flow)
@@ -266,6 +266,9 @@ func (t *Table) closeFlow(now mesh.Time, flow *Flow, cause CloseCause) {
 }
 
 func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
+	if flow.getRecordSite() != flow.path.Site {
+		t.withdrawFlow(now, flow)
+	}
 	delete(t.owned, flow.id)
 	t.slots.remove(flow)
 	t.tuples.remove(flow)
@@ -277,6 +280,5 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	if flow.hasFlag(flagPeerMayKnow) {
 		t.enqueueClose(now, flow.group.peer, flow)
 	}
-	t.closeAtPreviousSite(now, flow)
 	t.leaveGroup(now, flow)
 }

@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 const (
@@ -21,7 +22,9 @@ const (
 	resyncTimeout     = 3 * time.Minute
 	bindingTimeout    = 5 * time.Minute
 
-	maintenanceInterval = 10 * time.Second
+	// A pass over all peers starts maintenanceInterval after the previous one, and visits maintenanceBatchSize per sweepStepInterval.
+	maintenanceInterval  = 10 * time.Second
+	maintenanceBatchSize = 128
 )
 
 // peer is the state of the flow protocol with one remote site.
@@ -36,10 +39,12 @@ type peer struct {
 	urgentQueue, routineQueue []*Flow
 	needsKeepalive            bool      // until an acknowledgement arrives, a flush sends a message even if the queues are empty
 	isActive                  bool      // listed in Table.activePeers
+	isDestination             bool      // listed in Table.destinationPeers
+	isPolled                  bool      // the last message was a retransmission to a silent peer
 	isResyncing               bool      // the peer has restarted and may lack bindings, whose tuples it must not open as its own
-	hasHandedBack             bool      // the peer has confirmed that it holds no more flows from before the local restart
-	handBackRequestTime       mesh.Time // the start of the first wait for the peer's hand-back
-	handBackDeadline          mesh.Time // the end of the wait for the peer's hand-back; 0 if no wait has started
+	isRestoreComplete         bool      // the peer has confirmed that it holds no more flows from before the local restart
+	restoreRequestTime        mesh.Time // the start of the first wait for the peer's restore
+	restoreDeadline           mesh.Time // the end of the wait for the peer's restore; 0 if no wait has started
 	flushTime                 mesh.Time // when to transmit the queues
 	sentMessages              []sentMessage
 	inFlightCount             int       // the sentMessages that have not timed out
@@ -50,13 +55,14 @@ type peer struct {
 	sendBase                  uint64
 
 	// The remote site as owner.
-	inbound       flowSet
-	inboundByID   map[ID]*Flow
-	tombstones    tombstoneSet
-	handBackCount int // inbound flows with flagHandingBack
-	receiveTime   mesh.Time
-	receiveFloor  uint64
-	receiveBase   uint64
+	inbound      flowSet
+	inboundByID  map[ID]*Flow
+	offers       map[ID]wire.FlowDecision // of inbound flows, as the owner sees them
+	tombstones   tombstoneSet
+	restoreCount int // inbound flows with flagRestoring
+	receiveTime  mesh.Time
+	receiveFloor uint64
+	receiveBase  uint64
 }
 
 func (t *Table) getPeer(now mesh.Time, site mesh.SiteID) *peer {
@@ -71,9 +77,15 @@ func (t *Table) getPeer(now mesh.Time, site mesh.SiteID) *peer {
 
 // enqueueDecision queues the binding of a flow that was placed or moved.
 func (t *Table) enqueueDecision(now mesh.Time, peer *peer, flow *Flow, urgency mesh.Urgency) {
+	flow.flags &^= flagPeerHasPath
+	t.enqueueRecord(now, peer, flow, urgency)
+}
+
+// enqueueRecord queues the record of a flow whose decision or offer has changed.
+func (t *Table) enqueueRecord(now mesh.Time, peer *peer, flow *Flow, urgency mesh.Urgency) {
 	flow.sequence = sequenceUnsent
-	flow.flags &^= flagPeerHasPath | flagRateChanged
-	peer.attempt, peer.lastPath = 0, flow.path // The flow's path was just chosen, so it is the best one to try next.
+	flow.flags &^= flagPeerHasOffer | flagRateChanged
+	peer.attempt, peer.lastPath = 0, flow.getNewestDecision().Path // That was just chosen, so it is the best one to try next.
 	peer.enqueueFlow(flow, urgency)
 	t.scheduleFlushByUrgency(now, peer, urgency)
 }
@@ -100,18 +112,21 @@ func (t *Table) enqueueKeepalive(now mesh.Time, peer *peer, urgency mesh.Urgency
 // enqueueRate queues a change of the rate or the dwell state. It waits for an outstanding acknowledgement
 // instead of invalidating it, so that frequent rate changes cannot delay the dwell time.
 func (t *Table) enqueueRate(now mesh.Time, peer *peer, flow *Flow) {
-	if flow.sequence == sequenceUnsent {
-		return
-	}
 	switch flow.sequence {
+	case sequenceUnsent:
 	case sequenceAcknowledged:
-		flow.sequence = sequenceUnsent
-		flow.flags &^= flagRateChanged
-		peer.enqueueFlow(flow, mesh.Routine)
-		t.scheduleFlush(peer, now.Add(rateUpdateDelay))
+		t.enqueueLazily(now, peer, flow)
 	default:
 		flow.flags |= flagRateChanged
 	}
+}
+
+// enqueueLazily queues a change of flow on which no packet depends.
+func (t *Table) enqueueLazily(now mesh.Time, peer *peer, flow *Flow) {
+	flow.sequence = sequenceUnsent
+	flow.flags &^= flagRateChanged
+	peer.enqueueFlow(flow, mesh.Routine)
+	t.scheduleFlush(peer, now.Add(rateUpdateDelay))
 }
 
 // quantizeRate keeps the four most significant bits. The peer is told of a rate
@@ -170,11 +185,12 @@ func (t *Table) scheduleFlush(peer *peer, flushTime mesh.Time) {
 // resyncPeer discards all queued and sent messages, closes included, and queues every live flow.
 // The new base makes the peer expire the bindings that are not transmitted again.
 func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
+	t.withdrawOffersOfSite(now, peer.site)
 	peer.discardMessages()
 	peer.sendBase, peer.contactTime = t.lastSequence+1, now
 	for _, flow := range peer.inbound {
 		flow.flags &^= flagInUrgentQueue
-		if flow.hasFlag(flagHandingBack) {
+		if flow.hasFlag(flagRestoring) {
 			peer.enqueueFlow(flow, mesh.Urgent)
 		}
 	}
@@ -195,43 +211,53 @@ func (p *peer) discardMessages() {
 	p.inFlightCount, p.attempt, p.needsKeepalive, p.flushTime = 0, 0, false, mesh.Never
 }
 
-// maintainPeers sends keepalives, handles long silences and deletes idle peers.
+// maintainPeers continues the pass over all peers, and deletes the idle ones.
 func (t *Table) maintainPeers(now mesh.Time) {
-	t.maintenanceTime = now.Add(maintenanceInterval)
+	for count := 0; count < maintenanceBatchSize && t.maintenanceCursor < len(t.peers); count++ {
+		if peer := t.peers[t.maintenanceCursor]; t.maintainPeer(now, peer) {
+			t.maintenanceCursor++
+		} else {
+			delete(t.peerBySite, peer.site)
+			t.peers = slices.Delete(t.peers, t.maintenanceCursor, t.maintenanceCursor+1)
+		}
+	}
+	t.maintenanceTime = now.Add(sweepStepInterval)
+	if t.maintenanceCursor == len(t.peers) {
+		t.maintenanceTime, t.maintenanceCursor = now.Add(maintenanceInterval), 0
+	}
 	if now.Sub(t.restoreTime) >= bindingTimeout {
 		t.restoredIDs = nil
 	}
-	t.peers = slices.DeleteFunc(t.peers, func(peer *peer) bool {
-		if len(peer.inbound) > 0 && now.Sub(peer.receiveTime) >= maintenanceInterval {
-			// An owner that restarted while unreachable does not know whom to ask for its flows.
-			if _, _, isLive := t.router.SelectControlPath(now, peer.site, 0); !isLive {
-				t.enqueueKeepalive(now, peer, mesh.Routine)
-			}
-		}
-		isIdle := len(peer.groups) == 0 && !peer.isActive
-		switch silence := now.Sub(peer.contactTime); {
-		case isIdle:
-			peer.contactTime = now
-		case silence >= resyncTimeout:
-			t.resyncPeer(now, peer)
-		case silence >= keepaliveInterval:
+}
+
+// maintainPeer sends a keepalive or handles a long silence, and reports whether peer is still needed.
+func (t *Table) maintainPeer(now mesh.Time, peer *peer) bool {
+	if len(peer.inbound) > 0 && now.Sub(peer.receiveTime) >= maintenanceInterval {
+		// An owner that restarted while unreachable does not know whom to ask for its flows.
+		if _, _, isLive := t.router.SelectControlPath(now, peer.site, 0); !isLive {
 			t.enqueueKeepalive(now, peer, mesh.Routine)
 		}
-		if now.Sub(peer.receiveTime) < bindingTimeout {
-			return false
-		}
-		for _, flow := range peer.inbound {
-			flow.limitLifetime(now)
-		}
-		if !isIdle || len(peer.inbound) > 0 {
-			return false
-		}
-		delete(t.peerBySite, peer.site)
+	}
+	isIdle := len(peer.groups) == 0 && !peer.isActive
+	switch silence := now.Sub(peer.contactTime); {
+	case isIdle:
+		peer.contactTime = now
+	case silence >= resyncTimeout:
+		t.resyncPeer(now, peer)
+	case silence >= keepaliveInterval:
+		t.enqueueKeepalive(now, peer, mesh.Routine)
+	}
+	if now.Sub(peer.receiveTime) < bindingTimeout {
 		return true
-	})
+	}
+	for _, flow := range peer.inbound {
+		flow.limitLifetime(now)
+	}
+	return !isIdle || len(peer.inbound) > 0
 }
 
 func (t *Table) revokePeer(now mesh.Time, peer *peer) {
+	t.withdrawOffersOfSite(now, peer.site)
 	for _, group := range slices.Clone(peer.groups) {
 		for flow := range group.Flows() {
 			t.closeFlow(now, flow, CauseSiteRevoked)

@@ -22,7 +22,7 @@ func TestRestartOfUnreachablePeerIsDetectedWithoutProbes(t *testing.T) {
 
 func TestBindingsUseTheOnlyFlowPathThatRecovered(t *testing.T) {
 	for recoveredUplink := range mesh.UplinkIndex(uplinkCount) {
-		for outageDuration := 5 * time.Second; outageDuration < 8*time.Second; outageDuration += slowTimeout {
+		for outageDuration := 5 * time.Second; outageDuration < 8*time.Second; outageDuration += maxRetryTimeout {
 			network, owner, remote, _ := newTestNetwork(t, 1)
 			network.partition()
 			owner.hasNoLivePath = true
@@ -36,4 +36,34 @@ func TestBindingsUseTheOnlyFlowPathThatRecovered(t *testing.T) {
 			expectEqual(t, "inbound binding count", remote.InboundCount(), 2*uplinkCount)
 		}
 	}
+}
+
+func TestSilentPeerGetsOneMessagePerPathAndPollInterval(t *testing.T) {
+	const duration = 10 * time.Second
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.partition()
+	owner.hasNoLivePath = true
+	for port := range uint16(1000) { // many messages
+		owner.openFlow(owner.newTupleRequest(remote, port+1))
+	}
+	network.runFor(time.Second)
+	network.packetCount = 0
+	network.runFor(duration)
+	if limit := int(duration / pollInterval); network.packetCount > limit {
+		t.Errorf("%d packets in %v, expected at most %d", network.packetCount, duration, limit)
+	}
+	network.heal()
+	network.runFor(symmetryTimeout)
+	network.checkSymmetry()
+}
+
+func TestReadyPeerGetsBindingAtOnce(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.partition()
+	owner.openFlow(owner.newRequest(remote))
+	network.runFor(3 * time.Second)
+	network.heal()
+	owner.HandlePeerReady(network.now, remote.id)
+	network.runFor(oneWayDelay)
+	network.checkSymmetry()
 }

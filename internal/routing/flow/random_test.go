@@ -13,11 +13,12 @@ import (
 // FuzzRandomSchedule plays seeded operations and faults. The dwell time must hold throughout,
 // the two ends must agree within P6's limit after the faults end, and no state may remain once all flows are closed.
 func FuzzRandomSchedule(f *testing.F) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		network, _, _, _ := newTestNetwork(t, seed)
+		network.isLegacy = seed%3 == 2
 		for range 300 {
 			site := network.sites[network.random.IntN(len(network.sites))]
 			if network.random.IntN(8) == 0 {
@@ -149,8 +150,8 @@ func (n *testNetwork) checkAllStateIsReleased() {
 	for _, site := range n.sites {
 		sizes := [...]int{
 			len(site.listFlows()), len(site.owned), len(site.tuples.chains), len(site.groups), len(site.peers),
-			len(site.peerBySite), len(site.activePeers), len(site.pendingQueueByKey), len(site.restoredIDs), len(site.serviceHandBacks),
-			len(site.handBackByTuple), len(site.journal.entries), len(site.journal.waitingFlows),
+			len(site.peerBySite), len(site.activePeers), len(site.pendingQueueByKey), len(site.restoredIDs), len(site.serviceRestores),
+			len(site.restoreByTuple), len(site.journal.entries), len(site.heldByID), len(site.offeringGroups),
 		}
 		expectEqual(n.tb, "size of each collection", sizes, [len(sizes)]int{})
 	}

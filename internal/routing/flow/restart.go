@@ -9,21 +9,20 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// handBackTimeout bounds the wait for a peer's hand-back.
-const handBackTimeout = time.Second
+// restoreTimeout bounds the wait for a peer's restore.
+const restoreTimeout = time.Second
 
-// HandlePeerRestart transmits the owned flows of site again, and hands back those that site owned.
+// HandlePeerRestart transmits the owned flows of site again, and returns those that site owned.
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
-	t.revertMovesFromSite(now, site)
 	peer := t.peerBySite[site]
 	if peer == nil {
 		return
 	}
 	peer.bootNonce, peer.receiveFloor, peer.receiveBase, peer.receiveTime = 0, 0, 0, now
-	peer.tombstones, peer.handBackCount = tombstoneSet{}, len(peer.inbound)
+	peer.tombstones, peer.restoreCount = tombstoneSet{}, len(peer.inbound)
 	for _, flow := range peer.inbound {
 		flow.sequence = 0
-		flow.flags |= flagHandingBack
+		flow.flags |= flagRestoring
 	}
 	peer.isResyncing = len(peer.groups) > 0
 	t.resyncPeer(now, peer)
@@ -43,6 +42,9 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 				continue
 			}
 			for _, flow := range group.flows {
+				if flow.getRecordSite() != peer.site { // Its site epoch is already that of the site that it is offered.
+					continue
+				}
 				if !hasRecords {
 					header := t.newUntrackedHeader(now, peer)
 					header.Floor = header.Base // The messages may be reordered.
@@ -61,21 +63,21 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 	}
 }
 
-func (p *peer) stopHandBack(flow *Flow) {
-	if flow.hasFlag(flagHandingBack) {
-		flow.flags &^= flagHandingBack
-		p.handBackCount--
+func (p *peer) stopRestore(flow *Flow) {
+	if flow.hasFlag(flagRestoring) {
+		flow.flags &^= flagRestoring
+		p.restoreCount--
 	}
 }
 
-// awaitHandBack reports whether a new flow with a tuple must wait, because a site of its destination
+// awaitRestore reports whether a new flow with a tuple must wait, because a site of its destination
 // may hold that tuple from before the local restart: placing it anew could change its path within
 // the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
-func (t *Table) awaitHandBack(now mesh.Time, key pendingKey) (mustWait bool) {
+func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 	if now.Sub(t.bootTime) >= dwellTime {
 		return false
 	}
-	sites, timeout := []mesh.SiteID{key.destination.Site}, handBackTimeout
+	sites, timeout := []mesh.SiteID{key.destination.Site}, restoreTimeout
 	if key.destination.Service != 0 {
 		service := t.config.Service(key.destination.Service)
 		sites = service.Sites
@@ -88,46 +90,47 @@ func (t *Table) awaitHandBack(now mesh.Time, key pendingKey) (mustWait bool) {
 			continue
 		}
 		peer := t.getPeer(now, site)
-		if peer.handBackRequestTime == 0 {
-			peer.handBackRequestTime = now
+		if peer.restoreRequestTime == 0 {
+			peer.restoreRequestTime = now
 		}
-		if deadline := peer.handBackRequestTime.Add(timeout); now < deadline && !peer.hasHandedBack {
-			t.requestHandBack(now, peer, deadline)
+		if deadline := peer.restoreRequestTime.Add(timeout); now < deadline && !peer.isRestoreComplete {
+			t.requestRestore(now, peer, deadline)
 			mustWait = true
 		}
 	}
 	return mustWait
 }
 
-// requestHandBack makes peer report whether it has flows to hand back, with fast retransmissions until deadline.
-func (t *Table) requestHandBack(now mesh.Time, peer *peer, deadline mesh.Time) {
-	if !peer.isAwaitingHandBack(now) {
+// requestRestore makes peer report whether it has flows to return, with fast retransmissions until deadline.
+func (t *Table) requestRestore(now mesh.Time, peer *peer, deadline mesh.Time) {
+	if !peer.isAwaitingRestore(now) {
 		t.enqueueKeepalive(now, peer, mesh.Urgent)
 	}
-	peer.handBackDeadline = max(peer.handBackDeadline, deadline)
+	peer.restoreDeadline = max(peer.restoreDeadline, deadline)
 }
 
-func (p *peer) isAwaitingHandBack(now mesh.Time) bool { return now < p.handBackDeadline }
+func (p *peer) isAwaitingRestore(now mesh.Time) bool { return now < p.restoreDeadline }
 
-// completeHandBack records that peer has no more flows to hand back.
-func (t *Table) completeHandBack(now mesh.Time, peer *peer) {
-	if peer.isAwaitingHandBack(now) {
+// completeRestore records that peer has no more flows to return.
+func (t *Table) completeRestore(now mesh.Time, peer *peer) {
+	if peer.isAwaitingRestore(now) {
 		t.hasPendingBacklog, t.deadline = true, now
 	}
-	peer.handBackDeadline, peer.hasHandedBack = now, true
+	peer.restoreDeadline, peer.isRestoreComplete = now, true
 }
 
-// restoreFlow adopts a flow that peer handed back, or makes peer remove its binding.
-func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) {
-	id, decision, tuple := ID(record.ID), decodeDecision(now, peer, record), t.decodeTuple(peer, record)
+// restoreFlow adopts a flow that peer returned, with decision, or makes peer remove its binding.
+func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, decision Decision) {
+	id, tuple := ID(record.ID), t.decodeTuple(peer, record)
 	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
 	t.startDenialScan(now)
-	dwellEnd := decodeDwellEnd(now, record.Dwell)
-	if path, ok := t.findUnacknowledgedDefaultPath(peer, record); ok && path != decision.Path {
-		decision.Decision, dwellEnd = mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath}, mesh.Never
+	record.Dwell.IsUnconfirmed = record.Dwell.IsUnconfirmed || !t.journal.covers(id) // A lost journal may have held a move.
+	dwellEnd, urgency := decodeDwellEnd(now, record.Dwell), mesh.Routine
+	if bound := decodeDecision(now, peer, &record.Decision); getPathPair(&bound.Decision) != getPathPair(&decision.Decision) {
+		dwellEnd, urgency = mesh.Never, mesh.Urgent
 	}
 	if !t.hasPath(decision.Second.Path) {
 		decision.Second = mesh.SecondPath{}
@@ -144,29 +147,11 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord) 
 	}
 	flow.limitLifetime(now.Add(OrphanTimeout))
 	t.addPendingFlow(flow, tuple)
-	t.completeOpen(now, flow, decision, mesh.Routine, EventRestored)
+	t.completeOpen(now, flow, decision, urgency, EventRestored)
 }
 
-// findUnacknowledgedDefaultPath returns the default path to which a handed-back flow may have moved without the knowledge of peer.
-// Such a move follows the end of the dwell time. So a flow that did not make it is free to make it now, and
-// restoring the flow on that path keeps P5 in both cases, whereas restoring it on the path of record does not.
-func (t *Table) findUnacknowledgedDefaultPath(peer *peer, record *wire.FlowRecord) (path mesh.Path, ok bool) {
-	dwell := record.Dwell
-	path, ok = t.journal.findDefaultPath(peer.site, policy.ID(record.Policy))
-	if !ok && !t.journal.covers(ID(record.ID)) {
-		path, ok = mesh.Path{Site: peer.site, Local: dwell.DefaultRemote, Remote: dwell.DefaultLocal}, dwell.HasDefaultPath
-	}
-	return path, ok && dwell.RemainingTime == 0 && t.hasPath(path)
-}
-
-// setDefaultPath adds the default path of an inbound binding to its hand-back, for an owner that has lost its disk.
-func (t *Table) setDefaultPath(dwell *wire.FlowDwell, flow *Flow) {
-	path, ok := t.config.FindDefaultPath(flow.path.Site, t.site, t.resolvePolicy(flow.policy))
-	dwell.HasDefaultPath, dwell.DefaultLocal, dwell.DefaultRemote = ok, path.Remote, path.Local
-}
-
-// claimRestoredID reports whether id is handed back for the first time. A
-// retransmitted hand-back must not recreate a flow that has since been closed.
+// claimRestoredID reports whether id is returned for the first time. A
+// retransmitted restore record must not recreate a flow that has since been closed.
 func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 	_, isRestored := t.restoredIDs[id]
 	isOfThisBoot := id > ID(t.bootNonce)<<32 && id <= t.lastID
@@ -180,7 +165,7 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 	return true
 }
 
-// continueAsReopenedFlow transfers a handed-back decision to the flow that a client has opened with the same tuple.
+// continueAsReopenedFlow transfers a restored decision to the flow that a client has opened with the same tuple.
 func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision, dwellEnd mesh.Time) {
 	if flow.state == statePending {
 		flow.dwellEnd = dwellEnd
@@ -188,7 +173,7 @@ func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decis
 	} else {
 		// Its placement may have been a change of paths.
 		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
-		t.enqueueRate(now, flow.group.peer, flow)
+		t.enqueueRate(now, t.getRecordPeer(now, flow), flow)
 	}
 }
 

@@ -8,28 +8,30 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// serviceHandBack collects the hand-backs of one service that may be stale: a site that
+// serviceRestore collects the restore records of one service that may be stale: a site that
 // a flow has left keeps its binding until the close arrives. The journal names such sites.
-type serviceHandBack struct {
+type serviceRestore struct {
 	service      mesh.ServiceID
 	awaitedPeers []*peer
-	deadline     mesh.Time   // the end of the wait for awaitedPeers
-	queue        []*handBack // in order of arrival
-	queuedByID   map[ID]*handBack
+	deadline     mesh.Time        // the end of the wait for awaitedPeers
+	queue        []*queuedRestore // in order of arrival
+	queuedByID   map[ID]*queuedRestore
 }
 
-type handBack struct {
+type queuedRestore struct {
 	site   mesh.SiteID
 	record wire.FlowRecord
 	tuple  TupleKey
 	// reopened is the pending flow with tuple, if any. It waits here, so that it does not block the queue with reopenedKey.
-	reopened    *Flow
-	reopenedKey pendingKey
+	reopened      *Flow
+	reopenedKey   pendingKey
+	deadline      mesh.Time // see holdRestore
+	mayChangeSite bool      // likewise
 }
 
-// collectServiceHandBack queues record for restoreServiceFlows. Of two sites' bindings of one flow,
+// collectServiceRestore queues record for restoreServiceFlows. Of two sites' bindings of one flow,
 // it closes the one with the earlier site epoch. If it returns false, the caller must restore the flow.
-func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
+func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
 	id, service := ID(record.ID), t.config.Service(record.Service)
 	if _, isRestored := t.restoredIDs[id]; isRestored || service == nil || !slices.Contains(service.Sites, peer.site) {
 		return false
@@ -37,18 +39,15 @@ func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.F
 	if t.journal.covers(id) && !t.journal.mayHaveStaleBindings(peer.site) {
 		return false
 	}
-	collection := t.findServiceHandBack(record.Service)
+	collection := t.findServiceRestore(record.Service)
 	if collection == nil {
-		collection = t.startServiceHandBack(now, service)
+		collection = t.startServiceRestore(now, service)
 	}
 	switch queued := collection.queuedByID[id]; {
-	case queued == nil && len(collection.queue) >= t.maxFlows/len(t.serviceHandBacks):
+	case queued == nil && len(collection.queue) >= t.maxFlows/len(t.serviceRestores):
 		return false
 	case queued == nil:
-		queued = &handBack{site: peer.site, record: *record, tuple: t.decodeTuple(peer, record)}
-		if !queued.tuple.IsZero() {
-			t.handBackByTuple[queued.tuple] = queued
-		}
+		queued = t.newQueuedRestore(peer, record)
 		collection.queue, collection.queuedByID[id] = append(collection.queue, queued), queued
 	case queued.site == peer.site:
 		return true // a retransmission
@@ -61,21 +60,30 @@ func (t *Table) collectServiceHandBack(now mesh.Time, peer *peer, record *wire.F
 	return true
 }
 
-// attachToHandBack reports whether a queued hand-back has the tuple of a pending flow. The flow then waits for its restoration.
-func (t *Table) attachToHandBack(flow *Flow, key pendingKey) bool {
+// newQueuedRestore returns a restore record for which a flow that is opened with its tuple waits, until releaseRestore.
+func (t *Table) newQueuedRestore(peer *peer, record *wire.FlowRecord) *queuedRestore {
+	queued := &queuedRestore{site: peer.site, record: *record, tuple: t.decodeTuple(peer, record)}
+	if !queued.tuple.IsZero() {
+		t.restoreByTuple[queued.tuple] = queued
+	}
+	return queued
+}
+
+// attachToRestore reports whether a queued restore record has the tuple of a pending flow. The flow then waits for its restoration.
+func (t *Table) attachToRestore(flow *Flow, key pendingKey) bool {
 	if !key.hasTuple {
 		return false
 	}
-	queued := t.handBackByTuple[flow.tuple.key]
+	queued := t.restoreByTuple[flow.tuple.key]
 	if queued != nil {
 		queued.reopened, queued.reopenedKey = flow, key
 	}
 	return queued != nil
 }
 
-// findServiceHandBack returns nil if no hand-back of service is queued.
-func (t *Table) findServiceHandBack(service mesh.ServiceID) *serviceHandBack {
-	for _, collection := range t.serviceHandBacks {
+// findServiceRestore returns nil if no restore of service is queued.
+func (t *Table) findServiceRestore(service mesh.ServiceID) *serviceRestore {
+	for _, collection := range t.serviceRestores {
 		if collection.service == service {
 			return collection
 		}
@@ -83,21 +91,21 @@ func (t *Table) findServiceHandBack(service mesh.ServiceID) *serviceHandBack {
 	return nil
 }
 
-// startServiceHandBack asks every site of service for its flows. A silent site may hold the current
+// startServiceRestore asks every site of service for its flows. A silent site may hold the current
 // binding of one, and restoring it elsewhere is a change of site, so the wait is the failover delay.
-func (t *Table) startServiceHandBack(now mesh.Time, service *config.Service) *serviceHandBack {
-	deadline := now.Add(max(handBackTimeout, service.FailoverDelay))
-	collection := &serviceHandBack{service: service.ID, deadline: deadline, queuedByID: make(map[ID]*handBack)}
+func (t *Table) startServiceRestore(now mesh.Time, service *config.Service) *serviceRestore {
+	deadline := now.Add(max(restoreTimeout, service.FailoverDelay))
+	collection := &serviceRestore{service: service.ID, deadline: deadline, queuedByID: make(map[ID]*queuedRestore)}
 	for _, site := range service.Sites {
 		if site == t.site {
 			continue
 		}
-		if peer := t.getPeer(now, site); !peer.hasHandedBack {
-			t.requestHandBack(now, peer, deadline)
+		if peer := t.getPeer(now, site); !peer.isRestoreComplete {
+			t.requestRestore(now, peer, deadline)
 			collection.awaitedPeers = append(collection.awaitedPeers, peer)
 		}
 	}
-	t.serviceHandBacks = append(t.serviceHandBacks, collection)
+	t.serviceRestores = append(t.serviceRestores, collection)
 	return collection
 }
 
@@ -105,14 +113,14 @@ func (t *Table) startServiceHandBack(now mesh.Time, service *config.Service) *se
 // have all finished or timed out. It reports whether it stopped at workLimit.
 func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
 	budget := workLimit
-	t.serviceHandBacks = slices.DeleteFunc(t.serviceHandBacks, func(collection *serviceHandBack) bool {
-		hasSilentSite := slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.hasHandedBack })
-		if hasSilentSite && now < collection.deadline {
+	t.serviceRestores = slices.DeleteFunc(t.serviceRestores, func(collection *serviceRestore) bool {
+		hasSilentSite := slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.isRestoreComplete })
+		if hasSilentSite && now < collection.deadline || t.isCatchingUp {
 			return false
 		}
 		for _, peer := range collection.awaitedPeers {
-			if !peer.hasHandedBack {
-				t.recordSiteChange(now, peer.site)
+			if !peer.isRestoreComplete {
+				t.journal.recordSiteChange(now, peer.site)
 			}
 		}
 		for ; budget > 0 && len(collection.queue) > 0; budget-- {
@@ -121,19 +129,24 @@ func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
 			if hasSilentSite { // The flow may have been at that site, so its restoration counts as a move.
 				queued.record.Dwell.IsUnconfirmed = true
 			}
-			t.restoreQueuedFlow(now, queued)
+			t.releaseRestore(now, queued, func(peer *peer) {
+				if !t.holdRestore(now, peer, &queued.record, true) {
+					t.restoreFlow(now, peer, &queued.record, decodeDecision(now, peer, &queued.record.Decision))
+				}
+			})
 		}
 		return len(collection.queue) == 0
 	})
 	return budget == 0
 }
 
-func (t *Table) restoreQueuedFlow(now mesh.Time, queued *handBack) {
-	delete(t.handBackByTuple, queued.tuple)
+// releaseRestore ends the wait of queued, and calls restore unless its site has been revoked.
+func (t *Table) releaseRestore(now mesh.Time, queued *queuedRestore, restore func(*peer)) {
+	delete(t.restoreByTuple, queued.tuple)
 	if t.config.Site(queued.site) != nil {
-		t.restoreFlow(now, t.getPeer(now, queued.site), &queued.record)
+		restore(t.getPeer(now, queued.site))
 	}
-	if flow := queued.reopened; flow != nil && flow.state == statePending { // The hand-back was refused.
+	if flow := queued.reopened; flow != nil && flow.state == statePending { // The restore record was refused, or is held.
 		t.enqueuePendingFlow(flow, queued.reopenedKey)
 	}
 	t.hasPendingBacklog = true

@@ -82,7 +82,7 @@ func TestRestartedOwnerRecoversFlow(t *testing.T) {
 	expected.Decision.Time = network.now.Add(oneWayDelay)
 	network.runFor(20 * time.Second)
 	expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).Info, expected)
-	expectEqual(t, "events at the remote site", len(remote.events), 1)
+	expectEqual(t, "events at the remote site", len(remote.events), 2) // the placement and the move
 	expectEqual(t, "move 30s after the last", owner.moveID(expected.ID, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
 	expectEqual(t, "failover", owner.moveID(expected.ID, newPath(remote.id, 2), mesh.ReasonPathFailed), true)
 
@@ -91,7 +91,7 @@ func TestRestartedOwnerRecoversFlow(t *testing.T) {
 	network.checkSymmetry()
 }
 
-func TestTupleReopenedBeforeHandBackKeepsItsPath(t *testing.T) {
+func TestTupleReopenedBeforeRestoreKeepsItsPath(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	previous := owner.restartAfterMove(remote)
 	network.dropMessages(func(message testMessage) bool { return message.source == remote && !message.isAck() })
@@ -104,8 +104,8 @@ func TestTupleReopenedBeforeHandBackKeepsItsPath(t *testing.T) {
 	network.checkSymmetry()
 }
 
-func TestWaitForHandBackIsBounded(t *testing.T) {
-	for expectedDelay, isReachable := range map[time.Duration]bool{2 * oneWayDelay: true, handBackTimeout: false} {
+func TestWaitForRestoreIsBounded(t *testing.T) {
+	for expectedDelay, isReachable := range map[time.Duration]bool{2 * oneWayDelay: true, restoreTimeout: false} {
 		network, owner, remote, _ := newTestNetwork(t, 1)
 		owner.restart(true)
 		remote.isPaused = !isReachable
@@ -116,7 +116,7 @@ func TestWaitForHandBackIsBounded(t *testing.T) {
 	}
 }
 
-func TestRetransmittedHandBackDoesNotRestoreClosedFlow(t *testing.T) {
+func TestRetransmittedRestoreDoesNotRestoreClosedFlow(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	id := owner.restartAfterMove(remote).ID
 	network.dropMessages(func(message testMessage) bool { return message.source == owner })
@@ -196,10 +196,10 @@ func TestOnlyEstablishedConnectionsWaitFailoverDelayForSilentSite(t *testing.T) 
 	current.isPaused = true
 	expectedDelays := map[ID]time.Duration{owner.openFlow(request).ID: config.DefaultFailoverDelay + oneWayDelay}
 	request.Tuple.Source = netip.AddrPortFrom(request.Tuple.Source.Addr(), 2)
-	expectedDelays[owner.openFlow(request).ID] = handBackTimeout
+	expectedDelays[owner.openFlow(request).ID] = restoreTimeout
 	request.Tuple.Source, request.IsEstablished = netip.AddrPortFrom(request.Tuple.Source.Addr(), 3), true
 	expectedDelays[owner.openFlow(request).ID] = config.DefaultFailoverDelay
-	network.runFor(2 * config.DefaultFailoverDelay)
+	network.runFor(config.DefaultFailoverDelay + oneWayDelay)
 	decisions := owner.listEvents(EventDecided)
 	expectEqual(t, "decision count", len(decisions), len(expectedDelays))
 	for _, event := range decisions {
@@ -245,4 +245,43 @@ func TestRestartedSiteDoesNotTakeOverEstablishedFlow(t *testing.T) {
 	network.runFor(symmetryTimeout)
 	expectEqual(t, "flow of the tuple", higher.FindByTuple(request.Tuple).id, established.ID)
 	network.checkSymmetry()
+}
+
+func TestRestorationAtAFormerSiteReplacesItsDeadPath(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	owner.restartAfterServiceFailover(previous, current)
+	current.restart(true)
+	owner.evidence, owner.placementUplink = map[mesh.Path]Evidence{newPath(previous.id, 0): {}}, 1
+	network.runFor(mesh.MaxRoundTripAge + symmetryTimeout)
+	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, newPath(previous.id, 1))
+	network.checkSymmetry()
+}
+
+func TestRestorationAtAFormerSiteIsADecision(t *testing.T) {
+	t.Run("its site is silent", func(t *testing.T) { testRestorationAtFormerSite(t, func(site *testSite) { site.isPaused = true }) })
+	t.Run("its site has restarted", func(t *testing.T) { testRestorationAtFormerSite(t, func(site *testSite) { site.restart(true) }) })
+}
+
+func testRestorationAtFormerSite(t *testing.T, failSite func(*testSite)) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	owner.restartAfterServiceFailover(previous, current)
+	owner.restartWithEmptyDisk()
+	failSite(current)
+	owner.SetCatchingUp(true)
+	network.runFor(2 * config.DefaultFailoverDelay)
+	expectEqual(t, "restorations while catching up", len(owner.listEvents(EventRestored)), 0)
+
+	next := *owner.config
+	next.Version += 5
+	owner.SetConfig(network.now, &next)
+	owner.SetCatchingUp(false)
+	owner.evidence = map[mesh.Path]Evidence{newPath(previous.id, 0): {}}
+	network.runFor(time.Second)
+	expectEqual(t, "restorations without a round trip", len(owner.listEvents(EventRestored)), 0)
+
+	clear(owner.evidence)
+	network.runFor(time.Second)
+	decision := owner.getOnlyEvent(EventRestored).Decision
+	expectEqual(t, "path", decision.Path, newPath(previous.id, 0))
+	expectEqual(t, "version", decision.Version, next.Version)
 }

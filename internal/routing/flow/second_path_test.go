@@ -69,3 +69,15 @@ func TestPairSurvivesRestartOfEitherEnd(t *testing.T) {
 		expectEqual(t, "result of replacing a path", owner.Move(network.now, owner.Find(id), newPairDecision(false, 0, 2)), false)
 	}
 }
+
+func TestCrashDoesNotUndoUnacknowledgedDrop(t *testing.T) {
+	network, owner, _, id := openDwellingPair(t)
+	network.partition()
+	owner.hasNoLivePath = true
+	owner.moveID(id, newPath(2, 1), mesh.ReasonDefaultPath)
+	network.runFor(10 * time.Second)
+	owner.restart(true)
+	owner.reconnect()
+	network.runFor(symmetryTimeout)
+	expectEqual(t, "restored paths", getPathPair(new(owner.getOnlyEvent(EventRestored).Decision.Decision)), pathPair{first: newPath(2, 1)})
+}

@@ -30,13 +30,12 @@ const (
 	// maxTimeout leaves time for six retransmissions within P6's second, even if
 	// the measured round trip is outdated or belongs to a slower path than the flow's.
 	maxTimeout = 700 * time.Millisecond
-	// maxFailoverTimeout bounds the first timeout of a move off a failed path. The flows lose every packet until
-	// the acknowledgement, and on a slow path the 3 s of a failover have no room for a round trip per lost message.
-	maxFailoverTimeout = 150 * time.Millisecond
-	// Later timeouts do not depend on the round trip, because P6 allows a fixed second for all attempts.
-	fastAttemptCount = 10
-	fastTimeout      = 45 * time.Millisecond
-	slowTimeout      = 240 * time.Millisecond
+	// Later timeouts grow by retryStep in every second attempt. They do not
+	// depend on the round trip, because P6 allows a fixed second for all attempts.
+	retryStep       = 48 * time.Millisecond
+	maxRetryTimeout = 5 * retryStep
+	// ackPathLifetime is how long an acknowledgement counts as evidence that its path delivers.
+	ackPathLifetime = 2 * pollInterval
 	// Retransmissions of closes, rates and keepalives back off linearly.
 	routineRetryStep     = 100 * time.Millisecond
 	maxRoutineRetryDelay = 2 * time.Second
@@ -46,10 +45,11 @@ const (
 
 // sentMessage is an unacknowledged update message.
 type sentMessage struct {
-	sequence uint64
-	sendTime mesh.Time
-	deadline mesh.Time // mesh.Never once it has timed out
-	flows    []*Flow   // in record order
+	sequence  uint64
+	sendTime  mesh.Time
+	deadline  mesh.Time // mesh.Never once it has timed out
+	flows     []*Flow   // in record order
+	isRefused bool      // by the transport, and no later message has repeated its records
 }
 
 // servicePeers handles the timeouts and transmissions that are due, up to twice workLimit.
@@ -79,7 +79,13 @@ func (t *Table) servicePeers(now mesh.Time) {
 }
 
 func (p *peer) isWindowOpen() bool {
-	return p.inFlightCount < lossWindow || (p.attempt < 2 && p.inFlightCount < sendWindow)
+	switch {
+	case p.attempt < 2:
+		return p.inFlightCount < sendWindow
+	case p.isPolled:
+		return p.inFlightCount == 0
+	}
+	return p.inFlightCount < lossWindow
 }
 
 // getServiceTime returns the time of the next timeout or transmission.
@@ -102,7 +108,7 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 		if now < message.deadline {
 			continue
 		}
-		message.deadline = mesh.Never
+		message.deadline, message.isRefused = mesh.Never, false
 		peer.inFlightCount--
 		flowCount += len(message.flows)
 		for _, flow := range message.flows {
@@ -121,7 +127,7 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 // getRetryDelay returns the time from a timeout to the retransmission.
 func (p *peer) getRetryDelay(now mesh.Time) time.Duration {
 	switch {
-	case len(p.urgentQueue) > 0 || p.attempt == 1 || p.isAwaitingHandBack(now):
+	case len(p.urgentQueue) > 0 || p.attempt == 1 || p.isPolled || p.isAwaitingRestore(now):
 		return 0
 	case len(p.routineQueue)+len(p.groups)+len(p.inbound) == 0:
 		return idleRetryDelay
@@ -129,25 +135,48 @@ func (p *peer) getRetryDelay(now mesh.Time) time.Duration {
 	return min(time.Duration(p.attempt)*routineRetryStep, maxRoutineRetryDelay)
 }
 
-// getRetryUrgency returns mesh.Urgent if the two ends may disagree on the path of flow.
+// getRetryUrgency returns mesh.Urgent if the two ends may disagree on the path of flow, or a move waits for its record.
 func getRetryUrgency(flow *Flow) mesh.Urgency {
-	if flow.state == stateClosed || flow.hasFlag(flagPeerHasPath) {
+	if flow.state == stateClosed || flow.isSettledAtPeer() {
 		return mesh.Routine
 	}
 	return mesh.Urgent
+}
+
+func (f *Flow) isSettledAtPeer() bool {
+	return f.hasFlag(flagPeerHasPath) && (f.getOffer() == nil || f.hasFlag(flagPeerHasOffer))
+}
+
+// getNewestDecision returns the offered decision of f, or else the one in effect.
+func (f *Flow) getNewestDecision() Decision {
+	if offer := f.getOffer(); offer != nil {
+		return offer.Decision
+	}
+	return f.getDecision()
+}
+
+// isFailingOver reports whether the packets of one end take a path that is down until the record of f arrives.
+func (f *Flow) isFailingOver() bool {
+	return f.state == statePlaced && !f.isSettledAtPeer() && f.getNewestDecision().Reason == mesh.ReasonPathFailed
+}
+
+// hasDeadline reports whether the record of f is more than the offer of an optional move, for which no promise waits.
+func (f *Flow) hasDeadline() bool {
+	offer := f.getOffer()
+	return offer == nil || offer.isSiteChange || !f.hasFlag(flagPeerHasPath) || f.isFailingOver()
 }
 
 // needsTransmission reports whether peer has yet to acknowledge the current state of flow.
 func (t *Table) needsTransmission(peer *peer, flow *Flow) bool {
 	switch {
 	case flow.state >= stateInbound:
-		return flow.hasFlag(flagHandingBack)
-	case flow.path.Site != peer.site || flow.sequence == sequenceAcknowledged:
+		return flow.hasFlag(flagRestoring)
+	case flow.getRecordSite() != peer.site || flow.sequence == sequenceAcknowledged:
 		return false
 	case flow.state == stateClosed:
 		// A service flow may have returned to the site that it left.
 		live := t.owned[flow.id]
-		return flow.hasFlag(flagPeerMayKnow) && (live == nil || live.path.Site != peer.site)
+		return flow.hasFlag(flagPeerMayKnow) && (live == nil || live.path.Site != peer.site && live.getRecordSite() != peer.site)
 	}
 	return true
 }
@@ -171,29 +200,21 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 	for _, queue := range [...]*[]*Flow{&peer.urgentQueue, &peer.routineQueue} {
 		for ; len(*queue) > 0 && work < workLimit && !t.isUpdateFull(); work++ {
 			flow := popFront(queue)
-			if flow.path.Site != peer.site || !flow.hasFlag(flagInUrgentQueue|flagInRoutineQueue) {
+			if flow.getRecordSite() != peer.site || !flow.hasFlag(flagInUrgentQueue|flagInRoutineQueue) {
 				continue
 			}
 			flow.flags &^= flagInUrgentQueue | flagInRoutineQueue
 			if t.needsTransmission(peer, flow) {
-				t.appendRecord(now, flow, header.Sequence)
+				t.appendRecord(now, peer, flow, header.Sequence)
 				flows = append(flows, flow)
 			}
 		}
 	}
 	if len(flows) > 0 || peer.needsKeepalive {
-		path, roundTrip := t.selectUpdatePath(now, peer, flows)
-		timeout := getTimeout(peer.attempt, header.AckUrgency, roundTrip)
-		// The messages of a large move would delay each other if all were repeated.
-		if peer.inFlightCount < lossWindow && len(peer.urgentQueue) == 0 && slices.ContainsFunc(flows, (*Flow).isFailingOver) {
-			timeout = min(timeout, maxFailoverTimeout)
-			t.sendCopy(now, peer, path)
-		}
-		if path.Site != 0 {
-			t.sender.Send(now, path, header.AckUrgency, t.writer.Bytes()) // A message that cannot be sent times out.
-		}
+		flows = t.appendRefusedRecords(now, peer, flows, header.Sequence)
+		timeout, isSent := t.transmitUpdate(now, peer, header.AckUrgency, flows)
 		t.lastSequence = header.Sequence
-		peer.sentMessages = append(peer.sentMessages, sentMessage{header.Sequence, now, now.Add(timeout), slices.Clone(flows)})
+		peer.sentMessages = append(peer.sentMessages, sentMessage{header.Sequence, now, now.Add(timeout), slices.Clone(flows), !isSent})
 		peer.inFlightCount++
 	}
 	clear(flows)
@@ -201,12 +222,60 @@ func (t *Table) sendUpdate(now mesh.Time, peer *peer) int {
 	return work
 }
 
-// sendCopy transmits the message in t.writer on a live path other than excluded, which may be slow, lossy or about to fail too.
-func (t *Table) sendCopy(now mesh.Time, peer *peer, excluded mesh.Path) {
-	for offset := range 2 {
-		if path, _, isLive := t.router.SelectControlPath(now, peer.site, peer.attempt+offset); isLive && path != excluded {
-			t.sender.Send(now, path, mesh.Urgent, t.writer.Bytes())
-			return
+// appendRefusedRecords fills the message in t.writer, which lists flows, with the records
+// that the transport has refused. Each message that a busy hub's budget admits then serves all of them.
+func (t *Table) appendRefusedRecords(now mesh.Time, peer *peer, flows []*Flow, sequence uint64) []*Flow {
+	for index := range peer.sentMessages {
+		message := &peer.sentMessages[index]
+		if !message.isRefused {
+			continue
+		}
+		for _, flow := range message.flows {
+			if t.isUpdateFull() {
+				return flows
+			}
+			if t.needsTransmission(peer, flow) && !slices.Contains(flows, flow) {
+				t.appendRecord(now, peer, flow, sequence)
+				flows = append(flows, flow)
+			}
+		}
+		message.isRefused = false
+	}
+	return flows
+}
+
+// transmitUpdate sends the message in t.writer, which lists flows, and returns its timeout. One that the transport refuses times out too.
+func (t *Table) transmitUpdate(now mesh.Time, peer *peer, urgency mesh.Urgency, flows []*Flow) (timeout time.Duration, isSent bool) {
+	path, roundTrip := t.selectUpdatePath(now, peer, flows)
+	timeout = getTimeout(peer.attempt, urgency, roundTrip)
+	if peer.attempt > 0 && len(flows) > 0 && !slices.ContainsFunc(flows, (*Flow).hasDeadline) {
+		timeout = max(timeout, maxRetryTimeout) // A busy hub's budget must last for the bindings that follow these offers.
+	}
+	peer.isPolled = (peer.attempt > 0 || len(flows) == 0) && now >= peer.ackPathExpiry && t.isSilent(now, peer)
+	if peer.isPolled && len(flows) == 0 {
+		path = peer.groups[0].Path
+	}
+	isSent = path.Site != 0 && t.sender.Send(now, path, urgency, t.writer.Bytes())
+	if peer.isPolled {
+		t.sendOnFlowPaths(now, peer, path, urgency)
+		return pollInterval, isSent
+	}
+	t.sendOnUnboundPaths(now, flows, path, urgency)
+	return timeout, isSent
+}
+
+// sendOnUnboundPaths repeats the message in t.writer, which has taken sentPath, on the path of each of flows whose
+// binding is unacknowledged. P6's second runs while that path delivers, whatever the paths of the other flows do.
+func (t *Table) sendOnUnboundPaths(now mesh.Time, flows []*Flow, sentPath mesh.Path, urgency mesh.Urgency) {
+	paths := append(make([]mesh.Path, 0, mesh.MaxUplinks*mesh.MaxUplinks), sentPath)
+	for _, flow := range flows {
+		switch {
+		case flow.state != statePlaced || flow.hasFlag(flagPeerHasPath) || flow.path.Site != sentPath.Site:
+		case slices.Contains(paths, flow.path):
+			flow.group.bindingSendTime = now
+		case now.Sub(flow.group.bindingSendTime) > pollInterval:
+			flow.group.bindingSendTime, paths = now, append(paths, flow.path)
+			t.sender.Send(now, flow.path, urgency, t.writer.Bytes())
 		}
 	}
 }
@@ -222,7 +291,7 @@ func (t *Table) newUpdateHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 	if len(peer.sentMessages) > 0 {
 		header.Floor = peer.sentMessages[0].sequence
 	}
-	if len(peer.urgentQueue) > 0 || peer.inFlightCount >= maxRoutineInFlight || peer.isAwaitingHandBack(now) {
+	if len(peer.urgentQueue) > 0 || peer.inFlightCount >= maxRoutineInFlight || peer.isAwaitingRestore(now) {
 		header.AckUrgency = mesh.Urgent
 	}
 	return header
@@ -239,17 +308,21 @@ func (t *Table) newUntrackedHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
 func newBindingRecord(now mesh.Time, flow *Flow) wire.FlowRecord {
 	record := wire.FlowRecord{
 		ID: uint64(flow.id), Policy: uint32(flow.policy), Service: flow.service, Rate: uint64(flow.rate), Dwell: flow.encodeDwell(now),
-		Decision: wire.FlowDecision{
-			Path: flow.path, Reason: flow.reason, Version: flow.version,
-			Second: flow.getSecondPath(), HasSecond: flow.getSecondPath().Exists(),
-			Provisional: flow.hasFlag(flagProvisional), SiteEpoch: flow.siteEpoch,
-		},
+		Decision: encodeDecision(flow.getDecision(), flow.siteEpoch),
 	}
-	record.Decision.Path.Site, record.Decision.Second.Path.Site = 0, 0
 	if flow.tuple != nil {
 		record.Tuple = wire.FlowTuple(flow.tuple.key)
 	}
 	return record
+}
+
+func encodeDecision(decision Decision, siteEpoch uint8) wire.FlowDecision {
+	encoded := wire.FlowDecision{
+		Path: decision.Path, Second: decision.Second, HasSecond: decision.Second.Exists(), Reason: decision.Reason,
+		Version: decision.Version, Provisional: decision.Provisional, SiteEpoch: siteEpoch,
+	}
+	encoded.Path.Site, encoded.Second.Path.Site = 0, 0
+	return encoded
 }
 
 // isUpdateFull reports whether another record may not fit in the message in t.writer.
@@ -257,8 +330,13 @@ func (t *Table) isUpdateFull() bool {
 	return len(t.writer.Bytes()) > wire.MaxMessageSize-wire.MaxFlowRecordSize
 }
 
-func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
+func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uint64) {
 	record := newBindingRecord(now, flow)
+	if offer := flow.getOffer(); offer != nil && offer.isSiteChange {
+		record.Decision, record.Dwell = encodeDecision(offer.Decision, flow.siteEpoch), wire.FlowDwell{RemainingTime: dwellTime, IsUnconfirmed: true}
+	} else if offer != nil && !offer.isLegacy {
+		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
+	}
 	if flow.hasFlag(flagPeerHasTuple) {
 		record.Tuple = wire.FlowTuple{}
 	}
@@ -266,8 +344,10 @@ func (t *Table) appendRecord(now mesh.Time, flow *Flow, sequence uint64) {
 		record.Kind = wire.FlowClose
 	}
 	if flow.state == stateInbound {
-		record.Kind = wire.FlowHandBack
-		t.setDefaultPath(&record.Dwell, flow)
+		record.Kind = wire.FlowRestore
+		if !t.isLegacyPeer(peer.site) {
+			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
+		}
 	} else if flow.sequence == sequenceUnsent {
 		flow.sequence = sequence
 		flow.flags |= flagPeerMayKnow
@@ -291,25 +371,26 @@ func (t *Table) selectUpdatePath(now mesh.Time, peer *peer, flows []*Flow) (mesh
 	}
 	flow := flows[peer.attempt/2%len(flows)]
 	if peer.attempt%2 == 1 {
-		// P6's second runs while the path that the flow is leaving delivers. One that has failed may recover.
-		if flow.move != nil && flow.move.previous.Path.Site == peer.site && (!flow.isFailingOver() || peer.attempt%4 == 3) {
-			return flow.move.previous.Path, roundTrip
+		// A path that is down may recover, and P6's second runs from then.
+		if flow.getOffer() != nil && flow.path.Site == peer.site && (!flow.isFailingOver() || peer.attempt%4 == 3) {
+			return flow.path, roundTrip
 		}
 		if isLive {
 			return livePath, roundTrip
 		}
 	}
 	if peer.attempt == 0 {
-		flow = slices.MaxFunc(flows, func(a, b *Flow) int { return cmp.Compare(a.decisionTime, b.decisionTime) })
+		flow = slices.MaxFunc(flows, func(a, b *Flow) int { return cmp.Compare(a.getNewestDecision().Time, b.getNewestDecision().Time) })
 	}
 	if flow.state == stateClosed {
 		return livePath, roundTrip
 	}
-	// Copies start later than their flow mostly because its first path is in doubt.
-	if flow.getSecondPath().IsActive() && flow.hasFlag(flagPeerHasTuple) && peer.attempt%4 == 0 {
-		return flow.secondPath, roundTrip
+	decision := flow.getNewestDecision()
+	// Copies start later than their flow mostly because its first path is at risk. A failover may keep the silent path as its second.
+	if decision.Second.IsActive() && flow.hasFlag(flagPeerHasTuple) && !flow.isFailingOver() && peer.attempt%4 == 0 {
+		return decision.Second.Path, roundTrip
 	}
-	return flow.path, roundTrip
+	return decision.Path, roundTrip
 }
 
 func getTimeout(attempt int, urgency mesh.Urgency, roundTrip time.Duration) time.Duration {
@@ -318,8 +399,6 @@ func getTimeout(attempt int, urgency mesh.Urgency, roundTrip time.Duration) time
 		return min(roundTrip+routineMargin, maxTimeout)
 	case attempt == 0:
 		return min(roundTrip+urgentMargin, maxTimeout)
-	case attempt < fastAttemptCount:
-		return fastTimeout
 	}
-	return slowTimeout
+	return min(time.Duration((attempt+1)/2)*retryStep, maxRetryTimeout)
 }

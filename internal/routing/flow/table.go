@@ -2,8 +2,8 @@
 //
 // The site that opens a flow owns it. Only the owner decides its path; the
 // remote site holds an inbound binding that copies the decision, whatever
-// configuration version it runs itself (P6). The table refuses a move until 30 s
-// after the remote site acknowledged the previous one, unless the path failed (P5).
+// configuration version it runs itself (P6). A move is an offer (offer.go) until one
+// guard (guard.go) finds, at that instant, that it keeps P2 to P5.
 //
 // Bindings are replicated as state, not as a log. A changed flow enters its
 // peer's queue (peer.go). Each update message takes a new sequence number and
@@ -12,7 +12,7 @@
 // highest that it has seen for that flow (receive.go).
 //
 // The bindings are also what a restarted owner recovers its flows from (restart.go). So a move takes
-// effect only once the remote site (pending_move.go) or the local disk (journal.go) has stored it.
+// effect only once the remote site or the local disk (journal.go) has stored its offer. model/move.pml is a Spin model of a move.
 package flow
 
 import (
@@ -43,14 +43,21 @@ type Selector interface {
 	PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision
 	// AddSecondPath returns a decision of PlaceFlow with the second path that the flow should have, if any.
 	AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision
+	// GetEvidence describes path at now. It returns the zero value while no decision may be made.
+	GetEvidence(now mesh.Time, path mesh.Path) Evidence
+	// RequestRoundTrip probes path at once.
+	RequestRoundTrip(now mesh.Time, path mesh.Path)
 	// AddGroup reports that group received its first flow.
 	AddGroup(now mesh.Time, group *Group)
 	// RemoveGroup reports that group lost its last flow, or that its Destination or policy ID is about to change.
 	RemoveGroup(now mesh.Time, group *Group)
 }
 
-// Sender transmits one unreliable message on a path. It does not retain message.
+// Sender is the transport.
 type Sender interface {
+	// GetWireVersion returns the version of the session with site, or 0 if there is none.
+	GetWireVersion(site mesh.SiteID) uint8
+	// Send transmits one unreliable message on a path. It does not retain message.
 	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
 }
 
@@ -89,6 +96,7 @@ type Table struct {
 	bootNonce     uint32
 	bootTime      mesh.Time
 	isProvisional bool
+	isCatchingUp  bool
 
 	lastID       ID
 	owned        map[ID]*Flow // pending and placed
@@ -105,28 +113,34 @@ type Table struct {
 
 	criticalMoves, otherMoves []*Group // groups whose MoveGroup is unfinished
 	moveBudget                int      // flows that MoveGroup may still process before the next Advance
+	offeringGroups            []*Group // those with an offer; may contain empty ones
+	offerReviewTime           mesh.Time
 
-	peers        []*peer
-	peerBySite   map[mesh.SiteID]*peer
-	activePeers  []*peer   // those with queued flows or messages in flight
-	sendTime     mesh.Time // no active peer has work before this time
-	lastSequence uint64    // shared by all peers, so that a peer's state can be deleted and recreated
+	peers            []*peer
+	peerBySite       map[mesh.SiteID]*peer
+	activePeers      []*peer   // those with queued flows or messages in flight
+	destinationPeers []*peer   // those with owned flows; may contain others
+	sendTime         mesh.Time // no active peer has work before this time
+	lastSequence     uint64    // shared by all peers, so that a peer's state can be deleted and recreated
 
-	restoredIDs      map[ID]struct{} // released bindingTimeout after restoreTime
-	restoreTime      mesh.Time
-	serviceHandBacks []*serviceHandBack
-	handBackByTuple  map[TupleKey]*handBack // the queued hand-backs that have a tuple
-	journal          journal
+	restoredIDs     map[ID]struct{} // released bindingTimeout after restoreTime
+	restoreTime     mesh.Time
+	serviceRestores []*serviceRestore
+	heldRestores    []*queuedRestore // see holdRestore
+	heldByID        map[ID]*queuedRestore
+	restoreByTuple  map[TupleKey]*queuedRestore // the queued restore records that have a tuple
+	journal         journal
 
 	denialScan denialScan
 
-	clients         map[ClientID]bool
-	lastClient      ClientID
-	sweepCursor     int
-	sweepTime       mesh.Time
-	maintenanceTime mesh.Time
-	pollTime        mesh.Time
-	deadline        mesh.Time
+	clients           map[ClientID]bool
+	lastClient        ClientID
+	sweepCursor       int
+	sweepTime         mesh.Time
+	maintenanceCursor int
+	maintenanceTime   mesh.Time
+	pollTime          mesh.Time
+	deadline          mesh.Time
 
 	writer       wire.FlowUpdateWriter
 	ackBuffer    []byte
@@ -151,7 +165,8 @@ func NewTable(now mesh.Time, options Options) *Table {
 		pendingQueueByKey: make(map[pendingKey]*pendingQueue),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
-		handBackByTuple:   make(map[TupleKey]*handBack),
+		heldByID:          make(map[ID]*queuedRestore),
+		restoreByTuple:    make(map[TupleKey]*queuedRestore),
 		journal:           loadJournal(options, bootNonce),
 		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
@@ -169,9 +184,13 @@ func (t *Table) Advance(now mesh.Time) {
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
 	}
-	hasRestoreBacklog := len(t.serviceHandBacks) > 0 && t.restoreServiceFlows(now)
+	hasRestoreBacklog := len(t.serviceRestores) > 0 && t.restoreServiceFlows(now)
 	if t.denialScan.isActive {
 		t.continueDenialScan(now)
+	}
+	if now >= t.offerReviewTime {
+		t.reviewOffers(now)
+		t.restoreHeldFlows(now)
 	}
 	if t.hasPendingBacklog {
 		t.RetryPending(now)
@@ -182,7 +201,8 @@ func (t *Table) Advance(now mesh.Time) {
 		t.servicePeers(now)
 	}
 	t.deadline = mesh.Never
-	if hasRestoreBacklog || t.denialScan.isActive || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 || t.sendTime <= now {
+	if hasRestoreBacklog || t.denialScan.isActive || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 ||
+		min(t.sendTime, t.offerReviewTime) <= now {
 		t.deadline = now
 	}
 }
@@ -193,11 +213,13 @@ func (t *Table) NextDeadline() mesh.Time { return t.deadline }
 // SetProvisional sets whether later decisions are marked provisional.
 func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisional }
 
+// SetCatchingUp sets whether the configuration may be out of date, so that nothing may be decided (P2).
+func (t *Table) SetCatchingUp(isCatchingUp bool) { t.isCatchingUp = isCatchingUp }
+
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
 // default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.
 // Flows that next denies end in the following calls of Advance.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
-	t.completeForbiddenMoves(now, next)
 	t.config = next
 	t.startDenialScan(now)
 	for _, peer := range t.peers {

@@ -19,7 +19,7 @@ func encodeRecords(kind wire.FlowRecordKind, reason mesh.Reason, recordCount uin
 func TestOnePeerCannotFillTheTable(t *testing.T) {
 	network, site, _, _ := newTestNetwork(t, 1)
 	site.maxFlows = 64
-	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowHandBack} {
+	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowRestore} {
 		site.HandleMessage(network.now, newPath(2, 0), encodeRecords(kind, mesh.ReasonWithinSLA, 100))
 	}
 	expectEqual(t, "restored flow count", site.OwnedCount(), 60)
@@ -30,7 +30,7 @@ func TestOnePeerCannotFillTheTable(t *testing.T) {
 
 func TestRecordWithoutDecisionIsDropped(t *testing.T) {
 	network, site, _, _ := newTestNetwork(t, 1)
-	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowHandBack} {
+	for _, kind := range []wire.FlowRecordKind{wire.FlowBind, wire.FlowRestore} {
 		for _, reason := range []mesh.Reason{mesh.ReasonPending, mesh.ReasonUnreachable, mesh.ReasonShed} {
 			site.HandleMessage(network.now, newPath(2, 0), encodeRecords(kind, reason, 1))
 		}

@@ -16,7 +16,7 @@ type Attributes struct {
 }
 
 // DescribePath returns the attributes of path. ok is false if the inventory has no such path.
-func (p *Prober) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
+func (p *Shard) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
 	local, remote := p.config.Site(p.options.Site), p.config.Site(path.Site)
 	if path.IsRelayed() {
 		relay := p.config.Site(path.Relay)
@@ -44,7 +44,7 @@ func getTrunk(site *config.Site, uplink mesh.UplinkIndex) estimator.Trunk {
 
 // addTunnel adds the two uplinks of tunnel to a, and reports whether they reach each other.
 func (a *Attributes) addTunnel(from, to *config.Site, tunnel mesh.Path) bool {
-	if from == nil || to == nil || from == to || int(tunnel.Local) >= len(from.Uplinks) || int(tunnel.Remote) >= len(to.Uplinks) {
+	if from == nil || !to.IsInstalled() || from == to || int(tunnel.Local) >= len(from.Uplinks) || int(tunnel.Remote) >= len(to.Uplinks) {
 		return false
 	}
 	ends := [2]*config.Uplink{&from.Uplinks[tunnel.Local], &to.Uplinks[tunnel.Remote]}
@@ -58,7 +58,7 @@ func (a *Attributes) addTunnel(from, to *config.Site, tunnel mesh.Path) bool {
 }
 
 // Tunnels yields the direct paths to site in inventory order. site may be nil.
-func (p *Prober) Tunnels(site *config.Site) iter.Seq2[mesh.Path, Attributes] {
+func (p *Shard) Tunnels(site *config.Site) iter.Seq2[mesh.Path, Attributes] {
 	return func(yield func(mesh.Path, Attributes) bool) {
 		if site == nil {
 			return

@@ -55,44 +55,47 @@ func (l *lateness) getMargin(now mesh.Time) time.Duration {
 }
 
 // HandleLateWakeup notes that the gateway woke later than it had asked to.
-func (p *Prober) HandleLateWakeup(now mesh.Time, duration time.Duration) {
+func (p *Shard) HandleLateWakeup(now mesh.Time, duration time.Duration) {
 	p.lateness.record(now, duration)
 }
 
 // TimeoutMargin returns by how much the gateway's own lateness lengthens every timeout.
-func (p *Prober) TimeoutMargin(now mesh.Time) time.Duration { return p.lateness.getMargin(now) }
+func (p *Shard) TimeoutMargin(now mesh.Time) time.Duration { return p.lateness.getMargin(now) }
 
 // isOverloaded reports whether the timeouts on the path of monitor have grown by more than the
 // two ticks that a routine round trip can wait. Nothing is then gained by waking either end early.
-func (p *Prober) isOverloaded(now mesh.Time, monitor *Monitor) bool {
+func (p *Shard) isOverloaded(now mesh.Time, monitor *Monitor) bool {
 	return monitor.getLatenessMargin(now) > 2*p.options.TickInterval
 }
 
 // HasSpareBudget reports whether probes that no flow is waiting for may be sent.
-func (p *Prober) HasSpareBudget(now mesh.Time) bool {
+func (p *Shard) HasSpareBudget(now mesh.Time) bool {
 	return p.budget.hasSpareTokens() && p.TimeoutMargin(now) <= 2*p.options.TickInterval
 }
 
 // mayProbeOptionally is HasSpareBudget for one path. A hub's peers each have a budget, and must not spend it on a late hub.
-func (p *Prober) mayProbeOptionally(now mesh.Time, monitor *Monitor) bool {
-	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor) && !p.IsCongestedAndMetered(now, monitor)
+func (p *Shard) mayProbeOptionally(now mesh.Time, monitor *Monitor) bool {
+	return p.budget.hasSpareTokens() && !p.isOverloaded(now, monitor) && !p.isCongestedAndMetered(now, monitor) &&
+		p.options.Sender.HasBudget(now, monitor.Path, mesh.ClassSample)
 }
 
-// IsCongestedAndMetered reports whether probes on the path of monitor should be few. Sites fall back to a cellular
+// isCongestedAndMetered reports whether probes on the path of monitor should be few. Sites fall back to a cellular
 // trunk together, and the probes that its loss provokes would add load as fast as rate control removes it.
-func (p *Prober) IsCongestedAndMetered(now mesh.Time, monitor *Monitor) bool {
+func (p *Shard) isCongestedAndMetered(now mesh.Time, monitor *Monitor) bool {
 	return monitor.MeteredCount > 0 && p.options.IsCongested != nil && p.options.IsCongested(now, monitor.Path)
 }
 
 // mayStartTest reports whether a miss or an arrival may start a test of the path of monitor.
-func (p *Prober) mayStartTest(now mesh.Time, monitor *Monitor) bool {
+func (p *Shard) mayStartTest(now mesh.Time, monitor *Monitor) bool {
 	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor)
 }
 
-// mayContinueTest reports whether the budget allows the next request. A flow that waits for a path always gets the first.
-func (p *Prober) mayContinueTest(monitor *Monitor) bool {
+// mayContinueTest reports whether both budgets allow the next request. The local one never refuses the first to a flow that waits for a path.
+func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 	switch {
-	case monitor.test.requestCount == 0 && !monitor.test.isMiss:
+	case !p.options.Sender.HasBudget(now, monitor.Path, monitor.getTestClass(now)):
+		return false
+	case monitor.test.requestCount == 0 && monitor.test.isDemanded:
 		return true
 	case monitor.isInUse():
 		return p.budget.hasTokens()
@@ -100,9 +103,33 @@ func (p *Prober) mayContinueTest(monitor *Monitor) bool {
 	return p.budget.hasIdleTestTokens()
 }
 
+func (m *Monitor) getTestClass(now mesh.Time) mesh.MessageClass {
+	switch {
+	// The tests of dead paths must not starve the one that works. But no relay avoids a backlog at the site itself.
+	case now.Sub(m.lastSendTime) >= probeIntervals[RateNormal] && (!m.Path.IsRelayed() || now >= m.Peer.backlogEndTime):
+		return mesh.ClassAgreed
+	case !m.isInUse():
+		return mesh.ClassSearch
+	case now < m.Peer.verdictEndTime, m.isOnlySilentPath() && (now < m.Peer.backlogEndTime || m.isVerdictStarved(now)):
+		return mesh.ClassVerdict
+	}
+	return mesh.ClassTest
+}
+
+// isVerdictStarved reports whether earlier tests have spent the budget that the running one needs to meet its deadline.
+func (m *Monitor) isVerdictStarved(now mesh.Time) bool {
+	return m.getVerdictDeadline(now).Sub(now) < failureSilence && !m.shard.options.Sender.HasBudget(now, m.Path, mesh.ClassTest)
+}
+
+// isOnlySilentPath reports whether the peer keeps answering on other paths, or the local uplink is down. No backlog explains that.
+func (m *Monitor) isOnlySilentPath() bool {
+	return m.Peer.lastRoundTripTime > max(m.test.startTime, m.suspicionTime, m.Peer.reachableTime) ||
+		m.shard.uplinks[m.Path.Local].state >= StateDown
+}
+
 // getTestUrgency returns the urgency of requests and their replies on the path of monitor.
 // During a long outage of the peer, they would wake a relay or the peer to no effect.
-func (p *Prober) getTestUrgency(now mesh.Time, monitor *Monitor) mesh.Urgency {
+func (p *Shard) getTestUrgency(now mesh.Time, monitor *Monitor) mesh.Urgency {
 	isLongOutage := monitor.state >= StateDown && !monitor.Peer.IsReachable() && now.Sub(monitor.suspicionTime) > mesh.MaxRoundTripAge
 	if isLongOutage || p.isOverloaded(now, monitor) {
 		return mesh.Routine

@@ -1,11 +1,28 @@
 package probe
 
-import "pathmesh.example/pathmesh/internal/mesh"
+import (
+	"slices"
 
-// SetCopyStates sets what the next probes announce about the copies on the local uplinks.
-func (p *Prober) SetCopyStates(states mesh.CopyStates) { p.announcedStatus.Copies = states }
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// SetCopyStates sets what the next probes announce about the copies on the local uplinks, and which have spent their daily budget.
+func (p *Shard) SetCopyStates(states mesh.CopyStates, exhausted mesh.UplinkSet) {
+	p.announcedStatus.Copies, p.exhaustedUplinks = states, exhausted
+}
+
+// isOverDailyBudget reports whether a metered uplink at either end of the path has spent its budget.
+func (p *Shard) isOverDailyBudget(monitor *Monitor) bool {
+	if monitor.MeteredCount == 0 {
+		return false
+	}
+	// A site without support for copies refuses them on every uplink.
+	remote := &monitor.Peer.uplinks.Copies
+	isRemoteExhausted := remote[monitor.Path.Remote] == mesh.CopiesRefused && slices.Min(remote[:len(monitor.Peer.Site.Uplinks)]) < mesh.CopiesRefused
+	return isRemoteExhausted || p.exhaustedUplinks.Contains(monitor.Path.Local)
+}
 
 // GetCopyState returns the stricter of the copy states at the two ends of the path. They are constraints, so they may be of any age (P4).
-func (p *Prober) GetCopyState(monitor *Monitor) mesh.CopyState {
+func (p *Shard) GetCopyState(monitor *Monitor) mesh.CopyState {
 	return max(p.announcedStatus.Copies[monitor.Path.Local], monitor.Peer.uplinks.Copies[monitor.Path.Remote])
 }

@@ -11,13 +11,18 @@ import (
 const (
 	// streamingPacketCount packets must have been due in a silence before it is a miss. With fewer, a pause is too likely.
 	streamingPacketCount = 2
-	// maxDataCounterStep is the largest change between two readings that is not a reset of the counters.
-	maxDataCounterStep = 1 << 23
+	// dataReadInterval applies to paths without critical flows, whose loss is significant only over several ticks.
+	dataReadInterval = 100 * time.Millisecond
+	// saturationLifetime outlasts the pause between two tests of a link's rate, and leaves a report time for its transit (P4).
+	saturationLifetime = mesh.MaxMeasurementAge - maxDownTimeout
+	// classComparisonInterval holds about ten packets of a call.
+	classComparisonInterval = 200 * time.Millisecond
 )
 
 // dataState turns the data plane's counters of one path into samples.
 type dataState struct {
 	previous      mesh.DataCounters // the latest reading, with its time
+	compared      mesh.DataCounters // the reading of the last compareClasses
 	firstReadTime mesh.Time
 	nextReadTime  mesh.Time
 	blackhole     blackholeTest
@@ -30,20 +35,26 @@ type dataState struct {
 	periods  [2]arrivalPeriod
 	isMissed bool // the present silence has been reported
 
-	// Packets are lost once they have been missing for the reorder time. Until settleTime, settlingCount is the fewest missing.
-	missingCount, settlingCount int
-	missingTime, settleTime     mesh.Time
-	retractableCount            int // the losses so far, which a late packet takes back
+	// advanceTime is arrivalTime for the packets that arrived in order. Those that a link has held for seconds show no delivery now.
+	advanceTime mesh.Time
+	// slowdownTime is when packets last resumed after a miss.
+	slowdownTime      mesh.Time
+	saturationEndTime mesh.Time // see RecordSaturation
+
+	// Path selection judges the strictest traffic classes, and rate control all of them.
+	strictestLoss, totalLoss mesh.LossCounter
+	missingTime              mesh.Time // the earliest at which the packets that strictestLoss counts next were due
 }
 
 type arrivalPeriod struct {
 	startTime      mesh.Time
 	packetCount    int
+	firstTransit   time.Duration
 	longestSilence time.Duration
 }
 
 // SetDataPlane makes the packets of dataPlane samples of their paths. dataPlane may be nil.
-func (p *Prober) SetDataPlane(dataPlane mesh.DataPlane) {
+func (p *Shard) SetDataPlane(dataPlane mesh.DataPlane) {
 	p.dataPlane = dataPlane
 	for _, monitor := range p.monitors {
 		monitor.data = nil
@@ -75,8 +86,32 @@ func (d *dataState) isStreaming(now mesh.Time) bool {
 	return d.showsSilence(now, probeIntervals[RateFast])
 }
 
+// wasDense reports whether data arrived until silenceTime, and so often that some of it would have shown a filling buffer. d may be nil.
+func (d *dataState) wasDense(silenceTime mesh.Time) bool {
+	return d != nil && d.showsMisses && d.silentSince >= silenceTime && d.getSilenceLimit() < probeIntervals[RateFast]
+}
+
+// RecordSaturation notes that the data of either direction of path has built a queue.
+func (p *Shard) RecordSaturation(now mesh.Time, path mesh.Path) {
+	for _, monitor := range p.FindPeer(path.Site).Monitors() {
+		if monitor.Path == path && monitor.data != nil {
+			monitor.data.saturationEndTime = now.Add(saturationLifetime)
+		}
+	}
+}
+
+// IsQueueing reports whether flows fill a link of the path, or data still arrives but has
+// just slowed down. Requests that time out are then likelier queued than lost.
+func (m *Monitor) IsQueueing(now mesh.Time) bool {
+	if m.data != nil && now < m.data.saturationEndTime {
+		return true
+	}
+	return m.data != nil && m.data.showsMisses && now.Sub(m.data.slowdownTime) < maxDownTimeout &&
+		m.data.arrivalTime > m.suspicionTime && now.Sub(m.data.arrivalTime) < inUseInterval
+}
+
 // sampleData reads the counters of a path that carries flows.
-func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {
+func (p *Shard) sampleData(now mesh.Time, monitor *Monitor) {
 	if p.dataPlane == nil || !monitor.CarriesFlows() {
 		monitor.data = nil
 		return
@@ -86,36 +121,56 @@ func (p *Prober) sampleData(now mesh.Time, monitor *Monitor) {
 	}
 	current := p.dataPlane.ReadCounters(monitor.Path)
 	current.ReadTime = cmp.Or(current.ReadTime, now)
-	if monitor.data == nil || current.Expected-monitor.data.previous.Expected > maxDataCounterStep ||
-		current.Received-monitor.data.previous.Received > maxDataCounterStep {
-		monitor.data = &dataState{previous: current, firstReadTime: current.ReadTime, showsMisses: p.options.MissCount == 1}
+	if monitor.data == nil || !current.Follows(&monitor.data.previous) {
+		monitor.data = &dataState{previous: current, compared: current, firstReadTime: current.ReadTime, showsMisses: p.options.MissCount == 1}
 	}
 	data := monitor.data
-	// The loss of other flows is significant only over several ticks.
 	data.nextReadTime = p.tickTime.Add(p.options.TickInterval)
-	if !monitor.carriesCriticalFlows() {
-		data.nextReadTime = p.findSendTime(monitor, RateFast)
+	if !monitor.carriesCriticalFlows() || now < monitor.demand.throttleEndTime {
+		data.nextReadTime = p.tickTime.Add(dataReadInterval)
 	}
 	if current.ReadTime <= data.previous.ReadTime {
 		return
 	}
 	previous := data.previous
 	data.previous = current
-	receivedCount := int(current.Received - previous.Received)
-	p.reviewDataArrivals(now, monitor, previous.ReadTime, receivedCount)
+	if current.Expected != previous.Expected {
+		data.advanceTime = previous.ReadTime
+	}
+	// A growing queue lengthens the path's reorder time, and rate control cannot wait that long.
+	sample := current.SampleSince(&previous, &data.totalLoss, schedulingMargin)
+	if p.options.OnDataSample != nil {
+		p.options.OnDataSample(now, monitor.Path, sample)
+	}
+	receivedCount := sample.ReceivedCount
+	p.reviewDataArrivals(now, monitor, &sample)
+	change := current.GetStrictestClasses().Sub(previous.GetStrictestClasses())
+	data.compareClasses(monitor)
 	// The first packets also reveal every packet that was lost before the sampling began.
 	if data.periods[0].packetCount+data.periods[1].packetCount > receivedCount && !monitor.isAfterLongOutage(now) {
-		p.recordDataLoss(now, monitor, previous.ReadTime, int(current.Expected-previous.Expected), receivedCount)
+		p.recordDataLoss(now, monitor, previous.ReadTime, int(change.Expected), int(change.Received))
 	}
-	if count := current.DelayCount - previous.DelayCount; count > 0 && count <= uint32(receivedCount) && monitor.state == StateAlive {
-		meanDifference := time.Duration((current.JitterSum-previous.JitterSum)/count) * time.Microsecond
+	if count := change.DelayCount; count > 0 && count <= change.Received && monitor.state == StateAlive {
+		meanDifference := time.Duration(change.JitterSum/count) * time.Microsecond
 		monitor.samples.AddJitter(now, previous.ReadTime.Add(-monitor.roundTrip), estimator.Inbound, meanDifference)
 	}
 }
 
-// reviewDataArrivals notes that packetCount packets have arrived since the previous reading, or that the stream has stopped.
-func (p *Prober) reviewDataArrivals(now mesh.Time, monitor *Monitor, previousReadTime mesh.Time, packetCount int) {
-	data := monitor.data
+// compareClasses measures the queue of the classes that the critical packets, and so the probes, overtake.
+func (d *dataState) compareClasses(monitor *Monitor) {
+	start := d.compared
+	if d.previous.ReadTime.Sub(start.ReadTime) < classComparisonInterval {
+		return
+	}
+	d.compared = d.previous
+	if excessDelay, excessLoss, ok := d.previous.CompareClassesSince(&start); ok {
+		monitor.samples.SetBypassedQueue(start.ReadTime.Add(-monitor.roundTrip-max(excessDelay, 0)), excessDelay, excessLoss)
+	}
+}
+
+// reviewDataArrivals notes the packets of sample, or that the stream has stopped.
+func (p *Shard) reviewDataArrivals(now mesh.Time, monitor *Monitor, sample *mesh.DataSample) {
+	data, previousReadTime, packetCount := monitor.data, sample.StartTime, sample.ReceivedCount
 	readTime, period := data.previous.ReadTime, &data.periods[0]
 	if packetCount == 0 {
 		if !data.isMissed && data.silentSince != 0 && readTime.Sub(data.silentSince) >= data.getSilenceLimit() && data.showsMisses {
@@ -125,7 +180,14 @@ func (p *Prober) reviewDataArrivals(now mesh.Time, monitor *Monitor, previousRea
 		return
 	}
 	if readTime.Sub(period.startTime) >= time.Second {
-		data.periods = [2]arrivalPeriod{{startTime: previousReadTime}, *period}
+		data.periods = [2]arrivalPeriod{{startTime: previousReadTime, firstTransit: sample.Transit}, *period}
+	}
+	if data.isMissed {
+		data.slowdownTime = readTime
+	}
+	// Data need not keep arriving after this: once the queue overflows, TCP is silent for a retransmission timeout.
+	if base := data.periods[1].firstTransit; data.showsMisses && base != 0 && sample.Transit-base > spikeTolerance/2 {
+		data.saturationEndTime = max(data.saturationEndTime, readTime.Add(maxDownTimeout))
 	}
 	// The silence of an outage must not hide the next one.
 	if data.silentSince != 0 && data.previous.Expected-data.previous.Received == data.deficit {
@@ -141,22 +203,14 @@ func (p *Prober) reviewDataArrivals(now mesh.Time, monitor *Monitor, previousRea
 }
 
 // recordDataLoss stores the packets of one reading. Those that it finds missing count once they can no longer be reordered.
-func (p *Prober) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.Time, expectedCount, receivedCount int) {
-	data, lostCount := monitor.data, 0
-	data.missingCount += expectedCount - receivedCount
-	if data.missingCount < 0 {
-		lostCount = max(data.missingCount, -data.retractableCount)
-		data.missingCount = 0
-	}
-	data.settlingCount = min(data.settlingCount, data.missingCount)
+func (p *Shard) recordDataLoss(now mesh.Time, monitor *Monitor, startTime mesh.Time, expectedCount, receivedCount int) {
+	data := monitor.data
 	missingTime := min(startTime, data.gapStartTime)
-	if data.settlingCount > 0 && now >= data.settleTime {
-		lostCount, startTime = data.settlingCount, data.missingTime
-		data.missingCount, data.settlingCount = data.missingCount-lostCount, 0
+	lostCount := data.strictestLoss.AddPackets(now, expectedCount, receivedCount, monitor.getReorderTime())
+	if lostCount > 0 {
+		startTime = data.missingTime
 	}
-	data.retractableCount += lostCount
-	if data.settlingCount == 0 && data.missingCount > 0 {
-		data.settlingCount, data.settleTime = data.missingCount, now.Add(monitor.getReorderTime())
+	if data.strictestLoss.SettlingTime() == now {
 		data.missingTime = missingTime
 	}
 	if receivedCount > 0 || lostCount != 0 {

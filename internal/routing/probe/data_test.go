@@ -26,7 +26,7 @@ type queuedMessage struct {
 
 // tunnelEnd is the prober of one site, and its Sender and data plane.
 type tunnelEnd struct {
-	prober   *Prober
+	prober   *Shard
 	monitor  *Monitor
 	outbox   []queuedMessage
 	readings []mesh.DataCounters // one per tick
@@ -35,7 +35,9 @@ type tunnelEnd struct {
 	paddingCount uint32
 }
 
-func (e *tunnelEnd) Send(now mesh.Time, _ mesh.Path, _ mesh.Urgency, message []byte) bool {
+func (*tunnelEnd) HasBudget(mesh.Time, mesh.Path, mesh.MessageClass) bool { return true }
+
+func (e *tunnelEnd) SendProbe(now mesh.Time, _ mesh.Path, _ mesh.Urgency, _ mesh.MessageClass, message []byte) bool {
 	e.outbox = append(e.outbox, queuedMessage{now.Add(oneWayDelay), slices.Clone(message)})
 	return true
 }
@@ -58,7 +60,7 @@ func newTunnelFixture(t *testing.T, initialCounters mesh.DataCounters) *tunnelFi
 	genesis := configtest.New(t, 7)
 	newEnd := func(site, peer mesh.SiteID) *tunnelEnd {
 		end := &tunnelEnd{}
-		end.prober = New(startTime, Options{
+		end.prober = NewShard(startTime, Options{
 			Site: site, Config: genesis, TickInterval: tickInterval, Random: rand.New(rand.NewPCG(1, uint64(site))),
 			Sender: end, Estimator: estimator.New(true), MissCount: 1,
 			OnStateChange: func(mesh.Time, *Monitor) {}, OnTestPassed: func() {},
@@ -260,3 +262,7 @@ func TestRequestsOnIdlePathLeaveTokensForPathsWithFlows(t *testing.T) {
 		t.Errorf("budget %+v, expected tokens only for paths with flows", prober.budget)
 	}
 }
+
+func (*tunnelEnd) IsBusy(mesh.Path) bool { return false }
+
+func (*tunnelEnd) HasBacklog(mesh.SiteID) bool { return false }

@@ -27,6 +27,8 @@ const (
 	// failureRequestCount unanswered requests are necessary for StateFailed. A path that
 	// delivers half of its round trips loses that many in a row once in a million tests.
 	failureRequestCount = 20
+	// confirmationRequestCount renew that verdict. No scheduled probe has been answered since either.
+	confirmationRequestCount = lossyDownRequestCount
 	// failureSilence is the time without a possible round trip that no timeout can tell from loss (P5).
 	failureSilence = 1100 * time.Millisecond
 	// maxFailureAge is how long StateFailed justifies a move. The move must take effect within 3 s of the loss (P5).
@@ -36,6 +38,12 @@ const (
 	// The requests after those for StateDown leave in bursts of burstSize, burstInterval apart, so that they span a short outage.
 	burstSize     = 4
 	burstInterval = 70 * time.Millisecond
+	// maxBurstsDuration is the time that all bursts of a test take.
+	maxBurstsDuration = failureRequestCount / burstSize * burstInterval
+	// minBurstInterval applies to a test that is short of time. Its bursts still span the 100 ms of loss that P5 calls a failure.
+	minBurstInterval = 25 * time.Millisecond
+	// downLeadTime is by how much StateDown precedes limits.deadline, so that an offer can be stored in between.
+	downLeadTime = 300 * time.Millisecond
 )
 
 // detector is the state machine that decides whether a path, or an uplink with all its paths, delivers.
@@ -61,6 +69,7 @@ type test struct {
 	downRequestTime mesh.Time // of request number downCount
 	lastRequestTime mesh.Time
 	requestCount    int
+	isDemanded      bool // for a cause other than a miss
 }
 
 // cause is why a test runs. The zero value is a demand for a recent round trip.
@@ -83,6 +92,19 @@ type limits struct {
 	mayFail        bool // otherwise the test ends at StateDown
 	// minFailureAge is the least age of a test at StateFailed, for a path whose round-trip time may be far above timeout.
 	minFailureAge time.Duration
+	// minFailureTime is the earliest time of StateFailed.
+	minFailureTime mesh.Time
+	// deadline is when flows need StateFailed, or 0. It ends every wait for a delayed answer, and the
+	// requests leave early enough to time out by then. It reduces neither their number nor their timeout.
+	deadline mesh.Time
+}
+
+// capAtDeadline returns instant, or the time leadTime before the deadline if that is earlier.
+func (l *limits) capAtDeadline(instant mesh.Time, leadTime time.Duration) mesh.Time {
+	if l.deadline == 0 {
+		return instant
+	}
+	return min(instant, l.deadline.Add(-leadTime))
 }
 
 func (d *detector) isTesting() bool { return d.test.startTime != 0 }
@@ -90,7 +112,7 @@ func (d *detector) isTesting() bool { return d.test.startTime != 0 }
 // startTest starts a test that only a round trip begun after suspicionTime passes. A running test only adopts a miss and a silence.
 func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 	if d.isTesting() {
-		d.test.isMiss = d.test.isMiss || testCause.isMiss
+		d.test.isMiss, d.test.isDemanded = d.test.isMiss || testCause.isMiss, d.test.isDemanded || !testCause.isMiss
 		if d.test.silenceTime == 0 && testCause.silenceTime != 0 {
 			d.test.silenceTime, d.test.announcedTime = testCause.silenceTime, testCause.announcedTime
 		}
@@ -99,7 +121,7 @@ func (d *detector) startTest(now, suspicionTime mesh.Time, testCause cause) {
 	if d.state < StateDown {
 		d.suspicionTime = suspicionTime
 	}
-	d.test = test{cause: testCause, startTime: now}
+	d.test = test{cause: testCause, startTime: now, isDemanded: !testCause.isMiss}
 }
 
 // getRequestTime returns when the next request is due, or mesh.Never.
@@ -114,20 +136,21 @@ func (d *detector) getRequestTime(l limits) mesh.Time {
 	case t.requestCount == 0:
 		return t.startTime
 	case mayWait && (t.requestCount == l.downCount || t.requestCount == 1 && !l.isEager):
-		return t.lastRequestTime.Add(min(l.timeout, initialTimeout))
+		return l.capAtDeadline(t.lastRequestTime.Add(min(l.timeout, initialTimeout)), l.timeout+maxBurstsDuration)
 	case t.requestCount < l.downCount:
 		return t.lastRequestTime
 	}
 	// The last request leaves one timeout before the failure, because an answer to an earlier one makes the rest unnecessary.
 	lastTime := t.computeFailureTime(l).Add(-l.timeout)
-	if t.requestCount >= failureRequestCount {
+	if t.requestCount >= t.getFailureCount() {
 		return mesh.Never
 	}
 	if t.requestCount%burstSize != 0 {
 		return t.lastRequestTime
 	}
-	remainingBurstCount := (failureRequestCount - t.requestCount - 1) / burstSize
-	return max(t.lastRequestTime.Add(burstInterval), lastTime.Add(-time.Duration(remainingBurstCount)*burstInterval))
+	remainingDuration := time.Duration((t.getFailureCount()-t.requestCount-1)/burstSize) * burstInterval
+	requestTime := max(t.lastRequestTime.Add(burstInterval), lastTime.Add(-remainingDuration))
+	return max(t.lastRequestTime.Add(minBurstInterval), l.capAtDeadline(requestTime, l.timeout+remainingDuration))
 }
 
 func (d *detector) recordRequest(now mesh.Time, l limits) {
@@ -148,7 +171,9 @@ func (d *detector) advance(now mesh.Time, l limits) mesh.Time {
 	if !d.isTesting() || t.requestCount < l.downCount {
 		return mesh.Never
 	}
-	if downTime := t.computeDownTime(l); now < downTime {
+	downTime := t.computeDownTime(l)
+	downTime = min(downTime, max(l.capAtDeadline(downTime, downLeadTime), t.downRequestTime.Add(initialTimeout)))
+	if now < downTime {
 		return downTime
 	}
 	d.state = max(d.state, StateDown)
@@ -156,10 +181,10 @@ func (d *detector) advance(now mesh.Time, l limits) mesh.Time {
 		d.test = test{}
 		return mesh.Never
 	}
-	if t.requestCount < failureRequestCount {
+	if t.requestCount < t.getFailureCount() {
 		return mesh.Never
 	}
-	failureTime := max(t.lastRequestTime.Add(l.timeout), t.computeFailureTime(l))
+	failureTime := max(t.computeEndTime(l), l.capAtDeadline(l.minFailureTime, 0))
 	if now < failureTime {
 		return failureTime
 	}
@@ -178,6 +203,11 @@ func (t *test) computeDownTime(l limits) mesh.Time {
 	return max(downTime, t.startTime.Add(l.timeout+3*l.spikeTolerance/2)) // Both directions may have a spike.
 }
 
+// computeEndTime returns when a test that has sent all its requests has shown a failure.
+func (t *test) computeEndTime(l limits) mesh.Time {
+	return max(t.lastRequestTime.Add(l.timeout), t.computeFailureTime(l))
+}
+
 // computeFailureTime returns when the missing packets show a silence of failureSilence.
 func (t *test) computeFailureTime(l limits) mesh.Time {
 	startTime := cmp.Or(t.outageTime, t.startTime)
@@ -185,7 +215,7 @@ func (t *test) computeFailureTime(l limits) mesh.Time {
 	if t.silenceTime != 0 && t.announcedTime != 0 {
 		failureTime = min(failureTime, max(t.silenceTime, t.announcedTime).Add(failureSilence))
 	}
-	return max(failureTime, startTime.Add(l.minFailureAge))
+	return l.capAtDeadline(max(failureTime, startTime.Add(l.minFailureAge)), 0)
 }
 
 // recordArrival notes an inbound packet. It shows nothing about the outbound direction.
@@ -219,4 +249,12 @@ func (d *detector) postpone(duration time.Duration) {
 			*eventTime = eventTime.Add(duration)
 		}
 	}
+}
+
+// getFailureCount returns the number of unanswered requests that StateFailed needs.
+func (t *test) getFailureCount() int {
+	if t.outageTime != 0 {
+		return confirmationRequestCount
+	}
+	return failureRequestCount
 }

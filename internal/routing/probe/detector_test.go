@@ -252,3 +252,34 @@ func TestStallPostponesEveryTransitionByItsDuration(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadlineAdvancesRequestsAndOmitsNone(t *testing.T) {
+	for timeout := 50 * time.Millisecond; timeout <= time.Second; timeout += 50 * time.Millisecond {
+		for remainingTime := time.Millisecond; remainingTime < 3*time.Second; remainingTime += 50 * time.Millisecond {
+			l := pathLimits
+			l.timeout, l.minFailureTime, l.deadline = timeout, startTime.Add(time.Minute), startTime.Add(remainingTime)
+			r := newDetectorRun(StateAlive, l)
+			r.startMissTest()
+			r.runFor(time.Hour)
+			failureTime := r.transitionTimes[StateFailed]
+			minTime := r.requestTimes[promisedRequestCount-1].Add(timeout)
+			maxTime := max(l.deadline, startTime.Add(timeout+100*time.Millisecond))
+			if failureTime < minTime || failureTime > maxTime || minTime.Sub(startTime) < timeout+100*time.Millisecond {
+				t.Fatalf("timeout %v, deadline after %v: failure after %v, expected %v to %v",
+					timeout, remainingTime, failureTime.Sub(startTime), minTime.Sub(startTime), maxTime.Sub(startTime))
+			}
+		}
+	}
+}
+
+func TestOnlyCompletedRoundTripsKeepALongTimeout(t *testing.T) {
+	shard := &Shard{}
+	monitor := &Monitor{shard: shard, Peer: &Peer{}, roundTrip: 7 * time.Second, roundTripCount: 1, demand: demand{flowRate: RateFast}}
+	monitor.lastRoundTripTime, monitor.inbound.arrivalTime = startTime.Add(-time.Minute), startTime
+	for echoAge, expected := range map[time.Duration]time.Duration{0: monitor.Timeout(startTime), 2 * time.Second: maxDownTimeout} {
+		monitor.echoArrivalTime = startTime.Add(-echoAge)
+		if timeout := shard.getLimits(startTime, monitor).timeout; timeout != expected {
+			t.Errorf("timeout %v at %v after the last new echo, expected %v", timeout, echoAge, expected)
+		}
+	}
+}

@@ -13,8 +13,8 @@ import (
 const maxQueuedReplies = 2
 
 // sendRequest sends a request and takes a token for it.
-func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
-	p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), true)
+func (p *Shard) sendRequest(now mesh.Time, monitor *Monitor) {
+	p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), monitor.getTestClass(now), true)
 	// The first request of a test on demand needs no token, so those of idle paths would drain the reserve of the paths with flows.
 	if monitor.lastSendTime == now && (monitor.isInUse() || p.budget.hasIdleTestTokens()) {
 		p.budget.spentCount++
@@ -22,14 +22,15 @@ func (p *Prober) sendRequest(now mesh.Time, monitor *Monitor) {
 }
 
 // sendNotice sends a probe ahead of the schedule, if the budget allows, so that the peer gets its counts and reports at once.
-func (p *Prober) sendNotice(now mesh.Time, monitor *Monitor) {
-	if monitor.state == StateAlive && p.options.MissCount == 1 && p.mayProbeOptionally(now, monitor) {
+func (p *Shard) sendNotice(now mesh.Time, monitor *Monitor) {
+	if monitor.state == StateAlive && p.options.MissCount == 1 && !p.isOverDailyBudget(monitor) && p.mayProbeOptionally(now, monitor) {
 		p.budget.spentCount++
-		p.sendProbe(now, monitor, mesh.Routine, false)
+		p.sendProbe(now, monitor, mesh.Routine, mesh.ClassSample, false)
 	}
 }
 
-func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, isRequest bool) {
+func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency, class mesh.MessageClass, isRequest bool) {
+	now = max(now, monitor.lastSendTime) // Another thread may have read the clock later.
 	p.reportBuffer = monitor.samples.AppendReports(now, p.reportBuffer[:0],
 		monitor.demand.peerRate == RateBurst || monitor.lastReplyTime == now)
 	p.reportBuffer = monitor.data.appendBlackholeReport(now, p.reportBuffer)
@@ -54,7 +55,7 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 		urgency = mesh.Urgent // A routine probe would wait for the relay's tick, which data packets do not.
 	}
 	p.buffer = probe.Append(p.buffer[:0])
-	if !p.options.Sender.Send(now, monitor.Path, urgency, p.buffer) {
+	if !p.options.Sender.SendProbe(now, monitor.Path, urgency, class, p.buffer) {
 		return
 	}
 	monitor.sequenceNumber++
@@ -65,7 +66,7 @@ func (p *Prober) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency
 }
 
 // HandleMessage processes a message of wire.ProtocolProbe that arrived on path at arrivalTime.
-func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
+func (p *Shard) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	if messageType := wire.MessageType(message[0]); messageType != wire.MessageProbe && messageType != wire.MessageProbeRequest {
 		return
 	}
@@ -78,10 +79,17 @@ func (p *Prober) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, messa
 	}
 }
 
-func (p *Prober) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
+func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
 	monitor.recordPeerLateness(now, probe)
-	// Probes that are missing after a long outage or a local stall say nothing about the path's loss rate.
-	countsLoss := !monitor.isAfterLongOutage(now) && monitor.inbound.arrivalTime >= p.resumeTime
+	if p.options.Sender.HasBacklog(monitor.Path.Site) {
+		monitor.Peer.backlogEndTime = now.Add(inUseInterval + maxLatenessMargin)
+	}
+	// Probes that are missing after a long outage, a local stall or a backlog say nothing about the path's loss rate.
+	countsLoss := !monitor.isAfterLongOutage(now) && monitor.inbound.arrivalTime >= max(p.resumeTime, p.backlogTime)
+	packetCount, lostCount, isComparable := monitor.outbound.subtractCounts(probe.Echo)
+	if isComparable && probe.Echo.IsValid && packetCount > lostCount && !monitor.inbound.isNewerThan(probe) {
+		monitor.progressTime = monitor.inbound.arrivalTime
+	}
 	gapDuration := max(0, arrivalTime.Sub(monitor.inbound.arrivalTime))
 	isNewest := monitor.inbound.recordProbe(arrivalTime, probe, countsLoss)
 	monitor.inbound.startSettling(arrivalTime.Add(monitor.getReorderTime()))
@@ -103,22 +111,24 @@ func (p *Prober) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe
 	if p.isRecoveryExpected(now, monitor) {
 		p.sendRequest(now, monitor) // also the reply
 	} else if probe.IsRequest && monitor.claimReply(now, arrivalTime) {
-		p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), false)
+		p.sendProbe(now, monitor, p.getTestUrgency(now, monitor), mesh.ClassAgreed, false)
 	}
 }
 
 // recordEcho processes the round trip that probe completes. Everything that needs a known age depends on one (P4).
-func (p *Prober) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe, isNewest bool) {
+func (p *Shard) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe, isNewest bool) {
 	echo := probe.Echo
 	echoTime := echo.SendTime.Expand(now)
 	if !echo.IsValid || echo.HoldTime > now.Sub(echoTime) || echoTime < monitor.lastEchoTime || echoTime > monitor.lastSendTime {
 		return
 	}
 	roundTrip, isNew, previous := max(arrivalTime.Sub(echoTime)-echo.HoldTime, 0), echoTime > monitor.lastEchoTime, monitor.state
-	monitor.lastEchoTime = echoTime
+	if isNew {
+		monitor.lastEchoTime, monitor.echoArrivalTime = echoTime, arrivalTime
+	}
 	if now.Sub(echoTime) >= estimator.WindowDuration {
 		if isNew && roundTrip >= mesh.MaxRoundTripAge { // It is no sample, but it shows that the path is slow and has not failed (P5).
-			monitor.updateTimeout(roundTrip)
+			monitor.updateTimeout(now, roundTrip)
 			monitor.discardEvidence()
 			p.handleTransition(now, monitor, previous)
 		}
@@ -126,7 +136,7 @@ func (p *Prober) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	}
 	monitor.Peer.recordMeasurement(now, echoTime)
 	if isNew || probe.SendTime != monitor.outbound.sendTime { // The probes of one burst have one delay.
-		monitor.updateTimeout(roundTrip)
+		monitor.updateTimeout(now, roundTrip)
 		monitor.samples.AddRoundTrip(now, echoTime, roundTrip)
 	}
 	if isNew {
@@ -142,7 +152,7 @@ func (p *Prober) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 }
 
 // recordRoundTrip passes a round trip that began at echoTime, later than all before it, to the path's and the uplink's detectors.
-func (p *Prober) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.Time) {
+func (p *Shard) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.Time) {
 	latestSendTime := echoTime.Add(wire.TimestampResolution) // echoTime is truncated
 	if latestSendTime > monitor.lastSendTime {
 		monitor.unacknowledgedTime = 0
@@ -152,8 +162,12 @@ func (p *Prober) recordRoundTrip(now mesh.Time, monitor *Monitor, echoTime mesh.
 	wasTesting, previous := monitor.isTesting(), monitor.state
 	monitor.recordRoundTrip(echoTime, latestSendTime)
 	p.handleTransition(now, monitor, previous)
-	if wasTesting && !monitor.isTesting() {
+	if wasTesting && !monitor.isTesting() && monitor.IsNeededLocally(now) {
+		monitor.Peer.changeCount++
 		p.options.OnTestPassed()
+	}
+	if previous >= StateDown && monitor.state == StateAlive && monitor.isInUse() && monitor.EarlierOnsetTime() != 0 {
+		p.Test(now, monitor)
 	}
 	p.recordUplinkRoundTrip(now, monitor.Path.Local, echoTime, latestSendTime)
 }
@@ -184,7 +198,7 @@ func (m *Monitor) recordOneWaySamples(now, arrivalTime, echoTime mesh.Time, prob
 }
 
 // recordAnnouncement stores what probe says about the peer's schedule, needs and version.
-func (p *Prober) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
+func (p *Shard) recordAnnouncement(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe) {
 	monitor.demand.peerRate, monitor.demand.isInUseByPeer = min(Rate(probe.Rate), RateBurst), probe.InUse
 	p.advanceSchedule(monitor, monitor.demand.peerRate)
 	monitor.dueTime, monitor.announcedInterval = mesh.Never, probe.NextInterval
@@ -206,12 +220,12 @@ func (m *Monitor) recordPeerLateness(now mesh.Time, probe *wire.Probe) {
 }
 
 // isRecoveryExpected reports whether a probe that arrived calls for a request, which ends an outage sooner than the schedule would.
-func (p *Prober) isRecoveryExpected(now mesh.Time, monitor *Monitor) bool {
+func (p *Shard) isRecoveryExpected(now mesh.Time, monitor *Monitor) bool {
 	if monitor.state == StateAlive || now.Sub(monitor.lastSendTime) < minRetestInterval {
 		return false
 	}
 	isDown := monitor.state >= StateDown && monitor.getRate(now) != RateNone || p.uplinks[monitor.Path.Local].state >= StateDown
-	return isDown && p.mayStartTest(now, monitor)
+	return isDown && p.mayStartTest(now, monitor) && p.options.Sender.HasBudget(now, monitor.Path, monitor.getTestClass(now))
 }
 
 // claimReply reports whether to answer a request, and counts the reply.

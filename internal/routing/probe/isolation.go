@@ -19,18 +19,14 @@ type isolationTest struct {
 	confirmedTime mesh.Time // the start of the latest round that timed out
 }
 
-// IsIsolated reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer.
-func (p *Prober) IsIsolated(now mesh.Time) bool {
+// isIsolated reports whether the gateway has probed for over duration, without a stall, and heard no peer.
+func (p *Shard) isIsolated(now mesh.Time, duration time.Duration) bool {
 	isRunning := now.Sub(p.tickTime) <= 2*p.options.TickInterval // An API call can precede HandleStall.
-	return isRunning && p.ProbingDuration(now, max(p.lastContactTime, p.stallTime)) > mesh.MaxMeasurementAge
+	return isRunning && p.ProbingDuration(now, max(p.lastContactTime, p.stallTime)) > duration
 }
 
-// ConfirmIsolation reports whether the gateway is isolated, and requests that it sent on every
-// uplink after requestTime have timed out (P3). It sends those requests if necessary.
-func (p *Prober) ConfirmIsolation(now, requestTime mesh.Time) bool {
-	if !p.IsIsolated(now) {
-		return false
-	}
+// testIsolation reports whether a round that began after requestTime has timed out, and starts one if necessary.
+func (p *Shard) testIsolation(now, requestTime mesh.Time, all *Prober) bool {
 	test := &p.isolation
 	if test.startTime >= p.resumeTime && now.Sub(test.startTime) >= isolationTestTimeout {
 		test.confirmedTime = test.startTime
@@ -38,16 +34,18 @@ func (p *Prober) ConfirmIsolation(now, requestTime mesh.Time) bool {
 	isRoundOver := test.confirmedTime == test.startTime || test.startTime < p.resumeTime
 	if isRoundOver && test.confirmedTime < requestTime {
 		test.startTime = now
-		p.probeEveryUplink(now)
+		p.probeEveryUplink(now, all)
 	}
 	return test.confirmedTime >= requestTime
 }
 
 // probeEveryUplink sends requests to the replicas, on the tunnels that are kept open regardless of traffic, and then on others.
-func (p *Prober) probeEveryUplink(now mesh.Time) {
+func (p *Shard) probeEveryUplink(now mesh.Time, all *Prober) {
 	for _, replica := range p.config.Replicas() { // Their replies may come by no path that is monitored.
 		for path := range p.Tunnels(p.config.Site(replica)) {
-			p.sendProbe(now, p.MonitorPath(path), mesh.Urgent, true)
+			if all.findShard(replica) == p {
+				p.sendProbe(now, p.MonitorPath(path), mesh.Urgent, mesh.ClassVerdict, true)
+			}
 		}
 	}
 	var counts [mesh.MaxUplinks]int
@@ -56,7 +54,7 @@ func (p *Prober) probeEveryUplink(now mesh.Time) {
 			count := &counts[monitor.Path.Local]
 			if (monitor.demand.baseRate != RateNone) == isStanding && !monitor.Path.IsRelayed() && *count < isolationTestPathCount {
 				*count++
-				p.sendProbe(now, monitor, mesh.Urgent, true)
+				p.sendProbe(now, monitor, mesh.Urgent, mesh.ClassVerdict, true)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -14,12 +15,23 @@ import (
 // OutageLossPercent is the loss that stands for a recent outage of a leg.
 const OutageLossPercent = 25
 
-// ReportLegs answers a query for the tunnels over transports from the local relay to site. It tests
+// A hub that returns answers its peers one after another. Until it has, tests through a
+// relay would only add to its load, and take flows off tunnels that are about to answer.
+const (
+	hubReturnTimePerSite = 200 * time.Microsecond
+	maxHubReturnTime     = 600 * time.Millisecond // leaves a failover through the relay within 3 s
+)
+
+// ReportLegs answers query with the tunnels from the local relay to site. It tests
 // those that it is not measuring, so that a repeated query finds them: the unmetered
-// ones always, and the metered ones if no unmetered one is alive or still unknown.
+// ones always, and the metered ones if it needs them or no unmetered one is alive or still unknown.
 // ok is false if it has no answer yet. A report without legs means that the relay cannot reach site.
-func (p *Prober) ReportLegs(now mesh.Time, site *config.Site, transports policy.TransportSet) (report wire.LegMessage, ok bool) {
+func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessage) (report wire.LegMessage, ok bool) {
 	report = wire.LegMessage{Type: wire.MessageLegReport, Site: site.ID}
+	if p.isReturningHub(now, site.ID) {
+		return report, false
+	}
+	transports := policy.AllTransports &^ policy.TransportSet(query.ForbiddenTransports)
 	hasUnmeteredLeg, isWaiting := false, false
 	for _, isMetered := range [...]bool{false, true} {
 		for path, attributes := range p.Tunnels(site) {
@@ -40,19 +52,26 @@ func (p *Prober) ReportLegs(now mesh.Time, site *config.Site, transports policy.
 			}
 			// A lossy line of the site must not hide its metered one.
 			isLineClean := monitor.Estimate(now).LossScope != estimator.ScopeRemoteUplink
-			hasUnmeteredLeg = hasUnmeteredLeg || !isMetered && (isPending || isUsable && isLineClean)
+			hasUnmeteredLeg = hasUnmeteredLeg || !isMetered && !query.NeedsMeteredLegs && (isPending || isUsable && isLineClean)
 			isWaiting = isWaiting || isPending
 		}
 	}
 	return report, len(report.Legs) > 0 || !isWaiting
 }
 
+// isReturningHub reports whether site has many peers, and has just ended an outage of all its paths.
+func (p *Shard) isReturningHub(now mesh.Time, site mesh.SiteID) bool {
+	peer, returnTime := p.FindPeer(site), min(time.Duration(p.config.SiteCount())*hubReturnTimePerSite, maxHubReturnTime)
+	return peer.IsReachable() && now.Sub(peer.reachableTime) < returnTime && p.config.MayHaveManyPeers(site) &&
+		slices.ContainsFunc(peer.monitors, func(monitor *Monitor) bool { return monitor.outageEndTime == peer.reachableTime })
+}
+
 // EstimateLeg returns the metrics by which a tunnel is considered as one leg of a relayed path, and whether it delivers.
-func (p *Prober) EstimateLeg(now mesh.Time, monitor *Monitor) (metrics policy.Metrics, isUsable bool) {
+func (p *Shard) EstimateLeg(now mesh.Time, monitor *Monitor) (metrics policy.Metrics, isUsable bool) {
 	estimate := monitor.Estimate(now)
 	metrics = estimate.Mean
 	if monitor.HadOutage(now) {
 		metrics.LossPercent = max(metrics.LossPercent, OutageLossPercent)
 	}
-	return metrics, estimate.SampleCount > 0 && monitor.state == StateAlive && !monitor.IsOverdue(now) && !p.GetGroupStatus(monitor).IsSuspect
+	return metrics, estimate.SampleCount > 0 && monitor.state == StateAlive && !monitor.IsOverdue(now) && !p.getGroupStatus(monitor, nil).IsSuspect
 }

@@ -24,6 +24,7 @@ type Monitor struct {
 	Attributes
 	Peer *Peer
 
+	shard *Shard
 	detector
 	samples *estimator.Path
 	demand  demand
@@ -37,9 +38,10 @@ type Monitor struct {
 	recentRoundTrips [timeoutSampleCount]time.Duration // a ring
 	roundTripCount   int
 	jitterMargin     time.Duration
-	ownLateness      *lateness // the prober's
+	growthTime       mesh.Time     // when a round trip last exceeded the previous one by more than a spike
+	growthBase       time.Duration // the round trip before that growth began
 
-	index              int // in Prober.monitors
+	index              int // in Shard.monitors
 	nextSendTime       mesh.Time
 	lastSendTime       mesh.Time
 	unacknowledgedTime mesh.Time     // the send time of a probe that no echo covers yet; 0 if none
@@ -47,20 +49,23 @@ type Monitor struct {
 	announcedInterval  time.Duration // the NextInterval of the newest probe received
 	answerTime         mesh.Time     // see AnswerTime
 	lastEchoTime       mesh.Time     // the send time of the newest probe that the peer echoed, however late
+	echoArrivalTime    mesh.Time     // when that echo first arrived
+	progressTime       mesh.Time     // the arrival of the latest probe after whose sending the peer has counted a packet
 	lastTestTime       mesh.Time
 	lastReplyTime      mesh.Time
 	outageStartTime    mesh.Time // when the state last left StateAlive
+	outageOnsetTime    mesh.Time // getOnsetTime at that time
 	outageEndTime      mesh.Time
 
 	sequenceNumber uint16 // of the latest probe sent
 	replyCount     uint8  // see claimReply
 	isLossy        bool   // when the latest test began
-	isListed       bool   // in Prober.testedMonitors
+	isListed       bool   // in Shard.testedMonitors
 	isRemoved      bool
 }
 
 // MonitorPath returns the monitor of path, which it creates if necessary. It returns nil if the inventory has no such path.
-func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
+func (p *Shard) MonitorPath(path mesh.Path) *Monitor {
 	peer := p.peersByID.Get(path.Site)
 	if monitor := peer.findMonitor(path); monitor != nil {
 		return monitor
@@ -76,7 +81,7 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 	}
 	monitor := &Monitor{
 		Path: path, Attributes: attributes, Peer: peer, samples: p.estimator.NewPath(path, attributes.Topology),
-		ownLateness: &p.lateness, index: len(p.monitors), dueTime: mesh.Never, inbound: newInboundState(),
+		shard: p, index: len(p.monitors), dueTime: mesh.Never, inbound: newInboundState(),
 	}
 	monitor.nextSendTime = p.findSendTime(monitor, RateNormal)
 	peer.monitors = append(peer.monitors, monitor)
@@ -89,6 +94,11 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 
 // State returns whether the path delivers.
 func (m *Monitor) State() State { return m.state }
+
+// HasFailed reports whether the path is in StateFailed by a verdict that still justifies a move (P5).
+func (m *Monitor) HasFailed(now mesh.Time) bool {
+	return m.state == StateFailed && now.Sub(m.failureTime) <= maxFailureAge
+}
 
 // Estimate returns the path's quality. The result is valid until the next call.
 func (m *Monitor) Estimate(now mesh.Time) *estimator.Estimate { return m.samples.Estimate(now) }
@@ -152,11 +162,22 @@ func (m *Monitor) getDelayMargin(now mesh.Time) time.Duration {
 }
 
 func (m *Monitor) getLatenessMargin(now mesh.Time) time.Duration {
-	return max(m.ownLateness.getMargin(now), m.Peer.lateness.getMargin(now))
+	if now < m.Peer.backlogEndTime {
+		return maxLatenessMargin
+	}
+	return max(m.shard.lateness.getMargin(now), m.Peer.lateness.getMargin(now))
 }
 
 // updateTimeout notes a round-trip time.
-func (m *Monitor) updateTimeout(roundTrip time.Duration) {
+func (m *Monitor) updateTimeout(now mesh.Time, roundTrip time.Duration) {
+	if m.roundTripCount > 0 && roundTrip > m.roundTrip+spikeTolerance {
+		if now.Sub(m.growthTime) >= failureSilence {
+			m.growthBase = m.roundTrip
+		}
+		m.growthTime = now
+	} else if roundTrip < m.growthBase+spikeTolerance/2 { // It was a spike, and no queue is filling.
+		m.growthTime = 0
+	}
 	m.roundTrip, m.recentRoundTrips[m.roundTripCount%timeoutSampleCount] = roundTrip, roundTrip
 	m.roundTripCount++
 	recent := m.recentRoundTrips[:min(m.roundTripCount, timeoutSampleCount)]
@@ -166,3 +187,6 @@ func (m *Monitor) updateTimeout(roundTrip time.Duration) {
 	}
 	m.jitterMargin = min(m.jitterMargin, maxJitterMargin)
 }
+
+// RecoveryTime returns the end of the path's latest outage, or 0.
+func (m *Monitor) RecoveryTime() mesh.Time { return m.outageEndTime }

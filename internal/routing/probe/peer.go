@@ -15,17 +15,22 @@ type Peer struct {
 	Site    *config.Site
 	Version uint64 // the configuration version in its latest probe
 
-	monitors    []*Monitor
-	tunnels     [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
-	fastest     *Monitor                                   // of its live unmetered tunnels; may be nil
-	phase       uint32                                     // see findSendTime
-	activeUntil mesh.Time                                  // until when its unmetered tunnels are probed
-	lateness    lateness
+	monitors       []*Monitor
+	tunnels        [mesh.MaxUplinks][mesh.MaxUplinks]*Monitor // the direct paths among monitors, by local and remote uplink
+	fastest        *Monitor                                   // of its live unmetered tunnels; may be nil
+	phase          uint32                                     // see findSendTime
+	activeUntil    mesh.Time                                  // until when its unmetered tunnels are probed
+	lateness       lateness
+	backlogEndTime mesh.Time // until when it may read late, by its own report
+	verdictEndTime mesh.Time // until when flows wait for its tests, to change their site
 
 	aliveCount        int       // the number of monitors in StateAlive
 	reachableTime     mesh.Time // when aliveCount last became positive
 	lastRoundTripTime mesh.Time
+	setupTime         mesh.Time
+	restartTime       mesh.Time
 	measuredTime      mesh.Time // see MeasuredTime
+	changeCount       uint32    // see ChangeCount
 	versionTime       mesh.Time // when Version was last passed to OnPeerVersion
 
 	// The newest status that it has reported.
@@ -35,6 +40,22 @@ type Peer struct {
 	withdrawalTime  mesh.Time      // when withdrawals last changed
 	statusTime      mesh.Time      // the arrival time of the probe that carried it
 	statusTimestamp wire.Timestamp // the send time of that probe
+}
+
+// SetupTime returns when a handshake with the peer last completed or a tunnel to it opened, or 0. p may be nil.
+func (p *Peer) SetupTime() mesh.Time {
+	if p == nil {
+		return 0
+	}
+	return p.setupTime
+}
+
+// RestartTime returns when a handshake last revealed a new process of the peer, or 0. p may be nil.
+func (p *Peer) RestartTime() mesh.Time {
+	if p == nil {
+		return 0
+	}
+	return p.restartTime
 }
 
 // updateFastest makes candidate the fastest tunnel if it is clearly faster, so that noise does not alternate between two.
@@ -49,7 +70,7 @@ func (p *Peer) updateFastest(candidate *Monitor) {
 }
 
 // recordPeerStatus applies what probe, which was sent after minSendTime, says about the peer as a whole.
-func (p *Prober) recordPeerStatus(now, arrivalTime, minSendTime mesh.Time, source *Monitor, probe *wire.Probe) {
+func (p *Shard) recordPeerStatus(now, arrivalTime, minSendTime mesh.Time, source *Monitor, probe *wire.Probe) {
 	peer := source.Peer
 	if peer.statusTime != 0 && arrivalTime.Sub(peer.statusTime) < estimator.WindowDuration && probe.SendTime.Sub(peer.statusTimestamp) < 0 {
 		return // A faster path has delivered a newer status.
@@ -110,6 +131,9 @@ func (p *Peer) ownsFlows() bool {
 // IsReachable reports whether any path to the peer is alive.
 func (p *Peer) IsReachable() bool { return p != nil && p.aliveCount > 0 }
 
+// ChangeCount returns how often a path to the peer has changed its state or passed a test that flows may wait for.
+func (p *Peer) ChangeCount() uint32 { return p.changeCount }
+
 // ReachableTime returns when a path to the peer last came alive while no other was.
 func (p *Peer) ReachableTime() mesh.Time { return p.reachableTime }
 
@@ -132,14 +156,14 @@ func (p *Peer) recordMeasurement(now, startTime mesh.Time) {
 }
 
 // Peers returns every peer. The slice is valid until the next Tick or SetConfig.
-func (p *Prober) Peers() []*Peer { return p.peers }
+func (p *Shard) Peers() []*Peer { return p.peers }
 
 // FindPeer returns the peer with the ID site, or nil.
-func (p *Prober) FindPeer(site mesh.SiteID) *Peer { return p.peersByID.Get(site) }
+func (p *Shard) FindPeer(site mesh.SiteID) *Peer { return p.peersByID.Get(site) }
 
 // ActivatePeer probes every unmetered tunnel to site regularly, at least until the time until.
 // It returns nil if no path to site is monitored.
-func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) *Peer {
+func (p *Shard) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) *Peer {
 	peer := p.peersByID.Get(site)
 	if peer != nil && peer.activeUntil > now {
 		peer.activeUntil = max(peer.activeUntil, until)
@@ -156,7 +180,7 @@ func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) 
 	return peer
 }
 
-func (p *Prober) addUnmeteredTunnels(site *config.Site) {
+func (p *Shard) addUnmeteredTunnels(site *config.Site) {
 	for path, attributes := range p.Tunnels(site) {
 		if attributes.MeteredCount == 0 {
 			p.MonitorPath(path)
@@ -165,8 +189,13 @@ func (p *Prober) addUnmeteredTunnels(site *config.Site) {
 }
 
 // HandlePeerReady tests the paths to site that are not alive again, because the transport may have dropped their probes until now.
-func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
-	for _, monitor := range p.peersByID.Get(site).Monitors() {
+func (p *Shard) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
+	peer := p.peersByID.Get(site)
+	if peer == nil {
+		return
+	}
+	peer.setupTime = now
+	for _, monitor := range peer.monitors {
 		isNeeded := monitor.getLocalRate(now) != RateNone || now.Sub(monitor.lastTestTime) < mesh.MaxRoundTripAge
 		if monitor.state != StateAlive && isNeeded {
 			p.Retest(now, monitor)
@@ -175,11 +204,12 @@ func (p *Prober) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 }
 
 // HandlePeerRestart forgets the sequence numbers and timestamps of the previous run of site.
-func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
+func (p *Shard) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	peer := p.peersByID.Get(site)
 	if peer == nil {
 		return
 	}
+	peer.restartTime = now
 	// The zero copy states accept copies, which a data plane without support would deliver twice.
 	peer.uplinks, peer.statusTime = wire.UplinkStatus{Copies: peer.uplinks.Copies}, 0
 	for _, monitor := range peer.monitors {
@@ -189,7 +219,7 @@ func (p *Prober) HandlePeerRestart(site mesh.SiteID) {
 
 // SelectControlPath returns a live path to site for control messages, and its round-trip time.
 // Attempt 0 gets the best path, and later attempts rotate over the others.
-func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
+func (p *Shard) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
 	live := make([]*Monitor, 0, 16)
 	for _, monitor := range p.peersByID.Get(site).Monitors() {
 		if monitor.state != StateAlive || now.Sub(monitor.lastRoundTripTime) > 2*mesh.MaxRoundTripAge {

@@ -8,285 +8,185 @@
 // A packet that is overdue or unacknowledged starts a test, a sequence of requests that ends in a round trip or in a change of
 // state. One state machine (detector.go) runs the tests of each path (check.go) and of each local uplink (uplink.go).
 //
-// The package does no I/O and is not safe for concurrent use.
+// All of that happens in the Shard of the path's remote site. Shards share no state, so each may have its own thread, and a Prober
+// is the view of all of them. The package does no I/O and no locking.
 package probe
 
 import (
-	"math/rand/v2"
+	"iter"
 	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// maxTickBatchSize bounds the probes that share one clock reading. The time until the last of them leaves looks like latency.
-const maxTickBatchSize = 256
-
-// DeadlineGranularity is the least time between two wake-ups for timeouts, because a hub's paths time out one by one.
-const DeadlineGranularity = 5 * time.Millisecond
-
-// maxBufferedStall is the longest stall after which the socket buffers are assumed to have dropped nothing.
-const maxBufferedStall = time.Second
-
-// Sender transmits a message once on path, and reports whether it could.
-type Sender interface {
-	Send(now mesh.Time, path mesh.Path, urgency mesh.Urgency, message []byte) bool
-}
-
-// Options configures a Prober. Every field but IdleProbeInterval and IsCongested is required.
-type Options struct {
-	Site         mesh.SiteID
-	Config       *config.Config
-	TickInterval time.Duration
-	Random       *rand.Rand
-	Sender       Sender
-	Estimator    *estimator.Estimator
-	// MissCount missed probes start a test. A value above 1 is for the baseline strategies, whose paths also share no evidence.
-	MissCount int
-	// IdleProbeInterval is that of the unmetered tunnels at RateIdle. If it is 0, it depends on whether a data plane is set.
-	IdleProbeInterval time.Duration
-	// IsCongested is optional. It only lowers the rate of probes, so it may remember more than a window (P4).
-	IsCongested func(now mesh.Time, path mesh.Path) bool
-
-	// The callbacks must not call the Prober.
-	OnStateChange  func(now mesh.Time, monitor *Monitor)
-	OnTestPassed   func()
-	OnUplinkChange func(now mesh.Time, uplink mesh.UplinkIndex, isUp bool)
-	OnPeerVersion  func(now mesh.Time, site mesh.SiteID, version uint64)
-}
-
-// Prober schedules the probes of one gateway and holds their results.
+// Prober passes each call to the Shard that it concerns, or combines the results of all.
+// Its caller needs exclusive access to every shard, also while it uses a Monitor or a Peer.
 type Prober struct {
-	options   Options
-	config    *config.Config
-	site      *config.Site
-	estimator *estimator.Estimator
-	dataPlane mesh.DataPlane // may be nil
-
-	peersByID mesh.SiteMap[Peer]
-	peers     []*Peer
-	monitors  []*Monitor
-	workTimes []mesh.Time // indexed like monitors, so that a tick touches only the monitors that have work
-
-	uplinks         [mesh.MaxUplinks]uplinkState
-	announcedStatus wire.UplinkStatus
-	withdrawals     []wire.Withdrawal // of the local site, the most severe first
-
-	testedMonitors []*Monitor // those with a running test, which cannot wait for a tick
-	testDeadline   mesh.Time
-	budget         budget
-	lateness       lateness
-	isolation      isolationTest
-
-	tickTime        mesh.Time // the scheduled time of the latest tick
-	tickCursor      int       // the index of the next monitor that the tick visits
-	hasRemovals     bool
-	lastContactTime mesh.Time
-	stallTime       mesh.Time // the end of the latest stall
-	resumeTime      mesh.Time // the start, or the end of the latest stall beyond maxBufferedStall
-
-	buffer       []byte
-	reportBuffer []wire.Report
+	sharding mesh.Sharding
+	shards   []*Shard
 }
 
-// New returns a Prober whose first tick is at now. options.Config must contain options.Site.
-func New(now mesh.Time, options Options) *Prober {
-	p := &Prober{
-		options: options, config: options.Config, site: options.Config.Site(options.Site), estimator: options.Estimator,
-		testDeadline: mesh.Never, tickTime: now, resumeTime: now,
-	}
-	p.budget.refill(0, 0)
-	return p
+// NewProber returns the view of shards, which are indexed by sharding.
+func NewProber(sharding mesh.Sharding, shards ...*Shard) *Prober {
+	return &Prober{sharding: sharding, shards: shards}
 }
+
+func (p *Prober) findShard(site mesh.SiteID) *Shard { return p.shards[p.sharding.FindIndex(site)] }
 
 // Site returns the inventory entry of the local site.
-func (p *Prober) Site() *config.Site { return p.site }
+func (p *Prober) Site() *config.Site { return p.shards[0].Site() }
 
 // TickInterval returns Options.TickInterval.
-func (p *Prober) TickInterval() time.Duration { return p.options.TickInterval }
+func (p *Prober) TickInterval() time.Duration { return p.shards[0].options.TickInterval }
 
-// Monitors returns the monitors of all peers. The slice is valid until the next ContinueTick or SetConfig.
-func (p *Prober) Monitors() []*Monitor { return p.monitors }
-
-// SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
-func (p *Prober) SetConfig(now mesh.Time, next *config.Config) {
-	previous := p.config
-	p.config = next
-	if next.SharesInventory(previous) {
-		return
-	}
-	if site := next.Site(p.options.Site); site != nil {
-		p.site = site
-	}
-	for _, monitor := range p.monitors {
-		if attributes, ok := p.DescribePath(monitor.Path); !ok || attributes != monitor.Attributes {
-			monitor.isRemoved = true
-		}
-	}
-	p.deleteRemovedMonitors(now)
-	for _, peer := range p.peers {
-		peer.Site = next.Site(peer.Site.ID)
-		if peer.activeUntil > now {
-			p.addUnmeteredTunnels(peer.Site)
-		}
-	}
+// DescribePath calls Shard.DescribePath.
+func (p *Prober) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
+	return p.shards[0].DescribePath(path)
 }
 
-// StartTick begins the routine work of the tick that was scheduled for tickTime. ContinueTick does it.
-func (p *Prober) StartTick(tickTime mesh.Time) {
-	p.budget.refill(tickTime.Sub(p.tickTime), len(p.monitors))
-	p.tickTime, p.tickCursor = tickTime, 0
+// Tunnels calls Shard.Tunnels.
+func (p *Prober) Tunnels(site *config.Site) iter.Seq2[mesh.Path, Attributes] {
+	return p.shards[0].Tunnels(site)
 }
 
-// ContinueTick sends scheduled probes and looks for overdue ones, on at most maxTickBatchSize paths.
-// A tick that has overrun its interval is finished at once. It reports whether the tick is complete.
-func (p *Prober) ContinueTick(now mesh.Time) bool {
-	for batchSize := 0; p.tickCursor < len(p.workTimes); p.tickCursor++ {
-		if now < p.workTimes[p.tickCursor] {
-			continue
-		}
-		batchSize++
-		if batchSize > maxTickBatchSize && now.Sub(p.tickTime) < p.options.TickInterval {
-			return false
-		}
-		p.serviceMonitor(now, p.monitors[p.tickCursor])
+// Peers returns every peer. The slice is valid until a shard next runs.
+func (p *Prober) Peers() []*Peer { return concatenateLists(p.shards, (*Shard).Peers) }
+
+// Monitors returns the monitors of all peers. The slice is valid until a shard next runs.
+func (p *Prober) Monitors() []*Monitor { return concatenateLists(p.shards, (*Shard).Monitors) }
+
+func concatenateLists[T Peer | Monitor](shards []*Shard, getList func(*Shard) []*T) []*T {
+	all := slices.Clip(getList(shards[0]))
+	for _, shard := range shards[1:] {
+		all = append(all, getList(shard)...)
 	}
-	if p.hasRemovals {
-		p.deleteRemovedMonitors(now)
-	}
-	if p.estimator.Update(now) {
-		p.sendNews(now)
-	}
-	return true
+	return all
 }
 
-// serviceMonitor does the routine work of one path that is due.
-func (p *Prober) serviceMonitor(now mesh.Time, monitor *Monitor) {
-	p.sampleData(now, monitor)
-	if now >= monitor.inbound.settleTime {
-		lostCount := monitor.inbound.settleGaps()
-		monitor.recordInboundLoss(now, monitor.inbound.gapStartTime, lostCount, lostCount)
-		monitor.inbound.startSettling(now.Add(monitor.getReorderTime()))
-	}
-	if now > monitor.dueTime {
-		p.reviewArrival(now, monitor)
-	}
-	if now >= monitor.nextSendTime {
-		p.sendScheduledProbe(now, monitor)
-		p.hasRemovals = p.hasRemovals || monitor.isRemoved
-	}
-	p.updateWorkTime(monitor)
+// FindPeer returns the peer with the ID site, or nil.
+func (p *Prober) FindPeer(site mesh.SiteID) *Peer { return p.findShard(site).FindPeer(site) }
+
+// ActivatePeer calls Shard.ActivatePeer.
+func (p *Prober) ActivatePeer(now mesh.Time, site mesh.SiteID, until mesh.Time) *Peer {
+	return p.findShard(site).ActivatePeer(now, site, until)
 }
 
-// sendNews sends the estimates that have risen to the peers whose flows they may steer.
-func (p *Prober) sendNews(now mesh.Time) {
-	for _, monitor := range p.monitors {
-		if monitor.demand.announcedRate == RateNone {
-			continue
-		}
-		ofSite, ofPath := monitor.samples.HasNews(now)
-		if ofPath && monitor.Peer.ownsFlows() || ofSite && (monitor.demand.isInUseByPeer || monitor == monitor.Peer.fastest) {
-			p.sendNotice(now, monitor)
-		}
-	}
+// SelectControlPath calls Shard.SelectControlPath.
+func (p *Prober) SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (mesh.Path, time.Duration, bool) {
+	return p.findShard(site).SelectControlPath(now, site, attempt)
 }
 
-// updateWorkTime must follow every change that gives monitor earlier work in a tick.
-func (p *Prober) updateWorkTime(monitor *Monitor) {
-	workTime := min(monitor.nextSendTime, monitor.dueTime, monitor.inbound.settleTime)
-	if monitor.data != nil {
-		workTime = min(workTime, monitor.data.nextReadTime)
-	} else if p.dataPlane != nil && monitor.CarriesFlows() {
-		workTime = 0
+// RetestPeer calls Shard.RetestPeer. peer may be nil.
+func (p *Prober) RetestPeer(now mesh.Time, peer *Peer) (timeout time.Duration) {
+	if peer == nil {
+		return 0
 	}
-	p.workTimes[monitor.index] = workTime
+	return p.findShard(peer.Site.ID).RetestPeer(now, peer)
 }
 
-// Advance runs the tests that are due.
-func (p *Prober) Advance(now mesh.Time) {
-	if now < p.testDeadline {
-		return
-	}
-	deadline := mesh.Never
-	for index := range mesh.UplinkIndex(len(p.uplinks)) {
-		deadline = min(deadline, p.advanceUplinkTest(now, index))
-	}
-	p.testedMonitors = slices.DeleteFunc(p.testedMonitors, func(monitor *Monitor) bool {
-		if monitor.isTesting() {
-			deadline = min(deadline, p.advanceTest(now, monitor))
-		}
-		monitor.isListed = monitor.isTesting()
-		return !monitor.isListed
-	})
-	p.testDeadline = max(deadline, now.Add(DeadlineGranularity))
-	if p.TimeoutMargin(now) > 2*p.options.TickInterval {
-		p.testDeadline = max(deadline, p.tickTime.Add(p.options.TickInterval))
-	}
+// MonitorPath calls Shard.MonitorPath.
+func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
+	return p.findShard(path.Site).MonitorPath(path)
 }
 
-// NextDeadline returns when Advance next has work.
-func (p *Prober) NextDeadline() mesh.Time { return p.testDeadline }
+// Test calls Shard.Test.
+func (p *Prober) Test(now mesh.Time, monitor *Monitor) { monitor.shard.Test(now, monitor) }
 
-// HandleStall keeps timeouts from counting the duration in which the gateway did not run. It must precede the queued packets.
-func (p *Prober) HandleStall(now mesh.Time, duration time.Duration) {
-	p.stallTime = now
-	for index := range p.uplinks {
-		p.uplinks[index].postpone(duration)
-	}
-	if duration < maxBufferedStall {
-		// The socket buffers have kept every answer, but the last requests may have left late.
-		for _, monitor := range p.testedMonitors {
-			monitor.postpone(duration)
-		}
-		return
-	}
-	p.resumeTime = now
-	for _, monitor := range p.monitors {
-		monitor.dueTime, monitor.unacknowledgedTime, monitor.data = mesh.Never, 0, nil
-		monitor.inbound.discardGaps()
-		previous := monitor.state
-		monitor.discardEvidence()
-		p.handleTransition(now, monitor, previous)
-		if monitor.isInUse() {
-			p.Test(now, monitor)
-		}
-	}
+// Retest calls Shard.Retest.
+func (p *Prober) Retest(now mesh.Time, monitor *Monitor) { monitor.shard.Retest(now, monitor) }
+
+// ConfirmFailure calls Shard.ConfirmFailure.
+func (p *Prober) ConfirmFailure(now mesh.Time, monitor *Monitor) bool {
+	return monitor.shard.ConfirmFailure(now, monitor)
 }
 
-// RecordContact notes a packet of any peer.
-func (p *Prober) RecordContact(now mesh.Time) { p.lastContactTime = now }
+// SetBaseRate calls Shard.SetBaseRate.
+func (p *Prober) SetBaseRate(monitor *Monitor, rate Rate) { monitor.shard.SetBaseRate(monitor, rate) }
 
-// ProbingDuration returns for how long after since the gateway has probed without a stall.
-func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
-	return min(now, p.tickTime).Sub(max(since, p.resumeTime))
+// SetFlowRate calls Shard.SetFlowRate.
+func (p *Prober) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
+	monitor.shard.SetFlowRate(now, monitor, rate)
 }
 
-func (p *Prober) deleteRemovedMonitors(now mesh.Time) {
-	p.hasRemovals, p.tickCursor = false, 0
-	isRemoved := func(monitor *Monitor) bool { return monitor.isRemoved }
-	for _, monitor := range p.monitors {
-		if monitor.isRemoved {
-			previous := monitor.state
-			monitor.detector = detector{}
-			p.handleTransition(now, monitor, previous)
-			monitor.Peer.monitors = slices.DeleteFunc(monitor.Peer.monitors, isRemoved)
-			if !monitor.Path.IsRelayed() {
-				*monitor.Peer.getTunnelSlot(monitor.Path) = nil
+// BoostRate calls Shard.BoostRate.
+func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
+	monitor.shard.BoostRate(now, monitor, rate, duration)
+}
+
+// EstimateLeg calls Shard.EstimateLeg.
+func (p *Prober) EstimateLeg(now mesh.Time, monitor *Monitor) (metrics policy.Metrics, isUsable bool) {
+	return monitor.shard.EstimateLeg(now, monitor)
+}
+
+// GetCopyState calls Shard.GetCopyState.
+func (p *Prober) GetCopyState(monitor *Monitor) mesh.CopyState {
+	return monitor.shard.GetCopyState(monitor)
+}
+
+// GetGroupStatus returns the state of the uplinks on the path of monitor.
+func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
+	return monitor.shard.getGroupStatus(monitor, p.FindPeer(monitor.Path.Relay))
+}
+
+// UplinkStatus returns the local uplinks that are drained, and those that some shard finds down and none alive.
+func (p *Prober) UplinkStatus() wire.UplinkStatus {
+	var down, alive mesh.UplinkSet
+	for _, shard := range p.shards {
+		for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+			uplink := &shard.uplinks[index]
+			if uplink.state >= StateDown {
+				down = down.With(index, true)
+			} else if uplink.state == StateAlive && shard.tickTime.Sub(uplink.lastRoundTripTime) < mesh.MaxRoundTripAge {
+				alive = alive.With(index, true)
 			}
 		}
 	}
-	p.monitors = slices.DeleteFunc(p.monitors, isRemoved)
-	for index, monitor := range p.monitors {
-		p.workTimes[index], monitor.index = p.workTimes[monitor.index], index
+	return wire.UplinkStatus{Down: down &^ alive, Drained: p.shards[0].announcedStatus.Drained}
+}
+
+// SetCopyStates calls Shard.SetCopyStates.
+func (p *Prober) SetCopyStates(states mesh.CopyStates, exhausted mesh.UplinkSet) {
+	for _, shard := range p.shards {
+		shard.SetCopyStates(states, exhausted)
 	}
-	p.workTimes = p.workTimes[:len(p.monitors)]
-	p.peers = slices.DeleteFunc(p.peers, func(peer *Peer) bool {
-		if len(peer.monitors) == 0 {
-			p.peersByID.Delete(peer.Site.ID)
-		}
-		return len(peer.monitors) == 0
-	})
+}
+
+// HasSpareBudget reports whether every shard may send probes that no flow is waiting for.
+func (p *Prober) HasSpareBudget(now mesh.Time) bool {
+	return !slices.ContainsFunc(p.shards, func(shard *Shard) bool { return !shard.HasSpareBudget(now) })
+}
+
+// TimeoutMargin returns the longest Shard.TimeoutMargin.
+func (p *Prober) TimeoutMargin(now mesh.Time) (margin time.Duration) {
+	for _, shard := range p.shards {
+		margin = max(margin, shard.TimeoutMargin(now))
+	}
+	return margin
+}
+
+// ProbingDuration returns for how long after since every shard has probed without a stall.
+func (p *Prober) ProbingDuration(now, since mesh.Time) time.Duration {
+	duration := now.Sub(since)
+	for _, shard := range p.shards {
+		duration = min(duration, shard.ProbingDuration(now, since))
+	}
+	return duration
+}
+
+// ConfirmIsolation reports whether the gateway has probed for mesh.MaxMeasurementAge, without a stall, and heard no peer, and
+// whether requests that it sent on every uplink after requestTime have timed out (P3). It sends those requests if necessary.
+func (p *Prober) ConfirmIsolation(now, requestTime mesh.Time) bool {
+	// The requests time out just when the silence is long enough, so that a flow that is waiting then is not refused.
+	if slices.ContainsFunc(p.shards, func(shard *Shard) bool { return !shard.isIsolated(now, mesh.MaxMeasurementAge-isolationTestTimeout) }) {
+		return false
+	}
+	isConfirmed := true
+	for _, shard := range p.shards {
+		isConfirmed = shard.testIsolation(now, requestTime, p) && shard.isIsolated(now, mesh.MaxMeasurementAge) && isConfirmed
+	}
+	return isConfirmed
 }

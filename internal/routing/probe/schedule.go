@@ -14,7 +14,7 @@ const (
 	// RateNone is for paths that are only tested on demand.
 	RateNone Rate = iota
 	// RateIdle is for tunnels that a flow would take only after a test: those to an active peer that are
-	// neither its fastest nor recently used, and those that keep an idle metered uplink connected to the home relays.
+	// neither likely to take its next flow nor recently used, and those that keep an idle metered uplink connected to the home relays.
 	RateIdle
 	// RateNormal keeps a path ready for a new flow (P3), and measures a path in use once a second.
 	RateNormal
@@ -22,7 +22,7 @@ const (
 	RateStreaming
 	// RateFast is for other paths with critical flows.
 	RateFast
-	// RateIntense is for paths whose SLA is in doubt, and for the tunnels between relays.
+	// RateIntense is for paths whose SLA is marginal, and for the tunnels between relays.
 	RateIntense
 	// RateBurst sends burstProbeCount probes at a time. It shows within a second whether a path has the light loss of another.
 	RateBurst
@@ -55,26 +55,38 @@ const inUseInterval = 500 * time.Millisecond
 
 // demand records who needs a path to be probed, and how often.
 type demand struct {
-	baseRate      Rate // see SetBaseRate
-	flowRate      Rate // see SetFlowRate
-	boostRate     Rate // see BoostRate
-	peerRate      Rate // requested by the peer's latest probe
-	announcedRate Rate // by the latest probe sent
-	isInUseByPeer bool
-	boostEndTime  mesh.Time
-	lastUseTime   mesh.Time // when the last owned flow left
+	baseRate        Rate // see SetBaseRate
+	flowRate        Rate // see SetFlowRate
+	boostRate       Rate // see BoostRate
+	peerRate        Rate // requested by the peer's latest probe
+	announcedRate   Rate // by the latest probe sent
+	isInUseByPeer   bool
+	boostEndTime    mesh.Time
+	throttleEndTime mesh.Time // until when the peer's budget limits the rate to RateNormal
+	firstUseTime    mesh.Time // since when it has had owned flows
+	lastUseTime     mesh.Time // when the last owned flow left
+}
+
+func (d *demand) limitRate(now mesh.Time, rate Rate) Rate {
+	if now < d.throttleEndTime {
+		return min(rate, RateNormal)
+	}
+	return rate
 }
 
 // SetBaseRate sets the rate at which the path is probed regardless of traffic.
-func (p *Prober) SetBaseRate(monitor *Monitor, rate Rate) {
+func (p *Shard) SetBaseRate(monitor *Monitor, rate Rate) {
 	monitor.demand.baseRate = rate
 	p.advanceSchedule(monitor, rate)
 }
 
 // SetFlowRate sets the rate that the flows owned on the path need. RateNone means that there are none.
-func (p *Prober) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
+func (p *Shard) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
 	if rate != RateNone && monitor.getRate(now) < RateNormal {
 		p.Test(now, monitor) // Until the peer announces its next probe, a failure would show too late for a failover.
+	}
+	if !monitor.isInUse() {
+		monitor.demand.firstUseTime = now
 	}
 	monitor.demand.flowRate, monitor.demand.lastUseTime = rate, now
 	p.advanceSchedule(monitor, monitor.getLocalRate(now))
@@ -82,7 +94,10 @@ func (p *Prober) SetFlowRate(now mesh.Time, monitor *Monitor, rate Rate) {
 }
 
 // BoostRate probes the path at rate or faster for duration, if the budget allows. It does not replace a boost of a higher rate.
-func (p *Prober) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
+func (p *Shard) BoostRate(now mesh.Time, monitor *Monitor, rate Rate, duration time.Duration) {
+	if p.isOverDailyBudget(monitor) {
+		rate, duration = RateNormal, probeIntervals[RateNormal] // Flows can still leave a brownout for the path, but later.
+	}
 	if p.mayProbeOptionally(now, monitor) && (now >= monitor.demand.boostEndTime || rate >= monitor.demand.boostRate) {
 		monitor.demand.boostRate, monitor.demand.boostEndTime = rate, now.Add(duration+3*p.options.TickInterval/2)
 		p.advanceSchedule(monitor, rate)
@@ -94,6 +109,9 @@ func (m *Monitor) isCritical() bool { return m.demand.flowRate > RateNormal }
 
 // CarriesFlows reports whether either end owns flows on the path.
 func (m *Monitor) CarriesFlows() bool { return m.isInUse() || m.demand.isInUseByPeer }
+
+// IsNeededLocally reports whether flows of the local site use the path, or may be waiting for it.
+func (m *Monitor) IsNeededLocally(now mesh.Time) bool { return m.isInUse() || now < m.Peer.activeUntil }
 
 func (m *Monitor) carriesCriticalFlows() bool {
 	return m.isCritical() || m.demand.isInUseByPeer && m.demand.peerRate > RateNormal
@@ -112,13 +130,21 @@ func (m *Monitor) getLocalRate(now mesh.Time) Rate {
 	if now < m.demand.boostEndTime {
 		rate = max(rate, m.demand.boostRate)
 	}
+	rate = m.demand.limitRate(now, rate)
 	switch {
 	case rate >= RateNormal || m.IsFallback() || now >= m.Peer.activeUntil:
 		return rate
-	case m == m.Peer.fastest || m.demand.lastUseTime != 0 && now.Sub(m.demand.lastUseTime) < recentUseDuration:
+	case m.mayTakeNextFlow() || m.demand.lastUseTime != 0 && now.Sub(m.demand.lastUseTime) < recentUseDuration:
 		return RateNormal
 	}
 	return RateIdle
+}
+
+// mayTakeNextFlow reports whether the tunnel is its peer's fastest, or shares no uplink with that. A critical flow can then start on
+// both, whereas adding its second path later would start a dwell time (P5). A relay has too many peers for that.
+func (m *Monitor) mayTakeNextFlow() bool {
+	fastest := m.Peer.fastest
+	return m == fastest || fastest != nil && !m.Peer.Site.Relay && m.Path.Local != fastest.Path.Local && m.Path.Remote != fastest.Path.Remote
 }
 
 // getRate returns the rate at which this end sends.
@@ -127,6 +153,7 @@ func (m *Monitor) getRate(now mesh.Time) Rate {
 	if now.Sub(m.inbound.arrivalTime) < estimator.WindowDuration {
 		rate = max(rate, m.demand.peerRate)
 	}
+	rate = m.demand.limitRate(now, rate)
 	if m.state != StateAlive && rate != RateNone && (!m.isInUse() || m.state == StateFailed) {
 		return RateNormal
 	}
@@ -134,7 +161,8 @@ func (m *Monitor) getRate(now mesh.Time) Rate {
 }
 
 // advanceSchedule moves the next probe forward if it is more than one interval of rate away.
-func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
+func (p *Shard) advanceSchedule(monitor *Monitor, rate Rate) {
+	rate = monitor.demand.limitRate(p.tickTime, rate)
 	if rate != RateNone && monitor.nextSendTime.Sub(p.tickTime) > p.getInterval(monitor, rate) {
 		monitor.nextSendTime = p.findSendTime(monitor, rate)
 		p.updateWorkTime(monitor)
@@ -144,7 +172,7 @@ func (p *Prober) advanceSchedule(monitor *Monitor, rate Rate) {
 // findSendTime returns the next tick in which monitor is probed at rate. Peers have random
 // phases, which spread an uplink's probes evenly, so that its failure is noticed early. The paths
 // to one peer share their ticks, so that each end loads the peer's state into its cache once.
-func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
+func (p *Shard) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
 	interval, tickInterval := p.getInterval(monitor, rate), p.options.TickInterval
 	if rate > RateNormal {
 		interval += tickInterval / 2 // Only the fast rates may be rounded up.
@@ -154,7 +182,7 @@ func (p *Prober) findSendTime(monitor *Monitor, rate Rate) mesh.Time {
 	return p.tickTime.Add(time.Duration(tickCount-tickNumber%tickCount) * tickInterval)
 }
 
-func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
+func (p *Shard) getInterval(monitor *Monitor, rate Rate) time.Duration {
 	switch {
 	case rate == RateNormal && monitor.CarriesFlows() && p.options.MissCount == 1 && !monitor.data.showsSilence(p.tickTime, inUseInterval):
 		return inUseInterval
@@ -168,25 +196,47 @@ func (p *Prober) getInterval(monitor *Monitor, rate Rate) time.Duration {
 	return probeIntervals[RateIdle]
 }
 
+// isReportedDown reports whether an idle path is down, and its site has just said that its uplink is. That site keeps
+// probing, and reports a recovery. Probes towards its NAT would only make every peer send signals through its relays.
+func (m *Monitor) isReportedDown(now mesh.Time) bool {
+	return m.state >= StateDown && !m.CarriesFlows() && m.Peer.uplinks.Down.Contains(m.Path.Remote) &&
+		now.Sub(m.Peer.statusTime) < MaxIdleProbeInterval && now.Sub(m.inbound.arrivalTime) > MaxIdleProbeInterval
+}
+
 // sendScheduledProbe sends the probe that is due and schedules the next, or marks an idle monitor for removal.
-func (p *Prober) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
+func (p *Shard) sendScheduledProbe(now mesh.Time, monitor *Monitor) {
 	monitor.Peer.updateFastest(monitor)
-	rate := monitor.getRate(now)
-	monitor.nextSendTime = p.findSendTime(monitor, rate)
+	rate, class := monitor.getRate(now), mesh.ClassAgreed
+	if rate > RateNormal && p.options.Sender.HasBudget(now, monitor.Path, mesh.ClassFastProbe) {
+		class = mesh.ClassFastProbe
+	} else if rate > RateNormal {
+		rate, monitor.demand.throttleEndTime = RateNormal, now.Add(inUseInterval)
+	}
 	if now < monitor.demand.boostEndTime {
 		p.budget.spentCount++
 	}
+	monitor.nextSendTime = p.findSendTime(monitor, rate)
+	isOwnerUnreachable := monitor.isOwnerUnreachable(now)
+	if isOwnerUnreachable {
+		p.openLocalNATs(now, monitor.Peer)
+	}
 	if rate == RateNone && monitor.demand.announcedRate == RateNone { // The last probe has announced that none follows.
-		monitor.isRemoved = now.Sub(max(monitor.inbound.arrivalTime, monitor.lastTestTime)) > estimator.WindowDuration
+		monitor.isRemoved = !isOwnerUnreachable && now.Sub(max(monitor.inbound.arrivalTime, monitor.lastTestTime)) > estimator.WindowDuration
 		return
 	}
-	p.sendProbe(now, monitor, mesh.Routine, false)
+	if monitor.isReportedDown(now) {
+		return
+	}
+	p.sendProbe(now, monitor, mesh.Routine, class, false)
 	for count := 1; rate == RateBurst && count < burstProbeCount; count++ {
 		p.sendNotice(now, monitor)
 	}
 	if requested := monitor.getLocalRate(now); requested != RateNone && monitor.state == StateAlive && !monitor.isTesting() {
 		// The peer adopts the requested rate at its next tick, whatever it has announced. It may have the longest interval of that rate.
 		interval := max(p.getInterval(monitor, requested), probeIntervals[requested])
+		if p.options.Sender.IsBusy(monitor.Path) {
+			interval = max(interval, probeIntervals[RateNormal])
+		}
 		monitor.dueTime = min(monitor.dueTime, now.Add(monitor.roundTrip+2*p.options.TickInterval+interval))
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // SetServiceState sets the state of a local service that every probe announces.
-func (p *Prober) SetServiceState(service mesh.ServiceID, state mesh.ServiceState) {
+func (p *Shard) SetServiceState(service mesh.ServiceID, state mesh.ServiceState) {
 	p.withdrawals = slices.DeleteFunc(p.withdrawals, func(w wire.Withdrawal) bool { return w.Service == service })
 	if state != mesh.ServiceAvailable {
 		p.withdrawals = append(p.withdrawals, wire.Withdrawal{Service: service, State: state})
@@ -19,7 +19,7 @@ func (p *Prober) SetServiceState(service mesh.ServiceID, state mesh.ServiceState
 }
 
 // listWithdrawals returns the withdrawals for one probe. If not all fit, the last stands for every other service.
-func (p *Prober) listWithdrawals() []wire.Withdrawal {
+func (p *Shard) listWithdrawals() []wire.Withdrawal {
 	if len(p.withdrawals) <= wire.MaxWithdrawalCount {
 		return p.withdrawals
 	}

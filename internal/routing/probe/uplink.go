@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // maxUplinkSampleCount bounds the paths that the last round of an uplink's test covers. It exceeds those of a branch's uplink.
 const maxUplinkSampleCount = 128
+
+// peersPerMiss peers call for one more miss before a test of the uplink, because that test contacts all of them.
+const peersPerMiss = 100
 
 // uplinkState is the risk group of all paths on one local uplink. Its detector has the events of all of them, so it suspects a
 // failure after the first miss on any, and a request is a round of tests: first of the paths with flows, and then of the others.
@@ -18,25 +20,17 @@ const maxUplinkSampleCount = 128
 type uplinkState struct {
 	detector
 	lastArrivalTime mesh.Time
+	missCount       int           // since the latest round trip completed
 	timeout         time.Duration // the longest of the paths in the current test
 }
 
-// UplinkStatus returns the local uplinks that are down or drained.
-func (p *Prober) UplinkStatus() wire.UplinkStatus {
-	status := wire.UplinkStatus{Drained: p.announcedStatus.Drained}
-	for index := range p.uplinks {
-		status.Down = status.Down.With(mesh.UplinkIndex(index), p.uplinks[index].state >= StateDown)
-	}
-	return status
-}
-
 // SetUplinkDrained announces to all peers whether uplink is being drained.
-func (p *Prober) SetUplinkDrained(uplink mesh.UplinkIndex, isDrained bool) {
+func (p *Shard) SetUplinkDrained(uplink mesh.UplinkIndex, isDrained bool) {
 	p.announcedStatus.Drained = p.announcedStatus.Drained.With(uplink, isDrained)
 }
 
 // SetUplinkPresent applies the kernel's link state of uplink.
-func (p *Prober) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresent bool) {
+func (p *Shard) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresent bool) {
 	if uplink := &p.uplinks[index]; !isPresent && uplink.state < StateDown {
 		uplink.detector = detector{state: StateDown, suspicionTime: now, lastRoundTripTime: now}
 		p.handleUplinkDown(now, index)
@@ -64,8 +58,8 @@ type GroupStatus struct {
 	IsDrained     bool
 }
 
-// GetGroupStatus returns the state of the uplinks on the path of monitor.
-func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
+// getGroupStatus returns the state of the uplinks on the path of monitor. relay is nil if the path has none, or it is not probed.
+func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 	path, local := monitor.Path, &p.uplinks[monitor.Path.Local]
 	status := GroupStatus{
 		IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.announcedStatus.Drained.Contains(path.Local),
@@ -77,14 +71,14 @@ func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
 		status.IsDrained = status.IsDrained || reported.Drained.Contains(uplink)
 	}
 	addUplink(monitor.Peer, path.Remote)
-	if relay := p.peersByID.Get(path.Relay); relay != nil {
+	if relay != nil {
 		addUplink(relay, path.RelayIn)
 		addUplink(relay, path.RelayOut)
 	}
 	return status
 }
 
-func (p *Prober) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Time) {
+func (p *Shard) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Time) {
 	uplink := &p.uplinks[index]
 	uplink.lastArrivalTime = max(uplink.lastArrivalTime, arrivalTime)
 	if arrivalTime >= uplink.test.silenceTime {
@@ -92,10 +86,11 @@ func (p *Prober) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Ti
 	}
 }
 
-func (p *Prober) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, startTime, latestStartTime mesh.Time) {
+func (p *Shard) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, startTime, latestStartTime mesh.Time) {
 	uplink := &p.uplinks[index]
 	wasDown, wasTesting := uplink.state >= StateDown, uplink.isTesting()
 	uplink.recordRoundTrip(startTime, latestStartTime)
+	uplink.missCount = 0
 	if uplink.state != StateAlive || uplink.isTesting() {
 		return
 	}
@@ -107,19 +102,27 @@ func (p *Prober) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, st
 	}
 }
 
+// isNoisy reports whether the uplink at index often loses single packets, so that one path's miss is likely to be chance.
+func (p *Shard) isNoisy(index mesh.UplinkIndex) bool { return p.estimator.GetNoisePercent(index) > 0 }
+
 // suspectUplink starts a test of the uplink at index, unless another of its paths contradicts the miss.
-func (p *Prober) suspectUplink(now mesh.Time, index mesh.UplinkIndex, suspicionTime, silenceTime mesh.Time) {
+func (p *Shard) suspectUplink(now mesh.Time, index mesh.UplinkIndex, suspicionTime, silenceTime mesh.Time) {
 	uplink := &p.uplinks[index]
 	isContradicted := uplink.lastRoundTripTime >= suspicionTime || silenceTime != 0 && uplink.lastArrivalTime >= silenceTime
+	if isContradicted {
+		return
+	}
+	uplink.missCount++
+	hasQuorum := uplink.missCount > len(p.peers)/peersPerMiss && (uplink.missCount > 1 || !p.isNoisy(index))
 	hasBudget := p.budget.hasIdleTestTokens() && p.TimeoutMargin(now) <= 2*p.options.TickInterval
-	if p.options.MissCount == 1 && !isContradicted && uplink.state == StateAlive && !uplink.isTesting() && hasBudget {
+	if p.options.MissCount == 1 && hasQuorum && uplink.state == StateAlive && !uplink.isTesting() && hasBudget {
 		uplink.timeout, p.testDeadline = 0, now
 		uplink.startTest(now, suspicionTime, cause{isMiss: true, silenceTime: silenceTime})
 	}
 }
 
 // advanceUplinkTest runs the round or makes the transition that is due, and returns the test's next deadline.
-func (p *Prober) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
+func (p *Shard) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
 	uplink := &p.uplinks[index]
 	if !uplink.isTesting() {
 		return mesh.Never
@@ -145,7 +148,7 @@ func (p *Prober) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.T
 }
 
 // testPathsWithFlows tests the paths with flows on a suspect uplink, and asks the peers that own some to do the same.
-func (p *Prober) testPathsWithFlows(now mesh.Time, index mesh.UplinkIndex) {
+func (p *Shard) testPathsWithFlows(now mesh.Time, index mesh.UplinkIndex) {
 	uplink := &p.uplinks[index]
 	p.announcedStatus.Down = p.announcedStatus.Down.With(index, true)
 	for _, peer := range p.peers {
@@ -165,7 +168,7 @@ func (p *Prober) testPathsWithFlows(now mesh.Time, index mesh.UplinkIndex) {
 
 // testScheduledPaths tests the live paths on a suspect uplink, so that one that avoids a remote fault can answer.
 // It reports whether they lead to more than one peer, without which the fault may as well be remote.
-func (p *Prober) testScheduledPaths(now mesh.Time, index mesh.UplinkIndex) bool {
+func (p *Shard) testScheduledPaths(now mesh.Time, index mesh.UplinkIndex) bool {
 	uplink, testedCount, peerCount := &p.uplinks[index], 0, 0
 	firstIndex := p.options.Random.IntN(max(len(p.peers), 1))
 	for offset := 0; offset < len(p.peers) && testedCount < maxUplinkSampleCount; offset++ {
@@ -185,7 +188,7 @@ func (p *Prober) testScheduledPaths(now mesh.Time, index mesh.UplinkIndex) bool 
 }
 
 // handleUplinkDown marks the paths of a local uplink as down, and tells every peer that has one.
-func (p *Prober) handleUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
+func (p *Shard) handleUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
 	p.announcedStatus.Down = p.announcedStatus.Down.With(index, true)
 	p.options.OnUplinkChange(now, index, false)
 	for _, peer := range p.peers {
@@ -210,11 +213,11 @@ func (p *Prober) handleUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
 
 // notifyPeer sends the uplink status to peer on the live paths that avoid the uplink at index. If there is
 // none, and the peer is a relay or has critical flows here, it tries the tunnels that are not normally probed.
-func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, index mesh.UplinkIndex, urgency mesh.Urgency) {
+func (p *Shard) notifyPeer(now mesh.Time, peer *Peer, index mesh.UplinkIndex, urgency mesh.Urgency) {
 	isNoticeNeeded, isSent := peer.Site.Relay, false
 	for _, monitor := range peer.monitors {
 		if monitor.state == StateAlive && !p.announcedStatus.Down.Contains(monitor.Path.Local) {
-			p.sendProbe(now, monitor, urgency, false)
+			p.sendProbe(now, monitor, urgency, mesh.ClassTest, false)
 			isSent = true
 		}
 		isNoticeNeeded = isNoticeNeeded || monitor.demand.isInUseByPeer && monitor.carriesCriticalFlows()
@@ -230,7 +233,7 @@ func (p *Prober) notifyPeer(now mesh.Time, peer *Peer, index mesh.UplinkIndex, u
 }
 
 // suspectRemoteUplinks tests the paths in use over the uplinks of peer that it has newly reported. A report alone fails no path.
-func (p *Prober) suspectRemoteUplinks(now mesh.Time, peer *Peer, uplinks mesh.UplinkSet) {
+func (p *Shard) suspectRemoteUplinks(now mesh.Time, peer *Peer, uplinks mesh.UplinkSet) {
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		if uplinks.Contains(index) {
 			peer.downTimes[index] = now

@@ -50,6 +50,9 @@ func (w *windowedMinimum) isExpired(now mesh.Time) bool {
 	return w.startTime == 0 || now.Sub(w.startTime) >= 2*baselineBucketDuration
 }
 
+// hasSamples accepts a nil w.
+func (w *windowedMinimum) hasSamples(now mesh.Time) bool { return w != nil && !w.isExpired(now) }
+
 func (w *windowedMinimum) addSample(now mesh.Time, sample transitTime) {
 	switch {
 	case w.isExpired(now):

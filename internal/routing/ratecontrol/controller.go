@@ -10,7 +10,6 @@
 package ratecontrol
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +23,8 @@ import (
 const (
 	// controlInterval is the period of measurements and of changes of a limit. It is about one round trip across a continent.
 	controlInterval = 100 * time.Millisecond
+	// minStepInterval allows for a tick that is a little early or late.
+	minStepInterval = controlInterval * 3 / 4
 	// loadRefreshInterval is how often the flows of a path without a limit or a flow event are summed.
 	loadRefreshInterval = time.Second
 )
@@ -38,34 +39,35 @@ type FlowTable interface {
 	MeasureLoad(path mesh.Path) flow.Load
 }
 
-// DataPlane counts packets and enforces limits.
-type DataPlane interface {
-	mesh.DataPlane
-	mesh.RateLimiter
-}
-
-// Options configures a Controller. Every field is required.
+// Options configures a Controller. Every field but HasLineFault and OnSaturation is required.
 type Options struct {
 	Site   mesh.SiteID
 	Config *config.Config
 	Flows  FlowTable
 	Sender Sender
+	// HasLineFault reports whether a local uplink loses packets although its load is far below its capacity.
+	HasLineFault func(now mesh.Time, uplink mesh.UplinkIndex) bool
+	// OnSaturation is called for each report of a queue that the gateway sends or receives, and while a limit throttles a transfer.
+	OnSaturation func(now mesh.Time, path mesh.Path)
 }
 
 // Controller is the receiving and the sending half of rate control at one gateway.
 type Controller struct {
 	options   Options
-	dataPlane DataPlane      // nil while there is none
-	meter     mesh.RateMeter // dataPlane, if it is one
+	dataPlane mesh.RateLimiter // nil while there is none
+	meter     mesh.RateMeter   // dataPlane, if it is one
 
 	pathsByKey map[mesh.Path]*pathState
-	paths      []*pathState // those with flows or limits, in order of creation
+	paths      []*pathState // those with flows or limits
 	groups     map[groupKey]*riskGroup
 	// probeFloors has every probed path, because a path's first data packets may already meet a full queue.
 	probeFloors map[mesh.Path]*windowedMinimum
 
-	stepTime, sweepTime mesh.Time
-	buffer              []byte
+	changedPaths []*pathState // those with a flow event since the latest step
+	// congestionTime is when any path last had an episode, a report or a limit, and scanTime when a step last visited every path.
+	congestionTime, scanTime mesh.Time
+	stepTime, sweepTime      mesh.Time
+	buffer                   []byte
 }
 
 // pathState is both directions of one path.
@@ -73,8 +75,10 @@ type pathState struct {
 	path         mesh.Path
 	groups       []membership
 	load         flow.Load
-	loadTime     mesh.Time // when load was summed; 0 after a flow event
+	loadTime     mesh.Time // when load was summed
+	hasChanged   bool      // in Controller.changedPaths
 	lastFlowTime mesh.Time
+	isListed     bool // in Controller.paths
 
 	detector detector
 	limiter  limiter
@@ -99,9 +103,8 @@ func New(options Options) *Controller {
 }
 
 // SetDataPlane ends the limits of the previous data plane. dataPlane may be nil.
-func (c *Controller) SetDataPlane(dataPlane DataPlane) {
+func (c *Controller) SetDataPlane(dataPlane mesh.RateLimiter) {
 	for _, state := range c.paths {
-		state.detector.discardCounters()
 		state.sent = usage{}
 		c.resetLimits(state)
 	}
@@ -124,20 +127,27 @@ func (c *Controller) SetConfig(next *config.Config) {
 
 // HandleFlowEvent notes that the flows of a path have changed.
 func (c *Controller) HandleFlowEvent(event *flow.Event) {
-	c.recordPathUse(event.Time, event.Decision.Path)
-	c.recordPathUse(event.Time, event.Decision.Second.Path)
+	c.RecordPathUse(event.Time, event.Decision.Path)
+	c.RecordPathUse(event.Time, event.Decision.Second.Path)
 }
 
-func (c *Controller) recordPathUse(now mesh.Time, path mesh.Path) {
+// RecordPathUse is HandleFlowEvent for one path.
+func (c *Controller) RecordPathUse(now mesh.Time, path mesh.Path) {
 	if path == (mesh.Path{}) {
 		return
 	}
 	state := c.pathsByKey[path]
 	if state == nil {
-		state = &pathState{path: path, groups: c.findGroups(path)}
-		c.pathsByKey[path], c.paths = state, append(c.paths, state)
+		state = &pathState{path: path}
+		c.pathsByKey[path] = state
 	}
-	state.loadTime, state.lastFlowTime = 0, now
+	if !state.isListed {
+		state.isListed, state.groups, c.paths = true, c.findGroups(path), append(c.paths, state)
+	}
+	if !state.hasChanged {
+		state.hasChanged, c.changedPaths = true, append(c.changedPaths, state)
+	}
+	state.lastFlowTime = now
 }
 
 // HandleProbe takes a message of wire.ProtocolProbe as a sample of the one-way delay of path.
@@ -161,17 +171,38 @@ func (c *Controller) HandleMessage(now mesh.Time, path mesh.Path, message []byte
 	if err != nil || wire.MessageType(message[0]) != wire.MessageCongestionReport || state == nil || c.dataPlane == nil {
 		return
 	}
-	if report.IsUnresponsive {
+	c.congestionTime = now
+	switch report = c.dismissLineFault(now, path, report); {
+	case report.EndsLimits:
 		c.resetLimits(state)
-		return
+		state.limiter.verdictTime = now
+	case report.IsUnresponsive:
+		state.limiter.undoExperiment(now, report.ExperimentID)
+		state.limiter.verdictTime = now
+	default:
+		state.limiter.addReport(now, report)
+		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget)
 	}
-	state.limiter.addReport(now, report)
+}
+
+func (c *Controller) announceSaturation(now mesh.Time, path mesh.Path, isSaturated bool) {
+	if isSaturated && c.options.OnSaturation != nil {
+		c.options.OnSaturation(now, path)
+	}
+}
+
+// dismissLineFault replaces a report of loss without a queue by the verdict of its experiment, if a fault of the local line explains the loss.
+func (c *Controller) dismissLineFault(now mesh.Time, path mesh.Path, report wire.CongestionReport) wire.CongestionReport {
+	if report.Loss > 0 && report.QueueDelay <= onsetDelay && c.options.HasLineFault != nil && c.options.HasLineFault(now, path.Local) {
+		return wire.CongestionReport{ExperimentID: report.ExperimentID, IsUnresponsive: true}
+	}
+	return report
 }
 
 // HandlePeerRestart discards the baselines of the paths from site, whose clock may have changed.
 func (c *Controller) HandlePeerRestart(site mesh.SiteID) {
 	maps.DeleteFunc(c.probeFloors, func(path mesh.Path, _ *windowedMinimum) bool { return path.Site == site })
-	for _, state := range c.paths {
+	for _, state := range c.pathsByKey {
 		if state.path.Site == site {
 			state.detector = detector{}
 		}
@@ -188,8 +219,7 @@ func (c *Controller) GetRateLimits(path mesh.Path) mesh.RateLimits {
 
 // Tick measures, reports and adjusts the limits, if controlInterval has passed. It must be called at every tick.
 func (c *Controller) Tick(now mesh.Time) {
-	// A tick may be a little early or late.
-	if now.Sub(c.stepTime) < controlInterval*3/4 {
+	if now.Sub(c.stepTime) < minStepInterval {
 		return
 	}
 	elapsedTime := min(now.Sub(c.stepTime), maxPeriod)
@@ -197,12 +227,16 @@ func (c *Controller) Tick(now mesh.Time) {
 	if now.Sub(c.sweepTime) >= baselineBucketDuration {
 		c.deleteUnusedState(now)
 	}
-	if c.dataPlane == nil {
+	for _, state := range c.changedPaths {
+		state.load, state.loadTime, state.hasChanged = c.options.Flows.MeasureLoad(state.path), now, false
+	}
+	c.changedPaths = nil
+	// Without any congestion a scan only refreshes the loads, and would take a hub a tenth of its time.
+	if c.dataPlane == nil || now.Sub(c.congestionTime) > 2*responseTimeout && now.Sub(c.scanTime) < loadRefreshInterval {
 		return
 	}
-	for _, state := range c.paths {
-		c.measurePath(now, state)
-	}
+	c.scanTime = now
+	c.paths = slices.DeleteFunc(c.paths, func(state *pathState) bool { return !c.updateMembership(now, state) })
 	for _, group := range c.groups {
 		group.summarizeMembers()
 	}
@@ -211,35 +245,43 @@ func (c *Controller) Tick(now mesh.Time) {
 	}
 }
 
-// measurePath reports the congestion of the inbound direction, and adds the evidence of both directions to the path's groups.
-func (c *Controller) measurePath(now mesh.Time, state *pathState) {
+// HandleDataSample reports the congestion of the inbound direction of path, and measures what the local site sends on it.
+func (c *Controller) HandleDataSample(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
+	state := c.pathsByKey[path]
+	if state == nil || !state.isListed || c.dataPlane == nil {
+		return
+	}
+	if c.meter != nil && state.load.HasNonCriticalFlows {
+		state.sent.addReading(sample.EndTime, c.meter.ReadSentBytes(path))
+	}
+	period, isComplete := state.detector.addSample(sample)
+	if !isComplete {
+		return
+	}
+	group := state.poolLoss(&period)
+	if report, isDue := state.detector.evaluatePeriod(period, c.probeFloors[path], group); isDue && state.load.HasNonCriticalFlows {
+		c.buffer = c.dismissLineFault(now, path, report).Append(c.buffer[:0])
+		c.options.Sender.Send(now, path, mesh.Routine, c.buffer)
+		c.announceSaturation(now, path, report.QueueDelay > lowestDelayTarget)
+	}
+	if state.detector.isCongested(now) || state.detector.mayBePoliced(now) {
+		c.congestionTime = now
+	}
+}
+
+// updateMembership adds the evidence of both directions to the path's groups. It returns false if the path needs no more ticks.
+func (c *Controller) updateMembership(now mesh.Time, state *pathState) bool {
 	if state.limiter.hasLimits() || state.limiter.hasOwnReports(now) || now.Sub(state.loadTime) >= loadRefreshInterval {
 		state.load, state.loadTime = c.options.Flows.MeasureLoad(state.path), now
 	}
-	if !state.load.HasFlows {
-		state.detector.discardCounters()
-		for index := range state.groups {
-			state.groups[index].previousLoss = state.groups[index].inboundLoss
-		}
-		return
-	}
-	state.lastFlowTime = now
-	counters := c.dataPlane.ReadCounters(state.path)
-	counters.ReadTime = cmp.Or(counters.ReadTime, now)
-	if c.meter != nil && state.load.HasNonCriticalFlows {
-		state.sent.addReading(counters.ReadTime, c.meter.ReadSentBytes(state.path))
-	}
-	if period, isComplete := state.detector.addReading(counters); isComplete {
-		isGroupCongested := state.poolLoss(&period)
-		report, isDue := state.detector.judgePeriod(period, c.probeFloors[state.path], isGroupCongested)
-		if isDue && state.load.HasNonCriticalFlows {
-			c.buffer = report.Append(c.buffer[:0])
-			c.options.Sender.Send(now, state.path, mesh.Routine, c.buffer)
+	if state.load.HasFlows {
+		state.lastFlowTime = now
+		for _, group := range state.groups {
+			group.addMember(now, state)
 		}
 	}
-	for _, group := range state.groups {
-		group.addMember(now, state)
-	}
+	state.isListed = state.load.HasFlows || state.limiter.hasLimits()
+	return state.isListed
 }
 
 // adjustLimits follows the path's own reports or, without any, the worst signal of its groups.
@@ -250,14 +292,19 @@ func (c *Controller) adjustLimits(now mesh.Time, elapsedTime time.Duration, stat
 	}
 	congestion := limiter.getSignal(now)
 	if !limiter.hasOwnReports(now) {
+		isUnresponsive := false
 		for _, group := range state.groups {
 			congestion = slices.MaxFunc([]signal{congestion, group.outboundSignal}, compareSignals)
+			isUnresponsive = isUnresponsive || group.isOutboundUnresponsive
 		}
+		limiter.followGroups(now, congestion, isUnresponsive)
 	}
 	if congestion == (signal{}) && !limiter.hasLimits() {
 		return
 	}
+	c.congestionTime = now
 	demand := state.getDemand()
+	c.announceSaturation(now, state.path, limiter.isThrottling(&demand))
 	load := &demand
 	if len(state.groups) > 0 {
 		load = &state.groups[len(state.groups)-1].outboundLoad
@@ -278,9 +325,11 @@ func (c *Controller) resetLimits(state *pathState) {
 func (c *Controller) deleteUnusedState(now mesh.Time) {
 	c.sweepTime = now
 	maps.DeleteFunc(c.probeFloors, func(_ mesh.Path, floor *windowedMinimum) bool { return floor.isExpired(now) })
+	isExpired := func(state *pathState) bool { return now.Sub(state.lastFlowTime) >= 2*baselineBucketDuration }
+	maps.DeleteFunc(c.pathsByKey, func(_ mesh.Path, state *pathState) bool { return !state.isListed && isExpired(state) })
 	clear(c.groups)
 	c.paths = slices.DeleteFunc(c.paths, func(state *pathState) bool {
-		if now.Sub(state.lastFlowTime) >= 2*baselineBucketDuration && !c.options.Flows.MeasureLoad(state.path).HasFlows {
+		if isExpired(state) && !c.options.Flows.MeasureLoad(state.path).HasFlows {
 			c.resetLimits(state)
 			delete(c.pathsByKey, state.path)
 			return true

@@ -46,6 +46,16 @@ func TestOverloadedLinkServesPrioritiesInOrder(t *testing.T) {
 	}
 }
 
+func TestSlowlyGrowingQueueIsNoticedOnThinPathsWithJitter(t *testing.T) {
+	n := newNetwork(t, 100, priorityRates{voice: 4 * units.Mbit, business: 2 * units.Mbit}, usualBuffer)
+	n.jitter = 8 * time.Millisecond
+	n.runFor(2 * baselineBucketDuration)
+	n.capacity = 5900 * units.Kbit
+	if result := n.runFor(30 * time.Second); result.badTime > 2*time.Second || result.utilization < 0.85 {
+		t.Errorf("outcome %+v, expected at most 2s of bad time and a utilization of 0.85", result)
+	}
+}
+
 func TestDeclaredRatesSufficeWithoutMeter(t *testing.T) {
 	n := newNetwork(t, 8, mixedDemand, usualBuffer)
 	for _, s := range n.senders {
@@ -91,6 +101,130 @@ func TestImpairmentThatIsNotCongestionDoesNotStarveBulkTraffic(t *testing.T) {
 					t.Errorf("outcome %+v, expected 0.9 of the backup traffic to be served", result)
 				}
 			})
+		}
+	}
+}
+
+func TestLineFaultAtEitherEndThrottlesNothing(t *testing.T) {
+	for _, faultyEnd := range []string{"sender", "receiver", "neither"} {
+		n := newNetwork(t, 1, mixedDemand, usualBuffer)
+		n.senders[0].options.HasLineFault = func(mesh.Time, mesh.UplinkIndex) bool { return faultyEnd == "sender" }
+		n.receiver.options.HasLineFault = func(mesh.Time, mesh.UplinkIndex) bool { return faultyEnd == "receiver" }
+		n.randomLoss = 0.05
+		if result := n.runFor(3 * time.Second); (result.served[backup] < 0.99) != (faultyEnd == "neither") {
+			t.Errorf("line fault at %s: outcome %+v, expected a limit only without a line fault", faultyEnd, result)
+		}
+	}
+}
+
+// listImpairments returns changes of a link that lower rates do not revert.
+func listImpairments() map[string]func(*link) {
+	impairments := map[string]func(*link){}
+	for _, delayMs := range []int{0, 7, 10, 14, 20, 40, 100} {
+		delay := time.Duration(delayMs) * time.Millisecond
+		for _, loss := range []float64{0, 0.0015, 0.003, 0.006, 0.01, 0.03, 0.15} {
+			impairments[fmt.Sprintf("%v longer, loss %v", delay, loss)] = func(l *link) { l.addedDelay, l.randomLoss = delay, loss }
+		}
+	}
+	return impairments
+}
+
+func TestImpairmentOfAFullLinkLeavesItFull(t *testing.T) {
+	for name, impair := range listImpairments() {
+		for _, senderCount := range []int{1, 8, 50} {
+			t.Run(fmt.Sprint(name, ", ", senderCount, " senders"), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, senderCount, priorityRates{backup: 12 * units.Mbit}, usualBuffer)
+				n.capacity = 10 * units.Mbit
+				n.runFor(10 * time.Second)
+				impair(&n.link)
+				result := n.runFor(35 * time.Second)
+				t.Logf("%+v", result)
+				minUtilization := 0.85
+				if n.addedDelay >= onsetDelay && n.randomLoss > 0 {
+					minUtilization = 0.75 // Together they look like a full buffer, which takes a deeper cut to rule out.
+				}
+				if result.utilization < minUtilization || result.badTime > 2*time.Second {
+					t.Errorf("outcome %+v, expected a utilization of %v and at most 2s of bad time", result, minUtilization)
+				}
+			})
+		}
+	}
+}
+
+func TestDelaySpikesLeaveAFullLinkFull(t *testing.T) {
+	for _, step := range []time.Duration{0, 10 * time.Millisecond} {
+		n := newNetwork(t, 1, priorityRates{backup: 12 * units.Mbit}, usualBuffer)
+		n.capacity = 10 * units.Mbit
+		n.runFor(10 * time.Second)
+		const spikeCount = 40
+		var utilization float64
+		for range spikeCount {
+			n.addedDelay = step + 40*time.Millisecond
+			n.runFor(50 * time.Millisecond)
+			n.addedDelay = step
+			utilization += n.runFor(820*time.Millisecond).utilization / spikeCount
+		}
+		t.Logf("step of %v: utilization %.3f", step, utilization)
+		if utilization < 0.85 {
+			t.Errorf("step of %v: utilization %.3f, expected at least 0.85", step, utilization)
+		}
+	}
+}
+
+func TestSpikeThatLeavesAShortQueueIsUndone(t *testing.T) {
+	n := newNetwork(t, 1, priorityRates{backup: 12 * units.Mbit}, usualBuffer)
+	n.capacity = 10 * units.Mbit
+	n.runFor(10 * time.Second)
+	const spikeCount, minUtilization = 20, 0.9
+	var utilization float64
+	for range spikeCount {
+		n.addedDelay = 70 * time.Millisecond
+		n.runFor(50 * time.Millisecond)
+		n.addedDelay = 9 * time.Millisecond
+		utilization += n.runFor(300*time.Millisecond).utilization * 0.1 / spikeCount
+		n.addedDelay = 0
+		utilization += n.runFor(2700*time.Millisecond).utilization * 0.9 / spikeCount
+	}
+	t.Logf("utilization %.3f", utilization)
+	if utilization < minUtilization {
+		t.Errorf("utilization %.3f, expected at least %v", utilization, minUtilization)
+	}
+}
+
+func TestRecurringShortDelayLeavesAFullLinkFull(t *testing.T) {
+	for _, delayMs := range []time.Duration{8, 15} {
+		for _, duration := range []time.Duration{400 * time.Millisecond, time.Second} {
+			n := newNetwork(t, 1, priorityRates{backup: 12 * units.Mbit}, usualBuffer)
+			n.capacity = 10 * units.Mbit
+			n.runFor(10 * time.Second)
+			const phaseCount, minUtilization = 40, 0.85
+			var utilization float64
+			for index := range phaseCount {
+				n.addedDelay = time.Duration(index%2) * delayMs * time.Millisecond
+				utilization += n.runFor(duration).utilization / phaseCount
+			}
+			t.Logf("%d ms for %v at a time: utilization %.3f", delayMs, duration, utilization)
+			if utilization < minUtilization {
+				t.Errorf("expected a utilization of at least %v", minUtilization)
+			}
+		}
+	}
+}
+
+func TestLimitWithoutEffectEndsWithinThreeSeconds(t *testing.T) {
+	for name, impair := range listImpairments() {
+		for _, rate := range []units.Rate{74 * units.Kbit, units.Mbit, 10 * units.Mbit} {
+			n := newNetwork(t, 1, priorityRates{backup: rate}, usualBuffer)
+			impair(&n.link)
+			for unlimitedTime := n.now; n.now < 45*time.Second; n.runFor(tickInterval) {
+				if n.senders[0].getRate(backup) == rate {
+					unlimitedTime = n.now
+				} else if n.now-unlimitedTime > 3*time.Second {
+					t.Errorf("%s: a flow of %v has been limited from %v until %v, expected at most 3s", name, rate, unlimitedTime, n.now)
+					break
+				}
+			}
 		}
 	}
 }
@@ -148,6 +282,8 @@ func TestLimitsRecoverWhenReportsStop(t *testing.T) {
 func TestPathThatStartsInFullBufferIsLimited(t *testing.T) {
 	n := newNetwork(t, 1, priorityRates{}, time.Second)
 	n.capacity, n.backlog, n.senders[0].demand = 10*units.Mbit, time.Second, priorityRates{backup: 10 * units.Mbit}
+	n.senders[0].HandleFlowEvent(newFlowEvent(n.readClock(n.senders[0].clockOffset), outboundPath))
+	n.receiver.HandleFlowEvent(newFlowEvent(n.readClock(0), outboundPath.Reverse(2)))
 	n.runFor(8 * time.Second)
 	if result := n.runFor(10 * time.Second); result.badTime > time.Second {
 		t.Errorf("outcome %+v, expected the probes' baseline to reveal the standing queue", result)
@@ -229,6 +365,15 @@ func TestReportsCannotLimitCriticalTrafficOtherPathsOrPassTheFloor(t *testing.T)
 	}
 	if limits := hub.GetRateLimits(paths[1]); limits != (mesh.RateLimits{}) || len(hub.paths) != len(paths) {
 		t.Errorf("limits %v after truncated reports and %d paths, expected no limits and %d paths", limits, len(hub.paths), len(paths))
+	}
+}
+
+func TestTickVisitsNoPathWithoutFlows(t *testing.T) {
+	hub, _ := newHub(t, 100)
+	hub.demand = priorityRates{}
+	hub.Tick(mesh.Time(time.Second))
+	if len(hub.paths) != 0 {
+		t.Errorf("the next tick visits %d paths, expected none", len(hub.paths))
 	}
 }
 

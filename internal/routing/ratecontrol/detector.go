@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -17,15 +18,21 @@ const (
 	reportedLoss = onsetLoss / 4
 	// onsetPeriodCount consecutive periods distinguish congestion from one step of the delay or one outage, which can span two.
 	onsetPeriodCount = 3
+	// minStandingDuration is longer than a spike, and shorter than the period of the thinnest path.
+	minStandingDuration = maxPeriod - controlInterval
+	// settlingDuration covers two experiments after a path's first packet.
+	settlingDuration = 2 * (lossResponseTimeout + maxPeriod + controlInterval)
 	// surgeFactor is the growth of a path's packet rate that can explain a step of its delay.
 	surgeFactor = 1.5
 	// episodeTimeout ends an episode without a report. It outlasts the senders' pause between two tests of a link's rate.
 	episodeTimeout = 15 * time.Second
+	// verdictCount copies of a verdict are sent, because the loss that it accepts may take one.
+	verdictCount = 3
 
 	// maxToleratedDelay covers the variation of a radio link. A longer delay that did not respond is a change of route.
 	maxToleratedDelay = 50 * time.Millisecond
 	// Delay and loss that did not respond are tolerated for a time that doubles between these bounds. Then the senders try again.
-	minToleranceDuration = 30 * time.Second
+	minToleranceDuration = time.Minute
 	maxToleranceDuration = 4 * time.Minute
 
 	// lossMemory and rateMemory are the time constants of the mean loss and the mean packet rate.
@@ -43,18 +50,27 @@ const (
 type detector struct {
 	periodCounter
 	baseline   windowedMinimum
+	floor      windowedMinimum // of period.standingTransit
 	smoothed   smoothedTransit
 	deviation  time.Duration // of one packet's delay
 	queueDelay time.Duration // a lower bound, in the latest period
+	noise      time.Duration // the change of queueDelay that jitter can explain
 
 	packetRate               float64   // the mean, per second
 	loss                     lossCount // decayed by lossMemory
-	losslessPacketCount      float64   // since the latest period with loss
+	delayedTime              mesh.Time // the end of the latest period above onsetDelay
+	lossTime                 mesh.Time // the end of the latest period with loss
+	losslessPacketCount      float64   // since lossTime
 	delayedCount, lossyCount int       // the consecutive periods above onsetDelay, and with loss
 
-	episodeEndTime mesh.Time
-	overload       overload
-	hasResponded   bool // an overload of this episode has improved or ended, so the limits are of use
+	standingDuration time.Duration // for which the queue has exceeded onsetDelay
+
+	episode      episode
+	experiment   experiment
+	experimentID uint8
+	// verdict is sent unsentVerdictCount more times.
+	verdict            wire.CongestionReport
+	unsentVerdictCount int
 
 	toleratedLoss     float64
 	toleratedDelay    time.Duration // does not begin an episode
@@ -62,45 +78,137 @@ type detector struct {
 	toleranceDuration time.Duration
 }
 
-func (d *detector) isCongested(now mesh.Time) bool { return now < d.episodeEndTime }
+// episode is the time in which a path is reported. The zero value has ended.
+type episode struct {
+	endTime mesh.Time
+	// Until policerEndTime, loss without a queue is known to respond, and so is reported without an onset.
+	policerEndTime mesh.Time
+}
 
-// judgePeriod returns the report of latest, and whether to send it. probeFloor may be nil.
-func (d *detector) judgePeriod(latest period, probeFloor *windowedMinimum, isGroupCongested bool) (wire.CongestionReport, bool) {
+func (d *detector) isCongested(now mesh.Time) bool { return now < d.episode.endTime }
+
+// hasStandingQueue reports whether the delay has been raised for longer than a spike. On a thin path, a slow growth has no onset.
+func (d *detector) hasStandingQueue(now mesh.Time) bool {
+	return d.standingDuration >= minStandingDuration && now.Sub(d.current.endTime) < maxPeriod
+}
+
+func (d *detector) mayBePoliced(now mesh.Time) bool {
+	return now < d.episode.policerEndTime || d.experiment.testsPolicer()
+}
+
+// evaluatePeriod returns the report of latest, and whether to send it. probeFloor may be nil.
+func (d *detector) evaluatePeriod(latest period, probeFloor *windowedMinimum, group groupState) (wire.CongestionReport, bool) {
 	now := latest.endTime
 	report := wire.CongestionReport{Period: latest.duration, PreviousQueueDelay: d.queueDelay}
-	isOnset := d.addPeriod(latest, probeFloor)
+	isQueueOnset, isLossOnset := d.addPeriod(latest, probeFloor)
 	report.QueueDelay = d.queueDelay
 
-	isActive := isOnset || d.isCongested(now) || isGroupCongested && now >= d.toleranceEndTime
-	isLossy := isActive && d.loss.getBound(0) > d.toleratedLoss+reportedLoss
-	wasOverloaded := d.overload.progressTime != 0
-	if d.overload.addPeriod(latest, d.queueDelay, isLossy) {
-		d.adoptBaseline(now, probeFloor)
-		return wire.CongestionReport{IsUnresponsive: true}, isActive && !d.hasResponded
+	isPoliced := isLossOnset || d.mayBePoliced(now) || group == groupPoliced && now >= d.toleranceEndTime
+	isActive := isPoliced || isQueueOnset || d.isCongested(now) || group != groupHealthy
+	hasQueue := isActive && d.queueDelay > lowestDelayTarget
+	isLossy := isPoliced && d.hasExcessLoss() || hasQueue && d.hasOnsetLoss()
+	// Outside an episode nobody yields, so the experiment only adopts a step of the delay.
+	d.updateExperiment(latest, hasQueue || d.queueDelay > delayTargets[firstLimitedPriority], isLossy)
+	if d.experiment.hasTimedOut(now) {
+		d.finishExperiment(now, probeFloor)
+		return d.takeVerdict()
 	}
-	d.hasResponded = isActive && (d.hasResponded || d.overload.hasImproved || wasOverloaded && d.overload.progressTime == 0)
 	if isLossy {
 		report.Loss = max(latest.getBound(0)-d.toleratedLoss, 0)
 	}
-	isDue := isActive && d.queueDelay > delayTargets[mesh.PriorityCount-1] || report.Loss > 0
-	if isOnset || isDue {
-		d.episodeEndTime = now.Add(episodeTimeout)
+	if isLossOnset || isQueueOnset || hasQueue || report.Loss > 0 {
+		d.episode.endTime = now.Add(episodeTimeout)
 	}
-	return report, isDue
+	if now < d.episode.policerEndTime && report.Loss > 0 {
+		d.episode.policerEndTime = d.episode.endTime
+	}
+	// The senders must not take back their cuts before the experiment has succeeded.
+	isDraining := d.experiment.wasReported && d.experiment.wasDelayed
+	if !hasQueue && !isDraining && report.Loss == 0 {
+		return d.takeVerdict()
+	}
+	report.ExperimentID, d.unsentVerdictCount, d.experiment.wasReported = d.experimentID, 0, true
+	return report, true
+}
+
+func (d *detector) hasOnsetLoss() bool { return d.loss.getBound(-1) > d.toleratedLoss+onsetLoss }
+
+// hasExcessLoss reports whether a policer is exceeded. A tolerated loss fluctuates, so an excess over it must be significant.
+func (d *detector) hasExcessLoss() bool {
+	if d.toleratedLoss > 0 {
+		return d.loss.getBound(-1) > d.toleratedLoss+reportedLoss
+	}
+	return d.loss.getBound(0) > reportedLoss
+}
+
+// updateExperiment adds latest to the running experiment, or to a new one if that has succeeded and the path is still impaired.
+func (d *detector) updateExperiment(latest period, isDelayed, isLossy bool) {
+	now := latest.endTime
+	hasLossFallen := d.experiment.hasLossFallen(now)
+	// The last losses of a full buffer are counted after it has drained.
+	if hasLossFallen && d.experiment.startTime.Sub(d.delayedTime) > maxPeriod {
+		d.episode.policerEndTime = now.Add(episodeTimeout)
+	}
+	// The senders exceed a known policer by too little for a significant result.
+	hasLossPaused := d.toleratedLoss > 0 || now.Sub(d.lossTime) >= responseTimeout/2
+	hasLossEnded := now < d.episode.policerEndTime && hasLossPaused && !isLossy && !isDelayed
+	hasDrained := d.experiment.hasDrained(d.queueDelay, isDelayed)
+	switch {
+	case hasDrained && d.experiment.testsPolicer() && isLossy:
+		hasDrained, d.experiment.wasDelayed = false, false // The loss remains to be explained.
+	case hasDrained && now.Sub(d.experiment.startTime) < minFeedbackDelay: // a spike, which ended before a cut could show
+		d.rejectExperiment(now, &d.experiment, 1)
+	}
+	isInconclusive := d.experiment.hasTimedOut(now) && d.isVerdictPremature(now)
+	if isInconclusive || hasLossFallen || hasLossEnded || hasDrained || d.experiment.hasDelayFallen(d.queueDelay) {
+		d.experiment = experiment{}
+	}
+	if d.experiment.startTime == 0 && (isDelayed || isLossy && latest.lostCount > 0) {
+		d.experiment = experiment{startTime: now, previousEpisode: d.episode}
+		d.experimentID = d.experimentID%wire.MaxExperimentID + 1
+	}
+	if d.experiment.startTime != 0 {
+		d.experiment.wasDelayed, d.experiment.wasLossy = d.experiment.wasDelayed || isDelayed, d.experiment.wasLossy || isLossy
+		d.experiment.addPeriod(latest, d.queueDelay, d.noise)
+	}
+}
+
+// isVerdictPremature reports whether other load may have replaced what the senders cut. A longer route
+// does not keep growing, and when many sites have just failed over to a link, their tests fill its buffer.
+func (d *detector) isVerdictPremature(now mesh.Time) bool {
+	isGrowing := d.queueDelay-d.experiment.midwayDelay > delayTargets[policy.DefaultPriority]
+	return isGrowing || d.experiment.testsFullBuffer() && now.Sub(d.silenceEndTime) < settlingDuration
+}
+
+// rejectExperiment ends the effects of the latest experiment, at the sender with sendCount copies of a verdict.
+func (d *detector) rejectExperiment(now mesh.Time, rejected *experiment, sendCount int) {
+	if !rejected.wasReported {
+		return
+	}
+	d.episode, d.unsentVerdictCount = rejected.previousEpisode, sendCount
+	d.verdict = wire.CongestionReport{ExperimentID: d.experimentID, IsUnresponsive: true, EndsLimits: !d.isCongested(now)}
+}
+
+func (d *detector) takeVerdict() (verdict wire.CongestionReport, isDue bool) {
+	if d.unsentVerdictCount == 0 {
+		return wire.CongestionReport{}, false
+	}
+	d.unsentVerdictCount--
+	return d.verdict, true
 }
 
 // addPeriod updates the estimates, and reports whether they can begin an episode. A
 // step or a spike of the delay cannot, unless the path's own packets may have caused it.
-func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isOnset bool) {
+func (d *detector) addPeriod(latest period, probeFloor *windowedMinimum) (isQueueOnset, isLossOnset bool) {
 	previousDelay := d.queueDelay
-	noise := d.updateQueueDelay(latest, probeFloor)
+	d.noise = d.updateQueueDelay(latest, probeFloor)
 	d.updateLoss(latest)
 	hasSurged := d.updatePacketRate(latest)
-	isGrowing := d.queueDelay > previousDelay+noise
-	hasLoss := d.loss.getBound(-1) > d.toleratedLoss+onsetLoss
+	isGrowing := d.queueDelay > previousDelay+d.noise
+	hasLoss := d.hasOnsetLoss()
 	// The periods of a thin path are longer than a spike.
 	isFull := hasLoss && d.lossyCount > 1 && (d.delayedCount >= onsetPeriodCount || d.delayedCount > 1 && latest.duration > 2*controlInterval)
-	return isFull || d.delayedCount > 0 && hasSurged || d.delayedCount >= onsetPeriodCount && isGrowing ||
+	return isFull || d.delayedCount > 0 && hasSurged || d.delayedCount >= onsetPeriodCount && isGrowing,
 		d.lossyCount >= onsetPeriodCount && hasLoss
 }
 
@@ -121,15 +229,34 @@ func (d *detector) updateQueueDelay(latest period, probeFloor *windowedMinimum) 
 	d.smoothed.addSamples(latest.meanTransit, latest.delayCount)
 	d.baseline.addSample(latest.endTime, d.smoothed.mean.add(scaleDuration(d.deviation, 2/math.Sqrt(d.smoothed.count))))
 	excess := d.baseline.getExcess(latest.meanTransit)
-	if probeFloor != nil && !probeFloor.isExpired(latest.endTime) {
+	if probeFloor.hasSamples(latest.endTime) {
 		excess = max(excess, probeFloor.getExcess(latest.meanTransit)-3*d.deviation)
 	}
 	d.queueDelay = max(excess-standardError/2, 0)
+	if latest.standingTransit != 0 {
+		d.queueDelay = min(d.queueDelay, d.updateStandingDelay(latest, probeFloor))
+	}
 	d.delayedCount++
+	d.standingDuration += latest.duration
+	if d.queueDelay <= onsetDelay+d.toleratedDelay {
+		d.standingDuration = 0
+	}
 	if d.queueDelay <= onsetDelay+d.toleratedDelay+standardError {
 		d.delayedCount = 0
+	} else {
+		d.delayedTime = latest.endTime
 	}
 	return time.Millisecond + 4*standardError
+}
+
+// updateStandingDelay returns the queue that all of the latest packets met. Stalls of a host or a link raise only the mean.
+func (d *detector) updateStandingDelay(latest period, probeFloor *windowedMinimum) time.Duration {
+	d.floor.addSample(latest.endTime, latest.standingTransit)
+	excess := d.floor.getExcess(latest.standingTransit)
+	if probeFloor.hasSamples(latest.endTime) {
+		excess = max(excess, probeFloor.getExcess(latest.standingTransit))
+	}
+	return excess
 }
 
 func (d *detector) updateLoss(latest period) {
@@ -137,14 +264,16 @@ func (d *detector) updateLoss(latest period) {
 	d.loss = lossCount{d.loss.expectedCount * retention, d.loss.lostCount * retention}
 	d.loss.add(latest.lossCount)
 	if latest.lostCount > 0 {
-		d.lossyCount, d.losslessPacketCount = d.lossyCount+1, 0
+		d.lossyCount, d.losslessPacketCount, d.lossTime = d.lossyCount+1, 0, latest.endTime
 	} else {
 		d.lossyCount, d.losslessPacketCount = 0, d.losslessPacketCount+latest.expectedCount
 	}
-	if d.losslessPacketCount*d.loss.getBound(0) > maxAvoidedLossCount {
+	if d.toleratedLoss == 0 && d.losslessPacketCount*d.loss.getBound(0) > maxAvoidedLossCount {
 		d.loss.expectedCount, d.loss.lostCount = min(d.loss.expectedCount, d.losslessPacketCount), 0
 	}
-	d.toleratedLoss = min(d.toleratedLoss, d.loss.getBound(2))
+	if d.loss.getBound(3) < d.toleratedLoss/2 {
+		d.toleratedLoss /= 2
+	}
 	if latest.endTime >= d.toleranceEndTime {
 		d.toleratedLoss, d.toleratedDelay = 0, 0
 	}
@@ -158,23 +287,35 @@ func (d *detector) updatePacketRate(latest period) bool {
 	return latest.packetCount > surgeFactor*(usualCount+heldCount)+minPeriodPacketCount
 }
 
-// adoptBaseline accepts the delay and the loss of its overload as those of the path.
-func (d *detector) adoptBaseline(now mesh.Time, probeFloor *windowedMinimum) {
-	if now.Sub(d.toleranceEndTime) > minToleranceDuration {
-		d.toleranceDuration = 0
+// finishExperiment accepts the delay and the loss that remain at the timeout as those of the path.
+func (d *detector) finishExperiment(now mesh.Time, probeFloor *windowedMinimum) {
+	finished := d.experiment
+	d.experiment = experiment{}
+	if finished.wasLossy || d.queueDelay > delayTargets[firstLimitedPriority] {
+		d.extendTolerance(now)
 	}
-	d.toleranceDuration = min(max(2*d.toleranceDuration, minToleranceDuration), maxToleranceDuration)
-	d.toleratedLoss, d.toleranceEndTime = d.overload.late.getBound(1), now.Add(d.toleranceDuration)
-	d.loss = d.overload.late
-	if d.queueDelay > delayTargets[firstLimitedPriority] {
-		d.toleratedDelay = min(max(d.toleratedDelay, d.overload.queueDelay), maxToleratedDelay)
-		d.baseline, d.queueDelay, d.delayedCount = windowedMinimum{}, 0, 0
+	if finished.wasLossy {
+		d.loss = finished.late
+		d.loss.add(finished.early)
+		d.toleratedLoss = d.loss.getBound(1.5)
+	}
+	if finished.wasDelayed {
+		if !finished.wasLossy && finished.maxQueueDelay <= maxToleratedDelay {
+			d.toleratedDelay = max(d.toleratedDelay, finished.maxQueueDelay)
+		}
+		d.baseline, d.floor = windowedMinimum{}, windowedMinimum{}
+		d.queueDelay, d.delayedCount, d.standingDuration = 0, 0, 0
 		if probeFloor != nil {
 			*probeFloor = windowedMinimum{}
 		}
 	}
-	d.overload = overload{}
-	if !d.hasResponded {
-		d.episodeEndTime = 0
+	d.rejectExperiment(now, &finished, verdictCount)
+}
+
+func (d *detector) extendTolerance(now mesh.Time) {
+	if now.Sub(d.toleranceEndTime) > minToleranceDuration {
+		d.toleranceDuration = 0
 	}
+	d.toleranceDuration = min(max(2*d.toleranceDuration, minToleranceDuration), maxToleranceDuration)
+	d.toleranceEndTime = now.Add(d.toleranceDuration)
 }

@@ -32,17 +32,27 @@ const (
 type riskGroup struct {
 	key groupKey
 	// The members that were added in the current step.
-	inbound, outbound vote
-	signals           []signal
-	load              priorityRates
+	inbound, policed, outbound, unresponsive vote
+	signals                                  []signal
+	load                                     priorityRates
 
 	inboundLoss pooledLoss
 
 	// The results of the latest step.
-	isInboundCongested bool
-	outboundLoad       priorityRates
-	outboundSignal     signal // the median of the members' reports; zero unless most have one
+	inboundState           groupState
+	isOutboundUnresponsive bool
+	outboundLoad           priorityRates
+	outboundSignal         signal // the median of the members' reports; zero unless most have one
 }
+
+// groupState is what most members of a group have an episode of.
+type groupState uint8
+
+const (
+	groupHealthy groupState = iota
+	groupCongested
+	groupPoliced // congested, with loss but no queue
+)
 
 // pooledLoss counts the packets of a group's members, cumulatively: at index 1 those that met a queue, and at 0
 // the others. A thin path reveals the loss of a full buffer late, which must not look like a policer once that has drained.
@@ -54,9 +64,9 @@ type membership struct {
 	previousLoss pooledLoss // the group's inboundLoss at the end of the path's previous period
 }
 
-// poolLoss adds the loss of latest to the path's groups, and reports whether one is congested. It then replaces
+// poolLoss adds the loss of latest to the path's groups, and returns their worst state. If one is congested, it replaces
 // that loss with the group's. Otherwise thin paths, which seldom lose a packet, would take a policer from the others.
-func (s *pathState) poolLoss(latest *period) (isGroupCongested bool) {
+func (s *pathState) poolLoss(latest *period) (worst groupState) {
 	own, kind := latest.lossCount, 0
 	if s.detector.queueDelay > onsetDelay {
 		kind = 1
@@ -69,15 +79,16 @@ func (s *pathState) poolLoss(latest *period) (isGroupCongested bool) {
 			lostCount:     group.inboundLoss[kind].lostCount - group.previousLoss[kind].lostCount,
 		}
 		group.previousLoss = group.inboundLoss
-		if group.isInboundCongested && (!isGroupCongested || pooled.getBound(0) > latest.getBound(0)) {
-			isGroupCongested, latest.lossCount = true, pooled
+		if group.inboundState != groupHealthy && (worst == groupHealthy || pooled.getBound(0) > latest.getBound(0)) {
+			latest.lossCount = pooled
 		}
+		worst = max(worst, group.inboundState)
 	}
 	// A path that loses more than its group has a bottleneck of its own.
 	if own.getBound(-1.5) > latest.getBound(0) {
 		latest.lossCount = own
 	}
-	return isGroupCongested
+	return worst
 }
 
 // vote counts the members of a group that are congested in one direction.
@@ -105,7 +116,8 @@ func (v *vote) takeResult() bool {
 }
 
 func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
-	g.inbound.addMember(member.path.Site, member.detector.isCongested(now))
+	g.inbound.addMember(member.path.Site, member.detector.isCongested(now) || member.detector.hasStandingQueue(now))
+	g.policed.addMember(member.path.Site, member.detector.mayBePoliced(now))
 	for priority, rate := range member.getDemand() {
 		g.load[priority] += rate
 	}
@@ -113,6 +125,7 @@ func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
 	if !member.load.HasNonCriticalFlows {
 		return
 	}
+	g.unresponsive.addMember(member.path.Site, member.limiter.verdictTime > max(now.Add(-responseTimeout), 0))
 	hasReports := member.limiter.hasOwnReports(now)
 	g.outbound.addMember(member.path.Site, hasReports)
 	if hasReports {
@@ -121,7 +134,14 @@ func (g *riskGroup) addMember(now mesh.Time, member *pathState) {
 }
 
 func (g *riskGroup) summarizeMembers() {
-	g.isInboundCongested, g.outboundSignal = g.inbound.takeResult(), signal{}
+	g.inboundState, g.outboundSignal = groupHealthy, signal{}
+	if g.inbound.takeResult() {
+		g.inboundState = groupCongested
+	}
+	if g.policed.takeResult() {
+		g.inboundState = groupPoliced
+	}
+	g.isOutboundUnresponsive = g.unresponsive.takeResult()
 	if silentCount := g.outbound.memberCount - g.outbound.congestedCount; g.outbound.takeResult() {
 		slices.SortFunc(g.signals, compareSignals)
 		g.outboundSignal = g.signals[(len(g.signals)-silentCount-1)/2]
@@ -152,7 +172,7 @@ func (c *Controller) IsCongested(now mesh.Time, path mesh.Path) bool {
 	}
 	keys, keyCount := c.listGroupKeys(path)
 	return c.dataPlane != nil && slices.ContainsFunc(keys[:keyCount], func(key groupKey) bool {
-		return c.groups[key] != nil && c.groups[key].isInboundCongested
+		return c.groups[key] != nil && c.groups[key].inboundState != groupHealthy
 	})
 }
 

@@ -12,20 +12,68 @@ import (
 // publishedResolution is the relative change of a limit that the data plane is told.
 const publishedResolution = 0.01
 
+// overshootFactor is the ratio of an estimate to its proven rate from which the rise is fast.
+const overshootFactor = 1.1
+
 // maxGain keeps the control loop stable if the local site's traffic is unlike that of the other senders.
 const maxGain = 3
 
 // limiter holds the limits of the outbound direction of a path. The zero value has none.
 type limiter struct {
-	reported   signal    // by the latest report
-	reportTime mesh.Time // when that arrived
-	expiryTime mesh.Time // when the next is overdue
+	reported    signal    // by the latest report
+	reportTime  mesh.Time // when that arrived
+	expiryTime  mesh.Time // when the next is overdue
+	verdictTime mesh.Time // when the latest verdict arrived
 
 	classes   [mesh.PriorityCount]classLimit
 	published mesh.RateLimits
+
+	experimentID    uint8                          // of the latest report, or groupExperimentID; 0 after a verdict
+	experimentTime  mesh.Time                      // of that experiment's first signal
+	previousClasses [mesh.PriorityCount]classLimit // at experimentTime
+}
+
+// groupExperimentID stands for the signals of a path's risk groups.
+const groupExperimentID = wire.MaxExperimentID + 1
+
+// joinExperiment must precede the signals of the experiment with id. With id 0, which wire version 2 sends, each signal is one.
+func (l *limiter) joinExperiment(now mesh.Time, id uint8) {
+	if id == l.experimentID && id != 0 {
+		return
+	}
+	for priority := range l.classes {
+		l.classes[priority].cuts = experimentCuts{}
+	}
+	l.experimentID, l.experimentTime, l.previousClasses = id, now, l.classes
+}
+
+// undoExperiment reverts the cuts of the experiment with id, if that is the current one. The next adjustLimits publishes the result.
+func (l *limiter) undoExperiment(now mesh.Time, id uint8) {
+	if id != l.experimentID || id == 0 {
+		return
+	}
+	l.experimentID, l.classes, l.reported = 0, l.previousClasses, signal{}
+	for priority := range l.classes {
+		class := &l.classes[priority]
+		class.riseTime += now - l.experimentTime
+		// The rise may itself have caused a part of the queue.
+		if class.estimate > overshootFactor*class.proven.rate {
+			class.riseTime = max(class.riseTime, now)
+		}
+	}
 }
 
 func (l *limiter) hasLimits() bool { return l.published != mesh.RateLimits{} }
+
+// isThrottling reports whether a priority sends at about its limit. An unused limit is headroomFactor times the demand.
+func (l *limiter) isThrottling(demand *priorityRates) bool {
+	for priority, limit := range l.published {
+		if limit != 0 && demand[priority] >= limit*3/4 {
+			return true
+		}
+	}
+	return false
+}
 
 // hasOwnReports reports whether the receiver is reporting the path, at however low a rate.
 func (l *limiter) hasOwnReports(now mesh.Time) bool {
@@ -33,11 +81,28 @@ func (l *limiter) hasOwnReports(now mesh.Time) bool {
 }
 
 func (l *limiter) addReport(now mesh.Time, report wire.CongestionReport) {
+	l.joinExperiment(now, report.ExperimentID)
 	period := min(max(report.Period, controlInterval/2), maxPeriod)
 	l.reportTime, l.expiryTime = now, now.Add(period+controlInterval/2)
+	// A queue that is not draining lasts at least its own length, and the opposite one may drop or delay the next reports.
+	if report.QueueDelay > onsetDelay && report.QueueDelay > scaleDuration(report.PreviousQueueDelay, progressFactor) {
+		l.expiryTime = l.expiryTime.Add(min(report.QueueDelay, maxPeriod))
+	}
 	l.reported = signal{
-		queueDelay: report.QueueDelay, loss: report.Loss,
+		queueDelay: report.QueueDelay, loss: report.Loss, period: period,
 		growth: (report.QueueDelay - report.PreviousQueueDelay).Seconds() / period.Seconds(),
+	}
+}
+
+// followGroups takes the signal of the path's risk groups, and whether most paths of one have had an unresponsive verdict.
+func (l *limiter) followGroups(now mesh.Time, congestion signal, isUnresponsive bool) {
+	isExperimentOver := now.Sub(l.experimentTime) > 2*lossResponseTimeout
+	switch {
+	case congestion != signal{} && (isExperimentOver || l.experimentID != groupExperimentID):
+		l.experimentID = 0
+		l.joinExperiment(now, groupExperimentID)
+	case congestion == signal{} && isUnresponsive && !isExperimentOver:
+		l.undoExperiment(now, groupExperimentID)
 	}
 }
 
@@ -79,9 +144,10 @@ type priorityRates = [mesh.PriorityCount]units.Rate
 
 // usage measures what the local site sends on a path.
 type usage struct {
-	bytes    mesh.SentBytes
-	readTime mesh.Time
-	rates    priorityRates
+	bytes     mesh.SentBytes
+	readTime  mesh.Time
+	rates     priorityRates
+	peakTimes [mesh.PriorityCount]mesh.Time // when each rate last rose
 }
 
 func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes) {
@@ -94,8 +160,13 @@ func (u *usage) addReading(readTime mesh.Time, bytes mesh.SentBytes) {
 		if duration <= 2*maxPeriod && byteCount >= u.bytes[priority] {
 			rate = units.Rate(min(8*float64(byteCount-u.bytes[priority])/duration.Seconds(), float64(units.Tbit)))
 		}
-		// TCP pauses for a round trip after a loss, so a rate falls gradually.
-		u.rates[priority] = max(rate, (rate+u.rates[priority])/2)
+		// A short transfer has ended when its report arrives, and the limit must start from its rate.
+		// TCP also pauses for a round trip after a loss, so a rate falls gradually.
+		if previous := u.rates[priority]; rate >= previous {
+			u.rates[priority], u.peakTimes[priority] = rate, readTime
+		} else if float64(previous) < minIdleRate || readTime.Sub(u.peakTimes[priority]) > 2*minFeedbackDelay {
+			u.rates[priority] = (rate + previous) / 2
+		}
 	}
 	u.bytes, u.readTime = bytes, readTime
 }

@@ -45,7 +45,10 @@ type sender struct {
 	sentBytes   mesh.SentBytes
 	position    float64 // in packets
 	inFlight    []packet
-	received    mesh.DataCounters // at the receiver
+	// These are at the receiver.
+	received, sampled mesh.DataCounters
+	loss              mesh.LossCounter
+	standing          mesh.TransitFilter
 }
 
 var outboundPath = mesh.Path{Site: receiverSite, Local: 1, Remote: 1}
@@ -53,8 +56,6 @@ var outboundPath = mesh.Path{Site: receiverSite, Local: 1, Remote: 1}
 func (s *sender) MeasureLoad(mesh.Path) flow.Load {
 	return flow.Load{Rates: s.demand, HasFlows: s.demand != priorityRates{}, HasNonCriticalFlows: slices.Max(s.demand[2:]) > 0}
 }
-func (s *sender) ReadCounters(mesh.Path) mesh.DataCounters             { return mesh.DataCounters{} }
-func (s *sender) SendPadding(mesh.Path, int)                           {}
 func (s *sender) SetRateLimits(_ mesh.Path, limits mesh.RateLimits)    { s.limits = limits }
 func (s *sender) Send(mesh.Time, mesh.Path, mesh.Urgency, []byte) bool { return true }
 
@@ -119,10 +120,6 @@ func (n *network) readClock(offset time.Duration) mesh.Time {
 func (n *network) MeasureLoad(path mesh.Path) flow.Load {
 	return n.senders[path.Site-2].MeasureLoad(path)
 }
-func (n *network) ReadCounters(path mesh.Path) mesh.DataCounters {
-	return n.senders[path.Site-2].received
-}
-func (n *network) SendPadding(mesh.Path, int)               {}
 func (n *network) SetRateLimits(mesh.Path, mesh.RateLimits) {}
 
 func (n *network) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []byte) bool {
@@ -197,6 +194,16 @@ func (s *sender) countArrival(arrived packet) {
 	}
 	counters.Received, counters.Expected = counters.Received+1, max(counters.Expected, arrived.number+1)
 	counters.DelayCount, counters.DelaySum, counters.LatestTransit = counters.DelayCount+1, counters.DelaySum+transit, transit
+	s.standing.AddSample(mesh.Time(arrived.arrivalTime), transit)
+	counters.StandingTransit = s.standing.GetMinimum()
+}
+
+func (n *network) sampleCounters(s *sender) {
+	s.received.ReadTime = n.readClock(0)
+	if s.sampled.ReadTime != 0 {
+		n.receiver.HandleDataSample(n.readClock(0), outboundPath.Reverse(s.site), s.received.SampleSince(&s.sampled, &s.loss, 0))
+	}
+	s.sampled = s.received
 }
 
 func (n *network) runControllers() {
@@ -211,6 +218,9 @@ func (n *network) runControllers() {
 		phaseTime := n.now + time.Duration(index)*stepInterval
 		if phaseTime%tickInterval == 0 {
 			s.Tick(n.readClock(s.clockOffset))
+		}
+		if (n.now+time.Duration(index)*tickInterval)%controlInterval == 0 {
+			n.sampleCounters(s)
 		}
 		if phaseTime%time.Second == 0 {
 			probe := wire.Probe{SendTime: wire.NewTimestamp(n.readClock(s.clockOffset - propagationDelay - n.addedDelay - n.backlog))}

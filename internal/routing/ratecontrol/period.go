@@ -11,13 +11,11 @@ const (
 	// A period ends with minPeriodPacketCount packets, so reports add at most an eighth to a path's packets, or after maxPeriod.
 	minPeriodPacketCount = 8
 	maxPeriod            = 500 * time.Millisecond
-	// maxCounterStep is the largest change between two readings that is not a reset of the counters.
-	maxCounterStep = 1 << 23
 	// deviationPerJitter converts the mean absolute difference of independent normal samples to their standard deviation.
 	deviationPerJitter = math.SqrtPi / 2
 )
 
-// period describes the data packets that arrived on a path between two readings of its counters.
+// period describes the data packets that arrived on a path in consecutive samples.
 type period struct {
 	endTime     mesh.Time
 	duration    time.Duration
@@ -26,44 +24,52 @@ type period struct {
 	delayCount  float64
 	meanTransit transitTime   // meaningful if delayCount is positive, as is deviation
 	deviation   time.Duration // of one packet's delay
+	// standingTransit is that of the latest sample, or 0 if the data plane has none.
+	standingTransit transitTime
 }
 
-// periodCounter divides a path's cumulative counters into periods.
+// periodCounter joins a path's samples into periods. The zero value has none.
 type periodCounter struct {
-	start mesh.DataCounters // the reading at the start of the period; ReadTime is 0 before the first
-	// maxDeficit is the highest Expected minus Received so far. Only its growth is loss, so reordered packets count just once.
-	maxDeficit uint32
+	current period
+	// silenceEndTime is the end of the first sample with packets after a silence.
+	silenceEndTime mesh.Time
 }
 
-func (c *periodCounter) discardCounters() { *c = periodCounter{} }
-
-// addReading returns the period that counters completes, if any.
-func (c *periodCounter) addReading(counters mesh.DataCounters) (result period, isComplete bool) {
-	expectedCount, receivedCount := counters.Expected-c.start.Expected, counters.Received-c.start.Received
-	deficit, duration := counters.Expected-counters.Received, counters.ReadTime.Sub(c.start.ReadTime)
+// addSample returns the period that sample completes, if any.
+func (c *periodCounter) addSample(sample mesh.DataSample) (result period, isComplete bool) {
+	current := &c.current
+	// A long sample follows a stall of the local site, whose sockets may have overflowed.
+	if sample.StartTime != current.endTime || current.duration+sample.EndTime.Sub(sample.StartTime) > 2*maxPeriod+controlInterval {
+		*current, c.silenceEndTime = period{}, sample.EndTime
+	}
 	// The first packets after a silence reveal the loss of an outage, which is no congestion.
-	if c.start.ReadTime == 0 || max(expectedCount, receivedCount) > maxCounterStep || duration > 2*maxPeriod {
-		c.start, c.maxDeficit = counters, deficit
+	if sample.StartTime <= c.silenceEndTime {
+		sample.LostCount = 0
+		if sample.ReceivedCount == 0 {
+			*current, c.silenceEndTime = period{}, sample.EndTime
+			return period{}, false
+		}
+	}
+	current.addSample(sample)
+	receivedCount := current.packetCount - current.lostCount
+	if receivedCount <= 0 || current.duration < minStepInterval || receivedCount < minPeriodPacketCount && current.duration < maxPeriod {
 		return period{}, false
 	}
-	if receivedCount == 0 || duration <= 0 || receivedCount < minPeriodPacketCount && duration < maxPeriod {
-		return period{}, false
-	}
-	lostCount := uint32(max(int32(deficit-c.maxDeficit), 0))
-	result = period{
-		endTime: counters.ReadTime, duration: duration,
-		packetCount: float64(receivedCount) + float64(lostCount),
-	}
-	result.lossCount = lossCount{expectedCount: result.packetCount, lostCount: float64(lostCount)}
-	if count := counters.DelayCount - c.start.DelayCount; count > 0 && count <= maxCounterStep {
-		offsetSum := time.Duration(int32(counters.DelaySum-c.start.DelaySum-count*counters.LatestTransit)) * time.Microsecond
-		jitter := time.Duration((counters.JitterSum-c.start.JitterSum)/count) * time.Microsecond
-		latest := transitTime(time.Duration(counters.LatestTransit) * time.Microsecond)
-		result.delayCount, result.meanTransit = float64(count), latest.add(offsetSum/time.Duration(count))
-		result.deviation = scaleDuration(jitter, deviationPerJitter)
-	}
-	c.start, c.maxDeficit = counters, c.maxDeficit+lostCount
+	result, *current = *current, period{endTime: sample.EndTime}
+	result.expectedCount = max(result.packetCount, receivedCount)
 	return result, true
+}
+
+func (p *period) addSample(sample mesh.DataSample) {
+	p.endTime, p.duration = sample.EndTime, p.duration+sample.EndTime.Sub(sample.StartTime)
+	p.packetCount += float64(sample.ReceivedCount + sample.LostCount)
+	p.lostCount += float64(sample.LostCount)
+	if sample.DelayCount > 0 {
+		p.delayCount, p.standingTransit = p.delayCount+float64(sample.DelayCount), transitTime(sample.StandingTransit)
+		weight := float64(sample.DelayCount) / p.delayCount
+		p.meanTransit = p.meanTransit.add(scaleDuration(transitTime(sample.Transit).sub(p.meanTransit), weight))
+		p.deviation += scaleDuration(scaleDuration(sample.Jitter, deviationPerJitter)-p.deviation, weight)
+	}
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -1,12 +1,21 @@
 package selector
 
 import (
+	"time"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // NoDefaultRank is the default rank of a path that the policy forbids.
 const NoDefaultRank = 1 << 20
+
+const (
+	// defaultOrderTimeout, plus the timeout of the path that has answered, is how long a flow waits for a preferred one. It covers a hole punch.
+	defaultOrderTimeout = time.Second
+	// maxDefaultOrderTimeout bounds that.
+	maxDefaultOrderTimeout = 2 * time.Second
+)
 
 // ComputeDefaultRank returns the position of path in the default_path order of flowPolicy: direct paths before
 // relayed ones, then by the least preferred transport on the path, and then by the inventory order of the uplinks.
@@ -36,7 +45,7 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
-func placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time) *Plan {
+func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time) *Plan {
 	bestIndex, bestRank := 0, NoDefaultRank
 	for index := range ranked.candidates {
 		if rank := rankUndrainedFirst(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
@@ -44,26 +53,39 @@ func placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswer
 		}
 	}
 	best, isWaiting := ranked.candidates[bestIndex].PathState, false
+	chosen, hasRecovered := best, best.RecoveryTime >= firstAnswerTime
+	firstAnswerTime = max(firstAnswerTime, best.RecoveryTime)
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
 			continue
 		}
 		switch {
+		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
+			plan.Tests, isWaiting = append(plan.Tests, preferred), true
+			// P3's check has shown it alive, and one late answer does not refute that.
+			if preferred.Liveness < LivenessDown && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
+				chosen = preferred
+			}
 		// A path that is down gets one more request, because whatever let the other path answer may have repaired it too.
-		case preferred.Liveness < LivenessDown || preferred.LastTestTime < firstAnswerTime ||
-			now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
+		case preferred.Liveness < LivenessDown || preferred.LastTestTime < firstAnswerTime:
+			plan.Tests, isWaiting = append(plan.Tests, preferred), true
+		// The tunnels to a site that has returned reopen one after another, and lose the first requests.
+		case hasRecovered && now.Sub(firstAnswerTime) < defaultOrderTimeout:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
 		// Its timeout counts from the answer to a request that is no older, so that a stalled peer is not taken for a dead path.
 		case best.LastRoundTripTime <= preferred.LastTestTime:
 			plan.Tests, isWaiting = append(plan.Tests, best), true
-		default:
-			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout
+		default: // It may be slower than the path that answered.
+			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
-	if !isWaiting || now.Sub(firstAnswerTime) >= mesh.MaxRoundTripAge {
-		plan.Reason, plan.Targets = mesh.ReasonDefaultPath, ranked.candidates[bestIndex:bestIndex+1]
-		plan.OldestTime = best.LastRoundTripTime
+	if deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)); isWaiting && now < deadline {
+		plan.RetryTime = deadline
+		return plan
 	}
+	ranked.candidates[0] = p.Evaluate(chosen, ranked.policy)
+	plan.Reason, plan.Targets = mesh.ReasonDefaultPath, ranked.candidates[:1]
+	plan.OldestTime = chosen.LastRoundTripTime
 	return plan
 }

@@ -12,62 +12,92 @@ const (
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
-	// maxFailoverTime is the promised limit from a path's failure to the acknowledgement of the move.
-	maxFailoverTime = 3 * time.Second
+	// urgentDuration is the last part of mesh.MaxFailoverTime, in which flows wait for nothing that no promise demands.
+	urgentDuration = 300 * time.Millisecond
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
 	searchTimeout = 700 * time.Millisecond
 )
 
-// FailOver plans for a group whose path is suspect, down or failed. It looks for the next path while the test of the present
-// one runs, so that the move follows the test's timeout at once.
-func (p *Planner) FailOver(now mesh.Time, group *Group) *Plan {
-	plan, current, isCritical := p.startPlan(), group.Current, group.Policy.IsCritical()
-	isDown := current.Liveness >= LivenessDown
-	// After the timeout of a slow path, the round trips of a search, a test and a move would no longer fit.
-	isSlowAndSilent := now.Sub(group.StartTime) >= 2*betterPathTimeout && !hasTimeFor(now, group, 4*current.Timeout)
-	if !isDown && !current.IsOverdue && !isCritical && !current.IsOnSilence && !isSlowAndSilent {
-		return plan
+// planFailover plans the move of flows from a path that is suspect, down or failed to one of alternatives. It looks for
+// the next path while the test of the present one runs, so that the move follows the test's timeout at once.
+func (p *Planner) planFailover(now mesh.Time, group *Group, alternatives []PathState, plan *Plan) {
+	current := group.getCurrent()
+	if !isSearchDue(now, group) && !current.IsOverdue && !current.IsUplinkSilent && !group.Policy.IsCritical() {
+		return
 	}
 	// The cause may affect the alternatives too, so they need a new round trip, unless the kernel has reported a link down.
 	minTime := group.StartTime
 	if current.Liveness == LivenessFailed && group.IsLocalUplinkSilent && current.LastTestTime.Sub(group.StartTime).Abs() < current.Timeout {
 		minTime = 0
 	}
-	ranked := p.rankPaths(now, group.Alternatives, group.Policy, minTime)
+	ranked := p.rankPaths(now, alternatives, group.Policy, minTime)
 	isWaiting := p.testUnranked(now, plan, &ranked)
-	// A search costs dozens of packets, and a spike in delay would start one for every site in use.
-	isSearchDue := isDown || isSlowAndSilent || isCritical && (current.IsOverdue || current.IsOnSilence)
-	// It waits for the known paths, but not for a slow one.
+	// A search waits for the known paths, but not for a slow one.
 	mayWait := isWaiting && group.SearchTime == 0 && now.Sub(group.StartTime) < 2*betterPathTimeout
-	if isSearchDue && !ranked.hasReplacement() && !mayWait {
+	if isSearchDue(now, group) && !ranked.hasReplacement() && !mayWait {
 		plan.Search = SearchBlocked
+		if current.Timeout > searchTimeout && !hasTimeFor(now, group, 2*current.Timeout) && group.SearchTime == 0 {
+			plan.Search = SearchUnreported
+		}
+	}
+	// A rise in delay makes every alternative miss its timeout. One that has answered since the present path stopped is still better.
+	if current.Liveness >= LivenessDown && !hasTimeFor(now, group, urgentDuration) {
+		for liveness := LivenessSuspect; liveness <= LivenessDown && len(ranked.candidates) == 0; liveness++ {
+			p.rankLatePaths(now, &ranked, group, liveness)
+		}
 	}
 	plan.Targets, plan.OldestTime = ranked.candidates, ranked.oldestTime
-	if !isDown || len(ranked.candidates) == 0 {
-		return plan
+	if current.Liveness >= LivenessDown && len(ranked.candidates) > 0 {
+		p.timeFailover(now, group, plan, &ranked, isWaiting)
 	}
+}
 
+// rankLatePaths adds the paths to the site of group that have liveness, and a round trip during its outage that satisfies P3.
+func (p *Planner) rankLatePaths(now mesh.Time, ranked *ranking, group *Group, liveness Liveness) {
+	minTime := max(group.StartTime, now.Add(-mesh.MaxRoundTripAge))
+	for index := range ranked.paths {
+		path := &ranked.paths[index]
+		if path.Liveness == liveness && path.LastRoundTripTime > minTime &&
+			path.Path.Site == group.getCurrent().Path.Site && path.IsPermittedBy(group.Policy) {
+			ranked.insert(p.Evaluate(path, group.Policy))
+		}
+	}
+}
+
+// isSearchDue reports whether the outage of group justifies a search, which costs dozens
+// of packets. A spike in delay would otherwise start one for every site in use.
+func isSearchDue(now mesh.Time, group *Group) bool {
+	current := group.getCurrent()
+	// After the timeout of a slow path, the round trips of a search, a test and a move would no longer fit.
+	isSlowAndSilent := now.Sub(group.StartTime) >= 2*betterPathTimeout && !hasTimeFor(now, group, 4*current.Timeout)
+	return current.Liveness >= LivenessDown || isSlowAndSilent || group.Policy.IsCritical() && (current.IsOverdue || current.IsUplinkSilent)
+}
+
+// timeFailover sets how many flows leave a path that is down now, given that ranked has a candidate.
+func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *ranking, isWaiting bool) {
+	current, second := group.getCurrent(), group.findPath(group.Second.Path)
 	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
-	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // A binding may be lost.
-	if current.Liveness == LivenessDown && group.IsGreedy && mayDefer {
-		return plan // Its own queue can delay a path by more than a second.
+	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
+	mayBeQueued := group.IsGreedy || current.IsQueueing && !group.Policy.IsCritical()
+	if current.Liveness == LivenessDown && mayBeQueued && mayDefer {
+		return // A queue can delay a path by more than a second.
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
 	answerTime := cmp.Or(group.FirstAnswerTime, ranked.candidates[0].AnswerTime)
-	if retryTime := answerTime.Add(min(current.DownTimeout, 2*betterPathTimeout)); now < retryTime && minTime != 0 ||
-		current.Liveness == LivenessDown && !current.IsOverdue {
+	if retryTime := answerTime.Add(min(current.DownTimeout, 2*betterPathTimeout)); now < retryTime && ranked.minTime != 0 ||
+		current.Liveness == LivenessDown && !current.IsOverdue && !isLate {
 		plan.RetryTime = retryTime
-		return plan
+		return
 	}
-	if !isLate && expectsBetterPath(now, group, plan, &ranked, isWaiting) {
-		return plan
+	if !isLate && expectsBetterPath(now, group, plan, ranked, isWaiting) {
+		return
 	}
-	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer
-	plan.OverridesDwell = current.Liveness == LivenessFailed
+	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
+	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
+	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
 	if mayDefer {
 		plan.Share = p.computeExitShare(now, group, min(current.LastArrivalTime, group.StartTime), group.IsLocalUplinkSilent)
 	}
-	return plan
 }
 
 // hasReplacement reports whether the best candidate meets the SLA, or lacks nothing but the packets that it lost in an outage.
@@ -83,15 +113,18 @@ func (r *ranking) hasReplacement() bool {
 
 // hasTimeFor reports whether the failover of group would still be in time if it ended duration after now.
 func hasTimeFor(now mesh.Time, group *Group, duration time.Duration) bool {
-	return now.Sub(estimateOnsetTime(group))+duration < maxFailoverTime
+	return now.Sub(estimateOnsetTime(group))+duration < mesh.MaxFailoverTime
 }
 
 // estimateOnsetTime returns the earliest time since which the path of group may have delivered nothing.
 func estimateOnsetTime(group *Group) mesh.Time {
-	if group.Current.LastArrivalTime >= group.StartTime { // Only the outbound direction has failed.
-		return group.Current.LastRoundTripTime
+	if onsetTime := group.getCurrent().EarlierOnsetTime; onsetTime != 0 {
+		return onsetTime
 	}
-	return group.Current.AnswerTime
+	if group.getCurrent().LastArrivalTime >= group.StartTime { // Only the outbound direction has failed.
+		return group.getCurrent().LastRoundTripTime
+	}
+	return group.getCurrent().AnswerTime
 }
 
 // expectsBetterPath reports whether flows should wait for more answers, because a move binds them for the dwell time.
@@ -99,7 +132,7 @@ func expectsBetterPath(now mesh.Time, group *Group, plan *Plan, ranked *ranking,
 	if ranked.hasReplacement() {
 		return isWaiting && now.Sub(group.StartTime) < 2*betterPathTimeout
 	}
-	if plan.Search == SearchNone {
+	if plan.Search < SearchBlocked {
 		return isWaiting
 	}
 	return group.SearchTime == 0 || now.Sub(group.SearchTime) < searchTimeout

@@ -67,7 +67,10 @@ func TestFailOver(t *testing.T) {
 			group: newFailingGroup(voice, down, time.Second, good), modify: func(g *selector.Group) { g.FirstAnswerTime = now },
 		},
 		"path is down only by its risk group": {
-			group: newFailingGroup(voice, down, earlyAge, good), modify: func(g *selector.Group) { g.Current.IsOverdue = false },
+			group: newFailingGroup(voice, down, earlyAge, good), modify: func(g *selector.Group) { g.Paths[0].IsOverdue = false },
+		},
+		"its test cannot start within 3 s": {
+			group: newFailingGroup(voice, down, lateAge, good), modify: func(g *selector.Group) { g.Paths[0].IsOverdue = false }, expected: moved,
 		},
 		"greedy flow may have delayed its own path": {
 			group: newFailingGroup(bulk, down, time.Second, good), modify: func(g *selector.Group) { g.IsGreedy = true },

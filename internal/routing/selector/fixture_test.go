@@ -117,7 +117,7 @@ func withComparison(comparison estimator.Comparison) option {
 func withLiveness(liveness selector.Liveness) option {
 	return func(s *selector.PathState) {
 		withRoundTripAge(time.Minute)(s)
-		s.Liveness, s.IsOverdue = liveness, liveness >= selector.LivenessDown
+		s.Liveness, s.IsOverdue, s.HasFailed = liveness, liveness >= selector.LivenessDown, liveness == selector.LivenessFailed
 	}
 }
 
@@ -166,10 +166,10 @@ func expectOutcome(t *testing.T, name string, plan *selector.Plan, expected outc
 // newGroup returns a group on the first of states, whose fault began age ago.
 func newGroup(flowPolicy *policy.Policy, age time.Duration, states paths) *selector.Group {
 	group := &selector.Group{
-		Policy: flowPolicy, Current: &states[0], Alternatives: states[1:], Elapsed: tickInterval, PathRate: units.Mbit * 50,
+		Policy: flowPolicy, Paths: states, HasMovableFlow: true, ProbingDuration: time.Hour, Elapsed: tickInterval, PathRate: units.Mbit * 50,
 	}
 	if age != 0 {
-		group.StartTime = subtractAge(age)
+		group.StartTime, group.BreachTime = subtractAge(age), subtractAge(age)
 	}
 	return group
 }

@@ -8,34 +8,113 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// Group describes the flows of one policy on one path.
+// Group describes the flows of one policy that have the same paths.
 type Group struct {
-	Policy  *policy.Policy
-	Current *PathState
-	// Alternatives are the other paths that the flows may take.
-	Alternatives []PathState
-	// PathRate is the summed rate of all owned flows on Current.
+	Policy *policy.Policy
+	// Paths lead to the flows' site. The first is their present path.
+	Paths []PathState
+	// Second is their second path, which is among Paths if it exists.
+	Second mesh.SecondPath
+	// Offer is a decision that has not taken effect, or the zero value. See Plan.IsTentative for IsOfferTentative.
+	Offer            mesh.Decision
+	IsOfferTentative bool
+
+	// Whether any flow is outside its dwell time, and whether any is within it.
+	HasMovableFlow, HasDwellingFlow bool
+	// MayHaveSecondPath is true if the rate of each flow and the local data plane allow one.
+	MayHaveSecondPath bool
+	// PathRate is the summed rate of all owned flows on the present path.
 	PathRate units.Rate
+	// FastestRate is that of the fastest flow outside its dwell time if the flows are not critical and IsFull, and otherwise 0.
+	FastestRate units.Rate
 	// IsGreedy is true if the flows are not critical and fill their path by themselves. They
 	// would take their queue with them, to the path that critical flows have escaped to.
 	IsGreedy bool
-	// IsLocalLoadLight is true if the flows on the local uplink of Current would hardly load the other local uplinks.
+	// IsLocalLoadLight is true if the flows on the present local uplink would hardly load the other local uplinks.
 	IsLocalLoadLight bool
 	// IsLocalUplinkSilent is true if nothing answers on that uplink.
 	IsLocalUplinkSilent bool
+	// MinMeteredCount is the number of ends at which only metered uplinks work. No path to the site has a lower MeteredCount.
+	MinMeteredCount uint8
 
-	// StartTime is when Current became suspect, or began to break the SLA or the configuration.
-	StartTime mesh.Time
-	// FirstAnswerTime is the AnswerTime of the first alternative that answered after StartTime, or 0.
-	FirstAnswerTime mesh.Time
-	// SearchTime is when the first plan after StartTime asked for a search, or 0.
-	SearchTime mesh.Time
+	Site    Site
+	Service *Service // nil if the destination is a site
+	Timers
 
-	// ExitTime is when the first plan after StartTime moved flows that are not critical, or 0.
-	ExitTime mesh.Time
-
+	// ProbingDuration is for how long the gateway has probed without a stall.
+	ProbingDuration time.Duration
 	// Elapsed is the time for which this plan releases paced moves.
 	Elapsed time.Duration
 	// IsReviewDue is true about once a second.
 	IsReviewDue bool
+}
+
+// Site describes the remote site of a Group.
+type Site struct {
+	ReturnTime        mesh.Time // when a path last came alive while no other was
+	LastRoundTripTime mesh.Time // on any path
+	LegTime           mesh.Time // when a relay last reported a leg to it
+	DefaultPath       mesh.Path // needed only during an outage; zero if the policy permits no tunnel
+}
+
+// Service describes the service of a Group.
+type Service struct {
+	FailoverDelay time.Duration
+	// RestartTime is when a handshake last revealed a new process of the flows' site, or of a relay that they may use.
+	RestartTime mesh.Time
+	// OtherPaths lead to the other sites that serve it.
+	OtherPaths []PathState
+	// IsWithdrawn is true if the flows' site reports that it cannot serve them, unlike another.
+	IsWithdrawn bool
+	// WithdrawalTime is the time since which the other sites must have answered, if their state may have changed too.
+	WithdrawalTime mesh.Time
+}
+
+// Timers are all that Step remembers about a path in use. The zero value is that of a healthy path.
+type Timers struct {
+	// BreachTime is when the path began to break the SLA or the configuration.
+	BreachTime mesh.Time
+	// ExitTime is when the first plan after that moved flows that are not critical.
+	ExitTime mesh.Time
+	Outage
+}
+
+// Outage holds the timers of one period in which a path is not up.
+type Outage struct {
+	StartTime       mesh.Time
+	FirstAnswerTime mesh.Time // the AnswerTime of the first alternative that answered
+	SearchTime      mesh.Time // when a plan first asked for a search
+	ReachableTime   mesh.Time // until when another path to the site may have delivered
+	RetestTime      mesh.Time // when a plan last had RetestsSite
+}
+
+func (g *Group) getCurrent() *PathState        { return &g.Paths[0] }
+func (g *Group) listAlternatives() []PathState { return g.Paths[1:] }
+
+// findPath returns nil if path is not among Paths.
+func (g *Group) findPath(path mesh.Path) *PathState {
+	for index := range g.Paths {
+		if g.Paths[index].Path == path {
+			return &g.Paths[index]
+		}
+	}
+	return nil
+}
+
+func (g *Group) newPair(first *PathState) Pair {
+	return Pair{Policy: g.Policy, First: first, IsTooFast: !g.MayHaveSecondPath, Paths: g.Paths}
+}
+
+// isLeaving reports whether the flows only wait for the remote site before they leave their present path.
+func (g *Group) isLeaving() bool {
+	return g.Offer.Path.Site != 0 && !g.IsOfferTentative && g.Offer.Path != g.getCurrent().Path
+}
+
+func (g *Group) isLeavingSilentSite() bool {
+	return g.isLeaving() && g.Offer.Reason == mesh.ReasonPathFailed && g.Offer.Path.Site != g.getCurrent().Path.Site
+}
+
+// getProbedTime returns for how long after startTime the gateway has probed.
+func (g *Group) getProbedTime(now, startTime mesh.Time) time.Duration {
+	return min(now.Sub(startTime), g.ProbingDuration)
 }

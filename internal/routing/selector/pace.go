@@ -54,7 +54,7 @@ func (p *Planner) computeExitShare(now mesh.Time, group *Group, startTime mesh.T
 
 // planYield moves flows off a congested path, slowly, and only to paths that do not cost the flows their own SLA or money.
 func (p *Planner) planYield(group *Group, plan *Plan) {
-	isSevere := group.Current.Estimate.QueueDelayMs >= 3*computeCongestionLimit(group.Policy)
+	isSevere := group.getCurrent().Estimate.QueueDelayMs >= 3*computeCongestionLimit(group.Policy)
 	plan.Targets = slices.DeleteFunc(plan.Targets, func(c Candidate) bool {
 		return c.isFallback() || c.Tier == TierDrained || c.Tier == TierBad && !isSevere
 	})

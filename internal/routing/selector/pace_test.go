@@ -59,7 +59,7 @@ func TestLowerPriorityYieldsToASmallerQueue(t *testing.T) {
 		flowPolicy, delayMs := newPolicy(policy.Spec{Priority: &priority}), 0.0
 		for ; delayMs < 1000; delayMs++ {
 			group := newGroup(flowPolicy, 0, paths{newPath(mpls, 30, withQueue(delayMs)), newPath(isp, 40)})
-			if newPlanner().Review(now, group).Reason == mesh.ReasonCongestion && selector.MayCongest(group.Current) {
+			if newPlanner().Review(now, group).Reason == mesh.ReasonCongestion && selector.MayCongest(&group.Paths[0]) {
 				break
 			}
 		}

@@ -3,6 +3,7 @@ package selector
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -10,36 +11,98 @@ import (
 // end by themselves. It allows for LivenessFailed on all but slow paths, and for the binding within the 3 s of a failover.
 const maxCoveredOutage = 1700 * time.Millisecond
 
-// PairAction is a step that is no path change (P5), so that flows within their dwell time take it too.
-type PairAction uint8
+// pairAction is a step that is no path change (P5), so that flows within their dwell time take it too.
+type pairAction uint8
 
-// The actions.
 const (
-	PairKeep PairAction = iota
-	PairPause
-	PairResume
-	PairDropFirst
-	PairDropSecond
+	pairKeep pairAction = iota
+	pairPause
+	pairResume
+	pairDropFirst
+	pairDropSecond
 )
 
-// ReviewPair returns what the flows on pair.First and second do next, and the reason for dropping a path.
-func (p *Planner) ReviewPair(now mesh.Time, pair *Pair, second *PathState, isPaused, isReviewDue bool) (PairAction, mesh.Reason) {
-	if reason := p.findCauseToDropFirst(now, pair, second, isReviewDue); reason != noCause {
-		return PairDropFirst, reason
+// planPairAction plans the pairAction of flows with a second path, and reports whether there is one.
+func (p *Planner) planPairAction(now mesh.Time, group *Group, plan *Plan) bool {
+	first, second := group.getCurrent(), group.findPath(group.Second.Path)
+	if second == nil {
+		return false
+	}
+	switch action, reason := p.reviewPair(now, group, second); {
+	case action == pairDropFirst:
+		plan.IsUrgent = reason == mesh.ReasonPathFailed && !hasTimeFor(now, group, urgentDuration)
+		return p.planDrop(now, group, plan, first, second, reason)
+	case group.Second.IsActive() && isDropOverdue(now, group, second): // A pause needs no round trip, and no offer delays it.
+		plan.setDecision(mesh.Decision{Path: first.Path, Second: mesh.SecondPath{Path: second.Path, IsPaused: true}, Reason: noCause})
+	case action == pairDropSecond && !group.isLeaving():
+		return p.planDrop(now, group, plan, second, first, reason)
+	case action == pairPause, action == pairResume:
+		plan.setDecision(mesh.Decision{Path: first.Path, Second: mesh.SecondPath{Path: second.Path, IsPaused: action == pairPause}, Reason: reason})
+	default:
+		// Flows within their dwell time can replace a silent path only when that has failed, so the replacement must be ready by then.
+		if first.Liveness >= LivenessDown {
+			first, second = second, first
+		}
+		if second.Liveness >= LivenessDown && first.IsReady(now) {
+			p.chooseSecond(now, new(group.newPair(first)), plan)
+		}
+		return false
+	}
+	return true
+}
+
+// isDropOverdue reports whether a path of group has been silent for maxEvacuationTime, while its site answered on another.
+func isDropOverdue(now mesh.Time, group *Group, silent *PathState) bool {
+	return silent.Liveness >= LivenessDown && group.Site.LastRoundTripTime > silent.AnswerTime &&
+		now.Sub(max(silent.LastRoundTripTime, group.Site.ReturnTime)) >= maxEvacuationTime
+}
+
+// planDrop leaves the flows of group on the kept path, and reports whether that changes anything. If the dropped one has failed, which
+// permits a change, another replaces it. Without one, flows within their dwell time only pause it, so that it permits a change later.
+func (p *Planner) planDrop(now mesh.Time, group *Group, plan *Plan, dropped, kept *PathState, reason mesh.Reason) bool {
+	decision, pair := mesh.Decision{Path: kept.Path, Reason: reason, MeasurementAge: now.Sub(kept.Estimate.OldestTime)}, group.newPair(kept)
+	if reason == mesh.ReasonPathFailed && kept.IsPermittedBy(group.Policy) {
+		choice, isSecond := p.chooseSecond(now, &pair, plan), kept == group.getCurrent()
+		if p.isWorthChanging(&pair, nil, choice) {
+			plan.Confirmation = dropped
+		}
+		switch {
+		case plan.Confirmation != nil && dropped.HasFailed:
+			choice.attach(now, &decision)
+		case group.HasDwellingFlow && pair.mayKeep(dropped) && (isSecond || dropped.HasFailed && !group.HasMovableFlow):
+			decision.Second = mesh.SecondPath{Path: dropped.Path, IsPaused: true}
+		}
+	}
+	isNew := decision.Path != group.getCurrent().Path || decision.Second != group.Second
+	if isNew {
+		plan.setDecision(decision)
+	}
+	return isNew
+}
+
+// reviewPair returns what the flows of group, whose second path is second, do next, and the reason for dropping a path.
+func (p *Planner) reviewPair(now mesh.Time, group *Group, second *PathState) (pairAction, mesh.Reason) {
+	pair, isPaused, isReviewDue := new(group.newPair(group.getCurrent())), group.Second.IsPaused, group.IsReviewDue
+	maySaveCost := isReviewDue && !group.HasDwellingFlow // A flow within its dwell time could not take a dropped path back.
+	if reason := p.findCauseToDropFirst(now, pair, second, maySaveCost); reason != noCause {
+		return pairDropFirst, reason
 	}
 	switch {
 	case isOutageLasting(now, second, pair.First):
-		return PairDropSecond, mesh.ReasonPathFailed
+		return pairDropSecond, mesh.ReasonPathFailed
 	case second.IsDrained:
-		return PairDropSecond, mesh.ReasonDrain
+		return pairDropSecond, mesh.ReasonDrain
 	case !pair.mayKeep(second) && pair.First.IsReady(now):
-		return PairDropSecond, mesh.ReasonPolicyChange
+		return pairDropSecond, mesh.ReasonPolicyChange
 	case !isPaused && pair.shouldPause(second):
-		return PairPause, noCause
+		return pairPause, noCause
 	case isPaused && second.IsReady(now) && p.shouldResume(pair, second, isReviewDue):
-		return PairResume, noCause
+		return pairResume, noCause
+	case isPaused && second.MeteredCount > 0 && second.IsReady(now) && pair.First.IsReady(now) &&
+		!IsAtRisk(pair.First, pair.Policy) && p.drawDrift(maySaveCost):
+		return pairDropSecond, mesh.ReasonLowerCost // The probes of three such paths would take a day's budget.
 	}
-	return PairKeep, noCause
+	return pairKeep, noCause
 }
 
 // shouldPause needs a first path that is clearly healthy, because the estimate of a light loss often falls below the limit.
@@ -49,7 +112,7 @@ func (pair *Pair) shouldPause(second *PathState) bool {
 }
 
 // shouldResume needs less evidence than adding a path does, because it starts no dwell time.
-// While the first path is healthy, copies resume at random times, so that they do not refill a queue together.
+// While the first path is healthy, copies resume at random times, so that they do not fill an uplink's share together.
 func (p *Planner) shouldResume(pair *Pair, second *PathState, isReviewDue bool) bool {
 	if !pair.isWithinLimits(second) || second.CopyState == mesh.CopiesFull {
 		return false
@@ -73,11 +136,22 @@ func (p *Planner) findCauseToDropFirst(now mesh.Time, pair *Pair, second *PathSt
 		return mesh.ReasonPolicyChange
 	case first.IsDrained:
 		return mesh.ReasonDrain
+	case pair.addsJitter(first, second) && second.Estimate.SampleCount >= minFallbackSampleCount && p.Evaluate(second, pair.Policy).Tier == TierGood:
+		return mesh.ReasonSLABreach
 	case first.isFallback() && !second.isFallback() && p.drawDrift(isReviewDue) &&
 		p.isWorthDrifting(new(p.Evaluate(first, pair.Policy)), new(p.Evaluate(second, pair.Policy)), pair.Policy, noCause):
 		return mesh.ReasonLowerCost
 	}
 	return noCause
+}
+
+// addsJitter reports whether the packets on faster would break a jitter limit that slower alone meets. The
+// receiver takes the first copy, so each packet that faster loses steps the delay up to that of slower, and back.
+func (pair *Pair) addsJitter(faster, slower *PathState) bool {
+	stepMs, loss := (slower.Estimate.Mean.LatencyMs-faster.Estimate.Mean.LatencyMs)/2, faster.Estimate.Mean.LossPercent/100
+	jitter := policy.Metrics{JitterMs: faster.Estimate.Lower.JitterMs + 2*loss*(1-loss)*stepMs}
+	return stepMs > 0 && faster.Liveness == LivenessUp && !faster.HadOutage && !pair.Policy.SLA.IsMetBy(&jitter) &&
+		pair.Policy.SLA.IsMetBy(&slower.Estimate.Mean)
 }
 
 // isOutageLasting reports whether flows should give up the silent path, because their site still answers on the other.
@@ -86,31 +160,32 @@ func isOutageLasting(now mesh.Time, silent, other *PathState) bool {
 	return isLasting && other.IsReady(now) && other.AnswerTime > silent.AnswerTime.Add(silent.DownTimeout)
 }
 
-// IsCovered reports whether the copies on second make it needless to leave pair.First before its outage lasts.
-func (pair *Pair) IsCovered(second *PathState) bool {
-	isSilent := second.Liveness >= LivenessDown || second.IsOverdue || second.IsOnSilence
+// isCovered reports whether the copies on second make it needless to leave pair.First before its outage lasts.
+func (pair *Pair) isCovered(second *PathState) bool {
+	isSilent := second.Liveness >= LivenessDown || second.IsOverdue || second.IsUplinkSilent
 	return !isSilent && second.Liveness != LivenessUnknown && pair.mayKeep(second) && pair.Policy.SLA.IsMetBy(&second.Estimate.Mean)
 }
 
-// IsWorthChanging reports whether flows should take target as their second path instead of second, which is nil if they have none.
+// isWorthChanging reports whether flows should take target as their second path instead of second, which is nil if they have none.
 // That binds them for the dwell time, in which they could not leave a fault that both paths have.
-func (p *Planner) IsWorthChanging(pair *Pair, second *PathState, target *Candidate) bool {
-	if target.Tier >= TierBad || countSharedUplinks(pair.First.Path, target.Path) > 0 {
+func (p *Planner) isWorthChanging(pair *Pair, second *PathState, target secondChoice) bool {
+	if target.PathState == nil || target.Tier >= TierBad || countSharedUplinks(pair.First.Path, target.Path) > 0 {
 		return false
 	}
 	if second == nil || !pair.maySendCopies(second) && second.isFallback() {
 		return true
 	}
-	return pair.computeRisk(target)+sharedUplinkRisk/2 < pair.computeRisk(new(p.Evaluate(second, pair.Policy)))
+	return pair.computeRisk(&target.Candidate)+sharedUplinkRisk/2 < pair.computeRisk(new(p.Evaluate(second, pair.Policy)))
 }
 
-// KeepsSilentPath reports whether flows that fail over from silent to pair.First keep silent as their second path,
-// in place of the target of plan. Its outage may be short, and they could not add it again within the dwell time.
-func (pair *Pair) KeepsSilentPath(now mesh.Time, silent *PathState, plan *Plan) bool {
+// keepsSilentPath reports whether flows that fail over from silent to pair.First keep silent as their second path,
+// in place of choice. Its outage may be short, and they could not add it again within the dwell time.
+func (pair *Pair) keepsSilentPath(now mesh.Time, silent *PathState, choice secondChoice) bool {
 	maxSharedCount := 1
-	if len(plan.Targets) > 0 {
-		maxSharedCount = countSharedUplinks(pair.First.Path, plan.Targets[0].Path) - 1
+	if choice.PathState != nil {
+		maxSharedCount = countSharedUplinks(pair.First.Path, choice.Path) - 1
 	}
-	return silent.Liveness == LivenessDown && now.Sub(silent.AnswerTime) < maxCoveredOutage/2 && pair.mayStartCopies(silent) &&
+	isSilent := silent.Liveness == LivenessSuspect || silent.Liveness == LivenessDown
+	return isSilent && now.Sub(silent.AnswerTime) < maxCoveredOutage/2 && pair.mayStartCopies(silent) &&
 		silent.Path.Site == pair.First.Path.Site && countSharedUplinks(pair.First.Path, silent.Path) <= maxSharedCount
 }

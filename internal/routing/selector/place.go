@@ -33,12 +33,13 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 	isWaiting := p.testUnranked(now, plan, &ranked)
 	switch {
 	case len(ranked.candidates) == 0:
-		if !isWaiting {
+		if !isWaiting || request.WaitTime >= searchTimeout { // A tunnel that delivers one way is tested again and again.
 			plan.Search = SearchBlocked
+			testRecentFallbacks(plan, &ranked)
 		}
 		return plan
 	case !isMeasured:
-		return placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime)
+		return p.placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime)
 	// A search tests its paths together, however long the flow has waited for it.
 	case isWaiting && (request.WaitTime < betterPathTimeout ||
 		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
@@ -47,6 +48,16 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		plan.Search = SearchBetter
 	}
 	return p.choosePlacement(plan, &ranked)
+}
+
+// testRecentFallbacks adds a test of each metered or relayed path that delivered within the window. A search may take longer to find it again.
+func testRecentFallbacks(plan *Plan, ranked *ranking) {
+	for index := range ranked.paths {
+		path := &ranked.paths[index]
+		if path.isFallback() && path.Liveness == LivenessUp && !path.IsTesting && path.Estimate.SampleCount > 0 && path.IsPermittedBy(ranked.policy) {
+			plan.Tests = append(plan.Tests, path)
+		}
+	}
 }
 
 // testCheaperPaths adds a test of each idle tunnel that would have ranked first, so that it is ready for the next flow.

@@ -93,8 +93,12 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 			0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls},
 		},
 		"first choice never answers": {
-			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
+			1500 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls, tests: []mesh.Path{isp}},
+		},
+		"first choice answered, and is late since": {
+			1500 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 10, withLiveness(selector.LivenessSuspect), withRoundTripAge(time.Second))},
+			outcome{reason: mesh.ReasonDefaultPath, target: isp, tests: []mesh.Path{isp}},
 		},
 		"first choice was down before the first answer": {
 			time.Second, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(2*time.Second))}, outcome{tests: []mesh.Path{isp}},
@@ -102,6 +106,20 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 		"first choice timed out after a later request was answered": {
 			time.Second, paths{newPath(mpls, 10, withRoundTripAge(400*time.Millisecond)), newPath(isp, 0, withDown, withTestAge(time.Second/2))},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls},
+		},
+		"first choice was down, and may be twice as slow": {
+			120 * time.Millisecond, paths{
+				newPath(mpls, 10, withRoundTripAge(60*time.Millisecond), func(s *selector.PathState) { s.Timeout = 30 * time.Millisecond }),
+				newPath(isp, 0, withDown, withTestAge(100*time.Millisecond)),
+			},
+			outcome{},
+		},
+		"first choice is tested again while the site's tunnels reopen": {
+			2 * time.Second, paths{
+				newPath(mpls, 10, func(s *selector.PathState) { s.RecoveryTime = subtractAge(time.Second / 2) }),
+				newPath(isp, 0, withDown, withTestAge(400*time.Millisecond)),
+			},
+			outcome{tests: []mesh.Path{isp}},
 		},
 		"peer may have stalled since its answer": {
 			time.Second, paths{newPath(mpls, 10, withRoundTripAge(time.Second)), newPath(isp, 0, withDown, withTestAge(time.Second/2))},

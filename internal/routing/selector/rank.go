@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"cmp"
 	"math"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -14,8 +15,8 @@ type Tier uint8
 const (
 	// TierGood means that the upper bounds are within the SLA.
 	TierGood Tier = iota
-	// TierDoubtful means that the means are, but the bounds are not, or that the path had an outage within the window.
-	TierDoubtful
+	// TierMarginal means that the means are, but the bounds are not, or that the path had an outage within the window.
+	TierMarginal
 	// TierBad means that a mean is beyond the SLA.
 	TierBad
 	// TierDrained means that an operator is draining an uplink of the path.
@@ -38,11 +39,13 @@ const relaySpread = 0.25
 type Candidate struct {
 	*PathState
 	Tier Tier
-	Cost float64
+	// Preference is the position of the path's transports in the policy's prefer list. It orders the candidates of one tier.
+	Preference int
+	Cost       float64
 }
 
 func (c *Candidate) isBetterThan(other *Candidate) bool {
-	return c.Tier < other.Tier || c.Tier == other.Tier && c.Cost < other.Cost
+	return cmp.Or(cmp.Compare(c.Tier, other.Tier), cmp.Compare(c.Preference, other.Preference), cmp.Compare(c.Cost, other.Cost)) < 0
 }
 
 // Evaluate returns the tier and the cost of path under flowPolicy.
@@ -52,16 +55,22 @@ func (p *Planner) Evaluate(path *PathState, flowPolicy *policy.Policy) Candidate
 	if path.Path.IsRelayed() {
 		result.Cost += math.Abs(result.Cost) * relaySpread * hashRelay(p.site, path.Path)
 	}
-	delayBounds := policy.Metrics{LatencyMs: estimate.Upper.LatencyMs, JitterMs: estimate.Upper.JitterMs}
 	switch {
 	case path.IsDrained:
 		result.Tier = TierDrained
 	case !flowPolicy.SLA.IsMetBy(&estimate.Mean):
 		result.Tier = TierBad
-	case path.HadOutage || !flowPolicy.SLA.IsMetBy(&delayBounds):
-		result.Tier = TierDoubtful
+	case path.HadOutage || !meetsDelayLimits(&flowPolicy.SLA, &estimate.Upper):
+		result.Tier = TierMarginal
+	}
+	if result.Tier < TierBad {
+		result.Preference = flowPolicy.GetPreference(path.Transports)
 	}
 	return result
+}
+
+func meetsDelayLimits(sla *policy.SLA, metrics *policy.Metrics) bool {
+	return sla.IsMetBy(&policy.Metrics{LatencyMs: metrics.LatencyMs, JitterMs: metrics.JitterMs})
 }
 
 // IsInBreach reports whether estimate breaks sla so surely that flows should leave.

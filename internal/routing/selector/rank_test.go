@@ -146,11 +146,10 @@ func TestEveryPlanKeepsThePromises(t *testing.T) {
 			"Place":    func() *selector.Plan { return planner.Place(now, selector.Request{Policy: flowPolicy, Paths: states}) },
 			"FailOver": func() *selector.Plan { return planner.FailOver(now, group) },
 			"Review":   func() *selector.Plan { return planner.Review(now, group) },
-			"Leave":    func() *selector.Plan { return planner.Leave(now, group) },
 		} {
 			plan := makePlan()
-			if plan.OverridesDwell && (name != "FailOver" || group.Current.Liveness != selector.LivenessFailed) {
-				t.Fatalf("trial %d: %s overrides the dwell time at liveness %d", trial, name, group.Current.Liveness)
+			if plan.OverridesDwell && (name != "FailOver" || group.Paths[0].Liveness != selector.LivenessFailed) {
+				t.Fatalf("trial %d: %s overrides the dwell time at liveness %d", trial, name, group.Paths[0].Liveness)
 			}
 			reasons[plan.Reason] = true
 			isInvalid := func(c selector.Candidate) bool {

@@ -12,9 +12,13 @@ import (
 )
 
 const (
+	// ReviewInterval is the mean interval at which a path in use is compared with its alternatives.
+	ReviewInterval = time.Second
 	// comparisonTimeout is how long flows wait for an alternative to show that it lacks their path's fault. One
 	// in ten has it, and would hold them for the dwell time, so a longer wait would cost more than it saves.
 	comparisonTimeout = 3 * time.Second
+	// certainLossShare is the share of the loss limit from which a lower bound needs no confirmation.
+	certainLossShare = 0.8
 	// maxBoostCount alternatives are sampled at a time.
 	maxBoostCount = 2
 	// minFallbackSampleCount round trips must show a metered or relayed path good before flows leave a live path for it.
@@ -30,20 +34,33 @@ const (
 	driftProbability = 0.1
 )
 
-// Review plans for a group whose path delivers.
+// Review returns the plan for flows that are outside their dwell time and whose path delivers, as Step would make it.
 func (p *Planner) Review(now mesh.Time, group *Group) *Plan {
-	plan, current := p.startPlan(), p.Evaluate(group.Current, group.Policy)
+	plan := p.startPlan()
+	p.planReview(now, group, plan)
+	return plan
+}
+
+func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
+	current := p.Evaluate(group.getCurrent(), group.Policy)
 	cause := p.findCause(&current, group)
 	if cause == noCause && !group.IsReviewDue || group.IsGreedy && (cause == mesh.ReasonSLABreach || cause == mesh.ReasonCongestion) {
-		return plan
+		return
+	}
+	if p.strategy != StrategyDefault {
+		p.planBaselineReview(now, group, plan, &current, cause)
+		return
 	}
 	mustLeave, minTime := cause != noCause && cause != mesh.ReasonCongestion, mesh.Time(0)
-	if cause == mesh.ReasonSLABreach && p.strategy == StrategyDefault {
-		minTime = group.StartTime // The cause may affect the alternatives too.
+	if cause == mesh.ReasonSLABreach {
+		minTime = group.BreachTime // The cause may affect the alternatives too.
 	}
-	ranked := p.rankPaths(now, group.Alternatives, group.Policy, minTime)
+	ranked := p.rankPaths(now, group.listAlternatives(), group.Policy, minTime)
+	if cause == noCause {
+		p.seekCheaperPath(now, group, &current, plan, &ranked)
+	}
 	if mustLeave && !p.prepareExit(now, group, plan, &ranked, cause) || len(ranked.candidates) == 0 {
-		return plan
+		return
 	}
 	plan.Targets, plan.OldestTime = ranked.candidates, min(ranked.oldestTime, current.Estimate.OldestTime)
 	switch best := &ranked.candidates[0]; {
@@ -53,13 +70,49 @@ func (p *Planner) Review(now mesh.Time, group *Group) *Plan {
 	case cause == mesh.ReasonCongestion:
 		p.planYield(group, plan)
 	case group.IsReviewDue && p.isWorthDrifting(&current, best, group.Policy, cause):
-		plan.Reason, plan.Share = mesh.ReasonLowerCost, driftProbability
-		if p.strategy == StrategyConventional || cause == mesh.ReasonSLABreach {
-			plan.Share = 1
-		}
+		plan.Reason, plan.Share = mesh.ReasonLowerCost, computeDriftShare(&current, group.Policy, cause)
 	}
-	return plan
 }
+
+// computeDriftShare returns the probability that a flow leaves current for a lower cost in one review.
+func computeDriftShare(current *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) float64 {
+	if cause == mesh.ReasonSLABreach || isLossCostly(current, flowPolicy) {
+		return 1
+	}
+	return driftProbability
+}
+
+// seekCheaperPath asks for the samples of the unmeasured paths to which flows might drift, and removes those with too few from ranked.
+func (p *Planner) seekCheaperPath(now mesh.Time, group *Group, current *Candidate, plan *Plan, ranked *ranking) {
+	if isLossCostly(current, ranked.policy) {
+		plan.Boosts, plan.BoostDuration = append(plan.Boosts, current.PathState), 2*ReviewInterval
+	} else if current.MeteredCount == 0 && current.Preference == 0 {
+		return
+	}
+	isWorthwhile := func(c Candidate) bool { return p.isWorthDrifting(current, &c, ranked.policy, noCause) }
+	mayImprove := current.MeteredCount == 0 || current.MeteredCount > group.MinMeteredCount
+	if mayImprove && !p.testUnranked(now, plan, ranked) && !slices.ContainsFunc(ranked.candidates, isWorthwhile) {
+		plan.Search = SearchBetter
+	}
+	ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool {
+		isUncertain := c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount
+		if isUncertain && isWorthwhile(c) && len(plan.Boosts) < maxBoostCount {
+			plan.Boosts = append(plan.Boosts, c.PathState)
+		}
+		return isUncertain
+	})
+}
+
+// isLossCostly reports whether flowPolicy has no loss limit, and its cost function would rather pay for cellular than stay on current.
+func isLossCostly(current *Candidate, flowPolicy *policy.Policy) bool {
+	estimate := current.Estimate
+	metered := policy.Metrics{LatencyMs: estimate.Mean.LatencyMs + driftLatencyMs, MeteredCount: 1}
+	return hasOwnLoss(&estimate.Mean) && flowPolicy.SLA.LossPercent >= policy.NoLossLimit &&
+		current.MeteredCount == 0 && flowPolicy.Cost(&metered) < flowPolicy.Cost(&estimate.Upper)
+}
+
+// hasOwnLoss reports whether the path itself has lost packets. Unlike the loss, its deviation is not inherited from a report.
+func hasOwnLoss(metrics *policy.Metrics) bool { return metrics.LossStddevPercent > 0 }
 
 // noCause is the result of findCause for flows that may stay. No move has this reason.
 const noCause = mesh.ReasonWithinSLA
@@ -72,7 +125,7 @@ func (p *Planner) findCause(current *Candidate, group *Group) mesh.Reason {
 		return mesh.ReasonPolicyChange
 	case current.Tier == TierDrained:
 		return mesh.ReasonDrain
-	case p.IsInBreach(current.Estimate, flowPolicy.SLA, group.StartTime != 0 && flowPolicy.IsCritical()):
+	case p.IsInBreach(current.Estimate, flowPolicy.SLA, group.BreachTime != 0 && flowPolicy.IsCritical()):
 		return mesh.ReasonSLABreach
 	case isCongested(current.PathState, flowPolicy):
 		return mesh.ReasonCongestion
@@ -83,38 +136,32 @@ func (p *Planner) findCause(current *Candidate, group *Group) mesh.Reason {
 // prepareExit removes from ranked the paths that are too little known to bind a flow
 // for the dwell time, asks for the samples that they lack, and reports whether the flows may leave now.
 func (p *Planner) prepareExit(now mesh.Time, group *Group, plan *Plan, ranked *ranking, cause mesh.Reason) bool {
-	age := now.Sub(group.StartTime)
+	age := now.Sub(group.BreachTime)
 	isWaiting := p.testUnranked(now, plan, ranked)
-	if cause == mesh.ReasonPolicyChange || p.strategy != StrategyDefault {
+	if cause == mesh.ReasonPolicyChange {
 		if !ranked.isWithinSLA() {
 			plan.Search = SearchBetter
 		}
 		return true
 	}
-	// Paths that share an uplink with the present one are the likeliest to have its fault, so the others are sampled first.
-	isUncertain := func(c Candidate) bool {
-		return c.Comparison == estimator.ComparisonUnknown || c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount
-	}
-	hasUncertainTunnel := slices.ContainsFunc(ranked.candidates, func(c Candidate) bool {
-		return isUncertain(c) && c.Tier < TierBad && !c.isFallback()
+	fault := group.LocateFault()
+	awaitsTunnel := age < comparisonTimeout && !fault.isInCore && slices.ContainsFunc(ranked.candidates, func(c Candidate) bool {
+		return c.isUncertain() && c.Tier < TierBad && !c.isFallback()
 	})
-	for sharedCount := range 3 {
-		for _, c := range ranked.candidates {
-			isEligible := isUncertain(c) && c.Tier < TierBad && (!c.isFallback() || !hasUncertainTunnel || age >= comparisonTimeout)
-			if isEligible && countSharedUplinks(c.Path, group.Current.Path) == sharedCount && len(plan.Boosts) < maxBoostCount {
-				plan.Boosts = append(plan.Boosts, c.PathState)
-			}
+	boostUncertain(plan, p.listComparedPaths(group, plan, ranked), fault, !awaitsTunnel)
+	ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool { return !c.mayBeTarget(fault, age) })
+	if cause == mesh.ReasonSLABreach && mayBeChanceLoss(group.getCurrent(), group.Policy.SLA) {
+		if len(plan.Boosts) == 0 && !isWaiting && !ranked.isWithinSLA() {
+			plan.Search = SearchBetter
 		}
+		plan.Boosts = append(plan.Boosts, group.getCurrent())
+		return false
 	}
-	ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool {
-		isTrusted := age >= comparisonTimeout && c.Estimate.SampleCount >= minFallbackSampleCount
-		return c.Comparison == estimator.ComparisonAffected || isUncertain(c) && (!isTrusted || c.Tier >= TierBad)
-	})
 	if ranked.isWithinSLA() && !ranked.candidates[0].isFallback() && ranked.candidates[0].Tier == TierGood {
 		plan.Boosts = plan.Boosts[:0]
 		return true
 	}
-	if isWaiting && age < 2*betterPathTimeout || hasUncertainTunnel && age < comparisonTimeout {
+	if isWaiting && age < 2*betterPathTimeout || awaitsTunnel || p.hasSuspectGoodTunnel(ranked) {
 		return false
 	}
 	if ranked.isWithinSLA() && ranked.candidates[0].Tier == TierGood {
@@ -122,7 +169,83 @@ func (p *Planner) prepareExit(now mesh.Time, group *Group, plan *Plan, ranked *r
 		return true
 	}
 	plan.Search = SearchBetter
+	if fault.isInCore && group.Policy.IsCritical() {
+		plan.Search = SearchDetour
+	}
 	return age >= searchTimeout
+}
+
+// listComparedPaths returns the candidates of ranked and, for critical flows, the live
+// tunnels that plan tests, best first. Their comparison then starts a round trip sooner.
+func (p *Planner) listComparedPaths(group *Group, plan *Plan, ranked *ranking) []Candidate {
+	compared := ranking{candidates: slices.Clip(ranked.candidates)}
+	for _, path := range plan.Tests {
+		if group.Policy.IsCritical() && path.Liveness == LivenessUp && !path.isFallback() {
+			compared.insert(p.Evaluate(path, group.Policy))
+		}
+	}
+	return compared.candidates
+}
+
+// offerComparedPath makes a tentative offer of the path that critical flows wait for, so that their move takes no further round trip.
+// Flows that may have a second path are left to planSecondPath, whose offer this one would replace.
+func offerComparedPath(now mesh.Time, group *Group, plan *Plan) {
+	if group.BreachTime == 0 || len(plan.Boosts) == 0 || !group.Policy.IsCritical() || group.MayHaveSecondPath || group.Offer.Path.Site != 0 {
+		return
+	}
+	if current, target := group.getCurrent(), plan.Boosts[0]; target != current && target.IsReady(now) && current.Liveness == LivenessUp {
+		plan.setDecision(mesh.Decision{Path: target.Path, Reason: mesh.ReasonSLABreach, MeasurementAge: now.Sub(target.Estimate.OldestTime)})
+		plan.IsTentative, plan.OverridesDwell = true, false
+	}
+}
+
+func (c *Candidate) isUncertain() bool {
+	return c.Comparison == estimator.ComparisonUnknown || c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount
+}
+
+// mayBeTarget reports whether enough is known about c for flows that have had fault for age.
+func (c *Candidate) mayBeTarget(fault Fault, age time.Duration) bool {
+	if c.Comparison == estimator.ComparisonAffected {
+		return false
+	}
+	hasTimedOut := age >= comparisonTimeout
+	if fault.MayAffect(c.PathState) {
+		hasTimedOut = age >= estimator.WindowDuration && !fault.isInCore
+	}
+	return !c.isUncertain() || hasTimedOut && c.Estimate.SampleCount >= minFallbackSampleCount && c.Tier < TierBad
+}
+
+// boostUncertain adds to plan the uncertain candidates that are least likely to have fault.
+func boostUncertain(plan *Plan, candidates []Candidate, fault Fault, includesFallbacks bool) {
+	for _, mayBeAffected := range [...]bool{false, true} {
+		for sharedCount := range 3 {
+			for _, c := range candidates {
+				isEligible := c.isUncertain() && c.Tier < TierBad && (includesFallbacks || !c.isFallback()) && len(plan.Boosts) < maxBoostCount
+				if isEligible && countSharedUplinks(c.Path, fault.faulty.Path) == sharedCount && fault.MayAffect(c.PathState) == mayBeAffected {
+					plan.Boosts = append(plan.Boosts, c.PathState)
+				}
+			}
+		}
+	}
+}
+
+// hasSuspectGoodTunnel reports whether a good tunnel is missing from ranked only because of a miss whose test has not timed out.
+func (p *Planner) hasSuspectGoodTunnel(ranked *ranking) bool {
+	for index := range ranked.paths {
+		path := &ranked.paths[index]
+		if path.Liveness == LivenessSuspect && !path.IsOverdue && !path.isFallback() &&
+			path.IsPermittedBy(ranked.policy) && p.Evaluate(path, ranked.policy).Tier == TierGood {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeChanceLoss reports whether only loss puts path in breach of sla, and later samples have yet to show it again.
+// Loss of half the limit passes IsInBreach by chance every few minutes.
+func mayBeChanceLoss(path *PathState, sla policy.SLA) bool {
+	return meetsDelayLimits(&sla, &path.Estimate.Mean) &&
+		path.Estimate.Lower.LossPercent < certainLossShare*sla.LossPercent && path.Comparison != estimator.ComparisonAffected
 }
 
 func countSharedUplinks(a, b mesh.Path) (count int) {
@@ -135,31 +258,46 @@ func countSharedUplinks(a, b mesh.Path) (count int) {
 }
 
 // isWorthDrifting reports whether flows should move from current to best only to save cost.
-// It takes the lower bound of the cost of current, so that sampling noise moves no flow.
 func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) bool {
-	currentCost := min(current.Cost, flowPolicy.Cost(&current.Estimate.Lower))
-	savesShare := func(share float64) bool { return currentCost-best.Cost > share*math.Abs(currentCost) }
 	switch {
-	case best.Tier > current.Tier || best.Tier != TierGood && cause != mesh.ReasonSLABreach:
+	case !isSafeTarget(current, best, flowPolicy, cause):
 		return false
-	case best.Estimate.QueueDelayMs > current.Estimate.QueueDelayMs:
+	case cause == mesh.ReasonSLABreach:
+		return savesShare(current, best, flowPolicy, hysteresisShare)
+	case best.Preference != current.Preference:
+		return best.Preference < current.Preference
+	case current.MeteredCount > best.MeteredCount, current.isFallback() && !best.isFallback():
+		return best.Cost < current.Cost
+	case best.isFallback() && !current.isFallback() && (!hasOwnLoss(&current.Estimate.Lower) || flowPolicy.SLA.LossPercent < policy.NoLossLimit):
 		return false
-	case p.strategy == StrategyConventional || cause == mesh.ReasonSLABreach:
-		return savesShare(hysteresisShare)
-	case current.isFallback() != best.isFallback():
-		return current.isFallback() && best.Cost < current.Cost
 	}
 	slower := best.Estimate.Mean
 	slower.LatencyMs += driftLatencyMs
-	return savesShare(driftShare) && flowPolicy.Cost(&slower) < currentCost
+	return savesShare(current, best, flowPolicy, driftShare) && flowPolicy.Cost(&slower) < current.boundCost(flowPolicy)
 }
 
-// Leave plans for a group whose site has withdrawn from its service. Its alternatives lead to the other sites.
-// They need a round trip that began after group.StartTime.
-func (p *Planner) Leave(now mesh.Time, group *Group) *Plan {
-	plan, ranked := p.startPlan(), p.rankPaths(now, group.Alternatives, group.Policy, group.StartTime)
+// isSafeTarget reports whether best shows no sign of a fault that current lacks.
+func isSafeTarget(current, best *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) bool {
+	// A few losses do not change the tier of a path, but they are reason enough to defer an optional move.
+	isClean := best.Tier == TierGood &&
+		best.Estimate.Upper.LossPercent <= max(breachLossShare*flowPolicy.SLA.LossPercent, current.Estimate.Upper.LossPercent)
+	return best.Tier <= current.Tier && (isClean || cause == mesh.ReasonSLABreach) && best.Estimate.QueueDelayMs <= current.Estimate.QueueDelayMs
+}
+
+func savesShare(current, best *Candidate, flowPolicy *policy.Policy, share float64) bool {
+	currentCost := current.boundCost(flowPolicy)
+	return currentCost-best.Cost > share*math.Abs(currentCost)
+}
+
+// boundCost returns the lower bound of the cost of c, so that sampling noise moves no flow.
+func (c *Candidate) boundCost(flowPolicy *policy.Policy) float64 {
+	return min(c.Cost, flowPolicy.Cost(&c.Estimate.Lower))
+}
+
+// planWithdrawal plans for flows whose site has withdrawn from their service.
+func (p *Planner) planWithdrawal(now mesh.Time, group *Group, plan *Plan) {
+	ranked := p.rankPaths(now, group.Service.OtherPaths, group.Policy, group.Service.WithdrawalTime)
 	if isWaiting := p.testUnranked(now, plan, &ranked); len(ranked.candidates) > 0 && !isWaiting {
 		plan.Reason, plan.Share, plan.Targets, plan.OldestTime = mesh.ReasonDrain, 1, ranked.candidates, ranked.oldestTime
 	}
-	return plan
 }

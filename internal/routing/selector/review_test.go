@@ -1,6 +1,7 @@
 package selector_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,8 +24,17 @@ func TestReviewOfAPathInBreach(t *testing.T) {
 		"its round trip predates the breach": {
 			earlyAge, paths{newPath(mpls, 90, withRoundTripAge(time.Second))}, outcome{tests: []mesh.Path{mpls}},
 		},
+		"its comparison starts with its test": {
+			earlyAge, paths{newPath(mpls, 90, uncompared, withRoundTripAge(time.Second))}, outcome{tests: []mesh.Path{mpls}, boosts: []mesh.Path{mpls}},
+		},
 		"it has too few samples": {earlyAge, paths{newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls}}},
 		"that wait ends":         {lateAge, paths{newPath(mpls, 90, uncompared)}, outcome{reason: mesh.ReasonSLABreach, target: mpls}},
+		"it lasts longer on a shared uplink": {
+			lateAge, paths{newPath(sameUplink, 10, uncompared)}, outcome{search: selector.SearchBetter, boosts: []mesh.Path{sameUplink}},
+		},
+		"cellular waits for the test of a good tunnel": {
+			lateAge, paths{newPath(lte, 50), newPath(mpls, 90, withLiveness(selector.LivenessSuspect))}, outcome{tests: []mesh.Path{mpls}},
+		},
 		"disjoint paths are sampled first": {
 			earlyAge, paths{newPath(sameUplink, 10, uncompared), newPath(mpls, 90, uncompared)}, outcome{boosts: []mesh.Path{mpls, sameUplink}},
 		},
@@ -42,13 +52,42 @@ func TestReviewOfAPathInBreach(t *testing.T) {
 		"alternative is hardly less bad": {lateAge, paths{newPath(mpls, 175)}, outcome{search: selector.SearchBetter}},
 		"alternative is much less bad": {
 			lateAge, paths{newPath(mpls, 10, withLoss(1.2, 1.2))}, outcome{
-				reason: mesh.ReasonLowerCost, target: mpls, search: selector.SearchBetter,
+				reason: mesh.ReasonLowerCost, target: mpls, search: selector.SearchDetour,
 			},
 		},
 	} {
 		group := newGroup(voice, testCase.age, append(paths{newPath(isp, 30, withHeavyLoss)}, testCase.alternatives...))
 		group.IsReviewDue = true
 		expectOutcome(t, name, newPlanner().Review(now, group), testCase.expected)
+	}
+}
+
+func TestCriticalFlowsOfferTheirTargetDuringItsComparison(t *testing.T) {
+	for flowPolicy, isOfferExpected := range map[*policy.Policy]bool{voice: true, bulk: false} {
+		group := newGroup(flowPolicy, time.Second,
+			paths{newPath(isp, 30, withHeavyLoss), newPath(mpls, 90, withComparison(estimator.ComparisonUnknown))})
+		if _, plan := newPlanner().Step(now, *group); plan.IsTentative != isOfferExpected || (plan.Reason != mesh.ReasonPending) != isOfferExpected {
+			t.Errorf("priority %d: reason %v and IsTentative %t, expected a tentative offer: %t",
+				flowPolicy.Priority, plan.Reason, plan.IsTentative, isOfferExpected)
+		}
+	}
+}
+
+func TestFlowsOnCellularSearchOnlyWhileAnUnmeteredUplinkWorks(t *testing.T) {
+	for minMeteredCount, expected := range map[uint8]outcome{0: {search: selector.SearchBetter}, 1: {}} {
+		group := newGroup(voice, 0, paths{newPath(lte, 30)})
+		group.IsReviewDue, group.MinMeteredCount = true, minMeteredCount
+		expectOutcome(t, fmt.Sprint("MinMeteredCount ", minMeteredCount), newPlanner().Review(now, group), expected)
+	}
+}
+
+func TestLossNearTheLimitMustShowTwice(t *testing.T) {
+	for comparison, expected := range map[estimator.Comparison]outcome{
+		estimator.ComparisonUnknown:  {boosts: []mesh.Path{mpls}},
+		estimator.ComparisonAffected: {reason: mesh.ReasonSLABreach, target: isp},
+	} {
+		group := newGroup(voice, time.Second, paths{newPath(mpls, 30, withLoss(0.6, 1.3), withComparison(comparison)), newPath(isp, 40)})
+		expectOutcome(t, fmt.Sprint("comparison ", comparison), newPlanner().Review(now, group), expected)
 	}
 }
 
@@ -65,13 +104,14 @@ func TestReview(t *testing.T) {
 			voice, false, paths{newPath(mpls, 140), newPath(isp, 10)}, outcome{reason: mesh.ReasonLowerCost, target: isp},
 		},
 		"saving within the noise":   {voice, false, paths{newPath(mpls, 140, withLatencyBounds(15, 150)), newPath(isp, 10)}, outcome{}},
-		"saving on a doubtful path": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withOutage)}, outcome{}},
+		"saving on a marginal path": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withOutage)}, outcome{}},
 		"saving on a growing queue": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withQueue(5))}, outcome{}},
 		"return from cellular": {
 			voice, false, paths{newPath(lte, 30), newPath(isp, 140)}, outcome{reason: mesh.ReasonLowerCost, target: isp},
 		},
-		"no drift to a relay":     {voice, false, paths{newPath(mpls, 140), newPath(relayed, 10)}, outcome{}},
-		"loss that may be chance": {voice, false, paths{newPath(mpls, 30, withLoss(0, 5)), newPath(isp, 30)}, outcome{}},
+		"no return to recent loss": {voice, false, paths{newPath(mpls, 140), newPath(isp, 10, withLoss(0, 0.6))}, outcome{}},
+		"no drift to a relay":      {voice, false, paths{newPath(mpls, 140), newPath(relayed, 10)}, outcome{}},
+		"loss that may be chance":  {voice, false, paths{newPath(mpls, 30, withLoss(0, 5)), newPath(isp, 30)}, outcome{}},
 
 		"drain": {
 			voice, false, paths{newPath(mpls, 30, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp},
@@ -109,13 +149,16 @@ func TestReview(t *testing.T) {
 }
 
 func TestLeaveTakesOnlySitesThatAnsweredSinceTheWithdrawal(t *testing.T) {
-	otherSite := mesh.Path{Site: 5}
 	for roundTripAge, expected := range map[time.Duration]outcome{
 		time.Millisecond: {reason: mesh.ReasonDrain, target: otherSite},
 		2 * time.Second:  {tests: []mesh.Path{otherSite}},
 	} {
-		group := newGroup(voice, time.Second, paths{newPath(mpls, 30), newPath(otherSite, 30, withRoundTripAge(roundTripAge))})
-		expectOutcome(t, roundTripAge.String(), newPlanner().Leave(now, group), expected)
+		group := newGroup(voice, 0, paths{newPath(mpls, 30)})
+		group.Service = &selector.Service{
+			IsWithdrawn: true, WithdrawalTime: subtractAge(time.Second), OtherPaths: paths{newPath(otherSite, 30, withRoundTripAge(roundTripAge))},
+		}
+		_, plan := newPlanner().Step(now, *group)
+		expectOutcome(t, roundTripAge.String(), plan, expected)
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package selector decides which path a flow takes. It sees only values: the states of some paths go in, and a Plan comes out.
 //
 // Paths are ranked by how surely they meet the SLA, and then by the policy's cost (rank.go). A new flow takes the first, unless
-// its queue is growing (place.go). An existing flow stays until its path stops delivering (failover.go), or breaks its SLA,
+// its queue is growing (place.go). For existing flows, one function decides (step.go).
+// A flow stays until its path stops delivering (failover.go), or breaks its SLA,
 // congests or costs much more than another (review.go). Flows leave in priority order, at random times and towards random good
 // paths (pace.go, spread.go), so that thousands of gateways with the same measurements do not overload one alternative.
 //
@@ -16,6 +17,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // Liveness is whether a path delivers.
@@ -43,16 +45,25 @@ type PathState struct {
 	CopyState    mesh.CopyState     // the stricter of those of its two ends
 	Trunks       [2]estimator.Trunk // at the two ends of its first leg
 
-	IsTesting   bool // a request is unanswered
-	IsOverdue   bool // for longer than Timeout
-	IsOnSilence bool // an uplink of the path is silent, so no answer is expected
-	IsDrained   bool
-	HadOutage   bool // within the window
+	// Capacity is the lower of those that the inventory states for its two ends, or 0. SpareCapacity is less the known flows.
+	Capacity, SpareCapacity units.Rate
+
+	IsTesting      bool // a request is unanswered
+	IsOverdue      bool // for longer than Timeout
+	IsUplinkSilent bool // an uplink of the path is silent, so no answer is expected
+	HasFailed      bool // LivenessFailed is recent enough to permit a change (P5)
+	IsDrained      bool
+	HadOutage      bool // within the window
+	IsQueueing     bool // data arrives, but has just slowed down
+
+	NoisePercent float64 // the loss that its local uplink has had for several seconds
 
 	LastRoundTripTime mesh.Time // its start
 	AnswerTime        mesh.Time // the remote site had read every request that was sent before it
 	LastArrivalTime   mesh.Time
 	LastTestTime      mesh.Time
+	RecoveryTime      mesh.Time // the end of its latest outage, or 0
+	EarlierOnsetTime  mesh.Time // of an outage that only seemed to end, or 0
 	Timeout           time.Duration
 	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
 
@@ -79,9 +90,11 @@ type Search uint8
 
 // The needs, in rising order.
 const (
-	SearchNone    Search = iota
-	SearchBetter         // a path delivers, but none meets the SLA
-	SearchBlocked        // no path delivers
+	SearchNone       Search = iota
+	SearchBetter            // a path delivers, but none meets the SLA
+	SearchDetour            // likewise, and the home relays probably share the fault
+	SearchBlocked           // no path delivers
+	SearchUnreported        // likewise, and the site is so far away that relays are tried before they have reported a leg
 )
 
 // Plan is the result of a decision. Its slices and pointers are valid until the Planner's next call.
@@ -96,14 +109,31 @@ type Plan struct {
 	IsRepeatable bool
 	// Share is the probability with which each flow that is outside its dwell time moves now.
 	Share float64
+	// MovesFastestFlow restricts the plan to the flow of Group.FastestRate.
+	MovesFastestFlow bool
 	// IsForced moves flows into a congested target too.
 	IsForced bool
-	// OverridesDwell also moves the flows within their dwell time, all together with probability Share.
+	// OverridesDwell also moves the flows within their dwell time.
 	OverridesDwell bool
+	// IsTentative only offers the move to the remote site, so that it takes no round trip once it is due.
+	IsTentative bool
+	// IsUrgent is true if the 3 s of a failover are nearly over.
+	IsUrgent bool
+	// WithdrawsOffer ends the group's offer instead of any move.
+	WithdrawsOffer bool
+	// fixedDecision is the decision of a plan that has a reason and no targets.
+	fixedDecision mesh.Decision
 
 	// Tests are the paths that need a round trip now, and Boosts those that need many samples at once.
 	Tests, Boosts []*PathState
-	Search        Search
+	BoostDuration time.Duration // beyond the next tick
+	// RetestsCurrent asks for one request on the present path, whatever its state, and RetestsSite for one on every path to its site.
+	RetestsCurrent, RetestsSite bool
+	// Confirmation is a path whose failure, if it has failed, must stay confirmed (P5). It may be nil.
+	Confirmation *PathState
+	Search       Search
+	// SearchesOtherSites extends Search to the other sites of the service.
+	SearchesOtherSites bool
 	// RetryTime is when a wait ends, if that is before the next tick or answer. Otherwise it is 0.
 	RetryTime mesh.Time
 }
@@ -127,6 +157,11 @@ func NewPlanner(strategy Strategy, site mesh.SiteID, random *rand.Rand) *Planner
 func (p *Planner) startPlan() *Plan {
 	p.plan = Plan{Tests: p.plan.Tests[:0], Boosts: p.plan.Boosts[:0]}
 	return &p.plan
+}
+
+// setDecision makes decision that of every flow that the guard permits it.
+func (plan *Plan) setDecision(decision mesh.Decision) {
+	plan.fixedDecision, plan.Reason, plan.Targets, plan.Share, plan.OverridesDwell = decision, decision.Reason, nil, 1, true
 }
 
 // Decide returns the decision of plan for target.

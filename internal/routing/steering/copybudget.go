@@ -1,60 +1,26 @@
 package steering
 
-import (
-	"time"
-
-	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/units"
-)
-
-// meteredCapPeriod is the period of Options.MeteredCopyBytesPerDay. Each begins when the previous one ends, and the first at the start.
-const meteredCapPeriod = 24 * time.Hour
-
-// copyBudget limits the copies on the local uplinks. It counts them from the flows' rates, so it works with any data plane.
-type copyBudget struct {
-	acceptsCopies   bool
-	meteredCapBytes int64
-	periodEndTime   mesh.Time
-	periodBytes     [mesh.MaxUplinks]float64 // sent and received
-}
+import "pathmesh.example/pathmesh/internal/mesh"
 
 // SetAcceptsCopies sets whether the local data plane can send and discard copies.
 func (s *Steering) SetAcceptsCopies(acceptsCopies bool) {
-	s.copyBudget.acceptsCopies = acceptsCopies
-	s.announceCopyStates()
-}
-
-// updateCopyBudget charges the copies since the previous tick.
-func (s *Steering) updateCopyBudget(now mesh.Time) {
-	const directionCount, bitsPerByte = 2, 8
-	budget := &s.copyBudget
-	if now >= budget.periodEndTime {
-		budget.periodEndTime = now.Add(meteredCapPeriod)
-		clear(budget.periodBytes[:])
-	}
-	for uplink := range mesh.UplinkIndex(mesh.MaxUplinks) {
-		budget.periodBytes[uplink] += directionCount * float64(s.table.UplinkCopyRate(uplink)) / bitsPerByte * s.elapsed.Seconds()
-	}
+	s.acceptsCopies = acceptsCopies
 	s.announceCopyStates()
 }
 
 func (s *Steering) announceCopyStates() {
 	var states mesh.CopyStates
-	for uplink := range s.prober.Site().Uplinks {
-		states[uplink] = s.getLocalCopyState(mesh.UplinkIndex(uplink))
+	var exhausted mesh.UplinkSet
+	for index := range mesh.UplinkIndex(len(s.prober.Site().Uplinks)) {
+		states[index] = s.getLocalCopyState(index)
+		exhausted = exhausted.With(index, states[index] == mesh.CopiesRefused)
+		if !s.acceptsCopies {
+			states[index] = mesh.CopiesRefused
+		}
 	}
-	s.prober.SetCopyStates(states)
+	s.prober.SetCopyStates(states, exhausted)
 }
 
 func (s *Steering) getLocalCopyState(index mesh.UplinkIndex) mesh.CopyState {
-	uplink, budget := &s.prober.Site().Uplinks[index], &s.copyBudget
-	switch {
-	case !budget.acceptsCopies:
-		return mesh.CopiesRefused
-	case uplink.Metered && budget.periodBytes[index] >= float64(budget.meteredCapBytes):
-		return mesh.CopiesCapped
-	case uplink.Capacity > 0 && s.table.UplinkCopyRate(index) >= units.Rate(lightLoadShare*float64(uplink.Capacity)):
-		return mesh.CopiesFull
-	}
-	return mesh.CopiesAccepted
+	return s.budget.GetState(s.lastTickTime, index, &s.prober.Site().Uplinks[index], s.table.UplinkCopyRate(index))
 }

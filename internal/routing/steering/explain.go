@@ -54,10 +54,10 @@ func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPoli
 		candidate.Metrics = evaluated.Estimate.Mean // what the cost was computed from
 		candidates = append(candidates, candidate)
 	}
-	for _, ranked := range s.planner.Rank(now, s.describePaths(now, servingSites, nil), flowPolicy) {
+	for _, ranked := range s.planner.Rank(now, s.describePaths(now, servingSites), flowPolicy) {
 		addCandidate(ranked)
 	}
-	for _, state := range s.describePaths(now, s.listSites(destination), nil) {
+	for _, state := range s.describePaths(now, s.listSites(destination)) {
 		if !slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Path == state.Path }) {
 			addCandidate(s.planner.Evaluate(&state, flowPolicy))
 		}
@@ -68,18 +68,18 @@ func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPoli
 // PreviewMove returns what would become of the flows of group if their policy were flowPolicy.
 // ok is false if they would stay. The reason is mesh.ReasonUnreachable if flowPolicy permits no path to their site.
 func (s *Steering) PreviewMove(now mesh.Time, group *flow.Group, flowPolicy *policy.Policy) (decision mesh.Decision, ok bool) {
-	u := s.usagesByPath[group.Path]
+	u := s.inUseByPath[group.Path]
 	if u == nil || u.monitor == nil {
 		return mesh.Decision{}, false
 	}
-	current, sites := s.describeUsage(now, u), []mesh.SiteID{u.path.Site}
-	described := selector.Group{Policy: flowPolicy, Current: &current, Alternatives: s.describePaths(now, sites, u.monitor), IsReviewDue: true}
-	described.IsGreedy = s.isGreedy(u, group, flowPolicy)
+	described, sites := s.describeGroup(now, u, group, flowPolicy), []mesh.SiteID{u.path.Site}
+	described.Timers, described.IsReviewDue = selector.Timers{}, true
+	s.describeAlternatives(now, u, group, &described)
 	s.comparePaths(now, &described)
 	if plan := s.planner.Review(now, &described); plan.Reason != mesh.ReasonPending && plan.Reason != mesh.ReasonCongestion {
 		return plan.Decide(now, &plan.Targets[0]), true
 	}
-	if current.IsPermittedBy(flowPolicy) {
+	if described.Paths[0].IsPermittedBy(flowPolicy) {
 		return mesh.Decision{}, false
 	}
 	if unmeasured, exists := s.findDefaultTunnel(sites, flowPolicy); exists {

@@ -1,16 +1,22 @@
 package steering
 
 import (
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
-// placementTimeout is how long a new flow waits for any path to answer.
-// It allows for a handshake and a hole punch over a link with a round-trip time of 900 ms.
-const placementTimeout = 4 * time.Second
+const (
+	// placementTimeout is how long a new flow waits for any path to answer.
+	// It allows for a handshake and a hole punch over a link with a round-trip time of 900 ms.
+	placementTimeout = 4 * time.Second
+	// maxPlacementTime bounds the wait of a flow whose destination has answered.
+	maxPlacementTime = 2 * placementTimeout
+)
 
 // PlaceFlow implements flow.Selector.
 func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
@@ -24,6 +30,9 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if !s.isEnabled {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
+	if site := s.config.Site(destination.Site); destination.Service == 0 && site != nil && site.IsPlanned() {
+		return mesh.Decision{Reason: mesh.ReasonUnreachable}
+	}
 	sites, startTime := s.listServingSites(now, destination), max(requestTime, s.enableTime)
 	request := selector.Request{
 		Policy: flowPolicy, WaitTime: s.prober.ProbingDuration(now, startTime), FirstAnswerTime: s.findFirstAnswerTime(now, sites, startTime),
@@ -31,17 +40,38 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if request.FirstAnswerTime != 0 {
 		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)
 	}
-	request.Paths = s.describePaths(now, sites, nil)
+	request.Paths = s.describePaths(now, sites)
 	plan := s.planner.Place(now, request)
 	s.requestSamples(now, plan, sites, flowPolicy)
 	switch plan.Reason {
 	case mesh.ReasonPending:
+		// On a slow path, the setup takes most of placementTimeout, and P3's round trip follows it.
+		isJustSetUp := func(site mesh.SiteID) bool {
+			return now.Sub(s.prober.FindPeer(site).SetupTime()) < mesh.MaxRoundTripAge
+		}
+		if (plan.RetryTime != 0 || slices.ContainsFunc(sites, isJustSetUp)) && request.WaitTime < maxPlacementTime {
+			return mesh.Decision{Reason: mesh.ReasonPending}
+		}
 		return s.placeWithoutAnswer(now, sites, flowPolicy, requestTime, request.WaitTime)
 	case mesh.ReasonShed:
 		return mesh.Decision{Reason: plan.Reason, MeasurementAge: now.Sub(plan.OldestTime)}
 	}
 	s.cacheDecision(now, cacheKey, plan)
 	return plan.Decide(now, &plan.Targets[0])
+}
+
+// AddSecondPath implements flow.Selector.
+func (s *Steering) AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision {
+	if !s.hasRedundancy(flowPolicy) {
+		return decision
+	}
+	first := s.describeMonitor(now, s.prober.MonitorPath(decision.Path))
+	s.monitorSecondPaths(&first, flowPolicy)
+	pair := selector.Pair{Policy: flowPolicy, First: &first, Paths: s.describePaths(now, []mesh.SiteID{decision.Path.Site})}
+	pair.MeasuredTime = s.prober.FindPeer(decision.Path.Site).MeasuredTime()
+	decision, plan := s.planner.AddSecondPath(now, &pair, decision)
+	s.requestSamples(now, plan, nil, flowPolicy)
+	return decision
 }
 
 // findFirstAnswerTime returns 0 if one of sites had fresh measurements at startTime. Otherwise it returns when one answered, or now.
@@ -55,7 +85,7 @@ func (s *Steering) findFirstAnswerTime(now mesh.Time, sites []mesh.SiteID, start
 			answerTime = min(answerTime, peer.MeasuredTime())
 		}
 	}
-	return answerTime
+	return max(answerTime, now.Add(-s.prober.ProbingDuration(now, 0))) // A pause is no wait for a preferred path.
 }
 
 // placeWithoutAnswer decides for a flow that has waited for waitTime without a path.
@@ -87,7 +117,7 @@ func (s *Steering) findDefaultTunnel(sites []mesh.SiteID, flowPolicy *policy.Pol
 }
 
 // testPreferredTunnels tests, once after requestTime, the metered tunnels that the default order
-// puts before an unmetered one. Nothing else would measure them.
+// puts before an unmetered one, or before all live ones. Nothing else would measure them.
 func (s *Steering) testPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flowPolicy *policy.Policy, requestTime mesh.Time) {
 	for _, site := range sites {
 		tunnels, lastUnmeteredRank := s.prober.Tunnels(s.config.Site(site)), 0
@@ -97,11 +127,27 @@ func (s *Steering) testPreferredTunnels(now mesh.Time, sites []mesh.SiteID, flow
 				lastUnmeteredRank = max(lastUnmeteredRank, rank)
 			}
 		}
+		maxRank := lastUnmeteredRank
+		if liveRank := s.findFirstLiveRank(site, flowPolicy, 0); liveRank != selector.NoDefaultRank {
+			maxRank = max(maxRank, liveRank)
+		}
 		for path, attributes := range tunnels {
 			rank := selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(path, attributes))
-			if attributes.MeteredCount > 0 && rank < lastUnmeteredRank && s.prober.MonitorPath(path).LastTestTime() < requestTime {
+			if attributes.MeteredCount > 0 && rank < maxRank && s.prober.MonitorPath(path).LastTestTime() < requestTime {
 				s.testUnlessReady(now, path, 0)
 			}
 		}
 	}
+}
+
+// findFirstLiveRank returns the lowest default rank of a live, permitted tunnel to site
+// with a round trip since minTime, or selector.NoDefaultRank.
+func (s *Steering) findFirstLiveRank(site mesh.SiteID, flowPolicy *policy.Policy, minTime mesh.Time) int {
+	rank := selector.NoDefaultRank
+	for _, monitor := range s.prober.FindPeer(site).Monitors() {
+		if monitor.State() == probe.StateAlive && !monitor.Path.IsRelayed() && monitor.LastRoundTripTime() >= minTime {
+			rank = min(rank, selector.ComputeDefaultRank(flowPolicy, describeUnmeasured(monitor.Path, monitor.Attributes)))
+		}
+	}
+	return rank
 }

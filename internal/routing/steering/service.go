@@ -2,8 +2,8 @@ package steering
 
 import (
 	"slices"
-	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -44,29 +44,35 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination)
 	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
 }
 
-// needsFastFailover reports whether the service of group has a failover delay below the time that a failure takes to show at RateNormal.
 func (s *Steering) needsFastFailover(group *flow.Group) bool {
 	service := s.config.Service(group.Destination.Service)
-	return service != nil && service.FailoverDelay < time.Second
+	return service != nil && selector.NeedsFastFailover(service.FailoverDelay)
 }
 
-// leaveWithdrawnSite moves the flows of group to another site if theirs says that it cannot serve them, and reports whether so.
-func (s *Steering) leaveWithdrawnSite(now mesh.Time, u *usage, current *selector.PathState, group *flow.Group) bool {
-	state := u.monitor.Peer.ServiceState(now, group.Destination.Service)
-	if group.Destination.Service == 0 || state <= mesh.ServiceDraining {
-		return false
+// findLastRestartTime returns selector.Service.RestartTime.
+func (s *Steering) findLastRestartTime(site mesh.SiteID, flowPolicy *policy.Policy) mesh.Time {
+	restartTime := s.prober.FindPeer(site).RestartTime()
+	if flowPolicy.AllowRelay {
+		for _, relay := range s.config.Relays() {
+			restartTime = max(restartTime, s.prober.FindPeer(relay).RestartTime())
+		}
 	}
-	sites := s.listServingSites(now, group.Destination)
-	if slices.Contains(sites, u.path.Site) {
-		return false
+	return restartTime
+}
+
+// describeService returns the service of group without its other paths, or nil. The result is valid until the next call.
+func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.Service {
+	service, peer := s.config.Service(group.Destination.Service), s.prober.FindPeer(group.Path.Site)
+	if service == nil {
+		return nil
 	}
-	described := s.describeGroup(u, current, group)
-	described.Alternatives = s.describePaths(now, sites, nil)
-	if state == mesh.ServiceUnhealthy { // A shared dependency fails the checks of all sites, so the others must have reported since.
-		described.StartTime = u.monitor.Peer.WithdrawalTime()
+	state := peer.ServiceState(now, service.ID)
+	s.service = selector.Service{
+		FailoverDelay: service.FailoverDelay, OtherPaths: s.service.OtherPaths[:0],
+		IsWithdrawn: state > mesh.ServiceDraining && !slices.Contains(s.listServingSites(now, group.Destination), group.Path.Site),
 	}
-	plan := s.planner.Leave(now, &described)
-	s.requestSamples(now, plan, sites, group.Policy)
-	s.moveFlows(now, plan, group)
-	return true
+	if state == mesh.ServiceUnhealthy { // A shared dependency fails the checks of all sites.
+		s.service.WithdrawalTime = peer.WithdrawalTime()
+	}
+	return &s.service
 }

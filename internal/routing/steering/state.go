@@ -1,11 +1,13 @@
 package steering
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
-	"pathmesh.example/pathmesh/internal/units"
 )
 
 // describeMonitor returns the state of the path of monitor.
@@ -13,12 +15,15 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	groups := s.prober.GetGroupStatus(monitor)
 	state := selector.PathState{
 		Path: monitor.Path, Transports: monitor.Transports, MeteredCount: monitor.MeteredCount,
-		IsTesting: monitor.IsTesting(), IsOverdue: monitor.IsOverdue(now), IsOnSilence: groups.IsSuspect,
-		IsDrained: groups.IsDrained, HadOutage: monitor.HadOutage(now),
+		IsTesting: monitor.IsTesting(), IsOverdue: monitor.IsOverdue(now), IsUplinkSilent: groups.IsSuspect,
+		IsDrained: groups.IsDrained, HadOutage: monitor.HadOutage(now), IsQueueing: monitor.IsQueueing(now), HasFailed: monitor.HasFailed(now),
 		LastRoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.AnswerTime(),
 		LastArrivalTime: monitor.LastArrivalTime(), LastTestTime: monitor.LastTestTime(),
-		Timeout: monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
-		CopyState: s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
+		RecoveryTime:     monitor.RecoveryTime(),
+		EarlierOnsetTime: monitor.EarlierOnsetTime(),
+		Timeout:          monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
+		NoisePercent: monitor.Samples().NoisePercent(),
+		CopyState:    s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
 	}
 	switch monitor.State() {
 	case probe.StateUnknown:
@@ -36,48 +41,52 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	return state
 }
 
-// describeUsage returns the state of the path of u. A path that the inventory no longer has counts as one over a dead uplink.
-func (s *Steering) describeUsage(now mesh.Time, u *usage) selector.PathState {
+// GetEvidence implements flow.Selector. A path that the inventory no longer has counts as a failed one.
+func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
+	if !s.isEnabled {
+		return flow.Evidence{}
+	}
+	monitor := s.prober.MonitorPath(path)
+	if monitor == nil {
+		return flow.Evidence{IsMissing: true, HasFailed: true}
+	}
+	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
+		return flow.Evidence{IsMissing: true, HasFailed: monitor.HasFailed(now), EarlierRoundTripTime: monitor.LastRoundTripTime()}
+	}
+	return flow.Evidence{RoundTripTime: monitor.LastRoundTripTime()}
+}
+
+// RequestRoundTrip implements flow.Selector.
+func (s *Steering) RequestRoundTrip(now mesh.Time, path mesh.Path) {
+	if monitor := s.prober.MonitorPath(path); monitor != nil {
+		s.prober.Test(now, monitor)
+	}
+}
+
+// describePathInUse returns the state of the path of u. A path that the inventory no longer has counts as one over a dead uplink.
+func (s *Steering) describePathInUse(now mesh.Time, u *pathInUse) selector.PathState {
 	if u.monitor == nil {
-		return selector.PathState{Path: u.path, Liveness: selector.LivenessFailed, IsOnSilence: true, Estimate: &estimator.Estimate{}}
+		return selector.PathState{Path: u.path, Liveness: selector.LivenessFailed, IsUplinkSilent: true, Estimate: &estimator.Estimate{}}
 	}
 	return s.describeMonitor(now, u.monitor)
 }
 
-// describePaths returns the states of the monitored paths to sites, other than excluded. They are valid until the next call.
-func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID, excluded *probe.Monitor) []selector.PathState {
+// describePaths returns the states of the monitored paths to sites. They are valid until the next call, or one of describeGroup.
+func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID) []selector.PathState {
 	s.states = s.states[:0]
 	for _, site := range sites {
-		s.states = s.appendPathStates(s.states, now, site, excluded)
+		s.states = s.appendPathStates(s.states, now, site)
 	}
 	return s.states
 }
 
-func (s *Steering) appendPathStates(
-	states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded *probe.Monitor,
-) []selector.PathState {
+func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded ...mesh.Path) []selector.PathState {
 	for _, monitor := range s.prober.FindPeer(site).Monitors() {
-		if monitor != excluded {
+		if !slices.Contains(excluded, monitor.Path) {
 			states = append(states, s.describeMonitor(now, monitor))
 		}
 	}
 	return states
-}
-
-// comparePaths sets whether each alternative of group has the loss or the jitter that breaks the SLA on the group's path.
-func (s *Steering) comparePaths(now mesh.Time, group *selector.Group) {
-	faulty, sla := group.Current.Estimate, group.Policy.SLA
-	for index := range group.Alternatives {
-		path := &group.Alternatives[index]
-		switch samples := s.prober.MonitorPath(path.Path).Samples(); {
-		case faulty.Mean.LossPercent > sla.LossPercent:
-			path.Comparison = samples.CompareLoss(now, group.StartTime, faulty)
-		case faulty.Mean.JitterMs > units.ToMilliseconds(sla.Jitter) && faulty.Lower.LatencyMs <= units.ToMilliseconds(sla.Latency):
-			path.Comparison = samples.CompareJitter(now, faulty)
-		default:
-			path.Comparison = estimator.ComparisonUnaffected // One round trip shows a rise in latency.
-		}
-	}
 }
 
 // describeUnmeasured returns the state of a path as far as the inventory gives it.

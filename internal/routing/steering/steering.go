@@ -1,8 +1,8 @@
 // Package steering connects the flow table to the prober and the selector.
 //
-// It describes paths and flows to the selector as values (state.go), and executes the plans that come back (execute.go): for
-// new flows (place.go), and for the flows on each path in use (usage.go). It also finds the metered and relayed paths that
-// nothing measures until a plan asks for them (search.go). It holds every timer, and makes no choice between paths.
+// It describes paths and flows to the selector as values (state.go, group.go), and executes the plans that come back (execute.go): for
+// new flows (place.go), and for the flows on each path in use (path_in_use.go). It also finds the metered and relayed paths that
+// nothing measures until a plan asks for them (path_search.go). It holds every timer, and makes no choice between paths.
 //
 // The package does no I/O and is not safe for concurrent use.
 package steering
@@ -14,6 +14,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
@@ -32,9 +33,8 @@ type Options struct {
 	Config   *config.Config
 	Random   *rand.Rand
 	Prober   *probe.Prober
-	Sender   probe.Sender
-	// MeteredCopyBytesPerDay caps the copies that each metered uplink sends and receives under automatic redundancy.
-	MeteredCopyBytesPerDay int64
+	Sender   flow.Sender
+	Budget   *budget.Budget
 }
 
 // Steering implements flow.Selector.
@@ -43,20 +43,20 @@ type Steering struct {
 	config   *config.Config
 	random   *rand.Rand
 	prober   *probe.Prober
-	sender   probe.Sender
+	sender   flow.Sender
 	planner  *selector.Planner
 	table    *flow.Table
 
-	pairPlanner *selector.Planner // see planSecondPath
-	copyBudget  copyBudget
+	budget        *budget.Budget
+	acceptsCopies bool
 
-	isEnabled    bool
-	enableTime   mesh.Time
-	usagesByPath map[mesh.Path]*usage
-	usages       []*usage
-	failing      []*usage // those whose path is not up, which cannot wait for a tick
-	services     map[serviceKey]serviceChoice
-	searches     map[searchKey]*search
+	isEnabled   bool
+	enableTime  mesh.Time
+	inUseByPath map[mesh.Path]*pathInUse
+	pathsInUse  []*pathInUse
+	failing     []*pathInUse // those whose path is not up, which cannot wait for a tick
+	services    map[serviceKey]serviceChoice
+	searches    map[searchKey]*pathSearch
 
 	lastTickTime mesh.Time
 	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
@@ -66,7 +66,7 @@ type Steering struct {
 
 	// Scratch space.
 	states     []selector.PathState
-	pairStates []selector.PathState
+	service    selector.Service
 	groups     []*flow.Group
 	singleSite [1]mesh.SiteID
 }
@@ -76,11 +76,10 @@ func New(now mesh.Time, options Options) *Steering {
 	return &Steering{
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
 		planner:      selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		pairPlanner:  selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		copyBudget:   copyBudget{meteredCapBytes: options.MeteredCopyBytesPerDay},
-		usagesByPath: make(map[mesh.Path]*usage),
+		budget:       options.Budget,
+		inUseByPath:  make(map[mesh.Path]*pathInUse),
 		services:     make(map[serviceKey]serviceChoice),
-		searches:     make(map[searchKey]*search),
+		searches:     make(map[searchKey]*pathSearch),
 		lastTickTime: now, deadline: mesh.Never,
 	}
 }
@@ -100,16 +99,16 @@ func (s *Steering) SetEnabled(now mesh.Time, isEnabled bool) {
 func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
 	s.config = next
 	clear(s.services)
-	for _, u := range s.usages {
+	for _, u := range s.pathsInUse {
 		s.attachMonitor(now, u)
 	}
 }
 
-// HandleStateChange notes a new state of the path of monitor.
-func (s *Steering) HandleStateChange(monitor *probe.Monitor) {
+// HandleStateChange notes a new state of path. Like HandleTestPassed and HasWork, it does not access the prober.
+func (s *Steering) HandleStateChange(path mesh.Path) {
 	s.hasNewInput = true
 	clear(s.services)
-	if u := s.usagesByPath[monitor.Path]; u != nil {
+	if u := s.inUseByPath[path]; u != nil {
 		s.markFailing(u)
 	}
 }
@@ -122,17 +121,15 @@ func (s *Steering) Tick(now mesh.Time) {
 	// A stall must not release the moves of its whole duration at once.
 	s.elapsed = min(now.Sub(s.lastTickTime), 2*s.prober.TickInterval())
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
-	s.usages = slices.DeleteFunc(s.usages, func(u *usage) bool { return !s.refreshUsage(now, u) })
+	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
-	s.updateCopyBudget(now)
+	s.announceCopyStates()
 	clear(s.services)
 	if !s.isEnabled {
 		return
 	}
-	for _, u := range s.usages {
-		s.testSecondPath(now, u)
-		s.reviewPairs(now, u)
-		s.reviewUsage(now, u)
+	for _, u := range s.pathsInUse {
+		s.reviewPathInUse(now, u)
 	}
 }
 
@@ -145,9 +142,14 @@ func (s *Steering) Advance(now mesh.Time) {
 		return
 	}
 	s.hasNewInput = false
-	s.failOver(now)
+	s.stepFailingPaths(now)
 	s.elapsed, s.deadline = 0, max(s.deadline, now.Add(probe.DeadlineGranularity))
 	s.table.RetryPending(now)
+}
+
+// HasWork reports whether Advance would do anything.
+func (s *Steering) HasWork(now mesh.Time) bool {
+	return now >= s.deadline || s.hasNewInput && s.isEnabled
 }
 
 // NextDeadline returns when Advance has work that cannot wait for a tick.

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
 	"pathmesh.example/pathmesh/internal/config/hazard"
+	"pathmesh.example/pathmesh/internal/query/preview"
 )
 
 // recheckTimeout bounds the query for a newer version before a plan is reported as invalid or empty.
@@ -47,7 +48,7 @@ func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEd
 func (s *configService) planAgainst(
 	ctx context.Context, current *config.Config, request *pathmeshv1.PlanEditRequest,
 ) (*pathmeshv1.PlanEditResponse, error) {
-	operator, err := findOperator(current, request.OperatorPublicKey)
+	operator, err := findSigner(current, request)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +67,7 @@ func (s *configService) planAgainst(
 		Omissions: plan.Omissions,
 	}
 	if len(plan.Operations) > 0 {
-		payload, err := current.EncodePayload(draft) // Its size limit also bounds the work of ApplyUnverified.
+		payload, err := plan.EncodePayload(current, &draft) // Its size limit also bounds the work of ApplyUnverified.
 		if err != nil {
 			return nil, err
 		}
@@ -90,21 +91,29 @@ func (s *configService) planAgainst(
 		return nil, err
 	}
 	if request.PreviewFlows {
-		response.FlowImpacts, err = s.previewFlows(ctx, next)
+		response.FlowImpacts, _, err = s.previewFlows(ctx, next)
+	}
+	if request.PreviewFlows && err == nil && len(plan.Operations) > 0 {
+		response.PreviewPayload, _ = preview.EncodePayload(current, plan.Operations) // fails only for its size
+		response.MeshImpact, err = s.previewMesh(ctx, current, request, response.PreviewPayload)
 	}
 	return response, err
 }
 
-// findOperator returns "" if publicKey is empty.
-func findOperator(current *config.Config, publicKey string) (string, error) {
-	if publicKey == "" {
+// findSigner returns the operator who will sign the edit. That is "" without a key, and for the dry run of a read-only operator.
+func findSigner(current *config.Config, request *pathmeshv1.PlanEditRequest) (string, error) {
+	if request.OperatorPublicKey == "" {
 		return "", nil
 	}
 	var key config.PublicKey
-	if err := key.UnmarshalText([]byte(publicKey)); err != nil {
+	if err := key.UnmarshalText([]byte(request.OperatorPublicKey)); err != nil {
 		return "", fmt.Errorf("operator_public_key: %w", err)
 	}
-	return current.FindOperatorName(key)
+	operator, err := current.FindOperator(key)
+	if operator.ReadOnly && request.PreviewFlows {
+		return "", nil
+	}
+	return operator.Name, err
 }
 
 func planChange(history *editplan.History, request *pathmeshv1.PlanEditRequest, operator string) (editplan.Plan, error) {

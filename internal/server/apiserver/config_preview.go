@@ -10,69 +10,114 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/query/preview"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/steering"
 )
 
-// previewFlows returns the owned flows that next would move or leave without a path, and all that it would deny, largest group first.
-func (s *configService) previewFlows(ctx context.Context, next *config.Config) ([]*pathmeshv1.FlowImpact, error) {
+// impactKey identifies the flows of one row of a preview.
+type impactKey struct {
+	policyName string
+	path       mesh.Path
+}
+
+// endedFlows counts the flows that an edit ends, whichever paths remain.
+type endedFlows struct {
+	denied   map[impactKey]int // by the policy that denies them; inbound flows included
+	unrouted map[impactKey]int // owned flows that lose an address
+	owned    map[impactKey]int // the owned flows of both kinds, by their current policy
+	counts   preview.Counts    // of the owned flows
+}
+
+// previewFlows returns the owned flows that next would move or cut, and all that it would deny, largest group first.
+// The counts are of the owned flows only.
+func (s *configService) previewFlows(ctx context.Context, next *config.Config) ([]*pathmeshv1.FlowImpact, preview.Counts, error) {
 	var moves []gateway.PredictedMove
 	names := encoder{localSite: s.localSite}
-	err := callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		names.config = g.Config()
-		moves = append(s.previewPolicies(now, g, next), s.previewRemovedPaths(now, g, next)...)
-		return nil
-	})
-	if err != nil {
-		return nil, err
+	ended, err := s.countEndedFlows(ctx, next)
+	if err == nil {
+		err = callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+			names.config = g.Config()
+			moves = append(s.previewPolicies(now, g, next), s.previewRemovedPaths(now, g, next)...)
+			return nil
+		})
 	}
-	impacts := make([]*pathmeshv1.FlowImpact, len(moves))
-	for index, move := range moves {
-		currentPath := names.encodePath(move.Path)
-		impacts[index] = &pathmeshv1.FlowImpact{
-			Policy: move.Policy, Destination: currentPath.GetSite(), FlowCount: uint32(move.FlowCount),
-			CurrentPath: currentPath, NextPath: names.encodePath(move.Decision.Path),
+	if err != nil {
+		return nil, preview.Counts{}, err
+	}
+	var impacts []*pathmeshv1.FlowImpact
+	addImpact := func(key impactKey, flowCount int) *pathmeshv1.FlowImpact {
+		path := names.encodePath(key.path)
+		impact := &pathmeshv1.FlowImpact{Policy: key.policyName, Destination: path.GetSite(), FlowCount: uint32(flowCount), CurrentPath: path}
+		impacts = append(impacts, impact)
+		return impact
+	}
+	counts := ended.counts
+	for _, move := range moves {
+		key := impactKey{move.Policy, move.Path}
+		endedCount := min(ended.owned[key], move.FlowCount)
+		ended.owned[key] -= endedCount
+		if endedCount == move.FlowCount {
+			continue
+		}
+		impact := addImpact(key, move.FlowCount-endedCount)
+		if impact.NextPath = names.encodePath(move.Decision.Path); impact.NextPath == nil {
+			counts.Cut += impact.FlowCount
+		} else {
+			counts.Moved += impact.FlowCount
 		}
 	}
-	denied, err := s.previewDenials(ctx, next)
-	impacts = append(impacts, denied...)
+	for key, flowCount := range ended.unrouted {
+		addImpact(key, flowCount)
+	}
+	for key, flowCount := range ended.denied {
+		addImpact(key, flowCount).Denied = true
+	}
 	slices.SortStableFunc(impacts, func(a, b *pathmeshv1.FlowImpact) int {
 		return cmp.Or(cmp.Compare(b.FlowCount, a.FlowCount), cmp.Compare(a.Policy, b.Policy), cmp.Compare(a.Destination, b.Destination))
 	})
-	return impacts, err
+	return impacts, counts, nil
 }
 
-// previewDenials counts the flows, inbound ones included, that next denies. It visits the table in bounded steps.
-func (s *configService) previewDenials(ctx context.Context, next *config.Config) (impacts []*pathmeshv1.FlowImpact, err error) {
-	type groupKey struct {
-		denial policy.ID
-		path   mesh.Path
-	}
-	groups, cursor := map[groupKey]*pathmeshv1.FlowImpact{}, 0
+// countEndedFlows visits the flow table in bounded steps. After an error its result must not be used.
+func (s *configService) countEndedFlows(ctx context.Context, next *config.Config) (*endedFlows, error) {
+	ended, cursor := &endedFlows{denied: map[impactKey]int{}, unrouted: map[impactKey]int{}, owned: map[impactKey]int{}}, 0
 	scanFlows := func(_ mesh.Time, g *gateway.Gateway) error {
+		active := g.Config()
 		cursor = g.Flows().Scan(cursor, func(live *flow.Flow) bool {
-			denial, path := g.Flows().FindDenial(next, live), live.Info().Decision.Path
-			if denial == nil || path.Site == 0 {
-				return true
+			info, denial := live.Info(), g.Flows().FindDenial(next, live)
+			key := impactKey{active.ResolvePolicy(s.localSite, info.Policy).Name, info.Decision.Path}
+			if denial != nil && key.path.Site != 0 {
+				ended.denied[impactKey{denial.Name, key.path}]++
 			}
-			key := groupKey{denial.ID, path}
-			if groups[key] == nil {
-				current := encoder{g.Config(), s.localSite}.encodePath(path)
-				groups[key] = &pathmeshv1.FlowImpact{Policy: denial.Name, Destination: current.GetSite(), CurrentPath: current, Denied: true}
-				impacts = append(impacts, groups[key])
+			switch {
+			case info.Inbound || key.path.Site == 0:
+			case denial != nil:
+				ended.owned[key]++
+				ended.counts.Denied++
+			case !info.Tuple.IsZero() && losesAddress(active, next, info.Tuple.FiveTuple(), s.localSite):
+				ended.owned[key]++
+				ended.unrouted[key]++
+				ended.counts.Cut++
 			}
-			groups[key].FlowCount++
 			return true
 		})
 		return nil
 	}
-	for hasMore := next.Policies.HasDenials(); hasMore; hasMore = cursor != 0 {
-		if err := callLoop(ctx, s.loop, scanFlows); err != nil {
-			return nil, err
+	for {
+		if err := callLoop(ctx, s.loop, scanFlows); err != nil || cursor == 0 {
+			return ended, err
 		}
 	}
-	return impacts, nil
+}
+
+// losesAddress reports whether next takes the source of a flow from its owner, or routes its destination elsewhere or nowhere.
+func losesAddress(active, next *config.Config, tuple policy.FiveTuple, owner mesh.SiteID) bool {
+	source := tuple.Source.Addr()
+	destination, isRouted := active.LookupDestination(tuple.Destination.Addr())
+	nextDestination, _ := next.LookupDestination(tuple.Destination.Addr())
+	return isRouted && nextDestination != destination || active.OwnsAddress(owner, source) && !next.OwnsAddress(owner, source)
 }
 
 // previewPolicies returns the flows that the policies of next move off a path that still exists.

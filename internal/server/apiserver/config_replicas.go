@@ -73,7 +73,7 @@ func (s *configService) VouchForReplica(
 	ctx context.Context, _ *pathmeshv1.VouchForReplicaRequest,
 ) (*pathmeshv1.VouchForReplicaResponse, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.VouchForReplicaResponse, error)) {
-		g.ConfigPlane().Vouch(now, newRepairCallback(complete))
+		g.ConfigPlane().MarkCurrent(now, newRepairCallback(complete))
 	})
 }
 

@@ -30,7 +30,7 @@ func (s *configService) surveySites(ctx context.Context) (siteSurvey, error) {
 // groupSites yields each value of getKey with the names of its sites, highest first.
 func (s siteSurvey) groupSites(getKey func(query.SiteState) uint64) iter.Seq2[uint64, []string] {
 	names := map[uint64][]string{}
-	for site := range s.current.Sites() {
+	for site := range s.current.InstalledSites() {
 		key := getKey(s.states[site.ID])
 		names[key] = append(names[key], site.Name)
 	}

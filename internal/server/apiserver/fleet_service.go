@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
+	"pathmesh.example/pathmesh/internal/query/fleet"
 	"pathmesh.example/pathmesh/internal/server/fleetview"
 )
 
@@ -40,4 +41,23 @@ func (s *FleetService) GetFleet(ctx context.Context, _ *pathmeshv1.GetFleetReque
 		return nil, err
 	}
 	return fleetview.Encode(s.localSite, result), nil
+}
+
+// GetSiteHealth implements the fleet API.
+func (s *FleetService) GetSiteHealth(ctx context.Context, request *pathmeshv1.GetSiteHealthRequest) (*pathmeshv1.SiteHealth, error) {
+	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.SiteHealth, error)) {
+		active := g.Config()
+		id, err := findGatewayID(active, request.Site)
+		if err != nil {
+			complete(nil, err)
+			return
+		}
+		g.Queries().FetchReport(now, active.Site(id), func(report *fleet.Report, err error) {
+			if err != nil {
+				complete(nil, connect.NewError(connect.CodeUnavailable, err))
+				return
+			}
+			complete(fleetview.EncodeSiteHealth(active, active.Site(id), report), nil)
+		})
+	})
 }

@@ -80,3 +80,22 @@ func TestBlockedWriteIsAbortedOnlyWhileItsHandlerRuns(t *testing.T) {
 		})
 	}
 }
+
+func TestStuckWatcherHoldsLittleMoreThanItsBacklog(t *testing.T) {
+	for _, eventsPerWakeUp := range []int{1, smallBatchLength + 1, eventsPerResponse + 1} {
+		watcher := &flowSubscriber{}
+		for watcher.backlog.Load() < backpressureBacklog {
+			for range eventsPerWakeUp {
+				watcher.addNotification(flowNotification{})
+			}
+			watcher.publishBatches(nil)
+		}
+		capacity := 0
+		for _, batch := range watcher.readyBatches {
+			capacity += cap(batch.notifications)
+		}
+		if backlog := int(watcher.backlog.Load()); capacity > 2*backlog {
+			t.Errorf("%d events per wake-up: capacity %d, expected at most twice the backlog of %d", eventsPerWakeUp, capacity, backlog)
+		}
+	}
+}

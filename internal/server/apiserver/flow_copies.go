@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -85,13 +86,14 @@ func (a *CopyAccounting) addFlowCount(second mesh.SecondPath, increment int) {
 }
 
 func (a *CopyAccounting) encodeStatus() *pathmeshv1.RedundancyStatus {
-	total := a.reportedTotal
+	status := &pathmeshv1.RedundancyStatus{
+		ActiveFlowCount: uint32(a.activeFlowCount), PausedFlowCount: uint32(a.pausedFlowCount), Copies: encodeCopyCounters(a.reportedTotal),
+	}
 	if a.forwarder != nil {
-		total = a.forwarder.ReadTotalCopies()
+		// The forwarder counts every copy, so its zeros are measurements.
+		status.Copies = cmp.Or(encodeCopyCounters(a.forwarder.ReadTotalCopies()), &pathmeshv1.CopyCounters{})
 	}
-	return &pathmeshv1.RedundancyStatus{
-		ActiveFlowCount: uint32(a.activeFlowCount), PausedFlowCount: uint32(a.pausedFlowCount), Copies: encodeCopyCounters(total),
-	}
+	return status
 }
 
 // addReport changes nothing if it returns an error.

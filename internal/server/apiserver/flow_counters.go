@@ -42,11 +42,17 @@ type externalDataPlane struct {
 	hasForwarder bool // the core reads the built-in forwarder instead
 	isAttached   bool // to the core; only the loop's goroutine accesses it
 
-	mutex     sync.Mutex
+	// mutex guards the reading. Each shard of a hub takes it thousands of times in a tick.
+	mutex     sync.RWMutex
 	reporter  *flowSubscriber // nil while no stream reports
 	readTime  mesh.Time       // of the latest complete reading
 	counters  map[mesh.Path]mesh.DataCounters
 	sentBytes map[mesh.Path]mesh.SentBytes // its keys are in counters
+
+	// The shards add these, and updateAttachment passes them to the reporter. requestMutex is locked after mutex.
+	requestMutex sync.Mutex
+	padding      []paddingRequest
+	rateLimits   []pathRateLimits
 }
 
 // decodeReading validates a report that arrived at now.
@@ -170,6 +176,7 @@ func (d *externalDataPlane) removeSubscriber(subscriber *flowSubscriber) {
 
 // updateAttachment lets the core use the counts only while they are fresh. It runs on the loop's goroutine.
 func (d *externalDataPlane) updateAttachment(now mesh.Time, g *gateway.Gateway) {
+	defer d.flushRequests()
 	isFresh := d.isFresh(now)
 	if isFresh == d.isAttached {
 		return
@@ -182,16 +189,28 @@ func (d *externalDataPlane) updateAttachment(now mesh.Time, g *gateway.Gateway) 
 	}
 }
 
+func (d *externalDataPlane) flushRequests() {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.requestMutex.Lock()
+	defer d.requestMutex.Unlock()
+	if d.reporter != nil && len(d.padding)+len(d.rateLimits) > 0 {
+		batch := d.reporter.getOpenBatch()
+		batch.padding, batch.rateLimits = append(batch.padding, d.padding...), append(batch.rateLimits, d.rateLimits...)
+	}
+	d.padding, d.rateLimits = nil, nil
+}
+
 func (d *externalDataPlane) isFresh(now mesh.Time) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
 	return d.readTime != 0 && now.Sub(d.readTime) <= maxReadingAge
 }
 
 // ReadCounters implements mesh.DataPlane.
 func (d *externalDataPlane) ReadCounters(path mesh.Path) mesh.DataCounters {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
 	counters := d.counters[path]
 	counters.ReadTime = d.readTime
 	return counters
@@ -199,11 +218,12 @@ func (d *externalDataPlane) ReadCounters(path mesh.Path) mesh.DataCounters {
 
 // SendPadding implements mesh.DataPlane.
 func (d *externalDataPlane) SendPadding(path mesh.Path, packetCount int) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.requestMutex.Lock()
+	defer d.requestMutex.Unlock()
 	if d.reporter != nil {
-		batch := d.reporter.getOpenBatch()
-		batch.padding = append(batch.padding, paddingRequest{path: path, packetCount: packetCount})
+		d.padding = append(d.padding, paddingRequest{path: path, packetCount: packetCount})
 	}
 }
 

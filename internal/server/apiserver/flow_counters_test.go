@@ -102,6 +102,7 @@ func TestOnlyOneDataPlaneReports(t *testing.T) {
 		t.Errorf("error %v and %d paths after the first stream ended, expected none", err, len(dataPlane.counters))
 	}
 	dataPlane.SendPadding(mesh.Path{Site: 1}, 10)
+	dataPlane.flushRequests()
 	if len(first.openBatches) != 0 || len(second.getOpenBatch().padding) != 1 {
 		t.Error("expected the padding request on the second stream only")
 	}

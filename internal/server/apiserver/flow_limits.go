@@ -32,18 +32,19 @@ func (r *countersReading) addSentBytes(path mesh.Path, counts []uint64) error {
 
 // ReadSentBytes implements mesh.RateMeter.
 func (d *externalDataPlane) ReadSentBytes(path mesh.Path) mesh.SentBytes {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
 	return d.sentBytes[path]
 }
 
 // SetRateLimits implements mesh.RateLimiter.
 func (d *externalDataPlane) SetRateLimits(path mesh.Path, limits mesh.RateLimits) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.requestMutex.Lock()
+	defer d.requestMutex.Unlock()
 	if d.reporter != nil {
-		batch := d.reporter.getOpenBatch()
-		batch.rateLimits = append(batch.rateLimits, pathRateLimits{path: path, limits: limits})
+		d.rateLimits = append(d.rateLimits, pathRateLimits{path: path, limits: limits})
 	}
 }
 

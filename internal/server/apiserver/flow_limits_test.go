@@ -18,7 +18,7 @@ func TestLossAtTheRemoteDataPlaneBecomesARateLimit(t *testing.T) {
 	sender, receiver := openRecordedStream(t, gateways[2]), openRecordedStream(t, gateways[0])
 	opened := openFlow(t, gateways[2], &pathmeshv1.OpenFlowRequest{Site: "site-1", RateBps: declaredRate})
 	sent := &pathmeshv1.PathCounters{Path: opened.Decision.Path, SentBytes: make([]uint64, 8)}
-	received := &pathmeshv1.PathCounters{Path: receiver.receiveEvent(kindBound).Flow.Decision.Path}
+	received := &pathmeshv1.PathCounters{Path: receiver.receiveEvent(kindBound, kindExisting).Flow.Decision.Path}
 
 	var limit atomic.Uint64
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,6 +23,8 @@ const (
 	minPipelinedCommandCount = 64
 	// backpressureBacklog is the backlog above which a subscriber's commands and scans wait.
 	backpressureBacklog = 4 * eventsPerResponse
+	// firstRequestTimeout is how long a client that sends nothing waits for its subscription.
+	firstRequestTimeout = 500 * time.Millisecond
 )
 
 // flowStream is a StreamFlows call. One goroutine may send while another receives.
@@ -55,25 +58,48 @@ func (s *flowService) StreamFlows(
 
 // runStream returns the error that ended stream, which is never nil.
 func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
-	ctx, subscriber, err := s.subscribe(ctx, subscriptionOptions{holdsFlows: true})
+	supportsSecondPath, receive := peekFirstRequest(stream)
+	ctx, subscriber, err := s.subscribe(ctx, subscriptionOptions{holdsFlows: true, seesSecondPaths: supportsSecondPath})
 	defer subscriber.cancel(nil)
 	if err != nil {
 		return err
 	}
 	go func() {
 		// After the client closes its side, the stream still holds its flows and reports their events.
-		if err := s.receiveCommands(ctx, subscriber, stream); !errors.Is(err, io.EOF) {
+		if err := s.receiveCommands(ctx, subscriber, receive); !errors.Is(err, io.EOF) {
 			subscriber.cancel(err)
 		}
 	}()
 	return s.sendBatches(ctx, subscriber, stream.Send)
 }
 
-func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, stream flowStream) error {
+type receiveFunc func() (*pathmeshv1.StreamFlowsRequest, error)
+
+// peekFirstRequest waits for at most firstRequestTimeout. An event before the declaration in that request
+// would hide its flow's second path. receive returns all requests, from the first.
+func peekFirstRequest(stream flowStream) (supportsSecondPath bool, receive receiveFunc) {
+	receiveFirst, declarations := sync.OnceValues(stream.Receive), make(chan bool, 1)
+	go func() {
+		request, _ := receiveFirst() // receive returns the error.
+		declarations <- request.GetSupportsSecondPath()
+	}()
+	select {
+	case supportsSecondPath = <-declarations:
+	case <-time.After(firstRequestTimeout):
+	}
+	receiveNext := receiveFirst
+	return supportsSecondPath, func() (*pathmeshv1.StreamFlowsRequest, error) {
+		request, err := receiveNext()
+		receiveNext = stream.Receive
+		return request, err
+	}
+}
+
+func (s *flowService) receiveCommands(ctx context.Context, subscriber *flowSubscriber, receive receiveFunc) error {
 	var execution sync.WaitGroup // of the previous request
 	defer execution.Wait()
 	for ctx.Err() == nil {
-		request, err := stream.Receive()
+		request, err := receive()
 		if err != nil {
 			return err
 		}

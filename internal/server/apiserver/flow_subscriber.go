@@ -15,12 +15,13 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 const (
 	maxFlowSubscribers = 256
 	eventsPerResponse  = 1024
-	smallBatchLength   = 64 // a batch that outgrows this takes its full capacity in one step
+	smallBatchLength   = 64 // a stream's batch that outgrows this takes its full capacity in one step
 )
 
 // flowBatch is the content of one response.
@@ -169,7 +170,8 @@ func (s *flowSubscriber) addNotification(notification flowNotification) {
 		notification.Decision.Second, notification.PreviousSecond = mesh.SecondPath{}, mesh.SecondPath{}
 	}
 	batch := s.getOpenBatch()
-	if len(batch.notifications) == smallBatchLength {
+	// No backlog counts spare capacity, and every watcher receives every event.
+	if len(batch.notifications) == smallBatchLength && s.client != 0 {
 		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
 	}
 	batch.notifications = append(batch.notifications, notification)
@@ -193,7 +195,7 @@ func (s *flowSubscriber) publishBatches(active *config.Config) {
 	s.readyBatches = append(s.readyBatches, s.openBatches...)
 	s.mutex.Unlock()
 	s.openBatches = slices.Delete(s.openBatches, 0, len(s.openBatches))
-	sendSignal(s.readable)
+	wakeup.Send(s.readable)
 }
 
 // takeBatch merges as many of the oldest ready batches as fit in one response, or returns nil. A busy loop
@@ -241,7 +243,7 @@ func (s *flowService) sendBatches(ctx context.Context, subscriber *flowSubscribe
 			return err
 		}
 		subscriber.backlog.Add(-batch.getWeight())
-		sendSignal(subscriber.drained)
+		wakeup.Send(subscriber.drained)
 	}
 	return context.Cause(ctx)
 }
@@ -280,12 +282,4 @@ func (s *flowService) sendInSmallParts(batch *flowBatch, send func(*pathmeshv1.S
 		batch = &flowBatch{config: batch.config, notifications: batch.notifications[smallBatchLength:]}
 	}
 	return s.sendBatch(batch, send)
-}
-
-// sendSignal makes a channel of capacity 1 readable.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -32,13 +33,22 @@ func askSite[T any](
 	ctx context.Context, coreLoop *loop.Loop, name string, start func(mesh.Time, *query.Service, mesh.SiteID, func(T, error)),
 ) (T, error) {
 	return awaitResult(ctx, coreLoop, func(now mesh.Time, g *gateway.Gateway, complete func(T, error)) {
-		site, err := findSiteID(g.Config(), name)
+		site, err := findGatewayID(g.Config(), name)
 		if err != nil {
 			complete(*new(T), err)
 			return
 		}
 		start(now, g.Queries(), site, func(value T, err error) { complete(value, convertQueryError(name, err)) })
 	})
+}
+
+// findGatewayID is findSiteID for a site that must answer.
+func findGatewayID(active *config.Config, name string) (mesh.SiteID, error) {
+	id, err := findSiteID(active, name)
+	if err == nil && active.Site(id).IsPlanned() {
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %s is planned, and has no gateway yet", active.Site(id).Name))
+	}
+	return id, err
 }
 
 func convertQueryError(site string, err error) error {

@@ -8,13 +8,15 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/steering"
+	"pathmesh.example/pathmesh/internal/server/history"
 )
 
-var stallSummaries = map[gateway.StallCause]string{
-	gateway.StallCauseLateWakeup: "the process did not run",
-	gateway.StallCauseBacklog:    "an urgent packet waited",
+var stallSummaries = map[shard.StallCause]string{
+	shard.StallCauseLateWakeup: "the process did not run",
+	shard.StallCauseBacklog:    "an urgent packet waited",
 }
 
 func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
@@ -22,7 +24,7 @@ func (e encoder) encodeGatewayEvent(event *gateway.Event) *pathmeshv1.Event {
 	switch event.Kind {
 	case gateway.EventVersionApplied:
 		message.Detail, message.Summary = &pathmeshv1.Event_Version{Version: event.Version}, fmt.Sprint("version ", event.Version)
-	case gateway.EventUplinkDown, gateway.EventUplinkUp:
+	case gateway.EventUplinkDown, gateway.EventUplinkUp, history.EventUplinkDrained, history.EventUplinkUndrained:
 		_, name := e.getUplinkNames(e.localSite, event.Uplink)
 		message.Detail, message.Summary = &pathmeshv1.Event_Uplink{Uplink: name}, name
 	case gateway.EventPathDown, gateway.EventPathFailed, gateway.EventPathRecovered:
@@ -72,8 +74,17 @@ func (e encoder) encodeSecondPathEvent(pending *pendingMove) *pathmeshv1.Event {
 	}
 	subject := describeFlows(change.Policy, change.Inbound, change.FlowCount, change.Tuple, change.FlowIds[0])
 	summary := fmt.Sprintf("%s: %s %s", subject, change.Change, change.Path.Format())
+	if previous.Path == pending.first.Decision.Path {
+		summary = fmt.Sprintf("%s: %s became the first path", subject, e.encodePath(previous.Path).Format())
+		if current.Path.Site != 0 {
+			summary += ", and " + change.Path.Format() + " the second"
+		}
+	}
 	if current.IsPaused && current.Path != previous.Path {
 		summary += " (paused)"
+	}
+	if previous.IsActive() && !current.IsActive() {
+		summary += "; no longer protected by copies"
 	}
 	return &pathmeshv1.Event{
 		Kind: "second_path_changed", Summary: summary, Detail: &pathmeshv1.Event_SecondPathChange{SecondPathChange: change},

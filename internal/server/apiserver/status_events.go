@@ -15,7 +15,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/server/eventlog"
-	"pathmesh.example/pathmesh/internal/sys/clock"
 )
 
 const (
@@ -172,10 +171,12 @@ func (r *eventRecorder) recordPendingEvents(now mesh.Time, g *gateway.Gateway) {
 	}
 	for index := range r.pendingMoves {
 		move := &r.pendingMoves[index]
-		if move.category == eventlog.CategorySecondPath {
-			r.recordEvent(move.first.Time, move.category, names.encodeSecondPathEvent(move))
-		} else {
+		isMove := move.category != eventlog.CategorySecondPath
+		if isMove {
 			r.recordEvent(move.first.Decision.Time, move.category, names.encodeMoveEvent(now, g, move))
+		}
+		if !isMove || move.first.PreviousSecond != move.first.Decision.Second {
+			r.recordEvent(move.first.Time, eventlog.CategorySecondPath, names.encodeSecondPathEvent(move))
 		}
 	}
 	for category, count := range r.pendingCounts {
@@ -186,14 +187,6 @@ func (r *eventRecorder) recordPendingEvents(now mesh.Time, g *gateway.Gateway) {
 	}
 	r.pendingEvents, r.pendingMoves = nil, nil
 	clear(r.pendingCounts[:])
-}
-
-func (r *eventRecorder) recordDrain(uplinkName string, isDrained bool) {
-	event := &pathmeshv1.Event{Kind: "uplink_undrained", Summary: uplinkName, Detail: &pathmeshv1.Event_Uplink{Uplink: uplinkName}}
-	if isDrained {
-		event.Kind = "uplink_drained"
-	}
-	r.recordEvent(clock.Read(), eventlog.CategoryGateway, event)
 }
 
 // recordEvent dates event and its log line to eventTime. The process may have stalled since then.

@@ -11,6 +11,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/server/eventlog"
 	"pathmesh.example/pathmesh/internal/sys/clock"
 )
@@ -34,9 +35,9 @@ func TestEventHasTheTimeAtWhichItOccurred(t *testing.T) {
 }
 
 func TestStallNamesItsCause(t *testing.T) {
-	for cause, expectedSummary := range map[gateway.StallCause]string{
-		gateway.StallCauseLateWakeup: "the process did not run for 250ms",
-		gateway.StallCauseBacklog:    "an urgent packet waited for 250ms",
+	for cause, expectedSummary := range map[shard.StallCause]string{
+		shard.StallCauseLateWakeup: "the process did not run for 250ms",
+		shard.StallCauseBacklog:    "an urgent packet waited for 250ms",
 	} {
 		var output bytes.Buffer
 		recorder := newEventRecorder(new(loop.Loop), 1, nil, slog.New(slog.NewTextHandler(&output, nil)))

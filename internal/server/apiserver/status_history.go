@@ -32,7 +32,10 @@ const (
 func getWallTime(coreTime mesh.Time) time.Time { return time.Now().Add(coreTime.Sub(clock.Read())) }
 
 func (s *StatusService) startHistory(active *config.Config) {
-	s.history = history.NewRecorder(clock.Read(), active, history.RecorderOptions{
+	now := clock.Read()
+	s.startTime = getWallTime(now).Truncate(time.Millisecond).Add(-time.Millisecond) // before the first interval, despite its rounding
+	s.recorder.handleGatewayEvent(gateway.Event{Kind: history.EventStarted, Time: now})
+	s.history = history.NewRecorder(now, active, history.RecorderOptions{
 		Site: s.localSite, GetWallTime: getWallTime, OnInterval: s.host.History.Enqueue, OnTransition: s.recorder.recordTransition,
 	})
 	s.loop.SubscribeEvents(s.history.HandleEvent)
@@ -41,7 +44,24 @@ func (s *StatusService) startHistory(active *config.Config) {
 }
 
 // CloseHistory passes the unfinished interval to Host.History. The loop must have stopped.
-func (s *StatusService) CloseHistory() { s.history.CloseInterval(clock.Read()) }
+func (s *StatusService) CloseHistory() {
+	now := clock.Read()
+	s.history.HandleEvent(gateway.Event{Kind: history.EventStopped, Time: now})
+	s.history.CloseInterval(now)
+}
+
+func (s *StatusService) recordDrain(now mesh.Time, g *gateway.Gateway, uplinkName string, isDrained bool) {
+	index := slices.IndexFunc(g.GetStatus(now).Site.Uplinks, func(uplink config.Uplink) bool { return uplink.Name == uplinkName })
+	if index < 0 {
+		return // An edit has just removed the uplink.
+	}
+	event := gateway.Event{Kind: history.EventUplinkUndrained, Time: now, Uplink: mesh.UplinkIndex(index)}
+	if isDrained {
+		event.Kind = history.EventUplinkDrained
+	}
+	s.recorder.recordEvent(now, eventlog.CategoryGateway, encoder{g.Config(), s.localSite}.encodeGatewayEvent(&event))
+	s.history.HandleEvent(event)
+}
 
 // addHistoryStatus adds the figures that the history's samples give.
 func (s *StatusService) addHistoryStatus(response *pathmeshv1.GetStatusResponse) {

@@ -9,7 +9,6 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config/policy"
-	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/server/history"
 )
 
@@ -85,22 +84,28 @@ func (e encoder) getPolicyName(id policy.ID) string {
 }
 
 func (e encoder) encodeStay(stay *history.Stay) *pathmeshv1.Stay {
-	message := &pathmeshv1.Stay{
+	return &pathmeshv1.Stay{
 		Period: encodePeriod(stay.Period), Path: e.encodePath(stay.Usage.Path.Path()), Policy: e.getPolicyName(stay.Usage.Policy),
 		Inbound: stay.Usage.IsInbound, Tuple: encodeFlowKey(&stay.Flow), FlowId: uint64(stay.Flow.ID), FlowCount: stay.PeakFlowCount,
+		SecondPath: e.encodePath(stay.Usage.Second.Path()),
+		OutOfSla:   encodeIncident(&stay.OutOfSLA), HiddenByCopies: encodeIncident(&stay.Hidden),
 	}
-	if incident := &stay.OutOfSLA; incident.Seconds > 0 {
-		limits := incident.Limits
-		message.OutOfSla = &pathmeshv1.OutOfSLA{
-			Period: encodePeriod(incident.Period), Seconds: incident.Seconds, Breaches: incident.Breaches.ListNames(),
-			Quality:          encodeSummary(&incident.Summary),
-			LatencyLimitMs:   encodeOptional(limits.LatencyMs(), limits.Latency != history.Saturated),
-			JitterLimitMs:    encodeOptional(limits.JitterMs(), limits.Jitter != history.Saturated),
-			LossLimitPercent: encodeOptional(limits.LossPercent(), limits.Loss != history.Saturated),
-			Location:         incident.Diagnosis.Location.String(), StayCause: incident.Diagnosis.StayCause.String(),
-		}
+}
+
+// encodeIncident returns nil for an empty incident.
+func encodeIncident(incident *history.MergedIncident) *pathmeshv1.OutOfSLA {
+	if incident.Seconds == 0 {
+		return nil
 	}
-	return message
+	limits := incident.Limits
+	return &pathmeshv1.OutOfSLA{
+		Period: encodePeriod(incident.Period), Seconds: incident.Seconds, Breaches: incident.Breaches.ListNames(),
+		Quality:          encodeSummary(&incident.Summary),
+		LatencyLimitMs:   encodeOptional(limits.LatencyMs(), limits.Latency != history.Saturated),
+		JitterLimitMs:    encodeOptional(limits.JitterMs(), limits.Jitter != history.Saturated),
+		LossLimitPercent: encodeOptional(limits.LossPercent(), limits.Loss != history.Saturated),
+		Location:         incident.Diagnosis.Location.String(), StayCause: incident.Diagnosis.StayCause.String(),
+	}
 }
 
 func (e encoder) encodeRecordedMove(timed history.Timed[history.MoveRecord]) *pathmeshv1.RecordedMove {
@@ -108,7 +113,10 @@ func (e encoder) encodeRecordedMove(timed history.Timed[history.MoveRecord]) *pa
 	message := &pathmeshv1.RecordedMove{
 		Time: timestamppb.New(timed.Time), Policy: e.getPolicyName(move.Usage.Policy), Inbound: move.Usage.IsInbound,
 		Tuple: encodeFlowKey(&move.Flow), FlowId: uint64(move.Flow.ID), Reason: move.Reason.String(),
-		From: e.encodePath(move.From.Path()), To: e.encodePath(move.Usage.Path.Path()),
+		From: e.encodePath(move.From.Path()), To: e.encodePath(move.Usage.Path.Path()), SecondPath: e.encodePath(move.Usage.Second.Path()),
+	}
+	if message.SecondPath != nil && move.From == move.Usage.Path {
+		message.Reason = "second_path"
 	}
 	if message.To != nil {
 		message.FromSample, message.ToSample = encodeSample(move.FromSample), encodeSample(move.ToSample)
@@ -117,10 +125,7 @@ func (e encoder) encodeRecordedMove(timed history.Timed[history.MoveRecord]) *pa
 }
 
 func (e encoder) encodeRecordedEvent(timed history.Timed[history.EventRecord]) *pathmeshv1.RecordedEvent {
-	record := &timed.Record
-	event := e.encodeGatewayEvent(&gateway.Event{
-		Kind: record.Kind, Uplink: record.Uplink, Version: record.Version, Duration: record.Duration, StallCause: record.Cause,
-	})
+	event, _ := e.encodePreviousEvent(&timed.Record)
 	return &pathmeshv1.RecordedEvent{Time: timestamppb.New(timed.Time), Kind: event.Kind, Summary: event.Summary}
 }
 

@@ -2,13 +2,11 @@ package apiserver
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,6 +20,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/server/fleetview"
 	"pathmesh.example/pathmesh/internal/server/history"
 )
 
@@ -64,6 +63,7 @@ type StatusService struct {
 	mtus       PathMTUs // nil without a forwarder
 	recorder   *eventRecorder
 	history    *history.Recorder // used only on the loop's goroutine
+	startTime  time.Time
 	drainMutex sync.Mutex
 }
 
@@ -98,6 +98,7 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 		OwnedFlowCount: uint32(g.Flows().OwnedCount()), InboundFlowCount: uint32(g.Flows().InboundCount()),
 		ConfigState: plane.State().String(), Counters: s.recorder.encodeCounters(), Services: s.encodeServices(active),
 		Redundancy: s.host.Copies.encodeStatus(),
+		Health:     fleetview.EncodeSiteHealth(active, status.Site, new(g.Queries().BuildLocalReport(now))),
 	}
 	response.ReleaseWarning = g.Transport().DescribeVersionMismatch(now)
 	if err := plane.CheckUpgrade(); err != nil {
@@ -127,19 +128,14 @@ func (s *StatusService) encodeStatus(now mesh.Time, g *gateway.Gateway) *pathmes
 // listProblems adds the core's present state to the problems that the daemon tracks.
 func (s *StatusService) listProblems(now mesh.Time, g *gateway.Gateway, status gateway.Status) []readiness.Problem {
 	problems := s.host.Problems.ListProblems()
-	switch {
-	case g.Config().Site(s.localSite) == nil:
-		return []readiness.Problem{{Cause: readiness.CauseRevoked, Message: "the site has been revoked"}}
-	case g.ConfigPlane().State() == replication.StateCatchingUp:
-		return append(problems, readiness.Problem{Cause: readiness.CauseCatchingUp, Message: g.ConfigPlane().DescribeWait()})
-	case status.PeerCount > 0 && status.ReachablePeerCount == 0:
-		message := "no peer is reachable"
-		if mismatch := g.Transport().DescribeVersionMismatch(now); mismatch != "" {
-			message += ": " + mismatch
-		}
-		return append(problems, readiness.Problem{Cause: readiness.CauseNoPeer, Message: message})
+	switch cause, message := g.FindCoreProblem(now, &status); readiness.Cause(cause) {
+	case "":
+		return problems
+	case readiness.CauseRevoked:
+		return []readiness.Problem{{Cause: readiness.CauseRevoked, Message: message}}
+	default:
+		return append(problems, readiness.Problem{Cause: readiness.Cause(cause), Message: message})
 	}
-	return problems
 }
 
 func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket SocketState) *pathmeshv1.UplinkStatus {
@@ -147,6 +143,7 @@ func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket Sock
 		Name: entry.Name, Carrier: entry.Carrier, Transport: entry.Transport.String(), Metered: entry.Metered,
 		State: "up", Drained: status.IsDrained, Interface: socket.Interface,
 		CapacityBps: uint64(entry.Capacity), FlowRateBps: uint64(status.Rate),
+		PathCount: uint32(status.PathCount), LivePathCount: uint32(status.LivePathCount),
 		Received: &pathmeshv1.PacketCounters{Packets: socket.ReceivedPackets, Bytes: socket.ReceivedBytes, Drops: socket.ReceiveDrops},
 		Sent:     &pathmeshv1.PacketCounters{Packets: socket.SentPackets, Bytes: socket.SentBytes, Drops: socket.SendDrops},
 	}
@@ -163,58 +160,13 @@ func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket Sock
 
 // ListEvents implements the status API.
 func (s *StatusService) ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error) {
+	if request.Previous {
+		return s.listPreviousEvents(ctx, request)
+	}
 	if !request.Wait {
 		events, err := s.recorder.log.ListAfter(request.AfterSequence)
 		return &pathmeshv1.ListEventsResponse{Events: events}, err
 	}
 	events, err := s.recorder.log.WaitAfter(ctx, request.AfterSequence)
 	return &pathmeshv1.ListEventsResponse{Events: events}, err
-}
-
-// SetUplinkDrained implements the status API.
-func (s *StatusService) SetUplinkDrained(
-	ctx context.Context, request *pathmeshv1.SetUplinkDrainedRequest,
-) (*pathmeshv1.SetUplinkDrainedResponse, error) {
-	s.drainMutex.Lock()
-	defer s.drainMutex.Unlock()
-	status, err := s.GetStatus(ctx, &pathmeshv1.GetStatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	target, err := findDrainTarget(status.Uplinks, request)
-	if err != nil || target.Drained == request.Drained {
-		return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err
-	}
-	if err := s.host.Uplinks.SaveDrain(target.Name, request.Drained); err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
-	}
-	target.Drained = request.Drained
-	// What was saved must take effect even if the client has gone.
-	err = callLoop(context.WithoutCancel(ctx), s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		s.recorder.recordDrain(target.Name, request.Drained)
-		s.host.Uplinks.Reconcile(now, g)
-		return nil
-	})
-	return &pathmeshv1.SetUplinkDrainedResponse{Uplink: target}, err
-}
-
-func findDrainTarget(uplinks []*pathmeshv1.UplinkStatus, request *pathmeshv1.SetUplinkDrainedRequest) (*pathmeshv1.UplinkStatus, error) {
-	names := make([]string, len(uplinks))
-	for index, status := range uplinks {
-		names[index] = status.Name
-	}
-	index := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, request.Uplink) })
-	if index < 0 {
-		return nil, connect.NewError(connect.CodeNotFound,
-			fmt.Errorf("this site has no uplink named %.128q, expected one of: %s", request.Uplink, strings.Join(names, ", ")))
-	}
-	target := uplinks[index]
-	isAlternative := func(other *pathmeshv1.UplinkStatus) bool {
-		return other != target && other.State == "up" && !other.Drained
-	}
-	if request.Drained && !target.Drained && !request.Force && !slices.ContainsFunc(uplinks, isAlternative) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition,
-			errors.New("no other uplink is up and undrained; the force option drains it anyway"))
-	}
-	return target, nil
 }

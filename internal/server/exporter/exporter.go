@@ -130,5 +130,9 @@ func (s metricSink) addRealGauge(name, help string, value float64, labels promet
 }
 
 func (s metricSink) addCounter(name, help string, value uint64, labels prometheus.Labels) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pathmesh_"+name, help, nil, labels), prometheus.CounterValue, float64(value))
+	s.addRealCounter(name, help, float64(value), labels)
+}
+
+func (s metricSink) addRealCounter(name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pathmesh_"+name, help, nil, labels), prometheus.CounterValue, value)
 }

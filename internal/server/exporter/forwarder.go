@@ -19,8 +19,8 @@ func NewForwarderCollector(readStatistics func() forwarder.Statistics) prometheu
 			sink.addCounter("forwarder_bytes_total", "Bytes of data packets, without this gateway's encapsulation.", traffic.Bytes, labels)
 		}
 		for uplink, rate := range statistics.ShaperRates {
-			sink.addGauge("forwarder_shaper_bits_per_second", "The rate to which the forwarder shapes an uplink.",
-				uint64(rate), prometheus.Labels{"uplink": uplink})
+			sink.addGauge("forwarder_shaper_bytes_per_second", "The rate to which the forwarder shapes an uplink.",
+				uint64(rate)/8, prometheus.Labels{"uplink": uplink})
 		}
 		for cause, count := range statistics.Drops {
 			sink.addCounter("forwarder_drops_total", "Data packets that were not forwarded.", count, prometheus.Labels{

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // NewTransportCollector returns the metrics of the transport that gatewayLoop runs.
@@ -34,11 +35,14 @@ func (c transportCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addCounter("transport_relayed_packets_total", "Control packets forwarded for other sites.", counters.RelayedPackets, nil)
 	sink.addCounter("transport_retransmissions_total", "Fragments of reliable messages sent again.", counters.Retransmissions, nil)
 	sink.addCounter("transport_abandoned_messages_total", "Reliable messages that were never acknowledged.", counters.AbandonedMessages, nil)
-	for cause, count := range map[string]uint64{
-		"malformed": counters.Malformed, "unknown_path": counters.UnknownPath, "unknown_session": counters.UnknownSession,
-		"unknown_version": counters.UnknownVersion, "unauthenticated": counters.Unauthenticated, "replayed": counters.Replayed,
-		"rate_limited": counters.RateLimited,
-	} {
-		sink.addCounter("transport_rejected_packets_total", "Control packets that were rejected.", count, prometheus.Labels{"cause": cause})
+	sink.addCounter("transport_refused_messages_total", "Messages not sent, because their receiver was busy or silent.", counters.RefusedMessages, nil)
+	for kind := range wire.KindCount {
+		sink.addCounter("transport_received_packets_total", "Control packets read.", counters.Received[kind], prometheus.Labels{"kind": kind.String()})
+	}
+	sink.addCounter("transport_urgent_packets_total", "Urgent control packets read.", counters.UrgentCount, nil)
+	sink.addRealCounter("transport_urgent_wait_seconds_total", "Time for which those waited to be read.", counters.UrgentWaitTime.Seconds(), nil)
+	for cause := range transport.RejectCauseCount {
+		sink.addCounter("transport_rejected_packets_total", "Control packets that were rejected.",
+			counters.Rejected[cause], prometheus.Labels{"cause": cause.String()})
 	}
 }

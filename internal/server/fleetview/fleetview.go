@@ -27,9 +27,13 @@ func Encode(localSite mesh.SiteID, result *query.Fleet) *pathmeshv1.GetFleetResp
 	e := encoder{active: result.Config, summary: result.Summary, carrierNames: map[config.CarrierID]string{}}
 	response := &pathmeshv1.GetFleetResponse{
 		Site: e.getSiteName(localSite), DurationMs: units.ToMilliseconds(result.EndTime.Sub(result.StartTime)),
-		SiteCount: uint32(e.active.SiteCount()),
+		SiteCount: uint32(e.active.InstalledSiteCount()),
 	}
 	for site := range e.active.Sites() {
+		if site.IsPlanned() {
+			response.PlannedSites = append(response.PlannedSites, site.Name)
+			continue
+		}
 		for _, uplink := range site.Uplinks {
 			e.carrierNames[uplink.CarrierID] = uplink.Carrier
 		}
@@ -86,6 +90,9 @@ func (e *encoder) encodeFault(fault fleet.Fault) *pathmeshv1.SuspectedFault {
 	case fleet.ScopeRegion:
 		message.Scope, message.Carrier = "region", ""
 		message.Summary = fmt.Sprintf("Region %s: no answer from %s sites, which are down or cut off from this one", message.Region, share)
+	case fleet.ScopeLocal:
+		message.Scope, message.Region, message.Carrier = "local", "", ""
+		message.Summary = fmt.Sprintf("This gateway is cut off: no answer from %s sites, whose state is unknown. Ask at another site", share)
 	}
 	return message
 }
@@ -103,25 +110,32 @@ func describeSymptom(fault fleet.Fault) string {
 }
 
 func (e *encoder) encodeRegions(unhealthySites []*pathmeshv1.UnhealthySite) []*pathmeshv1.RegionSummary {
-	regions := map[string]*pathmeshv1.RegionSummary{}
-	for site := range e.active.Sites() {
+	regions, isUnhealthy := map[string]*pathmeshv1.RegionSummary{}, map[string]bool{}
+	for _, site := range unhealthySites {
+		isUnhealthy[site.Site] = true
+	}
+	for site := range e.active.InstalledSites() {
 		if regions[site.Region] == nil {
 			regions[site.Region] = &pathmeshv1.RegionSummary{Region: site.Region}
 		}
-		regions[site.Region].SiteCount++
-		if e.summary.HasAnswered(site.ID) {
-			regions[site.Region].AnsweredSiteCount++
+		region := regions[site.Region]
+		region.SiteCount++
+		if !e.summary.HasAnswered(site.ID) {
+			continue
 		}
-	}
-	for _, site := range unhealthySites {
-		regions[site.Region].UnhealthySiteCount++
+		region.AnsweredSiteCount++
+		if isUnhealthy[site.Name] {
+			region.UnhealthySiteCount++
+		} else {
+			region.HealthySites = append(region.HealthySites, site.Name)
+		}
 	}
 	return slices.SortedFunc(maps.Values(regions), func(a, b *pathmeshv1.RegionSummary) int { return cmp.Compare(a.Region, b.Region) })
 }
 
 func (e *encoder) encodeCarriers(faults []fleet.Fault) (messages []*pathmeshv1.CarrierSummary) {
 	uplinkCounts := map[fleet.Group]uint32{}
-	for site := range e.active.Sites() {
+	for site := range e.active.InstalledSites() {
 		for _, uplink := range site.Uplinks {
 			if !uplink.IsVacant() {
 				uplinkCounts[fleet.GetGroup(site, &uplink)]++

@@ -14,7 +14,7 @@ import (
 func (e *encoder) encodeUnhealthySites() (messages []*pathmeshv1.UnhealthySite) {
 	for _, detail := range e.summary.UnhealthySites {
 		if site := e.active.Site(detail.Site); site != nil {
-			messages = append(messages, encodeUnhealthySite(site, detail))
+			messages = append(messages, encodeUnhealthySite(e.active, site, &detail))
 		}
 	}
 	slices.SortFunc(messages, func(a, b *pathmeshv1.UnhealthySite) int {
@@ -24,7 +24,28 @@ func (e *encoder) encodeUnhealthySites() (messages []*pathmeshv1.UnhealthySite) 
 	return messages
 }
 
-func encodeUnhealthySite(site *config.Site, detail fleet.SiteDetail) *pathmeshv1.UnhealthySite {
+// EncodeSiteHealth returns the verdict on the report of site, in the words that a fleet query has for it.
+func EncodeSiteHealth(active *config.Config, site *config.Site, report *fleet.Report) *pathmeshv1.SiteHealth {
+	detail := report.EvaluateHealth(site)
+	message := &pathmeshv1.SiteHealth{
+		Site: site.Name, Region: site.Region, State: "degraded", Summary: encodeUnhealthySite(active, site, &detail).Summary,
+	}
+	if detail.IsHealthy() {
+		message.State = "healthy"
+	} else if len(detail.Problems) > 0 {
+		message.State = "not_ready"
+	}
+	for _, uplink := range report.ListUplinks(site) {
+		state := encodeImpairedUplink(site.Uplink(uplink.Index), uplink)
+		message.Uplinks = append(message.Uplinks, &pathmeshv1.UplinkHealth{
+			Name: state.Name, Carrier: state.Carrier, State: state.State, Drained: state.Drained, Summary: describeUplinkState(state),
+			FlowCount: uint32(uplink.FlowCount), FlowRateBps: uplink.Rate,
+		})
+	}
+	return message
+}
+
+func encodeUnhealthySite(active *config.Config, site *config.Site, detail *fleet.SiteDetail) *pathmeshv1.UnhealthySite {
 	message := &pathmeshv1.UnhealthySite{
 		Site: site.Name, Region: site.Region, NotReadyCauses: detail.Problems, OutOfSlaFlowCount: uint32(detail.OutOfSLAFlowCount),
 	}
@@ -35,11 +56,21 @@ func encodeUnhealthySite(site *config.Site, detail fleet.SiteDetail) *pathmeshv1
 	for _, report := range detail.Uplinks {
 		if entry := site.Uplink(report.Index); entry != nil {
 			uplink := encodeImpairedUplink(entry, report)
-			message.Uplinks, phrases = append(message.Uplinks, uplink), append(phrases, describeUplink(uplink))
+			message.Uplinks, phrases = append(message.Uplinks, uplink), append(phrases, uplink.Name+" "+describeUplinkState(uplink))
 		}
+	}
+	if detail.Peers.Total > 0 {
+		phrases = append(phrases, fmt.Sprintf("%d of %d peers reachable", detail.Peers.Reachable, detail.Peers.Total))
 	}
 	if detail.OutOfSLAFlowCount > 0 {
 		phrases = append(phrases, fmt.Sprintf("flows out of SLA: %d", detail.OutOfSLAFlowCount))
+	}
+	for _, id := range detail.WithdrawnServices {
+		name := formatUnknownID(id)
+		if service := active.Service(id); service != nil {
+			name = service.Name
+		}
+		phrases = append(phrases, "withdrawn from "+name)
 	}
 	message.Summary = strings.Join(phrases, "; ")
 	return message
@@ -58,11 +89,11 @@ func encodeImpairedUplink(entry *config.Uplink, report fleet.UplinkReport) *path
 	return message
 }
 
-func describeUplink(uplink *pathmeshv1.ImpairedUplink) string {
-	text := uplink.Name + " " + uplink.State
+func describeUplinkState(uplink *pathmeshv1.ImpairedUplink) string {
+	text := uplink.State
 	switch {
 	case uplink.State == "unknown":
-		text += " (its only peers are down)"
+		text += " (none of its peers answers)"
 	case uplink.Symptom == fleet.SymptomDown.String():
 		text += " (most tunnels down)"
 	case uplink.Symptom != "":

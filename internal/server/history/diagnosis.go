@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -43,7 +44,7 @@ const (
 	StayRemoteOwner             // the remote site decides
 	StayNoAlternative           // no other permitted path was alive
 	StayNoBetterPath            // those that were alive broke the SLA too
-	StayDwell                   // the flow had moved within mesh.MinDwellTime
+	StayDwell                   // the flow had moved, or taken a second path, within mesh.MinDwellTime
 	StayPending                 // a path met the SLA, but routing was still confirming it or pacing moves
 	stayCauseCount
 )
@@ -123,6 +124,13 @@ type observation struct {
 	breaches  gateway.Breaches
 	limits    Quality
 	diagnosis Diagnosis
+}
+
+// withObservation leaves i, which may be nil, unchanged, because a copy of the interval may share it.
+func (i *Incident) withObservation(observed *observation) *Incident {
+	incident := *cmp.Or(i, &Incident{})
+	incident.addObservation(observed)
+	return &incident
 }
 
 func (i *Incident) addObservation(observed *observation) {

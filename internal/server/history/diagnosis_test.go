@@ -45,3 +45,27 @@ func TestLocateBreach(t *testing.T) {
 		}
 	}
 }
+
+func TestFewProbesDoNotExcludeTheLocalUplink(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		windowCount      int
+		otherLostCount   float64
+		expectedExcluded bool
+	}{
+		"one clean window":    {windowCount: 1},
+		"six clean windows":   {windowCount: 6, expectedExcluded: true},
+		"loss on other paths": {windowCount: 6, otherLostCount: 2},
+	} {
+		var pool lossPool
+		var evidence lossEvidence
+		lossy := &gateway.PathQuality{PacketCount: 1000, LostCount: 50}
+		pool.addPath(lossy, 1)
+		pool.addPath(&gateway.PathQuality{PacketCount: 60, LostCount: testCase.otherLostCount}, 1)
+		for range testCase.windowCount {
+			evidence.addWindow(pool, lossy)
+		}
+		if evidence.excludesUplink() != testCase.expectedExcluded {
+			t.Errorf("%s: evidence %+v, expected that it excludes the uplink: %t", name, evidence, testCase.expectedExcluded)
+		}
+	}
+}

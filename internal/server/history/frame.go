@@ -95,7 +95,11 @@ func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
 	}
 	baseSize := measureRecord(kept) + listHeaderSize
 	remainingSize := drainQueues(newQueues(true), maxSize-baseSize)
-	healthyFlows := newRecordQueue(full.Flows, &kept.Flows, func(r *FlowRecord) bool { return r.Incident == nil })
+	// Long stays come first, so that short transactions do not displace the calls.
+	byLength := slices.SortedStableFunc(slices.Values(full.Flows), func(a, b FlowRecord) int {
+		return cmp.Compare(b.Last-b.First, a.Last-a.First)
+	})
+	healthyFlows := newRecordQueue(byLength, &kept.Flows, func(r *FlowRecord) bool { return r.Incident == nil })
 	drainQueues(append(newQueues(false), healthyFlows), min(remainingSize, routineSize-baseSize))
 
 	kept.Incomplete = full.Incomplete

@@ -64,10 +64,11 @@ type Recorder struct {
 
 	paths       map[mesh.Path]*pathState
 	uplinks     [mesh.MaxUplinks]uplinkState
-	breaches    map[Usage]*breachState
+	breaches    map[breachKey]*breachState
 	flowSeconds map[policy.ID]*FlowSeconds
 
-	current openInterval
+	unsampledPath pathState // has no quality and no outage
+	current       openInterval
 }
 
 // openInterval is the Interval that is being recorded, with its indexes.
@@ -114,7 +115,7 @@ func (i *openInterval) getOffset(now mesh.Time) Offset {
 func NewRecorder(now mesh.Time, active *config.Config, options RecorderOptions) *Recorder {
 	r := &Recorder{
 		options: options, config: active, lastWakeupTime: now, roundTime: now.Add(minRoundInterval),
-		paths: make(map[mesh.Path]*pathState), breaches: make(map[Usage]*breachState), flowSeconds: make(map[policy.ID]*FlowSeconds),
+		paths: make(map[mesh.Path]*pathState), breaches: make(map[breachKey]*breachState), flowSeconds: make(map[policy.ID]*FlowSeconds),
 	}
 	r.openInterval(now)
 	r.HandleEvent(gateway.Event{Kind: EventStarted, Time: now})

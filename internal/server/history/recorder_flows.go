@@ -43,6 +43,12 @@ type Transition struct {
 	Seconds   uint32 // out of SLA so far
 }
 
+// breachKey identifies a breach. A hidden one is that of a first path whose flows the copies keep within their SLA.
+type breachKey struct {
+	Usage
+	isHidden bool
+}
+
 // breachState is a breach that has not ended.
 type breachState struct {
 	transition    Transition
@@ -50,6 +56,7 @@ type breachState struct {
 	round         uint32
 	time          mesh.Time // of observation
 	diagnosisTime mesh.Time // 0 before the first diagnosis
+	otherLosses   lossEvidence
 	isCritical    bool
 	isReported    bool
 	dwellingCount uint32 // of transition.FlowCount
@@ -72,32 +79,58 @@ func (r *Recorder) sampleFlow(now mesh.Time, g *gateway.Gateway, sampled *flow.F
 	}
 	flowPolicy := r.resolvePolicy(info.Policy)
 	usage := Usage{Path: newPathKey(info.Decision.Path), Policy: flowPolicy.ID, IsInbound: info.Inbound}
+	first, second := r.findSampledPath(info.Decision.Path), &r.unsampledPath
+	if info.Decision.Second.IsActive() {
+		usage.Second, second = newPathKey(info.Decision.Second.Path), r.findSampledPath(info.Decision.Second.Path)
+	}
+	quality := first.quality.AddCopies(&second.quality)
+	if !quality.Affects(sampled.Activity()) {
+		return
+	}
+	first.isInUse, second.isInUse = true, true
+	hadOutage := info.Decision.Time < first.outageTime
+	isOutageCovered := second.quality.IsMeasured && second.outageTime == 0
 	var breach *breachState
-	if path := r.paths[info.Decision.Path]; path != nil && path.round == r.round {
-		path.isInUse = true
-		if path.quality.FindBreaches(flowPolicy.SLA) != 0 || info.Decision.Time < path.outageTime {
-			breach = r.getBreach(now, g, usage, path, flowPolicy)
-		}
+	if quality.FindBreaches(flowPolicy.SLA) != 0 || hadOutage && !isOutageCovered {
+		breach = r.getBreach(now, g, breachKey{Usage: usage}, first, quality, flowPolicy)
 	}
 	if !info.Inbound {
 		r.countFlowSeconds(flowPolicy.ID, breach)
 	}
-	if breach == nil {
-		if flowPolicy.IsCritical() {
-			r.updateFlowRecord(&info, usage, true, nil)
+	switch {
+	case breach != nil:
+		r.recordBreachedFlow(now, sampled, &info, breach)
+	case hadOutage || first.quality.FindBreaches(flowPolicy.SLA) != 0:
+		hidden := r.getBreach(now, g, breachKey{Usage: usage, isHidden: true}, first, first.quality, flowPolicy)
+		if record := r.extendFlowRecord(&info, usage, hidden.isCritical, &r.current.healthyFlowQuota); record != nil {
+			record.Hidden = record.Hidden.withObservation(&hidden.observation)
 		}
-		return
+	case flowPolicy.IsCritical():
+		r.extendFlowRecord(&info, usage, true, &r.current.healthyFlowQuota)
 	}
+}
+
+// findSampledPath returns the state of path, or unsampledPath if this round has no sample of it.
+func (r *Recorder) findSampledPath(path mesh.Path) *pathState {
+	if state := r.paths[path]; state != nil && state.round == r.round {
+		return state
+	}
+	return &r.unsampledPath
+}
+
+func (r *Recorder) recordBreachedFlow(now mesh.Time, sampled *flow.Flow, info *flow.Info, breach *breachState) {
 	breach.transition.FlowCount++
 	if breach.transition.FlowCount == 1 {
-		breach.transition.FirstFlow = newFlowKey(&info)
+		breach.transition.FirstFlow = newFlowKey(info)
 	}
 	observed := breach.observation
 	if observed.diagnosis.StayCause == StayPending && sampled.DwellEnd() > now {
 		observed.diagnosis.StayCause = StayDwell
 		breach.dwellingCount++
 	}
-	r.updateFlowRecord(&info, usage, breach.isCritical, &observed)
+	if record := r.extendFlowRecord(info, breach.transition.Usage, breach.isCritical, &r.current.flowQuota); record != nil {
+		record.Incident = record.Incident.withObservation(&observed)
+	}
 }
 
 // countFlowSeconds counts one owned flow. breach is nil if it is within its SLA.
@@ -125,33 +158,42 @@ func (r *Recorder) FlowSeconds() iter.Seq2[*policy.Policy, FlowSeconds] {
 	}
 }
 
-// getBreach returns the breach of usage, with this round's observation.
-func (r *Recorder) getBreach(now mesh.Time, g *gateway.Gateway, usage Usage, path *pathState, flowPolicy *policy.Policy) *breachState {
-	breach := r.breaches[usage]
+// getBreach returns the breach with key, with this round's observation of quality. path is the first path.
+func (r *Recorder) getBreach(
+	now mesh.Time, g *gateway.Gateway, key breachKey, path *pathState, quality gateway.PathQuality, flowPolicy *policy.Policy,
+) *breachState {
+	breach := r.breaches[key]
 	if breach == nil {
-		breach = &breachState{transition: Transition{Usage: usage}}
-		r.breaches[usage] = breach
+		breach = &breachState{transition: Transition{Usage: key.Usage}}
+		r.breaches[key] = breach
 	} else if breach.round == r.round {
 		return breach
 	}
-	quality, sla, diagnosis := &path.quality, flowPolicy.SLA, breach.observation.diagnosis
+	sla, diagnosis := flowPolicy.SLA, breach.observation.diagnosis
 	seconds := r.roundSeconds
 	if quality.FindBreaches(sla) == 0 {
 		// The outage is over, so the other paths no longer show where it was.
-		quality, seconds, diagnosis = &gateway.PathQuality{IsDown: true}, shortOutageSeconds, Diagnosis{}
+		quality, seconds, diagnosis = gateway.PathQuality{IsDown: true}, shortOutageSeconds, Diagnosis{}
 		breach.diagnosisTime = 0
 	} else if r.admitDiagnosis(now, breach, flowPolicy.IsCritical()) {
 		breach.diagnosisTime = now
 		alternatives := g.ListAlternatives(now, quality.Path, flowPolicy)
 		_, leavesRegion := r.findRemoteRegion(quality.Path.FirstLeg().Site)
-		diagnosis.Location = locateBreach(quality, sla, alternatives, &r.uplinks[quality.Path.Local], leavesRegion)
+		diagnosis.Location = locateBreach(&path.quality, sla, alternatives, &r.uplinks[quality.Path.Local], leavesRegion)
+		breach.otherLosses.addWindow(r.uplinks[quality.Path.Local].losses, &path.quality)
+		isOnlyLoss := path.quality.FindBreaches(sla) == gateway.BreachLoss
+		if diagnosis.Location == LocationBeyondUplink && isOnlyLoss && !breach.otherLosses.excludesUplink() {
+			diagnosis.Location = LocationUnknown
+		}
 		diagnosis.StayCause = findStayCause(sla, alternatives)
 	}
-	if usage.IsInbound {
+	if key.isHidden {
+		diagnosis.StayCause = StayUnknown
+	} else if key.IsInbound {
 		diagnosis.StayCause = StayRemoteOwner
 	}
 	breach.observation = observation{
-		time: r.roundOffset, seconds: seconds, sample: newSample(quality),
+		time: r.roundOffset, seconds: seconds, sample: newSample(&quality),
 		breaches: quality.FindBreaches(sla), limits: newLimits(sla), diagnosis: diagnosis,
 	}
 	breach.round, breach.time, breach.isCritical = r.round, now, flowPolicy.IsCritical()
@@ -170,17 +212,13 @@ func (r *Recorder) admitDiagnosis(now mesh.Time, breach *breachState, isCritical
 		diagnosesPerStep/2)
 }
 
-// updateFlowRecord extends the stay of a flow. observed is nil if the flow is within its SLA.
-func (r *Recorder) updateFlowRecord(info *flow.Info, usage Usage, isCritical bool, observed *observation) {
+// extendFlowRecord extends the stay of a flow, and returns its record. It returns nil if limit has no room for a new one.
+func (r *Recorder) extendFlowRecord(info *flow.Info, usage Usage, isCritical bool, limit *quota) *FlowRecord {
 	current, key := &r.current, stayKey{info.ID, info.Decision.Time, info.Decision.Path}
 	index, exists := current.flowIndexes[key]
-	if !exists {
-		limit := &current.flowQuota
-		if observed == nil {
-			limit = &current.healthyFlowQuota
-		}
+	if !exists || current.Flows[index].Usage != usage {
 		if !current.admitRecord(KindFlows, limit, isCritical) {
-			return
+			return nil
 		}
 		if current.flowIndexes == nil {
 			current.flowIndexes = make(map[stayKey]int)
@@ -192,12 +230,7 @@ func (r *Recorder) updateFlowRecord(info *flow.Info, usage Usage, isCritical boo
 	}
 	record := &current.Flows[index]
 	record.Last = r.roundOffset
-	if observed != nil {
-		// A copy of the interval may share the previous value.
-		incident := *cmp.Or(record.Incident, &Incident{})
-		incident.addObservation(observed)
-		record.Incident = &incident
-	}
+	return record
 }
 
 // updateBreaches completes a round.
@@ -208,15 +241,19 @@ func (r *Recorder) updateBreaches(now mesh.Time, g *gateway.Gateway) {
 			delete(r.flowSeconds, id)
 		}
 	}
-	for usage, breach := range r.breaches {
+	for key, breach := range r.breaches {
 		transition := &breach.transition
+		if breach.round != r.round && now.Sub(breach.time) >= breachEndDelay {
+			transition.IsEnd = true
+			delete(r.breaches, key)
+		}
+		if key.isHidden {
+			continue
+		}
 		if breach.round == r.round {
 			transition.Sample, transition.Breaches = breach.observation.sample, breach.observation.breaches
 			transition.Seconds += breach.observation.seconds
 			r.updateBreachRecord(breach)
-		} else if now.Sub(breach.time) >= breachEndDelay {
-			transition.IsEnd = true
-			delete(r.breaches, usage)
 		}
 		if transition.IsEnd || !breach.isReported {
 			breach.isReported = true
@@ -245,37 +282,4 @@ func (r *Recorder) updateBreachRecord(breach *breachState) {
 	}
 	record.PeakFlowCount = max(record.PeakFlowCount, breach.transition.FlowCount)
 	record.Incident.addObservation(&observed)
-}
-
-// HandleFlowEvent records moves and refusals.
-func (r *Recorder) HandleFlowEvent(event flow.Event) {
-	isMove := event.Kind == flow.EventMoved || event.Kind == flow.EventRebound && event.PreviousPath != event.Decision.Path
-	isRefusal := (event.Kind == flow.EventOpened || event.Kind == flow.EventDecided) &&
-		event.Decision.Path.Site == 0 && event.Decision.Reason != mesh.ReasonPending
-	if !isMove && !isRefusal {
-		return
-	}
-	flowPolicy := r.resolvePolicy(event.Policy)
-	limit := &r.current.moveQuota
-	if isRefusal {
-		limit = &r.current.refusalQuota
-	}
-	if r.current.admitRecord(KindMoves, limit, flowPolicy.IsCritical()) {
-		r.current.Moves = append(r.current.Moves, MoveRecord{
-			Time: r.current.getOffset(event.Time), Flow: newFlowKey(&event.Info),
-			Usage: Usage{Path: newPathKey(event.Decision.Path), Policy: flowPolicy.ID, IsInbound: event.Inbound},
-			From:  newPathKey(event.PreviousPath), Reason: event.Decision.Reason, isCritical: flowPolicy.IsCritical(),
-		})
-	}
-}
-
-// describeMoves adds the paths' samples to the new moves. HandleFlowEvent cannot, because it runs inside the core.
-func (r *Recorder) describeMoves(now mesh.Time, g *gateway.Gateway) {
-	pending := r.current.Moves[r.current.describedMoveCount:]
-	for index := range min(len(pending), movesPerWakeup) {
-		move := &pending[index]
-		move.FromSample = newSample(new(g.GetPathQuality(now, move.From.Path())))
-		move.ToSample = newSample(new(g.GetPathQuality(now, move.Usage.Path.Path())))
-		r.current.describedMoveCount++
-	}
 }

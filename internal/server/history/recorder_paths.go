@@ -43,6 +43,8 @@ func (s recentSample) getAge(now mesh.Time) time.Duration {
 type uplinkState struct {
 	all   median // whose sources are the peers
 	trunk median // of the paths to other regions, which are its sources
+
+	losses, nextLosses lossPool // of the last complete round, and of the current one
 }
 
 // handlePathEvent makes the next sample show an outage that is shorter than a round.
@@ -80,6 +82,7 @@ func (r *Recorder) samplePath(now mesh.Time, quality *gateway.PathQuality) {
 	state.addRecentSample(now, sample)
 	if quality.IsMeasured && !quality.Path.IsRelayed() {
 		uplink := &r.uplinks[quality.Path.Local]
+		uplink.nextLosses.addPath(quality, 1)
 		uplink.all.addPath(quality, uint32(quality.Path.Site))
 		if region, isRemote := r.findRemoteRegion(quality.Path.Site); isRemote {
 			uplink.trunk.addPath(quality, uint32(region))
@@ -140,6 +143,7 @@ func (r *Recorder) sampleUplinks(now mesh.Time, g *gateway.Gateway) {
 		state, uplink := &r.uplinks[index], &status.Uplinks[index]
 		state.all.finishRound(uplink.IsUnusable())
 		state.trunk.finishRound(false)
+		state.losses, state.nextLosses = state.nextLosses, lossPool{}
 		if status.Site.Uplink(index) == nil {
 			continue
 		}

@@ -100,6 +100,7 @@ func (f *fixture) openFlowTo(site mesh.SiteID, policyName string, sourcePort uin
 	}
 	_, err := f.source.Flows().Open(f.Now, flow.Request{
 		Destination: mesh.Destination{Site: site}, Policy: f.source.Config().Policies.ByName(policyName), Tuple: tuple,
+		SupportsSecondPath: true,
 	})
 	if err != nil {
 		f.tb.Fatal(err)

@@ -37,7 +37,7 @@ func (i *Interval) getPeriod(first, last Offset) Period {
 // Query selects records. A zero field selects everything.
 type Query struct {
 	Period
-	// Prefix and Port select the flows with such a source or destination. Without them, only stays out of SLA are selected.
+	// Prefix and Port select the flows with such a source or destination. Without them, only stays with an incident are selected.
 	Prefix netip.Prefix
 	Port   uint16
 	Site   mesh.SiteID // the remote site
@@ -72,6 +72,9 @@ type MergedIncident struct {
 }
 
 func (s *MergedIncident) add(interval *Interval, incident *Incident) {
+	if incident == nil {
+		return
+	}
 	if s.Seconds == 0 {
 		s.Start = interval.GetTime(incident.First)
 	}
@@ -91,6 +94,7 @@ type Stay struct {
 	Usage         Usage
 	PeakFlowCount uint32
 	OutOfSLA      MergedIncident
+	Hidden        MergedIncident // as in FlowRecord
 }
 
 // Timed is a record with its wall-clock time.
@@ -191,11 +195,11 @@ func (s *Search) addStays(interval *Interval) {
 	compareStarts := func(a, b FlowRecord) int { return cmp.Compare(a.First, b.First) }
 	for _, record := range slices.SortedStableFunc(slices.Values(interval.Flows), compareStarts) {
 		added := Stay{Period: interval.getPeriod(record.First, record.Last), Flow: record.Flow, Usage: record.Usage, PeakFlowCount: 1}
-		isRelevant := record.Incident != nil || s.query.Prefix.IsValid()
+		isRelevant := record.Incident != nil || record.Hidden != nil || s.query.Prefix.IsValid()
 		if !isRelevant || !isSelected(added.Usage, added.Period) || !s.query.matchesFlow(&added.Flow) {
 			continue
 		}
-		if !s.flows.addStay(&added, interval, record.Incident) {
+		if !s.flows.addStay(&added, interval, record.Incident, record.Hidden) {
 			s.result.Truncated |= KindFlows
 		}
 	}
@@ -203,7 +207,7 @@ func (s *Search) addStays(interval *Interval) {
 		record := &interval.Breaches[index]
 		period := interval.getPeriod(record.Incident.First, record.Incident.Last)
 		added := Stay{Period: period, Usage: record.Usage, PeakFlowCount: record.PeakFlowCount}
-		if isSelected(added.Usage, added.Period) && !s.breaches.addStay(&added, interval, &record.Incident) {
+		if isSelected(added.Usage, added.Period) && !s.breaches.addStay(&added, interval, &record.Incident, nil) {
 			s.result.Truncated |= KindBreaches
 		}
 	}
@@ -273,8 +277,8 @@ type stayIdentity struct {
 	usage Usage
 }
 
-// addStay reports whether the list had room. Stays that begin within their SLA get half of it. incident may be nil.
-func (l *stayList) addStay(added *Stay, interval *Interval, incident *Incident) bool {
+// addStay reports whether the list had room. Stays that begin within their SLA get half of it. incident and hidden may be nil.
+func (l *stayList) addStay(added *Stay, interval *Interval, incident, hidden *Incident) bool {
 	identity := stayIdentity{flow: added.Flow}
 	if added.Flow == (FlowKey{}) {
 		identity.usage = added.Usage
@@ -292,16 +296,16 @@ func (l *stayList) addStay(added *Stay, interval *Interval, incident *Incident) 
 		l.healthyCount += countIf(incident == nil)
 	}
 	stay.End, stay.PeakFlowCount = added.End, max(stay.PeakFlowCount, added.PeakFlowCount)
-	if incident != nil {
-		stay.OutOfSLA.add(interval, incident)
-	}
+	stay.OutOfSLA.add(interval, incident)
+	stay.Hidden.add(interval, hidden)
 	return true
 }
 
 func (l *stayList) sortStays() []*Stay {
 	getFlowSeconds := func(stay *Stay) uint64 { return uint64(stay.OutOfSLA.Seconds) * uint64(stay.PeakFlowCount) }
 	slices.SortStableFunc(l.stays, func(a, b *Stay) int {
-		return cmp.Or(cmp.Compare(getFlowSeconds(b), getFlowSeconds(a)), a.Start.Compare(b.Start))
+		return cmp.Or(cmp.Compare(getFlowSeconds(b), getFlowSeconds(a)), cmp.Compare(b.Hidden.Seconds, a.Hidden.Seconds),
+			a.Start.Compare(b.Start))
 	})
 	return l.stays
 }

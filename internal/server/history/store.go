@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // DirectoryName is the subdirectory of a gateway's data directory that holds the history.
@@ -81,10 +83,7 @@ func (s *Store) Enqueue(interval *Interval) {
 		s.droppedCount.Add(1)
 	}
 	s.queued = append(s.queued, interval)
-	select {
-	case s.wakeups <- struct{}{}:
-	default:
-	}
+	wakeup.Send(s.wakeups)
 }
 
 // DroppedCount returns the number of intervals that never reached the disk.
@@ -169,19 +168,46 @@ func (s *Store) appendFrame(file *os.File, interval *Interval, laterIntervalCoun
 	return err
 }
 
+// listHours returns the hours that have a file, oldest first.
+func (s *Store) listHours() (hours []time.Time, err error) {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		if hour, err := time.Parse(fileNameLayout, entry.Name()); err == nil {
+			hours = append(hours, hour)
+		}
+	}
+	return hours, err
+}
+
+// ReadLastIntervals visits the intervals before end in the last three files that can have any, however long ago those were written.
+// The last may hold only later intervals, and the one before it only a minute.
+func (s *Store) ReadLastIntervals(ctx context.Context, end time.Time, visit func(*Interval)) error {
+	hours, err := s.listHours()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	hours = slices.DeleteFunc(hours, end.Before)
+	for _, hour := range hours[max(len(hours)-3, 0):] {
+		err := s.ReadIntervals(ctx, hour, hour.Add(time.Hour), &Interval{}, func(interval *Interval) {
+			if start := interval.GetTime(0); !start.Before(hour) && start.Before(end) {
+				visit(interval)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // removeOldFiles makes room for a frame in the file of hour. It goes by count and by distance from hour, not by age,
 // so that a clock that is wrong for a while costs one file an hour instead of all.
 func (s *Store) removeOldFiles(hour time.Time) error {
-	entries, err := os.ReadDir(s.directory)
+	others, err := s.listHours()
 	if err != nil {
 		return err
 	}
-	var others []time.Time
-	for _, entry := range entries {
-		if other, err := time.Parse(fileNameLayout, entry.Name()); err == nil && !other.Equal(hour) {
-			others = append(others, other)
-		}
-	}
+	others = slices.DeleteFunc(others, hour.Equal)
 	slices.SortFunc(others, func(a, b time.Time) int {
 		return cmp.Or(cmp.Compare(b.Sub(hour).Abs(), a.Sub(hour).Abs()), a.Compare(b))
 	})

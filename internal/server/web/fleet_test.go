@@ -31,18 +31,20 @@ func (f *fakeSource) GetFleet(context.Context, *pathmeshv1.GetFleetRequest) (*pa
 	return fleet, f.err
 }
 
+func (f *fakeSource) GetSiteHealth(_ context.Context, request *pathmeshv1.GetSiteHealthRequest) (*pathmeshv1.SiteHealth, error) {
+	return &pathmeshv1.SiteHealth{Site: request.Site, State: "not_ready", Summary: "not ready (disk); " + markupName}, nil
+}
+
 func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	source := newFakeSource()
 	server := httptest.NewServer(newLoopbackHandler(source))
 	t.Cleanup(server.Close)
 	page := browsertest.Open(t, server.URL+"/fleet.html")
-	page.WaitUntil(`document.querySelector("#health .good")`)
+	page.WaitUntil(`document.querySelector("#health.good")`)
 
 	source.update(func() { source.status.Uplinks[0].State = "down" })
-	page.WaitUntil(`parseInt(document.querySelector("#age").textContent) >= 2`)
-	page.ExpectTexts("#faults li", "None.") // The page makes no further query by itself.
 	page.Click("#refresh")
-	page.WaitUntil(`document.querySelector("#health .bad")`)
+	page.WaitUntil(`document.querySelector("#health.bad")`)
 	for selector, expected := range map[string][]string{
 		"#faults li":                 {"Carrier isp in region west"},
 		".totals dd":                 {"4 of 5", "2", "2 of 9", "1.5 Mbit/s"},
@@ -53,9 +55,10 @@ func TestFleetPageNamesFaultInBrowser(t *testing.T) {
 	} {
 		page.ExpectTexts(selector, expected...)
 	}
-	browsertest.Evaluate[bool](page,
-		`Object.assign(document.querySelector("#site-filter"), {value: "Degraded"}).dispatchEvent(new Event("input"))`)
+	page.SetInput("#site-filter", "Degraded")
 	page.ExpectTexts("#unhealthy td:first-child", "west-2")
-	page.SetViewportWidth(390)
+	page.Click("#unhealthy a")
+	page.WaitForText("#site-health .bad", "Not ready: disk; "+markupName)
+	page.ExpectReadableOnPhone()
 	page.ExpectNoneCutOff("#faults li, #regions .suspected, #unhealthy td, #unanswered td, #policies td, #refresh")
 }

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"fmt"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -60,9 +59,12 @@ func TestPageShowsGainAndCostOfSecondPaths(t *testing.T) {
 	page := openLivePage(t, source)
 	page.WaitForText("#second-path-events", "resumed lte > hub:isp")
 	page.ExpectTexts("#redundancy td, #events td", "3", "1", "12", "2.5 MB", "0 B")
+	source.update(func() { source.status.Redundancy.Copies = nil })
+	page.WaitForText("#redundancy", "–")
+	page.ExpectTexts("#redundancy td", "3", "1", "–", "–", "–")
 }
 
-func TestPageShowsEarlierOutagesAsGapsWithClockTimes(t *testing.T) {
+func TestPageShowsEarlierOutagesWithClockTimes(t *testing.T) {
 	source := newFakeSource()
 	source.pathState, source.isDownAt = "failed", func(second int) bool { return second%12 >= 7 }
 	page := openLivePage(t, source)
@@ -72,29 +74,26 @@ func TestPageShowsEarlierOutagesAsGapsWithClockTimes(t *testing.T) {
 			t.Errorf("line %q has %d parts, expected 6 around 5 outages", line, count)
 		}
 	}
-	page.ExpectTexts("svg[data-metric=latencyMs] .time:is(:nth-last-child(2), :nth-child(7))", "03:12:00", "03:13:00")
+	page.ExpectTexts("svg[data-metric=latencyMs] .time:is(:nth-last-child(2), :nth-child(1 of .time))", "03:12:00", "03:13:00")
+	page.ExpectTexts("svg[data-metric=lossPercent] .outage:first-child", "isp > hub:isp down from 03:12:08 to 03:12:12")
+	if count := len(page.ListTexts(".outage")); count != 3*5 {
+		t.Errorf("%d marked outages, expected 5 in each of 3 charts", count)
+	}
 	page.ExpectTexts("#paths td", "isp > hub:isp", "failed", "–", "–", "100", "5", "–")
 }
 
 func TestPageHeaderIsGreenOnlyIfHealthy(t *testing.T) {
 	source := newFakeSource()
 	page := openLivePage(t, source)
-	page.WaitForText("#health.good", "Ready")
-	for expected, degrade := range map[string]func(*pathmeshv1.GetStatusResponse){
-		"2 of 3 uplinks down (mpls, lte)": func(s *pathmeshv1.GetStatusResponse) { s.Uplinks[0].State, s.Uplinks[2].State = "down", "absent" },
-		"1 of 20 peers reachable":         func(s *pathmeshv1.GetStatusResponse) { s.ReachablePeerCount = 1 },
-		"15% loss on isp":                 func(s *pathmeshv1.GetStatusResponse) { s.Uplinks[1].Quality.LossPercent = 15 },
-		"4 flows out of SLA (voice)": func(s *pathmeshv1.GetStatusResponse) {
-			s.Policies = []*pathmeshv1.PolicyStatus{{Name: "bulk"}, {Name: "voice", OutOfSlaFlowCount: 4}}
-		},
-	} {
-		source.update(func() {
-			source.status = newFakeSource().status
-			degrade(source.status)
-		})
-		page.WaitForText("#health.warning", expected)
-		page.ExpectTexts("#health", "Degraded: "+expected)
-	}
+	page.WaitForText("#health.good", "Healthy")
+	source.update(func() {
+		source.status.Health.State, source.status.Health.Summary = "degraded", markupName
+		source.status.Health.Uplinks[0] = &pathmeshv1.UplinkHealth{Name: "mpls", State: "up", Drained: true, Summary: "up, drained"}
+	})
+	page.WaitForText("#health.warning", "Degraded: "+markupName)
+	page.ExpectTexts("#uplinks .warning", "up, drained")
+	source.update(func() { source.status.Health.State, source.status.NotReadyReason = "not_ready", "the disk is full" })
+	page.WaitForText("#health.bad", "Not ready: the disk is full")
 }
 
 func TestPageKeepsASelectedPeerThatLeaves(t *testing.T) {
@@ -124,13 +123,13 @@ func TestPageKeepsRareEventsThroughBursts(t *testing.T) {
 func TestPageShowsTheAgeOfStaleData(t *testing.T) {
 	source := newFakeSource()
 	page := openLivePage(t, source)
-	page.WaitForText("#health.good", "Ready")
+	page.WaitForText("#health.good", "Healthy")
 	source.update(func() { // The lock makes every request hang.
 		page.WaitUntil(
 			`/^No answer from the gateway.* from \d\d:\d\d:\d\d, \d+ s ago\.$/.test(document.querySelector("#health.bad")?.textContent)`)
 		page.WaitUntil(`document.querySelector("main.disconnected")`)
 	})
-	page.WaitForText("#health.good", "Ready")
+	page.WaitForText("#health.good", "Healthy")
 }
 
 func TestPageShowsEveryColumnOnAPhone(t *testing.T) {
@@ -138,11 +137,6 @@ func TestPageShowsEveryColumnOnAPhone(t *testing.T) {
 	source.addEvents(1, newMoveEvent())
 	page := openLivePage(t, source)
 	page.WaitForText("#moves", "path_failed")
-	page.SetViewportWidth(browsertest.PhoneWidth)
+	page.ExpectReadableOnPhone()
 	page.ExpectNoneCutOff("td, #health, svg")
-	title := browsertest.Evaluate[string](page,
-		`getComputedStyle(document.querySelector("#paths td:nth-child(5)"), "::before").content`)
-	if expected := fmt.Sprintf("%q", "Loss, %"); title != expected {
-		t.Errorf("the cell has the title %s, expected %s", title, expected)
-	}
 }

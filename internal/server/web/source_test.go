@@ -29,7 +29,9 @@ var sampleEndTime = time.Date(2027, 1, 8, 3, 13, 0, 0, time.Local)
 
 func newFakeSource() *fakeSource {
 	status := &pathmeshv1.GetStatusResponse{Site: "east-1", Version: 7, ConfigState: "confirmed", PeerCount: 20, ReachablePeerCount: 20}
+	status.Health = &pathmeshv1.SiteHealth{State: "healthy"}
 	for _, name := range []string{"mpls", "isp", "lte"} {
+		status.Health.Uplinks = append(status.Health.Uplinks, &pathmeshv1.UplinkHealth{Name: name, State: "up", Summary: "up"})
 		status.Uplinks = append(status.Uplinks, &pathmeshv1.UplinkStatus{
 			Name: name, State: "up", Transport: "broadband", Listen: "192.0.2.10:7470",
 			CapacityBps: 50e6, Quality: &pathmeshv1.Quality{LatencyMs: 20},
@@ -106,5 +108,8 @@ func (f *fakeSource) ListPathSamples(
 func (f *fakeSource) ListEvents(_ context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if request.Previous {
+		return &pathmeshv1.ListEventsResponse{}, nil
+	}
 	return &pathmeshv1.ListEventsResponse{Events: slices.Clone(f.events[request.AfterSequence:])}, nil
 }

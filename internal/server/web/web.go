@@ -33,6 +33,7 @@ type StatusSource interface {
 	ListPathSamples(ctx context.Context, request *pathmeshv1.ListPathSamplesRequest) (*pathmeshv1.ListPathSamplesResponse, error)
 	ListEvents(ctx context.Context, request *pathmeshv1.ListEventsRequest) (*pathmeshv1.ListEventsResponse, error)
 	GetFleet(ctx context.Context, request *pathmeshv1.GetFleetRequest) (*pathmeshv1.GetFleetResponse, error)
+	GetSiteHealth(ctx context.Context, request *pathmeshv1.GetSiteHealthRequest) (*pathmeshv1.SiteHealth, error)
 }
 
 // NewServer returns the server for a listener at listenAddress.
@@ -66,10 +67,13 @@ func NewServer(listenAddress netip.Addr, source StatusSource, metrics http.Handl
 		if err != nil {
 			return nil, err
 		}
-		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence})
+		return source.ListEvents(ctx, &pathmeshv1.ListEventsRequest{AfterSequence: sequence, Previous: query.Has("previous")})
 	}))
 	mux.Handle("GET /api/fleet", newJSONHandler(func(ctx context.Context, _ url.Values) (proto.Message, error) {
 		return source.GetFleet(ctx, &pathmeshv1.GetFleetRequest{})
+	}))
+	mux.Handle("GET /api/site", newJSONHandler(func(ctx context.Context, query url.Values) (proto.Message, error) {
+		return source.GetSiteHealth(ctx, &pathmeshv1.GetSiteHealthRequest{Site: query.Get("site")})
 	}))
 	return newGuardedServer(listenAddress, mux)
 }

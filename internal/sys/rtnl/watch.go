@@ -24,14 +24,24 @@ const (
 // The receiver is expected to read the whole state, so a notification that the kernel drops loses no information.
 // The channel is closed when ctx is done or the socket fails.
 func WatchChanges(ctx context.Context, tables ...uint32) (<-chan struct{}, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	groups := uint32(linkGroups)
+	if len(tables) > 0 {
+		groups |= routingGroups
+	}
+	return watchGroups(ctx, unix.NETLINK_ROUTE, groups, func(notification []byte) bool { return !isRouteOfOtherTable(notification, tables) })
+}
+
+// WatchFilterChanges is WatchChanges for every table of nftables.
+func WatchFilterChanges(ctx context.Context) (<-chan struct{}, error) {
+	return watchGroups(ctx, unix.NETLINK_NETFILTER, 1<<(unix.NFNLGRP_NFTABLES-1), func([]byte) bool { return true })
+}
+
+func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant func(notification []byte) bool) (<-chan struct{}, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
 	if err != nil {
 		return nil, fmt.Errorf("open netlink socket: %w", err)
 	}
-	socket, address := os.NewFile(uintptr(descriptor), "netlink"), &unix.SockaddrNetlink{Groups: linkGroups}
-	if len(tables) > 0 {
-		address.Groups |= routingGroups
-	}
+	socket, address := os.NewFile(uintptr(descriptor), "netlink"), &unix.SockaddrNetlink{Groups: groups}
 	if err := unix.Bind(descriptor, address); err != nil {
 		return nil, errors.Join(fmt.Errorf("subscribe to netlink notifications: %w", err), socket.Close())
 	}
@@ -45,7 +55,7 @@ func WatchChanges(ctx context.Context, tables ...uint32) (<-chan struct{}, error
 			if err != nil && !errors.Is(err, unix.ENOBUFS) {
 				return
 			}
-			if len(changes) == 0 && !isRouteOfOtherTable(buffer[:size], tables) {
+			if len(changes) == 0 && isRelevant(buffer[:size]) {
 				changes <- struct{}{}
 			}
 		}

@@ -3,7 +3,6 @@ package udp
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"os"
 
@@ -49,7 +48,7 @@ func ListenGroup(options Options, queues []Queue, classify func(firstByte byte) 
 		socket.sources, options.Address, sharing = sources, socket.localAddr, joinGroup
 	}
 	if len(sockets) > 1 {
-		if err := sockets[0].AttachSelector(compileClassifier(classify)); err != nil {
+		if err := sockets[0].AttachSelector(compileClassifier(queues, classify)); err != nil {
 			return nil, err
 		}
 	}
@@ -99,19 +98,4 @@ func (s *Socket) AttachSelector(instructions []unix.SockFilter) error {
 		return os.NewSyscallError("set SO_ATTACH_REUSEPORT_CBPF",
 			unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program))
 	})
-}
-
-// compileClassifier returns a classic BPF program with one comparison per run of byte values of equal class.
-func compileClassifier(classify func(firstByte byte) int) []unix.SockFilter {
-	returnClass := func(value byte) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(classify(value))}
-	}
-	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS}}
-	for value := range byte(math.MaxUint8) {
-		if classify(value) != classify(value+1) {
-			skipIfGreater := unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: uint32(value), Jt: 1}
-			program = append(program, skipIfGreater, returnClass(value))
-		}
-	}
-	return append(program, returnClass(math.MaxUint8))
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // Options configures a socket.
@@ -31,6 +33,9 @@ type Options struct {
 
 // Queue configures one socket of a group.
 type Queue struct {
+	// Sharding makes this queue the first of Sharding.Count consecutive ones that are one class.
+	// The site ID in bytes 1 to 3 of a datagram selects among them.
+	Sharding mesh.Sharding
 	// Blocking registers the socket with the Go runtime's poller, which Reader.Read
 	// requires. Without it, the arrival of a datagram does not wake the process.
 	Blocking bool

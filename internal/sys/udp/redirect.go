@@ -2,10 +2,14 @@ package udp
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // The kernel coalesces consecutive datagrams between two endpoints before it classifies them, so a
@@ -19,17 +23,29 @@ const (
 	redirectOverhead  = 128
 )
 
-// group maps a datagram's first byte to the socket that must receive it.
-type group [math.MaxUint8 + 1]*Socket
+// group is the sockets of one port.
+type group struct {
+	sockets []*Socket
+	classes [math.MaxUint8 + 1]int // by first byte
+}
 
 func linkSockets(sockets []*Socket, classify func(firstByte byte) int) {
-	owners := new(group)
-	for firstByte := range owners {
-		owners[firstByte] = sockets[classify(byte(firstByte))]
+	linked := &group{sockets: slices.Clone(sockets)}
+	for firstByte := range linked.classes {
+		linked.classes[firstByte] = classify(byte(firstByte))
 	}
 	for _, socket := range sockets {
-		socket.group = owners
+		socket.group = linked
 	}
+}
+
+// selectOwner returns the socket that must receive datagram, which is not empty.
+func (g *group) selectOwner(datagram []byte) *Socket {
+	index := g.classes[datagram[0]]
+	if len(datagram) >= 4 {
+		index += g.sockets[index].queue.Sharding.FindIndex(mesh.SiteID(binary.BigEndian.Uint32(datagram) & siteIDMask))
+	}
+	return g.sockets[index]
 }
 
 // redirectQueue holds the datagrams that other sockets received for one socket. It is safe for concurrent use.
@@ -88,7 +104,7 @@ func (r *Reader) appendOwnDatagrams(messages []Message, message Message) []Messa
 	r.hasReceivedOtherClass = true
 	for len(message.Payload) > 0 {
 		datagram := message.TakeDatagram()
-		if owner := r.socket.group[datagram.Payload[0]]; owner == r.socket {
+		if owner := r.socket.group.selectOwner(datagram.Payload); owner == r.socket {
 			messages = append(messages, datagram)
 		} else {
 			owner.queueRedirected(datagram)
@@ -101,8 +117,8 @@ func (r *Reader) isMixed(message *Message) bool {
 	if r.socket.group == nil || message.SegmentSize == 0 {
 		return false
 	}
-	for offset := 0; offset < len(message.Payload); offset += message.SegmentSize {
-		if r.socket.group[message.Payload[offset]] != r.socket {
+	for datagram := range slices.Chunk(message.Payload, message.SegmentSize) {
+		if r.socket.group.selectOwner(datagram) != r.socket {
 			return true
 		}
 	}

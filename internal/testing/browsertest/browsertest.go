@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,8 +22,9 @@ const pageTimeout = 3 * time.Minute
 
 // Page is one browser tab. Its methods fail the test on error, so only the test's goroutine may call them.
 type Page struct {
-	tb  testing.TB
-	ctx context.Context
+	tb                   testing.TB
+	ctx                  context.Context
+	allowsFailedRequests atomic.Bool
 }
 
 // Open starts a browser that resolves no host name except localhost, and loads url. It skips the test
@@ -36,6 +41,7 @@ func Open(tb testing.TB, url string) *Page {
 	tb.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 
+	page := &Page{tb: tb, ctx: ctx}
 	messages, done := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -43,7 +49,8 @@ func Open(tb testing.TB, url string) *Page {
 			if err != nil {
 				return // the tab was closed
 			}
-			if message.IsException() || message.Type == chromedp.ConsoleError {
+			isAllowed := page.allowsFailedRequests.Load() && strings.Contains(fmt.Sprint(message), "Failed to load resource")
+			if message.IsException() || message.Type == chromedp.ConsoleError && !isAllowed {
 				tb.Errorf("browser console: %v", message)
 			}
 		}
@@ -54,7 +61,6 @@ func Open(tb testing.TB, url string) *Page {
 		closeTab()
 		<-done
 	})
-	page := &Page{tb: tb, ctx: ctx}
 	runAction(page, "load "+url, chromedp.Navigate(url))
 	return page
 }
@@ -109,8 +115,27 @@ func (p *Page) ListTexts(selector string) []string {
 		fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.innerText ?? element.textContent)", selector))
 }
 
-// Click waits for an element that matches a CSS selector and clicks it.
+// Click waits for a visible element that matches a CSS selector and clicks it. It does both in one
+// script, because a page that refreshes itself may replace or move the element at any other time.
 func (p *Page) Click(selector string) {
 	p.tb.Helper()
-	runAction(p, "click "+selector, chromedp.Click(chromedp.CSS(selector)))
+	p.WaitUntil(fmt.Sprintf("(element => element?.checkVisibility() && (element.click(), true))(document.querySelector(%q))", selector))
+}
+
+// AllowFailedRequests lets the page's requests fail from now on, for a test that stops the server.
+func (p *Page) AllowFailedRequests() { p.allowsFailedRequests.Store(true) }
+
+// SetInput replaces the text of the input element that matches a CSS selector.
+func (p *Page) SetInput(selector, text string) {
+	p.tb.Helper()
+	Evaluate[bool](p, fmt.Sprintf(`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("input"))`, selector, text))
+}
+
+// SaveScreenshot writes the whole page to name.png in the test's artifact directory, which "go test -artifacts" keeps.
+func (p *Page) SaveScreenshot(name string) {
+	p.tb.Helper()
+	image := runAction(p, "take a screenshot", chromedp.FullScreenshot(100))
+	if err := os.WriteFile(filepath.Join(p.tb.ArtifactDir(), name+".png"), image, 0o644); err != nil {
+		p.tb.Fatal(err)
+	}
 }

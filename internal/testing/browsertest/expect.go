@@ -3,6 +3,7 @@ package browsertest
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -14,6 +15,17 @@ const PhoneWidth = 390
 func (p *Page) WaitForText(selector, text string) {
 	p.tb.Helper()
 	p.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
+}
+
+// WaitForTexts is ExpectTexts for a page that refreshes itself.
+func (p *Page) WaitForTexts(selector string, expected ...string) {
+	p.tb.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if slices.Equal(p.ListTexts(selector), expected) {
+			return
+		}
+	}
+	p.ExpectTexts(selector, expected...)
 }
 
 // ExpectTexts fails the test unless ListTexts returns expected.
@@ -39,5 +51,19 @@ func (p *Page) ExpectNoneCutOff(selector string) {
 	}).map(element => element.textContent)`, selector))
 	if len(cutOff) > 0 || len(p.ListTexts(selector)) == 0 {
 		p.tb.Errorf("of %s, these are cut off: %q; expected some elements, all within the viewport", selector, cutOff)
+	}
+}
+
+// ExpectReadableOnPhone narrows the viewport, and fails the test unless every table cell
+// shows its column's title, and all text of the charts is drawn at 12 px or more.
+func (p *Page) ExpectReadableOnPhone() {
+	p.tb.Helper()
+	p.SetViewportWidth(PhoneWidth)
+	unreadable := Evaluate[[]string](p, `[
+		...[...document.querySelectorAll("td")].filter(cell => getComputedStyle(cell, "::before").content !== JSON.stringify(cell.dataset.title)),
+		...[...document.querySelectorAll("svg text")].filter(text => parseFloat(getComputedStyle(text).fontSize) * text.getScreenCTM().a < 12),
+	].filter(element => element.checkVisibility()).map(element => element.textContent)`)
+	if len(unreadable) > 0 || len(p.ListTexts("td")) == 0 {
+		p.tb.Errorf("these cells lack a title or these labels are too small: %q; expected some cells, all readable", unreadable)
 	}
 }

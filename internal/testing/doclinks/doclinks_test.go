@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -83,6 +84,22 @@ func listBrokenLinks(t *testing.T, repository fs.FS) (brokenLinks []string) {
 func TestEveryLinkHasTarget(t *testing.T) {
 	for _, link := range listBrokenLinks(t, os.DirFS("../../..")) {
 		t.Errorf("%s: no such file or heading", link)
+	}
+}
+
+func TestPackagedManualIsCompleteAndEveryLinkHasTarget(t *testing.T) {
+	directory := t.TempDir()
+	if output, err := exec.Command("../../../packaging/stage-docs.sh", directory).CombinedOutput(); err != nil {
+		t.Fatalf("stage-docs.sh: %v\n%s", err, output)
+	}
+	packagedPages := listPages(t, os.DirFS(directory))
+	for _, page := range listPages(t, os.DirFS("../../..")) {
+		if !strings.HasPrefix(page, "journal/") && !slices.Contains(packagedPages, page) {
+			t.Errorf("the package lacks %s", page)
+		}
+	}
+	for _, link := range listBrokenLinks(t, os.DirFS(directory)) {
+		t.Errorf("%s: no such file or heading in the package", link)
 	}
 }
 

@@ -35,12 +35,17 @@ const (
 const (
 	// FleetServiceGetFleetProcedure is the fully-qualified name of the FleetService's GetFleet RPC.
 	FleetServiceGetFleetProcedure = "/pathmesh.v1.FleetService/GetFleet"
+	// FleetServiceGetSiteHealthProcedure is the fully-qualified name of the FleetService's
+	// GetSiteHealth RPC.
+	FleetServiceGetSiteHealthProcedure = "/pathmesh.v1.FleetService/GetSiteHealth"
 )
 
 // FleetServiceClient is a client for the pathmesh.v1.FleetService service.
 type FleetServiceClient interface {
 	// Asks every site that this gateway can reach, usually within 2 s. A result is reused for 1 s.
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
+	// Asks one site. It fails with UNAVAILABLE if that site does not answer within 3 s.
+	GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error)
 }
 
 // NewFleetServiceClient constructs a client for the pathmesh.v1.FleetService service. By default,
@@ -60,12 +65,19 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(fleetServiceMethods.ByName("GetFleet")),
 			connect.WithClientOptions(opts...),
 		),
+		getSiteHealth: connect.NewClient[v1.GetSiteHealthRequest, v1.SiteHealth](
+			httpClient,
+			baseURL+FleetServiceGetSiteHealthProcedure,
+			connect.WithSchema(fleetServiceMethods.ByName("GetSiteHealth")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // fleetServiceClient implements FleetServiceClient.
 type fleetServiceClient struct {
-	getFleet *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	getFleet      *connect.Client[v1.GetFleetRequest, v1.GetFleetResponse]
+	getSiteHealth *connect.Client[v1.GetSiteHealthRequest, v1.SiteHealth]
 }
 
 // GetFleet calls pathmesh.v1.FleetService.GetFleet.
@@ -77,10 +89,21 @@ func (c *fleetServiceClient) GetFleet(ctx context.Context, req *v1.GetFleetReque
 	return nil, err
 }
 
+// GetSiteHealth calls pathmesh.v1.FleetService.GetSiteHealth.
+func (c *fleetServiceClient) GetSiteHealth(ctx context.Context, req *v1.GetSiteHealthRequest) (*v1.SiteHealth, error) {
+	response, err := c.getSiteHealth.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FleetServiceHandler is an implementation of the pathmesh.v1.FleetService service.
 type FleetServiceHandler interface {
 	// Asks every site that this gateway can reach, usually within 2 s. A result is reused for 1 s.
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
+	// Asks one site. It fails with UNAVAILABLE if that site does not answer within 3 s.
+	GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error)
 }
 
 // NewFleetServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -96,10 +119,18 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(fleetServiceMethods.ByName("GetFleet")),
 		connect.WithHandlerOptions(opts...),
 	)
+	fleetServiceGetSiteHealthHandler := connect.NewUnaryHandlerSimple(
+		FleetServiceGetSiteHealthProcedure,
+		svc.GetSiteHealth,
+		connect.WithSchema(fleetServiceMethods.ByName("GetSiteHealth")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/pathmesh.v1.FleetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FleetServiceGetFleetProcedure:
 			fleetServiceGetFleetHandler.ServeHTTP(w, r)
+		case FleetServiceGetSiteHealthProcedure:
+			fleetServiceGetSiteHealthHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -111,4 +142,8 @@ type UnimplementedFleetServiceHandler struct{}
 
 func (UnimplementedFleetServiceHandler) GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.FleetService.GetFleet is not implemented"))
+}
+
+func (UnimplementedFleetServiceHandler) GetSiteHealth(context.Context, *v1.GetSiteHealthRequest) (*v1.SiteHealth, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("pathmesh.v1.FleetService.GetSiteHealth is not implemented"))
 }

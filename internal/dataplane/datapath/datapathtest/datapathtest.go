@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/transport"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // NewSession returns both ends of a session with random keys.
@@ -13,8 +14,10 @@ func NewSession(keyID uint8) (first, second *transport.SessionKeys) {
 	var forwardKey, backwardKey [32]byte
 	rand.Read(forwardKey[:])
 	rand.Read(backwardKey[:])
-	return new(transport.NewSessionKeys(forwardKey, backwardKey, keyID, keyID)),
-		new(transport.NewSessionKeys(backwardKey, forwardKey, keyID, keyID))
+	first = new(transport.NewSessionKeys(forwardKey, backwardKey, keyID, keyID))
+	second = new(transport.NewSessionKeys(backwardKey, forwardKey, keyID, keyID))
+	first.WireVersion, second.WireVersion = wire.MaxVersion, wire.MaxVersion
+	return first, second
 }
 
 // NewPeerState returns the state of a peer whose uplinks have endpoints. The first of sessions sends.

@@ -2,77 +2,44 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/configtest"
-	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
 // BenchmarkThroughput measures one TCP stream between two hosts, alternately through
 // the forwarder and through wireguard-go on the same gateways and uplinks.
 func BenchmarkThroughput(b *testing.B) {
-	// With a lower capacity, each transfer would start with the shaper's search.
-	m := newMesh(b, meshOptions{editInventory: func(inventory *config.InventorySpec) {
+	m := newMesh(b, meshOptions{editInventory: setCapacities(ampleCapacity)})
+	m.startDaemons()
+	m.startWireGuard(m.server, []*testSite{m.client}).compareTunnels(b, func() figures {
+		return figures{"Gbit/s": m.finishTransfer(m.startTransfer("--time 5")).BitRate / 1e9}
+	})
+}
+
+// ampleCapacity keeps the shapers on, but above the CPU's rate. Each transfer would otherwise start with their search.
+const ampleCapacity = 100_000 * units.Mbit
+
+func setCapacities(capacity units.Rate) func(*config.InventorySpec) {
+	return func(inventory *config.InventorySpec) {
 		for _, site := range inventory.Sites {
 			for index := range site.Uplinks {
-				site.Uplinks[index].Capacity = 100_000 * units.Mbit
+				site.Uplinks[index].Capacity = capacity
 			}
 		}
-	}})
-	m.startDaemons()
-	m.startWireGuard(clientSite, serverSite)
-	m.startWireGuard(serverSite, clientSite)
-	changeWireGuardRoutes := func(verb string) {
-		m.client.gateway.runScript("ip route %s 10.0.%d.0/24 dev wg%d", verb, serverSite, clientSite)
-		m.server.gateway.runScript("ip route %s 10.0.%d.0/24 dev wg%d", verb, clientSite, serverSite)
 	}
-	measureRate := func() float64 { return m.finishTransfer(m.startTransfer("--time 5")).BitRate / 1e9 }
-	var rates, wireGuardRates []float64
-	for b.Loop() {
-		rates = append(rates, measureRate())
-		changeWireGuardRoutes("add")
-		wireGuardRates = append(wireGuardRates, measureRate())
-		changeWireGuardRoutes("delete")
-	}
-	reportMedian(b, rates, "pathmesh-Gbit/s")
-	reportMedian(b, wireGuardRates, "wireguard-Gbit/s")
 }
 
 func reportMedian(b *testing.B, samples []float64, unit string) {
 	slices.Sort(samples)
 	b.Logf("%s: %.4g", unit, samples)
 	b.ReportMetric(samples[len(samples)/2], unit)
-}
-
-// startWireGuard runs the wireguard-go version of go.mod, with its default MTU.
-func (m *testMesh) startWireGuard(site, peer mesh.SiteID) {
-	program := buildProgram(m.tb, "golang.zx2c4.com/wireguard", "-ldflags=-X golang.zx2c4.com/wireguard/ipc.socketDirectory="+buildDirectory)
-	gateway := m.sites[site].gateway
-	gateway.startScript("exec %q --foreground wg%d", program, site)
-	address := &net.UnixAddr{Name: filepath.Join(buildDirectory, fmt.Sprintf("wg%d.sock", site))}
-	var connection *net.UnixConn
-	waitUntil(m.tb, "wireguard-go", func() bool {
-		connection, _ = net.DialUnix("unix", nil, address)
-		return connection != nil
-	})
-	defer connection.Close()
-	fmt.Fprintf(connection, "set=1\nprivate_key=%x\nlisten_port=51820\npublic_key=%x\nendpoint=198.18.%[3]d.2:51820\nallowed_ip=10.0.%[3]d.0/24\n\n",
-		configtest.SiteKey(site).ExchangeKey(), configtest.SiteKey(peer).Public().Exchange, peer)
-	_ = connection.CloseWrite()
-	if reply, err := io.ReadAll(connection); !strings.HasPrefix(string(reply), "errno=0") {
-		m.tb.Fatalf("configure wireguard-go: reply %q, error %v", reply, err)
-	}
-	gateway.runScript("ip link set dev wg%d up", site)
 }
 
 // BenchmarkFailover measures how much of a critical stream of 100 packets/s is lost, in either direction, when its uplink fails.

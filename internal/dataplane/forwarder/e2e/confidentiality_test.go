@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -44,11 +45,12 @@ func (m *testMesh) checkNoCleartext(situation string) {
 	}
 }
 
-// startStreams sends a UDP datagram to each address every 5 ms until the test ends. Errors do not stop it.
-func (n *namespace) startStreams(addresses ...string) {
+// startStreams sends a UDP datagram to each address every 5 ms until stop is called or the test ends. Errors do not stop it.
+func (n *namespace) startStreams(addresses ...string) (stop func()) {
 	var socket net.PacketConn
 	n.runInside(func() (err error) { socket, err = net.ListenPacket("udp", ":0"); return err })
-	n.tb.Cleanup(func() { _ = socket.Close() })
+	stop = func() { _ = socket.Close() }
+	n.tb.Cleanup(stop)
 	go func() {
 		for ; ; time.Sleep(5 * time.Millisecond) {
 			for _, address := range addresses {
@@ -58,6 +60,7 @@ func (n *namespace) startStreams(addresses ...string) {
 			}
 		}
 	}()
+	return stop
 }
 
 func (m *testMesh) addLaterPrefixes() {
@@ -73,7 +76,7 @@ func (s *testSite) resetRouting() {
 	s.gateway.runScript(`for family in -4 -6; do
 			ip $family rule flush; ip $family rule add priority 32766 lookup main
 			ip $family route flush table all proto 74
-		done`)
+		done; nft flush ruleset`)
 }
 
 func TestNoCleartextWhileTheGatewayIsDown(t *testing.T) {
@@ -86,6 +89,7 @@ func TestNoCleartextWhileTheGatewayIsDown(t *testing.T) {
 	}
 	for _, signal := range []os.Signal{syscall.SIGTERM, os.Kill} {
 		_ = m.client.daemon.stopWithSignal(signal)
+		m.client.gateway.tryScript("ping -n -c 1 -W 0.1 -I isp %s || ping -n -c 1 -W 0.1 -I isp %s", serverIPv4, serverIPv6)
 		m.checkNoCleartext(fmt.Sprint("after signal ", signal))
 		m.startDaemon(m.client)
 		m.waitForPing(m.client.host, serverIPv4)
@@ -95,6 +99,9 @@ func TestNoCleartextWhileTheGatewayIsDown(t *testing.T) {
 	m.client.gateway.runScript("ip route add 10.0.3.0/25 via 198.19.6.1; ip route add fd00:3::/65 via 2001:db8:19:6::1")
 	m.checkNoCleartext("with longer routes through an uplink")
 	m.waitForPing(m.client.host, serverIPv6)
+	_ = m.client.daemon.stopWithSignal(os.Kill)
+	m.client.gateway.runScript("nft delete table inet pathmesh")
+	m.checkNoCleartext("with the rules alone")
 }
 
 func TestNoCleartextAtBootWithAnEmptyDataDirectory(t *testing.T) {
@@ -102,14 +109,7 @@ func TestNoCleartextAtBootWithAnEmptyDataDirectory(t *testing.T) {
 	m := startMesh(t)
 	m.addLaterPrefixes()
 	m.countCleartext()
-	_ = m.client.daemon.stopWithSignal(syscall.SIGTERM)
-	for _, name := range []string{"data", "run"} {
-		if err := os.RemoveAll(filepath.Join(m.client.directory, name)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	m.client.resetRouting()
-	m.client.gateway.runScript("%q guard install --config %q", m.program, m.writeSettings(m.client))
+	m.rebootWithoutData(m.client)
 	m.client.host.startStreams(serverIPv4, serverIPv6, laterIPv4, laterIPv6)
 	m.checkNoCleartext("before the gateway starts")
 
@@ -131,8 +131,8 @@ func TestNoCleartextAtBootWithAnEmptyDataDirectory(t *testing.T) {
 
 func (s *testSite) checkGuardIsRemoved() {
 	s.gateway.tb.Helper()
-	output := s.gateway.runScript("for family in -4 -6; do ip $family rule; ip $family route show table all; done")
-	if strings.Contains(output, "proto 74") {
+	output := s.gateway.runScript("for family in -4 -6; do ip $family rule; ip $family route show table all; done; nft list tables")
+	if strings.Contains(output, "proto 74") || strings.Contains(output, "inet pathmesh") {
 		s.gateway.tb.Errorf("rules or routes remain:\n%s", output)
 	}
 }
@@ -167,4 +167,26 @@ func TestDecryptedPacketsNeverLeaveByAnUplink(t *testing.T) {
 	m.waitForPing(m.client.host, serverIPv4)
 	gateway.runScript("ip link delete dev lan")
 	m.checkNoCleartext("without the LAN's interface")
+}
+
+func TestCrashAfterAnEditLeavesItsPrefixesGuarded(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("strace"); err != nil {
+		t.Skipf("delaying a system call requires strace: %v", err)
+	}
+	m := newMesh(t, meshOptions{})
+	// Each write of the guard file takes 2 s, as on a busy disk.
+	m.client.commandPrefix = fmt.Sprintf("strace -D -f --seccomp-bpf -o /dev/null -P %q -e trace=/^rename -e inject=/^rename:delay_enter=2s",
+		filepath.Join(m.client.directory, "data-guard", "guard.json"))
+	m.startDaemons()
+	m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64,10.9.0.0/24,fd09::/64")
+	m.waitForStatus(m.client, "version 2")
+	_ = m.client.daemon.stopWithSignal(os.Kill)
+	m.countCleartext()
+	stopStreams := m.client.host.startStreams(laterIPv4, laterIPv6)
+	m.checkNoCleartext("after the crash")
+	stopStreams()
+	m.rebootWithoutData(m.client)
+	m.client.host.startStreams(laterIPv4, laterIPv6)
+	m.checkNoCleartext("after the next boot")
 }

@@ -28,13 +28,8 @@ type dataCenter struct {
 	guide               string
 }
 
-// startDataCenter returns once one gateway is the VRRP master and the other has drained the service.
-func startDataCenter(t *testing.T) *dataCenter {
-	for _, program := range []string{"bird", "keepalived"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("the data center guide requires %s: %v", program, err)
-		}
-	}
+// startGatewayPair returns once both gateways have the service, without BIRD and keepalived.
+func startGatewayPair(t *testing.T, hasVirtualAddress bool) (d *dataCenter, router *namespace) {
 	guide, err := os.ReadFile(dataCenterGuide)
 	if err != nil {
 		t.Fatal(err)
@@ -42,14 +37,31 @@ func startDataCenter(t *testing.T) *dataCenter {
 	removePrefixes := func(inventory *config.InventorySpec) {
 		inventory.Sites[0].Prefixes, inventory.Sites[1].Prefixes, inventory.Services = nil, nil, nil
 	}
-	d := &dataCenter{testMesh: newMesh(t, meshOptions{editInventory: removePrefixes}), guide: string(guide)}
-	router := d.buildLAN()
+	d = &dataCenter{testMesh: newMesh(t, meshOptions{editInventory: removePrefixes}), guide: string(guide)}
+	router = d.buildLAN()
+	if hasVirtualAddress {
+		_, services, _ := strings.Cut(d.extractBlock("# in /etc/pathmesh/gateway.yaml"), "services:")
+		d.sites[1].settings["services"], d.sites[2].settings["services"] = services, services
+	}
 	d.startDaemons()
 	siteNames := strings.NewReplacer("dc-a", "site-1", "dc-b", "site-2", "pathmesh ", "")
 	d.submitEdit(d.client, siteNames.Replace(d.extractBlock("pathmesh service add")))
-	d.startBIRD(router, d.directory, d.extractBlock("# /etc/bird/bird.conf on the router"))
 	for _, site := range d.sites[1:3] {
 		waitUntil(t, "the service at "+site.getName(), func() bool { return d.hasServiceState(site, "") })
+	}
+	return d, router
+}
+
+// startDataCenter returns once one gateway is the VRRP master and the other has drained the service.
+func startDataCenter(t *testing.T) *dataCenter {
+	for _, program := range []string{"bird", "keepalived"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("the data center guide requires %s: %v", program, err)
+		}
+	}
+	d, router := startGatewayPair(t, true)
+	d.startBIRD(router, d.directory, d.extractBlock("# /etc/bird/bird.conf on the router"))
+	for _, site := range d.sites[1:3] {
 		birdConfig := strings.ReplaceAll(d.extractBlock("# /etc/bird/bird.conf on dc-a"), "10.50.0.2", fmt.Sprint("10.50.0.", 1+site.id))
 		d.startBIRD(site.gateway, site.directory, birdConfig)
 		d.startKeepalived(site)
@@ -108,9 +120,7 @@ func (d *dataCenter) startBIRD(host *namespace, directory, content string) {
 }
 
 func (d *dataCenter) startKeepalived(site *testSite) {
-	command := fmt.Sprintf("%s --socket %s/run/api.sock", d.program, site.directory)
-	content := strings.ReplaceAll(d.extractBlock("# /etc/keepalived"), "/usr/bin/pathmesh", command)
-	d.startConfigured(site.gateway, site.directory, "keepalived", content,
+	d.startConfigured(site.gateway, site.directory, "keepalived", d.extractBlock("# /etc/keepalived"),
 		`exec keepalived --dont-fork --log-console --no-syslog --vrrp -f "$PWD/keepalived.conf" -p "$PWD/keepalived.pid" -r "$PWD/vrrp.pid"`)
 }
 

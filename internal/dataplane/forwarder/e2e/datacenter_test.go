@@ -73,8 +73,8 @@ func (d *dataCenter) checkFault(description string, applyFault func()) {
 	}
 }
 
+// It does not run beside other meshes: a failover changes interfaces and addresses, and would wait for their hold on the kernel's lock.
 func TestDataCenterSurvivesLossOfGatewayOrItsPort(t *testing.T) {
-	t.Parallel()
 	unplugLAN := func(d *dataCenter, site *testSite) { d.lanSwitch.runScript("ip link set dev port%d down", 1+site.id) }
 	crashProcess := func(_ *dataCenter, site *testSite) { _ = site.daemon.stopWithSignal(os.Kill) }
 	cutPower := func(d *dataCenter, site *testSite) {
@@ -89,7 +89,6 @@ func TestDataCenterSurvivesLossOfGatewayOrItsPort(t *testing.T) {
 		"backup's power": {cutPower, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			d := startDataCenter(t)
 			for _, host := range []*namespace{d.lanHost, d.routedHost, d.server.host} {
 				host.serveEcho(voicePort)
@@ -103,4 +102,28 @@ func TestDataCenterSurvivesLossOfGatewayOrItsPort(t *testing.T) {
 			d.checkFault(name, func() { testCase.applyFault(d, victim) })
 		})
 	}
+}
+
+func TestServiceFollowsItsVirtualAddress(t *testing.T) {
+	t.Parallel()
+	d, _ := startGatewayPair(t, true)
+	site := d.sites[1]
+	site.gateway.runScript("ip route add 10.51.0.0/24 via 10.50.0.4")
+	const add, remove = "ip address add " + virtualIPv4 + "/24 dev lan;", "ip address delete " + virtualIPv4 + "/24 dev lan;"
+	waitForState := func(state string) {
+		t.Helper()
+		waitUntil(t, "the state "+state, func() bool { return d.hasServiceState(site, state) })
+	}
+	waitForState("draining +no interface has the virtual address " + virtualIPv4)
+	site.gateway.runScript(add + remove + add)
+	waitForState("available")
+	site.gateway.runScript(remove + add + remove)
+	waitForState("draining")
+
+	_ = site.daemon.stopWithSignal(os.Kill)
+	site.gateway.runScript(add)
+	d.startDaemon(site)
+	waitForState("available")
+	d.runCommand(site, "service drain dc")
+	waitForState("draining +drained by an operator")
 }

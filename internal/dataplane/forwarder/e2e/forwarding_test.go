@@ -36,14 +36,18 @@ func fetchText(host *namespace, url string) string {
 
 func TestPingAndCurl(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
+	m := newMesh(t, meshOptions{})
+	// Without its route a site starts withdrawn, and a connection to it is reset if the other site's return is heard first.
+	for _, id := range []int{1, 2} {
+		m.sites[id].gateway.runScript("ip route add 172.16.0.0/24 via 10.0.%d.2", id)
+	}
+	m.startDaemons()
 	text := strings.Repeat(rand.Text(), 100_000)
 	for _, site := range m.sites[1:] {
 		serveText(site.host, text)
 	}
 	for id := 1; id <= 2; id++ {
 		m.sites[id].host.runScript("ip address add 172.16.0.2/32 dev lo")
-		m.sites[id].gateway.runScript("ip route add 172.16.0.0/24 via 10.0.%d.2", id)
 	}
 	for name, testCase := range map[string]struct {
 		source  *namespace
@@ -123,7 +127,8 @@ func TestRoutesFollowTheConfigurationAndTheProcess(t *testing.T) {
 	}
 	const initialCount = 2*(siteCount-1) + 1
 	waitForRoutes(initialCount)
-	m.submitEdit(m.server, "site revoke site-6")
+	m.submitEdit(m.server, "site revoke site-6 --allow removed-prefixes")
+	m.waitForStatus(m.server, "version 2")
 	waitForRoutes(initialCount - 2)
 	if m.client.host.tryPing(serverIPv4) {
 		t.Error("a revoked site received an echo reply")

@@ -9,24 +9,36 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
 // coresPerMesh keeps parallel meshes from starving each other: a gateway without CPU time misses probes.
 const coresPerMesh = 2
+
+// maxParallelMeshes applies however many cores there are. All namespaces share the kernel's lock for changes of
+// interfaces, which each start and end of a mesh takes hundreds of times (journal/real-time-tests.md).
+const maxParallelMeshes = 8
 
 // coresPerFloodedMesh is for a test whose traffic keeps a sender, two forwarders and two routing cores busy.
 const coresPerFloodedMesh = 6
 
 var (
 	gatewayProgram = flag.String("gateway", "", "path of the pathmesh binary to test; default: build the working tree")
+	evenProgram    = flag.String("even-gateway", "", "path of another pathmesh binary for the sites with an even ID, such as an older release")
+	featureLevel   = flag.Uint("feature-level", uint(config.MaxFeatureLevel), "feature level of the genesis file")
 
 	buildDirectory string
 	buildMutex     sync.Mutex
 	// semaphoreMutex makes taking several elements atomic.
 	semaphoreMutex sync.Mutex
 	// meshSemaphore holds one element for every coresPerMesh cores in use.
-	meshSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerMesh))
+	meshSemaphore = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/coresPerMesh, maxParallelMeshes)))
 )
+
+// shortTests are the only tests that start a mesh under -short.
+var shortTests = []string{"TestPingAndCurl", "TestNoCleartextWhileTheGatewayIsDown"}
 
 func TestMain(m *testing.M) {
 	var err error
@@ -67,6 +79,9 @@ func buildProgram(tb testing.TB, importPath string, flags ...string) string {
 func limitParallelMeshes(tb testing.TB, isFlooded bool) {
 	if _, isBenchmark := tb.(*testing.B); isBenchmark {
 		return // Benchmarks run serially, and start several meshes before their cleanup.
+	}
+	if !slices.Contains(shortTests, tb.Name()) {
+		slowtest.SkipIfShort(tb)
 	}
 	elementCount := 1
 	if isFlooded {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/edittest"
 )
 
 // Site N has the prefixes 10.0.N.0/24 and fd00:N::/64. Its gateway has the addresses that end in 1, and its host
@@ -58,6 +60,7 @@ type testMesh struct {
 	underlay       *namespace
 	sites          []*testSite // by ID
 	client, server *testSite
+	bulkListener   net.Listener // see connectToServer
 }
 
 // startMesh returns the default mesh, once the client's host reaches the server's. A test may start one mesh.
@@ -109,7 +112,7 @@ func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
 		options.editInventory(&inventory)
 	}
 	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
-	genesis, err := config.NewGenesis(inventory,
+	genesis, err := config.NewGenesisAtLevel(config.FeatureLevel(*featureLevel), inventory,
 		append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {
 		err = cmp.Or(config.WriteGenesisFile(filepath.Join(m.directory, "genesis.bin"), genesis),
@@ -155,7 +158,7 @@ func (m *testMesh) failUplink(site mesh.SiteID, uplink, expression string) {
 
 // tryCommand runs the CLI against a site's gateway, and returns its output and whether it succeeded.
 func (m *testMesh) tryCommand(site *testSite, arguments string) (output string, isSuccess bool) {
-	command := site.gateway.startScript("exec %q --socket %q/run/api.sock %s", m.program, site.directory, arguments)
+	command := site.gateway.startScript("XDG_STATE_HOME=%q exec %q --socket %q/run/api.sock %s", m.directory, m.program, site.directory, arguments)
 	err := command.wait()
 	return command.readOutput(), err == nil
 }
@@ -174,7 +177,8 @@ func (m *testMesh) runCommand(site *testSite, arguments string) string {
 func (m *testMesh) submitEdit(site *testSite, arguments string) {
 	m.tb.Helper()
 	waitUntil(m.tb, "the acknowledgement of "+arguments, func() bool {
-		_, isSuccess := m.tryCommand(site, fmt.Sprintf("%s --key %q/operator.key", arguments, m.directory))
+		output, isSuccess := m.tryCommand(site, fmt.Sprintf("%s --key %q/operator.key", arguments, m.directory))
+		arguments = edittest.SelectNextAttempt(arguments, output)
 		return isSuccess
 	})
 }

@@ -12,18 +12,18 @@ import (
 
 var packagingDirectory = flag.String("packaging", "../../../../packaging", "directory of the maintainer scripts to test")
 
-// mockSystemctl replaces systemctl and deb-systemd-invoke. It records its calls, and fails to start a unit.
+// mockSystemctl replaces systemctl and deb-systemd-invoke. It records its calls, and fails to start the gateway.
 const mockSystemctl = `#!/bin/sh
 echo "$*" >> /etc/systemctl.log
-case "$*" in *start*) exit 1 ;; esac
+case "$*" in *start*pathmesh*) exit 1 ;; esac
 `
 
-// runMaintainerScript runs a script of the package on the client's gateway. In its mount namespace, root/etc replaces /etc.
+// runMaintainerScript runs a script of the package on the client's gateway. In its mount namespace, root has /etc and /var/lib.
 func (m *testMesh) runMaintainerScript(root, script, arguments string) {
 	m.tb.Helper()
 	m.client.gateway.runScript(`exec unshare --mount sh -ec '
-		mount --bind %[1]q/etc /etc
-		for directory in /run /var/lib /var/log; do mount -t tmpfs tmpfs $directory; done
+		mount --bind %[1]q/etc /etc; mkdir -p %[1]q/state; mount --bind %[1]q/state /var/lib
+		for directory in /run /var/log; do mount -t tmpfs tmpfs $directory; done
 		mkdir -p /run/systemd/system
 		PATH=%[1]q/bin:$PATH sh %[2]q %[3]s'`, root, filepath.Join(*packagingDirectory, script), arguments)
 }
@@ -75,4 +75,31 @@ func TestPackageGuardsUntilItIsRemoved(t *testing.T) {
 		strings.Contains(calls, "disable") {
 		t.Errorf("expected a restart and a stop, and the unit to stay enabled, but systemctl was called with:\n%s", calls)
 	}
+	if count := strings.Count(calls, "try-restart systemd-networkd.service"); count != 1 {
+		t.Errorf("systemd-networkd was restarted %d times, expected once, to read its new setting:\n%s", count, calls)
+	}
+}
+
+// systemd-networkd deletes other programs' rules whenever an interface appears, until it has read the package's drop-in.
+func TestNoCleartextAfterNetworkdDeletesTheRules(t *testing.T) {
+	t.Parallel()
+	const networkd = "/lib/systemd/systemd-networkd"
+	if _, err := exec.LookPath(networkd); err != nil {
+		t.Skipf("this test requires systemd: %v", err)
+	}
+	m := newMesh(t, meshOptions{})
+	m.countCleartext()
+	m.client.gateway.runScript("%q guard install --config %q", m.program, m.writeSettings(m.client))
+	m.client.host.startStreams(serverIPv4, serverIPv6)
+	// The mounts hide the machine's bus and settings. A read-only /sys tells the program not to wait for udev.
+	m.client.gateway.startScript(`exec unshare --mount --pid --fork --kill-child sh -ec '
+		mount -t sysfs -o ro sysfs /sys; mount -t tmpfs tmpfs /run; mount -t tmpfs tmpfs /etc/systemd; mkdir /etc/systemd/network /run/systemd
+		printf "[Match]\nName=modem\n" > /etc/systemd/network/modem.network
+		%s; exit'`, networkd)
+	waitUntil(t, "the deletion of the rules", func() bool {
+		rules := m.client.gateway.runScript(`ip link add name modem up type veth peer name tower; ip link set dev tower up
+			sleep 0.5; ip link delete dev modem; ip rule`)
+		return !strings.Contains(rules, "lookup 7470")
+	})
+	m.checkNoCleartext("without the rules")
 }

@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
 )
 
 // waitForStatus waits until the output of "pathmesh status" contains expected.
@@ -113,6 +117,21 @@ func TestReadinessNamesAnEndpointThatPeersDoNotSee(t *testing.T) {
 	m.waitUntilReady(m.sites[internetOnlySite]) // behind a NAT
 	m.submitEdit(m.server, "site set site-6 uplinks.isp.endpoint=198.19.6.9:7470")
 	m.waitUntilReady(m.client)
+}
+
+func TestSecondaryAddressAsEndpointIsReady(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{editInventory: func(inventory *config.InventorySpec) {
+		inventory.Sites[clientSite-1].Uplinks[1].Endpoint = netip.MustParseAddrPort("198.19.6.9:7470")
+	}})
+	m.startDaemons()
+	m.checkNotReady(m.client, "endpoint_mismatch", "peers see 198.19.6.2:7470")
+	m.client.gateway.runScript("ip address add 198.19.6.9/24 dev isp")
+	m.waitUntilReady(m.client)
+	// This site has not heard from the client, and so uses the inventory's endpoint.
+	m.waitForPing(m.sites[internetOnlySite].host, m.client.getHostAddress())
+	isDirectPathAlive := regexp.MustCompile(`(?m)^\S*isp *> *site-6:isp +alive`).MatchString
+	waitUntil(t, "a direct path", func() bool { return isDirectPathAlive(m.runCommand(m.sites[internetOnlySite], "paths site-6")) })
 }
 
 func TestReadinessNamesASecondMachineWithTheSameKey(t *testing.T) {

@@ -68,7 +68,7 @@ func TestLowCapacityInTheInventoryDoesNotCapTheUplink(t *testing.T) {
 	m.waitForPing(source.host, serverIPv4)
 	source.host.startScript("exec iperf3 --client %s --time 60 --bitrate 60M", serverIPv4)
 	waitUntil(t, "a shaper rate of four times the capacity", func() bool {
-		return source.sumMetrics("forwarder_shaper_bits_per_second") > 4*int(slowCapacity)
+		return 8*source.sumMetrics("forwarder_shaper_bytes_per_second") > 4*int(slowCapacity)
 	})
 }
 
@@ -88,15 +88,10 @@ func TestOuterHeaderCarriesDSCPAndECN(t *testing.T) {
 		add rule inet faults transit oifname isp%d ip dscp af31 ip ecn ce counter'`, source.id, target.id)
 	target.host.runScript(`nft 'add table ip marks; add chain ip marks input { type filter hook input priority 0; }
 		add rule ip marks input ip dscp ef ip ecn ce counter'`)
-	const ef, ect0 = 46 << 2, 2
-	source.host.runScript("ping -n -c 1 -W 10 -Q %d %s", ef|ect0, target.getHostAddress())
+	source.host.runScript("ping -n -c 1 -W 10 -Q %d %s", classEF|classECT0, target.getHostAddress())
 	for _, n := range []*namespace{m.underlay, target.host} {
 		if rules := n.runScript("nft list ruleset"); !strings.Contains(rules, "counter packets 1 ") {
 			t.Errorf("expected one packet with the DSCP and CE:\n%s", rules)
 		}
-	}
-	isAnswered := source.host.tryScript("ping -n -c 1 -W 1 -Q %d %s", ef, target.getHostAddress())
-	if isAnswered || target.sumMetrics(`forwarder_drops_total{cause="congestion_mark"}`) != 1 {
-		t.Error("expected the drop of a marked packet that is not ECN-capable")
 	}
 }

@@ -19,6 +19,9 @@ type testSite struct {
 	natRouters    map[string]*namespace // by uplink name; their interfaces are "inside" and "outside"
 	directory     string
 	daemon        *process
+	subnet        byte   // the second byte of getHostAddress
+	commandPrefix string // precedes the command line of the daemon, and of wireguard-go
+	wireGuard     *process
 
 	// settings maps the top-level keys of gateway.yaml to their values. startDaemon writes the file.
 	settings map[string]string
@@ -101,7 +104,11 @@ func (m *testMesh) writeSettings(site *testSite) string {
 }
 
 func (m *testMesh) startDaemon(site *testSite) {
-	daemon := site.gateway.startScript("exec %q run --config %q", m.program, m.writeSettings(site))
+	program := m.program
+	if site.id%2 == 0 {
+		program = cmp.Or(*evenProgram, program)
+	}
+	daemon := site.gateway.startScript("exec %s %q run --config %q", site.commandPrefix, program, m.writeSettings(site))
 	site.daemon = daemon
 	m.tb.Cleanup(func() {
 		if m.tb.Failed() {

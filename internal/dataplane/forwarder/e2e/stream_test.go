@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,7 @@ func newPortPolicy(name string, priority int, port uint16) policy.Spec {
 func (s *testSite) getName() string { return fmt.Sprintf("site-%d", s.id) }
 
 // getHostAddress returns the IPv4 address of the site's first host.
-func (s *testSite) getHostAddress() string { return fmt.Sprintf("10.0.%d.2", s.id) }
+func (s *testSite) getHostAddress() string { return fmt.Sprintf("10.%d.%d.2", s.subnet, s.id) }
 
 // connectAPI returns a client of the site's gateway.
 func (s *testSite) connectAPI() *client.Client {
@@ -55,9 +56,9 @@ func sumSeries(metrics, prefix string) (sum int) {
 	return sum
 }
 
-// logDrops logs the forwarders' drop counters if the test has failed.
+// logDrops logs the forwarders' drop counters if the test has failed or is verbose.
 func (m *testMesh) logDrops() {
-	if !m.tb.Failed() {
+	if !m.tb.Failed() && !testing.Verbose() {
 		return
 	}
 	for _, site := range m.sites[1:] {
@@ -105,6 +106,7 @@ type streamOptions struct {
 	size               int // of the UDP payload
 	interval           time.Duration
 	allowFragmentation bool // clears DF
+	trafficClass       int  // of the requests, over IPv4
 }
 
 // echoStream is one UDP flow that measures its round trips.
@@ -126,6 +128,7 @@ func (n *namespace) startStream(options streamOptions) *echoStream {
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
 			enlargeReceiveBuffer(descriptor)
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_TOS, options.trafficClass)
 			// Only the option of the socket's family succeeds. Both have the same values.
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, mode)
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, mode)
@@ -188,7 +191,7 @@ func (s *echoStream) countReplies() int {
 
 type streamResult struct {
 	SentCount, LostCount, DuplicateCount int
-	MedianRoundTrip                      time.Duration
+	MedianRoundTrip, P99RoundTrip        time.Duration
 }
 
 func (r streamResult) String() string {
@@ -211,7 +214,8 @@ func (s *echoStream) finishStream() streamResult {
 	defer s.mutex.Unlock()
 	result := streamResult{SentCount: s.sentCount, LostCount: s.sentCount - len(s.roundTrips), DuplicateCount: s.duplicateCount}
 	if len(s.roundTrips) > 0 {
-		result.MedianRoundTrip = slices.Sorted(slices.Values(s.roundTrips))[len(s.roundTrips)/2]
+		sorted := slices.Sorted(slices.Values(s.roundTrips))
+		result.MedianRoundTrip, result.P99RoundTrip = sorted[len(sorted)/2], sorted[len(sorted)*99/100]
 	}
 	return result
 }

@@ -63,8 +63,12 @@ func TestDefaultRouteToAHub(t *testing.T) {
 
 			m.startDaemon(m.client)
 			m.waitForPing(m.client.host, internetIPv4)
-			m.submitEdit(m.server, "site set site-1 prefixes=10.0.1.0/24,fd00:1::/64")
-			waitUntil(t, "Internet traffic on the local uplink after the undo", func() bool { return m.readCleartextCount() > 0 })
+			m.submitEdit(m.server, "site set site-1 prefixes=10.0.1.0/24,fd00:1::/64 --allow removed-prefixes")
+			m.waitForStatus(m.client, "version 3")
+			m.checkNoCleartext("after the removal of the default routes")
+			m.checkHostTraffic("after the removal of the default routes")
+			m.submitEdit(m.server, "prefix release 0.0.0.0/0 ::/0")
+			waitUntil(t, "Internet traffic on the local uplink after the release", func() bool { return m.readCleartextCount() > 0 })
 		})
 	}
 }
@@ -87,8 +91,9 @@ func TestPrefixThatCoversTheUnderlay(t *testing.T) {
 
 			// This prefix covers only an endpoint that the inventory lacks: that of the NAT of site 4.
 			m.startDaemon(m.client)
-			m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64,198.19.4.0/24")
-			m.waitForStatus(m.client, "version 3")
+			m.submitEdit(m.server, "site set site-3 prefixes=10.0.3.0/24,fd00:3::/64,198.19.4.0/24 --allow removed-prefixes")
+			m.submitEdit(m.server, "prefix release 198.18.0.0/15 2001:db8:18::/47")
+			m.waitForStatus(m.client, "version 4")
 			m.waitForPing(m.client.host, "10.0.4.2")
 			waitUntil(t, "a direct path to site 4", func() bool {
 				output, _ := m.tryCommand(m.client, "paths site-4")
@@ -115,4 +120,11 @@ func TestLocalRouteWithinARemotePrefix(t *testing.T) {
 	m.waitForPing(management, "10.200.0.1")
 	m.client.gateway.runScript("ip link set dev management down")
 	m.checkNoCleartext("with the management network down")
+	m.client.gateway.tryScript("ping -n -c 1 -W 0.1 -I isp 10.200.0.2")
+	m.checkNoCleartext("from a socket that is bound to an uplink")
+
+	m.client.gateway.connectTo(m.underlay, "modem", "modem6")
+	m.underlay.runScript("ip address add 192.0.2.1/24 dev modem6")
+	m.client.gateway.runScript("ip address add 192.0.2.2/24 dev modem; ip route add 10.200.0.0/24 via 192.0.2.1")
+	m.checkNoCleartext("with the same route on another interface")
 }

@@ -4,6 +4,7 @@ const margin = { left: 32, right: 4, top: 8, bottom: 20 };
 const minSpanMs = 30_000;
 // The width that one label of the time axis needs, with its spacing.
 const timeLabelWidth = 90;
+const outageBarHeight = 4;
 
 function createSVGElement(tagName, attributes, text = "") {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
@@ -23,8 +24,21 @@ function findMaxInterval(samples) {
   return Math.max(5_000, 2.5 * (intervals[Math.floor((intervals.length - 1) / 2)] ?? 0));
 }
 
-// renderChart draws one metric. A series is {color, samples: [{time, measurements}]}, with at least
-// one sample. A sample without measurements is a gap. formatTime labels the time axis.
+// listOutages returns the [start, end] of each run of samples that are down. A failed path is probed rarely or not at all,
+// so an outage lasts until the next measurement, unless the samples end first.
+function listOutages(samples) {
+  const outages = [];
+  let current = null;
+  for (const { time, isDown, measurements } of samples) {
+    if (isDown && !current) outages.push(current = [time, time]);
+    if (current) current[1] = time;
+    if (measurements) current = null;
+  }
+  return outages;
+}
+
+// renderChart draws one metric. A series is {name, color, samples: [{time, measurements, isDown}]}, with at least one sample.
+// A sample without measurements is a gap. An outage is a shaded period under a bar of the series' color. formatTime labels the time axis.
 export function renderChart(svg, metric, seriesList, now, formatTime) {
   const { width, height } = svg.getBoundingClientRect();
   const samples = seriesList.flatMap((series) => series.samples);
@@ -49,7 +63,14 @@ export function renderChart(svg, metric, seriesList, now, formatTime) {
     const anchor = index === 0 ? "start" : index === stepCount ? "end" : "middle";
     return createSVGElement("text", { class: "time", x: scaleX(time), y: height - 4, "text-anchor": anchor }, formatTime(time));
   };
+  const createOutages = (series, lane) => listOutages(series.samples).flatMap(([start, end]) => {
+    const span = { x: scaleX(start), width: Math.max(2, scaleX(end) - scaleX(start)) };
+    const band = createSVGElement("rect", { ...span, class: "outage", y: margin.top, height: bottom - margin.top });
+    band.append(createSVGElement("title", {}, `${series.name} down from ${formatTime(start)} to ${formatTime(end)}`));
+    return [band, createSVGElement("rect", { ...span, fill: series.color, y: margin.top + lane * outageBarHeight, height: outageBarHeight })];
+  });
   svg.replaceChildren(
+    ...seriesList.filter((series) => series.samples.some((sample) => sample.isDown)).flatMap(createOutages),
     ...[0, limit / 2, limit].flatMap((value) => [
       createSVGElement("line", { x1: margin.left, x2: right, y1: scaleY(value), y2: scaleY(value) }),
       createSVGElement("text", { x: margin.left - 5, y: scaleY(value) + 4, "text-anchor": "end" }, value),

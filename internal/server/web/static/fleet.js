@@ -1,25 +1,33 @@
-// Renders the fleet page. A query reaches every site, so the page makes one when it loads and one for each click.
+// Renders the fleet page. A query reaches every site, so the page repeats it slowly, and only while it is visible.
 
 import { formatDuration, formatRate } from "./format.js";
-import { createElement, renderTable } from "./table.js";
+import { createUplinkState, describeHealth } from "./health.js";
+import { fetchJSON, startPolling } from "./poll.js";
+import { createElement, createState, renderTable } from "./table.js";
 
-const requestTimeoutMs = 10_000;
+// The measurements cover 10 s, so more frequent queries would show little that is new.
+const refreshIntervalMs = 10_000;
+const maxQueryDurationMs = 5_000;
 const maxSiteNameCount = 5;
 
 let fleet;
 let receiveTime;
 
 const getElement = (id) => document.getElementById(id);
-const createState = (text, className) => createElement("span", { className: `state ${className}` }, text);
 const sumField = (items, field) => items.reduce((sum, item) => sum + Number(item[field]), 0);
 const formatSiteNames = (names) => names.slice(0, maxSiteNameCount).join(", ") + (names.length > maxSiteNameCount ? ", …" : "");
-const siteColumns = [{ title: "Site", getCell: ({ site }) => site }, { title: "Region", getCell: ({ region }) => region }];
+const getSelectedSite = () => new URLSearchParams(location.hash.slice(1)).get("site");
+const siteColumns = [
+  { title: "Site", getCell: ({ site }) => createElement("a", { href: `#${new URLSearchParams({ site })}` }, site) },
+  { title: "Region", getCell: ({ region }) => region },
+];
 
-function describeHealth() {
+function describeFleet() {
   const silentCount = fleet.unansweredSites.length;
-  if (fleet.faults.length > 0) return createState(`Suspected shared faults: ${fleet.faults.length}`, "bad");
-  if (silentCount + fleet.unhealthySites.length === 0) return createState("All sites are healthy", "good");
-  return createState(`${fleet.unhealthySites.length} unhealthy, ${silentCount} without an answer`, "warning");
+  if (fleet.faults.some(({ scope }) => scope === "local")) return { className: "bad", text: "This gateway is cut off" };
+  if (fleet.faults.length > 0) return { className: "bad", text: `Suspected shared faults: ${fleet.faults.length}` };
+  if (silentCount + fleet.unhealthySites.length === 0) return { className: "good", text: "All sites are healthy" };
+  return { className: "warning", text: `${fleet.unhealthySites.length} unhealthy, ${silentCount} without an answer` };
 }
 
 function describeCarrier(carrier) {
@@ -47,11 +55,50 @@ function renderRegions() {
   ], fleet.regions, "");
 }
 
+function listAllSites() {
+  return [
+    ...fleet.unhealthySites.map((site) => ({ ...site, className: site.notReadyCauses.length > 0 ? "bad" : "warning" })),
+    ...fleet.unansweredSites.map((site) => ({ ...site, summary: "no answer", className: "bad" })),
+    ...fleet.regions.flatMap(({ region, healthySites }) => healthySites.map((site) => ({ site, region, summary: "healthy", className: "good" }))),
+    ...fleet.plannedSites.map((site) => ({ site, region: "", summary: "planned", className: "muted" })),
+  ];
+}
+
+// renderSite shows the verdict of the site that the URL selects, and its uplinks.
+function renderSite(site, { className, text }, uplinks = []) {
+  if (site !== getSelectedSite()) return;
+  getElement("site").hidden = !site;
+  getElement("site-title").textContent = `Site ${site}`;
+  getElement("site-health").replaceChildren(createState(text, className));
+  renderTable(getElement("site-uplinks"), [
+    { title: "Uplink", getCell: ({ name }) => name },
+    { title: "State", getCell: createUplinkState },
+    { title: "Carrier", getCell: ({ carrier }) => carrier },
+    { title: "Flows", numeric: true, getCell: ({ flowCount }) => flowCount },
+    { title: "Load", numeric: true, getCell: ({ flowRateBps }) => formatRate(flowRateBps) },
+  ], uplinks, "");
+}
+
+async function refreshSite() {
+  const site = getSelectedSite();
+  if (!site) return;
+  try {
+    const health = await fetchJSON("site", { site });
+    renderSite(site, describeHealth(health), health.uplinks);
+  } catch (error) {
+    renderSite(site, { className: "bad", text: error.message });
+  }
+}
+
 function renderSiteLists() {
   const filter = getElement("site-filter").value.trim().toLowerCase();
   const renderList = (id, columns, sites) => renderTable(getElement(id), [...siteColumns, ...columns],
     sites.filter(({ site, region, summary = "" }) => `${site} ${region} ${summary}`.toLowerCase().includes(filter)),
     filter ? "No site matches." : "None.");
+  getElement("matches").hidden = !filter;
+  renderList("matches", [
+    { title: "Health", wrapped: true, getCell: ({ summary, className }) => createState(summary, className) },
+  ], filter ? listAllSites() : []);
   renderList("unhealthy", [{ title: "Problems", wrapped: true, getCell: ({ summary }) => summary }], fleet.unhealthySites);
   renderList("unanswered", [
     { title: "State", getCell: ({ heard }) => heard ? "slow, or down for only seconds" : "down or cut off" },
@@ -73,8 +120,8 @@ function renderFaults() {
 
 function renderFleet() {
   getElement("origin").textContent = `Seen from ${fleet.site} in ${(fleet.durationMs / 1000).toFixed(1)} s,`;
-  getElement("health").replaceChildren(describeHealth());
   getElement("answered-count").textContent = `${fleet.answeredSiteCount} of ${fleet.siteCount}`;
+  getElement("planned-count").textContent = fleet.plannedSites.length > 0 ? `, without ${fleet.plannedSites.length} planned` : "";
   getElement("unhealthy-count").textContent = fleet.unhealthySites.length;
   getElement("breach-count").textContent = `${sumField(fleet.policies, "outOfSlaFlowCount")} of ${sumField(fleet.policies, "flowCount")}`;
   getElement("metered-rate").textContent = formatRate(sumField(fleet.meteredSites, "flowRateBps"));
@@ -100,22 +147,27 @@ function renderAge() {
 }
 
 async function refreshFleet() {
+  if (document.hidden) return null;
   getElement("refresh").disabled = true;
   try {
-    const response = await fetch("api/fleet", { signal: AbortSignal.timeout(requestTimeoutMs) });
-    if (!response.ok) throw new Error(await response.text());
-    fleet = await response.json();
+    [fleet] = await Promise.all([fetchJSON("fleet"), refreshSite()]);
     receiveTime = Date.now();
     renderFleet();
-    document.querySelector("main").classList.remove("disconnected");
-  } catch (error) {
-    getElement("health").replaceChildren(createState(`No answer from the gateway: ${error.message}`, "bad"));
-    document.querySelector("main").classList.add("disconnected");
+    return describeFleet();
+  } finally {
+    getElement("refresh").disabled = false;
   }
-  getElement("refresh").disabled = false;
 }
 
-getElement("refresh").addEventListener("click", refreshFleet);
+const pollNow = startPolling({
+  refresh: refreshFleet, intervalMs: refreshIntervalMs, maxAgeMs: refreshIntervalMs + maxQueryDurationMs, staleText: "No answer from the gateway",
+});
+getElement("refresh").addEventListener("click", pollNow);
+document.addEventListener("visibilitychange", pollNow);
 getElement("site-filter").addEventListener("input", () => fleet && renderSiteLists());
+addEventListener("hashchange", () => {
+  renderSite(getSelectedSite(), { className: "muted", text: "Asking the site" });
+  getElement("site").scrollIntoView({ block: "nearest" });
+  refreshSite();
+});
 setInterval(renderAge, 1_000);
-refreshFleet();

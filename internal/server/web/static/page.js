@@ -2,9 +2,9 @@
 
 import { renderChart } from "./chart.js";
 import { formatClockTime, formatDuration, formatRate, formatSize } from "./format.js";
-import { describeHealth, maxUplinkLossPercent } from "./health.js";
+import { createUplinkState, describeHealth } from "./health.js";
 import { fetchJSON, startPolling } from "./poll.js";
-import { createElement, renderTable } from "./table.js";
+import { createElement, createState, renderTable } from "./table.js";
 
 const refreshIntervalMs = 1_000;
 const historySpanMs = 600_000;
@@ -12,7 +12,7 @@ const historySpanMs = 600_000;
 const maxEventCounts = { flows_moved: 200, sla_breach: 100, sla_breach_ended: 100, path_down: 60, path_failed: 60, path_recovered: 60 };
 const defaultMaxEventCount = 30;
 const seriesColors = ["#3b7ddd", "#e08a1e", "#2ea36b", "#d1495b", "#8f6bd1", "#1aa7b8", "#a0764b", "#d667b3", "#7d8794"];
-const stateClasses = { up: "good", alive: "good", down: "bad", absent: "bad", failed: "bad" };
+const stateClasses = { alive: "good", down: "bad", failed: "bad" };
 
 const seriesByPath = new Map();
 let sampledSite = null; // the site whose series are current
@@ -21,12 +21,11 @@ let gatewayTime = 0; // and by the gateway's
 let peers = [];
 let defaultSite = null;
 let events = []; // newest first
+let previousEvents = []; // from before the gateway's start, newest first
 let lastSequence = 0;
 let lastUptimeSeconds = 0;
 
 const getElement = (id) => document.getElementById(id);
-const createState = (text, className = stateClasses[text] ?? "warning") =>
-  createElement("span", { className: `state ${className}` }, text);
 const formatTime = ({ time }) => `${new Date(time).toLocaleDateString([], { month: "short", day: "numeric" })} ${formatClockTime(time)}`;
 
 function formatPath(path) {
@@ -53,11 +52,6 @@ function getSelectedSite() {
   return new URLSearchParams(location.hash.slice(1)).get("peer") || defaultSite;
 }
 
-function formatUplinkLoss({ quality }) {
-  return quality && createElement("span", { className: quality.lossPercent >= maxUplinkLossPercent ? "warning" : "" },
-    quality.lossPercent.toFixed(2));
-}
-
 function renderStatus(status) {
   const roles = ["relay", "replica", "leader"].filter((role) => status[role]);
   document.title = `${status.site} · Pathmesh`;
@@ -67,11 +61,14 @@ function renderStatus(status) {
   getElement("peer-count").textContent = `${status.reachablePeerCount} of ${status.peerCount}`;
   getElement("flow-count").textContent = `${status.ownedFlowCount} + ${status.inboundFlowCount}`;
   getElement("uptime").textContent = formatDuration(status.uptimeSeconds);
+  const getHealth = ({ name }) => status.health.uplinks.find((uplink) => uplink.name === name);
+  const formatState = (uplink) => uplink.error ? createState(uplink.state, "bad") : createUplinkState(getHealth(uplink));
   renderTable(getElement("uplinks"), [
     { title: "Uplink", getCell: (uplink) => uplink.name },
-    { title: "State", getCell: (uplink) => createState(uplink.drained ? `${uplink.state}, drained` : uplink.state) },
-    { title: "Round trip, ms", numeric: true, getCell: (uplink) => uplink.quality?.latencyMs.toFixed(1) },
-    { title: "Loss, %", numeric: true, getCell: formatUplinkLoss },
+    { title: "State", getCell: formatState },
+    { title: "Live paths", numeric: true, getCell: (uplink) => `${uplink.livePathCount} of ${uplink.pathCount}` },
+    { title: "Their round trip, ms", numeric: true, getCell: (uplink) => uplink.quality?.latencyMs.toFixed(1) },
+    { title: "Their loss, %", numeric: true, getCell: (uplink) => uplink.quality?.lossPercent.toFixed(2) },
     { title: "Transport", getCell: (uplink) => uplink.transport + (uplink.metered ? ", metered" : "") },
     { title: "Socket", getCell: (uplink) => uplink.error || `${uplink.listen} ${uplink.interface}` },
     { title: "Flows", numeric: true, getCell: (uplink) => uplink.flowCount },
@@ -84,9 +81,9 @@ function renderRedundancy({ redundancy }) {
   renderTable(getElement("redundancy"), [
     { title: "Flows with copies", numeric: true, getCell: ({ activeFlowCount }) => activeFlowCount },
     { title: "Paused", numeric: true, getCell: ({ pausedFlowCount }) => pausedFlowCount },
-    { title: "Packets saved", numeric: true, getCell: ({ copies }) => copies?.savedPackets ?? 0 },
-    { title: "Copies sent", numeric: true, getCell: ({ copies }) => formatSize(copies?.sentBytes ?? 0) },
-    { title: "Copies received", numeric: true, getCell: ({ copies }) => formatSize(copies?.receivedBytes ?? 0) },
+    { title: "Packets saved", numeric: true, getCell: ({ copies }) => copies?.savedPackets },
+    { title: "Copies sent", numeric: true, getCell: ({ copies }) => copies && formatSize(copies.sentBytes) },
+    { title: "Copies received", numeric: true, getCell: ({ copies }) => copies && formatSize(copies.receivedBytes) },
   ], redundancy ? [redundancy] : [], "No flow has a second path.");
 }
 
@@ -112,7 +109,7 @@ function recordSamples(paths, now) {
     const key = formatPath(path);
     if (!seriesByPath.has(key)) {
       const colorIndex = listSeries(path.site).length;
-      seriesByPath.set(key, { site: path.site, color: seriesColors[colorIndex % seriesColors.length], samples: [] });
+      seriesByPath.set(key, { site: path.site, name: key, color: seriesColors[colorIndex % seriesColors.length], samples: [] });
     }
     const series = seriesByPath.get(key);
     // Samples are whole seconds apart, but the time of one sample varies slightly between responses.
@@ -144,12 +141,10 @@ function renderPaths(site, paths, isPeer) {
   const getMeasurements = ({ state, measurements }) => state === "alive" ? measurements : null;
   const formatLoss = (status) => stateClasses[status.state] === "bad" ? "100" : getMeasurements(status)?.lossPercent.toFixed(2);
   getElement("paths-title").textContent = site ? `Paths to ${site}` : "Paths";
-  for (const svg of document.querySelectorAll("svg[data-metric]")) {
-    renderChart(svg, svg.dataset.metric, listSeries(site), gatewayTime || Date.now(), formatClockTime);
-  }
+  renderCharts(site);
   renderTable(getElement("paths"), [
     { title: "Path", wrapped: true, getCell: createLabel },
-    { title: "State", getCell: ({ state }) => createState(state) },
+    { title: "State", getCell: ({ state }) => createState(state, stateClasses[state] ?? "warning") },
     { title: "Round trip, ms", numeric: true, getCell: (status) => getMeasurements(status)?.latencyMs.toFixed(1) },
     { title: "Jitter, ms", numeric: true, getCell: (status) => getMeasurements(status)?.jitterMs.toFixed(1) },
     { title: "Loss, %", numeric: true, getCell: formatLoss },
@@ -158,7 +153,13 @@ function renderPaths(site, paths, isPeer) {
   ], paths, site && !isPeer ? `${site} is not an active peer now, so its paths are not measured.` : "No measured paths.");
 }
 
-function renderEvents() {
+function renderCharts(site) {
+  for (const svg of document.querySelectorAll("svg[data-metric]")) {
+    renderChart(svg, svg.dataset.metric, listSeries(site), gatewayTime || Date.now(), formatClockTime);
+  }
+}
+
+function renderEvents(shownEvents) {
   renderTable(getElement("moves"), [
     { title: "Time", getCell: formatTime },
     { title: "Flow", getCell: ({ move }) => formatMovedFlows(move) },
@@ -166,17 +167,17 @@ function renderEvents() {
     { title: "Reason", getCell: ({ move }) => move.reason },
     { title: "From", wrapped: true, getCell: ({ move }) => formatMoveEnd(move.from) },
     { title: "To", wrapped: true, getCell: ({ move }) => formatMoveEnd(move.to) },
-  ], events.filter((event) => event.move), "No flow has moved.");
+  ], shownEvents.filter((event) => event.move), "No flow has moved.");
   const columns = [
     { title: "Time", getCell: formatTime },
     { title: "Event", getCell: (event) => event.kind },
     { title: "Details", wrapped: true, getCell: (event) => event.summary },
   ];
-  renderTable(getElement("breaches"), columns, events.filter((event) => event.breach), "No flow has been out of SLA.");
-  renderTable(getElement("second-path-events"), columns, events.filter((event) => event.secondPathChange), "No second path has changed.");
+  renderTable(getElement("breaches"), columns, shownEvents.filter((event) => event.breach), "No flow has been out of SLA.");
+  renderTable(getElement("second-path-events"), columns, shownEvents.filter((event) => event.secondPathChange), "No second path has changed.");
   const hasOwnTable = (event) => event.move || event.breach || event.path || event.secondPathChange;
-  renderTable(getElement("events"), columns, events.filter((event) => !hasOwnTable(event)), "No events.");
-  renderTable(getElement("path-events"), columns, events.filter((event) => event.path), "No path has gone down.");
+  renderTable(getElement("events"), columns, shownEvents.filter((event) => !hasOwnTable(event)), "No events.");
+  renderTable(getElement("path-events"), columns, shownEvents.filter((event) => event.path), "No path has gone down.");
 }
 
 async function refreshPaths() {
@@ -194,18 +195,30 @@ async function refreshPaths() {
   if (site === getSelectedSite()) renderPaths(site, paths, true);
 }
 
+// refreshPreviousEvents reads the gateway's disk, so no poll waits for it, and a failure costs only those events.
+async function refreshPreviousEvents() {
+  try {
+    previousEvents = (await fetchJSON("events", { previous: true })).events.reverse();
+  } catch (error) {
+    previousEvents = [{ time: Date.now(), kind: "history_unreadable", summary: error.message }];
+  }
+}
+
 async function refreshEvents(uptimeSeconds) {
   if (uptimeSeconds < lastUptimeSeconds) lastSequence = 0; // A restart resets the sequence numbers.
   lastUptimeSeconds = uptimeSeconds;
   const newestFirst = (await fetchJSON("events", { after: lastSequence })).events.reverse();
-  if (lastSequence === 0) events = [];
+  if (lastSequence === 0) {
+    events = [];
+    refreshPreviousEvents();
+  }
   lastSequence = newestFirst[0]?.sequence ?? lastSequence;
   const counts = {};
   events = [...newestFirst, ...events].filter(({ kind }) => {
     counts[kind] = (counts[kind] ?? 0) + 1;
     return counts[kind] <= (maxEventCounts[kind] ?? defaultMaxEventCount);
   });
-  renderEvents();
+  renderEvents([...events, ...previousEvents]);
 }
 
 async function refreshPage() {
@@ -216,7 +229,7 @@ async function refreshPage() {
     ({ peers } = await fetchJSON("peers"));
     renderPeers();
     await Promise.all([refreshPaths(), refreshEvents(status.uptimeSeconds)]);
-    return describeHealth(status);
+    return describeHealth(status.health, status.notReadyReason);
   } catch (error) {
     lastSequence = 0; // The gateway may restart before it answers again.
     throw error;
@@ -224,6 +237,7 @@ async function refreshPage() {
 }
 
 getElement("peer-filter").addEventListener("input", renderPeers);
+addEventListener("resize", () => renderCharts(getSelectedSite()));
 addEventListener("hashchange", () => {
   renderPeers();
   refreshPaths().catch(() => {}); // The next poll reports a failure.

@@ -3,8 +3,6 @@
 import { formatClockTime, formatDuration } from "./format.js";
 
 const requestTimeoutMs = 5_000;
-// Data is stale after this long without news, whether requests fail, hang or return nothing new.
-const maxAgeMs = 3_000;
 
 export async function fetchJSON(endpoint, parameters = {}) {
   const response = await fetch(`api/${endpoint}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
@@ -13,12 +11,14 @@ export async function fetchJSON(endpoint, parameters = {}) {
 }
 
 // startPolling calls refresh again intervalMs after each call has ended. refresh resolves
-// to the header's {className, text}, or to null if the source had nothing new.
-export function startPolling({ refresh, intervalMs, staleText }) {
+// to the header's {className, text}, or to null if the source had nothing new. Data is stale after maxAgeMs
+// without news, whether requests fail, hang or return nothing new. The returned function polls at once.
+export function startPolling({ refresh, intervalMs, staleText, maxAgeMs = 3_000 }) {
   let health = { className: "muted", text: "Loading" };
   let updateTime = Date.now();
   let hasData = false;
   let error = null;
+  let timer = null; // null while a poll runs
 
   const renderHealth = () => {
     const ageMs = Date.now() - updateTime;
@@ -32,6 +32,8 @@ export function startPolling({ refresh, intervalMs, staleText }) {
     document.querySelector("main").classList.toggle("disconnected", isStale);
   };
   const poll = async () => {
+    clearTimeout(timer);
+    timer = null;
     try {
       const next = await refresh();
       if (next) [health, updateTime, hasData] = [next, Date.now(), true];
@@ -40,8 +42,9 @@ export function startPolling({ refresh, intervalMs, staleText }) {
       error = cause;
     }
     renderHealth();
-    setTimeout(poll, intervalMs);
+    timer = setTimeout(poll, intervalMs);
   };
   setInterval(renderHealth, 500);
   poll();
+  return () => timer === null || poll();
 }

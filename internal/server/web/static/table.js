@@ -8,6 +8,8 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
+export const createState = (text, className) => createElement("span", { className: `state ${className}` }, text);
+
 // renderTable shows items in table. A column is {title, getCell(item), numeric, wrapped}.
 export function renderTable(table, columns, items, emptyText) {
   const createCell = (tagName, column, content) => {

@@ -1,0 +1,169 @@
+package config
+
+import (
+	"fmt"
+	"iter"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A removed prefix is one that an edit took from its site or service, and that no route covers since. Hosts still send to it,
+// so gateways discard its packets until an operator releases it. From levelRemovedPrefixes on, the inventory lists these
+// prefixes. Below that level each gateway remembers them itself, and so the inventory also lists every release.
+
+// KindPrefix is a range of removed prefixes, named by its CIDR notation. ActionRelease is its only action.
+const (
+	KindPrefix    Kind   = "prefix"
+	ActionRelease Action = "release"
+)
+
+const levelRemovedPrefixes FeatureLevel = 4
+
+// maxDefaultRouteLength is the longest prefix that stands for the Internet, such as 0.0.0.0/1 or 2000::/3.
+// The largest private block, fc00::/7, is longer.
+const maxDefaultRouteLength = 6
+
+// IsDefaultRoute reports whether prefix stands for the Internet. It also does for the zero value.
+func IsDefaultRoute(prefix netip.Prefix) bool { return prefix.Bits() <= maxDefaultRouteLength }
+
+// CoversPrefix reports whether outer contains or equals inner. A default route covers only default
+// routes, because its site passes the packets for any other prefix to the Internet, unencrypted.
+func CoversPrefix(outer, inner netip.Prefix) bool {
+	return outer.Bits() <= inner.Bits() && outer.Contains(inner.Addr()) && IsDefaultRoute(outer) == IsDefaultRoute(inner)
+}
+
+// isCovered reports whether one prefix of table covers prefix, or several longer ones together.
+func isCovered(table routeTable, prefix netip.Prefix) bool {
+	enclosing, _, _ := table.LookupPrefixLPM(prefix)
+	return CoversPrefix(enclosing, prefix) || isSubdivided(table, prefix)
+}
+
+// isSubdivided reports whether each address of prefix is in a prefix of table that is at least as long.
+func isSubdivided(table routeTable, prefix netip.Prefix) bool {
+	nextAddress := prefix.Addr()
+	for subnet := range table.Subnets(prefix) { // in ascending order, an enclosing prefix first
+		if subnet.Addr() != nextAddress {
+			continue
+		}
+		if nextAddress = GetLastAddress(subnet).Next(); !prefix.Contains(nextAddress) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetLastAddress returns the highest address of prefix, which must be valid.
+func GetLastAddress(prefix netip.Prefix) netip.Addr {
+	octets := prefix.Addr().AsSlice()
+	for bitIndex := prefix.Bits(); bitIndex < 8*len(octets); bitIndex++ {
+		octets[bitIndex/8] |= 0x80 >> (bitIndex % 8)
+	}
+	address, _ := netip.AddrFromSlice(octets)
+	return address
+}
+
+// SortPrefixes sorts prefixes in place and removes duplicates.
+func SortPrefixes(prefixes []netip.Prefix) []netip.Prefix {
+	slices.SortFunc(prefixes, netip.Prefix.Compare)
+	return slices.Compact(prefixes)
+}
+
+// RemovedPrefixes returns the removed prefixes that no operator has released, in ascending order.
+func (v *inventory) RemovedPrefixes() []netip.Prefix { return v.removedPrefixes }
+
+// IsSubdivided reports whether each address of prefix has a route that is at least as long.
+func (v *inventory) IsSubdivided(prefix netip.Prefix) bool { return isSubdivided(v.routes, prefix) }
+
+// RoutesAbsentFrom iterates over the routes whose prefix is no route of other.
+func (v *inventory) RoutesAbsentFrom(other *Config) iter.Seq2[netip.Prefix, mesh.Destination] {
+	return func(yield func(netip.Prefix, mesh.Destination) bool) {
+		for prefix, destination := range v.Routes() {
+			if _, exists := other.routes.Get(prefix); !exists && !yield(prefix, destination) {
+				return
+			}
+		}
+	}
+}
+
+// MergeRemovedPrefixes returns RemovedPrefixes and those of formerPrefixes, which a gateway guarded under other versions,
+// that v does not account for. Unless appliesReleases is set, that includes the released ones.
+func (v *inventory) MergeRemovedPrefixes(formerPrefixes []netip.Prefix, appliesReleases bool) []netip.Prefix {
+	merged := slices.DeleteFunc(slices.Clone(formerPrefixes), func(prefix netip.Prefix) bool { return isCovered(v.routes, prefix) })
+	if len(merged) > 0 {
+		known := newPrefixTable(v.removedPrefixes)
+		for prefix, destination := range v.Routes() {
+			known.Insert(prefix, destination)
+		}
+		if appliesReleases {
+			for _, prefix := range v.releasedPrefixes {
+				known.Insert(prefix, mesh.Destination{})
+			}
+		}
+		merged = slices.DeleteFunc(merged, func(prefix netip.Prefix) bool { return isCovered(known, prefix) })
+	}
+	return SortPrefixes(append(merged, v.removedPrefixes...))
+}
+
+// releasePrefix applies an operation of KindPrefix. It concerns only the prefixes that earlier edits removed.
+func (t *transaction) releasePrefix(operation Operation) error {
+	if operation.Action != ActionRelease {
+		return fmt.Errorf("unsupported action %.16q, expected release", operation.Action)
+	}
+	if t.base.FeatureLevel < levelRemovedPrefixes {
+		return fmt.Errorf("a release needs feature level %d, and the mesh is at level %d; see 'pathmesh feature-level'",
+			levelRemovedPrefixes, t.base.FeatureLevel)
+	}
+	prefix, _ := netip.ParsePrefix(operation.Name)
+	if err := policy.ValidatePrefix(prefix); err != nil {
+		return err
+	}
+	if route, destination, _ := t.base.LookupRoute(prefix); CoversPrefix(route, prefix) {
+		return fmt.Errorf("its addresses are in use, by %v of %s", route, t.base.DescribeDestination(destination))
+	}
+	t.getInventory()
+	t.releases = append(t.releases, prefix)
+	return nil
+}
+
+// trackRemovedPrefixes updates the lists of next, whose inventory the transaction has just built.
+func (t *transaction) trackRemovedPrefixes(next *Config) error {
+	if next.FeatureLevel < levelRemovedPrefixes {
+		return nil
+	}
+	releases := newPrefixTable(t.releases)
+	removed := slices.DeleteFunc(slices.Clone(next.removedPrefixes), func(prefix netip.Prefix) bool { return isCovered(releases, prefix) })
+	remaining := newPrefixTable(removed)
+	for _, prefix := range t.releases {
+		if enclosing, _, _ := remaining.LookupPrefixLPM(prefix); CoversPrefix(enclosing, prefix) {
+			return fmt.Errorf("prefix %v is a part of the removed prefix %v, which can only be released whole", prefix, enclosing)
+		}
+	}
+	for prefix := range t.base.RoutesAbsentFrom(next) {
+		removed = append(removed, prefix)
+	}
+	removed = SortPrefixes(slices.DeleteFunc(removed, func(prefix netip.Prefix) bool { return isCovered(next.routes, prefix) }))
+	if len(t.releases) == 0 && slices.Equal(removed, next.removedPrefixes) {
+		return nil
+	}
+	next.removedPrefixes, next.releasedPrefixes = removed, SortPrefixes(slices.Concat(next.releasedPrefixes, t.releases))
+	return next.updateInventoryDigest()
+}
+
+func (v *inventory) appendRemovedPrefixes(data []byte) []byte {
+	if len(v.removedPrefixes) > 0 {
+		data = appendList(append(data, extensionRemovedPrefixes), v.removedPrefixes, appendPrefix)
+	}
+	if len(v.releasedPrefixes) > 0 {
+		data = appendList(append(data, extensionReleasedPrefixes), v.releasedPrefixes, appendPrefix)
+	}
+	return data
+}
+
+func (d *snapshotDecoder) readMaskedPrefixes() []netip.Prefix {
+	prefixes := d.readPrefixes()
+	d.recordError(policy.ValidatePrefixes("prefixes", prefixes))
+	return prefixes
+}

@@ -1,0 +1,208 @@
+package kernelfilter
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// family describes the header of one IP version.
+type family struct {
+	name                                         string
+	tableFamily                                  nftables.TableFamily
+	addressType                                  nftables.SetDatatype
+	addressSize, sourceOffset, destinationOffset int
+}
+
+var families = [...]family{
+	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16},
+	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24},
+}
+
+// The priorities of the base chains. Source NAT happens at 100, whatever the priority of its chain.
+const (
+	priorityFirst           = -500
+	priorityBeforeSourceNAT = 99
+	priorityLast            = math.MaxInt32
+)
+
+const (
+	register = unix.NFT_REG_1
+	// discardedCounter counts the packets that the table drops.
+	discardedCounter = "discarded"
+)
+
+// clause is a match or a statement of a rule.
+type clause = []expr.Any
+
+var (
+	acceptPacket  = clause{&expr.Verdict{Kind: expr.VerdictAccept}}
+	discardPacket = append(countPacket(discardedCounter), &expr.Verdict{Kind: expr.VerdictDrop})
+	// matchOwnSource is "fib saddr . oif type local". Unlike Spec.UplinkSubnets, it follows a new lease while no gateway runs.
+	matchOwnSource = matchValue(&expr.Fib{Register: register, FlagSADDR: true, FlagOIF: true, ResultADDRTYPE: true},
+		binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
+)
+
+func matchValue(load expr.Any, value []byte) clause {
+	return clause{load, &expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: value}}
+}
+
+func matchMeta(key expr.MetaKey, value ...byte) clause {
+	return matchValue(&expr.Meta{Key: key, Register: register}, value)
+}
+
+func matchInterface(key expr.MetaKey, name string) clause {
+	padded := make([]byte, unix.IFNAMSIZ)
+	copy(padded, name)
+	return matchMeta(key, padded...)
+}
+
+func matchUDPSourcePort(port uint16) clause {
+	load := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 2}
+	return append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), matchValue(load, binary.BigEndian.AppendUint16(nil, port))...)
+}
+
+func (f *family) matchVersion() clause { return matchMeta(expr.MetaKeyNFPROTO, byte(f.tableFamily)) }
+
+// matchAddress returns nil, which no packet matches, if set is nil.
+func (f *family) matchAddress(offset int, set *nftables.Set) clause {
+	if set == nil {
+		return nil
+	}
+	return append(f.matchVersion(),
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: uint32(offset), Len: uint32(f.addressSize)},
+		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
+}
+
+func countPacket(counterName string) clause {
+	return clause{&expr.Objref{Type: int(nftables.ObjTypeCounter), Name: counterName}}
+}
+
+// rulesetBuilder queues the content of the table. The connection returns any error when it sends the batch.
+type rulesetBuilder struct {
+	conn *nftables.Conn
+	spec Spec
+
+	toDevice                                    clause
+	forwardFirst, forwardLast, egress, afterNAT *nftables.Chain
+}
+
+func addRuleset(conn *nftables.Conn, spec Spec) {
+	b := rulesetBuilder{conn: conn, spec: spec, toDevice: matchInterface(expr.MetaKeyOIFNAME, spec.DeviceName)}
+	b.forwardFirst = b.addChain("forward_first", nftables.ChainHookForward, priorityFirst)
+	b.forwardLast = b.addChain("forward_last", nftables.ChainHookForward, priorityLast)
+	b.egress = b.addChain("egress", nftables.ChainHookPostrouting, priorityBeforeSourceNAT)
+	b.afterNAT = b.addChain("after_nat", nftables.ChainHookPostrouting, priorityLast)
+	b.addCounter(discardedCounter)
+	for index := range families {
+		b.addFamily(&families[index])
+	}
+}
+
+func (b *rulesetBuilder) addFamily(f *family) {
+	matchClass := func(name string, class Class) clause {
+		members := make(map[netip.Prefix]bool, len(b.spec.Classes))
+		for prefix, other := range b.spec.Classes {
+			members[prefix] = other == class
+		}
+		return f.matchAddress(f.destinationOffset, b.addSet(f, name, members))
+	}
+	toExclusive, toShared := matchClass("exclusive", ClassExclusive), matchClass("shared", ClassShared)
+	toDefault, toLocal := matchClass("default", ClassDefault), matchClass("local", ClassLocal)
+	fromOwn := f.matchAddress(f.sourceOffset, b.addSet(f, "own", newMembers(b.spec.OwnPrefixes)))
+	subnets := b.addSet(f, "uplink_subnets", newMembers(b.spec.UplinkSubnets))
+	if toExclusive == nil && toShared == nil && toDefault == nil && toLocal == nil && fromOwn == nil {
+		return
+	}
+	b.addCheckpoint(f, checkpointToMesh, b.forwardFirst, b.forwardLast, b.toDevice)
+	b.addCheckpoint(f, checkpointFromMesh, b.forwardFirst, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
+	b.addCheckpoint(f, checkpointSourceNAT, b.egress, b.afterNAT, b.toDevice, fromOwn)
+
+	// Only the first chain can tell forwarded packets, which have no exemption. Every packet then passes the second.
+	forward, egress := b.addFamilyChain(f, b.forwardFirst), b.addFamilyChain(f, b.egress)
+	b.addRule(forward, b.toDevice, acceptPacket)
+	b.addRule(egress, b.toDevice, acceptPacket)
+	for index, name := range slices.Sorted(maps.Keys(b.spec.Exceptions)) {
+		toException := f.matchAddress(f.destinationOffset, b.addSet(f, fmt.Sprint("exceptions_", index), b.spec.listExceptionMembers(name)))
+		b.addRule(forward, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
+		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
+	}
+	b.addRule(forward, toDefault, discardPacket)
+
+	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
+	b.addRule(egress, toExclusive, discardPacket)
+	for _, port := range b.spec.TunnelPorts {
+		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
+	}
+	b.addRule(egress, f.matchAddress(f.sourceOffset, subnets), acceptPacket)
+	b.addRule(egress, f.matchAddress(f.destinationOffset, subnets), acceptPacket)
+	b.addRule(egress, toDefault, fromOwn, discardPacket)
+	b.addRule(egress, matchOwnSource, acceptPacket)
+
+	for _, chain := range []*nftables.Chain{forward, egress} {
+		b.addRule(chain, toShared, discardPacket)
+		for _, name := range b.spec.Uplinks {
+			b.addRule(chain, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardPacket)
+		}
+	}
+}
+
+// addCheckpoint counts the packets with matches in two chains, between which other tables can drop or change them.
+func (b *rulesetBuilder) addCheckpoint(f *family, point checkpoint, before, after *nftables.Chain, matches ...clause) {
+	offeredName, passedName := point.getCounterNames(f)
+	b.addRule(before, slices.Concat(matches, []clause{f.matchVersion(), b.addCounter(offeredName)})...)
+	b.addRule(after, slices.Concat(matches, []clause{f.matchVersion(), b.addCounter(passedName)})...)
+}
+
+// addCounter returns the statement that increments the new counter.
+func (b *rulesetBuilder) addCounter(name string) clause {
+	b.conn.AddObj(&nftables.CounterObj{Table: ownTable, Name: name})
+	return countPacket(name)
+}
+
+func (b *rulesetBuilder) addChain(name string, hook *nftables.ChainHook, priority nftables.ChainPriority) *nftables.Chain {
+	return b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority})
+}
+
+// addFamilyChain returns a chain in which the packets of family f continue.
+func (b *rulesetBuilder) addFamilyChain(f *family, base *nftables.Chain) *nftables.Chain {
+	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: base.Name + "_" + f.name})
+	b.addRule(base, f.matchVersion(), clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain.Name}})
+	return chain
+}
+
+// addRule omits a rule that has a nil clause.
+func (b *rulesetBuilder) addRule(chain *nftables.Chain, clauses ...clause) {
+	if !slices.ContainsFunc(clauses, func(c clause) bool { return c == nil }) {
+		b.conn.AddRule(&nftables.Rule{Table: ownTable, Chain: chain, Exprs: slices.Concat(clauses...)})
+	}
+}
+
+func newMembers(prefixes []netip.Prefix) map[netip.Prefix]bool {
+	members := make(map[netip.Prefix]bool, len(prefixes))
+	for _, prefix := range prefixes {
+		members[prefix] = true
+	}
+	return members
+}
+
+// addSet returns the set of the addresses of family f whose longest match in members is true, or nil if there is none.
+func (b *rulesetBuilder) addSet(f *family, name string, members map[netip.Prefix]bool) *nftables.Set {
+	var elements []nftables.SetElement
+	for _, entry := range listBoundaries(members, f.addressSize) {
+		elements = append(elements, nftables.SetElement{Key: entry.address.AsSlice(), IntervalEnd: !entry.value})
+	}
+	if len(elements) == 0 {
+		return nil
+	}
+	set := &nftables.Set{Table: ownTable, Name: name + "_" + f.name, KeyType: f.addressType, Interval: true}
+	_ = b.conn.AddSet(set, elements)
+	return set
+}

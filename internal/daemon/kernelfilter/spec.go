@@ -1,0 +1,97 @@
+// Package kernelfilter maintains the nftables table "inet pathmesh", the second layer of the guard.
+//
+// Routing rules are ordered, and the kernel puts a rule that is added without a priority ahead of all others. This table
+// judges each packet by the interface that routing has chosen, so no rule can override it. Nor can another table: a drop is final.
+//
+//	spec.go     what the table must enforce, and its address ranges
+//	ruleset.go  a Spec as sets, chains and rules
+//	table.go    installs and removes the table
+//	monitor.go  reads its counters, which show what the host's own firewall does to the mesh's packets
+package kernelfilter
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+)
+
+// Class says by which interfaces the packets for a prefix may leave the host.
+type Class uint8
+
+// The classes. Underlay traffic is the host's own, if it comes from a tunnel port or an uplink's subnet, or goes to such a subnet.
+const (
+	ClassUnrestricted Class = iota // any
+	ClassLocal                     // any but an uplink, except for underlay traffic
+	ClassExclusive                 // only the device
+	ClassShared                    // only the device, except for underlay traffic
+	ClassDefault                   // as ClassShared, and any for the host's packets whose source is not in Spec.OwnPrefixes
+)
+
+// Spec determines the content of the table.
+type Spec struct {
+	DeviceName string
+	// Classes applies by longest match. An address without a match is unrestricted.
+	Classes map[netip.Prefix]Class
+	// Exceptions lists, by interface name, the prefixes that may leave by that interface whatever their class.
+	// An exception does not extend to a longer prefix of Classes.
+	Exceptions    map[string][]netip.Prefix
+	OwnPrefixes   []netip.Prefix // of the site and its services
+	Uplinks       []string       // interface names
+	UplinkSubnets []netip.Prefix
+	TunnelPorts   []uint16
+}
+
+// listExceptionMembers returns prefixes whose longest match tells whether an address may leave by the interface called name.
+func (s *Spec) listExceptionMembers(name string) map[netip.Prefix]bool {
+	members := newMembers(s.Exceptions[name])
+	for prefix := range s.Classes {
+		isCovering := func(exception netip.Prefix) bool {
+			return exception.Bits() < prefix.Bits() && exception.Contains(prefix.Addr())
+		}
+		if slices.ContainsFunc(s.Exceptions[name], isCovering) && !members[prefix] {
+			members[prefix] = false
+		}
+	}
+	return members
+}
+
+// boundary starts a range of addresses with one value, which ends before the next boundary or with the address family.
+type boundary[Value comparable] struct {
+	address netip.Addr
+	value   Value
+}
+
+// listBoundaries flattens the longest match among the prefixes of one address size. Unmatched addresses have the zero value.
+// The boundaries ascend, and each changes the value.
+func listBoundaries[Value comparable](values map[netip.Prefix]Value, addressSize int) (boundaries []boundary[Value]) {
+	addBoundary := func(address netip.Addr, value Value) {
+		if last := len(boundaries) - 1; last >= 0 && boundaries[last].address == address {
+			boundaries = boundaries[:last]
+		}
+		var previous Value
+		if len(boundaries) > 0 {
+			previous = boundaries[len(boundaries)-1].value
+		}
+		if address.IsValid() && value != previous {
+			boundaries = append(boundaries, boundary[Value]{address, value})
+		}
+	}
+	enclosing := []netip.Prefix{{}} // a stack; values has no entry for its first element
+	closePrefixesBefore := func(address netip.Addr) {
+		for last := len(enclosing) - 1; last > 0 && !enclosing[last].Contains(address); last-- {
+			addBoundary(config.GetLastAddress(enclosing[last]).Next(), values[enclosing[last-1]])
+			enclosing = enclosing[:last]
+		}
+	}
+	for _, prefix := range slices.SortedFunc(maps.Keys(values), netip.Prefix.Compare) {
+		if prefix.Addr().BitLen() == 8*addressSize {
+			closePrefixesBefore(prefix.Addr())
+			addBoundary(prefix.Addr(), values[prefix])
+			enclosing = append(enclosing, prefix)
+		}
+	}
+	closePrefixesBefore(netip.Addr{})
+	return boundaries
+}

@@ -1,0 +1,47 @@
+package kernelroute
+
+import (
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
+)
+
+var classByTable = map[uint32]kernelfilter.Class{
+	exclusiveTable: kernelfilter.ClassExclusive, sharedTable: kernelfilter.ClassShared, defaultTable: kernelfilter.ClassDefault,
+}
+
+// linkScopePrefixes are within a default route, but the kernel sends their packets by the interface that a socket names.
+var linkScopePrefixes = []netip.Prefix{
+	linkLocalPrefix, netip.MustParsePrefix("ff00::/8"), netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("255.255.255.255/32"),
+}
+
+// newFilterSpec returns the filter that drops what the rules and routes of g would not have sent.
+func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
+	spec := kernelfilter.Spec{
+		DeviceName: host.deviceName, Classes: make(map[netip.Prefix]kernelfilter.Class), Exceptions: make(map[string][]netip.Prefix),
+		OwnPrefixes: slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute),
+		Uplinks:     g.Underlay.Interfaces, UplinkSubnets: g.Underlay.Subnets, TunnelPorts: g.Underlay.TunnelPorts,
+	}
+	for _, prefix := range slices.Concat(linkScopePrefixes, g.Inventory.listOwnPrefixes()) {
+		spec.Classes[prefix] = kernelfilter.ClassUnrestricted
+	}
+	for table, prefixes := range g.groupRemotePrefixes() {
+		for _, prefix := range prefixes {
+			spec.Classes[prefix] = classByTable[table]
+		}
+	}
+	for name, prefixes := range host.cleartextPrefixes {
+		spec.Exceptions[name] = g.Inventory.intersectOwnPrefixes(prefixes)
+	}
+	for _, local := range g.Local {
+		if local.Interfaces == nil {
+			spec.Classes[local.Prefix] = kernelfilter.ClassLocal
+		}
+		for _, name := range local.Interfaces {
+			spec.Exceptions[name] = append(spec.Exceptions[name], local.Prefix)
+		}
+	}
+	return spec
+}

@@ -1,0 +1,118 @@
+package forwarder
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/durable"
+)
+
+// Both hosts of a flow that an edit cut off may go on sending, and no packet of a UDP flow says which of them opened it.
+// A restarted gateway would admit the flow if its responder sent first, so the cut-off flows are kept in a file.
+
+const (
+	// maxSavedCutOffCount bounds the file to 3 MB, and the core's work for one write to a few milliseconds.
+	maxSavedCutOffCount = 1 << 16
+	cutOffSaveInterval  = 100 * time.Millisecond
+)
+
+// cutOffRecord is an element of Options.CutOffFile, in big-endian order.
+type cutOffRecord struct {
+	Key       flow.TupleKey
+	Initiator mesh.SiteID
+}
+
+// cutOffSet holds the entries with isCutOff. Except for snapshots, only the core's goroutine uses it.
+type cutOffSet struct {
+	entries    map[*entry]struct{}
+	hasChanged bool
+	saveTime   mesh.Time
+	snapshots  chan []cutOffRecord // to runCutOffWriter
+}
+
+func (s *cutOffSet) setMember(e *entry, isCutOff bool) {
+	if e.control.isCutOff == isCutOff {
+		return
+	}
+	e.control.isCutOff, s.hasChanged = isCutOff, true
+	if !isCutOff {
+		delete(s.entries, e)
+	} else if len(s.entries) < maxSavedCutOffCount {
+		s.entries[e] = struct{}{}
+	}
+}
+
+// saveChanges does nothing while a snapshot waits for the disk.
+func (s *cutOffSet) saveChanges(now mesh.Time) {
+	if !s.hasChanged || now.Sub(s.saveTime) < cutOffSaveInterval || len(s.snapshots) == cap(s.snapshots) {
+		return
+	}
+	records := make([]cutOffRecord, 0, len(s.entries))
+	for e := range s.entries {
+		records = append(records, cutOffRecord{Key: e.key, Initiator: e.initiator})
+	}
+	s.hasChanged, s.saveTime = false, now
+	s.snapshots <- records
+}
+
+func (f *Forwarder) runCutOffWriter(ctx context.Context) {
+	for f.options.CutOffFile != "" {
+		select {
+		case <-ctx.Done():
+			return
+		case records := <-f.control.cutOffs.snapshots:
+			data, _ := binary.Append(nil, binary.BigEndian, records) // fails only for a type without a fixed size
+			if err := durable.ReplaceFile(f.options.CutOffFile, data, 0o600); err != nil {
+				f.options.Logger.Warn("a denied flow's responder may resume it after a restart", "error", err)
+			}
+		}
+	}
+}
+
+// readCutOffs returns the records before any error, and none if there is no file at path.
+func readCutOffs(path string) (records []cutOffRecord, err error) {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for reader := bufio.NewReader(file); len(records) < maxSavedCutOffCount; {
+		var record cutOffRecord
+		if err := binary.Read(reader, binary.BigEndian, &record); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return records, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+// restoreCutOffs creates an entry for each saved flow that the active version denies. So a corrupt record can deny nothing else.
+func (f *Forwarder) restoreCutOffs(now mesh.Time) {
+	active := f.config.Load()
+	for _, record := range f.control.savedCutOffs {
+		first, tuple := firstPacket{initiator: record.Initiator, wasDenied: true}, record.Key.FiveTuple()
+		if record.Initiator != f.options.Site {
+			tuple = tuple.Reverse()
+		}
+		if !active.OwnsAddress(record.Initiator, tuple.Source.Addr()) || !first.isDeniedBy(active, tuple) {
+			continue
+		}
+		if e, isNew, _ := f.cache.addEntry(record.Key, tuple.Source.Addr(), first, forwardingPaths{}); isNew {
+			f.startSweeping(now, e)
+			f.control.cutOffs.setMember(e, true)
+			f.setPaths(e, mesh.Decision{})
+		}
+	}
+	f.control.cutOffs.hasChanged, f.control.savedCutOffs = len(f.control.savedCutOffs) > 0, nil
+}

@@ -1,0 +1,121 @@
+package ippacket
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+)
+
+const (
+	// OffloadHeaderSize is the length of the virtio_net_hdr with which a TUN device precedes each packet.
+	OffloadHeaderSize = 10
+
+	udpHeaderSize      = 8
+	udpChecksumOffset  = 6
+	ipv4ChecksumOffset = 10
+)
+
+// Offload is the work on one packet that the kernel has left to the device. The zero value is none.
+type Offload struct {
+	// The checksum covers the packet from checksumStart, and is stored at checksumIndex. That is 0 if it is complete.
+	checksumStart, checksumIndex uint16
+	// Unless segmentSize is 0, the packet stands for several with headerSize bytes of headers and up to segmentSize of data.
+	headerSize, segmentSize uint16
+	protocol                policy.Protocol
+}
+
+// ParseFrame is Parse for a packet that follows its offload header. The packet may still lack its checksum, and exceed the MTU.
+//
+//	flags (1), GSO type (1), unused (2), segment size (2), checksum start (2), checksum offset (2), in the host's byte order
+func (h *Header) ParseFrame(frame []byte) (offload Offload, ok bool) {
+	const maxPacketSize = 1<<16 - 1
+	if len(frame) < OffloadHeaderSize || len(frame) > OffloadHeaderSize+maxPacketSize || !h.Parse(frame[OffloadHeaderSize:]) {
+		return Offload{}, false
+	}
+	if frame[1] != unix.VIRTIO_NET_HDR_GSO_NONE {
+		return h.parseSegmentation(frame[OffloadHeaderSize:], binary.NativeEndian.Uint16(frame[4:]))
+	}
+	if frame[0]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM == 0 {
+		return Offload{}, true
+	}
+	start, offset := binary.NativeEndian.Uint16(frame[6:]), binary.NativeEndian.Uint16(frame[8:])
+	return Offload{checksumStart: start, checksumIndex: start + offset}, int(start) >= h.payloadOffset && int(start)+int(offset)+2 <= h.totalLength
+}
+
+func (h *Header) parseSegmentation(packet []byte, segmentSize uint16) (offload Offload, ok bool) {
+	headerSize, checksumOffset := udpHeaderSize, udpChecksumOffset
+	if segment := packet[h.payloadOffset:]; h.Tuple.Protocol == policy.ProtocolTCP && len(segment) >= tcpHeaderSize {
+		headerSize, checksumOffset = max(int(segment[12]>>4)*4, tcpHeaderSize), tcpChecksumOffset
+	} else if h.Tuple.Protocol != policy.ProtocolUDP {
+		return Offload{}, false
+	}
+	return Offload{
+		checksumStart: uint16(h.payloadOffset), checksumIndex: uint16(h.payloadOffset + checksumOffset),
+		headerSize: uint16(h.payloadOffset + headerSize), segmentSize: segmentSize, protocol: h.Tuple.Protocol,
+	}, segmentSize != 0 && !h.IsFragment && h.payloadOffset+headerSize < len(packet)
+}
+
+// Segmenter turns the packets of ParseFrame into complete ones. The zero value is ready.
+type Segmenter struct {
+	buffer  []byte
+	packets [][]byte
+}
+
+// IsSegmented reports whether CompletePacket returns the Segmenter's memory.
+func (o Offload) IsSegmented() bool { return o.segmentSize != 0 }
+
+// CompletePacket returns packet with its checksum, or its segments. The list and the segments are valid until the next call.
+func (s *Segmenter) CompletePacket(packet []byte, offload Offload) [][]byte {
+	s.buffer, s.packets = s.buffer[:0], s.packets[:0]
+	if !offload.IsSegmented() {
+		if offload.checksumIndex != 0 {
+			offload.completeChecksum(packet)
+		}
+		s.packets = append(s.packets, packet)
+		return s.packets
+	}
+	headers, data := packet[:offload.headerSize], packet[offload.headerSize:]
+	for len(data) > 0 {
+		start, size := len(s.buffer), min(len(data), int(offload.segmentSize))
+		s.buffer, data = append(append(s.buffer, headers...), data[:size]...), data[size:]
+		offload.adaptHeaders(s.buffer[start:], len(s.packets), len(data) == 0)
+		s.packets = append(s.packets, s.buffer[start:])
+	}
+	return s.packets
+}
+
+// completeChecksum takes a packet whose checksum field holds the sum of its pseudo-header. In UDP, 0 would mean "no checksum".
+func (o Offload) completeChecksum(packet []byte) {
+	binary.BigEndian.PutUint16(packet[o.checksumIndex:], cmp.Or(^sumWords(0, packet[o.checksumStart:]), 0xffff))
+}
+
+// adaptHeaders takes the segment with index, which has the headers of the whole packet.
+func (o Offload) adaptHeaders(segment []byte, index int, isLast bool) {
+	var addresses []byte
+	if segment[0]>>4 == ipv4.Version {
+		addresses = segment[12:ipv4.HeaderLen]
+		binary.BigEndian.PutUint16(segment[2:], uint16(len(segment)))
+		binary.BigEndian.PutUint16(segment[4:], binary.BigEndian.Uint16(segment[4:])+uint16(index))
+		binary.BigEndian.PutUint16(segment[ipv4ChecksumOffset:], 0)
+		binary.BigEndian.PutUint16(segment[ipv4ChecksumOffset:], ^sumWords(0, segment[:o.checksumStart]))
+	} else {
+		addresses = segment[8:ipv6.HeaderLen]
+		binary.BigEndian.PutUint16(segment[4:], uint16(len(segment)-ipv6.HeaderLen))
+	}
+	upperLayer := segment[o.checksumStart:]
+	if o.protocol == policy.ProtocolUDP {
+		binary.BigEndian.PutUint16(upperLayer[4:], uint16(len(upperLayer)))
+	} else {
+		binary.BigEndian.PutUint32(upperLayer[4:], binary.BigEndian.Uint32(upperLayer[4:])+uint32(index)*uint32(o.segmentSize))
+		if !isLast {
+			upperLayer[13] &^= byte(FlagFIN | FlagPSH)
+		}
+	}
+	binary.BigEndian.PutUint16(segment[o.checksumIndex:], sumWords(uint16(len(upperLayer))+uint16(o.protocol), addresses))
+	o.completeChecksum(segment)
+}

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// lockingSelector is the steering as the flow table calls it: with the shards locked, because it reads their monitors.
+type lockingSelector Gateway
+
+func (s *lockingSelector) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	return s.steering.PlaceFlow(now, destination, flowPolicy, requestTime)
+}
+
+func (s *lockingSelector) AddSecondPath(now mesh.Time, decision mesh.Decision, flowPolicy *policy.Policy) mesh.Decision {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	return s.steering.AddSecondPath(now, decision, flowPolicy)
+}
+
+func (s *lockingSelector) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	return s.steering.GetEvidence(now, path)
+}
+
+func (s *lockingSelector) RequestRoundTrip(now mesh.Time, path mesh.Path) {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	s.steering.RequestRoundTrip(now, path)
+}
+
+func (s *lockingSelector) AddGroup(now mesh.Time, group *flow.Group) {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	s.steering.AddGroup(now, group)
+}
+
+func (s *lockingSelector) RemoveGroup(now mesh.Time, group *flow.Group) {
+	s.shards.Lock()
+	defer s.shards.Unlock()
+	s.steering.RemoveGroup(now, group)
+}

@@ -1,0 +1,79 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/lab/history"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	// A gateway finds a path that delivers within maxDetectionTime plus maxOpenRoundTrips,
+	// which a first contact through a NAT needs for hole punching, the handshake and P3's probe.
+	maxOpenRoundTrips = 4
+	maxOpenTime       = maxDetectionTime + maxOpenRoundTrips*maxDeliveryRoundTrip
+)
+
+// checkAvailability checks that the request for flow neither waited nor was refused while a permitted path delivered.
+// A gateway that places no flow keeps every other promise.
+func (c *checker) checkAvailability(flow *flowLog) {
+	c.countCheck(&c.Availability, flow.RequestTime)
+	wait := history.Interval{Start: flow.RequestTime, End: c.model.History.Scenario.EndTime()}
+	index := slices.IndexFunc(flow.Events, func(event history.SiteFlowEvent) bool { return event.Site == flow.Source })
+	if index >= 0 {
+		reply := flow.Events[index]
+		wait.End = min(wait.End, c.getEarliestTime(flow.Source, reply.Time))
+		if reply.Kind == history.FlowRefused && c.checkRefusal(flow, reply) {
+			return
+		}
+	}
+	if path, period, found := c.findOpenPath(flow, wait, wait.Start); found {
+		c.addFlowViolation(&c.Availability, period.End, flow.Source, flow, fmt.Sprintf(
+			"got no decision while [%s] delivered for %v from %v", c.model.FormatPath(flow.Source, path), period.Length(), period.Start))
+	}
+}
+
+// checkRefusal reports whether refusal is a violation.
+func (c *checker) checkRefusal(flow *flowLog, refusal history.SiteFlowEvent) bool {
+	window := c.getEffectWindow(flow, refusal)
+	if slices.ContainsFunc(c.listAppliedPolicies(flow, window), func(version *policy.Policy) bool {
+		return refusal.Reason == mesh.ReasonDenied && version.Denies || refusal.Reason == mesh.ReasonShed && version.AllowShed
+	}) {
+		return false
+	}
+	lookback := history.Interval{Start: max(window.Start-maxOpenTime-c.getTolerance()-1, 0), End: window.End}
+	path, period, found := c.findOpenPath(flow, lookback, window.End)
+	if found {
+		c.addFlowViolation(&c.Availability, refusal.Time, flow.Source, flow, fmt.Sprintf(
+			"refused with reason %v although [%s] had delivered for at least %v",
+			refusal.Reason, c.model.FormatPath(flow.Source, path), period.Length()))
+	}
+	return found
+}
+
+// findOpenPath returns a permitted path that both ends could use for long enough to
+// place flow on it, and that period, which is part of interval and ends no earlier than minEndTime.
+func (c *checker) findOpenPath(
+	flow *flowLog, interval history.Interval, minEndTime time.Duration,
+) (mesh.Path, history.Interval, bool) {
+	for active := range c.listDecidingPeriods(flow.Source, interval) {
+		for _, site := range c.model.ListDestinationSites(flow.Destination) {
+			serving := history.Interval{Start: c.findDecisionStart(site, active), End: active.End}
+			if serving.Length() <= maxDetectionTime || serving.End < minEndTime {
+				continue
+			}
+			for path, period := range c.listDeliveringPaths(flow, site, serving) {
+				// A destination that knows nothing of the flow has no reason to open its NAT.
+				period.Start = c.findOpenTime(flow.Source, path, period.Start)
+				setupTime := maxOpenRoundTrips * c.model.FindMaxLatency(newAlternativeRoute(flow.Source, path), period)
+				if period.End >= minEndTime && period.Length() > maxDetectionTime+setupTime+c.getTolerance() {
+					return path, period, true
+				}
+			}
+		}
+	}
+	return mesh.Path{}, history.Interval{}, false
+}

@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/lab/history"
+	fixture "pathmesh.example/pathmesh/internal/lab/history/historytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const (
+	crashSource    = "{at: 11s, for: 9s, action: kill, sites: {name: east-1}}"
+	loseSourceDisk = "{at: 11s, for: 9s, action: kill, sites: {name: east-1}, disk: empty}"
+)
+
+// restoreFlow records that the source got flow back just after its restart.
+func restoreFlow(flow fixture.Flow, path mesh.Path, reason mesh.Reason) fixture.Flow {
+	return flow.AddEvent(fixture.EastBranch, 20.1, history.FlowEvent{Kind: history.FlowBound, Path: path, Reason: reason})
+}
+
+func TestRestorationIsDecisionUnlessPeerUsesItsPath(t *testing.T) {
+	restoreOnMPLS := func(peerPath mesh.Path) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(peerPath, 0, 10, 0)
+			restoreFlow(b.OpenFlow(1, 90).Place(1, peerPath).Bind(1.1, peerPath), fixture.MPLSPath, mesh.ReasonDefaultPath)
+		}
+	}
+	onPeerPath, elsewhere := restoreOnMPLS(fixture.MPLSPath), restoreOnMPLS(fixture.ISPPath)
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"P2 on the peer's path": {[]string{loseSourceDisk}, onPeerPath, ""},
+		"P2 elsewhere":          {[]string{loseSourceDisk}, elsewhere, "had lost its disk"},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.FailedLink }, map[string]promiseCase{
+		"P3 on the peer's path": {[]string{crashSource, failUplink}, onPeerPath, ""},
+		"P3 elsewhere":          {[]string{crashSource, failUplink}, elsewhere, "delivered no round trip"},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
+		"P4 on the peer's path": {[]string{crashSource}, onPeerPath, ""},
+		"P4 elsewhere":          {[]string{crashSource}, elsewhere, "had probed for less than 10s"},
+	})
+}
+
+func TestMoveThatOnlyPeerAppliedCountsFromThen(t *testing.T) {
+	moveAgainAt := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			flow := b.OpenFlow(1, 90).Place(1, fixture.LTEPath).Move(2, fixture.MPLSPath, mesh.ReasonLowerCost).
+				Bind(2, fixture.MPLSPath).Bind(11, fixture.ISPPath)
+			restoreFlow(flow, fixture.ISPPath, mesh.ReasonPathFailed).Move(instant, fixture.MPLSPath, mesh.ReasonLowerCost)
+		}
+	}
+	events := []string{crashSource, "{at: 10s, for: 1s, action: fail, uplinks: {name: east-1, carrier: mpls}}"}
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"30 s after the peer's move": {events, moveAgainAt(41), ""},
+		"29 s after the peer's move": {events, moveAgainAt(40), "29s after its previous change"},
+		"no failure before it":       {events[:1], moveAgainAt(41), "9s after its previous change"},
+	})
+}
+
+func TestCrashMayUndoMoveOnlyWithLostDisk(t *testing.T) {
+	undoMove := func(b *fixture.Builder) {
+		flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).Move(10.99, fixture.ISPPath, mesh.ReasonLowerCost)
+		restoreFlow(flow, fixture.MPLSPath, mesh.ReasonWithinSLA)
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.Dwell }, map[string]promiseCase{
+		"intact disk": {[]string{crashSource}, undoMove, "after its previous change"},
+		"lost disk":   {[]string{loseSourceDisk}, undoMove, ""},
+		"drop undone after 30 s": {[]string{"{at: 40s, for: 1s, action: kill, sites: {name: east-1}}"}, func(b *fixture.Builder) {
+			b.OpenFlow(1, 90).PlacePair(1, fixture.ISPPath, noSecond).
+				DecidePair(2, history.FlowSecondPathChanged, fixture.ISPPath, secondMPLS).BindPair(2.1, fixture.ISPPath, secondMPLS).
+				DecidePair(39.99, history.FlowSecondPathChanged, fixture.ISPPath, noSecond).DecidePair(42, history.FlowBound, fixture.ISPPath, secondMPLS)
+		}, ""},
+	})
+}
+
+func TestFlowIsNewAgainOnlyIfNobodyHoldsIt(t *testing.T) {
+	// The first site misses its close, and returns the flow.
+	leaveFirstSite := func(b *fixture.Builder) fixture.Flow {
+		southPath := mesh.Path{Site: fixture.DCSouth}
+		flow := b.OpenFlowTo(mesh.Destination{Service: 1}, "payment", 1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath)
+		return flow.Bind(6, southPath).Move(6.1, southPath, mesh.ReasonPathFailed)
+	}
+	restoreAtFirstSite := func(b *fixture.Builder) { restoreFlow(leaveFirstSite(b), fixture.MPLSPath, mesh.ReasonWithinSLA) }
+	const (
+		cutFirstSite      = "{at: 2s, for: 10s, action: partition, side: {name: dc-west}}"
+		restartSecondSite = "{at: 12s, for: 1s, action: kill, sites: {name: dc-south}}"
+	)
+	runPromiseCases(t, func(p Promises) Verdict { return p.ServiceAffinity }, map[string]promiseCase{
+		"nobody holds it":   {[]string{cutFirstSite, crashSource, restartSecondSite}, restoreAtFirstSite, ""},
+		"the peer holds it": {[]string{cutFirstSite, loseSourceDisk}, restoreAtFirstSite, "bound from"},
+		"the journal holds it": {[]string{cutFirstSite, crashSource, restartSecondSite}, func(b *fixture.Builder) {
+			flow := leaveFirstSite(b).Move(10.9, mesh.Path{Site: fixture.DCSouth, Local: fixture.ISP, Remote: fixture.ISP}, mesh.ReasonPathFailed)
+			restoreFlow(flow, fixture.MPLSPath, mesh.ReasonWithinSLA)
+		}, "bound from"},
+	})
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"a new flow is a decision": {[]string{cutFirstSite, loseSourceDisk, restartSecondSite}, restoreAtFirstSite, "had lost its disk"},
+	})
+}
+
+func TestPeerMayLeaveRestoredPathWithinTheObservationDelay(t *testing.T) {
+	leaveAt := func(instant float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.Run.ObservationDelay = fixture.At(0.05) - fixture.At(0)
+			flow := b.OpenFlow(1, 90).Place(1, fixture.MPLSPath).Bind(1.1, fixture.MPLSPath).Bind(instant, fixture.ISPPath)
+			restoreFlow(flow, fixture.MPLSPath, mesh.ReasonWithinSLA)
+		}
+	}
+	runPromiseCases(t, func(p Promises) Verdict { return p.VersionOrder }, map[string]promiseCase{
+		"just after":       {[]string{loseSourceDisk}, leaveAt(20.13), ""},
+		"certainly before": {[]string{loseSourceDisk}, leaveAt(20.04), "had lost its disk"},
+	})
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// tunnelWatcher holds what a replica needs to report its tunnels. Each heartbeat response carries that report.
+type tunnelWatcher struct {
+	active    *config.Config
+	hubDigest uint64        // of active
+	startTime mesh.Time     // when hubDigest last changed
+	sites     []mesh.SiteID // the replicas and their home relays
+	// unstableUplinks holds the local uplinks that may not be bound after a restart.
+	unstableUplinks mesh.UplinkSet
+}
+
+// SetUnstableUplinks names the local uplinks that may not be bound after a restart. Their tunnels prove nothing.
+func (r *Replica) SetUnstableUplinks(uplinks mesh.UplinkSet) { r.tunnels.unstableUplinks = uplinks }
+
+func (w *tunnelWatcher) setConfig(now mesh.Time, active *config.Config) {
+	if w.active != nil && active.SharesInventory(w.active) {
+		return
+	}
+	if digest := active.HubDigest(); digest != w.hubDigest {
+		w.hubDigest, w.startTime = digest, now
+	}
+	w.active, w.sites = active, slices.Clone(active.Replicas())
+	for _, replica := range active.Replicas() {
+		w.sites = append(w.sites, active.HomeRelays(replica)...)
+	}
+	slices.Sort(w.sites)
+	w.sites = slices.Compact(w.sites)
+}
+
+func (r *Replica) reportTunnels(now mesh.Time) *wire.TunnelReport {
+	w := &r.tunnels
+	w.setConfig(now, r.versions.Config())
+	report := &wire.TunnelReport{HubDigest: w.hubDigest}
+	for _, site := range w.sites {
+		heard := wire.HeardSite{Site: site}
+		for path, source := range r.options.Peers.ListHeardTunnels(site, max(w.startTime, now.Add(-mesh.MaxRoundTripAge))) {
+			if remote := w.active.Site(site).Uplink(path.Remote); remote != nil && !w.unstableUplinks.Contains(path.Local) {
+				heard.RemoteUplinks[path.Local] = heard.RemoteUplinks[path.Local].With(path.Remote, true)
+				if !remote.NAT && source == remote.Endpoint {
+					heard.PublicUplinks = heard.PublicUplinks.With(path.Remote, true)
+				}
+			}
+		}
+		if heard != (wire.HeardSite{Site: site}) {
+			report.Sites = append(report.Sites, heard)
+		}
+	}
+	return report
+}

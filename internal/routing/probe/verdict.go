@@ -1,0 +1,71 @@
+package probe
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// This file bounds the time of StateFailed on a path in use: P5 sets the earliest, and the 3 s of a failover the latest.
+const (
+	// sparseFailureSilence replaces failureSilence on a path without critical flows. A deep buffer can fill between two of its
+	// packets, which is no failure (P5), so the verdict waits for as long as a failover within 3 s allows.
+	sparseFailureSilence = 2400 * time.Millisecond
+	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
+	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
+)
+
+// getMinFailureTime returns until when a queue could explain the running test.
+func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
+	switch {
+	case m.hasRoundTripGrown():
+		return m.getVerdictDeadline(now)
+	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime), m.EarlierOnsetTime() != 0:
+		return m.getDeliveryTime().Add(failureSilence)
+	}
+	return m.getOnsetTime().Add(sparseFailureSilence)
+}
+
+// hasRoundTripGrown reports whether a queue may have been filling when the running test began.
+func (m *Monitor) hasRoundTripGrown() bool { return m.suspicionTime.Sub(m.growthTime) < failureSilence }
+
+// getVerdictDeadline returns when the flows on the path need the result of the running test. A slow
+// path shows its failure a round trip late, and the silence that P5 demands may then exceed maxVerdictDelay.
+func (m *Monitor) getVerdictDeadline(now mesh.Time) mesh.Time {
+	if onsetTime := m.EarlierOnsetTime(); onsetTime > m.shard.resumeTime {
+		return onsetTime.Add(maxVerdictDelay)
+	}
+	onsetTime := max(m.getOnsetTime(), m.shard.resumeTime)
+	silenceTime := m.getDeliveryTime().Add(m.roundTrip + inUseInterval)
+	// One failure does not stop the two directions one after the other. Two queues do.
+	dueTime := m.inbound.arrivalTime.Add(m.announcedInterval)
+	if m.hasRoundTripGrown() && m.inbound.arrivalTime > m.test.startTime && now.Sub(dueTime) > m.getDelayMargin(now) {
+		silenceTime = max(silenceTime, dueTime)
+	}
+	return max(onsetTime.Add(maxVerdictDelay), silenceTime.Add(failureSilence))
+}
+
+// getOnsetTime returns the earliest time since which the flows on the path may have been without delivery.
+func (m *Monitor) getOnsetTime() mesh.Time { return max(m.getDeliveryTime(), m.demand.firstUseTime) }
+
+// EarlierOnsetTime returns the onset of a recent outage that may continue, or 0. The peer holds its echo until
+// one gets through, so an outage that only changes its direction seems to end. But no later round trip completes.
+func (m *Monitor) EarlierOnsetTime() mesh.Time {
+	if m.lastRoundTripTime < m.outageEndTime && !m.hasRoundTripGrown() && m.suspicionTime.Sub(m.outageOnsetTime) < maxVerdictDelay {
+		return m.outageOnsetTime
+	}
+	return 0
+}
+
+// getDeliveryTime returns until when the direction that the running test suspects is known to have delivered probes or data.
+func (m *Monitor) getDeliveryTime() mesh.Time {
+	arrivalTime := m.inbound.arrivalTime
+	// A peer that hears nothing stops probing. Its data then says nothing about the suspected direction.
+	if m.data != nil && m.data.advanceTime.Sub(arrivalTime) < MaxIdleProbeInterval {
+		arrivalTime = max(arrivalTime, m.data.advanceTime)
+	}
+	if m.inbound.arrivalTime >= m.test.startTime { // The probes that still arrive tell whether any packet has reached the peer.
+		arrivalTime = m.progressTime
+	}
+	return max(m.lastRoundTripTime, arrivalTime.Add(-m.roundTrip))
+}

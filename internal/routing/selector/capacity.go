@@ -1,0 +1,41 @@
+package selector
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+const (
+	// Flows that are not critical fill a path at fullLoadShare of its stated capacity. Rate control keeps them below all of it.
+	fullLoadShare = 0.6
+	// One of them moves to a path whose spare capacity is minRateGain times its rate.
+	minRateGain = 1.5
+)
+
+// IsFull reports whether rate fills path.
+func IsFull(path *PathState, rate units.Rate) bool {
+	return path.Capacity > 0 && float64(rate) >= fullLoadShare*float64(path.Capacity)
+}
+
+// planWiderPath moves the fastest flow of a full path to the unmetered tunnel with the most spare capacity.
+func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
+	current, minRate := p.Evaluate(group.getCurrent(), group.Policy), units.Rate(minRateGain*float64(group.FastestRate))
+	var widest *PathState
+	for index := range group.listAlternatives() {
+		path := &group.listAlternatives()[index]
+		candidate := p.Evaluate(path, group.Policy)
+		if path.SpareCapacity > minRate && path.Liveness <= LivenessUp && !path.isFallback() && path.IsPermittedBy(group.Policy) &&
+			candidate.Tier == TierGood && candidate.Preference <= group.Policy.GetPreference(current.Transports) {
+			widest, minRate = path, path.SpareCapacity
+		}
+	}
+	switch {
+	case widest == nil:
+	case widest.IsReady(now):
+		p.candidates = append(p.candidates[:0], p.Evaluate(widest, group.Policy))
+		plan.Reason, plan.Targets, plan.OldestTime = mesh.ReasonCongestion, p.candidates, widest.Estimate.OldestTime
+		plan.Share, plan.MovesFastestFlow = 1, true
+	default:
+		plan.Tests = append(plan.Tests, widest)
+	}
+}

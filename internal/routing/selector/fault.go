@@ -1,0 +1,42 @@
+package selector
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+)
+
+// Fault is what the paths to a site show about the location of the fault of one of them.
+type Fault struct {
+	faulty *PathState
+	// isInCore is true if neither an uplink nor a queue explains the loss, and a tunnel that shares none with faulty loses packets too.
+	isInCore bool
+}
+
+// LocateFault returns the Fault of the present path of g.
+func (g *Group) LocateFault() Fault {
+	faulty, limitPercent := g.getCurrent(), g.Policy.SLA.LossPercent
+	isLossyDisjointTunnel := func(path PathState) bool {
+		return !path.Path.IsRelayed() && countSharedUplinks(faulty.Path, path.Path) == 0 && path.Estimate.Mean.LossPercent > breachLossShare*limitPercent
+	}
+	isUnexplained := faulty.Estimate.Mean.LossPercent > limitPercent && !faulty.Estimate.LossScope.IsUplink() && !MayCongest(faulty)
+	return Fault{faulty: faulty, isInCore: isUnexplained && slices.ContainsFunc(g.listAlternatives(), isLossyDisjointTunnel)}
+}
+
+// MayAffect reports whether path crosses a link on which the fault may be.
+func (f Fault) MayAffect(path *PathState) bool {
+	switch scope, relayRegion := f.faulty.Estimate.LossScope, path.Trunks[1].Region; {
+	case scope == estimator.ScopeLocalUplink:
+		return path.Path.Local == f.faulty.Path.Local
+	case scope == estimator.ScopeRemoteUplink:
+		return path.Path.Remote == f.faulty.Path.Remote
+	case f.isInCore: // Only a relay in a third region avoids the core between two.
+		return !path.Path.IsRelayed() || relayRegion == f.faulty.Trunks[0].Region || relayRegion == f.faulty.Trunks[1].Region
+	}
+	return path.Path.IsRelayed() || countSharedUplinks(f.faulty.Path, path.Path) > 0
+}
+
+// IsAvoidedBy reports whether path replaces the blamed uplink with a metered one. That is a radio link, which shares no conduit.
+func (f Fault) IsAvoidedBy(path *PathState) bool {
+	return f.faulty.Estimate.LossScope.IsUplink() && !f.MayAffect(path) && path.MeteredCount > f.faulty.MeteredCount
+}

@@ -1,0 +1,151 @@
+package selector
+
+import (
+	"cmp"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A site that returns for minNoticedReturn keeps the flows of its services. A path that is down is tested once in retestInterval.
+const (
+	minNoticedReturn = time.Second
+	retestInterval   = 300 * time.Millisecond
+)
+
+// overloadLossPercent is above a radio link's own loss. A full buffer no longer grows, so only its loss shows it.
+const overloadLossPercent = 1
+
+// watchOutage starts the timers of a path that is not up, and tests it.
+func watchOutage(now mesh.Time, group *Group, plan *Plan) {
+	if group.StartTime == 0 {
+		group.StartTime, group.ReachableTime = now, now
+	}
+	if current := group.getCurrent(); current.Liveness != LivenessFailed {
+		plan.Tests = append(plan.Tests, current)
+	}
+	// The path gets one more timeout when its site answers again, because whatever repaired another path may have repaired it.
+	if group.Site.ReturnTime > max(group.StartTime.Add(time.Second), group.FirstAnswerTime) {
+		group.FirstAnswerTime, plan.RetestsCurrent = now, true
+	}
+}
+
+// planOutage plans for flows whose path is not up. In that order, they rely on their second path, take
+// another path to their site, take another site of their service, or go to the default path.
+func (p *Planner) planOutage(now mesh.Time, group *Group, plan *Plan) {
+	current := group.getCurrent()
+	if isCoveredBySecondPath(now, group, plan) {
+		return
+	}
+	mayBeOverloaded := current.Estimate.QueueDelayMs > 0 || current.Estimate.Lower.LossPercent > overloadLossPercent
+	// An overloaded cellular link explains a miss, so the search for another path waits for the test's verdict.
+	if current.Liveness == LivenessSuspect && current.MeteredCount > 0 && mayBeOverloaded {
+		group.ReachableTime = now
+		return
+	}
+	p.planFailover(now, group, group.listAlternatives(), plan)
+	if len(plan.Targets) > 0 {
+		group.recordAnswer(now, plan.Targets[0].AnswerTime)
+		plan.WithdrawsOffer = group.isLeavingSilentSite()
+	} else if group.Service != nil {
+		p.planSiteChange(now, group, plan)
+	}
+	if plan.Search >= SearchBlocked && group.SearchTime == 0 {
+		group.SearchTime = now
+	}
+	// Flows within their dwell time need a recent verdict. A slow path has no time for one after another path has answered.
+	if group.HasDwellingFlow && (len(plan.Targets) > 0 || current.Timeout > searchTimeout) {
+		plan.Confirmation = current
+		if second := group.findPath(group.Second.Path); second != nil && second.Liveness > current.Liveness {
+			plan.Confirmation = second
+		}
+	}
+	isBound := !plan.OverridesDwell && !group.HasMovableFlow
+	switch {
+	case len(plan.Targets) == 0:
+		planDefaultPath(now, group, plan)
+	case plan.Reason == mesh.ReasonPending && group.Policy.IsCritical(), plan.Reason != mesh.ReasonPending && isBound:
+		plan.Reason, plan.Share, plan.IsTentative = mesh.ReasonPathFailed, 1, true
+	}
+}
+
+// isCoveredBySecondPath reports whether the flows of group need no failover. It tests the second path, which may have the same fault.
+func isCoveredBySecondPath(now mesh.Time, group *Group, plan *Plan) bool {
+	second, pair := group.findPath(group.Second.Path), group.newPair(group.getCurrent())
+	// A test that waits for its budget never becomes overdue, so the second path must also have answered lately.
+	if !group.Second.IsActive() || !pair.isCovered(second) || now.Sub(second.AnswerTime) >= maxCoveredOutage {
+		return false
+	}
+	if second.LastRoundTripTime > group.StartTime && second.IsReady(now) {
+		group.recordAnswer(now, second.AnswerTime)
+	} else {
+		plan.Tests = append(plan.Tests, second)
+	}
+	return true
+}
+
+// recordAnswer notes that another path to the site is ready, which the site answered at answerTime.
+func (o *Outage) recordAnswer(now, answerTime mesh.Time) {
+	o.FirstAnswerTime, o.ReachableTime = cmp.Or(o.FirstAnswerTime, answerTime), now
+}
+
+// planSiteChange moves flows to another site once theirs has been unreachable for so long that they may reset their connections.
+func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
+	current := group.getCurrent()
+	if current.Liveness < LivenessDown {
+		return
+	}
+	// A return shows only after a handshake and a round trip, for which a slow path needs more time than the promise allows for.
+	delay := group.Service.FailoverDelay + max(0, retestInterval+3*min(current.Timeout, time.Second)-minNoticedReturn)
+	if group.getProbedTime(now, group.ReachableTime) < delay {
+		watchSite(group, plan)
+	}
+	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
+	// Paths to or through a new process need their own setup, and are tested only from then.
+	remainingTime = max(remainingTime, min(delay, minNoticedReturn+searchTimeout)-now.Sub(group.Service.RestartTime))
+	if remainingTime > searchTimeout {
+		return
+	}
+	if group.RetestTime < group.ReachableTime {
+		group.RetestTime, plan.RetestsSite = now, true
+	}
+	search := plan.Search
+	plan.Search = SearchNone
+	p.planFailover(now, group, group.Service.OtherPaths, plan)
+	plan.Search, plan.SearchesOtherSites = max(search, plan.Search), plan.Search != SearchNone
+	switch {
+	case remainingTime > 0:
+		plan.Reason, plan.Targets, plan.RetryTime = mesh.ReasonPending, nil, now.Add(remainingTime)
+	case NeedsFastFailover(group.Service.FailoverDelay):
+		plan.Share = 1 // A paced exit would take longer than the delay that the operator chose.
+	}
+}
+
+// watchSite tests the permitted paths to the site of group. Each may have delivered until its first test, and
+// an untested relay until its report.
+func watchSite(group *Group, plan *Plan) {
+	untestedTime := group.Site.LegTime
+	for index := range group.Paths {
+		path := &group.Paths[index]
+		if !path.IsPermittedBy(group.Policy) || index > 0 && path.isFallback() && path.Liveness >= LivenessDown {
+			continue
+		}
+		plan.Tests = append(plan.Tests, path)
+		if path.Liveness < LivenessDown && path.IsTesting {
+			untestedTime = max(untestedTime, path.LastTestTime)
+		}
+	}
+	group.ReachableTime = max(group.ReachableTime, min(untestedTime, group.StartTime.Add(minNoticedReturn)))
+}
+
+// NeedsFastFailover reports whether failoverDelay is below the time that a failure takes to show at the normal probe rate.
+func NeedsFastFailover(failoverDelay time.Duration) bool { return failoverDelay < time.Second }
+
+// planDefaultPath moves flows to the default path once none of their paths has answered for a whole window (P4).
+func planDefaultPath(now mesh.Time, group *Group, plan *Plan) {
+	path := group.Site.DefaultPath
+	if path.Site != 0 && path != group.getCurrent().Path &&
+		group.getProbedTime(now, max(group.StartTime, group.Site.LastRoundTripTime)) >= mesh.MaxMeasurementAge {
+		plan.setDecision(mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath})
+	}
+}

@@ -1,0 +1,160 @@
+package steering
+
+import (
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// describeGroup returns group under flowPolicy as far as selector.Planner.IsSettled needs it. See describePaths for its validity.
+func (s *Steering) describeGroup(now mesh.Time, u *pathInUse, group *flow.Group, flowPolicy *policy.Policy) selector.Group {
+	s.states = append(s.states[:0], s.describePathInUse(now, u))
+	if group.Second.Exists() {
+		s.states = append(s.states, s.describePathInUse(now, s.inUseByPath[group.Second.Path]))
+	}
+	described := selector.Group{
+		Policy: flowPolicy, Paths: s.states, Second: group.Second, Timers: u.timers, Elapsed: s.elapsed,
+		MayHaveSecondPath: group.MayHaveSecondPath() && s.hasRedundancy(flowPolicy), Service: s.describeService(now, group),
+		HasDwellingFlow: group.HasDwellingFlow(now),
+	}
+	if offer := group.Offer; offer != nil {
+		described.Offer, described.IsOfferTentative = offer.Decision.Decision, offer.IsTentative
+	}
+	return described
+}
+
+func (s *Steering) hasRedundancy(flowPolicy *policy.Policy) bool {
+	return s.acceptsCopies && flowPolicy.Redundancy != policy.RedundancyNone
+}
+
+// describeAlternatives completes the result of describeGroup.
+func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow.Group, described *selector.Group) {
+	site, isUp := u.path.Site, described.Paths[0].Liveness == selector.LivenessUp
+	if described.MayHaveSecondPath {
+		s.monitorSecondPaths(&described.Paths[0], described.Policy)
+	}
+	s.states = s.appendPathStates(s.states, now, site, u.path, group.Second.Path)
+	described.Paths, described.HasMovableFlow, described.ProbingDuration = s.states, group.HasMovableFlow(now), s.prober.ProbingDuration(now, 0)
+	for _, other := range u.groups {
+		described.PathRate += other.Rate()
+	}
+	if !described.Policy.IsCritical() && described.HasMovableFlow && u.monitor != nil {
+		s.describeCapacities(now, group, described)
+	}
+	described.IsLocalLoadLight = s.isLoadLight(u.path.Local)
+	if u.monitor != nil {
+		described.IsLocalUplinkSilent = s.prober.GetGroupStatus(u.monitor).IsLocalSilent
+		described.MinMeteredCount = u.monitor.CountMeteredOnlyEnds(now)
+	}
+	if described.BreachTime != 0 && described.Paths[0].Liveness < selector.LivenessDown {
+		s.comparePaths(now, described)
+	}
+	if peer := s.prober.FindPeer(site); peer != nil {
+		described.Site = selector.Site{ReturnTime: peer.ReachableTime(), LastRoundTripTime: peer.LastRoundTripTime()}
+	}
+	if current := s.searches[newSearchKey(site, described.Policy)]; current != nil {
+		described.Site.LegTime = current.legTime
+		if current.legTime != 0 && len(current.failedRegions) == 0 { // A relay that fell silent may have delivered until the next round.
+			described.Site.LegTime = min(now, current.legTime.Add(maxBlockedRoundInterval))
+		}
+	}
+	if now.Sub(described.Site.LastRoundTripTime) >= mesh.MaxMeasurementAge {
+		described.Site.DefaultPath, _ = s.findDefaultTunnel([]mesh.SiteID{site}, described.Policy)
+	}
+	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp) {
+		service.RestartTime = s.findLastRestartTime(site, described.Policy)
+		for _, other := range s.listServingSites(now, group.Destination) {
+			if other != site {
+				service.OtherPaths = s.appendPathStates(service.OtherPaths, now, other)
+			}
+		}
+	}
+}
+
+// monitorSecondPaths adds the metered tunnels to the site of first if flows on it may need one. That
+// sends nothing, but a plan can then ask for their tests.
+func (s *Steering) monitorSecondPaths(first *selector.PathState, flowPolicy *policy.Policy) {
+	if flowPolicy.Redundancy == policy.RedundancyAlways || selector.IsAtRisk(first, flowPolicy) {
+		for tunnel := range s.prober.Tunnels(s.config.Site(first.Path.Site)) {
+			s.prober.MonitorPath(tunnel)
+		}
+	}
+}
+
+// describeCapacities sets how the flows of group, which are not critical, compare with the capacities of their paths.
+func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, described *selector.Group) {
+	local, remote, current := s.prober.Site().Uplinks, s.config.Site(group.Path.Site).Uplinks, &described.Paths[0]
+	current.Capacity = min(local[group.Path.Local].Capacity, remote[group.Path.Remote].Capacity)
+	described.IsGreedy = current.Capacity > 0 && group.Rate()/units.Rate(group.Len()) > units.Rate(estimator.LightLoadShare*float64(current.Capacity))
+	if !selector.IsFull(current, described.PathRate) {
+		return
+	}
+	described.FastestRate = findFastestFlow(now, group).Rate()
+	var remoteRates [mesh.MaxUplinks]units.Rate
+	for _, state := range described.Paths {
+		for _, rate := range s.table.MeasureLoad(state.Path).Rates {
+			remoteRates[state.Path.Remote] += rate
+		}
+	}
+	for index := range described.Paths {
+		if path := described.Paths[index].Path; s.config.HasPath(s.prober.Site().ID, path) {
+			described.Paths[index].SpareCapacity = min(
+				local[path.Local].Capacity-s.table.UplinkRate(path.Local), remote[path.Remote].Capacity-remoteRates[path.Remote])
+		}
+	}
+}
+
+// findFastestFlow returns the flow of group with the highest rate among those outside their dwell time.
+func findFastestFlow(now mesh.Time, group *flow.Group) (fastest *flow.Flow) {
+	for movable := range group.Movable(now) {
+		if fastest == nil || movable.Rate() > fastest.Rate() {
+			fastest = movable
+		}
+	}
+	return fastest
+}
+
+// isLoadLight reports whether the flows on a local uplink would be a light load for every other unmetered one.
+func (s *Steering) isLoadLight(uplink mesh.UplinkIndex) bool {
+	for index, other := range s.prober.Site().Uplinks {
+		if mesh.UplinkIndex(index) != uplink && !other.Metered &&
+			s.table.UplinkRate(uplink) > units.Rate(estimator.LightLoadShare*float64(other.Capacity)) {
+			return false
+		}
+	}
+	return true
+}
+
+// A path that is unlikely to have a fault is tested for unlikelyFaultFactor times its loss, which takes that many times fewer packets.
+const unlikelyFaultFactor = 1.5
+
+// comparePaths sets whether the path of group and each ready one has, since BreachTime, the loss or the jitter that breaks the SLA.
+func (s *Steering) comparePaths(now mesh.Time, group *selector.Group) {
+	faulty, sla, fault := group.Paths[0].Estimate, group.Policy.SLA, group.LocateFault()
+	for index := range group.Paths {
+		path := &group.Paths[index]
+		if index > 0 && !path.IsReady(now) {
+			continue
+		}
+		switch monitor := s.prober.MonitorPath(path.Path); {
+		case monitor == nil:
+		case faulty.Mean.LossPercent > sla.LossPercent && index == 0: // A path is affected at half of the fault's loss.
+			path.Comparison = monitor.Samples().CompareLoss(now, group.BreachTime, 2*sla.LossPercent, estimator.ScopeUnknown)
+		case fault.IsAvoidedBy(path):
+			path.Comparison = estimator.ComparisonUnaffected
+		case faulty.Mean.LossPercent > sla.LossPercent:
+			percent := unlikelyFaultFactor * faulty.Mean.LossPercent
+			if fault.MayAffect(path) { // The mean of a new breach is too high more often than not, which would clear the path too soon.
+				percent = max(faulty.Mean.LossPercent/2, faulty.Lower.LossPercent)
+			}
+			path.Comparison = monitor.Samples().CompareLoss(now, group.BreachTime, percent, faulty.LossScope)
+		case faulty.Mean.JitterMs > units.ToMilliseconds(sla.Jitter) && faulty.Lower.LatencyMs <= units.ToMilliseconds(sla.Latency):
+			path.Comparison = monitor.Samples().CompareJitter(now, faulty)
+		default:
+			path.Comparison = estimator.ComparisonUnaffected // One round trip shows a rise in latency.
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package steering
+
+import (
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// pathInUse is a path with the groups of owned flows on it.
+type pathInUse struct {
+	path    mesh.Path
+	monitor *probe.Monitor // nil if the inventory no longer has the path
+	groups  []*flow.Group  // whose first path it is
+
+	secondPathGroupCount int
+
+	// The summary of groups, so that a tick tests a healthy path once and not once per policy.
+	isStale        bool
+	strictest      policy.SLA
+	hasCritical    bool
+	isPermitted    bool // by every policy
+	needsEveryTick bool // a group has an offer, or has or may get a second path
+
+	// The strictest SLA of the flows that have used the path, for which it is watched until watchEndTime.
+	watchedSLA   policy.SLA
+	watchEndTime mesh.Time
+	lossyTime    mesh.Time // when the watch last found it lossy
+
+	emptyTime          mesh.Time // when the last group left
+	nextActivationTime mesh.Time
+	timers             selector.Timers // its BreachTime is that of strictest
+	isFailing          bool            // listed in Steering.failing
+
+	// Between two ticks, a failing path is stepped only at retryTime, or if its peer's count differs from changeCount.
+	retryTime   mesh.Time
+	changeCount uint32
+	isStepDue   bool
+}
+
+// AddGroup implements flow.Selector.
+func (s *Steering) AddGroup(now mesh.Time, group *flow.Group) {
+	u := s.acquirePathInUse(now, group.Path)
+	u.groups = append(u.groups, group)
+	if group.Second.Exists() {
+		s.acquirePathInUse(now, group.Second.Path).secondPathGroupCount++
+	}
+}
+
+// acquirePathInUse returns the entry of path, to which the caller must add a group.
+func (s *Steering) acquirePathInUse(now mesh.Time, path mesh.Path) *pathInUse {
+	u := s.inUseByPath[path]
+	if u == nil {
+		u = &pathInUse{path: path}
+		s.inUseByPath[path] = u
+		s.pathsInUse = append(s.pathsInUse, u)
+	}
+	if u.isEmpty() {
+		s.attachMonitor(now, u)
+	}
+	u.isStale = true
+	return u
+}
+
+func (u *pathInUse) isEmpty() bool { return len(u.groups)+u.secondPathGroupCount == 0 }
+
+// RemoveGroup implements flow.Selector.
+func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {
+	u := s.inUseByPath[group.Path]
+	index := slices.Index(u.groups, group)
+	u.groups, u.isStale, u.emptyTime = slices.Delete(u.groups, index, index+1), true, now
+	if group.Second.Exists() {
+		u = s.inUseByPath[group.Second.Path]
+		u.secondPathGroupCount, u.isStale, u.emptyTime = u.secondPathGroupCount-1, true, now
+	}
+}
+
+func (s *Steering) attachMonitor(now mesh.Time, u *pathInUse) {
+	previous := u.monitor
+	u.monitor, u.isStale = s.prober.MonitorPath(u.path), true
+	if u.monitor != nil && (!u.hasCritical || u.monitor != previous) {
+		s.prober.SetFlowRate(now, u.monitor, probe.RateNormal)
+	}
+}
+
+// refreshPathInUse updates the summary and the probe rate of u. It releases an unused u, and then returns false.
+func (s *Steering) refreshPathInUse(now mesh.Time, u *pathInUse) bool {
+	if u.isEmpty() {
+		return s.refreshEmptyPath(now, u)
+	}
+	if now >= u.nextActivationTime {
+		u.nextActivationTime = now.Add(estimator.WindowDuration)
+		for _, group := range u.groups {
+			for _, site := range s.listSites(group.Destination) {
+				s.prober.ActivatePeer(now, site, u.nextActivationTime.Add(PeerIdleTimeout))
+			}
+		}
+	}
+	if u.isStale && u.monitor != nil {
+		u.summarizeGroups()
+		rate := probe.RateNormal
+		if (u.hasCritical || slices.ContainsFunc(u.groups, s.needsFastFailover)) && s.strategy != selector.StrategyConventional {
+			rate = probe.RateFast
+		}
+		s.prober.SetFlowRate(now, u.monitor, rate)
+	}
+	isStrictest := now >= u.watchEndTime || u.strictest.LossPercent <= u.watchedSLA.LossPercent
+	if u.hasCritical || len(u.groups) > 0 && isStrictest {
+		u.watchedSLA, u.watchEndTime = u.strictest, now.Add(estimator.WindowDuration)
+	}
+	return true
+}
+
+func (s *Steering) refreshEmptyPath(now mesh.Time, u *pathInUse) bool {
+	// Short flows follow each other, so a live path keeps its rate for a moment.
+	isLingering := u.monitor != nil && u.monitor.State() == probe.StateAlive && now.Sub(u.emptyTime) < time.Second
+	if u.monitor != nil && u.isStale && !isLingering {
+		u.isStale, u.hasCritical, u.timers.BreachTime = false, false, 0
+		s.prober.SetFlowRate(now, u.monitor, probe.RateNone)
+	}
+	if isLingering || u.monitor != nil && !u.monitor.IsRemoved() && now < u.watchEndTime {
+		return true
+	}
+	delete(s.inUseByPath, u.path)
+	return false
+}
+
+func (u *pathInUse) summarizeGroups() {
+	u.isStale, u.hasCritical, u.isPermitted = false, false, true
+	u.needsEveryTick = slices.ContainsFunc(u.groups, func(group *flow.Group) bool {
+		return group.Offer != nil || group.Second.Exists() || group.MayHaveSecondPath() && group.Policy.Redundancy != policy.RedundancyNone
+	})
+	if len(u.groups) == 0 {
+		u.timers.BreachTime = 0
+		return
+	}
+	u.strictest = u.groups[0].Policy.SLA
+	path := describeUnmeasured(u.path, u.monitor.Attributes)
+	for _, group := range u.groups {
+		sla := group.Policy.SLA
+		u.strictest = policy.SLA{
+			Latency:     min(u.strictest.Latency, sla.Latency),
+			Jitter:      min(u.strictest.Jitter, sla.Jitter),
+			LossPercent: min(u.strictest.LossPercent, sla.LossPercent),
+		}
+		u.hasCritical = u.hasCritical || group.Policy.IsCritical()
+		u.isPermitted = u.isPermitted && path.IsPermittedBy(group.Policy)
+	}
+}
+
+// reviewPathInUse steps the groups on the path of u if anything may have changed for them, and samples the path faster if it is marginal.
+func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
+	current := s.describePathInUse(now, u)
+	if current.Liveness == selector.LivenessDown && u.secondPathGroupCount > 0 {
+		s.prober.Test(now, u.monitor)
+	}
+	if current.Liveness == selector.LivenessUp || current.Liveness == selector.LivenessSuspect {
+		s.watchPath(now, u, &current)
+		s.detectBreach(now, u, &current)
+	}
+	if len(u.groups) == 0 {
+		return
+	}
+	if current.Liveness != selector.LivenessUp {
+		s.markFailing(u)
+		return
+	}
+	isReviewDue := s.drawReview()
+	if isReviewDue || u.needsEveryTick || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
+		s.stepGroups(now, u, isReviewDue, func(*flow.Group) bool { return true })
+	}
+}
+
+func (s *Steering) detectBreach(now mesh.Time, u *pathInUse, current *selector.PathState) {
+	switch timers := &u.timers; {
+	case len(u.groups) == 0:
+	case u.isPermitted && !current.IsDrained && !s.planner.IsInBreach(current.Estimate, u.strictest, timers.BreachTime != 0):
+		timers.BreachTime, timers.ExitTime = 0, 0
+		if s.strategy == selector.StrategyDefault {
+			s.sampleMarginalPath(now, u, current)
+		}
+	case timers.BreachTime == 0:
+		timers.BreachTime = now
+	}
+}
+
+func (s *Steering) markFailing(u *pathInUse) {
+	if !u.isFailing {
+		u.isFailing, s.failing = true, append(s.failing, u)
+	}
+}
+
+// stepFailingPaths steps the groups whose path is not up, critical flows first.
+func (s *Steering) stepFailingPaths(now mesh.Time) {
+	s.failing = slices.DeleteFunc(s.failing, func(u *pathInUse) bool {
+		if u.isStepDue = s.claimStep(now, u); !u.isStepDue {
+			return false
+		}
+		if len(u.groups) == 0 || s.describePathInUse(now, u).Liveness == selector.LivenessUp {
+			u.isFailing, u.timers.Outage = false, selector.Outage{}
+		}
+		return !u.isFailing
+	})
+	for _, isCritical := range [...]bool{true, false} {
+		for _, u := range s.failing {
+			if u.isStepDue {
+				s.stepGroups(now, u, s.drawReview(), func(group *flow.Group) bool { return group.Policy.IsCritical() == isCritical })
+			}
+		}
+	}
+}
+
+// claimStep reports whether the groups on the failing path of u have new input, and consumes it. A hub's paths change one by one,
+// and a step describes every path to its site.
+func (s *Steering) claimStep(now mesh.Time, u *pathInUse) bool {
+	awaitsOtherSites := u.timers.RetestTime != 0
+	if u.monitor == nil || awaitsOtherSites {
+		return true
+	}
+	changeCount := u.monitor.Peer.ChangeCount()
+	if s.elapsed == 0 && now < u.retryTime && changeCount == u.changeCount {
+		s.deadline = min(s.deadline, u.retryTime)
+		return false
+	}
+	u.retryTime, u.changeCount = mesh.Never, changeCount
+	return true
+}
+
+// drawReview returns true in one tick of each selector.ReviewInterval, on average.
+func (s *Steering) drawReview() bool {
+	return s.random.Int64N(int64(selector.ReviewInterval)) < int64(s.elapsed)
+}

@@ -1,0 +1,37 @@
+package steering
+
+import (
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/routing/selector"
+)
+
+// sampleMarginalPath probes the path of u faster if more samples could show it in breach.
+func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selector.PathState) {
+	bounds := path.Estimate.Upper
+	if u.monitor.IsStreaming(now) || selector.IsNoisy(path, u.strictest.LossPercent) && !selector.MayExceedLoss(path, u.strictest.LossPercent) {
+		bounds.LossPercent = 0 // Only a burst adds much to a stream's samples.
+	}
+	switch {
+	case selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback():
+		s.prober.BoostRate(now, u.monitor, probe.RateBurst, 0)
+	case !u.strictest.IsMetBy(&bounds):
+		s.boostPath(now, u.monitor, u.hasCritical)
+	}
+}
+
+// watchPath keeps sampling a lossy path that flows have left. Its samples would otherwise expire, and the flows return.
+func (s *Steering) watchPath(now mesh.Time, u *pathInUse, path *selector.PathState) {
+	if u.hasCritical || now >= u.watchEndTime || s.strategy != selector.StrategyDefault || u.monitor.IsFallback() {
+		return
+	}
+	mayBeLossy := selector.MayExceedLoss(path, u.watchedSLA.LossPercent)
+	if mayBeLossy {
+		u.watchEndTime, u.lossyTime = now.Add(estimator.WindowDuration), now
+	}
+	isWatched := !selector.IsNoisy(path, u.watchedSLA.LossPercent) || u.lossyTime != 0 && now.Sub(u.lossyTime) < estimator.WindowDuration
+	if isWatched && path.Estimate.Upper.LossPercent > u.watchedSLA.LossPercent/2 && !u.monitor.IsStreaming(now) {
+		s.boostPath(now, u.monitor, false)
+	}
+}

@@ -1,0 +1,135 @@
+# Trying to halve the suite's avoidable time
+
+The goal was half of both scores. Review and second paths gave 0.80 of the critical one and 0.91 of that for all flows, so **it was missed**.
+All figures are simulated, with 60 gateways, `--cpu-speed 100`, no added hub load and tuning seeds.
+
+## Where the time went
+
+Each avoidable interval of 69 runs was classified by its flow's last change. Every family has equal weight.
+
+| The flow was | Critical | All |
+|---|--:|--:|
+| Free to move: not yet detected, paced, or throttled | 47% | 58% |
+| Within a dwell time from an earlier change | 29% | 21% |
+| Placed on a bad path | 14% | 12% |
+| Moved to a bad path | 11% | 9% |
+
+The first second of a breach is 62% of the critical time and 53% of all. So removing every longer breach would not halve a score.
+Rate limits were 18% of the time of all flows.
+
+## What each change gained
+
+`738b57f` has every variant behind a switch, and `d8c43fd` removes them. The figures are the scores *without* one change over those with all
+of them, on about 115 paired runs. One flow that is bound for 30 s can double a run, so **differences under about 0.03 are noise**.
+Changes with such figures were kept for the cases in the flow listings that they remove, and are not shown to raise the score.
+
+| Kept (switch) | Critical | All |
+|---|--:|--:|
+| Keep sampling a lossy path after any flow has left it (W); 6% more control traffic | 1.05 | 1.01 |
+| Twice the evidence from a target that may share the fault (L) | 1.06 | 0.98 |
+| A longer wait for that evidence (T) | 1.03 | 1.00 |
+| A disjoint second path out of its SLA before a good one on the same uplink (Q) | 1.03 | 0.98 |
+| One missed probe on a good tunnel sends no flow elsewhere (I) | 1.03 | 1.00 |
+| Probe bursts for flows that are not critical: on targets (N); on their own path (D) | 1.03; 1.02 | 0.99; 1.00 |
+| No dropping of a metered first path within the dwell time (K); 4% more metered bytes | 1.02 | 0.98 |
+| No drift to a path with recent losses (G) | 1.02 | 1.00 |
+| No comparison for cellular in place of a blamed line (V) | 1.02 | 1.01 |
+| Relays in a third region when disjoint tunnels lose packets (C) | 1.02 | 0.99 |
+| Evidence before a disjoint second path is replaced (B), or one is added in a core fault (E) | 1.02; 1.02 | 1.00; 0.99 |
+| Copies resume while the delay grows towards its limit (P) | 1.02 | 0.99 |
+| A relay behind the same trunk does not inherit its loss (A) | 1.00 | 1.01 |
+
+| Rejected (switch) | Critical | All |
+|---|--:|--:|
+| New flows avoid a path with any recent loss (S) | 0.99 | 0.99 |
+| New flows wait for cellular when the line is blamed (J), or retest relays (F) | 0.98; 1.01 | 1.00; 1.01 |
+| Branches pass on their relay's trunk report (R) | 1.00 | 0.98 |
+| Half the exit period while no target queues (Z); pacing by the rate of equal and higher priorities (Y) | 1.00; 1.00 | 0.99; 0.99 |
+| Own samples overrule a blamed uplink (O); its other paths are never targets (X) | 1.00; 1.01 | 0.99; 0.99 |
+| A covered flow makes no move for cost (M); loss of half the limit lowers the tier (H) | 1.00; 1.03 | 1.00; 0.97 |
+| One round trip suffices on cellular (U); it raised the metered bytes | 1.02 | 1.00 |
+
+These were measured the other way round, as the scores *with* the change:
+
+| Change (switch) | Critical | All | Kept |
+|---|--:|--:|---|
+| Delete the pause of copies on a path with a queue (c) | 0.90 | 0.99 | Yes |
+| Keep a disjoint tunnel ready, so that a call starts on its pair (k); 4% more control traffic | 0.93 | 0.95 | Except to relays |
+| No throttling for the loss of a line under a fifth of its capacity (`8a0192b`, 288 runs); `light-line-loss` 0.50% to 0.32% | 0.99 | 0.97 | Yes |
+| A breach at a lower bound of 0.3 of the limit (s3) | 1.04 | 0.98 | No |
+| Twice the evidence from every target (l2) | 1.04 | 1.01 | No |
+| The mean loss of the most significant group, not the highest (m) | 1.03 | 0.99 | No |
+
+Not measured alone: a spike that has ended is no breach; a search starts while marginal loss is being confirmed; a paused metered path
+is kept for the dwell time. Replacing an active second path only in doubt gave 0.224% to 0.201% on another 108 runs.
+
+## Together
+
+`8a0192b` before its rebase, against `8cc6744`, on 16 seeds. A few unrelated commits lie between them.
+The scores are 0.80 and 0.91, with the same metered bytes, 14% more control traffic and no violation in 288 runs.
+
+| Family | Critical % | All % |
+|---|---|---|
+| `heavy-trunk-loss` | 0.185 to 0.068 | 0.64 to 0.41 |
+| `handovers` | 0.65 to 0.37 | 1.78 to 1.63 |
+| `second-fault` | 1.45 to 0.84 | 3.31 to 3.05 |
+| `light-line-loss` | 0.20 to 0.16 | 0.61 to 0.32 |
+| `herd` | **0.034 to 0.051** | 0.96 to 0.77 |
+| `excess-demand` | 0.50 to 0.54 | **6.5 to 7.4** |
+| `bufferbloat` | 0.38 to 0.29 | **1.95 to 2.17** |
+| `noisy-day` | 0.019 to 0.014 | **0.138 to 0.188**, from the rate limits of one seed |
+
+Congested trunks had passed for a core fault. `bb94ced` corrects that: 0.50% to 0.28% of critical time on six seeds of `excess-demand`, and 0.19% to 0.15% on
+the four worst of `herd`, which had 0.10% at first. Those seeds were chosen for their results, and the whole suite was not repeated.
+Restoring the pause, or sending no bursts into congestion, did not help.
+
+## What remains
+
+- A site with one wired line and cellular has no copies until a fault shows: 0.2 to 0.7 s for a failure, and 0.5 to 2 s for loss. That is over a quarter of the critical score.
+- Bursty loss counts from its onset, though the first burst may come 20 s later, and nothing may remember one for over 10 s.
+- Without any pacing, and with s3, `one-way-failure` lost a third less for all flows, but a seed of `herd` half as much again.
+- The herding test without redundancy has a critical p99 of 1.1 to 1.6 s before and after, around its limit of 1.5 s. Its slowest calls need 1 s to show 5% loss.
+  Bursts of 16 probes in place of 8 made its mean recovery a fifth slower on six seeds.
+  A third less evidence from targets that are unlikely to have the fault made it faster on all six, with a p99 of 1.1 to 1.5 s, and was kept.
+
+## A second attempt
+
+It **did not move the scores**: 0.146% to 0.148% and 0.718% to 0.711% from `4fe42f9` to `1fad5d5`, on 54 runs of reporting seeds at 40 gateways and the real CPU speed.
+Metered data rose from 31 to 36 MB a run, nearly all in two seeds of `bufferbloat`. Other changes lie between those commits.
+Other figures are from 40 gateways, free CPU and 5 tuning seeds of the families that a change concerns, unless stated. One flow can double a family's mean.
+`26ab6a7` has most variants as patches.
+
+| Regression since `a5dadaf`, at `--scale 0.02` | Cause |
+|---|---|
+| `veltora`: 142 to 161 kbit/s of control traffic | Keeping a disjoint tunnel ready; 141 without. Kept, for its 7% of the critical score |
+| `cellular-rush`: 1.86% on seed 1 | Searches from cellular (1.56% without), and the cap on an experiment's cuts (1.54% without). `2213b8a` ends the futile searches: 1.66%. Lifting the cap for thin flows gained nothing on two other seeds |
+
+At `--scale 0.03`, seed 2 of `cellular-rush` collapses in both releases (7.9% and 7.6%): loss provokes about 2 Mbit/s of probes on a trunk of 6.6 Mbit/s.
+Never undoing cuts above 25% loss did not end that. Seed 4 has 5.8% in `a5dadaf` and 1.7% now.
+
+| Kept | Gain alone |
+|---|---|
+| A critical flow tests, compares and offers its target at once (`3f12a9c`) | Mean p99 of the herding test without redundancy, on six seeds: 1,346 to 1,199 ms; the offer alone gave 1,288. Ten seeds of the final code have 1,040 to 1,293 ms |
+| Draws avoid a throttled path and its uplinks (`1fad5d5`; reverted, because `bufferbloat` used up to 63% more metered data) | `veltora` at `--scale 0.05` without its busiest trunk: 2.63% to 1.98% for all flows on five reporting seeds, one of them worse. The family `herd`: 1.17% to 0.81% |
+| Except on an uplink that local transfers fill | Without this, `bufferbloat` went from 0.196% to 0.258% of critical time; with it, 0.231%. Those six reporting seeds prompted it, and one still has 825 MB of metered data for 506. Ten other seeds have 0.96 of the critical time, 1.11 of all, and the same metered data |
+
+| Rejected (switch) | Result, as ratios of critical and all time unless stated |
+|---|---|
+| Finish a paced exit early while a target has no queue (Z, y) | 0.96 and 0.69 in three families. But where the alternatives barely suffice, twice the time for all flows (y: 1.4 times), and critical flows suffer |
+| Throttled flows also move (T) | 1.18 and 0.91 |
+| No limit on a thin class beside a large one (F) | 1.36 and 1.16 |
+| Bursts from the first losses (BCD) | 1.15 and 1.00. Twenty times the probe budget (U) changes nothing, alone or with them |
+| Loss is significant at a score of 2.8, not 3.5 (L) | 0.99 and 0.98, with 6% more metered data |
+| Faster samples of a lossy path that flows have left (G) | 1.09 and 0.92, with 12% more control traffic |
+| Sample the alternative before the breach (EV) | 1.44 and 1.11: flows moved to paths with the same fault |
+| Overlap the round trips for all flows and for second paths (MOI) | 1.09 and 1.08 |
+| Copies continue for about 10 s more (H) | 0.94 and 1.01, with 8% more metered data |
+| Copies from half of the loss limit (N); also on delay, pausing only at a review (ANOh) | 0.98 and 1.02; 0.93 and 1.01 with 4% more metered data |
+| Search at the first silence of critical data (Q) | 2% less time on dead paths |
+| The passive end answers idle probes in the next tick, which keeps idle tunnels ready | 0.97 and 1.01 on the whole suite. Most peers are active at both ends |
+| Delete five rules together (d2345); only `recentUseDuration` (d) | 1.07 and 1.08; 1.02 and 1.02 |
+
+So no constant was deleted. The named constants of `internal/routing`, without enumerations, number 216 in `a5dadaf` and 265 in `1fad5d5`.
+The baselines stay in the gateway, because `strategy` is a released setting and the lab's real processes need it. `935af76` puts their selection rules in one file.
+
+`equal-paths` has 0.50 and 0.15 moves per flow-hour on seeds 1 and 3. In `carrier-outage` at `--scale 0.02`, 2 of 365 flows are on cellular 60 s after the repair.

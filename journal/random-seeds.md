@@ -1,0 +1,39 @@
+# What random seeds found in the rebuilt move
+
+All runs are simulated `random` scenarios under the [strict checker](strict-checkers.md). A seed's faults are fixed, but its packets change with
+every commit, so rare failures move between seeds. Seeds that failed once failed again about four times as often as fresh ones, which made them the cheapest test.
+
+| Commit | Fresh seeds | With a violation |
+|---|--:|--:|
+| `742e958` | 2,078 | 156 (7.5%) |
+| `b71d5f2` | 928 | 32 (3.4%) |
+| `3a2966e` | 4,559 | 83 (1.8%) |
+
+By their first violation, those 83 are 63 of `failover`, 5 each of P5 and `availability`, 3 of `service_affinity`, 2 each of P1 and P6, and one each of P2, P3
+and P4. Both of P1 are edits that ended as unknown. None of the 83 was traced.
+
+## Causes in the gateway
+
+| Seed | Rule | Cause | Fix |
+|---|---|---|---|
+| 51 | `availability` | Paths through dead relays used up a handshake's budget, so the one public tunnel got no attempt for 4 s | Open tunnels go first |
+| 2110, 3073 | `availability` | A flow waited 2.5 s for a preferred tunnel; a tunnel that delivered one way kept postponing the search | Both waits are bounded |
+| 2170 | `failover` | No relay could carry a signal to the destination's idle NAT | A site that loses the owner of a flow opens its NATs unasked |
+| 3013, 10852 | `failover` | Dropping a dead second path waited behind an offer, or for a slow round trip | It is paused first, which needs neither |
+| 20236 | `failover` | That pause was refused like a new copy while the uplink was full | Only starting copies is limited |
+| 11742, 20232 | `failover` | A relay answered on a forbidden or outdated tunnel, so the metered one to it was never tested | Only a permitted, fresh tunnel counts |
+| 20654, 20061, 20429 | `failover` | The wait for a filling buffer counted from the last data packet. Inbound data on a path that was dead outbound, or packets held for seconds, extended it | Only data in order, and close to the last probe, counts |
+| 10146 | `failover` | Owner and relay resumed together, and the stale round trip made the verdict take 3.1 s | A silent path's timeout after a pause is 1.1 s, as P5 permits |
+| 20313 | P6 | A resumed owner answered a dead process's initiation last, and dropped the live one's session | The initiator repeats a handshake that carried only early messages |
+
+## Not fixed
+
+- **A NAT that nobody can ask** (seeds 73, 10259, 20181). The destination has restarted or never got the binding, reaches no relay, and its only live
+  uplink is behind a NAT. It sees the same in an execution where site X owns a flow to it and in one where Y does, so it would have to send to every site
+  within 3 s. That would pass these small seeds and fail at 3,000 gateways, so it was not built.
+- **Packets in flight** (seed 20789). A trunk fails behind a link with 3.5 s of delay. For longer than the 3 s of `failover` the owner receives exactly
+  what it would without the failure, in which case P5 forbids the move.
+- **A second fault late in a failover** (seeds 10643, 11726, 12074). Within the dwell time, the verdict on a sparse path waits 2.4 s for a buffer that may be filling.
+  If the alternatives gain delay in that time, they look down for a round trip, and the flow leaves up to 0.1 s late.
+- **A slow leader** (seed 20047, P1). With the leader's uplinks at 200 kbit/s, edits end as unknown although a majority is connected.
+- **`bufferbloat` seed 23** of the suite, at 40 gateways, still has two violations of P5.
