@@ -7,7 +7,7 @@ NFPM := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 SINGLE_THREADED_PACKAGES := ./internal/replication ./internal/gateway ./internal/lab/suite/... ./internal/lab/figures
 # These packages run gateways against the wall clock. A gateway that gets no CPU time misses probes and
 # elections, so they run one at a time, after everything else.
-REAL_TIME_PACKAGES := ./internal/enrollment/enrollclient ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
+REAL_TIME_PACKAGES := ./internal/server/apiserver ./internal/cli ./internal/daemon ./internal/dataplane/forwarder/e2e ./cmd/... ./audit
 UNIT_PACKAGES = $(filter-out $(shell go list -e $(SINGLE_THREADED_PACKAGES) $(REAL_TIME_PACKAGES)),$(shell go list -e ./...))
 GO_TEST := go test -timeout 90m
 

@@ -18,3 +18,8 @@ The alternatives below were rejected by argument, and not built.
 
 The leader reviews one inventory edit at a time, so each hub submits two at a time and keeps the queue.
 300 concurrent machines enrolled in 17.8 s into 3,000 sites, with 2% loss and a restart of one hub (five real gateways in one process on loopback, loaded machine, one run).
+
+## Removed before its release
+
+Enrollment by token and its runbooks are in 5ccd30b, and were removed again: this release is for correctness alone, no fix depended on them,
+and they added an unauthenticated entry point to every hub. Planned sites stay, because they fix the false reports of `fleet`.

@@ -20,9 +20,6 @@ func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "pathmesh" {
 		main()
 	}
-	if filepath.Base(os.Args[0]) == callProgram {
-		runCallProgram(os.Args[1:])
-	}
 	m.Run()
 }
 
@@ -35,10 +32,10 @@ func readTextFile(t *testing.T, path string) string {
 	return string(data)
 }
 
-func readGuideSteps(t *testing.T, page string) (steps []string) {
+func readGuideSteps(t *testing.T) (steps []string) {
 	t.Helper()
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readTextFile(t,
-		"../../docs/guide/"+page), -1) {
+		"../../docs/guide/deployment.md"), -1) {
 		steps = append(steps, match[1])
 	}
 	return steps
@@ -58,10 +55,8 @@ func runInNamespaces(t *testing.T, steps []string) string {
 		t.Fatal(err)
 	}
 	binaryDirectory := t.TempDir()
-	for _, name := range []string{"pathmesh", callProgram} {
-		if err := os.Symlink(executable, filepath.Join(binaryDirectory, name)); err != nil {
-			t.Fatal(err)
-		}
+	if err := os.Symlink(executable, filepath.Join(binaryDirectory, "pathmesh")); err != nil {
+		t.Fatal(err)
 	}
 	const prologue = `mount -t tmpfs tmpfs /run
 trap 'echo "failed: $BASH_COMMAND"; tail -n 30 */gateway.log' ERR
@@ -80,7 +75,7 @@ trap 'echo "failed: $BASH_COMMAND"; tail -n 30 */gateway.log' ERR
 }
 
 func TestDeploymentGuideWorksAsWritten(t *testing.T) {
-	output := runInNamespaces(t, readGuideSteps(t, "deployment.md"))
+	output := runInNamespaces(t, readGuideSteps(t))
 	for outcome, pattern := range map[string]string{
 		"the mesh carries traffic":         `10\.3\.0\.1 ping statistics ---\n3 packets transmitted, 3 received`,
 		"the policy edit is acknowledged":  `(?i)acknowledged.*version 2\b`,
@@ -97,5 +92,5 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 }
 
 func TestUplinksFollowKernelInterfaces(t *testing.T) {
-	runInNamespaces(t, append(readGuideSteps(t, "deployment.md")[:guideSetupStepCount], readTextFile(t, "testdata/interfaces.sh")))
+	runInNamespaces(t, append(readGuideSteps(t)[:guideSetupStepCount], readTextFile(t, "testdata/interfaces.sh")))
 }

@@ -28,17 +28,13 @@ func newRunCommand(*globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runGateway(command, gatewaySettings)
+			return daemon.Run(command.Context(), daemon.Options{
+				Settings: gatewaySettings, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
+			})
 		},
 	}
 	command.Flags().StringVarP(&settingsPath, "config", "c", settings.DefaultFile, "`path` of the settings file")
 	return command
-}
-
-func runGateway(command *cobra.Command, gatewaySettings *settings.Settings) error {
-	return daemon.Run(command.Context(), daemon.Options{
-		Settings: gatewaySettings, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
-	})
 }
 
 // notifySystemd reports readiness by the sd_notify protocol, if systemd asked for it.

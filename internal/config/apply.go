@@ -77,11 +77,6 @@ func newTransaction(base *Config) *transaction {
 }
 
 func (t *transaction) run(edit *Edit) (*Config, error) {
-	if edit.grant != nil {
-		if err := t.useGrant(edit); err != nil {
-			return nil, err
-		}
-	}
 	for _, operation := range edit.Operations {
 		if err := t.applyOperation(operation); err != nil {
 			return nil, &OperationError{Operation: operation, Err: err}
@@ -101,9 +96,6 @@ func (t *transaction) applyOperation(operation Operation) error {
 	}
 	if operation.Kind == KindPrefix {
 		return t.releasePrefix(operation)
-	}
-	if operation.Kind == KindTokens {
-		return t.applyTokenOperation(operation)
 	}
 	table := t.getTable(operation.Kind)
 	if table == nil {

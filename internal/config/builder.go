@@ -150,7 +150,6 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 			return yamlfile.Errorf("public_key", "a public key is required once a site is installed; set another, or revoke the site")
 		}
 		site.ID, site.Uplinks = previous.ID, assignUplinkIndexes(previous.Uplinks, site.Uplinks)
-		site.tokenGeneration = previous.tokenGeneration
 	} else {
 		b.addedSites[policy.FoldName(site.Name)] = site.ID
 	}

@@ -78,8 +78,6 @@ type Edit struct {
 	encoded        []byte // equal to signed, except for a refusal or an expiry
 	refusal        error
 	expiredVersion uint64
-	grant          *Grant // nil except in an enrollment
-	enrolledKey    PublicKey
 }
 
 // FindOperator returns the operator with key, or an error that wraps ErrUnauthorized.
@@ -126,41 +124,22 @@ func SignPayload(key PrivateKey, payload []byte) (*Edit, error) {
 	return ParseEdit(payload, ed25519.Sign(key.SigningKey(), append([]byte(signaturePrefix), payload...)))
 }
 
-// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c who may edit signed edit, or its grant, for this mesh.
+// VerifyEdit returns an error that wraps ErrUnauthorized unless an operator of c who may edit signed edit for this mesh.
 func (c *Config) VerifyEdit(edit *Edit) error {
+	index := c.findOperator(edit.Operator)
 	switch {
 	case edit.signed == nil:
 		return fmt.Errorf("%w: it has no signature", ErrUnauthorized)
 	case edit.MeshID != c.MeshID.String():
 		return fmt.Errorf("%w: mesh_id is %.64q, expected %q", ErrUnauthorized, edit.MeshID, c.MeshID)
-	case edit.grant == nil:
-		return c.verifyOperator(edit.Operator, signaturePrefix, edit.signed[1:])
-	case !hasSignature(edit.grant.tokenKey, enrollmentSignaturePrefix, edit.signed[1:]):
-		return fmt.Errorf("%w: the signature does not match the key of the token", ErrUnauthorized)
-	}
-	return c.verifyOperator(edit.Operator, grantSignaturePrefix, edit.grant.encoded)
-}
-
-func (c *Config) verifyOperator(name, prefix string, signed []byte) error {
-	switch index := c.findOperator(name); {
 	case index < 0:
-		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, name, c.Version)
-	case !hasSignature(c.operators[index].PublicKey.Signing[:], prefix, signed):
-		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, name)
+		return fmt.Errorf("%w: %.128q is not an operator in version %d", ErrUnauthorized, edit.Operator, c.Version)
+	case !c.operators[index].PublicKey.Verify(append([]byte(signaturePrefix), edit.Payload()...), edit.Signature()):
+		return fmt.Errorf("%w: the signature does not match the key of operator %q", ErrUnauthorized, edit.Operator)
 	case c.operators[index].ReadOnly:
-		return fmt.Errorf("%w: operator %q is read-only in version %d", ErrUnauthorized, name, c.Version)
+		return fmt.Errorf("%w: operator %q is read-only in version %d", ErrUnauthorized, edit.Operator, c.Version)
 	}
 	return nil
-}
-
-// prependSignature returns the signature of prefix and payload, followed by payload.
-func prependSignature(key PrivateKey, prefix string, payload []byte) []byte {
-	return append(ed25519.Sign(key.SigningKey(), append([]byte(prefix), payload...)), payload...)
-}
-
-// hasSignature reports whether signed is a result of prependSignature. It must hold at least a signature.
-func hasSignature(key ed25519.PublicKey, prefix string, signed []byte) bool {
-	return ed25519.Verify(key, append([]byte(prefix), signed[ed25519.SignatureSize:]...), signed[:ed25519.SignatureSize])
 }
 
 // Encode returns the encoding of e, or nil if e is a draft. The caller must not modify it.
@@ -194,9 +173,6 @@ func ParseEdit(payload, signature []byte) (*Edit, error) {
 func DecodeEdit(encoded []byte) (*Edit, error) {
 	if len(encoded) > MaxEditSize {
 		return nil, fmt.Errorf("%w: edit size %d exceeds the maximum of %d bytes", ErrEditTooLarge, len(encoded), MaxEditSize)
-	}
-	if len(encoded) > 0 && encoded[0] == enrollmentFormat {
-		return decodeEnrollment(encoded)
 	}
 	if len(encoded) < editHeaderSize || encoded[0] != editFormat {
 		return nil, fmt.Errorf("edit of %d bytes is truncated or not in format %d", len(encoded), editFormat)

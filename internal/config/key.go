@@ -77,7 +77,7 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 
 // WriteKeyFile writes key to a new file that only its owner can read. It never overwrites a file.
 func WriteKeyFile(path string, key PrivateKey) error {
-	if err := durable.CreateFile(path, []byte(EncodeCheckedText(privateKeyPrefix, key[:])+"\n"), 0o600); err != nil {
+	if err := durable.CreateFile(path, []byte(encodeKey(privateKeyPrefix, key[:])+"\n"), 0o600); err != nil {
 		return fmt.Errorf("write private key: %w", err)
 	}
 	return nil
@@ -94,7 +94,7 @@ func (k PublicKey) Verify(message, signature []byte) bool {
 	return ed25519.Verify(k.Signing[:], message, signature)
 }
 
-func (k PublicKey) String() string { return EncodeCheckedText(publicKeyPrefix, k.appendBytes(nil)) }
+func (k PublicKey) String() string { return encodeKey(publicKeyPrefix, k.appendBytes(nil)) }
 
 func (k PublicKey) appendBytes(data []byte) []byte {
 	return append(append(data, k.Exchange[:]...), k.Signing[:]...)
@@ -116,19 +116,14 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// EncodeCheckedText returns the text form of a key or a token.
-func EncodeCheckedText(prefix string, data []byte) string {
-	return prefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data)))
-}
-
-// DecodeCheckedText decodes the result of EncodeCheckedText.
-func DecodeCheckedText(prefix, text string) (data []byte, ok bool) {
-	decoded, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, prefix))
-	data = decoded[:max(len(decoded)-crc32.Size, 0)]
-	return data, err == nil && EncodeCheckedText(prefix, data) == text
+func encodeKey(prefix string, key []byte) string {
+	return prefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(slices.Clip(key), crc32.ChecksumIEEE(key)))
 }
 
 func decodeKey(prefix, text string, size int) ([]byte, bool) {
-	key, ok := DecodeCheckedText(prefix, text)
-	return key, ok && len(key) == size
+	decoded, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, prefix))
+	if err != nil || len(decoded) < size || encodeKey(prefix, decoded[:size]) != text {
+		return nil, false
+	}
+	return decoded[:size], true
 }

@@ -68,9 +68,6 @@ func (e *Edit) GetRequestedLevel() (level FeatureLevel) {
 // CheckFieldLevels returns an error if edit uses a field of a higher feature level than that of c.
 // An older release does not know that field.
 func (c *Config) CheckFieldLevels(edit *Edit) error {
-	if edit.grant != nil {
-		return c.checkEnrollmentLevel()
-	}
 	path, level := fields.FindHighestLevel(edit)
 	for index := range edit.Operations {
 		operation := &edit.Operations[index]

@@ -8,9 +8,9 @@ import (
 )
 
 // A planned site has no key yet. Its name, prefixes and endpoints are reserved and checked like those of any other,
-// but it has no paths and no role. An edit or an enrollment (enrollment.go) installs it by setting its key, which nothing removes again.
+// but it has no paths and no role. An edit installs it by setting its key, which nothing removes again.
 
-// levelRollout adds planned sites and enrollment.
+// levelRollout adds planned sites.
 const levelRollout FeatureLevel = 4
 
 // IsPlanned reports whether s has no key yet.

@@ -35,8 +35,6 @@ type Site struct {
 	// version: removing one leaves a vacant element, and the slice never shrinks.
 	Uplinks  []Uplink
 	Prefixes []netip.Prefix
-
-	tokenGeneration uint64 // counts the enrollments and cancellations, each of which voids the site's earlier tokens
 }
 
 // Uplink is one WAN link of a site. The zero value is a vacant element of Site.Uplinks.

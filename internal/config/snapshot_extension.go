@@ -25,8 +25,6 @@ const (
 	extensionReleasedPrefixes = 4
 	// extensionDownloadCapacities is a list of: site ID, uplink index (1), rate.
 	extensionDownloadCapacities = 5
-	// extensionTokenGenerations is a list of: site ID, token generation.
-	extensionTokenGenerations = 6
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -52,7 +50,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 	if len(readOnlyNames) > 0 {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
-	return v.appendTokenGenerations(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
+	return v.appendDownloadCapacities(v.appendRemovedPrefixes(data))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -100,8 +98,6 @@ func (d *snapshotDecoder) readExtensions() {
 			d.builder.releasedPrefixes = d.readMaskedPrefixes()
 		case extensionDownloadCapacities:
 			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readDownloadCapacity)
-		case extensionTokenGenerations:
-			readList(d, len(d.builder.sites), d.readTokenGeneration)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:

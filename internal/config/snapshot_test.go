@@ -80,11 +80,7 @@ func TestGenesisFileDetectsDamage(t *testing.T) {
 
 func FuzzDecodeSnapshot(f *testing.F) {
 	f.Add(applyText(f, newTestConfig(f), "delete site site-7; delete service service-1; update site site-6 !uplinks.isp").EncodeSnapshot())
-	enrolled, err := newRolloutConfig(f).Apply(signEnrollment(f, newRolloutConfig(f), "site-7", configtest.SiteKey(7).Public()))
-	if err != nil {
-		f.Fatal(err)
-	}
-	f.Add(applyText(f, enrolled, "update site site-6 uplinks.isp.download_capacity=1Gbit").EncodeSnapshot())
+	f.Add(applyText(f, newRolloutConfig(f), "update site site-6 uplinks.isp.download_capacity=1Gbit").EncodeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		if decoded, err := config.DecodeSnapshot(snapshot); err == nil {
 			checkSnapshotRoundTrip(t, decoded)

@@ -174,7 +174,7 @@ func (d *daemon) createGateway() (err error) {
 		MeteredCopyBytesPerDay: d.settings.MeteredCopyBytesPerDay, StartDate: time.Now(),
 		Storage: d.storage, Executor: executor, Logger: d.logger,
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
-		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, ReadWallClock: time.Now, PrepareVersion: d.guardVersion,
+		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, PrepareVersion: d.guardVersion,
 	}
 	d.connectThreads(&options)
 	rand.Read(options.Seed[:])

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/enrollment"
 	"pathmesh.example/pathmesh/internal/gateway/shard"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
@@ -67,7 +66,6 @@ type Options struct {
 	OnFlowEvent func(flow.Event)
 	OnEvent     func(Event)
 
-	ReadWallClock  func() time.Time          // see replication.Options
 	PrepareVersion func(next *config.Config) // see replication.Options
 
 	// A fleet query reports the release, and the driver's reasons why the gateway is not ready.
@@ -87,16 +85,15 @@ type Gateway struct {
 
 	withdrawnServices []mesh.ServiceID
 
-	queries     *query.Service
-	enrollments *enrollment.Server
-	plane       *replication.Plane
-	shards      *shard.Set
-	transport   *shard.Transport
-	prober      *probe.Prober
-	steering    *steering.Steering
-	flows       *flow.Table
-	budget      *budget.Budget
-	copyMeter   mesh.CopyMeter // the data plane, if it is one
+	queries   *query.Service
+	plane     *replication.Plane
+	shards    *shard.Set
+	transport *shard.Transport
+	prober    *probe.Prober
+	steering  *steering.Steering
+	flows     *flow.Table
+	budget    *budget.Budget
+	copyMeter mesh.CopyMeter // the data plane, if it is one
 
 	startTime        mesh.Time
 	planeAdvanceTime mesh.Time // when the configuration plane last ran
@@ -122,7 +119,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	g.plane, err = replication.New(now, replication.Options{
 		Site: options.Site, Key: options.Key, Genesis: options.Genesis,
 		Storage: options.Storage, Executor: options.Executor, Random: random, Logger: options.Logger,
-		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState, ReadWallClock: options.ReadWallClock,
+		Network: links, Peers: links, OnApply: g.applyConfig, OnStateChange: g.applyState,
 		PrepareVersion: options.PrepareVersion,
 	})
 	if err != nil {
@@ -141,10 +138,6 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g.prober, g.transport = g.shards.Prober(), g.shards.Transport()
-	g.enrollments = enrollment.NewServer(enrollment.Options{
-		Site: options.Site, Key: options.Key, Plane: g.plane, Sender: g.shards, Executor: options.Executor,
-		Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-	})
 	g.budget = budget.New(now, budget.Options{
 		BytesPerDay: cmp.Or(options.MeteredCopyBytesPerDay, DefaultMeteredCopyBytesPerDay), StartDate: options.StartDate,
 		Storage: options.Storage, Executor: options.Executor, Logger: options.Logger,
@@ -205,7 +198,6 @@ func (g *Gateway) Advance(now mesh.Time) {
 	}
 	g.shards.SendTests(now)
 	g.flows.Advance(now)
-	g.enrollments.Advance(now)
 	g.advancePlane(now)
 	g.queries.Advance(now)
 	g.shards.FinishStep(now)

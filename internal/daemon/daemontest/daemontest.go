@@ -52,18 +52,12 @@ func StartMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway
 // NewMesh returns the stopped gateways of configtest.NewInventory(siteCount), in site order.
 func NewMesh(tb testing.TB, siteCount int, policies ...policy.Spec) []*Gateway {
 	tb.Helper()
-	return NewMeshWithInventory(tb, configtest.NewInventory(siteCount), policies...)
-}
-
-// NewMeshWithInventory returns the stopped gateways of the installed sites of inventory.
-func NewMeshWithInventory(tb testing.TB, inventory config.InventorySpec, policies ...policy.Spec) []*Gateway {
-	tb.Helper()
 	// A random loopback subnet and port keep concurrent tests apart.
 	subnet, port := byte(128+rand.N(127)), uint16(10000+rand.N(20000))
+	inventory := configtest.NewInventory(siteCount)
 	for siteIndex, site := range inventory.Sites {
 		for index := range site.Uplinks {
-			site.Uplinks[index].Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, subnet, byte(siteIndex), byte(index + 1)}),
-				port+uint16(siteIndex>>8))
+			site.Uplinks[index].Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, subnet, byte(siteIndex), byte(index + 1)}), port)
 		}
 	}
 	genesis, err := config.NewGenesis(inventory, policies)
@@ -71,7 +65,7 @@ func NewMeshWithInventory(tb testing.TB, inventory config.InventorySpec, policie
 		tb.Fatal(err)
 	}
 	var gateways []*Gateway
-	for site := range genesis.InstalledSites() {
+	for site := range genesis.Sites() {
 		gateways = append(gateways, newGateway(tb, genesis, site))
 	}
 	return gateways

@@ -62,8 +62,6 @@ type Options struct {
 	Network  Network
 	Peers    Peers
 	Logger   *slog.Logger
-	// ReadWallClock serves only the leader's check of an enrollment token's expiry. If it is nil, no enrollment commits.
-	ReadWallClock func() time.Time
 	// PrepareVersion is called on the executor with each verified version, before that is stored and applied. It may be nil.
 	PrepareVersion func(next *config.Config)
 	// OnApply is called with each new version, in any State, but not with the one loaded at start.

@@ -81,9 +81,6 @@ func (m *member) startReview(now mesh.Time) {
 }
 
 func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
-	if job.err == nil {
-		job.err = m.replica.checkTokenExpiry(s.edit)
-	}
 	var unproven error
 	if job.err == nil {
 		unproven = m.checkReachability(now, job.previous, job.next)
@@ -99,16 +96,5 @@ func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
 			s.edit = s.edit.WithRefusal(job.err)
 		}
 		s.proposeOrRefuse(now, m, job.err)
-	}
-}
-
-func (r *Replica) checkTokenExpiry(edit *config.Edit) error {
-	switch grant, _ := edit.GetEnrollment(); {
-	case grant == nil:
-		return nil
-	case r.options.ReadWallClock == nil:
-		return errors.New("the leader has no clock by which to check the token's expiry")
-	default:
-		return grant.CheckExpiry(r.options.ReadWallClock())
 	}
 }

@@ -125,12 +125,9 @@ func (s *stateMachine) applyEdit(edit *config.Edit) wire.ReplicaReply {
 // findReply returns the reply for edit if its ID has an outcome.
 func (s *stateMachine) findReply(edit *config.Edit) (wire.ReplicaReply, bool) {
 	outcome, ok := s.outcomeByID[edit.ID]
-	switch grant, _ := edit.GetEnrollment(); {
+	switch {
 	case !ok:
 		return wire.ReplicaReply{}, false
-	case grant != nil && outcome.Version == 0: // the refusal holds for the token, whatever the key
-	case grant != nil && outcome.ContentDigest != edit.ContentDigest():
-		return newInvalidReply(config.ErrTokenUsed), true
 	case outcome.ContentDigest != edit.ContentDigest():
 		return newInvalidReply(fmt.Errorf("edit ID %q belongs to an earlier edit with other contents", edit.ID)), true
 	}
