@@ -205,7 +205,7 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 	if e == nil {
 		f.countDrop(cause)
 	}
-	if isNew && f.newEntries.pushItem(e, e.isCritical) {
+	if isNew && f.newEntries.pushHostItem(e, e.owner, e.isCritical) {
 		f.options.Wake()
 	}
 	return e

@@ -211,7 +211,7 @@ func (f *Forwarder) setPaths(e *entry, decision mesh.Decision) {
 	}
 	hasHeldPackets := len(e.heldPackets) > 0
 	e.mutex.Unlock()
-	if hasHeldPackets && f.decidedEntries.pushItem(e, e.isCritical) {
+	if hasHeldPackets && f.decidedEntries.pushHostItem(e, e.owner, e.isCritical) {
 		wakeup.Send(f.releaseSignal)
 	}
 }

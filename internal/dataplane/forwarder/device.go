@@ -97,6 +97,9 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	link, err := netlink.LinkByName(name)
 	if err == nil {
 		created.index = link.Attrs().Index
+		err = netlink.LinkSetTxQLen(link, longQueueLength)
+	}
+	if err == nil {
 		_, err = configureInterface(name, created.index, mtu)
 	}
 	if err != nil {

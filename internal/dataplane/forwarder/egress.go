@@ -69,8 +69,8 @@ func (w *egress) forwardTurn() {
 // readFrames moves frames from queue to the backlogs. It waits for one only if there is nothing to forward.
 func (w *egress) readFrames(queue DeviceQueue) error {
 	w.lastEntry = nil
-	frameCount := 0
-	for cost := 0; cost < readAheadCost; frameCount++ {
+	frameCount, cost := 0, 0
+	for ; cost < readAheadCost; frameCount++ {
 		buffer := w.other.getFreeBuffer()
 		size, err := queue.ReadFrame(buffer, frameCount == 0 && w.critical.isEmpty() && w.other.isEmpty())
 		if err != nil {
@@ -81,7 +81,7 @@ func (w *egress) readFrames(queue DeviceQueue) error {
 		w.acceptFrame(buffer[:size])
 		cost += size + frameOverhead
 	}
-	w.countBatch(frameCount)
+	w.countBatch(frameCount, cost)
 	return nil
 }
 

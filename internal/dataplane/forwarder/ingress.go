@@ -208,7 +208,7 @@ func (w *ingress) recordArrival(e *entry, sender mesh.SiteID, header *ippacket.H
 		e.otherSender = sender
 	}
 	e.mutex.Unlock()
-	if isDiverted && w.divertedEntries.pushItem(e, e.isCritical) {
+	if isDiverted && w.divertedEntries.pushHostItem(e, e.owner, e.isCritical) {
 		w.options.Wake()
 	}
 	if isDenied && isFirst {

@@ -3,36 +3,43 @@ package forwarder
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 )
 
 // workQueue passes items between goroutines without blocking the sender. Critical items overtake the others.
+// Within each of the two classes, hosts are served round robin, so no host waits for another's backlog.
 type workQueue[Item any] struct {
 	mutex           sync.Mutex
-	critical, other []Item
+	critical, other roundRobinQueue[Item]
+	itemCount       int
 }
 
-// pushItem reports whether the queue was empty, in which case the receiver must be woken.
+// pushItem is pushHostItem for an item that is charged to no host.
 func (q *workQueue[Item]) pushItem(item Item, isCritical bool) (wasEmpty bool) {
+	return q.pushHostItem(item, nil, isCritical)
+}
+
+// pushHostItem reports whether the queue was empty, in which case the receiver must be woken.
+func (q *workQueue[Item]) pushHostItem(item Item, owner *host, isCritical bool) (wasEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if isCritical {
-		q.critical = append(q.critical, item)
+		q.critical.pushItem(item, owner)
 	} else {
-		q.other = append(q.other, item)
+		q.other.pushItem(item, owner)
 	}
-	return len(q.critical)+len(q.other) == 1
+	q.itemCount++
+	return q.itemCount == 1
 }
 
 // takeItems removes up to maxCount items. The receiver is not woken for those that remain.
 func (q *workQueue[Item]) takeItems(maxCount int) (items []Item, hasMore bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	items = takePrefix(&q.critical, maxCount)
-	items = append(items, takePrefix(&q.other, maxCount-len(items))...)
-	return items, len(q.critical)+len(q.other) > 0
+	items = q.other.moveItems(q.critical.moveItems(nil, maxCount), maxCount)
+	q.itemCount -= len(items)
+	return items, q.itemCount > 0
 }
 
 func (q *workQueue[Item]) takeAll() []Item {
@@ -40,13 +47,36 @@ func (q *workQueue[Item]) takeAll() []Item {
 	return items
 }
 
-func takePrefix[Item any](items *[]Item, maxCount int) (prefix []Item) {
-	if len(*items) > maxCount {
-		prefix, *items = slices.Clip((*items)[:maxCount]), (*items)[maxCount:]
-	} else {
-		prefix, *items = *items, nil
+// roundRobinQueue is a FIFO queue for each host. The zero value is empty.
+type roundRobinQueue[Item any] struct {
+	itemsByHost map[*host][]Item
+	hosts       []*host // the keys of itemsByHost, in the order of service
+}
+
+func (q *roundRobinQueue[Item]) pushItem(item Item, owner *host) {
+	if q.itemsByHost == nil {
+		q.itemsByHost = make(map[*host][]Item)
 	}
-	return prefix
+	waiting := q.itemsByHost[owner]
+	if len(waiting) == 0 {
+		q.hosts = append(q.hosts, owner)
+	}
+	q.itemsByHost[owner] = append(waiting, item)
+}
+
+// moveItems appends to items until it has maxCount elements or q is empty.
+func (q *roundRobinQueue[Item]) moveItems(items []Item, maxCount int) []Item {
+	for len(items) < maxCount && len(q.hosts) > 0 {
+		owner := q.hosts[0]
+		waiting := q.itemsByHost[owner]
+		items, q.hosts = append(items, waiting[0]), q.hosts[1:]
+		if len(waiting) == 1 {
+			delete(q.itemsByHost, owner)
+		} else {
+			q.itemsByHost[owner], q.hosts = waiting[1:], append(q.hosts, owner)
+		}
+	}
+	return items
 }
 
 // waitForRound waits for interval if hasWork is true, and otherwise for signal. It returns false once ctx has ended.

@@ -10,20 +10,22 @@ import (
 )
 
 const (
-	// fullBatchSize packets in one turn mean that the device has a backlog of packets without offload.
-	fullBatchSize = 64
-	// After backlogBatchCount full batches in a row, the device's queue is lengthened to longQueueLength for
-	// longQueueDuration, so that a flood does not overflow it whenever the process waits for a CPU.
-	// It is otherwise short, because it counts an offloaded packet of 64 KiB as one.
-	backlogBatchCount = 4
-	longQueueLength   = 8192
-	longQueueDuration = 10 * time.Second
+	// The device's queue drops the packets of all hosts alike. At longQueueLength it holds one host's burst,
+	// or its flood while the process waits for a CPU.
+	longQueueLength = 8192
+	// The queue counts an offloaded packet of 64 KiB as one. So after backlogBatchCount full batches of those in a row,
+	// it has shortQueueLength for shortQueueDuration, which bounds its delay and memory.
+	backlogBatchCount  = 4
+	shortQueueLength   = 500
+	shortQueueDuration = 10 * time.Second
+	// A full batch with at most maxOffloadedBatchSize frames consists mostly of offloaded packets.
+	maxOffloadedBatchSize = 63
 )
 
-// countBatch asks for a long queue after backlogBatchCount full batches in a row.
-func (w *egress) countBatch(frameCount int) {
+// countBatch asks for a short queue after backlogBatchCount full batches of offloaded packets in a row.
+func (w *egress) countBatch(frameCount, cost int) {
 	w.fullBatchCount++
-	if frameCount < fullBatchSize {
+	if cost < readAheadCost || frameCount > maxOffloadedBatchSize {
 		w.fullBatchCount = 0
 	}
 	if w.fullBatchCount >= backlogBatchCount {
@@ -31,7 +33,7 @@ func (w *egress) countBatch(frameCount int) {
 	}
 }
 
-// runQueueSizer keeps the device's queue long while backlogs recur.
+// runQueueSizer keeps the device's queue short while backlogs of offloaded packets recur.
 func (f *Forwarder) runQueueSizer(ctx context.Context) {
 	for {
 		select {
@@ -41,12 +43,12 @@ func (f *Forwarder) runQueueSizer(ctx context.Context) {
 		}
 		// After an error the queue keeps its length, and its drops are counted.
 		link, err := netlink.LinkByName(f.options.DeviceName)
-		if err != nil || link.Attrs().TxQLen >= longQueueLength {
+		if err != nil || link.Attrs().TxQLen <= shortQueueLength {
 			f.waitForEndOfBacklogs(ctx)
 			continue
 		}
 		previousLength := link.Attrs().TxQLen
-		_ = netlink.LinkSetTxQLen(link, longQueueLength)
+		_ = netlink.LinkSetTxQLen(link, shortQueueLength)
 		f.waitForEndOfBacklogs(ctx)
 		_ = netlink.LinkSetTxQLen(link, previousLength)
 	}
@@ -57,7 +59,7 @@ func (f *Forwarder) waitForEndOfBacklogs(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(longQueueDuration):
+		case <-time.After(shortQueueDuration):
 		}
 		select {
 		case <-f.backlogSignal:

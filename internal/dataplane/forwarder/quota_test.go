@@ -105,6 +105,25 @@ func TestCriticalFlowOvertakesWaitingFlows(t *testing.T) {
 	}
 }
 
+func TestNewFlowsOvertakeTheBacklogOfAnotherHost(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.cache.quotas.limits[resourceEntries] = DefaultMaxFlows
+	for _, hostNumber := range []int{2, 3} {
+		for port := range 2 * maxOpensPerStep {
+			m.client.injectPackets(newPacket(newHostTuple(hostNumber, 1000+port, "10.0.4.2:80"), ippacket.FlagSYN))
+		}
+	}
+	entries, _ := m.client.newEntries.takeItems(maxOpensPerStep)
+	entryCounts := make(map[*host]int)
+	for _, e := range entries {
+		entryCounts[e.owner]++
+	}
+	secondHost := m.client.cache.findEntry(newHostTuple(3, 1000, "10.0.4.2:80")).owner
+	if count := entryCounts[secondHost]; count != maxOpensPerStep/2 {
+		t.Errorf("the second host has %d of the first %d flows to be opened, expected half", count, len(entries))
+	}
+}
+
 func TestHostsAreForgottenWithTheirFlows(t *testing.T) {
 	m := newTestMesh(t)
 	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
