@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +30,8 @@ func newRunCommand(*globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// By default, a write to standard error ends the process once the pipe's reader has exited.
+			signal.Ignore(syscall.SIGPIPE)
 			return daemon.Run(command.Context(), daemon.Options{
 				Settings: gatewaySettings, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
 			})

@@ -40,16 +40,7 @@ func (m *uplinkManager) selectBinding(
 	return preferred, false
 }
 
-// preventsStart reports whether bindError is one that waiting does not resolve.
-func preventsStart(bindError error) bool {
+// isPortRefused reports whether bindError is one that waiting does not resolve. A missing interface or address is not one.
+func isPortRefused(bindError error) bool {
 	return errors.Is(bindError, unix.EADDRINUSE) || errors.Is(bindError, unix.EACCES) || errors.Is(bindError, unix.EPERM)
-}
-
-// listUnstableUplinks returns the uplinks that may not be bound after a restart, given how the one at index is bound now.
-// A former endpoint is forgotten after further edits.
-func listUnstableUplinks(index mesh.UplinkIndex, isFormer bool, bindError error) mesh.UplinkSet {
-	if preventsStart(bindError) {
-		return mesh.AllUplinks
-	}
-	return mesh.UplinkSet(0).With(index, isFormer)
 }

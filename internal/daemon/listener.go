@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ import (
 
 // apiSocketMode admits the gateway's user and group.
 const apiSocketMode = 0o660
+
+const acceptRetryInterval = 100 * time.Millisecond
 
 // listenOnAPISocket replaces a socket that a dead process left at path, but no other file.
 func listenOnAPISocket(path string) (net.Listener, error) {
@@ -40,6 +43,21 @@ func listenOnAPISocket(path string) (net.Listener, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return rawListener{listener.(*net.UnixListener)}, nil
+}
+
+// retryingListener outlasts a lack of kernel memory. An HTTP server itself retries only after a lack of descriptors.
+type retryingListener struct {
+	net.Listener
+}
+
+func (l retryingListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if !errors.Is(err, unix.ENOMEM) && !errors.Is(err, unix.ENOBUFS) {
+			return connection, err
+		}
+		time.Sleep(acceptRetryInterval)
+	}
 }
 
 // rawListener accepts connections that read and write with raw system calls. Those of

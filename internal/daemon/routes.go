@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"net/netip"
 
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
@@ -17,7 +18,10 @@ func (d *daemon) startRouteInstaller(repairDevice func() error) transport.PeerOb
 		RepairDevice: repairDevice, SetProblem: d.problems.SetProblem, SetDelivery: d.delivery.Store,
 	}, d.genesis)
 	installer.Reconcile()
-	d.addTask(installer.Run)
+	d.addTask(func(ctx context.Context) error {
+		installer.Run(ctx)
+		return nil
+	})
 	d.routeInstaller = installer
 	d.loop.SubscribeFlush(func(_ mesh.Time, g *gateway.Gateway) {
 		installer.SetConfig(g.Config(), g.ConfigPlane().State() == replication.StateCatchingUp)

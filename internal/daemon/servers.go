@@ -68,7 +68,7 @@ func (d *daemon) addServer(listener net.Listener, server *http.Server) {
 	d.addTask(func(ctx context.Context) error {
 		// Streams never end by themselves, so a graceful shutdown would only wait.
 		context.AfterFunc(ctx, func() { _ = server.Close() })
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(retryingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 			return fmt.Errorf("serve %s: %w", listener.Addr(), err)
 		}
 		return nil

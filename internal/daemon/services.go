@@ -82,12 +82,8 @@ func (m *serviceManager) watchVirtualAddresses() {
 	}
 	m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
 	d.addTask(func(ctx context.Context) error {
-		return uplink.WatchLinks(ctx, func(links []uplink.Link) {
-			d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
-				m.links = links
-				m.Reconcile(now, g)
-			})
-		})
+		d.watchLinks(ctx, &m.links, m.Reconcile)
+		return nil
 	})
 }
 

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
 	"pathmesh.example/pathmesh/internal/gateway"
@@ -62,15 +64,10 @@ func (d *daemon) bindUplinks() error {
 	d.addTask(func(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
-			return nil
 		case <-watcherNeeded:
+			d.watchLinks(ctx, &m.links, m.Reconcile)
 		}
-		return uplink.WatchLinks(ctx, func(links []uplink.Link) {
-			d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
-				m.links = links
-				m.Reconcile(now, g)
-			})
-		})
+		return nil
 	})
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {
 		if now >= m.retryTime || g.Config().Site(m.siteID) != m.site {
@@ -84,15 +81,64 @@ func (d *daemon) bindUplinks() error {
 	return m.checkInitialBindings()
 }
 
-// checkInitialBindings fails for errors that waiting does not resolve. A missing interface or address is not one.
+// watchLinks updates links and calls reconcile, both on the loop's goroutine, after each change until ctx is done.
+func (d *daemon) watchLinks(ctx context.Context, links *[]uplink.Link, reconcile loop.Task) {
+	uplink.WatchLinks(ctx, func(current []uplink.Link) {
+		d.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
+			*links = current
+			reconcile(now, g)
+		})
+	}, func(err error) { d.logger.Warn("cannot read the network interfaces; retrying", "error", err) })
+}
+
+// findFatalBindError returns the error of a port that the settings name and that is refused, or of the first uplink if every port is.
+// With any other the gateway must run, because only a running gateway receives the edit that corrects an endpoint.
+func (m *uplinkManager) findFatalBindError() (firstErr error) {
+	isEveryPortRefused := true
+	for index, err := range m.bindErrors {
+		switch entry := m.site.Uplink(mesh.UplinkIndex(index)); {
+		case entry == nil:
+		case isPortRefused(err):
+			err = fmt.Errorf("uplink %s: %w", entry.Name, err)
+			if m.settings.FindUplink(entry.Name).Listen.IsValid() {
+				return err
+			}
+			firstErr = cmp.Or(firstErr, err)
+		default:
+			isEveryPortRefused = false
+		}
+	}
+	if !isEveryPortRefused {
+		return nil
+	}
+	return firstErr
+}
+
+// listBindOrder returns every index: first the vacant ones, whose ports become free, then those whose port the settings name,
+// then those whose interface they name. So at a start, an uplink that an edit has added takes no port from one with an entry.
+func (m *uplinkManager) listBindOrder() []mesh.UplinkIndex {
+	var vacant, withPort, withInterface, others []mesh.UplinkIndex
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		switch entry := m.site.Uplink(index); {
+		case entry == nil:
+			vacant = append(vacant, index)
+		case m.settings.FindUplink(entry.Name).Listen.IsValid():
+			withPort = append(withPort, index)
+		case m.settings.FindUplink(entry.Name).Interface != "":
+			withInterface = append(withInterface, index)
+		default:
+			others = append(others, index)
+		}
+	}
+	return slices.Concat(vacant, withPort, withInterface, others)
+}
+
 func (m *uplinkManager) checkInitialBindings() error {
 	if m.site == nil {
 		return errors.New("this gateway's site has been revoked")
 	}
-	for index, err := range m.bindErrors {
-		if preventsStart(err) {
-			return fmt.Errorf("uplink %s: %w", m.site.Uplinks[index].Name, err)
-		}
+	if err := m.findFatalBindError(); err != nil {
+		return err
 	}
 	for _, local := range m.settings.Uplinks {
 		if _, ok := m.site.FindUplink(local.Name); !ok {
@@ -105,8 +151,8 @@ func (m *uplinkManager) checkInitialBindings() error {
 // Reconcile implements apiserver.Uplinks.
 func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	m.site, m.retryTime = g.Config().Site(m.siteID), mesh.Never
-	var unstable mesh.UplinkSet
-	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+	var unstable mesh.UplinkSet // the uplinks that may not be bound after a restart
+	for _, index := range m.listBindOrder() {
 		entry := m.site.Uplink(index)
 		if entry == nil {
 			m.ports.Unbind(index)
@@ -125,7 +171,10 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 			g.SetUplinkPresent(now, index, err == nil)
 		}
 		g.SetUplinkDrained(now, index, m.isDrained(entry.Name))
-		unstable |= listUnstableUplinks(index, isFormer, err)
+		unstable = unstable.With(index, isFormer) // A former endpoint is forgotten after further edits.
+	}
+	if m.findFatalBindError() != nil {
+		unstable = mesh.AllUplinks
 	}
 	g.ConfigPlane().SetUnstableUplinks(unstable)
 }

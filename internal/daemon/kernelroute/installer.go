@@ -159,13 +159,8 @@ func (i *Installer) CheckHost() {
 }
 
 // Run calls Reconcile after every change until ctx is done. It leaves the guard installed.
-func (i *Installer) Run(ctx context.Context) error {
-	changes, err := rtnl.WatchChanges(ctx, append([]uint32{rtnl.MainTable}, ownTables...)...)
-	if err != nil {
-		return err
-	}
-	// Without nftables the channel is nil, and each pass reports that the filter cannot be installed.
-	filterChanges, _ := rtnl.WatchFilterChanges(ctx)
+func (i *Installer) Run(ctx context.Context) {
+	changes, filterChanges := rtnl.WatchChanges(ctx, append([]uint32{rtnl.MainTable}, ownTables...)...), rtnl.WatchFilterChanges(ctx)
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		isComplete := i.Reconcile()
@@ -174,17 +169,13 @@ func (i *Installer) Run(ctx context.Context) error {
 		if !isComplete {
 			retryTimer = time.After(max(retryInterval, time.Until(resumeTime)))
 		}
-		var isOpen bool
 		select {
 		case <-retryTimer:
 			continue
 		case <-i.signal:
 			continue
-		case _, isOpen = <-changes:
-		case _, isOpen = <-filterChanges:
-		}
-		if !isOpen && ctx.Err() == nil {
-			return errors.New("a netlink socket for notifications failed")
+		case <-changes:
+		case <-filterChanges:
 		}
 		i.pausePasses(ctx, max(settleDelay, time.Until(resumeTime)))
 		select {
@@ -192,7 +183,6 @@ func (i *Installer) Run(ctx context.Context) error {
 		default:
 		}
 	}
-	return nil
 }
 
 // pausePasses returns after timeout. A new configuration ends the pause, because its prefixes are not guarded yet.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -158,23 +159,24 @@ func dumpAddresses() (addresses []linkAddress, _ error) {
 }
 
 // WatchLinks calls onChange with the state of all interfaces at once and after
-// each change of a link or an address, until ctx is done.
-func WatchLinks(ctx context.Context, onChange func(links []Link)) error {
-	changes, err := rtnl.WatchChanges(ctx)
-	if err != nil {
-		return err
-	}
-	for isOpen := true; isOpen; _, isOpen = <-changes {
+// each change of a link or an address, until ctx is done. It repeats a failed reading, and calls onError for the first of a series.
+func WatchLinks(ctx context.Context, onChange func(links []Link), onError func(err error)) {
+	changes := rtnl.WatchChanges(ctx)
+	for isFailing := false; ctx.Err() == nil; {
+		var retryTimer <-chan time.Time
 		links, err := ReadLinks()
-		if errors.Is(err, netlink.ErrDumpInterrupted) {
-			continue // The change that interrupted the dump causes another.
-		} else if err != nil {
-			return err
+		if err == nil {
+			onChange(links)
+		} else {
+			retryTimer = time.After(rtnl.RetryInterval)
+			if !isFailing {
+				onError(err)
+			}
 		}
-		onChange(links)
+		isFailing = err != nil
+		select {
+		case <-changes:
+		case <-retryTimer:
+		}
 	}
-	if ctx.Err() == nil {
-		return errors.New("the netlink socket for link notifications failed")
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ import (
 
 const (
 	maxCommandsPerRequest = 4096
+	// maxCommandErrorLength limits the characters of an error, which may quote its command but counts as one event.
+	maxCommandErrorLength = 400
 	// minPipelinedCommandCount is the size from which a request executes while the next is decoded.
 	minPipelinedCommandCount = 64
 	// backpressureBacklog is the backlog above which a subscriber's commands and scans wait.
@@ -206,7 +209,8 @@ func (s *flowService) executeCommand(
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {
-	return &pathmeshv1.FlowCommandError{RequestId: command.GetRequestId(), Code: connect.CodeOf(err).String(), Message: getErrorMessage(err)}
+	message := fmt.Sprintf("%.*s", maxCommandErrorLength, getErrorMessage(err))
+	return &pathmeshv1.FlowCommandError{RequestId: command.GetRequestId(), Code: connect.CodeOf(err).String(), Message: message}
 }
 
 // getErrorMessage returns the text of err without its status code.

@@ -170,8 +170,8 @@ func (s *flowSubscriber) addNotification(notification flowNotification) {
 		notification.Decision.Second, notification.PreviousSecond = mesh.SecondPath{}, mesh.SecondPath{}
 	}
 	batch := s.getOpenBatch()
-	// No backlog counts spare capacity, and every watcher receives every event.
-	if len(batch.notifications) == smallBatchLength && s.client != 0 {
+	// No backlog counts spare capacity, so only a stream that has caught up reserves a full response.
+	if len(batch.notifications) == smallBatchLength && s.client != 0 && s.backlog.Load() == 0 {
 		batch.notifications = slices.Grow(batch.notifications, eventsPerResponse-smallBatchLength)
 	}
 	batch.notifications = append(batch.notifications, notification)
@@ -183,10 +183,6 @@ func (s *flowSubscriber) publishBatches(active *config.Config) {
 		return
 	}
 	for _, batch := range s.openBatches {
-		// A batch that must wait gives up its spare capacity, which the backlog does not count.
-		if s.publishedBacklog > backpressureBacklog && len(batch.notifications) < cap(batch.notifications)/2 {
-			batch.notifications = slices.Clone(batch.notifications)
-		}
 		batch.config = active
 		s.backlog.Add(batch.getWeight())
 		s.publishedBacklog += batch.getWeight()

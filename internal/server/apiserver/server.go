@@ -41,7 +41,10 @@ func New(services ...Service) *http.Server {
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 
-	server := &http.Server{Handler: mux, Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: readHeaderTimeout}
+	server := &http.Server{
+		Handler: &callBudget{next: mux, size: callBudgetSize}, ConnState: newConnectionLimiter().handleState,
+		Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: readHeaderTimeout,
+	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	return server

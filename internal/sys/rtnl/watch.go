@@ -3,10 +3,10 @@ package rtnl
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,13 +17,16 @@ const (
 
 	// notificationBufferSize holds any route message. The content of longer messages is not needed.
 	notificationBufferSize = 8 << 10
+
+	// RetryInterval follows a failure that no notification ends, such as a lack of descriptors or memory.
+	RetryInterval = time.Second
 )
 
 // WatchChanges returns a channel that receives a value after any change of a link or an address. If tables
 // is not empty, changes of rules and of routes in those tables count too. Changes are merged while the receiver is busy.
 // The receiver is expected to read the whole state, so a notification that the kernel drops loses no information.
-// The channel is closed when ctx is done or the socket fails.
-func WatchChanges(ctx context.Context, tables ...uint32) (<-chan struct{}, error) {
+// While no socket can be opened or read, the channel receives a value every RetryInterval. It is closed when ctx is done.
+func WatchChanges(ctx context.Context, tables ...uint32) <-chan struct{} {
 	groups := uint32(linkGroups)
 	if len(tables) > 0 {
 		groups |= routingGroups
@@ -32,35 +35,58 @@ func WatchChanges(ctx context.Context, tables ...uint32) (<-chan struct{}, error
 }
 
 // WatchFilterChanges is WatchChanges for every table of nftables.
-func WatchFilterChanges(ctx context.Context) (<-chan struct{}, error) {
+func WatchFilterChanges(ctx context.Context) <-chan struct{} {
 	return watchGroups(ctx, unix.NETLINK_NETFILTER, 1<<(unix.NFNLGRP_NFTABLES-1), func([]byte) bool { return true })
 }
 
-func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant func(notification []byte) bool) (<-chan struct{}, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
-	if err != nil {
-		return nil, fmt.Errorf("open netlink socket: %w", err)
-	}
-	socket, address := os.NewFile(uintptr(descriptor), "netlink"), &unix.SockaddrNetlink{Groups: groups}
-	if err := unix.Bind(descriptor, address); err != nil {
-		return nil, errors.Join(fmt.Errorf("subscribe to netlink notifications: %w", err), socket.Close())
-	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
+func watchGroups(ctx context.Context, protocol int, groups uint32, isRelevant func(notification []byte) bool) <-chan struct{} {
 	changes := make(chan struct{}, 1)
+	socket, err := subscribeToGroups(protocol, groups)
 	go func() {
 		defer close(changes)
-		buffer := make([]byte, notificationBufferSize)
 		for {
-			size, err := socket.Read(buffer)
-			if err != nil && !errors.Is(err, unix.ENOBUFS) {
-				return
+			if err == nil {
+				forwardNotifications(ctx, socket, changes, isRelevant)
 			}
-			if len(changes) == 0 && isRelevant(buffer[:size]) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(RetryInterval):
+			}
+			socket, err = subscribeToGroups(protocol, groups)
+			if len(changes) == 0 {
 				changes <- struct{}{}
 			}
 		}
 	}()
-	return changes, nil
+	return changes
+}
+
+func subscribeToGroups(protocol int, groups uint32) (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Bind(descriptor, &unix.SockaddrNetlink{Groups: groups}); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "netlink"), nil
+}
+
+// forwardNotifications closes socket and returns when ctx is done or a read fails.
+func forwardNotifications(ctx context.Context, socket *os.File, changes chan<- struct{}, isRelevant func(notification []byte) bool) {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	buffer := make([]byte, notificationBufferSize)
+	for {
+		size, err := socket.Read(buffer)
+		if err != nil && !errors.Is(err, unix.ENOBUFS) {
+			return
+		}
+		if len(changes) == 0 && isRelevant(buffer[:size]) {
+			changes <- struct{}{}
+		}
+	}
 }
 
 func isRouteOfOtherTable(notification []byte, tables []uint32) bool {
