@@ -25,13 +25,24 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		current, err := readStoredVersion(settingsPath)
+		local, err := settings.Load(settingsPath)
+		if err != nil {
+			return nil, err
+		}
+		genesis, err := config.ReadGenesisFile(local.GenesisFile)
+		if err != nil {
+			return nil, err
+		}
+		current, err := readStoredVersion(local.DataDirectory, genesis)
 		if err != nil {
 			return nil, err
 		}
 		repaired, err := current.Repair(operations)
-		if err != nil || options.jsonOutput {
-			return repaired, err
+		if err != nil {
+			return nil, err
+		}
+		if repaired = repaired.RenumberRepair(genesis.Version); options.jsonOutput {
+			return repaired, nil
 		}
 		return repaired, printValue(command, options, operations, func(output *textOutput) {
 			output.writeLinef("changes to version %d:", current.Version)
@@ -47,8 +58,8 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 
 It needs no running gateway, no quorum and no operator key, and changes nothing but the output file.
 KIND is site, operator, carrier, service or policy. '!FIELD' removes a field. Run it on the replica with
-the highest version. Then install the file as the genesis file of all five replicas, restart them, run
-'pathmesh replica restore' on one, and make any edit, which carries the repair to the other sites.
+the highest version. Then install the file as the genesis file of all five replicas, restart them, and run
+'pathmesh replica restore' on one, which carries the repair to the other sites.
 If the repair changes a replica's key, every site needs the file.`
 	command.Example = `  pathmesh repair --output repaired.bin operator/alice public_key=pmpub1_... \
     site/dc-east uplinks.isp.endpoint=192.0.2.1:7470 site/dc-west uplinks.isp.endpoint=192.0.2.2:7470`
@@ -79,16 +90,8 @@ func parseRepairs(arguments []string) ([]config.Operation, error) {
 	return operations, nil
 }
 
-func readStoredVersion(settingsPath string) (_ *config.Config, err error) {
-	local, err := settings.Load(settingsPath)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := config.ReadGenesisFile(local.GenesisFile)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(filepath.Join(local.DataDirectory, gossip.LogName)); err != nil {
+func readStoredVersion(dataDirectory string, genesis *config.Config) (_ *config.Config, err error) {
+	if _, err := os.Stat(filepath.Join(dataDirectory, gossip.LogName)); err != nil {
 		return nil, fmt.Errorf("data_directory has no version to repair: %w", err)
 	}
 	emptyDirectory, err := os.MkdirTemp("", "pathmesh") // keeps the gateway's own markers untouched
@@ -96,7 +99,7 @@ func readStoredVersion(settingsPath string) (_ *config.Config, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(emptyDirectory)) }()
-	disk, err := store.OpenDisk(local.DataDirectory, emptyDirectory, filepath.Join(emptyDirectory, store.VersionFileName))
+	disk, err := store.OpenDisk(dataDirectory, emptyDirectory, filepath.Join(emptyDirectory, store.VersionFileName))
 	if err != nil {
 		return nil, err
 	}

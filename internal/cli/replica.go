@@ -103,7 +103,8 @@ func newReplicaRestoreCommand(options *globalOptions) *cobra.Command {
 		Long: `Restart the replica group from the newest signed version that this replica can reach.
 
 Run it on one replica, after the replicas' disks were lost or rolled back. First reconnect as many
-gateways as possible: an edit that no reachable replica or gateway holds is lost.`,
+gateways as possible: an edit that no reachable replica or gateway holds is lost. The restored
+version gets a new, much higher number, so that it shares none with a lost edit.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			response, err := options.newClient().Config.RestoreReplicas(command.Context(), request)
@@ -111,10 +112,12 @@ gateways as possible: an edit that no reachable replica or gateway holds is lost
 				return err
 			}
 			return options.printResult(command, response, func(output *textOutput) {
-				output.writeLinef("restored the replica group; 'pathmesh replica status' shows it")
+				output.writeLinef("restored the replica group as version %d; 'pathmesh policy history' names the version that it continues",
+					response.Version)
 			})
 		},
 	}
 	command.Flags().BoolVar(&request.AllowMissing, "allow-missing", false, "proceed without replicas that are permanently lost")
+	command.Flags().BoolVar(&request.AllowLoss, "allow-loss", false, "proceed despite evidence of a version that would be lost")
 	return command
 }

@@ -245,8 +245,13 @@ func (n *node) queryReplicas() []replication.ReplicaStatus {
 func (n *node) markDiskCurrent() error { return awaitResult(n, editTimeout, n.plane.MarkCurrent) }
 
 func (n *node) restoreGroup(allowMissing bool) error {
+	return n.restoreWithOptions(replication.RestoreOptions{AllowMissing: allowMissing})
+}
+
+func (n *node) restoreWithOptions(options replication.RestoreOptions) error {
+	options.Date = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(n.cluster.now))
 	return awaitResult(n, 20*time.Second, func(now mesh.Time, onResult func(mesh.Time, error)) {
-		n.plane.Restore(now, allowMissing, onResult)
+		n.plane.Restore(now, options, onResult)
 	})
 }
 

@@ -304,3 +304,5 @@ func (p *process) SendBulk(_ mesh.Time, site mesh.SiteID, bulk *mesh.BulkTransfe
 }
 
 func (*process) ServesFlows(mesh.Path) bool { return false }
+
+func (*process) FindUnknownSender(mesh.Time) mesh.UnknownSender { return mesh.UnknownSender{} }

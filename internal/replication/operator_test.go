@@ -70,9 +70,10 @@ func TestRestoreAfterAllDisksAreLost(t *testing.T) {
 			c.runFor(4 * time.Second)
 			checkResult(t, c.branch().expectOutcome(refused), refused, "signed version 4")
 			checkError(t, c.nodes[2].restoreGroup(false), "")
+			restoredVersion := c.nodes[2].getVersion()
 			c.checkRecovery()
-			if version := c.branch().getVersion(); version != 5 {
-				t.Errorf("version %d after the restore and one edit, expected 5", version)
+			if version := c.branch().getVersion(); restoredVersion <= 4 || version != restoredVersion+1 {
+				t.Errorf("versions %d after the restore and %d after one edit, expected consecutive ones above 4", restoredVersion, version)
 			}
 		})
 	}
@@ -93,8 +94,8 @@ func TestRestoreWithMissingReplicas(t *testing.T) {
 	killNodes(c.nodes[1:3]...)
 	c.branch().commitEdits(1)
 	c.waitUntilConverged(2 * time.Second)
-	if versions := c.branch().fetchVersions(); len(versions) != 5 {
-		t.Errorf("history has %d versions, expected 5", len(versions))
+	if versions := c.branch().fetchVersions(); len(versions) != 6 {
+		t.Errorf("history has %d versions, expected 5 edits and the restore", len(versions))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/replica"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -60,11 +61,14 @@ func (p *Plane) MarkCurrent(now mesh.Time, onResult func(now mesh.Time, err erro
 	p.replica.MarkCurrent(now, onResult)
 }
 
+// RestoreOptions are the operator's choices for a restore.
+type RestoreOptions = replica.RestoreOptions
+
 // Restore calls replica.Replica.Restore on the local replica.
-func (p *Plane) Restore(now mesh.Time, allowMissing bool, onResult func(now mesh.Time, err error)) {
+func (p *Plane) Restore(now mesh.Time, options RestoreOptions, onResult func(now mesh.Time, err error)) {
 	if p.replica == nil {
 		onResult(now, ErrNotReplica)
 		return
 	}
-	p.replica.Restore(now, allowMissing, onResult)
+	p.replica.Restore(now, options, onResult)
 }

@@ -116,6 +116,7 @@ type Transport struct {
 	recoveryBudget         tokenBucket
 	earlyPackets           []earlyPacket
 	reports                peerReports
+	unknownSender          unknownSenderRecord
 
 	// Scratch space, one buffer for each level of encapsulation.
 	datagramBuffer [wire.MaxPacketSize]byte // a packet to a neighbor

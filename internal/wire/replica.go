@@ -117,6 +117,26 @@ type ReplicaStatus struct {
 	RestoreSet ReplicaSet `cbor:"13,keyasint,omitzero"`
 	// StateDigest identifies the state at the end of a recovering replica's log. An older release sends none.
 	StateDigest []byte `cbor:"14,keyasint,omitempty"`
+	// LaterVersion is the sender's evidence of a version above CertifiedVersion.
+	LaterVersion VersionEvidence `cbor:"15,keyasint,omitzero"`
+	// IsSigned is false if CertifiedVersion rests on the sender's genesis file alone.
+	IsSigned bool `cbor:"16,keyasint,omitzero"`
+	// Restore accompanies RestoreSet.
+	Restore RestoreParameters `cbor:"17,keyasint,omitzero"`
+}
+
+// VersionEvidence is an unverified indication that a gateway holds, or has applied, at least Version.
+type VersionEvidence struct {
+	Version     uint64 `cbor:"1,keyasint"`
+	Description string `cbor:"2,keyasint"`
+}
+
+// RestoreParameters tells the founder of a restored group what the operator requested.
+type RestoreParameters struct {
+	// MinVersion is the lowest number of the restored version. With 0 no edit can be lost, and the version keeps its number.
+	MinVersion uint64 `cbor:"1,keyasint,omitzero"`
+	// AllowsLoss permits the restore despite evidence of a version that it would lose.
+	AllowsLoss bool `cbor:"2,keyasint,omitzero"`
 }
 
 // EditRequest permits the leader of Term, and no other, to propose Edit once.

@@ -2238,7 +2238,9 @@ func (*VouchForReplicaResponse) Descriptor() ([]byte, []int) {
 type RestoreReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Proceeds although some replicas are unreachable. Edits that only they hold are lost.
-	AllowMissing  bool `protobuf:"varint,1,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	AllowMissing bool `protobuf:"varint,1,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// Proceeds despite evidence of a version that the restored one lacks. Its edits are lost.
+	AllowLoss     bool `protobuf:"varint,2,opt,name=allow_loss,json=allowLoss,proto3" json:"allow_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,8 +2282,17 @@ func (x *RestoreReplicasRequest) GetAllowMissing() bool {
 	return false
 }
 
+func (x *RestoreReplicasRequest) GetAllowLoss() bool {
+	if x != nil {
+		return x.AllowLoss
+	}
+	return false
+}
+
 type RestoreReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This gateway's version after the restore, which gives the restored contents a new number.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2314,6 +2325,13 @@ func (x *RestoreReplicasResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RestoreReplicasResponse.ProtoReflect.Descriptor instead.
 func (*RestoreReplicasResponse) Descriptor() ([]byte, []int) {
 	return file_pathmesh_v1_config_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RestoreReplicasResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type AcceptLocalVersionRequest struct {
@@ -2566,10 +2584,13 @@ const file_pathmesh_v1_config_proto_rawDesc = "" +
 	"\x11max_feature_level\x18\x01 \x01(\rR\x0fmaxFeatureLevel\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x18\n" +
 	"\x16VouchForReplicaRequest\"\x19\n" +
-	"\x17VouchForReplicaResponse\"=\n" +
+	"\x17VouchForReplicaResponse\"\\\n" +
 	"\x16RestoreReplicasRequest\x12#\n" +
-	"\rallow_missing\x18\x01 \x01(\bR\fallowMissing\"\x19\n" +
-	"\x17RestoreReplicasResponse\"\x1b\n" +
+	"\rallow_missing\x18\x01 \x01(\bR\fallowMissing\x12\x1d\n" +
+	"\n" +
+	"allow_loss\x18\x02 \x01(\bR\tallowLoss\"3\n" +
+	"\x17RestoreReplicasResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1b\n" +
 	"\x19AcceptLocalVersionRequest\"6\n" +
 	"\x1aAcceptLocalVersionResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion*~\n" +

@@ -105,6 +105,9 @@ func checkOfflineRepair(t *testing.T, hasLostSiteKeys bool) {
 	waitUntilConverged(sites)
 	branch.waitForCommand("policy get payment", 0, "before", "after")
 	branch.waitForCommand("flow open --policy payment --site site-2", 0)
+	branch.waitForCommand("policy history", 0, "restore of version 1002")
+	branch.waitForCommand("policy rollback 1003", exitRefused, "history is unavailable")
+	branch.waitForCommand("policy rollback 1002", 0, "labels.after")
 	if _, err := repaired.FindOperatorName(configtest.OperatorKey().Public()); err == nil {
 		t.Error("the lost operator key is still in the inventory")
 	}

@@ -1,6 +1,7 @@
 package editplan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -20,6 +21,9 @@ type Entry struct {
 	Edit    *config.Edit
 	Undo    config.Undo
 }
+
+// getPreviousVersion returns the version on which e landed. Only the entry of a restore skips numbers.
+func (e Entry) getPreviousVersion() uint64 { return cmp.Or(e.Edit.IfVersion, e.Version-1) }
 
 // ListOperations returns the operations of e for display, with the values that they overwrote as their preconditions.
 func (e Entry) ListOperations() []config.Operation {
@@ -89,12 +93,12 @@ func (h *History) iterateEntries(version uint64) iter.Seq2[Entry, error] {
 			return
 		}
 		var page []Entry
-		for next := h.Current.Version; next > version; next, page = next-1, page[1:] {
+		for next := h.Current.Version; next > version; next, page = page[0].getPreviousVersion(), page[1:] {
 			var err error
 			if len(page) == 0 {
 				page, err = h.FetchPage(next, next-version)
 			}
-			if err == nil && (len(page) == 0 || page[0].Version != next) {
+			if err == nil && (len(page) == 0 || page[0].Version != next || page[0].getPreviousVersion() < version) {
 				err = fmt.Errorf("%w: version %d is needed, and the replicas keep no version before %d", ErrHistoryUnavailable, version, next)
 			}
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -34,6 +35,10 @@ func GetReplicaKeys(version *config.Config) wire.ReplicaKeys {
 func SignVersion(key ed25519.PrivateKey, version *config.Config) []byte {
 	certificate := NewCertificate(version)
 	return ed25519.Sign(key, encodeStatement(version.MeshID, &certificate))
+}
+
+func hasSignatures(certificate *wire.Certificate) bool {
+	return slices.ContainsFunc(certificate.Signatures[:], func(signature []byte) bool { return len(signature) > 0 })
 }
 
 func encodeStatement(meshID config.Digest, certificate *wire.Certificate) []byte {

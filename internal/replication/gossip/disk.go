@@ -27,6 +27,7 @@ type versionLog struct {
 	isBound     bool   // the data is not lost, so each version is followed by bindVersion
 	baseVersion uint64 // the genesis configuration or snapshot that the deltas build on
 	deltaBytes  int
+	lostVersion uint64 // that of the bound files, if detectLoss found the log behind them
 
 	hasBoundDirectory bool // this process has written BoundFileName with a version
 }

@@ -49,6 +49,8 @@ type Peers interface {
 	GetMaxFeatureLevel(site mesh.SiteID) config.FeatureLevel
 	// ListHeardTunnels yields each direct path on which a packet of site arrived after startTime, and the endpoint that it came from.
 	ListHeardTunnels(site mesh.SiteID, startTime mesh.Time) iter.Seq2[mesh.Path, netip.AddrPort]
+	// FindUnknownSender returns a recent sender that the active version lacks, or the zero value.
+	FindUnknownSender(now mesh.Time) mesh.UnknownSender
 }
 
 // Options configures the configuration plane of one gateway.
@@ -80,6 +82,8 @@ type Gossip struct {
 	isInstalling  bool
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
+	lostVersion  uint64
+	announcement announcement
 	pull         pullState
 	snapshot     snapshotCache
 	neighbors    neighborState
@@ -97,7 +101,7 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{options: options, disk: disk, current: current}
+	g := &Gossip{options: options, disk: disk, current: current, lostVersion: disk.lostVersion}
 	g.initNeighbors(now)
 	g.initConfirmation(now, lossReason, disk.log.IsMarked())
 	options.Executor.Submit(func() error { return disk.prepare(current, lossReason != "", mustRevoke) }, g.logWriteError)

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 // Two bound files (package store) tell a reboot from lost data. Each holds a version as 8 big-endian bytes.
 // store.VersionFileName is outside the data directory, and is written after each version.
+// It may outlive a mesh, so the mesh ID follows its version.
 const (
 	// BoundFileName is the one in the data directory. It is empty while the data is lost.
 	BoundFileName = "versions.inode"
@@ -27,7 +29,8 @@ type boundVersion struct {
 }
 
 func (l *versionLog) readBoundVersion(name string) (boundVersion, error) {
-	switch data, err := l.storage.ReadBoundFile(name); {
+	data, err := l.storage.ReadBoundFile(name)
+	switch data = bytes.TrimSuffix(data, l.genesis.MeshID[:]); {
 	case errors.Is(err, store.ErrCopied):
 		return boundVersion{exists: true, isCopy: true}, nil
 	case err != nil:
@@ -40,7 +43,11 @@ func (l *versionLog) readBoundVersion(name string) (boundVersion, error) {
 }
 
 func (l *versionLog) writeBoundVersion(name string, version uint64) error {
-	if err := l.storage.WriteBoundFile(name, binary.BigEndian.AppendUint64(nil, version)); err != nil {
+	data := binary.BigEndian.AppendUint64(nil, version)
+	if name == store.VersionFileName {
+		data = append(data, l.genesis.MeshID[:]...)
+	}
+	if err := l.storage.WriteBoundFile(name, data); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
 	return nil
@@ -51,6 +58,9 @@ func (l *versionLog) writeBoundVersion(name string, version uint64) error {
 func (l *versionLog) detectLoss(version uint64) (reason string, mustRevoke bool, err error) {
 	internal, internalErr := l.readBoundVersion(BoundFileName)
 	external, externalErr := l.readBoundVersion(store.VersionFileName)
+	if applied := max(internal.version, external.version); applied > version {
+		l.lostVersion = applied
+	}
 	switch {
 	case l.log.IsCorrupt():
 		reason = LogName + " is corrupt"
@@ -58,7 +68,7 @@ func (l *versionLog) detectLoss(version uint64) (reason string, mustRevoke bool,
 		reason = LogName + " is missing or empty"
 	case internal.isCopy:
 		reason = "the data directory is a copy"
-	case l.log.ContradictsMarker() || max(internal.version, external.version) > version:
+	case l.log.ContradictsMarker() || l.lostVersion != 0:
 		reason = LogName + " was rolled back"
 	case !internal.hasVersion && (internal.exists || !l.log.HasLegacyFormat()): // the legacy format had no bound file
 		reason = "no quorum has confirmed this data directory"

@@ -40,6 +40,7 @@ func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint
 	if version <= g.current.config.Version || g.upgradeError != nil {
 		return
 	}
+	g.announcement.record(now, site, version)
 	if g.canReplaceCandidate(now, site) {
 		g.pull.candidate, g.pull.candidateVersion = site, version
 	}

@@ -13,6 +13,8 @@ const restoreTimeout = 15 * time.Second
 
 type restoreRequest struct {
 	participants wire.ReplicaSet
+	parameters   wire.RestoreParameters
+	version      uint64 // of the restored group, or 0 until that has a leader
 	deadline     mesh.Time
 	onResult     func(now mesh.Time, err error)
 }
@@ -43,10 +45,24 @@ func (r *Replica) isLeaderReported(now mesh.Time) bool {
 	return isHealthy(r.getStatus(now))
 }
 
-// Restore forms a new group from the best log of the replicas in contact, or from the highest signed
-// version that they can reach if that is newer. With allowMissing, three replicas suffice, and an edit that
-// only the others hold is lost. onResult may be called before Restore returns.
-func (r *Replica) Restore(now mesh.Time, allowMissing bool, onResult func(now mesh.Time, err error)) {
+// RestoreOptions are the operator's choices for a restore.
+type RestoreOptions struct {
+	// AllowMissing lets three replicas suffice. An edit that only the others hold is lost.
+	AllowMissing bool
+	// AllowLoss overrides the evidence of a version that the restore would lose.
+	AllowLoss bool
+	// Date is the wall clock, from which the restored version takes its number.
+	Date time.Time
+}
+
+// Restore forms a new group from the best log of the replicas in contact, or from the highest signed version that
+// they can reach if that is newer. The contents get a new version number. onResult may be called before Restore returns.
+func (r *Replica) Restore(now mesh.Time, options RestoreOptions, onResult func(now mesh.Time, err error)) {
+	parameters := wire.RestoreParameters{MinVersion: getMinRestoredVersion(options.Date), AllowsLoss: options.AllowLoss}
+	r.startRestore(now, options.AllowMissing, parameters, onResult)
+}
+
+func (r *Replica) startRestore(now mesh.Time, allowMissing bool, parameters wire.RestoreParameters, onResult func(mesh.Time, error)) {
 	var participants wire.ReplicaSet
 	participants[r.index] = true
 	participantCount := 1
@@ -57,7 +73,8 @@ func (r *Replica) Restore(now mesh.Time, allowMissing bool, onResult func(now me
 		}
 	}
 	missingNames := r.joinReplicaNames(func(index int) bool { return !participants[index] })
-	switch {
+	group, _ := r.getGroupStatus(now, participants)
+	switch lossError := r.checkRestore(now, group, &parameters); {
 	case r.restore != nil:
 		onResult(now, errors.New("a restore is already in progress"))
 	case r.isLeaderReported(now):
@@ -67,29 +84,31 @@ func (r *Replica) Restore(now mesh.Time, allowMissing bool, onResult func(now me
 			fmt.Errorf("%d replicas are available, expected at least %d; missing: %s", participantCount, wire.ReplicaQuorum, missingNames))
 	case participantCount < wire.ReplicaCount && !allowMissing:
 		onResult(now, fmt.Errorf("missing replicas may hold newer edits: start %s, or allow missing replicas", missingNames))
+	case lossError != nil:
+		onResult(now, lossError)
 	default:
 		r.options.Logger.Warn("an operator started a restore", "missing_replicas", missingNames)
-		r.restore = &restoreRequest{participants: participants, deadline: now.Add(restoreTimeout), onResult: onResult}
+		r.restore = &restoreRequest{participants: participants, parameters: parameters, deadline: now.Add(restoreTimeout), onResult: onResult}
 	}
 }
 
-// getParticipants returns the replicas that must take part in forming a group: all five, unless a restore names them.
-func (r *Replica) getParticipants(now mesh.Time) (participants wire.ReplicaSet, isRestore bool) {
+// getParticipants returns the replicas that must take part in forming a group: all five, unless restore is not nil.
+func (r *Replica) getParticipants(now mesh.Time) (participants wire.ReplicaSet, restore *wire.RestoreParameters) {
 	if r.restore != nil {
-		return r.restore.participants, true
+		return r.restore.participants, &r.restore.parameters
 	}
 	for _, status := range r.listPeerStatuses(now) {
 		// The echo of the local Raft ID excludes a delayed status of an earlier restore.
 		if status.RestoreSet[r.index] && status.View[r.index] == r.getStatus(now).RaftID {
-			return status.RestoreSet, true
+			return status.RestoreSet, &status.Restore
 		}
 	}
-	return wire.ReplicaSet{true, true, true, true, true}, false
+	return wire.ReplicaSet{true, true, true, true, true}, nil
 }
 
 // isUnusable reports whether a restore must replace the member's group. It is false for the group that the restore forms.
 func (m *member) isUnusable(now mesh.Time) bool {
-	return m.lostVersionDetail != "" ||
+	return m.describeFault(now) != "" ||
 		m.isLeaderSilent(now, quorumLossTimeout) && (!m.state.isTentative || m.isLeaderSilent(now, restoreTimeout/2))
 }
 
@@ -98,13 +117,19 @@ func (r *Replica) advanceRestore(now mesh.Time) {
 	if request == nil {
 		return
 	}
-	switch {
 	// The old group may elect a leader meanwhile, and look healthy until its first read finds that it lacks a version.
-	case r.IsProven() && isHealthy(r.getStatus(now)) && r.member.state.config.Version >= r.versions.Config().Version:
+	if request.version == 0 && r.IsProven() && isHealthy(r.getStatus(now)) && !r.member.lacksVersion(r.versions.Config()) {
+		request.version = r.member.state.config.Version
+	}
+	var err error
+	if group, missingNames := r.getGroupStatus(now, request.participants); missingNames == "" && group.isQuiescent() {
+		err = r.checkRestore(now, group, &request.parameters)
+	}
+	if err == nil && request.version == 0 && now >= request.deadline {
+		err = fmt.Errorf("the restore did not complete within %v", restoreTimeout)
+	}
+	if err != nil || now >= request.deadline || request.version != 0 && r.versions.Config().Version >= request.version {
 		r.restore = nil
-		request.onResult(now, nil)
-	case now >= request.deadline:
-		r.restore = nil
-		request.onResult(now, fmt.Errorf("the restore did not complete within %v", restoreTimeout))
+		request.onResult(now, err)
 	}
 }

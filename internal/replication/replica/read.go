@@ -56,7 +56,7 @@ func (r *Replica) requestRead(now mesh.Time, callbacks ...readCallback) {
 // checkQuorum is like requestRead, but may use a quorum round trip that began up to maxQuorumCheckAge ago.
 func (r *Replica) checkQuorum(now mesh.Time, callback readCallback) {
 	isRecent := func(batch *readBatch) bool { return now.Sub(batch.startTime) <= maxQuorumCheckAge }
-	if m := r.member; m.lastRead != nil && isRecent(m.lastRead) && m.lostVersionDetail == "" {
+	if m := r.member; m.lastRead != nil && isRecent(m.lastRead) && m.describeFault(now) == "" {
 		callback(now, m)
 	} else if index := slices.IndexFunc(r.reads, isRecent); index >= 0 {
 		r.reads[index].callbacks = append(r.reads[index].callbacks, callback)
@@ -98,7 +98,7 @@ func (r *Replica) completeReads(now mesh.Time, readStates []raft.ReadState) {
 	for m := r.member; m != nil && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= m.applied.GetIndex() &&
 		!m.state.isTentative; {
 		m.recordRead(now, r.reads[0])
-		if m.lostVersionDetail != "" {
+		if m.describeFault(now) != "" {
 			r.finishOldestRead(now, nil)
 		} else {
 			r.finishOldestRead(now, m)

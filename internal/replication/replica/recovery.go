@@ -21,8 +21,6 @@ const (
 	// if fewer than three can vote, and otherwise once that contact has lasted electionFailureTimeout.
 	quorumLossTimeout      = 1500 * time.Millisecond
 	electionFailureTimeout = 15 * time.Second
-	// restoreTermGap puts a restored group's terms above those of every log that it did not see.
-	restoreTermGap = 1 << 32
 )
 
 // recovery is the state of a replica whose log is not proven current. It runs no Raft node, so its
@@ -76,16 +74,16 @@ func (g *groupStatus) summarize() (bestIndex int, term, certifiedVersion uint64)
 
 // advanceRecovery runs recovery rule 3, or an operator's restore.
 func (r *Replica) advanceRecovery(now mesh.Time) {
-	participants, isRestore := r.getParticipants(now)
+	participants, restore := r.getParticipants(now)
 	if r.recovery != nil {
-		r.tryFormGroup(now, participants, isRestore)
+		r.tryFormGroup(now, participants, restore)
 		return
 	}
 	if r.member == nil {
 		return
 	}
 	switch {
-	case isRestore && r.member.isUnusable(now):
+	case restore != nil && r.member.isUnusable(now):
 		r.stopVoting("an operator started a restore")
 	case r.member.isLeaderSilent(now, quorumLossTimeout) && r.needsNewGroup(now):
 		r.stopVoting("all five replicas are in contact, but they cannot elect a leader")
@@ -144,15 +142,21 @@ func (r *Replica) stopVoting(reason string) {
 	r.reloadLog(r.member.file.Unmark, nil)
 }
 
-func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, isRestore bool) {
-	var group groupStatus
+// getGroupStatus also returns the names of the participants that are out of contact.
+func (r *Replica) getGroupStatus(now mesh.Time, participants wire.ReplicaSet) (group *groupStatus, missingNames string) {
+	group = &groupStatus{}
 	for index, status := range r.listPeerStatuses(now) {
 		if participants[index] {
 			group[index] = status
 		}
 	}
 	group[r.index] = r.getStatus(now)
-	missingNames := r.joinReplicaNames(func(index int) bool { return participants[index] && group[index] == nil })
+	return group, r.joinReplicaNames(func(index int) bool { return participants[index] && group[index] == nil })
+}
+
+// tryFormGroup takes the parameters of an operator's restore, or nil.
+func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, restore *wire.RestoreParameters) {
+	group, missingNames := r.getGroupStatus(now, participants)
 	if missingNames != "" {
 		r.recovery.detail = fmt.Sprintf(
 			"the disk is not proven current: waiting for three proven replicas, for %.200s, or for `pathmesh replica vouch`", missingNames)
@@ -162,19 +166,36 @@ func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, isRe
 	if !group.isQuiescent() {
 		return
 	}
+	if restore == nil {
+		r.recovery.detail = r.describeUnsafeFormation(now, group)
+	} else if err := r.checkRestore(now, group, restore); err != nil {
+		r.recovery.detail = formatError(err)
+	}
 	bestIndex, term, certifiedVersion := group.summarize()
-	state := r.recovery.log.finalState.stateSnapshot
-	if isRestore {
-		term += restoreTermGap
-		if certified := r.versions.Config(); certified.Version >= state.config.Version {
-			state.config = certified
-		}
-	} else if logVersion := group[bestIndex].LogVersion; logVersion < certifiedVersion {
-		r.recovery.detail = describeLostVersion(certifiedVersion, logVersion)
+	switch state := r.recovery.log.finalState; {
+	case r.recovery.detail != "" || bestIndex != r.index || now.Sub(r.recovery.startTime) < minRecoveryTime:
+	case restore == nil:
+		r.formGroup(group, term+1, state.stateSnapshot)
+	case max(state.config.Version, r.versions.Config().Version) >= certifiedVersion:
+		r.formRestoredGroup(group, term, restore)
 	}
-	if bestIndex == r.index && state.config.Version >= certifiedVersion && now.Sub(r.recovery.startTime) >= minRecoveryTime {
-		r.formGroup(&group, term+1, state)
+}
+
+// describeUnsafeFormation returns why all five must not adopt their best log without an operator, or "".
+func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) string {
+	bestIndex, _, certifiedVersion := group.summarize()
+	best := group[bestIndex]
+	laterVersionDetail := r.describeLaterVersion(now, max(best.LogVersion, certifiedVersion))
+	switch {
+	case laterVersionDetail != "" && (hasEmptyLog(best) || r.versions.HasLostData() || now.Sub(r.recovery.startTime) < maxEvidenceWait):
+		return laterVersionDetail
+	case best.LogVersion < certifiedVersion:
+		return describeLostVersion(certifiedVersion, best.LogVersion)
+	case hasEmptyLog(best) && best.LogVersion > 1:
+		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
+			best.LogVersion)
 	}
+	return ""
 }
 
 func describeLostVersion(certifiedVersion, logVersion uint64) string {

@@ -33,6 +33,10 @@ const (
 type Versions interface {
 	Config() *config.Config
 	SubmitUpdate(update *wire.Update)
+	IsSigned() bool
+	HasLostData() bool
+	GetLostVersion() uint64
+	FindLaterVersion(now mesh.Time) wire.VersionEvidence
 }
 
 // Replica is one member of the replica group. It is not safe for concurrent use.
@@ -57,6 +61,7 @@ type Replica struct {
 	signatures       signatureCollector
 	confirmations    confirmationTimers
 	tunnels          tunnelWatcher
+	laterVersion     evidenceCache
 	restore          *restoreRequest
 }
 
@@ -125,6 +130,7 @@ func (r *Replica) Advance(now mesh.Time) {
 		r.retryStorage()
 	}
 	r.tunnels.setConfig(now, r.versions.Config())
+	r.advanceEvidence(now)
 	r.advanceConfirmations(now)
 	r.advanceReads(now)
 	if r.member != nil {

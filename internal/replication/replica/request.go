@@ -92,7 +92,7 @@ func (r *Replica) handleEditRequest(now mesh.Time, from requester, request *wire
 		r.sendUnavailable(now, from, reasonNoQuorum)
 	default:
 		submission := &editSubmission{request: request, requester: from, edit: edit}
-		if submission.needsQuorumCheck(r.member) {
+		if submission.needsQuorumCheck(now, r.member) {
 			r.checkQuorum(now, r.requireQuorum(from, submission.propose))
 		} else {
 			submission.propose(now, r.member)
@@ -111,8 +111,8 @@ type editSubmission struct {
 
 // needsQuorumCheck returns false for an edit with another copy, which no lack of a quorum refuses, and which has no time
 // for the check after an election. The check also settles any doubt about the state of m.
-func (s *editSubmission) needsQuorumCheck(m *member) bool {
-	isStateUnconfirmed := m.state.isTentative || m.lostVersionDetail != "" || m.lacksVersion(m.replica.versions.Config())
+func (s *editSubmission) needsQuorumCheck(now mesh.Time, m *member) bool {
+	isStateUnconfirmed := m.state.isTentative || m.describeFault(now) != "" || m.lacksVersion(m.replica.versions.Config())
 	return s.request.IsOnlyCopy || s.needsReview() || isStateUnconfirmed
 }
 

@@ -63,7 +63,10 @@ func isHealthy(status *wire.ReplicaStatus) bool {
 }
 
 func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
-	status := &wire.ReplicaStatus{Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version}
+	status := &wire.ReplicaStatus{
+		Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version,
+		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence,
+	}
 	switch {
 	case r.member != nil:
 		r.member.fillStatus(now, status)
@@ -81,7 +84,7 @@ func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 	}
 	status.View[r.index] = status.RaftID
 	if r.restore != nil {
-		status.RestoreSet = r.restore.participants
+		status.RestoreSet, status.Restore = r.restore.participants, r.restore.parameters
 	}
 	return status
 }
@@ -92,7 +95,7 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 		status.Phase = wire.ReplicaVoter
 	}
 	status.RaftID, status.GroupID, status.Term = m.raftID, m.groupID, m.getTerm()
-	status.LastIndex, status.LogVersion, status.Detail = m.getLastIndex(), m.state.config.Version, m.lostVersionDetail
+	status.LastIndex, status.LogVersion, status.Detail = m.getLastIndex(), m.state.config.Version, m.describeFault(now)
 	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) && !m.isLeaderSlow(now) {
 		status.Leader = m.replica.sites[getReplicaIndex(leader)]
 	}

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -81,7 +82,13 @@ func (s *configService) RestoreReplicas(
 	ctx context.Context, request *pathmeshv1.RestoreReplicasRequest,
 ) (*pathmeshv1.RestoreReplicasResponse, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(*pathmeshv1.RestoreReplicasResponse, error)) {
-		g.ConfigPlane().Restore(now, request.AllowMissing, newRepairCallback(complete))
+		options := replication.RestoreOptions{AllowMissing: request.AllowMissing, AllowLoss: request.AllowLoss, Date: time.Now()}
+		g.ConfigPlane().Restore(now, options, newRepairCallback(func(response *pathmeshv1.RestoreReplicasResponse, err error) {
+			if err == nil {
+				response.Version = g.Config().Version
+			}
+			complete(response, err)
+		}))
 	})
 }
 

@@ -1,0 +1,53 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/replication"
+)
+
+func TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends(t *testing.T) {
+	inventory := newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks = site.Uplinks[:isp] })
+	added := inventory.Sites[6]
+	withoutSite, withOtherKey := inventory, newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks = site.Uplinks[:isp] })
+	withoutSite.Sites, withOtherKey.Sites[6].PublicKey = inventory.Sites[:6], configtest.SiteKey(1007).Public()
+	operations := fmt.Sprintf("set site site-7 region=%s public_key=%v uplinks.mpls.carrier=mpls uplinks.mpls.capacity=1Gbit uplinks.mpls.endpoint=%v",
+		added.Region, added.PublicKey, added.Uplinks[mpls].Endpoint)
+	runInlineAndWithThreads(t, func(t *testing.T, setThreads func(*gateway.Options)) {
+		for name, testCase := range map[string]struct {
+			inventory     config.InventorySpec
+			isolationTime time.Duration
+		}{"added site": {withoutSite, 0}, "changed key": {withOtherKey, 0}, "group formed first": {withoutSite, 5 * time.Second}} {
+			t.Run(name, func(t *testing.T) {
+				genesis, err := config.NewGenesis(testCase.inventory, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				later, err := genesis.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t, operations)})
+				if err != nil {
+					t.Fatal(err)
+				}
+				f := startFixture(t, later, setThreads, func(options *gateway.Options) {
+					if options.Site != 7 {
+						options.Genesis = genesis
+					}
+				})
+				f.target.IsUplinkFailed[mpls] = true
+				f.RunFor(testCase.isolationTime)
+				f.target.IsUplinkFailed[mpls] = false
+				for range 10 {
+					f.RunFor(3 * time.Second)
+					f.expectEdit("set policy probe priority=3", replication.OutcomeRefused, "sends as site ID 7")
+				}
+				if state := f.Nodes[0].ConfigPlane().State(); testCase.isolationTime == 0 && state != replication.StateCatchingUp {
+					t.Errorf("a replica is %v on version 1, expected %v", state, replication.StateCatchingUp)
+				}
+			})
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// A restore cannot know the versions and terms that unreachable gateways and lost disks hold, not even those of an
+// earlier restore. So it numbers its version by the date, and derives its term from that number.
+const (
+	// restoreVersionGap is the least step from the restored contents' number, whatever the date.
+	restoreVersionGap = 1000
+	// restoreEpoch is the Unix time of 2026-01-01, from which the seconds are counted.
+	restoreEpoch = 1767225600
+	// restoreTermGap is the number of terms for each restored version.
+	restoreTermGap = 1 << 32
+)
+
+// getMinRestoredVersion returns a positive number whose product with restoreTermGap is a valid term.
+func getMinRestoredVersion(date time.Time) uint64 {
+	return uint64(min(max(date.Unix()-restoreEpoch, 1), math.MaxInt32))
+}
+
+// checkRestore returns an error if a restore from group would lose a version of which there is evidence.
+func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wire.RestoreParameters) error {
+	if parameters.AllowsLoss {
+		return nil
+	}
+	var newestVersion, storedVersion uint64 // storedVersion excludes what only a genesis file holds
+	storedIndex := 0
+	for index, status := range group {
+		if status == nil {
+			continue
+		}
+		newestVersion = max(newestVersion, status.CertifiedVersion, status.LogVersion)
+		if version := getStoredVersion(status); version > storedVersion {
+			storedVersion, storedIndex = version, index
+		}
+	}
+	if detail := r.describeLaterVersion(now, newestVersion); detail != "" {
+		return errors.New(detail)
+	}
+	// A repair reads uncommitted entries too, which only a recovering replica reports.
+	if group.isQuiescent() && storedVersion != 0 && storedVersion < newestVersion && !config.CanBeRepairOf(newestVersion, storedVersion) {
+		return fmt.Errorf("%s holds version %d, and the genesis file's version %d is not a repair of it, so acknowledged edits may be undone: "+
+			"run `pathmesh repair` again on that replica, or use --allow-loss if the file comes from a gateway with a later version",
+			r.versions.Config().Site(r.sites[storedIndex]).Name, storedVersion, newestVersion)
+	}
+	return nil
+}
+
+// getStoredVersion returns the newest version in a replica's data directory, or 0 if it has only its genesis file.
+func getStoredVersion(status *wire.ReplicaStatus) (version uint64) {
+	if !hasEmptyLog(status) {
+		version = status.LogVersion
+	}
+	if status.IsSigned {
+		version = max(version, status.CertifiedVersion)
+	}
+	return version
+}
+
+func hasEmptyLog(status *wire.ReplicaStatus) bool { return status.LastIndex <= 1 }
+
+// formRestoredGroup is formGroup for a restore. term is the highest of any participant.
+func (r *Replica) formRestoredGroup(group *groupStatus, term uint64, parameters *wire.RestoreParameters) {
+	state := r.recovery.log.finalState.clone().stateSnapshot
+	if certified := r.versions.Config(); certified.Version >= state.config.Version {
+		state.config = certified
+	}
+	term += restoreTermGap
+	if parameters.MinVersion != 0 {
+		if err := state.renumber(max(state.config.Version+restoreVersionGap, parameters.MinVersion)); err != nil {
+			r.recovery.detail = formatError(err)
+			return
+		}
+		term = max(term, state.config.Version*restoreTermGap)
+	}
+	r.formGroup(group, term+1, state)
+}
+
+// renumber gives the contents of s the number version. The history gets an unsigned edit that changes
+// nothing. Its IfVersion is the previous number, which lets a rollback pass over the gap.
+func (s *stateSnapshot) renumber(version uint64) error {
+	previous := s.config
+	payload, err := previous.EncodePayload(config.Edit{
+		ID: config.EditID(fmt.Sprint("restore-", version)), IfVersion: previous.Version,
+		Source:     fmt.Sprintf("restore of version %d", previous.Version),
+		Operations: []config.Operation{{Action: config.ActionUpdate, Kind: config.KindMesh}},
+	})
+	if err != nil {
+		return err
+	}
+	edit, err := config.ParseEdit(payload, make([]byte, ed25519.SignatureSize))
+	if err != nil {
+		return err
+	}
+	s.config = previous.Renumber(version)
+	s.history.appendEntry(wire.HistoryEntry{Version: version, Edit: edit.Encode(), Undo: config.EncodeUndo(previous, s.config)})
+	return nil
+}

@@ -1,0 +1,173 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/store"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// newEditedCluster returns a cluster of six gateways at version 4.
+func newEditedCluster(t *testing.T) *cluster {
+	c := newCluster(t, 6)
+	c.branch().commitEdits(3)
+	c.waitUntilConverged(time.Second)
+	return c
+}
+
+// checkEditsRefused expects, after a minute, that no replica routes and that an edit is refused with expectedReason.
+func (c *cluster) checkEditsRefused(expectedReason string) {
+	c.tb.Helper()
+	c.runFor(time.Minute) // checkVersionOrder fails if a replica routes on an older version
+	checkResult(c.tb, c.nodes[0].expectOutcome(refused), refused, expectedReason)
+}
+
+func TestEmptyReplicasWaitForVersionInTransfer(t *testing.T) {
+	c := newEditedCluster(t)
+	c.filter = func(_, _ *node, message wire.ConfigMessage) bool {
+		_, isUpdate := message.(*wire.Update)
+		return !isUpdate
+	}
+	wipeNodes(c.replicas()...)
+	c.checkEditsRefused("site-6 reports version 4")
+	checkError(t, c.nodes[4].restoreGroup(true), "site-6 reports version 4")
+	c.healNetwork()
+	c.runFor(5 * time.Second)
+	checkError(t, c.nodes[4].restoreGroup(false), "")
+	c.checkRecovery()
+}
+
+func TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers(t *testing.T) {
+	c := newEditedCluster(t)
+	killNodes(c.branch())
+	versionFile, err := c.nodes[3].disk.ReadBoundFile(store.VersionFileName)
+	checkError(t, err, "")
+	wipeNodes(c.replicas()...)
+	checkError(t, c.nodes[3].disk.WriteBoundFile(store.VersionFileName, versionFile), "")
+	startNodes(c.nodes[3])
+	c.checkEditsRefused("site-4 applied version 4")
+	checkError(t, c.nodes[0].restoreGroup(false), "--allow-loss")
+	checkError(t, c.nodes[1].restoreWithOptions(replication.RestoreOptions{AllowLoss: true}), "")
+	c.nodes[0].commitEdits(1)
+
+	otherMesh := newStoppedCluster(t, configtest.NewInventory(7), 1)
+	checkError(t, otherMesh.nodes[3].disk.WriteBoundFile(store.VersionFileName, versionFile), "")
+	startNodes(otherMesh.nodes...)
+	otherMesh.waitUntilConverged(4 * time.Second)
+}
+
+func TestEmptyReplicasOnExportedGenesisNeedRestore(t *testing.T) {
+	c := newCluster(t, 6)
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	for _, n := range c.replicas() {
+		n.genesis = c.branch().plane.Config()
+	}
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	killNodes(c.branch())
+	wipeNodes(c.replicas()...)
+	c.checkEditsRefused("all five logs are empty")
+	checkError(t, c.nodes[0].restoreGroup(false), "")
+	c.nodes[0].commitEdits(1)
+}
+
+// Nothing tells these replicas from those of a new mesh.
+func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
+	c := newEditedCluster(t)
+	killNodes(c.branch())
+	for _, n := range c.replicas() {
+		n.appliedVersion = 0
+	}
+	clear(c.digests)
+	wipeNodes(c.replicas()...)
+	c.runFor(10 * time.Second)
+	var violation error
+	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version <= 4 {
+		violation = fmt.Errorf("an edit was acknowledged as version %d, expected a refusal or a version above 4", result.Version)
+	}
+	knownbug.ExpectFailure(t, 30, violation)
+}
+
+func TestRestoreReusesNoNumberOfLostEdit(t *testing.T) {
+	c := newCluster(t, 7)
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	lagging := c.nodes[6]
+	for range 2 { // the second restore starts from the same version as the first
+		killNodes(lagging)
+		c.branch().commitEdits(2)
+		c.waitUntilConverged(3 * time.Second)
+		c.acknowledged = c.acknowledged[:1]
+		killNodes(c.branch())
+		wipeNodes(c.replicas()...)
+		backup := lagging.disk.CloneDevice()
+		startNodes(lagging)
+		c.runFor(10 * time.Second)
+		checkError(t, c.nodes[0].restoreGroup(false), "")
+		lagging.commitEdits(1)
+		startNodes(c.branch())
+		c.waitUntilConverged(3 * time.Second) // checkVersionOrder fails on a number with two contents
+		killNodes(lagging)
+		lagging.disk, lagging.appliedVersion = backup, 2
+	}
+}
+
+func TestLogFromBeforeSecondRestoreDoesNotOutrankTheGroup(t *testing.T) {
+	c := newEditedCluster(t)
+	restoreEmptyDisks := func() {
+		wipeNodes(c.replicas()...)
+		c.runFor(4 * time.Second)
+		checkError(t, c.nodes[0].restoreGroup(false), "")
+		c.checkRecovery()
+	}
+	restoreEmptyDisks()
+	for range 3 { // each election raises the term
+		startNodes(c.replicas()...)
+		c.checkRecovery()
+	}
+	backup := c.nodes[4].disk.Clone()
+	restoreEmptyDisks()
+	lastID := c.acknowledged[len(c.acknowledged)-1]
+	rebootNodes(c.replicas()...)
+	c.nodes[4].rebootWithDisk(backup)
+	c.checkRecovery()
+	checkResult(t, c.branch().lookUpEdit(lastID), acknowledged, "")
+}
+
+// repairOffline does what the repair command does on n.
+func (n *node) repairOffline() *config.Config {
+	tb, disk := n.cluster.tb, n.disk.Clone()
+	disk.ClearRuntime()
+	stored, err := replication.ReadNewestVersion(disk, n.genesis)
+	checkError(tb, err, "")
+	repaired, err := stored.Repair(configtest.ParseOperations(tb, "update policy payment priority=1"))
+	checkError(tb, err, "")
+	return repaired.RenumberRepair(n.genesis.Version)
+}
+
+func TestRestoreRefusesRepairThatLacksLaterEdit(t *testing.T) {
+	c := newEditedCluster(t)
+	installGenesis := func(genesis *config.Config) {
+		for _, n := range c.replicas() {
+			n.genesis = genesis
+			startNodes(n)
+		}
+		c.runFor(4 * time.Second)
+	}
+	staleRepair := c.nodes[0].repairOffline()
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	installGenesis(staleRepair)
+	checkError(t, c.nodes[3].restoreGroup(false), "site-1 holds version 5, and the genesis file's version 1004 is not a repair of it")
+	installGenesis(c.nodes[0].repairOffline())
+	installGenesis(c.nodes[0].repairOffline()) // a correction of the repair
+	checkError(t, c.nodes[3].restoreGroup(false), "")
+	c.checkRecovery()
+}
