@@ -90,9 +90,6 @@ func (p *Plane) SetUnstableUplinks(uplinks mesh.UplinkSet) {
 	}
 }
 
-// GetSnapshotEncoder calls gossip.Gossip.GetSnapshotEncoder.
-func (p *Plane) GetSnapshotEncoder() func() []byte { return p.gossip.GetSnapshotEncoder() }
-
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 

@@ -36,9 +36,9 @@ type UpdateRequest struct {
 	Version uint64 `cbor:"1,keyasint"`
 }
 
-// UpdateNotice precedes a large Update, so that the requester extends its timeout.
+// UpdateNotice precedes a large Update and is repeated during it, so that the requester extends its timeout.
 type UpdateNotice struct {
-	Size uint32 `cbor:"1,keyasint"`
+	Size uint32 `cbor:"1,keyasint"` // 0 if the sender cannot serve its version
 }
 
 // ReplicaKeys holds the replicas' Ed25519 public keys, in inventory order.

@@ -55,6 +55,8 @@ type Eviction struct {
 type VersionSignature struct {
 	Version   uint64 `cbor:"1,keyasint"`
 	Signature []byte `cbor:"2,keyasint"`
+	// NeedsReply means that the sender has the version from its genesis file, and requests the receiver's share.
+	NeedsReply bool `cbor:"3,keyasint,omitzero"`
 }
 
 // ReplicaQuery requests a ReplicaStatus.

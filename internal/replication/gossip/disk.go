@@ -29,7 +29,8 @@ type versionLog struct {
 	deltaBytes  int
 	lostVersion uint64 // that of the bound files, if detectLoss found the log behind them
 
-	hasBoundDirectory bool // this process has written BoundFileName with a version
+	lastSkipped       wire.Certificate // of the last record that the genesis file includes
+	hasBoundDirectory bool             // this process has written BoundFileName with a version
 }
 
 func openVersionLog(storage store.Storage, genesis *config.Config) (*versionLog, *certifiedVersion, error) {
@@ -73,13 +74,24 @@ func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*ce
 	case update.Certificate.Version == current.config.Version && update.Certificate.Digest != current.certificate.Digest:
 		return nil, fmt.Errorf("version %d has other contents", current.config.Version)
 	case update.Certificate.Version <= current.config.Version:
-		return current, nil // the genesis file is an export of this version or a later one
+		return l.keepCertificates(current, update), nil // the genesis file is an export of this version or a later one
 	case len(update.Snapshot) > 0:
 		l.baseVersion = update.Certificate.Version
 	default:
 		l.deltaBytes += len(record)
 	}
 	return current.applyUpdate(update)
+}
+
+// keepCertificates returns current with the certificates of an update that it includes, which a genesis file lacks.
+func (l *versionLog) keepCertificates(current *certifiedVersion, update *wire.Update) *certifiedVersion {
+	kept := *current
+	kept.keyChanges = appendKeyChanges(current.keyChanges, &l.lastSkipped, update)
+	if update.Certificate.Version == current.config.Version {
+		kept.certificate = update.Certificate
+	}
+	l.lastSkipped = update.Certificate
+	return &kept
 }
 
 // saveVersion durably replaces current by next.
@@ -114,12 +126,14 @@ func (l *versionLog) writeVersion(current, next *certifiedVersion) error {
 	return l.log.Append(delta)
 }
 
-func (l *versionLog) canAppend() bool { return l.log.CanAppend() && !l.log.HasLegacyFormat() }
+func (l *versionLog) canAppend() bool {
+	return l.log.CanAppend() && !l.log.HasLegacyFormat() && !l.log.IsCorrupt()
+}
 
 // rewrite replaces the log by a snapshot of current, or by a reference to the genesis configuration.
 func (l *versionLog) rewrite(current *certifiedVersion) error {
 	l.baseVersion, l.deltaBytes = current.config.Version, 0
-	if current.config == l.genesis {
+	if !hasSignatures(&current.certificate) {
 		return l.log.Rewrite(current.encodeDelta(current.config.Version))
 	}
 	return l.log.Rewrite(current.encodeSnapshot())

@@ -85,6 +85,8 @@ type Gossip struct {
 	lostVersion  uint64
 	announcement announcement
 	pull         pullState
+	failures     pullFailures
+	served       servedUpdates
 	snapshot     snapshotCache
 	neighbors    neighborState
 	confirmation confirmationState
@@ -102,6 +104,7 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 		return nil, err
 	}
 	g := &Gossip{options: options, disk: disk, current: current, lostVersion: disk.lostVersion}
+	g.served.bySite = map[mesh.SiteID]servedUpdate{}
 	g.initNeighbors(now)
 	g.initConfirmation(now, lossReason, disk.log.IsMarked())
 	options.Executor.Submit(func() error { return disk.prepare(current, lossReason != "", mustRevoke) }, g.logWriteError)
@@ -111,13 +114,13 @@ func New(now mesh.Time, options Options) (*Gossip, error) {
 // Config returns the active version.
 func (g *Gossip) Config() *config.Config { return g.current.config }
 
-// GetSnapshotEncoder returns a function, safe for concurrent use, that encodes the active version
-// with its certificates. It returns nil for the genesis configuration, which has none.
-func (g *Gossip) GetSnapshotEncoder() func() []byte {
-	if g.current.config == g.options.Genesis {
-		return nil
+// SetCertificate lets the gateway pass on the version of its genesis file, if certificate is valid for the active version.
+func (g *Gossip) SetCertificate(certificate wire.Certificate) {
+	signed := *g.current
+	if certificate.Digest == signed.config.Digest() && verifyCertificate(signed.config.MeshID, &certificate, &signed.certificate.Keys) == nil {
+		signed.certificate = certificate
+		g.current = &signed
 	}
-	return g.current.encodeSnapshot
 }
 
 // CheckUpgrade returns an error if the gateway has stopped applying versions, because they need a newer release.
@@ -160,6 +163,7 @@ func (g *Gossip) Advance(now mesh.Time) {
 	g.advanceConfirmation(now)
 	g.advanceReader(now)
 	g.advancePull(now)
+	g.advanceServedUpdates(now)
 	g.advanceNeighbors(now)
 }
 
@@ -196,10 +200,12 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 	current, disk := g.current, g.disk
 	var next *certifiedVersion
 	var upgradeError error
+	isVerified := false
 	g.options.Executor.Submit(func() (err error) {
 		if err = verifyUpdate(current.config, update); err != nil {
 			return err
 		}
+		isVerified = true
 		// Only the signed level counts. Any peer could attach contents that claim a higher one.
 		upgradeError = config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported()
 		if upgradeError != nil {
@@ -223,6 +229,10 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 		} else {
 			g.activateVersion(now, next)
 		}
+		if next == nil && upgradeError == nil {
+			g.failures.needsSnapshot = g.failures.needsSnapshot || isVerified
+			g.recordFailedPull(now)
+		}
 		g.installNextUpdate()
 	})
 }
@@ -230,7 +240,7 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 func (g *Gossip) activateVersion(now mesh.Time, next *certifiedVersion) {
 	previousVersion := g.current.config.Version
 	g.current = next
-	g.pull.source, g.pull.deadline = 0, 0
+	g.pull.source, g.pull.deadline, g.failures = 0, 0, pullFailures{}
 	g.updateUpstreamSites()
 	g.options.OnApply(now, next.config)
 	g.pushVersion(now, previousVersion)

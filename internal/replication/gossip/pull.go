@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -11,10 +10,12 @@ import (
 const (
 	// pullTimeout is the time after which a pull that applied nothing is repeated, with another peer if possible.
 	pullTimeout = time.Second
-	// largeUpdateSize is the size above which an update's transfer time is added to the timeout.
-	largeUpdateSize = 4 << 10
-	// snapshotCacheLifetime is the time for which an encoded snapshot stays in memory.
-	snapshotCacheLifetime = 10 * time.Second
+	// maxFirstPullTime keeps a source that only sends notices from delaying a version for ever.
+	maxFirstPullTime = time.Minute
+	maxPullDoublings = 4
+	// After maxUnansweredPulls, a timeout counts as a failure of the source. An older release reports none.
+	maxUnansweredPulls  = 3
+	failedSourceTimeout = time.Minute
 )
 
 // pullState limits a gateway to one catch-up transfer at a time.
@@ -22,21 +23,25 @@ type pullState struct {
 	candidate        mesh.SiteID // the peer to pull from next, or 0
 	candidateVersion uint64
 	source           mesh.SiteID // the peer of the last pull, until a version is applied
+	version          uint64      // that source reported
 	startTime        mesh.Time
 	deadline         mesh.Time
-	isExtended       bool // the source may extend the deadline once
+	maxDeadline      mesh.Time
+	isExtended       bool // the source has sent an UpdateNotice
 }
 
-// snapshotCache shares one encoding among the peers that are too far behind for a delta.
-type snapshotCache struct {
-	version    uint64
-	message    []byte
-	expiry     mesh.Time
-	requesters []mesh.SiteID // non-empty while the executor encodes
+// pullFailures records the pulls that have applied nothing since the last version.
+type pullFailures struct {
+	pullCount, extendedCount int
+	sourceExpiry             map[mesh.SiteID]mesh.Time // until when every other source is preferred
+	nextSearchTime           mesh.Time
+	// needsSnapshot means that edits did not lead to their signed digest, as from other contents under the same number.
+	needsSnapshot bool
 }
 
 // recordPeerVersion records that site holds version. The next Advance pulls it if it is newer.
 func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint64) {
+	g.served.cancelObsolete(site, version)
 	if version <= g.current.config.Version || g.upgradeError != nil {
 		return
 	}
@@ -46,9 +51,12 @@ func (g *Gossip) recordPeerVersion(now mesh.Time, site mesh.SiteID, version uint
 	}
 }
 
-// canReplaceCandidate prefers a site other than the last source, and then one that answers probes.
+// canReplaceCandidate prefers a site that has not failed, then one other than the last source, and then one that answers probes.
 // In a one-way partition, most reports can come from sites that no request reaches.
 func (g *Gossip) canReplaceCandidate(now mesh.Time, site mesh.SiteID) bool {
+	if hasFailed := g.hasFailed(now, site); g.hasPullCandidate() && hasFailed != g.hasFailed(now, g.pull.candidate) {
+		return !hasFailed
+	}
 	if !g.hasPullCandidate() || g.pull.candidate == g.pull.source || g.pull.candidate == site {
 		return true
 	}
@@ -75,67 +83,70 @@ func (g *Gossip) isCatchingUp(now mesh.Time) bool {
 }
 
 func (g *Gossip) advancePull(now mesh.Time) {
-	if g.snapshot.message != nil && now >= g.snapshot.expiry {
-		g.snapshot.message = nil
-	}
 	if !g.hasPullCandidate() || g.isInstalling || now < g.pull.deadline && !g.canPreemptPull(now) {
 		return
 	}
-	g.pull = pullState{source: g.pull.candidate, startTime: now, deadline: now.Add(pullTimeout)}
-	g.options.Network.SendReliable(now, g.pull.source, wire.EncodeConfigMessage(&wire.UpdateRequest{Version: g.current.config.Version}))
+	if g.failures.pullCount++; g.failures.pullCount > maxUnansweredPulls {
+		g.recordFailedPull(now)
+	}
+	request := &wire.UpdateRequest{Version: g.current.config.Version}
+	if g.failures.needsSnapshot {
+		request.Version = 0
+	}
+	g.pull = pullState{source: g.pull.candidate, version: g.pull.candidateVersion, startTime: now, deadline: now.Add(pullTimeout)}
+	g.options.Network.SendReliable(now, g.pull.source, wire.EncodeConfigMessage(request))
 }
 
-// canPreemptPull reports whether a hub may replace a branch that has extended
-// the deadline. A branch could otherwise announce a large update and never send it.
+// canPreemptPull reports whether the candidate may replace a source that has failed, or, as a hub, a branch
+// that has extended the deadline. A branch could otherwise announce a large update and never send it.
 func (g *Gossip) canPreemptPull(now mesh.Time) bool {
-	return now.Sub(g.pull.startTime) >= pullTimeout && g.current.config.IsHub(g.pull.candidate) && !g.current.config.IsHub(g.pull.source)
+	if g.hasFailed(now, g.pull.candidate) {
+		return false
+	}
+	return g.hasFailed(now, g.pull.source) ||
+		now.Sub(g.pull.startTime) >= pullTimeout && g.current.config.IsHub(g.pull.candidate) && !g.current.config.IsHub(g.pull.source)
 }
 
+// extendPull processes an UpdateNotice. Its limits double with each extended pull that applied nothing, so a link of any speed finishes one.
 func (g *Gossip) extendPull(now mesh.Time, site mesh.SiteID, updateSize uint32) {
-	if site == g.pull.source && !g.pull.isExtended {
-		g.pull.isExtended = true
-		g.pull.deadline = now.Add(pullTimeout + wire.EstimateTransferTime(int(updateSize)))
+	pull := &g.pull
+	switch {
+	case site != pull.source:
+	case updateSize == 0:
+		g.recordFailedPull(now)
+	case !pull.isExtended:
+		doublingCount := min(g.failures.extendedCount, maxPullDoublings)
+		pull.isExtended, pull.maxDeadline = true, now.Add(maxFirstPullTime<<doublingCount)
+		pull.deadline = now.Add(min(pullTimeout+wire.EstimateTransferTime(int(updateSize)), maxFirstPullTime) << doublingCount)
+		g.failures.extendedCount++
+	default:
+		pull.deadline = min(now.Add(announcementLifetime), pull.maxDeadline)
+		g.announcement.record(now, site, pull.version)
 	}
 }
 
-// serveUpdate sends site one update from baseVersion to the active version.
-func (g *Gossip) serveUpdate(now mesh.Time, site mesh.SiteID, baseVersion uint64) {
-	if baseVersion >= g.current.config.Version || g.current.config == g.options.Genesis {
-		return // the genesis configuration has no signatures
-	}
-	if delta := g.current.encodeDelta(baseVersion); delta != nil {
-		g.sendUpdate(now, site, delta)
+func (g *Gossip) hasFailed(now mesh.Time, site mesh.SiteID) bool {
+	return now < g.failures.sourceExpiry[site]
+}
+
+// recordFailedPull seeks other sources than the probed peers. One that started from
+// an exported genesis file may lack the signatures of its version, or those of earlier key changes.
+func (g *Gossip) recordFailedPull(now mesh.Time) {
+	failures := &g.failures
+	if g.pull.source == 0 {
 		return
 	}
-	cache := &g.snapshot
-	switch {
-	case cache.message != nil && cache.version == g.current.config.Version:
-		g.sendUpdate(now, site, cache.message)
-	case len(cache.requesters) == 0:
-		cache.requesters = []mesh.SiteID{site}
-		g.fillSnapshotCache()
-	case !slices.Contains(cache.requesters, site):
-		cache.requesters = append(cache.requesters, site)
+	if failures.sourceExpiry == nil {
+		failures.sourceExpiry = map[mesh.SiteID]mesh.Time{}
 	}
-}
-
-func (g *Gossip) fillSnapshotCache() {
-	current := g.current
-	var message []byte
-	g.options.Executor.Submit(func() error {
-		message = current.encodeSnapshot()
-		return nil
-	}, func(now mesh.Time, _ error) {
-		for _, site := range g.snapshot.requesters {
-			g.sendUpdate(now, site, message)
-		}
-		g.snapshot = snapshotCache{version: current.config.Version, message: message, expiry: now.Add(snapshotCacheLifetime)}
-	})
-}
-
-func (g *Gossip) sendUpdate(now mesh.Time, site mesh.SiteID, message []byte) {
-	if len(message) > largeUpdateSize {
-		g.options.Network.SendToSite(now, site, mesh.Urgent, wire.EncodeConfigMessage(&wire.UpdateNotice{Size: uint32(len(message))}))
+	failures.sourceExpiry[g.pull.source] = now.Add(failedSourceTimeout)
+	if now < failures.nextSearchTime {
+		return
 	}
-	g.options.Network.SendReliable(now, site, message)
+	failures.nextSearchTime = now.Add(min(time.Duration(failures.pullCount)*pullTimeout, maxQueryDelay))
+	sites := g.sampleSites(g.current.config.Replicas(), wire.ReplicaQuorum)
+	for range peerQueryCount {
+		sites = append(sites, g.drawSite())
+	}
+	g.querySites(now, sites, 0)
 }

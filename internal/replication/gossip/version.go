@@ -40,7 +40,7 @@ func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, 
 	if err := config.FeatureLevel(update.Certificate.FeatureLevel).CheckSupported(); err != nil {
 		return nil, err
 	}
-	next := &certifiedVersion{certificate: update.Certificate, keyChanges: v.mergeKeyChanges(update)}
+	next := &certifiedVersion{certificate: update.Certificate, keyChanges: appendKeyChanges(v.keyChanges, &v.certificate, update)}
 	var err error
 	if len(update.Snapshot) > 0 {
 		next.config, err = config.DecodeSnapshot(update.Snapshot)
@@ -59,12 +59,14 @@ func (v *certifiedVersion) applyUpdate(update *wire.Update) (*certifiedVersion, 
 	return next, nil
 }
 
-func (v *certifiedVersion) mergeKeyChanges(update *wire.Update) []wire.Certificate {
-	keyChanges, keys := slices.Clip(v.keyChanges), v.certificate.Keys
-	for _, certificate := range listNewCertificates(v.config.Version, update) {
-		if certificate.Keys != keys {
-			keyChanges, keys = append(keyChanges, *certificate), certificate.Keys
+// appendKeyChanges returns keyChanges and the certificates of update that change a key after base. It does not modify keyChanges.
+func appendKeyChanges(keyChanges []wire.Certificate, base *wire.Certificate, update *wire.Update) []wire.Certificate {
+	keyChanges, keys := slices.Clip(keyChanges), base.Keys
+	for _, certificate := range listNewCertificates(base.Version, update) {
+		if certificate.Keys != keys && hasSignatures(certificate) {
+			keyChanges = append(keyChanges, *certificate)
 		}
+		keys = certificate.Keys
 	}
 	return keyChanges
 }

@@ -16,7 +16,7 @@ const (
 	// maxEvidenceWait bounds the wait of a founder whose own data is intact, because any site can state a version.
 	maxEvidenceWait = 20 * time.Second
 
-	laterVersionAdvice = "if that lasts, install the output of `pathmesh export-genesis` from the gateway with the highest version " +
+	laterVersionAdvice = "if that lasts, install the output of `pathmesh export-genesis --local` from the gateway with the highest version " +
 		"as the replicas' genesis file, and run `pathmesh replica restore`; its --allow-loss discards that version"
 )
 

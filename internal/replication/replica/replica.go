@@ -33,6 +33,7 @@ const (
 type Versions interface {
 	Config() *config.Config
 	SubmitUpdate(update *wire.Update)
+	SetCertificate(certificate wire.Certificate)
 	IsSigned() bool
 	HasLostData() bool
 	GetLostVersion() uint64
@@ -120,7 +121,7 @@ func (r *Replica) handlePeerMessage(now mesh.Time, peerIndex int, message wire.C
 	case *wire.Eviction:
 		r.handleEviction(now, message)
 	case *wire.VersionSignature:
-		r.addSignature(peerIndex, message)
+		r.handleSignature(now, peerIndex, message)
 	}
 }
 

@@ -31,10 +31,23 @@ type signatureCollector struct {
 	retryTime mesh.Time
 }
 
+// isCertified is false for the version of an exported genesis file, which the replicas sign again. Every gateway has version 1.
+func (r *Replica) isCertified(version uint64) bool {
+	active := r.versions.Config().Version
+	return version < active || version == active && (version == 1 || r.versions.IsSigned())
+}
+
+func (r *Replica) handleSignature(now mesh.Time, peerIndex int, signature *wire.VersionSignature) {
+	r.addSignature(peerIndex, signature)
+	if active := r.versions.Config(); signature.NeedsReply && signature.Version == active.Version && r.versions.IsSigned() {
+		r.sendMessage(now, r.sites[peerIndex], &wire.VersionSignature{Version: active.Version, Signature: gossip.SignVersion(r.signingKey, active)})
+	}
+}
+
 // getSignatureSet returns the set of version, or nil if the version is already certified.
 func (r *Replica) getSignatureSet(version uint64) *signatureSet {
 	sets := r.signatures.byVersion
-	if version <= r.versions.Config().Version {
+	if r.isCertified(version) {
 		return nil
 	}
 	if sets[version] == nil {
@@ -53,7 +66,7 @@ func (r *Replica) signVersion(now mesh.Time, committed *config.Config) {
 		return
 	}
 	set.committed = committed
-	signature := &wire.VersionSignature{Version: committed.Version}
+	signature := &wire.VersionSignature{Version: committed.Version, NeedsReply: committed.Version == r.versions.Config().Version}
 	// A signature by a replaced key would be valid only for gateways that have not applied the change.
 	if committed.Site(r.options.Site).PublicKey == r.publicKey {
 		signature.Signature = gossip.SignVersion(r.signingKey, committed)
@@ -86,15 +99,16 @@ func (r *Replica) addSignature(replicaIndex int, signature *wire.VersionSignatur
 
 // publishVersion passes the version to gossip once per call of signVersion.
 func (r *Replica) publishVersion(set *signatureSet) {
-	update := &wire.Update{
-		Certificate: gossip.NewCertificate(set.committed),
-		Edits:       r.member.state.history.listEdits(r.versions.Config().Version, set.committed.Version),
+	committed, activeVersion := set.committed, r.versions.Config().Version
+	update := &wire.Update{Certificate: gossip.NewCertificate(committed)}
+	update.Certificate.Signatures, set.committed = set.signatures, nil
+	if committed.Version == activeVersion {
+		r.versions.SetCertificate(update.Certificate)
+		return
 	}
-	update.Certificate.Signatures = set.signatures
-	if update.Edits == nil {
-		update.Snapshot = set.committed.EncodeSnapshot()
+	if update.Edits = r.member.state.history.listEdits(activeVersion, committed.Version); update.Edits == nil {
+		update.Snapshot = committed.EncodeSnapshot()
 	}
-	set.committed = nil
 	r.versions.SubmitUpdate(update)
 }
 
@@ -103,7 +117,7 @@ func (r *Replica) advanceSignatures(now mesh.Time) {
 		return
 	}
 	r.signatures.retryTime = now.Add(signatureRetryInterval)
-	maps.DeleteFunc(r.signatures.byVersion, func(version uint64, _ *signatureSet) bool { return version <= r.versions.Config().Version })
+	maps.DeleteFunc(r.signatures.byVersion, func(version uint64, _ *signatureSet) bool { return r.isCertified(version) })
 	if r.IsProven() {
 		r.signVersion(now, r.member.state.config)
 	}

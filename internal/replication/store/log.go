@@ -118,7 +118,7 @@ func (l *Log) parseFile(data, marker []byte) ([][]byte, error) {
 // IsMarked reports whether a marker proves that the log holds every record written since Mark.
 func (l *Log) IsMarked() bool { return l.marked }
 
-// IsCorrupt reports whether OpenLog found damage that an interrupted write does not explain.
+// IsCorrupt reports whether OpenLog found damage that an interrupted write does not explain. Rewrite ends it.
 func (l *Log) IsCorrupt() bool { return l.corrupt }
 
 // ContradictsMarker reports whether OpenLog found a marker of this boot for a write that the log lacks.
@@ -156,7 +156,7 @@ func (l *Log) Rewrite(record []byte) error {
 	header := append(binary.BigEndian.AppendUint16([]byte(logMagic), formatVersion), l.checksum[:]...)
 	headerChecksum := checksum{}.extend(header)
 	data, next := appendRecord(append(header, headerChecksum[:]...), headerChecksum, record)
-	l.size, l.hasLegacyFormat = 0, false // after a failure, either file may be in place
+	l.size, l.hasLegacyFormat, l.corrupt = 0, false, false // after a failure, either file may be in place
 	if err := l.storage.ReplaceFile(l.name, data); err != nil {
 		return fmt.Errorf("write %d bytes to %s: %w", len(data), l.name, err)
 	}
