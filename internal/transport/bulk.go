@@ -12,8 +12,6 @@ const (
 	bulkQueueDelay = 50 * time.Millisecond
 	// minBulkWindow keeps acknowledgements coming after a loss.
 	minBulkWindow = 4
-	// maxBackoffTimeout leaves several attempts within progressTimeout.
-	maxBackoffTimeout = progressTimeout / 4
 )
 
 // SendBulk is SendReliable for a message that may take minutes. It keeps the queue of a slow link short,
@@ -29,15 +27,6 @@ func (x *transfer) getMinWindow() int {
 	return initialWindow
 }
 
-// doubleTimeout backs off a bulk transfer until a fragment is acknowledged without a repetition. On a slow link, the queue
-// of its own fragments exceeds the measured round trip, so each would be repeated and none would correct the timeout.
-func (x *transfer) doubleTimeout(now mesh.Time) {
-	if x.bulk != nil && !isRecent(now, x.backoffTime, x.timeout) {
-		x.backoffTimeout, x.backoffTime = min(2*x.timeout, maxBackoffTimeout), now
-		x.timeout = max(x.timeout, x.backoffTimeout)
-	}
-}
-
 // adjustWindow takes the time since the last transmission of a fragment that has just been acknowledged.
 func (x *transfer) adjustWindow(index int, roundTrip time.Duration) {
 	step := 1
@@ -46,7 +35,7 @@ func (x *transfer) adjustWindow(index int, roundTrip time.Duration) {
 			return // the acknowledgement may be that of an earlier transmission
 		}
 		x.minRoundTrip = min(cmp.Or(x.minRoundTrip, roundTrip), roundTrip)
-		x.timeout, x.backoffTimeout = getRetransmissionTimeout(roundTrip), 0
+		x.timeout = getRetransmissionTimeout(roundTrip)
 		if roundTrip > x.minRoundTrip+bulkQueueDelay {
 			step = -1
 		}

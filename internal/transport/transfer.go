@@ -58,11 +58,9 @@ type transfer struct {
 	window          int
 	reductionTime   mesh.Time // when window was last halved
 
-	bulk           *mesh.BulkTransfer // nil unless SendBulk started the transfer
-	minRoundTrip   time.Duration      // of a bulk transfer's fragments on path, or 0
-	repeatedCount  int                // no fragment from this index on was sent twice
-	backoffTimeout time.Duration      // the least timeout, or 0
-	backoffTime    mesh.Time
+	bulk          *mesh.BulkTransfer // nil unless SendBulk started the transfer
+	minRoundTrip  time.Duration      // of a bulk transfer's fragments on path, or 0
+	repeatedCount int                // no fragment from this index on was sent twice
 
 	path         mesh.Path
 	timeout      time.Duration // for a retransmission on path
@@ -131,7 +129,7 @@ func (t *Transport) startAttempt(now mesh.Time, p *peer, x *transfer) (isMeasure
 	if path != x.path {
 		x.minRoundTrip = 0
 	}
-	x.path, x.timeout, x.window, x.attemptTime = path, max(getRetransmissionTimeout(roundTrip), x.backoffTimeout), x.getMinWindow(), now
+	x.path, x.timeout, x.window, x.attemptTime = path, getRetransmissionTimeout(roundTrip), x.getMinWindow(), now
 	return isMeasured
 }
 
@@ -163,9 +161,6 @@ func (t *Transport) sendFragments(now mesh.Time, p *peer, x *transfer) {
 	}
 	if hasLoss && x.window > initialWindow && !isRecent(now, x.reductionTime, x.timeout) {
 		x.window, x.reductionTime = max(x.window/2, initialWindow), now
-	}
-	if hasLoss {
-		x.doubleTimeout(now)
 	}
 }
 
