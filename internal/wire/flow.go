@@ -85,6 +85,7 @@ type FlowDecision struct {
 type FlowDwell struct {
 	RemainingTime time.Duration // a multiple of FlowDwellUnit
 	IsUnconfirmed bool          // the last move may not have taken effect at the owner
+	IsLongLived   bool          // the flow is a connection that must outlast a long silence after its restoration
 	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged. It needs OfferVersion.
 	HasOffer bool
 	Offer    FlowDecision
@@ -111,6 +112,7 @@ const (
 
 	flowIsUnconfirmed = 0x20
 	flowHasOffer      = 0x40
+	flowIsLongLived   = 0x80 // wire version 2 ignores it
 
 	flowReasonMask    = 0x0f
 	flowHasSecondPath = 0x10
@@ -226,6 +228,9 @@ func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
 	if dwell.HasOffer {
 		flags |= flowHasOffer
 	}
+	if dwell.IsLongLived {
+		flags |= flowIsLongLived
+	}
 	message = binary.AppendUvarint(append(message, flags), uint64(dwell.RemainingTime/FlowDwellUnit))
 	if dwell.HasOffer {
 		message = appendFlowDecision(message, dwell.Offer)
@@ -301,7 +306,7 @@ func readFlowDwell(reader *Reader) FlowDwell {
 	flags := reader.ReadUint8()
 	dwell := FlowDwell{
 		RemainingTime: time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * FlowDwellUnit,
-		IsUnconfirmed: flags&flowIsUnconfirmed != 0,
+		IsUnconfirmed: flags&flowIsUnconfirmed != 0, IsLongLived: flags&flowIsLongLived != 0,
 	}
 	if flags&flowHasOffer != 0 {
 		dwell.HasOffer, dwell.Offer = true, readFlowDecision(reader)

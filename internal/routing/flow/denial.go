@@ -8,6 +8,7 @@ import (
 )
 
 // Unlike a path, a denial is decided by each end under its own version, so that one that lags cannot admit a flow.
+// A gateway that is catching up may hold a denial that was deleted long ago, so it judges its flows only afterwards.
 
 // denialScan is the progress of the check of all flows against a new version.
 type denialScan struct {
@@ -32,7 +33,7 @@ func (t *Table) FindDenial(version *config.Config, flow *Flow) *policy.Policy {
 
 // isBindingDenied judges a record that would create an inbound binding.
 func (t *Table) isBindingDenied(peer *peer, record *wire.FlowRecord) bool {
-	if !t.config.Policies.HasDenials() || peer.inboundByID[ID(record.ID)] != nil {
+	if t.isCatchingUp || !t.config.Policies.HasDenials() || peer.inboundByID[ID(record.ID)] != nil {
 		return false
 	}
 	var tuple policy.FiveTuple
@@ -44,7 +45,7 @@ func (t *Table) isBindingDenied(peer *peer, record *wire.FlowRecord) bool {
 
 // startDenialScan makes the next calls of Advance end the flows that the active version denies.
 func (t *Table) startDenialScan(now mesh.Time) {
-	t.denialScan = denialScan{isActive: t.config.Policies.HasDenials()}
+	t.denialScan = denialScan{isActive: t.config.Policies.HasDenials() && !t.isCatchingUp}
 	if t.denialScan.isActive {
 		t.deadline = now
 	}

@@ -21,13 +21,13 @@ func (f *Flow) encodeDwell(now mesh.Time) wire.FlowDwell {
 	remainingTime := max(min(f.dwellEnd, now.Add(dwellTime)).Sub(now), 0)
 	return wire.FlowDwell{
 		RemainingTime: (remainingTime + wire.FlowDwellUnit - 1).Truncate(wire.FlowDwellUnit),
-		IsUnconfirmed: f.hasFlag(flagMoveUnconfirmed),
+		IsUnconfirmed: f.hasFlag(flagMoveUnconfirmed), IsLongLived: f.isLongLived,
 	}
 }
 
 // applyDwell copies the owner's dwell state to an inbound binding.
 func (f *Flow) applyDwell(now mesh.Time, dwell wire.FlowDwell) {
-	f.dwellEnd = now.Add(min(dwell.RemainingTime, dwellTime))
+	f.dwellEnd, f.isLongLived = now.Add(min(dwell.RemainingTime, dwellTime)), dwell.IsLongLived
 	f.flags &^= flagMoveUnconfirmed
 	if dwell.IsUnconfirmed {
 		f.flags |= flagMoveUnconfirmed

@@ -66,6 +66,8 @@ type Flow struct {
 	reason       mesh.Reason
 	activity     Activity
 
+	hasClientLease     bool // the lease is no Lease.IsIdleTimeout, nor that of an unclaimed restoration
+	isLongLived        bool // see Lease
 	isCopyingPaused    bool
 	supportsSecondPath bool // see Request
 	mayHaveSecondPath  bool // see updateEligibility
@@ -74,6 +76,9 @@ type Flow struct {
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before
 // the first move, and mesh.Never while the last move of an owned flow is unacknowledged.
 func (f *Flow) DwellEnd() mesh.Time { return f.dwellEnd }
+
+// HasClientLease reports whether a client of the Flow API controls the owned flow.
+func (f *Flow) HasClientLease() bool { return f.hasClientLease }
 
 // Rate returns the flow's rate in each direction.
 func (f *Flow) Rate() units.Rate { return f.rate }

@@ -9,6 +9,8 @@ import (
 const (
 	// OrphanTimeout is how long a flow outlives its client, and how long a restored flow waits for one.
 	OrphanTimeout = 30 * time.Second
+	// LongIdleTimeout replaces it for a restored flow with Lease.IsLongLived. It exceeds the default TCP keepalive interval.
+	LongIdleTimeout = 130 * time.Minute
 
 	// The sweep visits workLimit flows per step.
 	sweepStepInterval = 50 * time.Millisecond
@@ -22,6 +24,10 @@ type ClientID uint32
 type Lease struct {
 	Client   ClientID      // if set, the flow expires OrphanTimeout after RemoveClient
 	Duration time.Duration // if set, the flow expires after this time
+	// IsIdleTimeout marks a lease that the forwarder takes for a flow's packets. It can only extend the lease of a client.
+	IsIdleTimeout bool
+	// IsLongLived is stored in the binding, so that an idle connection outlasts a restart. See LongIdleTimeout.
+	IsLongLived bool
 }
 
 // AddClient registers a client that can hold flows.
@@ -47,6 +53,16 @@ func (t *Table) setLease(now mesh.Time, flow *Flow, lease Lease) {
 	if lease.Client == 0 && t.clients[flow.client] {
 		return
 	}
+	if lease.IsIdleTimeout && flow.hasClientLease {
+		if flow.expirySecond != 0 {
+			flow.expirySecond = max(flow.expirySecond, toSecond(now.Add(lease.Duration))+1)
+		}
+		return
+	}
+	if lease.IsLongLived != flow.isLongLived && flow.state == statePlaced {
+		t.enqueueRate(now, t.getRecordPeer(now, flow), flow)
+	}
+	flow.hasClientLease, flow.isLongLived = !lease.IsIdleTimeout, lease.IsLongLived
 	flow.client, flow.expirySecond = lease.Client, 0
 	if lease.Duration > 0 {
 		flow.limitLifetime(now.Add(lease.Duration))

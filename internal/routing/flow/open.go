@@ -147,7 +147,7 @@ func (t *Table) enqueuePendingFlow(flow *Flow, key pendingKey) {
 }
 
 func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowPolicy *policy.Policy) mesh.Decision {
-	if denial := t.FindDenial(t.config, flow); denial != nil {
+	if denial := t.FindDenial(t.config, flow); denial != nil && !t.isCatchingUp {
 		flow.policy = denial.ID
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}

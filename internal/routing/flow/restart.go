@@ -135,7 +135,9 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	if !t.hasPath(decision.Second.Path) {
 		decision.Second = mesh.SecondPath{}
 	}
-	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
+	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state == statePending && !reopened.hasClientLease {
+		t.removeOwnedFlow(now, reopened) // The flow's own packets opened it. The forwarder follows the tuple, so it needs no event.
+	} else if reopened != nil && reopened.state != stateInbound {
 		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
 		t.enqueueCloseOfID(now, peer, id)
 		return
@@ -145,7 +147,11 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		dwellEnd: dwellEnd, siteEpoch: record.Decision.SiteEpoch, flags: flagPeerMayKnow,
 		supportsSecondPath: decision.Second.Exists(), mayHaveSecondPath: decision.Second.Exists(),
 	}
-	flow.limitLifetime(now.Add(OrphanTimeout))
+	lease := Lease{Duration: OrphanTimeout, IsIdleTimeout: true, IsLongLived: record.Dwell.IsLongLived}
+	if lease.IsLongLived {
+		lease.Duration = LongIdleTimeout
+	}
+	t.setLease(now, flow, lease)
 	t.addPendingFlow(flow, tuple)
 	t.completeOpen(now, flow, decision, urgency, EventRestored)
 }

@@ -333,7 +333,8 @@ func (t *Table) isUpdateFull() bool {
 func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uint64) {
 	record := newBindingRecord(now, flow)
 	if offer := flow.getOffer(); offer != nil && offer.isSiteChange {
-		record.Decision, record.Dwell = encodeDecision(offer.Decision, flow.siteEpoch), wire.FlowDwell{RemainingTime: dwellTime, IsUnconfirmed: true}
+		record.Decision = encodeDecision(offer.Decision, flow.siteEpoch)
+		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed = dwellTime, true
 	} else if offer != nil && !offer.isLegacy {
 		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
 	}

@@ -214,7 +214,12 @@ func (t *Table) NextDeadline() mesh.Time { return t.deadline }
 func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisional }
 
 // SetCatchingUp sets whether the configuration may be out of date, so that nothing may be decided (P2).
-func (t *Table) SetCatchingUp(isCatchingUp bool) { t.isCatchingUp = isCatchingUp }
+func (t *Table) SetCatchingUp(isCatchingUp bool) {
+	if isCatchingUp != t.isCatchingUp {
+		t.isCatchingUp = isCatchingUp
+		t.startDenialScan(0)
+	}
+}
 
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
 // default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.

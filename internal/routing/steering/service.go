@@ -44,9 +44,15 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination)
 	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
 }
 
+// needsFastFailover reports whether either end of group must notice the loss of the other within a short failover delay.
 func (s *Steering) needsFastFailover(group *flow.Group) bool {
-	service := s.config.Service(group.Destination.Service)
-	return service != nil && selector.NeedsFastFailover(service.FailoverDelay)
+	for service := range s.config.Services() {
+		if selector.NeedsFastFailover(service.FailoverDelay) &&
+			(service.ID == group.Destination.Service || slices.Contains(service.Sites, s.prober.Site().ID)) {
+			return true
+		}
+	}
+	return false
 }
 
 // findLastRestartTime returns selector.Service.RestartTime.
@@ -69,7 +75,8 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 	state := peer.ServiceState(now, service.ID)
 	s.service = selector.Service{
 		FailoverDelay: service.FailoverDelay, OtherPaths: s.service.OtherPaths[:0],
-		IsWithdrawn: state > mesh.ServiceDraining && !slices.Contains(s.listServingSites(now, group.Destination), group.Path.Site),
+		IsWithdrawn: !slices.Contains(service.Sites, group.Path.Site) ||
+			state > mesh.ServiceDraining && !slices.Contains(s.listServingSites(now, group.Destination), group.Path.Site),
 	}
 	if state == mesh.ServiceUnhealthy { // A shared dependency fails the checks of all sites.
 		s.service.WithdrawalTime = peer.WithdrawalTime()
