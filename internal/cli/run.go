@@ -33,7 +33,7 @@ func newRunCommand(*globalOptions) *cobra.Command {
 			// By default, a write to standard error ends the process once the pipe's reader has exited.
 			signal.Ignore(syscall.SIGPIPE)
 			return daemon.Run(command.Context(), daemon.Options{
-				Settings: gatewaySettings, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
+				Settings: gatewaySettings, SettingsPath: settingsPath, LogOutput: command.ErrOrStderr(), OwnsProcess: true, OnStarted: notifySystemd,
 			})
 		},
 	}

@@ -33,8 +33,10 @@ import (
 
 // Options configures Run.
 type Options struct {
-	Settings  *settings.Settings
-	LogOutput io.Writer
+	Settings *settings.Settings
+	// SettingsPath is the file from which Settings were loaded, or empty.
+	SettingsPath string
+	LogOutput    io.Writer
 	// OwnsProcess lets the gateway tune the Go runtime, which affects the whole process.
 	OwnsProcess bool
 	// OnStarted is called once the API socket accepts connections.
@@ -96,6 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	if options.OwnsProcess {
 		d.tuneRuntime()
 	}
+	d.recordGuardFile(options.SettingsPath)
 	logger.Info("gateway started", "site", d.genesis.Site(d.site).Name,
 		"software_version", buildinfo.Version(), "api_socket", d.settings.APISocket)
 	defer logger.Info("gateway stopped")

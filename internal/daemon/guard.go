@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -15,19 +16,25 @@ import (
 // InstallGuard keeps the mesh's traffic off the uplinks until a gateway with the settings at settingsPath runs.
 // If the settings, the key or the genesis file is unusable, it still installs the guard file, and returns the error.
 func InstallGuard(settingsPath string) error {
-	gatewaySettings, err := settings.Load(settingsPath)
-	if err != nil {
-		options := kernelroute.Options{DeviceName: settings.DefaultDevice, GuardFile: settings.GetGuardFile(settings.DefaultDataDirectory)}
-		return errors.Join(err, kernelroute.InstallGuard(options, nil))
-	}
-	if !gatewaySettings.Forwarder.Enabled {
+	gatewaySettings, settingsErr := settings.Load(settingsPath)
+	if settingsErr != nil {
+		gatewaySettings = settings.SalvageGuardSettings(settingsPath)
+	} else if !gatewaySettings.Forwarder.Enabled {
 		return nil
 	}
-	d := &daemon{settings: gatewaySettings}
-	if err := d.loadIdentity(); err != nil {
-		return errors.Join(err, kernelroute.InstallGuard(d.getRouteOptions(), nil))
+	forwarder := &gatewaySettings.Forwarder
+	if _, err := os.Stat(forwarder.GuardFile); err != nil || settingsErr != nil {
+		forwarder.GuardFile = cmp.Or(findLastGuardFile(settingsPath), forwarder.GuardFile)
 	}
-	return kernelroute.InstallGuard(d.getRouteOptions(), d.genesis)
+	d := &daemon{settings: gatewaySettings}
+	if !forwarder.Enabled {
+		// The mistake may be in that very setting. A guard file exists only if the last gateway had the forwarder.
+		return errors.Join(settingsErr, kernelroute.InstallGuard(d.getRouteOptions(), nil))
+	}
+	if err := d.loadIdentity(); err != nil {
+		return errors.Join(settingsErr, err, kernelroute.InstallGuard(d.getRouteOptions(), nil))
+	}
+	return errors.Join(settingsErr, kernelroute.InstallGuard(d.getRouteOptions(), d.genesis))
 }
 
 // removeUnusedGuard undoes an earlier run with the forwarder. Without it, another data plane needs the routes.

@@ -19,11 +19,15 @@ type family struct {
 	tableFamily                                  nftables.TableFamily
 	addressType                                  nftables.SetDatatype
 	addressSize, sourceOffset, destinationOffset int
+	icmpProtocol                                 byte
+	icmpErrorTypes                               []byte // of the messages that quote a packet after icmpHeaderSize bytes
 }
 
+const icmpHeaderSize = 8
+
 var families = [...]family{
-	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16},
-	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24},
+	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, []byte{3, 5, 11, 12}},
+	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, []byte{1, 2, 3, 4}},
 }
 
 // The priorities of the base chains. Source NAT happens at 100, whatever the priority of its chain.
@@ -44,7 +48,8 @@ type clause = []expr.Any
 
 var (
 	acceptPacket  = clause{&expr.Verdict{Kind: expr.VerdictAccept}}
-	discardPacket = append(countPacket(discardedCounter), &expr.Verdict{Kind: expr.VerdictDrop})
+	dropUncounted = clause{&expr.Verdict{Kind: expr.VerdictDrop}}
+	discardPacket = slices.Concat(countPacket(discardedCounter), dropUncounted)
 	// matchOwnSource is "fib saddr . oif type local". Unlike Spec.UplinkSubnets, it follows a new lease while no gateway runs.
 	matchOwnSource = matchValue(&expr.Fib{Register: register, FlagSADDR: true, FlagOIF: true, ResultADDRTYPE: true},
 		binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
@@ -73,11 +78,20 @@ func (f *family) matchVersion() clause { return matchMeta(expr.MetaKeyNFPROTO, b
 
 // matchAddress returns nil, which no packet matches, if set is nil.
 func (f *family) matchAddress(offset int, set *nftables.Set) clause {
+	return f.matchAddressAt(expr.PayloadBaseNetworkHeader, offset, set)
+}
+
+func (f *family) matchICMPType(messageType byte) clause {
+	load := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 1}
+	return append(matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), matchValue(load, []byte{messageType})...)
+}
+
+func (f *family) matchAddressAt(base expr.PayloadBase, offset int, set *nftables.Set) clause {
 	if set == nil {
 		return nil
 	}
 	return append(f.matchVersion(),
-		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: uint32(offset), Len: uint32(f.addressSize)},
+		&expr.Payload{DestRegister: register, Base: base, Offset: uint32(offset), Len: uint32(f.addressSize)},
 		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
 }
 
@@ -116,7 +130,8 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	}
 	toExclusive, toShared := matchClass("exclusive", ClassExclusive), matchClass("shared", ClassShared)
 	toDefault, toLocal := matchClass("default", ClassDefault), matchClass("local", ClassLocal)
-	fromOwn := f.matchAddress(f.sourceOffset, b.addSet(f, "own", newMembers(b.spec.OwnPrefixes)))
+	own := b.addSet(f, "own", newMembers(b.spec.OwnPrefixes))
+	fromOwn := f.matchAddress(f.sourceOffset, own)
 	subnets := b.addSet(f, "uplink_subnets", newMembers(b.spec.UplinkSubnets))
 	if toExclusive == nil && toShared == nil && toDefault == nil && toLocal == nil && fromOwn == nil {
 		return
@@ -138,6 +153,12 @@ func (b *rulesetBuilder) addFamily(f *family) {
 
 	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
 	b.addRule(egress, toExclusive, discardPacket)
+	// An error about a packet from the mesh quotes its payload, so it is no underlay traffic, whatever its addresses.
+	quotesPacketToOwn := f.matchAddressAt(expr.PayloadBaseTransportHeader, icmpHeaderSize+f.destinationOffset, own)
+	for _, messageType := range f.icmpErrorTypes {
+		b.addRule(egress, f.matchICMPType(messageType), toShared, quotesPacketToOwn, dropUncounted)
+		b.addRule(egress, f.matchICMPType(messageType), toDefault, quotesPacketToOwn, dropUncounted)
+	}
 	for _, port := range b.spec.TunnelPorts {
 		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
 	}

@@ -14,10 +14,10 @@ type hostOptions struct {
 	deviceName        string
 	bindings          []uplink.Binding
 	cleartextPrefixes map[string][]netip.Prefix // see Options
-	// previous identifies the interfaces while none has the address of an uplink. It may be nil.
+	// previous has the interfaces' former roles. It may be nil.
 	previous *Guard
-	// retainedUplinks names further uplinks, which bindings may lack because their configuration is outdated.
-	retainedUplinks []string
+	// isCatchingUp is set if bindings may lack uplinks, because their configuration is outdated.
+	isCatchingUp bool
 }
 
 // hostState is one reading of the host's interfaces and main routing table.
@@ -28,6 +28,8 @@ type hostState struct {
 	isUplink      map[int]bool // by interface index
 	hasIPv6Router map[int]bool // by interface index
 	device        uplink.Link  // the TUN device; zero if it does not exist
+	// retainedUplinks names the uplinks of previous that still count, including interfaces that do not exist now.
+	retainedUplinks []string
 	// bestRoutes holds the route with the lowest metric for each prefix. It omits routes to the device.
 	bestRoutes map[netip.Prefix]rtnl.Route
 	// backupNextHops holds the next hops of the other routes for those prefixes.
@@ -81,14 +83,28 @@ func (h *hostState) resolveBindings() (isCandidate map[int]bool) {
 			hasUnboundPort = true
 		}
 	}
+	h.retainedUplinks = h.listRetainedUplinks(!isAddressMissing && !h.isCatchingUp)
 	isCandidate = make(map[int]bool)
 	for _, link := range h.links {
 		isCandidate[link.Index] = hasUnboundPort || isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
-		if isAddressMissing && slices.Contains(h.previous.Underlay.Interfaces, link.Name) || slices.Contains(h.retainedUplinks, link.Name) {
+		if slices.Contains(h.retainedUplinks, link.Name) {
 			h.isUplink[link.Index] = true
 		}
 	}
 	return isCandidate
+}
+
+// listRetainedUplinks returns the names of the former uplinks that still count. An interface that has lost its address, its default
+// route or its inventory entry still leads to a carrier. So only one that an address of the site shows to be a LAN is released.
+func (h *hostState) listRetainedUplinks(mayRelease bool) []string {
+	if h.previous == nil {
+		return nil
+	}
+	own := newPrefixSet(h.previous.Inventory.listOwnPrefixes())
+	return slices.DeleteFunc(slices.Clone(h.previous.Underlay.Interfaces), func(name string) bool {
+		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
+		return mayRelease && exists && h.hasSiteAddress(link.Index, own) && h.cleartextPrefixes[name] == nil
+	})
 }
 
 func (h *hostState) addRoute(route rtnl.Route, isUplinkCandidate map[int]bool) {
@@ -164,8 +180,17 @@ func (h *hostState) hasSiteAddress(linkIndex int, own prefixSet) bool {
 	})
 }
 
+func (h *hostState) hasCarrier(nextHop rtnl.NextHop) bool {
+	return h.linkByIndex[nextHop.LinkIndex].IsUp
+}
+
 func (h *hostState) isWorking(route rtnl.Route) bool {
-	return slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.linkByIndex[nextHop.LinkIndex].IsUp })
+	return slices.ContainsFunc(route.NextHops, h.hasCarrier)
+}
+
+// selectNextHop returns the first next hop of route that has a carrier, or else its first.
+func (h *hostState) selectNextHop(route rtnl.Route) rtnl.NextHop {
+	return route.NextHops[max(slices.IndexFunc(route.NextHops, h.hasCarrier), 0)]
 }
 
 func (h *hostState) describeUnderlay() Underlay {

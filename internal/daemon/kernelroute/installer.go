@@ -44,12 +44,9 @@ type Options struct {
 
 // getHostOptions accepts nil for active and for previous.
 func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchingUp bool) hostOptions {
-	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous}
+	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous, isCatchingUp: isCatchingUp}
 	if active != nil {
 		options.bindings = o.ListBindings(active)
-	}
-	if previous != nil && isCatchingUp {
-		options.retainedUplinks = previous.Underlay.Interfaces
 	}
 	return options
 }

@@ -3,6 +3,9 @@ package kernelroute
 import (
 	"cmp"
 	"errors"
+	"fmt"
+
+	"github.com/vishvananda/netlink"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/kernelfilter"
@@ -37,8 +40,20 @@ func openKernel(options hostOptions) (*kernel, error) {
 // applyGuard installs each layer even if the other fails.
 func (k *kernel) applyGuard(guard *Guard, filter *kernelfilter.Table) error {
 	return cmp.Or(
+		k.setDeviceGroup(),
 		applyState(k.conn, k.installed, kernelState{rules: guard.listRules(), routes: guard.listRoutes(k.host)}),
 		filter.Install(guard.newFilterSpec(k.host)))
+}
+
+func (k *kernel) setDeviceGroup() error {
+	device := k.host.device
+	if device.Index == 0 || device.Group == deviceGroup {
+		return nil
+	}
+	if err := netlink.LinkSetGroup(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: device.Index}}, deviceGroup); err != nil {
+		return fmt.Errorf("set the group of interface %s: %w", device.Name, err)
+	}
+	return nil
 }
 
 // InstallGuard installs the guard once, without a gateway process, and writes no file. It uses the guard file unless genesis

@@ -11,6 +11,9 @@ import (
 // routeProtocol marks the installed rules and routes.
 const routeProtocol = 74
 
+// deviceGroup is the interface group of the TUN device. It lets a lookup in the main table ignore the routes to the device.
+const deviceGroup = 7470
+
 // Each remote prefix is in one of the first three tables. A prefix is never in an earlier table
 // than a longer one that it contains, so consulting them in order preserves the longest match.
 const (
@@ -30,7 +33,7 @@ const (
 )
 
 // The priorities of the rules precede those that operators and VPN clients commonly use, but not one that is added
-// later without a priority. Each kind of rule has its own, because the kernel deletes a rule by a partial match.
+// later without a priority. The kernel deletes a rule by a partial match, so no rule has a subset of the fields of another with its priority.
 const (
 	priorityExclusive = 70 + iota
 	priorityTunnelPort
@@ -49,6 +52,9 @@ const (
 
 // hostInterface is the input interface of the host's own packets.
 const hostInterface = "lo"
+
+// icmpErrorTypes holds the ranges of the messages that quote a packet, other than redirects.
+var icmpErrorTypes = map[rtnl.Family][]struct{ first, last uint8 }{rtnl.IPv4: {{3, 3}, {11, 12}}, rtnl.IPv6: {{1, 4}}}
 
 // linkLocalPrefix is within ::/0, but never leaves its link.
 var linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
@@ -100,6 +106,7 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 	for _, local := range g.Local {
 		rules = append(rules, rtnl.Rule{
 			Priority: priorityLocalRoute, To: local.Prefix, Table: rtnl.MainTable, MinPrefixLength: local.MinRouteLength,
+			SuppressedGroup: deviceGroup,
 		})
 	}
 	rules = append(rules,
@@ -116,6 +123,12 @@ func (g *Guard) listLookups(family rtnl.Family) (rules []rtnl.Rule) {
 		if !config.IsDefaultRoute(prefix) {
 			rules = append(rules, rtnl.Rule{Priority: priorityFromSite, InputInterface: hostInterface, From: prefix, Table: defaultTable})
 		}
+	}
+	// The kernel routes an error about a forwarded packet before it selects a source address, and the error quotes that packet.
+	for _, types := range icmpErrorTypes[family] {
+		rules = append(rules, rtnl.Rule{
+			Priority: priorityFromSite, InputInterface: hostInterface, FirstICMPType: types.first, LastICMPType: types.last, Table: defaultTable,
+		})
 	}
 	return append(rules,
 		rtnl.Rule{Priority: priorityHost, InputInterface: hostInterface, Goto: priorityEnd},
@@ -140,13 +153,18 @@ func (g *Guard) groupRemotePrefixes() map[uint32][]netip.Prefix {
 // listRoutes returns the routes of g, and the routes to the device if host has one that is up.
 func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
 	own, localPrefixes := newPrefixSet(g.Inventory.listOwnPrefixes()), append(g.Inventory.listOwnPrefixes(), linkLocalPrefix)
+	remote := newPrefixSet(g.Inventory.Remote)
 	for _, local := range g.Local {
 		localPrefixes = append(localPrefixes, local.Prefix)
 		routes = append(routes, rtnl.Route{Table: localTable, Prefix: local.Prefix, Metric: discardMetric, Type: rtnl.RouteUnreachable})
-		// No prefix length tells a LAN's default route from an uplink's. A copy does, and the kernel deletes it with its interface.
-		if route, ok := host.findCoveringRoute(local.Prefix, own); ok && config.IsDefaultRoute(route.Prefix) {
+		// The rule for the prefix refuses a default route, because no length tells a LAN's from an uplink's. Nor does it find
+		// a route behind a longer one to the device. So those need a copy, which the kernel deletes with its interface.
+		route, ok := host.findCoveringRoute(local.Prefix, own)
+		isHidden := route.Prefix != local.Prefix && remote.findCovering(local.Prefix).Bits() >= route.Prefix.Bits()
+		if ok && len(route.NextHops) > 0 && (config.IsDefaultRoute(route.Prefix) || isHidden) {
 			routes = append(routes, rtnl.Route{
-				Table: localTable, Prefix: local.Prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast, NextHops: route.NextHops[:1],
+				Table: localTable, Prefix: local.Prefix, Metric: deviceMetric, Type: rtnl.RouteUnicast,
+				NextHops: []rtnl.NextHop{host.selectNextHop(route)},
 			})
 		}
 	}
@@ -157,9 +175,9 @@ func (g *Guard) listRoutes(host *hostState) (routes []rtnl.Route) {
 		for _, prefix := range prefixes {
 			routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: discardMetric, Type: rtnl.RouteBlackhole})
 		}
-		remote := newPrefixSet(prefixes)
+		discarded := newPrefixSet(prefixes)
 		for _, prefix := range localPrefixes {
-			if remote.findCovering(prefix).IsValid() {
+			if discarded.findCovering(prefix).IsValid() {
 				routes = append(routes, rtnl.Route{Table: table, Prefix: prefix, Metric: throwMetric, Type: rtnl.RouteThrow})
 			}
 		}

@@ -19,6 +19,7 @@ import (
 type Link struct {
 	Name       string
 	Index      int
+	Group      uint32
 	IsUp       bool // administratively up, with a carrier
 	IsLoopback bool
 	Addresses  []netip.Prefix // each with the length of its subnet
@@ -109,7 +110,7 @@ func ReadLinks() ([]Link, error) {
 	for index, device := range devices {
 		attributes := device.Attrs()
 		links[index] = Link{
-			Name: attributes.Name, Index: attributes.Index, Addresses: addressesByLink[attributes.Index],
+			Name: attributes.Name, Index: attributes.Index, Group: attributes.Group, Addresses: addressesByLink[attributes.Index],
 			IsUp: attributes.Flags&upFlags == upFlags, IsLoopback: attributes.Flags&net.FlagLoopback != 0,
 		}
 	}

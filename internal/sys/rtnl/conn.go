@@ -97,7 +97,11 @@ func (c *Conn) newRequest(messageType, flags int, m *message) *nl.NetlinkRequest
 	request := &nl.NetlinkRequest{
 		NlMsghdr: unix.NlMsghdr{Type: uint16(messageType), Flags: unix.NLM_F_REQUEST | uint16(flags)}, Sockets: c.sockets,
 	}
-	request.AddData(&nl.RtMsg{RtMsg: m.header})
+	if messageType == unix.RTM_GETNEXTHOP {
+		request.AddData(emptyNextHopHeader{})
+	} else {
+		request.AddData(&nl.RtMsg{RtMsg: m.header})
+	}
 	for _, attribute := range m.attributes {
 		request.AddData(attribute)
 	}

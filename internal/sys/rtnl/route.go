@@ -34,12 +34,36 @@ type Route struct {
 	Source   netip.Addr // the preferred source address; invalid if there is none
 	// NextHops is empty unless Type is RouteUnicast. It omits dead next hops. Only the first is installed.
 	NextHops []NextHop
+
+	nextHopID uint32 // of a next hop object, or 0
 }
 
 // NextHop is an interface and, unless the destination is on its link, a router.
 type NextHop struct {
 	LinkIndex int
-	Gateway   netip.Addr
+	Gateway   netip.Addr // An IPv4 route may have an IPv6 router.
+	IsOnLink  bool       // Gateway is reached without a route.
+}
+
+// parseGateway sets Gateway if the attribute holds one.
+func (n *NextHop) parseGateway(attributeType uint16, value []byte) {
+	if attributeType == unix.RTA_GATEWAY {
+		n.Gateway = decodeAddress(value)
+	} else if attributeType == unix.RTA_VIA && len(value) >= 2 {
+		n.Gateway = decodeAddress(value[2:]) // after the family
+	}
+}
+
+func (m *message) addNextHop(nextHop NextHop) {
+	m.addUint32(unix.RTA_OIF, uint32(nextHop.LinkIndex))
+	if nextHop.Gateway.Is6() && Family(m.header.Family) == IPv4 {
+		m.addBytes(unix.RTA_VIA, append(nl.Uint16Attr(unix.AF_INET6), nextHop.Gateway.AsSlice()...))
+	} else {
+		m.addBytes(unix.RTA_GATEWAY, nextHop.Gateway.AsSlice())
+	}
+	if nextHop.IsOnLink {
+		m.header.Flags |= unix.RTNH_F_ONLINK
+	}
 }
 
 // Equal reports whether all fields are equal.
@@ -63,7 +87,7 @@ func (c *Conn) ListRoutes(table uint32) ([]Route, error) {
 		}
 		routes = append(routes, found...)
 	}
-	return routes, nil
+	return routes, c.resolveNextHopObjects(routes)
 }
 
 // AddRoute fails if the table has a route with the same prefix and metric.
@@ -94,8 +118,7 @@ func (c *Conn) changeRoute(verb string, messageType, flags int, route Route) err
 	m.addUint32(unix.RTA_PRIORITY, route.Metric)
 	m.addBytes(unix.RTA_PREFSRC, route.Source.AsSlice())
 	if len(route.NextHops) > 0 {
-		m.addUint32(unix.RTA_OIF, uint32(route.NextHops[0].LinkIndex))
-		m.addBytes(unix.RTA_GATEWAY, route.NextHops[0].Gateway.AsSlice())
+		m.addNextHop(route.NextHops[0])
 	}
 	if err := c.sendChange(messageType, flags, m); err != nil {
 		return fmt.Errorf("%s route %v in table %d: %w", verb, route.Prefix, route.Table, err)
@@ -112,7 +135,7 @@ func parseRoute(data []byte) (Route, bool) {
 	family := Family(header.Family)
 	route := Route{Table: uint32(header.Table), Type: RouteType(header.Type), Protocol: header.Protocol}
 	destination := family.getUnspecifiedAddress()
-	var nextHop NextHop
+	nextHop := NextHop{IsOnLink: header.Flags&unix.RTNH_F_ONLINK != 0}
 	for attributeType, value := range iterateAttributes(data[unix.SizeofRtMsg:]) {
 		switch attributeType {
 		case unix.RTA_DST:
@@ -125,8 +148,10 @@ func parseRoute(data []byte) (Route, bool) {
 			route.Source = decodeAddress(value)
 		case unix.RTA_OIF:
 			nextHop.LinkIndex = int(decodeUint32(value))
-		case unix.RTA_GATEWAY:
-			nextHop.Gateway = decodeAddress(value)
+		case unix.RTA_GATEWAY, unix.RTA_VIA:
+			nextHop.parseGateway(attributeType, value)
+		case attributeNextHopID:
+			route.nextHopID = decodeUint32(value)
 		case unix.RTA_MULTIPATH:
 			route.NextHops = parseNextHops(value)
 		}
@@ -145,11 +170,9 @@ func parseNextHops(data []byte) (nextHops []NextHop) {
 		if length < unix.SizeofRtNexthop || length > len(data) {
 			break
 		}
-		nextHop := NextHop{LinkIndex: int(decodeUint32(data[4:8]))}
+		nextHop := NextHop{LinkIndex: int(decodeUint32(data[4:8])), IsOnLink: data[2]&unix.RTNH_F_ONLINK != 0}
 		for attributeType, value := range iterateAttributes(data[unix.SizeofRtNexthop:length]) {
-			if attributeType == unix.RTA_GATEWAY {
-				nextHop.Gateway = decodeAddress(value)
-			}
+			nextHop.parseGateway(attributeType, value)
 		}
 		if data[2]&unix.RTNH_F_DEAD == 0 {
 			nextHops = append(nextHops, nextHop)

@@ -43,6 +43,7 @@ func FuzzParseMessage(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parseRule(data)
+		parseNextHopObject(data)
 		if route, ok := parseRoute(data); ok && !route.Prefix.IsValid() {
 			t.Errorf("route %+v has an invalid prefix", route)
 		}

@@ -21,10 +21,14 @@ type Rule struct {
 	InputInterface  string // "lo" selects the host's own packets
 	OutputInterface string // of a socket that is bound to an interface
 	UDPSourcePort   uint16
+	// FirstICMPType and LastICMPType select the ICMP messages, of the rule's family, that the host itself sends.
+	FirstICMPType, LastICMPType uint8
 
 	Table uint32
 	// MinPrefixLength makes the lookup in Table fail if its result has a shorter prefix.
 	MinPrefixLength int
+	// SuppressedGroup makes the lookup fail if the interface of its result is in that group.
+	SuppressedGroup uint32
 	Goto            uint32 // the priority at which the evaluation continues
 }
 
@@ -56,6 +60,8 @@ func (c *Conn) DeleteRule(rule Rule) error {
 	return nil
 }
 
+var icmpProtocols = map[Family]byte{IPv4: unix.IPPROTO_ICMP, IPv6: unix.IPPROTO_ICMPV6}
+
 func encodeRule(rule Rule) *message {
 	m := &message{header: unix.RtMsg{
 		Family: uint8(rule.Family), Src_len: uint8(max(rule.From.Bits(), 0)), Dst_len: uint8(max(rule.To.Bits(), 0)), Type: unix.FR_ACT_NOP,
@@ -81,6 +87,12 @@ func encodeRule(rule Rule) *message {
 		m.addBytes(unix.FRA_IP_PROTO, []byte{unix.IPPROTO_UDP})
 		m.addBytes(unix.FRA_SPORT_RANGE, slices.Repeat(nl.Uint16Attr(rule.UDPSourcePort), 2)) // first and last port
 	}
+	if rule.LastICMPType != 0 {
+		// In the kernel's lookup key, a message's type and code are the high and the low byte of the destination port.
+		m.addBytes(unix.FRA_IP_PROTO, []byte{icmpProtocols[rule.Family]})
+		m.addBytes(unix.FRA_DPORT_RANGE, slices.Concat(nl.Uint16Attr(uint16(rule.FirstICMPType)<<8), nl.Uint16Attr(uint16(rule.LastICMPType)<<8|0xff)))
+	}
+	m.addUint32(unix.FRA_SUPPRESS_IFGROUP, rule.SuppressedGroup)
 	if rule.MinPrefixLength > 0 {
 		m.addBytes(unix.FRA_SUPPRESS_PREFIXLEN, nl.Uint32Attr(uint32(rule.MinPrefixLength-1)))
 	}
@@ -109,6 +121,10 @@ func parseRule(data []byte) (Rule, bool) {
 			rule.OutputInterface = unix.ByteSliceToString(value)
 		case attributeType == unix.FRA_SPORT_RANGE && len(value) == 4:
 			rule.UDPSourcePort = binary.NativeEndian.Uint16(value)
+		case attributeType == unix.FRA_DPORT_RANGE && len(value) == 4:
+			rule.FirstICMPType, rule.LastICMPType = uint8(binary.NativeEndian.Uint16(value)>>8), uint8(binary.NativeEndian.Uint16(value[2:])>>8)
+		case attributeType == unix.FRA_SUPPRESS_IFGROUP && number != math.MaxUint32:
+			rule.SuppressedGroup = number
 		case attributeType == unix.FRA_TABLE:
 			rule.Table = number
 		case attributeType == unix.FRA_SUPPRESS_PREFIXLEN && number != math.MaxUint32:

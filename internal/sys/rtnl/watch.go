@@ -13,7 +13,8 @@ import (
 
 const (
 	linkGroups    = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR
-	routingGroups = unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
+	routingGroups = unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1) |
+		1<<(unix.RTNLGRP_NEXTHOP-1)
 
 	// notificationBufferSize holds any route message. The content of longer messages is not needed.
 	notificationBufferSize = 8 << 10
