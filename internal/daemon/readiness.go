@@ -88,7 +88,7 @@ func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
 	m.problems.SetProblem(readiness.CauseStrictRPFilter, sysctls.CheckRPFilter(interfaces.all))
 	if delivery := m.delivery.Load(); delivery != nil {
 		m.checkDelivery(sysctls, delivery, interfaces.down)
-		m.routeInstaller.CheckHost()
+		m.routeInstaller.CheckHost(delivery)
 	}
 	m.problems.SetProblem(readiness.CauseDisk, cmp.Or(
 		readiness.CheckDirectory("data_directory", m.settings.DataDirectory),

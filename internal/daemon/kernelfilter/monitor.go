@@ -53,14 +53,15 @@ type monitor map[string]lossDetector
 
 // Status is what the table's counters show.
 type Status struct {
-	// IsDiscarding is set if the table has recently dropped packets that routing sent to a forbidden interface.
+	// IsDiscarding is set if the table has recently dropped forwarded packets that a routing rule sent to a forbidden interface.
 	IsDiscarding bool
 	// FirewallErr describes how other tables keep the mesh's packets from passing, or is nil.
 	FirewallErr error
 }
 
 // ReadStatus returns the status at time now. It is empty if the table cannot be read, which Install reports or repairs.
-func (t *Table) ReadStatus(now time.Time) (status Status) {
+// A firewall is judged only for a family in which the host forwards to a prefix of its own site.
+func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (status Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	conn := new(nftables.Conn)
@@ -81,14 +82,13 @@ func (t *Table) ReadStatus(now time.Time) (status Status) {
 	}
 	status.IsDiscarding = isLosing(discardedCounter, "")
 	chains, _ := conn.ListChains() // only names the suspects
-	for index := range families {
-		f := &families[index]
-		offeredName, passedName := checkpointSourceNAT.getCounterNames(f)
-		if _, isUsed := counts[offeredName]; !isUsed {
+	for index, isForwarded := range [len(families)]bool{forwardsIPv4, forwardsIPv6} {
+		if !isForwarded {
 			continue
 		}
+		f := &families[index]
 		status.FirewallErr = cmp.Or(status.FirewallErr, t.checkEmptyChains(conn, f, chains))
-		if isLosing(offeredName, passedName) {
+		if isLosing(checkpointSourceNAT.getCounterNames(f)) {
 			status.FirewallErr = cmp.Or(status.FirewallErr, fmt.Errorf(
 				"the host translates the source of, or drops, the site's %s packets to the mesh; exempt the output interface %s in %s",
 				f.name, t.spec.DeviceName, formatChains(listForeignChains(chains, f, nftables.ChainHookPostrouting))))

@@ -39,7 +39,7 @@ const (
 
 const (
 	register = unix.NFT_REG_1
-	// discardedCounter counts the packets that the table drops.
+	// discardedCounter counts the forwarded packets that the table drops, other than those for Spec.DivertedPrefixes.
 	discardedCounter = "discarded"
 )
 
@@ -48,8 +48,7 @@ type clause = []expr.Any
 
 var (
 	acceptPacket  = clause{&expr.Verdict{Kind: expr.VerdictAccept}}
-	dropUncounted = clause{&expr.Verdict{Kind: expr.VerdictDrop}}
-	discardPacket = slices.Concat(countPacket(discardedCounter), dropUncounted)
+	discardPacket = clause{&expr.Verdict{Kind: expr.VerdictDrop}}
 	// matchOwnSource is "fib saddr . oif type local". Unlike Spec.UplinkSubnets, it follows a new lease while no gateway runs.
 	matchOwnSource = matchValue(&expr.Fib{Register: register, FlagSADDR: true, FlagOIF: true, ResultADDRTYPE: true},
 		binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
@@ -138,7 +137,12 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	}
 	b.addCheckpoint(f, checkpointToMesh, b.forwardFirst, b.forwardLast, b.toDevice)
 	b.addCheckpoint(f, checkpointFromMesh, b.forwardFirst, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
-	b.addCheckpoint(f, checkpointSourceNAT, b.egress, b.afterNAT, b.toDevice, fromOwn)
+	lanMembers := newMembers(b.spec.OwnPrefixes)
+	for _, address := range b.spec.HostAddresses {
+		lanMembers[address] = false
+	}
+	b.addCheckpoint(f, checkpointSourceNAT, b.egress, b.afterNAT, b.toDevice, f.matchAddress(f.sourceOffset, b.addSet(f, "lan", lanMembers)))
+	discardForwarded := b.addDiscardChain(f)
 
 	// Only the first chain can tell forwarded packets, which have no exemption. Every packet then passes the second.
 	forward, egress := b.addFamilyChain(f, b.forwardFirst), b.addFamilyChain(f, b.egress)
@@ -149,15 +153,16 @@ func (b *rulesetBuilder) addFamily(f *family) {
 		b.addRule(forward, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
 		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toException, acceptPacket)
 	}
-	b.addRule(forward, toDefault, discardPacket)
+	b.addRule(forward, toDefault, discardForwarded)
+	b.addRule(forward, toExclusive, discardForwarded)
 
 	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
 	b.addRule(egress, toExclusive, discardPacket)
 	// An error about a packet from the mesh quotes its payload, so it is no underlay traffic, whatever its addresses.
 	quotesPacketToOwn := f.matchAddressAt(expr.PayloadBaseTransportHeader, icmpHeaderSize+f.destinationOffset, own)
 	for _, messageType := range f.icmpErrorTypes {
-		b.addRule(egress, f.matchICMPType(messageType), toShared, quotesPacketToOwn, dropUncounted)
-		b.addRule(egress, f.matchICMPType(messageType), toDefault, quotesPacketToOwn, dropUncounted)
+		b.addRule(egress, f.matchICMPType(messageType), toShared, quotesPacketToOwn, discardPacket)
+		b.addRule(egress, f.matchICMPType(messageType), toDefault, quotesPacketToOwn, discardPacket)
 	}
 	for _, port := range b.spec.TunnelPorts {
 		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
@@ -167,12 +172,20 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	b.addRule(egress, toDefault, fromOwn, discardPacket)
 	b.addRule(egress, matchOwnSource, acceptPacket)
 
-	for _, chain := range []*nftables.Chain{forward, egress} {
-		b.addRule(chain, toShared, discardPacket)
-		for _, name := range b.spec.Uplinks {
-			b.addRule(chain, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardPacket)
-		}
+	b.addRule(forward, toShared, discardForwarded)
+	b.addRule(egress, toShared, discardPacket)
+	for _, name := range b.spec.Uplinks {
+		b.addRule(forward, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardForwarded)
+		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, discardPacket)
 	}
+}
+
+// addDiscardChain returns the statement that drops a forwarded packet and increments discardedCounter.
+func (b *rulesetBuilder) addDiscardChain(f *family) clause {
+	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "discard_" + f.name})
+	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "diverted", newMembers(b.spec.DivertedPrefixes))), discardPacket)
+	b.addRule(chain, countPacket(discardedCounter), discardPacket)
+	return clause{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain.Name}}
 }
 
 // addCheckpoint counts the packets with matches in two chains, between which other tables can drop or change them.

@@ -41,6 +41,10 @@ type Spec struct {
 	Uplinks       []string       // interface names
 	UplinkSubnets []netip.Prefix
 	TunnelPorts   []uint16
+	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.
+	HostAddresses []netip.Prefix
+	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.
+	DivertedPrefixes []netip.Prefix
 }
 
 // listExceptionMembers returns prefixes whose longest match tells whether an address may leave by the interface called name.

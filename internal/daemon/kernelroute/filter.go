@@ -43,5 +43,32 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 			spec.Exceptions[name] = append(spec.Exceptions[name], local.Prefix)
 		}
 	}
+	spec.HostAddresses, spec.DivertedPrefixes = host.listAddressesWithin(newPrefixSet(spec.OwnPrefixes)), g.listDivertedPrefixes(host)
 	return spec
+}
+
+func (h *hostState) listAddressesWithin(prefixes prefixSet) (addresses []netip.Prefix) {
+	for _, link := range h.links {
+		for _, address := range link.Addresses {
+			if prefix := newHostPrefix(address.Addr()); prefixes.findCovering(prefix).IsValid() {
+				addresses = append(addresses, prefix)
+			}
+		}
+	}
+	return config.SortPrefixes(addresses)
+}
+
+// listDivertedPrefixes returns the parts of g.Local that have a route through an uplink.
+func (g *Guard) listDivertedPrefixes(host *hostState) (diverted []netip.Prefix) {
+	var prefixes []netip.Prefix
+	for _, local := range g.Local {
+		prefixes = append(prefixes, local.Prefix)
+	}
+	local := newPrefixSet(prefixes)
+	for prefix, route := range host.bestRoutes {
+		if host.usesUplink(route) && local.findCovering(prefix).IsValid() {
+			diverted = append(diverted, prefix)
+		}
+	}
+	return config.SortPrefixes(diverted)
 }

@@ -27,7 +27,7 @@ type ruleChecker struct {
 func (c *ruleChecker) checkRules(isDiscarding bool) error {
 	rules, _ := rtnl.RepeatDump(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_ALL) })
 	rules = slices.DeleteFunc(rules, func(rule netlink.Rule) bool {
-		return rule.Protocol == routeProtocol || rule.Priority >= priorityEnd || rule.Table == unix.RT_TABLE_LOCAL
+		return rule.Protocol == routeProtocol || rule.Priority >= priorityEnd || rule.Table == unix.RT_TABLE_LOCAL || c.selectsOnlyHost(rule)
 	})
 	if index := slices.IndexFunc(rules, c.isDiverting); index >= 0 {
 		rules = rules[index : index+1]
@@ -40,6 +40,12 @@ func (c *ruleChecker) checkRules(isDiscarding bool) error {
 	}
 	return fmt.Errorf("the routing rule %s diverts packets of the mesh, which are discarded; give it a priority above %d",
 		strings.Join(descriptions, " or "), priorityEnd)
+}
+
+// selectsOnlyHost reports whether rule matches no forwarded packet, because it names a socket's interface or an uplink's address.
+func (c *ruleChecker) selectsOnlyHost(rule netlink.Rule) bool {
+	from := convertSelector(rule.Src, rule)
+	return rule.OifName != "" && !rule.Invert || from.IsSingleIP() && slices.Contains(c.host.listUplinkAddresses(), from.Addr())
 }
 
 // isDiverting tries one packet each way, between addresses that the prefixes of rule select.

@@ -147,8 +147,8 @@ func (i *Installer) SetPeerAddresses(site mesh.SiteID, addresses []netip.Addr) {
 
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
 // Those show in counters, so it must be called periodically. It is safe for concurrent use.
-func (i *Installer) CheckHost() {
-	status := i.filter.ReadStatus(time.Now())
+func (i *Installer) CheckHost(delivery *Delivery) {
+	status := i.filter.ReadStatus(time.Now(), delivery.ForwardingInterfaces[rtnl.IPv4] != nil, delivery.ForwardingInterfaces[rtnl.IPv6] != nil)
 	i.handlers.SetProblem(readiness.CauseHostFirewall, status.FirewallErr)
 	if checker := i.ruleChecker.Load(); checker != nil {
 		i.handlers.SetProblem(readiness.CauseForeignRule, checker.checkRules(status.IsDiscarding))
