@@ -156,13 +156,13 @@ func (m *serviceManager) decideStatus(service *config.Service) apiserver.Service
 		}
 	case status.IsDrained:
 		status.State, status.Reason = mesh.ServiceDraining, "drained by an operator"
-	case missingAddress.IsValid():
-		status.State, status.Reason = mesh.ServiceDraining, fmt.Sprintf("no interface has the virtual address %v", missingAddress)
 	case len(routeErrors) > 0:
 		// The site may still be the best one, for example if no site has a route to that prefix.
 		status.State, status.Reason = mesh.ServiceUnhealthy, routeErrors[0].Error()
 	case healthErr != nil:
 		status.State, status.Reason = mesh.ServiceUnhealthy, fmt.Sprintf("health check failed: %v", healthErr)
+	case missingAddress.IsValid():
+		status.State, status.Reason = mesh.ServiceStandby, fmt.Sprintf("no interface has the virtual address %v", missingAddress)
 	}
 	return status
 }

@@ -48,7 +48,9 @@ func (t Timestamp) Expand(now mesh.Time) mesh.Time {
 //	echo, optional:          send time 3, hold time 3, packet count 3, lost count 2
 //	uplink status, optional: drained set (high four bits) and down set 1, copy states (two bits each) 1
 //	reports, optional:       count 1; each has kind (three bits), uplink (two) and span (three) 1, age 1, lower bound 1, mean 1
-//	each withdrawal:         varint of the service ID times 4, plus the state
+//	each withdrawal:         varint of the service ID times 4, plus the state: 1 draining, 2 unhealthy, 3 unroutable
+//
+// A standby is 1 followed by 0 for the same service. Wire version 2 uses a service's first entry, and so reads a drain.
 type Probe struct {
 	IsRequest      bool
 	IsSuspicious   bool  // the sender misses packets of the receiver on the path
@@ -64,7 +66,7 @@ type Probe struct {
 	Withdrawals    []Withdrawal
 }
 
-// MaxWithdrawalCount keeps a probe within MaxMessageSize.
+// MaxWithdrawalCount keeps a probe within MaxMessageSize. A standby counts twice.
 const MaxWithdrawalCount = 200
 
 // Withdrawal is the state of a service that is not available at the sender. Service 0 stands for all that are not listed.
@@ -169,7 +171,11 @@ func (p *Probe) Append(buffer []byte) []byte {
 			encodeMagnitude(report.Lower), encodeMagnitude(report.Mean))
 	}
 	for _, withdrawal := range p.Withdrawals {
-		buffer = binary.AppendUvarint(buffer, uint64(withdrawal.Service)<<2|uint64(withdrawal.State))
+		code := uint64(withdrawal.Service)<<2 | uint64(withdrawal.State-mesh.ServiceStandby)
+		if withdrawal.State == mesh.ServiceStandby {
+			buffer = binary.AppendUvarint(buffer, code+1)
+		}
+		buffer = binary.AppendUvarint(buffer, code)
 	}
 	return buffer
 }
@@ -212,11 +218,22 @@ func ParseProbe(message []byte) (Probe, error) {
 			})
 		}
 	}
-	for reader.Len() > 0 && len(probe.Withdrawals) < MaxWithdrawalCount {
-		value := reader.ReadUvarint()
-		probe.Withdrawals = append(probe.Withdrawals, Withdrawal{mesh.ServiceID(value >> 2), mesh.ServiceState(value & 3)})
+	for count := 0; reader.Len() > 0 && count < MaxWithdrawalCount; count++ {
+		probe.Withdrawals = appendWithdrawal(probe.Withdrawals, reader.ReadUvarint())
 	}
 	return probe, reader.Err()
+}
+
+// appendWithdrawal decodes one entry. A standby replaces the drain that precedes it.
+func appendWithdrawal(withdrawals []Withdrawal, code uint64) []Withdrawal {
+	next, last := Withdrawal{mesh.ServiceID(code >> 2), mesh.ServiceStandby + mesh.ServiceState(code&3)}, len(withdrawals)-1
+	if next.State != mesh.ServiceStandby {
+		return append(withdrawals, next)
+	}
+	if last >= 0 && withdrawals[last] == (Withdrawal{next.Service, mesh.ServiceDraining}) {
+		withdrawals[last] = next
+	}
+	return withdrawals
 }
 
 func appendTimestamp(buffer []byte, timestamp Timestamp) []byte {

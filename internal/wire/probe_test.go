@@ -42,7 +42,7 @@ func TestProbeKeepsEveryField(t *testing.T) {
 func TestProbeKeepsWithdrawals(t *testing.T) {
 	probe := completeProbe
 	for index := range MaxWithdrawalCount {
-		probe.Withdrawals = append(probe.Withdrawals, Withdrawal{mesh.ServiceID(1<<32 - 1 - index), mesh.ServiceState(1 + index%3)})
+		probe.Withdrawals = append(probe.Withdrawals, Withdrawal{mesh.ServiceID(1<<32 - 1 - index), mesh.ServiceDraining + mesh.ServiceState(index%3)})
 	}
 	message := probe.Append(nil)
 	if parsed, err := ParseProbe(message); err != nil || !reflect.DeepEqual(parsed, probe) || len(message) > MaxMessageSize {

@@ -18,13 +18,19 @@ func (p *Shard) SetServiceState(service mesh.ServiceID, state mesh.ServiceState)
 	}
 }
 
-// listWithdrawals returns the withdrawals for one probe. If not all fit, the last stands for every other service.
+// listWithdrawals returns the withdrawals for one probe. If there are many, a standby is
+// announced as a drain, which takes half the space. If not all fit, the last stands for every other service.
 func (p *Shard) listWithdrawals() []wire.Withdrawal {
-	if len(p.withdrawals) <= wire.MaxWithdrawalCount {
+	if 2*len(p.withdrawals) <= wire.MaxWithdrawalCount {
 		return p.withdrawals
 	}
-	listed := slices.Clone(p.withdrawals[:wire.MaxWithdrawalCount])
-	listed[len(listed)-1].Service = 0
+	listed := slices.Clone(p.withdrawals[:min(len(p.withdrawals), wire.MaxWithdrawalCount)])
+	for index := range listed {
+		listed[index].State = max(listed[index].State, mesh.ServiceDraining)
+	}
+	if len(listed) < len(p.withdrawals) {
+		listed[len(listed)-1].Service = 0
+	}
 	return listed
 }
 

@@ -79,7 +79,7 @@ func (s metricSink) addReadiness(status *pathmeshv1.GetStatusResponse) {
 		s.addFlag("not_ready", "Whether this cause makes the gateway not ready.", isPresent, prometheus.Labels{"cause": string(cause)})
 	}
 	for _, service := range status.Services {
-		for state := range mesh.ServiceUnroutable + 1 {
+		for _, state := range []mesh.ServiceState{mesh.ServiceAvailable, mesh.ServiceDraining, mesh.ServiceUnhealthy, mesh.ServiceUnroutable} {
 			labels := prometheus.Labels{"service": service.Name, "state": state.String()}
 			s.addFlag("service_state", "Whether a service that this site serves is in this state.", service.State == state.String(), labels)
 		}

@@ -102,7 +102,7 @@ func TestNoCleartextThroughAFormerUplink(t *testing.T) {
 			deleteDefaultRoutes + "; ip -4 address flush dev isp; ip address add 198.19.6.3/24 dev isp; " + addCarrierRoutes, "",
 		},
 		"lost default route": {uplinkSettings["wildcard"], deleteDefaultRoutes, ""},
-		"removed by an edit": {uplinkSettings["inventory endpoint"], "true", "site unset site-6 uplinks.isp --allow all"},
+		"removed by an edit": {uplinkSettings["inventory endpoint"], "true", "site set site-6 --unset uplinks.isp --allow all"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,7 +110,6 @@ func TestNoCleartextThroughAFormerUplink(t *testing.T) {
 			m.client.settings["uplinks"] = testCase.uplinks
 			m.client.gateway.runScript(addCarrierRoutes)
 			m.startDaemons()
-			m.waitUntilReady(m.client)
 			m.countCleartext()
 			m.client.host.startStreams(serverIPv4, serverIPv6)
 			m.client.gateway.runScript("%s", testCase.script)

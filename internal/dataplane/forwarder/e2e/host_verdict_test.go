@@ -3,6 +3,8 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
 )
 
 // waitForHostChecks returns once the gateway has completed a check of its host that began after the call.
@@ -18,9 +20,11 @@ func (m *testMesh) waitForHostChecks(site *testSite) {
 
 func TestFirewallOfAnUnusedFamilyKeepsTheSiteReady(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t)
-	m.submitEdit(m.server, "site set site-6 prefixes=10.0.6.0/24 --allow removed-prefixes")
-	m.waitForStatus(m.client, "version 2")
+	m := newMesh(t, meshOptions{editInventory: func(inventory *config.InventorySpec) {
+		client := &inventory.Sites[clientSite-1]
+		client.Prefixes = client.Prefixes[:1] // only IPv4
+	}})
+	m.startDaemons()
 	m.client.gateway.runScript("nft 'add table ip6 host; add chain ip6 host forward { type filter hook forward priority 0; policy drop; }'")
 	m.waitForHostChecks(m.client)
 	if strings.Contains(m.client.daemon.readOutput(), "cause=host_firewall") {

@@ -1,0 +1,30 @@
+package daemon
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// Peers send new flows to the reachable sites with the lowest state.
+func TestHealthyBackupPrecedesADrainedMaster(t *testing.T) {
+	drains, err := loadDrainFile(t.TempDir(), drainedServices)
+	if err != nil {
+		t.Fatal(err)
+	}
+	services := []settings.Service{{Name: "dc", VirtualAddress: netip.MustParseAddr("192.0.2.1")}}
+	backup := &serviceManager{drainFile: drains, daemon: &daemon{settings: &settings.Settings{Services: services}}}
+	service := new(config.Service)
+	service.Name = "dc"
+	if state := backup.decideStatus(service).State; state <= mesh.ServiceAvailable || state >= mesh.ServiceDraining {
+		t.Errorf("state %d, expected one between %d and %d", state, mesh.ServiceAvailable, mesh.ServiceDraining)
+	}
+	backup.healthErrors = map[string]error{"dc": errors.New("connection refused")}
+	if state := backup.decideStatus(service).State; state != mesh.ServiceUnhealthy {
+		t.Errorf("state %v with a failed health check, expected unhealthy", state)
+	}
+}
