@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -38,7 +39,9 @@ func (o *Operator) ProvePossession(signer *Operator) *pathmeshv1.PossessionProof
 // SignPlan returns the submission of plan, which a gateway returned for request. So that a compromised gateway cannot
 // obtain a signature that adds or revokes a key, it refuses a payload whose operations differ from the requested
 // list, that changes anything but policies for a policy file, or that touches a key for a rollback or a revert.
-// It also refuses one that allows other hazards or has another timeout than request.
+// It also refuses one whose ID, message, required version, hazards or timeout differ from request, or whose operations
+// differ from plan.Operations. The replicas accept the removal of a site only if request allows "stranded-sites";
+// check plan.Operations before signing such a rollback or revert.
 func (o *Operator) SignPlan(request *pathmeshv1.PlanEditRequest, plan *pathmeshv1.PlanEditResponse) (*pathmeshv1.SubmitEditRequest, error) {
 	requested, err := editplan.DecodeDraft(request)
 	if err != nil {
@@ -53,10 +56,22 @@ func (o *Operator) SignPlan(request *pathmeshv1.PlanEditRequest, plan *pathmeshv
 		requested.Operations = editplan.DecodeOperations(list.GetOperations())
 		isRequested = edit.ContentDigest() == requested.ContentDigest()
 	}
-	if !isRequested || !slices.Equal(edit.Allow, requested.Allow) || edit.ConfirmWithin != requested.ConfirmWithin {
+	signed := config.Edit{Operations: config.OmitPreconditions(edit.Operations)}
+	listed := config.Edit{Operations: editplan.DecodeOperations(plan.GetOperations())}
+	if !isRequested || signed.ContentDigest() != listed.ContentDigest() {
 		return nil, errors.New("the gateway's plan contains operations that were not requested, so it was not signed")
 	}
+	requested.ID = config.EditID(cmp.Or(request.GetId(), plan.GetId()))
+	if !hasRequestedOptions(edit, &requested) {
+		return nil, errors.New("the gateway's plan has another id, message, if_version, allow or confirm_within than requested, so it was not signed")
+	}
 	return &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()}, nil
+}
+
+// hasRequestedOptions lets the gateway add an IfVersion, which can only refuse the edit.
+func hasRequestedOptions(edit, requested *config.Edit) bool {
+	return edit.ID == requested.ID && edit.Message == requested.Message && edit.IfVersion == cmp.Or(requested.IfVersion, edit.IfVersion) &&
+		slices.Equal(edit.Allow, requested.Allow) && edit.ConfirmWithin == requested.ConfirmWithin
 }
 
 // SignPreview returns the value for PlanEditRequest.PreviewSignature. It lets sites count their flows, and authorizes no edit.
@@ -75,8 +90,6 @@ func canDerive(request *pathmeshv1.PlanEditRequest, operation config.Operation) 
 	case config.KindSite:
 		isKey := func(change fields.Field) bool { return strings.EqualFold(change.Path, "public_key") }
 		return restoresInventory && operation.Action != config.ActionDelete && !slices.ContainsFunc(operation.Changes, isKey)
-	case config.KindOperator:
-		return request.GetRevertVersion() != 0 && operation.Action == config.ActionRemove
 	}
 	return false
 }

@@ -26,9 +26,42 @@ func TestSignPlanSignsOnlyRequestedOperations(t *testing.T) {
 		"rollback of a policy":         {rollback, requested, true},
 		"rollback with a new operator": {rollback, configtest.NewOperation(t, config.ActionCreate, config.KindOperator, "bob"), false},
 	} {
-		plan := &pathmeshv1.PlanEditResponse{Payload: configtest.SignEdit(t, base, "id", testCase.planned).Payload()}
+		plan := newPlanResponse(t, base, config.Edit{ID: "id", Operations: []config.Operation{testCase.planned}})
 		if _, err := operator.SignPlan(testCase.request, plan); (err == nil) != testCase.isSigned {
 			t.Errorf("%s: error %v, expected a signature: %t", name, err, testCase.isSigned)
+		}
+	}
+}
+
+func newPlanResponse(t *testing.T, base *config.Config, draft config.Edit) *pathmeshv1.PlanEditResponse {
+	t.Helper()
+	payload, err := base.EncodePayload(draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &pathmeshv1.PlanEditResponse{Id: string(draft.ID), Operations: editplan.EncodeOperations(draft.Operations), Payload: payload}
+}
+
+func TestSignPlanRefusesAnAlteredRevert(t *testing.T) {
+	base, operator := configtest.New(t, 5), Operator{key: configtest.OperatorKey()}
+	request := &pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_RevertVersion{RevertVersion: 2}, Id: "id", IfVersion: 2}
+	revert := configtest.ParseOperations(t, "update policy web priority=1")
+	faithful := newPlanResponse(t, base, config.Edit{ID: "id", IfVersion: 2, Operations: revert})
+	if _, err := operator.SignPlan(request, faithful); err != nil {
+		t.Fatal(err)
+	}
+	unlisted := newPlanResponse(t, base, config.Edit{ID: "id", IfVersion: 2, Operations: configtest.ParseOperations(t, "remove site site-6")})
+	unlisted.Operations = faithful.Operations
+	for name, plan := range map[string]*pathmeshv1.PlanEditResponse{
+		"unlisted operation": unlisted,
+		"other ID":           newPlanResponse(t, base, config.Edit{ID: "other", IfVersion: 2, Operations: revert}),
+		"no if_version":      newPlanResponse(t, base, config.Edit{ID: "id", Operations: revert}),
+		"other message":      newPlanResponse(t, base, config.Edit{ID: "id", IfVersion: 2, Message: "other", Operations: revert}),
+		"removed operator": newPlanResponse(t, base,
+			config.Edit{ID: "id", IfVersion: 2, Operations: configtest.ParseOperations(t, "remove operator bob")}),
+	} {
+		if _, err := operator.SignPlan(request, plan); err == nil {
+			t.Errorf("%s: the plan was signed", name)
 		}
 	}
 }

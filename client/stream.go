@@ -26,6 +26,8 @@ type FlowStream struct {
 	stream    messageStream
 	cancel    context.CancelFunc
 	sendMutex sync.Mutex
+	// unread is a response that was received while the stream was opened, and that Receive returns first.
+	unread *pathmeshv1.StreamFlowsResponse
 }
 
 // messageStream is a StreamFlows call. One goroutine may send while another receives.
@@ -64,19 +66,20 @@ type StreamOptions struct {
 func (c *Client) OpenFlowStreamWithOptions(ctx context.Context, options StreamOptions) (*FlowStream, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := c.openMessageStream(ctx)
+	var unread *pathmeshv1.StreamFlowsResponse
 	if err == nil {
 		err = stream.Send(&pathmeshv1.StreamFlowsRequest{
 			IncludeExisting: options.IncludeExisting, SupportsSecondPath: options.SupportsSecondPath,
 		})
 		if errors.Is(err, io.EOF) {
-			_, err = stream.Receive() // Receive returns the cause of a failed Send.
+			unread, err = stream.Receive() // Receive returns the cause of a failed Send.
 		}
 	}
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	return &FlowStream{stream: stream, cancel: cancel}, nil
+	return &FlowStream{stream: stream, cancel: cancel, unread: unread}, nil
 }
 
 // Send transmits commands, which the gateway executes in order. If the stream
@@ -99,7 +102,13 @@ func (s *FlowStream) Send(commands ...*pathmeshv1.FlowCommand) error {
 }
 
 // Receive blocks until the next batch of events, command errors and applied versions arrives.
-func (s *FlowStream) Receive() (*pathmeshv1.StreamFlowsResponse, error) { return s.stream.Receive() }
+func (s *FlowStream) Receive() (*pathmeshv1.StreamFlowsResponse, error) {
+	if response := s.unread; response != nil {
+		s.unread = nil
+		return response, nil
+	}
+	return s.stream.Receive()
+}
 
 // Close aborts the stream. The flows that it holds expire after 30 s unless another stream or call renews them.
 func (s *FlowStream) Close() { s.cancel() }

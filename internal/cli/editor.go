@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,8 @@ type editor struct {
 	successorKeyPath string
 	// maxRetryCount is the number of automatic retries after an unknown outcome.
 	maxRetryCount int
+	// canReplan means that the command runs again after errPlanOutdated.
+	canReplan bool
 }
 
 // newEditor returns the editor of command, which then refuses --gateway.
@@ -74,7 +77,7 @@ func attachEditor(options *globalOptions, command *cobra.Command, run func(e *ed
 		if successorFlag := flags.Lookup(successorKeyFlag); successorFlag != nil {
 			e.successorKeyPath = successorFlag.Value.String()
 		}
-		return run(e, arguments)
+		return e.runWithReplanning(func() error { return run(e, arguments) })
 	}
 	return command
 }
@@ -105,16 +108,23 @@ func (e *editor) respellOperations(operations []config.Operation) error {
 }
 
 func (e *editor) submitOperations(operations ...config.Operation) error {
+	return e.submitOnVersion(0, operations)
+}
+
+// submitOnVersion submits operations that were derived from version and fit no other. With version 0 they fit any.
+func (e *editor) submitOnVersion(version uint64, operations []config.Operation) error {
 	if err := e.respellOperations(operations); err != nil {
 		return err
 	}
 	list := &pathmeshv1.OperationList{Operations: editplan.EncodeOperations(operations)}
-	return e.submitChange(&pathmeshv1.PlanEditRequest{Change: &pathmeshv1.PlanEditRequest_OperationList{OperationList: list}})
+	return e.submitChange(&pathmeshv1.PlanEditRequest{
+		Change: &pathmeshv1.PlanEditRequest_OperationList{OperationList: list}, IfVersion: version,
+	})
 }
 
 // submitChange completes request from the flags, and prints its plan and then, unless it is a dry run, its outcome.
 func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
-	request.IfVersion, request.Message, request.PreviewFlows = e.ifVersion, e.message, e.dryRun
+	request.IfVersion, request.Message, request.PreviewFlows = cmp.Or(request.IfVersion, e.ifVersion), e.message, e.dryRun
 	request.Allow, request.ConfirmWithin = e.allowed.listNames(), e.confirmWithin
 	if e.dryRun {
 		request.Allow = []string{string(config.HazardAll)} // a hazardous edit gets its preview too, and then its refusal
@@ -123,11 +133,8 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 		return fmt.Errorf("an edit must be signed: give the operator's private key file with --key or $%s", operatorKeyVariable)
 	}
 	plan, operator, err := e.planChange(request)
-	if refusal, ok := errors.AsType[*connect.Error](err); ok && slices.Contains(planRefusalCodes, refusal.Code()) {
-		return e.reportRefusal(refusal.Message())
-	}
 	if err != nil {
-		return err
+		return e.reportPlanError(err)
 	}
 	if e.dryRun || len(plan.Operations) == 0 {
 		return e.reportPreview(plan)
@@ -140,6 +147,9 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	submission.Retry = true
 	for retryCount := 0; retryCount < e.maxRetryCount && result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_UNKNOWN; retryCount++ {
 		result = submitEdit(e.command, e.options, plan.Id, submission)
+	}
+	if result.Outcome == pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED && e.shouldReplan(result.Reason) {
+		return errPlanOutdated
 	}
 	if err := reportEditResult(e.command, e.options, result, plan); err != nil {
 		return err
@@ -192,7 +202,30 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 	return plan, operator, err
 }
 
+// fetchBase returns the newest version, for a command that derives its operations from it.
+func (e *editor) fetchBase() (*config.Config, error) {
+	base, err := e.options.fetchNewestConfig(e.command)
+	if err != nil {
+		return nil, e.reportPlanError(err)
+	}
+	if err := base.CheckVersion(e.ifVersion); err != nil {
+		return nil, e.reportRefusal(err.Error())
+	}
+	return base, nil
+}
+
+// reportPlanError returns the error that sets the exit code for an error of PlanEdit.
+func (e *editor) reportPlanError(err error) error {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && slices.Contains(planRefusalCodes, refusal.Code()) {
+		return e.reportRefusal(refusal.Message())
+	}
+	return err
+}
+
 func (e *editor) reportRefusal(reason string) error {
+	if e.shouldReplan(reason) {
+		return errPlanOutdated
+	}
 	return reportEditResult(e.command, e.options,
 		&pathmeshv1.EditResult{Outcome: pathmeshv1.EditOutcome_EDIT_OUTCOME_REFUSED, Reason: reason}, nil)
 }

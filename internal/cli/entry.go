@@ -21,6 +21,22 @@ func (o *globalOptions) fetchConfig(command *cobra.Command) (*config.Config, err
 	return config.DecodeSnapshot(response.Snapshot)
 }
 
+// waitForNewestVersion returns once the gateway has every acknowledged edit. It fails without a quorum.
+func (o *globalOptions) waitForNewestVersion(command *cobra.Command) error {
+	// The gateway returns an empty plan only after a quorum read.
+	noChange := &pathmeshv1.PlanEditRequest_OperationList{OperationList: &pathmeshv1.OperationList{}}
+	_, err := o.newClient().Config.PlanEdit(command.Context(), &pathmeshv1.PlanEditRequest{Change: noChange})
+	return err
+}
+
+// fetchNewestConfig is fetchConfig for a version that includes every acknowledged edit.
+func (o *globalOptions) fetchNewestConfig(command *cobra.Command) (*config.Config, error) {
+	if err := o.waitForNewestVersion(command); err != nil {
+		return nil, err
+	}
+	return o.fetchConfig(command)
+}
+
 func warnIfProvisional(command *cobra.Command, isProvisional bool) {
 	if isProvisional {
 		command.PrintErrln("pathmesh: warning: this gateway's version is provisional, and may be older than one that it ran before")
@@ -82,7 +98,8 @@ func (c entryCommands[Spec]) newSetCommand(example string) *cobra.Command {
 		if len(changes) == 0 {
 			return errors.New("no field to change, expected FIELD=VALUE or --unset FIELD")
 		}
-		return e.submitOperations(config.Operation{Action: config.ActionUpdate, Kind: c.kind, Name: arguments[0], Changes: changes})
+		update := config.Operation{Action: config.ActionUpdate, Kind: c.kind, Name: arguments[0], Changes: changes}
+		return e.submitOperations(update.ClearEmptyRecords())
 	})
 }
 

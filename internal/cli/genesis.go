@@ -6,9 +6,9 @@ import (
 	"os"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
-	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -30,22 +30,21 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 }
 
 func newExportGenesisCommand(options *globalOptions) *cobra.Command {
-	command := newGenesisCommand(options, options.fetchNewestConfig)
+	var isLocal bool
+	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) {
+		if isLocal {
+			return options.fetchConfig(command)
+		}
+		newest, err := options.fetchNewestConfig(command)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			err = fmt.Errorf("%w\n--local writes this gateway's version, which may lack later edits and revocations", err)
+		}
+		return newest, err
+	})
 	command.Use = "export-genesis"
-	command.Short = "Write this gateway's configuration version as the genesis file of a site that was added later"
+	command.Short = "Write the newest configuration version as the genesis file of a site that was added later"
+	command.Flags().BoolVar(&isLocal, "local", false, "write this gateway's version, which needs no quorum and may be outdated")
 	return command
-}
-
-// fetchNewestConfig is fetchConfig, but fails if the replicas hold a newer version, which may be the one that adds the site.
-// Unreachable replicas do not prevent an export.
-func (o *globalOptions) fetchNewestConfig(command *cobra.Command) (*config.Config, error) {
-	history, historyErr := o.newClient().Config.ListHistory(command.Context(), &pathmeshv1.ListHistoryRequest{Limit: 1})
-	current, err := o.fetchConfig(command)
-	if err == nil && historyErr == nil && len(history.Entries) > 0 && history.Entries[0].Version > current.Version {
-		return nil, fmt.Errorf("this gateway runs version %d and has not yet received version %d; try again",
-			current.Version, history.Entries[0].Version)
-	}
-	return current, err
 }
 
 func newGenesisCommand(options *globalOptions, getGenesis func(*cobra.Command) (*config.Config, error)) *cobra.Command {

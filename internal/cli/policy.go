@@ -10,6 +10,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
@@ -73,7 +74,7 @@ func newPolicyAddCommand(options *globalOptions) *cobra.Command {
 
 // submitMove submits operations, followed by the move of the policy with name.
 func (e *editor) submitMove(name, successorName string, operations ...config.Operation) error {
-	current, err := e.options.fetchConfig(e.command)
+	current, err := e.fetchBase()
 	if err != nil {
 		return err
 	}
@@ -82,11 +83,19 @@ func (e *editor) submitMove(name, successorName string, operations ...config.Ope
 		return e.reportRefusal(err.Error())
 	}
 	speller := config.NewSpeller(current)
-	reordered, err := movePolicy(set, speller.RespellName(config.KindPolicy, name), speller.RespellName(config.KindPolicy, successorName))
+	name, successorName = speller.RespellName(config.KindPolicy, name), speller.RespellName(config.KindPolicy, successorName)
+	reordered, err := movePolicy(set, name, successorName)
 	if err != nil {
 		return e.reportRefusal(err.Error())
 	}
-	return e.submitOperations(append(operations, config.DiffPolicies(set, reordered)...)...)
+	operations = append(operations, config.DiffPolicies(set, reordered)...)
+	if len(operations) == 0 {
+		requested := config.Operation{Action: config.ActionReorder, Kind: config.KindPolicy, Order: []string{name, successorName}}
+		if err := hazard.CheckOutlastsReverts(current, current, []config.Operation{requested}); err != nil {
+			return e.reportRefusal(err.Error())
+		}
+	}
+	return e.submitOnVersion(current.Version, operations)
 }
 
 func newPolicyMoveCommand(options *globalOptions) *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +51,11 @@ func loadPolicyFile(command *cobra.Command, path string) (*editplan.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return editplan.ParseFile(file.Name, file.Content)
+	parsed, err := editplan.ParseFile(file.Name, file.Content)
+	if err != nil {
+		return nil, err
+	}
+	return parsed, parsed.CheckCosts()
 }
 
 func fetchPolicies(command *cobra.Command, options *globalOptions, version uint64, names []string) (*editplan.File, error) {
@@ -135,12 +140,13 @@ changes too, nothing is committed.`,
 	}
 	flags := addMergeFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("file"))
+	buildRequest := sync.OnceValues(func() (*pathmeshv1.PlanEditRequest, error) { return flags.buildRequest(command) }) // it may read a pipe
 	return attachEditor(options, command, func(e *editor, _ []string) error {
-		request, err := flags.buildRequest(command)
+		request, err := buildRequest()
 		if err != nil {
 			return err
 		}
-		return e.submitChange(request)
+		return e.submitChange(&pathmeshv1.PlanEditRequest{Change: request.Change})
 	})
 }
 

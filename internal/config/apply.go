@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -13,6 +14,14 @@ import (
 
 // ErrConflict is wrapped by the error for an edit whose IfVersion or precondition does not hold.
 var ErrConflict = errors.New("conflict")
+
+// errVersionConflict begins the error for an edit whose IfVersion does not hold. Its text is the same in every release.
+var errVersionConflict = fmt.Errorf("%w: the edit requires version", ErrConflict)
+
+// IsVersionConflict reports whether reason, the text of a refusal, says that Edit.IfVersion was not the current version.
+func IsVersionConflict(reason string) bool {
+	return strings.HasPrefix(reason, errVersionConflict.Error())
+}
 
 // Apply verifies edit and returns the next version. It is a pure function of c and
 // edit, so every replica and gateway reaches the same result or the same error.
@@ -27,15 +36,27 @@ func (c *Config) Apply(edit *Edit) (*Config, error) {
 	if err := cmp.Or(c.VerifyEdit(edit), edit.refusal); err != nil {
 		return nil, err
 	}
-	return c.ApplyUnverified(edit)
+	return c.applyOperations(edit)
 }
 
-// ApplyUnverified is Apply without the check of the operator's signature. It serves previews.
+// ApplyUnverified is Apply for an edit that is not committed, without the check of the operator's signature. It serves previews.
 func (c *Config) ApplyUnverified(edit *Edit) (*Config, error) {
-	if edit.IfVersion != 0 && edit.IfVersion != c.Version {
-		return nil, fmt.Errorf("%w: the edit requires version %d, and the current version is %d", ErrConflict, edit.IfVersion, c.Version)
+	if err := edit.CheckUplinkNameCount(); err != nil {
+		return nil, err
 	}
-	if err := c.CheckFieldLevels(edit); err != nil {
+	return c.applyOperations(edit)
+}
+
+// CheckVersion returns an error unless ifVersion, a value of Edit.IfVersion, admits c.
+func (c *Config) CheckVersion(ifVersion uint64) error {
+	if ifVersion != 0 && ifVersion != c.Version {
+		return fmt.Errorf("%w %d, and the current version is %d", errVersionConflict, ifVersion, c.Version)
+	}
+	return nil
+}
+
+func (c *Config) applyOperations(edit *Edit) (*Config, error) {
+	if err := cmp.Or(c.CheckVersion(edit.IfVersion), c.CheckFieldLevels(edit)); err != nil {
 		return nil, err
 	}
 	return newTransaction(c).run(edit)

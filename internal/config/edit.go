@@ -15,6 +15,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/encoding/jsonscan"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -222,4 +223,23 @@ func CheckOperationLimit(count int) error {
 
 func newOperationCountError(count int) error {
 	return fmt.Errorf("operation count is %d, expected 1 to %d", count, maxOperationCount)
+}
+
+// CheckUplinkNameCount refuses an operation that names more uplinks than it can remove and add, because the time to apply
+// it is quadratic in their count. It is no rule of Apply: a committed edit may have added and removed any number.
+func (e *Edit) CheckUplinkNameCount() error {
+	const maxNameCount = 2 * mesh.MaxUplinks
+	for _, operation := range e.Operations {
+		names := map[string]bool{}
+		for _, change := range operation.Changes {
+			field, subpath, _ := strings.Cut(change.Path, ".")
+			if name, _, _ := strings.Cut(subpath, "."); subpath != "" && strings.EqualFold(field+".", uplinkPathPrefix) {
+				names[policy.FoldName(name)] = true
+			}
+		}
+		if len(names) > maxNameCount {
+			return &OperationError{operation, fmt.Errorf("the changes name %d uplinks, and a site has at most %d", len(names), mesh.MaxUplinks)}
+		}
+	}
+	return nil
 }

@@ -75,3 +75,17 @@ func (o Operation) IsDeletion() bool { return o.Action == ActionDelete || o.Acti
 func (o Operation) IsNoOp() bool {
 	return o.Action == ActionReorder && slices.Equal(o.Order, o.PreviousOrder)
 }
+
+// ClearEmptyRecords returns o with a removal before each assignment of an empty record, such as match={}.
+// By itself that assignment keeps the record's fields, as merges and reverts require.
+func (o Operation) ClearEmptyRecords() Operation {
+	var changes []fields.Field
+	for _, change := range o.Changes {
+		if o.Kind == KindPolicy && change.IsEmptyRecord() {
+			changes = append(changes, fields.Field{Path: change.Path, Absent: true})
+		}
+		changes = append(changes, change)
+	}
+	o.Changes = changes
+	return o
+}

@@ -24,7 +24,7 @@ type Revert struct {
 
 // PlanRevert returns the operations that restore the values in undo, the operations of an Undo, where c still has the
 // values that replaced them. It never writes a public key, so no revert restores one that was revoked or replaced.
-// A site or an operator that it takes out is removed, not revoked, so its key can be added again.
+// A site that it takes out is removed, not revoked, so its key can be added again.
 //
 // The automatic revert of an unconfirmed edit depends on the result, so it is part of the protocol.
 func (c *Config) PlanRevert(undo []Operation) Revert {
@@ -66,6 +66,8 @@ func (r *reverter) restrictOperation(operation Operation) (Operation, bool) {
 	switch {
 	case operation.Action == ActionCreate && operation.Kind != KindPolicy && operation.Kind != KindService:
 		r.omit(operation, "it was revoked or removed, and a revert never restores a key")
+	case operation.Kind == KindOperator: // the signer could not tell such an operation from one that the gateway made up
+		r.omit(operation, "a rollback or a revert never changes an operator; use 'pathmesh operator'")
 	case operation.Action == ActionCreate && current != nil:
 		r.omit(operation, "it was added again")
 	case operation.Action == ActionCreate:
@@ -136,8 +138,6 @@ func (r *reverter) addOperation(operation Operation) {
 	switch {
 	case operation.Kind == KindSite:
 		operation.Changes = collapseUplinkRemovals(operation.Changes)
-	case operation.Kind == KindOperator:
-		operation.Action = ActionRemove
 	case operation.Kind == KindService && operation.Action == ActionDelete:
 		r.restoredServices[policy.FoldName(operation.Name)] = nil
 	case operation.Kind == KindService:

@@ -62,7 +62,10 @@ func (p *Plane) submitEdit(now mesh.Time, edit *config.Edit, isFirstAttempt bool
 	delay := forwardDelay + wire.EstimateTransferTime(len(edit.Encode()))
 	submission.newForwardedRequest = func(now mesh.Time, site mesh.SiteID, status *wire.ReplicaStatus) *wire.ForwardedEdit {
 		isRemoteFollower := status.Leader != 0 && site != status.Leader && site != p.network.localSite
-		if !isRemoteFollower || now.Sub(submission.lastRequestTime) < delay {
+		// A leader that has answered no query is not receiving the edit either, so its transfer time is not waited for.
+		leaderIndex := slices.Index(p.Config().Replicas(), status.Leader)
+		isLeaderSilent := leaderIndex >= 0 && submission.statuses[leaderIndex] == nil && !submission.isForwarded
+		if age := now.Sub(submission.lastRequestTime); !isRemoteFollower || age < forwardDelay || age < delay && !isLeaderSilent {
 			return nil
 		}
 		return &wire.ForwardedEdit{Leader: status.Leader, Request: wire.EditRequest{Term: status.Term, Edit: edit.Encode()}}

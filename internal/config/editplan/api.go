@@ -7,6 +7,7 @@ import (
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -49,6 +50,14 @@ func DecodeOperations(messages []*pathmeshv1.Operation) []config.Operation {
 		operations[index] = operation
 	}
 	return operations
+}
+
+// EncodeFindings returns the API form of findings.
+func EncodeFindings(findings []hazard.Finding) (messages []*pathmeshv1.HazardFinding) {
+	for _, finding := range findings {
+		messages = append(messages, &pathmeshv1.HazardFinding{Hazard: string(finding.Hazard), Description: finding.Description})
+	}
+	return messages
 }
 
 // EncodeEntry returns the API form of entry.

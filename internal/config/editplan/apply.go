@@ -41,15 +41,13 @@ func (h *History) PlanApply(file *File, options ApplyOptions) (Plan, error) {
 	if options.Force {
 		baseVersion = h.Current.Version
 	}
-	base, laterEntries, err := h.rebuildPolicies(max(baseVersion, 1))
+	exported, laterEntries, err := h.rebuildPolicies(max(baseVersion, 1))
 	if err != nil {
 		return Plan{}, fmt.Errorf("find the edits made since %s was exported: %w", file.name, err)
 	}
-	for _, entry := range laterEntries {
-		if entry.Edit.Source == source && entry.Edit.Operator == options.Operator && file.name != UnnamedFile {
-			base = replayOwnEdit(base, entry.Edit)
-		}
-	}
+	base := advanceBase(exported, laterEntries, func(edit *config.Edit) bool {
+		return edit.Source == source && edit.Operator == options.Operator && file.name != UnnamedFile
+	})
 	merger := merger{base: base, current: h.Current.Policies, file: file, prune: options.Prune}
 	plan, err := merger.mergePolicies()
 	if err != nil {
@@ -61,26 +59,30 @@ func (h *History) PlanApply(file *File, options ApplyOptions) (Plan, error) {
 	if len(merger.conflicts) > 0 {
 		return Plan{}, describeConflicts(file.name, merger.conflicts, laterEntries)
 	}
-	plan.Source = source
+	plan.Source, plan.Requested = source, listRequestedChanges(exported, file, options.Force)
+	hasReorder := slices.ContainsFunc(plan.Operations, func(operation config.Operation) bool { return operation.Action == config.ActionReorder })
+	plan.RequiresVersion = options.Force || baseVersion == 0 || hasReorder || merger.hasChangeInEffect
 	return plan, nil
 }
 
 // UnnamedFile is the name of a file that has no identity across edits, such as standard input.
 const UnnamedFile = "<input>"
 
-// replayOwnEdit advances base by an edit that the same operator derived from the same file, so
-// that the file can be changed and applied repeatedly. It skips an operation that does not fit base.
-func replayOwnEdit(base *policy.Set, edit *config.Edit) *policy.Set {
-	for _, operation := range edit.Operations {
-		isUnknown := func(name string) bool { return base.ByName(name) == nil }
-		operation.Preconditions = nil
-		operation.Order = slices.DeleteFunc(slices.Clone(operation.Order), isUnknown)
-		operation.PreviousOrder = slices.DeleteFunc(slices.Clone(operation.PreviousOrder), isUnknown)
-		if next, err := config.ApplyToPolicies(base, []config.Operation{operation}); err == nil {
-			base = next
+// listRequestedChanges returns what file asks for: its differences from the exported policies or, with force, all of its fields.
+func listRequestedChanges(exported *policy.Set, file *File, force bool) (requested []config.Operation) {
+	var order []string
+	for _, spec := range file.Policies {
+		if original := exported.ByName(spec.Name); force || original == nil {
+			requested = append(requested, config.NewCreation(config.KindPolicy, spec.Name, spec))
+		} else {
+			requested = config.AppendUpdate(requested, config.KindPolicy, spec.Name, original.Spec(), spec)
 		}
+		order = append(order, spec.Name)
 	}
-	return base
+	if force || !hasSameOrder(listNames(file.Policies), listNames(exported.Specs())) {
+		requested = append(requested, config.Operation{Action: config.ActionReorder, Kind: config.KindPolicy, Order: order})
+	}
+	return requested
 }
 
 func describeConflicts(fileName string, conflicts []conflict, entries []Entry) error {

@@ -262,3 +262,40 @@ func FuzzPlanApply(f *testing.F) {
 		}
 	})
 }
+
+func TestFileAppliesAgainAfterItsEditWasUndone(t *testing.T) {
+	const exported, changed = "{name: a}, {name: b}, {name: c}", "{name: x}, {name: b}, {name: a, priority: 1}"
+	for _, kind := range []string{"revert", "rollback", "expiry"} {
+		log, file, options := newTestLog(t, exported), parseTestFile(t, 1, changed), ApplyOptions{Operator: "alice", Prune: true}
+		for range 3 {
+			if _, err := log.applyFile(file, options); err != nil {
+				t.Fatalf("%s: %v", kind, err)
+			}
+			log.checkPolicies(changed)
+			undo, err := log.PlanRevert(log.Current.Version)
+			if kind == "rollback" {
+				undo, err = log.PlanRollback(1, false)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			log.commitPlan("bob", undo)
+			if kind == "expiry" {
+				log.entries[0].Edit = config.NewExpiry(log.Current.Version - 1)
+			}
+			log.checkPolicies(exported)
+		}
+	}
+}
+
+func TestPlanThatDependsOnMoreThanItsPreconditionsRequiresItsVersion(t *testing.T) {
+	log := newTestLog(t, "{name: a}, {name: b}")
+	log.commitOtherEdit("{name: a, priority: 1}, {name: b}")
+	for policies, expected := range map[string]bool{
+		"{name: a, cost: 1}": false, "{name: a, cost: 1, priority: 1}": true, "{name: b}, {name: a}": true, "{name: x}, {name: a}": true,
+	} {
+		if plan, err := log.PlanApply(parseTestFile(t, 1, policies), ApplyOptions{}); err != nil || plan.RequiresVersion != expected {
+			t.Errorf("%s: RequiresVersion is %t with error %v, expected %t", policies, plan.RequiresVersion, err, expected)
+		}
+	}
+}

@@ -25,8 +25,9 @@ type Document struct {
 type File struct {
 	Document
 
-	name string
-	set  *policy.Set // Policies, compiled; it has a default policy even if Policies has none
+	name   string
+	source *yamlfile.Source
+	set    *policy.Set // Policies, compiled; it has a default policy even if Policies has none
 }
 
 // ParseFile decodes and validates a policy file. An error names the file, the line and the field.
@@ -45,7 +46,18 @@ func ParseFile(name string, content []byte) (*File, error) {
 	if err := file.compile(); err != nil {
 		return nil, source.Locate(err)
 	}
+	file.source = source
 	return file, nil
+}
+
+// CheckCosts refuses the costs that a committed version may have, and a new one may not.
+func (f *File) CheckCosts() error {
+	for index, spec := range f.Policies {
+		if err := policy.CheckCostComment(spec.Cost); err != nil {
+			return f.source.Locate(yamlfile.PrefixPath(yamlfile.IndexPath("policies", index)+".cost", err))
+		}
+	}
+	return nil
 }
 
 func (f *File) compile() (err error) {

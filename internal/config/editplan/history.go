@@ -74,6 +74,10 @@ type History struct {
 type Plan struct {
 	Operations []config.Operation // empty if there is nothing to change
 	Source     string             // the value of config.Edit.Source
+	// RequiresVersion means that Operations depend on more than their preconditions state, so they fit no later version.
+	RequiresVersion bool
+	// Requested holds all changes of a file, including those that Operations omit because they are in effect already.
+	Requested []config.Operation
 
 	// RetainedOperations are the changes since a file's export that the file lacks and Operations leaves in effect.
 	RetainedOperations []config.Operation

@@ -18,6 +18,8 @@ type merger struct {
 
 	merged    map[string]policy.Spec
 	conflicts []conflict
+	// hasChangeInEffect means that a change of the file needs no operation, because a later edit has made it too.
+	hasChangeInEffect bool
 }
 
 // mergePolicies returns the plan for the merged policies. It is valid only if m.conflicts is empty afterwards.
@@ -71,6 +73,7 @@ func (m *merger) mergeListedPolicy(fileSpec policy.Spec) {
 			m.addFieldConflict(current.Name, change, currentFields.Get(change.Path))
 		}
 		m.addPolicy(current.Spec())
+		m.hasChangeInEffect = true
 	default:
 		m.mergeFields(base.Spec(), current.Spec(), fileSpec)
 	}
@@ -82,6 +85,7 @@ func (m *merger) mergeFields(base, current, fileSpec policy.Spec) {
 	for _, change := range diffSpecs(base, fileSpec) {
 		currentField := currentFields.Get(change.Path)
 		if currentField == change {
+			m.hasChangeInEffect = true
 			continue
 		}
 		if currentField == baseFields.Get(change.Path) {
@@ -119,6 +123,9 @@ func (m *merger) mergeOrder(fileNames []string) []string {
 	}
 	fileNames = slices.DeleteFunc(slices.Clone(fileNames), isExcluded)
 	baseNames, order := listNames(m.base.Specs()), slices.DeleteFunc(listNames(m.current.Specs()), isExcluded)
+	isPrunedAlready := func(name string) bool { return m.prune && m.current.ByName(name) == nil }
+	m.hasChangeInEffect = m.hasChangeInEffect || !hasSameOrder(fileNames, baseNames) && hasSameOrder(fileNames, order) ||
+		slices.ContainsFunc(baseNames, isPrunedAlready)
 	if !hasSameOrder(fileNames, baseNames) && !hasSameOrder(fileNames, order) {
 		if !hasSameOrder(order, baseNames) {
 			m.addOrderConflict()

@@ -10,6 +10,12 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
+// A version follows these in config.Edit.Source.
+const (
+	rollbackSourcePrefix = "rollback to version "
+	revertSourcePrefix   = "revert of version "
+)
+
 // PlanRollback returns the edit that restores the policies of version and, unless policiesOnly is set, its sites and services.
 // It leaves the operators and every public key as they are, so that it never reinstates a key or locks an operator out.
 func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) {
@@ -30,16 +36,9 @@ func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) 
 		}
 		undos = append(undos, entry.Undo)
 	}
-	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprintf("rollback to version %d", version)}
-	var undo []config.Operation
-	for _, operation := range h.Current.ComposeInventoryUndos(undos) {
-		if operation.Kind == config.KindOperator {
-			plan.Omissions = append(plan.Omissions, fmt.Sprintf("operator %q: a rollback never changes an operator", operation.Name))
-		} else {
-			undo = append(undo, operation)
-		}
-	}
-	return plan.addRevert(h.Current.PlanRevert(undo))
+	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprint(rollbackSourcePrefix, version)}
+	plan.RequiresVersion = true
+	return plan.addRevert(h.Current.PlanRevert(h.Current.ComposeInventoryUndos(undos)))
 }
 
 // PlanRevert returns the edit that undoes the one that created version, in the fields that still have the values that it wrote.
@@ -58,7 +57,7 @@ func (h *History) PlanRevert(version uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Source: fmt.Sprintf("revert of version %d", version)}
+	plan := Plan{Source: fmt.Sprint(revertSourcePrefix, version)}
 	for _, operation := range page[0].Edit.Operations {
 		if !operation.Kind.HasUndo() {
 			plan.Omissions = append(
@@ -95,6 +94,12 @@ func (p Plan) addRevert(revert config.Revert) (Plan, error) {
 	if len(p.Operations) == 0 && len(p.Omissions) > 0 {
 		listed := p.Omissions[:min(len(p.Omissions), maxReportedConflicts)]
 		return Plan{}, fmt.Errorf("%w: the %s would restore nothing:\n  %s", config.ErrConflict, p.Source, strings.Join(listed, "\n  "))
+	}
+	isPolicyUpdate := func(operation config.Operation) bool {
+		return operation.Kind == config.KindPolicy && operation.Action == config.ActionUpdate
+	}
+	for _, operation := range p.Operations {
+		p.RequiresVersion = p.RequiresVersion || len(p.Omissions) > 0 || !isPolicyUpdate(operation)
 	}
 	p.isUndo = true
 	return p, nil

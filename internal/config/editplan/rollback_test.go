@@ -124,7 +124,12 @@ func TestRevertTouchesOnlyFieldsUnchangedSince(t *testing.T) {
 		"replaced key": {
 			"update site site-6 relay=true " + formatKeyField(9), "create policy d",
 			"create policy d; update site site-6 " + formatKeyField(9), "never restores a public_key"},
-		"added operator": {reverted: "create operator carol " + formatKeyField(9), later: "create policy d"},
+		"added operator": {
+			"create operator carol " + formatKeyField(9), "create policy d",
+			"create policy d; create operator carol " + formatKeyField(9), "never changes an operator"},
+		"read-only operator": {
+			"update policy a priority=1; update operator bob read_only=true", "create policy d",
+			"create policy d; update operator bob read_only=true", "never changes an operator"},
 	} {
 		log := newTestLog(t, "{name: a}, {name: b}, {name: c}")
 		commitTexts(t, log, formatSiteCreation(6)+"; update service service-1 sites=site-1,site-6; create operator bob "+formatKeyField(8))

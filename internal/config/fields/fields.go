@@ -8,6 +8,7 @@ package fields
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -24,6 +25,9 @@ func (f Field) String() string {
 	}
 	return f.Path + "=" + f.Value
 }
+
+// IsEmptyRecord reports whether f assigns "{}" to a top-level field.
+func (f Field) IsEmptyRecord() bool { return f.Value == emptyStruct && !strings.Contains(f.Path, ".") }
 
 // FormatValue returns the quoted value of f, or "unset", for use in messages.
 func (f Field) FormatValue() string {
@@ -99,4 +103,10 @@ func Merge(list, changes []Field) []Field {
 		}
 	}
 	return merged
+}
+
+// HasPath reports whether list has the field at path, or one within it. It ignores case.
+func HasPath(list []Field, path string) bool {
+	prefix := strings.ToLower(path) + "."
+	return slices.ContainsFunc(list, func(field Field) bool { return strings.HasPrefix(strings.ToLower(field.Path)+".", prefix) })
 }

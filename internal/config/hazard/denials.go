@@ -1,6 +1,7 @@
 package hazard
 
 import (
+	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -32,17 +33,36 @@ func (d *detector) detectBypassedDenials() {
 	}
 }
 
+// listRoutes returns the prefixes of all sites and services or, if there are none, every address.
+func listRoutes(version *config.Config) (routes []netip.Prefix) {
+	for site := range version.Sites() {
+		routes = append(routes, site.Prefixes...)
+	}
+	for service := range version.Services() {
+		routes = append(routes, service.Prefixes...)
+	}
+	if len(routes) == 0 {
+		return []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+	}
+	return routes
+}
+
 // detectTotalDenials reports the sites at which a policy newly denies every flow that no earlier one allows.
 func (d *detector) detectTotalDenials() {
+	if !d.next.Policies.HasDenials() {
+		return
+	}
+	previousRoutes, routes := listRoutes(d.previous), listRoutes(d.next)
 	for _, entry := range d.next.Policies.All() {
-		if !entry.DeniesEverything() {
+		if !entry.DeniesEverything(routes) {
 			continue
 		}
 		earlier := d.previous.Policies.ByName(entry.Name)
+		wasTotal := earlier != nil && earlier.DeniesEverything(previousRoutes)
 		var names []string
 		for site := range d.next.Sites() {
 			former := d.previous.Site(site.ID)
-			wasDenied := earlier != nil && earlier.DeniesEverything() && (former == nil || earlier.AppliesAt(former.Origin()))
+			wasDenied := wasTotal && (former == nil || earlier.AppliesAt(former.Origin()))
 			if entry.AppliesAt(site.Origin()) && !wasDenied {
 				names = append(names, site.Name)
 			}

@@ -49,7 +49,23 @@ func (d *detector) report(hazard config.Hazard, format string, arguments ...any)
 
 // Detect returns the hazards that next has and previous lacks. next must derive from previous, which may be config.NewEmpty().
 func Detect(previous, next *config.Config) []Finding {
-	d := detector{previous: previous, next: next, counts: map[config.Hazard]int{}}
+	return detectInEdit(previous, next, &config.Edit{})
+}
+
+func detectInEdit(previous, next *config.Config, edit *config.Edit) []Finding {
+	d := detectImmediateHazards(previous, next)
+	d.detectBlockedReverts(edit)
+	for _, hazard := range config.Hazards {
+		if omittedCount := d.counts[hazard] - maxFindingsPerHazard; omittedCount > 0 {
+			d.findings = append(d.findings, Finding{hazard, fmt.Sprintf("and %d more", omittedCount)})
+		}
+	}
+	return d.findings
+}
+
+// detectImmediateHazards disregards the automatic reverts that may follow next.
+func detectImmediateHazards(previous, next *config.Config) *detector {
+	d := &detector{previous: previous, next: next, counts: map[config.Hazard]int{}}
 	if !next.SharesInventory(previous) {
 		for site := range next.Sites() {
 			if site != previous.Site(site.ID) {
@@ -69,13 +85,7 @@ func Detect(previous, next *config.Config) []Finding {
 	d.detectBypassedDenials()
 	d.detectUnknownScopes()
 	d.detectSimilarNames()
-	d.detectBlockedReverts()
-	for _, hazard := range config.Hazards {
-		if omittedCount := d.counts[hazard] - maxFindingsPerHazard; omittedCount > 0 {
-			d.findings = append(d.findings, Finding{hazard, fmt.Sprintf("and %d more", omittedCount)})
-		}
-	}
-	return d.findings
+	return d
 }
 
 // DetectInPolicies returns the hazards that set has in any inventory.
@@ -107,13 +117,16 @@ func RejectUnallowed(findings []Finding, allowed []config.Hazard) error {
 
 // Review returns the findings of edit, which leads from previous to next, and an error if it must be refused.
 func Review(previous, next *config.Config, edit *config.Edit) ([]Finding, error) {
-	if !NeedsReview(edit) {
+	if edit.IsExpiry() || !NeedsReview(edit) && len(previous.UnconfirmedEdits()) == 0 {
 		return nil, nil
 	}
-	if err := cmp.Or(previous.CheckOperatorRemains(edit, next), checkReplicasRemain(previous, next)); err != nil {
+	if err := cmp.Or(
+		previous.CheckOperatorRemains(edit, next), checkReplicasRemain(previous, next), checkPolicyValues(previous, next, edit),
+		CheckOutlastsReverts(previous, next, edit.Operations),
+	); err != nil {
 		return nil, err
 	}
-	findings := Detect(previous, next)
+	findings := detectInEdit(previous, next, edit)
 	return findings, RejectUnallowed(findings, edit.Allow)
 }
 
@@ -121,19 +134,20 @@ func Review(previous, next *config.Config, edit *config.Edit) ([]Finding, error)
 var harmlessPolicyFields = []string{"priority", "sla", "cost", "default_path", "allow_shed", "redundancy", "labels"}
 
 // NeedsReview reports whether edit can cause a hazard. One that cannot does not alter the review of any other edit either.
+// While an edit awaits confirmation, every other needs a review whatever the result.
 func NeedsReview(edit *config.Edit) bool {
 	for _, operation := range edit.Operations {
 		isHarmless := operation.Kind == config.KindEdit || operation.Kind == config.KindPolicy &&
 			(operation.Action == config.ActionUpdate || operation.Action == config.ActionSet) && policy.IsASCII(operation.Name)
 		for _, change := range operation.Changes {
 			field, _, _ := strings.Cut(change.Path, ".")
-			isHarmless = isHarmless && slices.Contains(harmlessPolicyFields, field)
+			isHarmless = isHarmless && slices.Contains(harmlessPolicyFields, field) && !isAmbiguous(change)
 		}
 		if !isHarmless {
 			return true
 		}
 	}
-	return false
+	return edit.ConfirmWithin != 0
 }
 
 func (d *detector) detectSimilarNames() {
@@ -154,18 +168,6 @@ func (d *detector) detectSimilarNames() {
 				other,
 				name.Text,
 			)
-		}
-	}
-}
-
-func (d *detector) detectBlockedReverts() {
-	for _, edit := range d.next.UnconfirmedEdits() {
-		_, err := d.next.RevertUnconfirmed(edit.Version)
-		if err == nil {
-			continue
-		}
-		if _, previousErr := d.previous.RevertUnconfirmed(edit.Version); previousErr == nil || edit.Version == d.next.Version {
-			d.report(config.HazardBlockedRevert, "version %d awaits confirmation and could not be reverted: %v", edit.Version, err)
 		}
 	}
 }

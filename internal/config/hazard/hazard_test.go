@@ -92,6 +92,13 @@ func TestReviewNamesWhatAnEditNewlyHarms(t *testing.T) {
 		"default that denies": {
 			"", "update policy default action=deny", `stranded-sites: policy "default" would deny every flow from site-1, `,
 		},
+		"denial of every address": {"", "create policy all action=deny match.src_prefixes=0.0.0.0/0,::/0", `"all" would deny every flow`},
+		"denial of every route": {
+			"", "create policy all action=deny match.dst_prefixes=10.0.0.0/8,172.16.0.0/12", `"all" would deny every flow`},
+		"denial of most routes": {"", "create policy sites action=deny match.dst_prefixes=10.0.0.0/8", ""},
+		"site that moves behind a region's policy": {
+			"create policy web match.dst_ports=443 regions=region-2; create policy canary match.dst_ports=443 sites=site-6",
+			"update site site-6 region=region-2", `shadowed-policies: policy "canary"`},
 		"new site under a default that denies": {"update policy default action=deny", newSite, ""},
 		"denial behind a wider policy": {
 			"create policy web match.dst_ports=443", "create policy guests action=deny match.src_prefixes=10.0.6.128/25",

@@ -1,24 +1,29 @@
 package hazard
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
-func (d *detector) findOrigin(siteName string) policy.Origin {
-	return policy.Origin{Site: siteName, Region: d.next.SiteByName(siteName).Origin().Region}
+func listShadowed(version *config.Config) []policy.Shadow {
+	return version.Policies.ListShadowed(func(siteName string) policy.Origin {
+		return policy.Origin{Site: siteName, Region: version.SiteByName(siteName).Origin().Region}
+	})
 }
 
 func (d *detector) detectShadowedPolicies() {
-	if d.next.Policies.HasSameRules(d.previous.Policies) {
+	hasNewRegion := func(site *config.Site) bool { return site.Region != d.previous.Site(site.ID).Origin().Region }
+	if d.next.Policies.HasSameRules(d.previous.Policies) && !slices.ContainsFunc(d.changedSites, hasNewRegion) {
 		return
 	}
-	shadowed := d.next.Policies.ListShadowed(d.findOrigin)
+	shadowed := listShadowed(d.next)
 	if len(shadowed) == 0 {
 		return
 	}
 	wasShadowed := map[string]bool{}
-	for _, shadow := range d.previous.Policies.ListShadowed(d.findOrigin) {
+	for _, shadow := range listShadowed(d.previous) {
 		wasShadowed[shadow.Name] = true
 	}
 	for _, shadow := range shadowed {

@@ -1,6 +1,9 @@
 package policy
 
-import "slices"
+import (
+	"net/netip"
+	"slices"
+)
 
 // Bypass is a policy that allows some flows of a later policy that denies, and others besides.
 // One that lies wholly within the denial is a deliberate exception, and no Bypass.
@@ -40,7 +43,22 @@ func (r *rule) isExceptionTo(denial *rule) bool {
 	return denial.contains(r) && (r.policy.IsScoped() || !denial.policy.IsScoped())
 }
 
-// DeniesEverything reports whether p denies every flow that reaches it.
-func (p *Policy) DeniesEverything() bool {
-	return p.Denies && (p.ID == DefaultID || p.spec.Match != nil && p.spec.Match.countEntries() == 0)
+// DeniesEverything reports whether p denies every flow that reaches it and has its addresses in routes.
+func (p *Policy) DeniesEverything(routes []netip.Prefix) bool {
+	match := p.spec.Match
+	switch {
+	case !p.Denies || p.ID == DefaultID:
+		return p.Denies
+	case match == nil:
+		return false
+	case match.countEntries() == 0:
+		return true
+	}
+	// Most denials miss the first route, which saves converting all of them.
+	return len(routes) > 0 && p.matchesAllBetween(routes[:1]) && p.matchesAllBetween(routes)
+}
+
+func (p *Policy) matchesAllBetween(prefixes []netip.Prefix) bool {
+	rules := convertRules([]*Policy{p, {spec: Spec{Match: &MatchSpec{SourcePrefixes: prefixes, DestinationPrefixes: prefixes}}}})
+	return rules[0].contains(&rules[1])
 }

@@ -34,11 +34,13 @@ const (
 	opGreaterOrEqual
 	opEqual
 	opNotEqual
+	opAnd
+	opOr
 	opAbs
 	opConditional
 )
 
-// costNode is a node of a compiled expression. A condition evaluates to 0 or 1.
+// costNode is a node of a compiled expression. A condition evaluates to 0 or 1, and anything undefined to NaN.
 //
 // Leaves are linear combinations of the variables, and the compiler folds sums
 // and multiples of leaves, so a typical cost is one leaf. The tree is walked by
@@ -70,7 +72,11 @@ func (n *costNode) evaluate(values *variables) float64 {
 	case opAbs:
 		return math.Abs(n.left.evaluate(values))
 	case opConditional:
-		if n.condition.evaluate(values) != 0 {
+		condition := n.condition.evaluate(values)
+		if math.IsNaN(condition) {
+			return condition
+		}
+		if condition != 0 {
 			return n.left.evaluate(values)
 		}
 		return n.right.evaluate(values)
@@ -79,7 +85,20 @@ func (n *costNode) evaluate(values *variables) float64 {
 	}
 }
 
+// evaluateBinary returns NaN for an undefined operand, unless the other operand of && or || decides the result.
 func evaluateBinary(code opcode, left, right float64) float64 {
+	switch {
+	case code == opAnd && (left == 0 || right == 0):
+		return 0
+	case code == opOr && (left == 1 || right == 1):
+		return 1
+	case math.IsNaN(left) || math.IsNaN(right) || code == opDivide && right == 0 || code == opPower && left == 0 && right < 0:
+		return math.NaN()
+	}
+	return evaluateDefinedBinary(code, left, right)
+}
+
+func evaluateDefinedBinary(code opcode, left, right float64) float64 {
 	switch code {
 	case opAdd:
 		return left + right
@@ -93,9 +112,9 @@ func evaluateBinary(code opcode, left, right float64) float64 {
 		return math.Mod(left, right)
 	case opPower:
 		return math.Pow(left, right)
-	case opMin:
+	case opMin, opAnd:
 		return min(left, right)
-	case opMax:
+	case opMax, opOr:
 		return max(left, right)
 	case opLess:
 		return convertBool(left < right)

@@ -33,8 +33,17 @@ var binaryOperators = map[string]struct {
 	"<": {opLess, typeNumber, typeCondition}, "<=": {opLessOrEqual, typeNumber, typeCondition},
 	">": {opGreater, typeNumber, typeCondition}, ">=": {opGreaterOrEqual, typeNumber, typeCondition},
 	"==": {opEqual, typeNumber, typeCondition}, "!=": {opNotEqual, typeNumber, typeCondition},
-	"&&": {opMin, typeCondition, typeCondition}, "and": {opMin, typeCondition, typeCondition},
-	"||": {opMax, typeCondition, typeCondition}, "or": {opMax, typeCondition, typeCondition},
+	"&&": {opAnd, typeCondition, typeCondition}, "and": {opAnd, typeCondition, typeCondition},
+	"||": {opOr, typeCondition, typeCondition}, "or": {opOr, typeCondition, typeCondition},
+}
+
+// CheckCostComment refuses "//" in a new cost. Its lines are joined, so the parser would drop all that follows as a comment.
+// Compile accepts it, because committed versions may have such a cost.
+func CheckCostComment(expression string) error {
+	if strings.Contains(expression, "//") {
+		return errors.New(`"//" would hide the rest of the expression; write / to divide, or /* text */ for a comment`)
+	}
+	return nil
 }
 
 // compileCost parses and type-checks a cost expression.

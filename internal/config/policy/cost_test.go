@@ -35,7 +35,12 @@ func TestCostEvaluatesExpressions(t *testing.T) {
 		"1 / (relay_count - 1)":                                      MaxCost,
 		"-1 / (relay_count - 1)":                                     MaxCost,
 		"(-latency_ms) ^ 0.5":                                        MaxCost,
-		"-1e100":                                                     -MaxCost,
+		"min(latency_ms / (relay_count - 1), 5)":                     MaxCost,
+		"min((relay_count - 1) ^ -1, 5)":                             MaxCost,
+		"0 / (relay_count - 1) > 1 ? 100 : 0":                        MaxCost,
+		"relay_count > 1 && 1 / (relay_count - 1) > 1 ? 100 : 7":     7,
+		"relay_count == 1 || 1 / (relay_count - 1) > 1 ? 7 : 100":    7,
+		"-1e100": -MaxCost,
 	} {
 		if actual := compilePolicy(t, Spec{Cost: expression}).Cost(&testMetrics); actual != expected {
 			t.Errorf("%q: cost %v, expected %v", expression, actual, expected)

@@ -42,7 +42,48 @@ func PlanImport(
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	// Updates precede creations, because they may release a prefix that a new site takes.
-	return splitIntoBatches(append(updates, creations...)), nil
+	batches := splitIntoBatches(append(moveRelaysFirst(imported, updates), moveRelaysFirst(imported, creations)...))
+	if batches, err = joinDependentBatches(current, batches, allowed); err != nil {
+		return nil, fmt.Errorf("%s: some of its changes are valid only together: %w", fileName, err)
+	}
+	return batches, nil
+}
+
+// moveRelaysFirst orders operations so that a relay precedes the sites that may need it for their paths.
+func moveRelaysFirst(imported *config.Config, operations []config.Operation) []config.Operation {
+	var relays, others []config.Operation
+	for _, operation := range operations {
+		if imported.SiteByName(operation.Name).Relay {
+			relays = append(relays, operation)
+		} else {
+			others = append(others, operation)
+		}
+	}
+	return append(relays, others...)
+}
+
+// joinDependentBatches joins each batch that the replicas would refuse with the following ones.
+func joinDependentBatches(current *config.Config, batches [][]config.Operation, allowed []config.Hazard) ([][]config.Operation, error) {
+	if len(batches) == 1 {
+		return batches, nil
+	}
+	var joined [][]config.Operation
+	edit := config.Edit{ID: config.NewEditID(), Allow: allowed}
+	var refusal error
+	for _, batch := range batches {
+		edit.Operations = append(edit.Operations, config.OmitPreconditions(batch)...)
+		if _, err := current.EncodePayload(edit); err != nil {
+			return nil, errors.Join(err, refusal)
+		}
+		var next *config.Config
+		if next, refusal = current.ApplyUnverified(&edit); refusal == nil {
+			_, refusal = hazard.Review(current, next, &edit)
+		}
+		if refusal == nil {
+			current, joined, edit.Operations = next, append(joined, edit.Operations), nil
+		}
+	}
+	return joined, refusal
 }
 
 func respellSites(current *config.Config, sites []Site) []Site {
@@ -66,6 +107,9 @@ func applySites(current *config.Config, fileName string, sites []Site) (*config.
 	if failure, ok := errors.AsType[*config.OperationError](err); ok {
 		index := slices.IndexFunc(sites, func(site Site) bool { return site.Name == failure.Operation.Name })
 		return nil, sites[index].LocateError(fileName, failure.Err)
+	}
+	if err == nil {
+		err = hazard.CheckOutlastsReverts(current, imported, edit.Operations)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)

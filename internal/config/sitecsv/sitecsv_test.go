@@ -3,12 +3,14 @@ package sitecsv
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 )
 
 const (
@@ -140,4 +142,37 @@ func FuzzImport(f *testing.F) {
 			t.Errorf("error %q does not name the file", err)
 		}
 	})
+}
+
+func TestEveryEditOfAValidImportPassesTheReview(t *testing.T) {
+	var depots strings.Builder
+	for index := range 600 {
+		fmt.Fprintf(&depots, "depot-%d,south,%v,dark,50Mbit\n", index, config.PublicKey{Exchange: [32]byte{1, byte(index >> 8), byte(index)}})
+	}
+	const hub = "hub,south,$KEY,dark,1Gbit,yes,127.9.0.1:1\nhub,,,isp,1Gbit,,127.9.0.2:1\n"
+	sites, err := Parse("sites.csv", []byte("site,region,public_key,carrier,capacity,relay,endpoint\n"+depots.String()+insertKey(hub)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	current := configtest.ApplyText(t, configtest.New(t, 5), "create carrier dark network=dark transport=private")
+	batches, err := PlanImport(current, "sites.csv", sites, false)
+	if err != nil || len(batches) < 2 {
+		t.Fatalf("%d batches and error %v, expected at least 2", len(batches), err)
+	}
+	for index, batch := range batches {
+		next := configtest.Apply(t, current, batch...)
+		if _, err := hazard.Review(current, next, &config.Edit{Operations: batch}); err != nil {
+			t.Errorf("batch %d: %v", index, err)
+		}
+		current = next
+	}
+}
+
+func TestBatchesThatAreValidOnlyTogetherAreJoined(t *testing.T) {
+	operations := configtest.ParseOperations(t,
+		"update site site-6 prefixes=10.0.7.0/24; update site site-7 prefixes=10.0.6.0/24; update site site-8 relay=true")
+	joined, err := joinDependentBatches(configtest.New(t, 8), slices.Collect(slices.Chunk(operations, 1)), nil)
+	if expected := [][]config.Operation{operations[:2], operations[2:]}; err != nil || !reflect.DeepEqual(joined, expected) {
+		t.Errorf("batches are %v with error %v, expected %v", joined, err, expected)
+	}
 }

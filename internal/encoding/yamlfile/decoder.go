@@ -46,7 +46,7 @@ func (d *decoder) resolveAlias(node *yaml.Node, path string, visit func(*yaml.No
 
 func (d *decoder) decodeNode(node *yaml.Node, target reflect.Value, path string) error {
 	return d.resolveAlias(node, path, func(node *yaml.Node) error {
-		if isNull(node) && target.Kind() == reflect.Slice {
+		if isNull(node) && node.Value == "" && target.Kind() == reflect.Slice {
 			return d.decodeSequence(node, target, path) // a key whose elements are all commented out is an empty list, not an absent one
 		}
 		if isNull(node) && node.Value == "" && target.Kind() != reflect.Map {

@@ -113,7 +113,7 @@ type editSubmission struct {
 // for the check after an election. The check also settles any doubt about the state of m.
 func (s *editSubmission) needsQuorumCheck(now mesh.Time, m *member) bool {
 	isStateUnconfirmed := m.state.isTentative || m.describeFault(now) != "" || m.lacksVersion(m.replica.versions.Config())
-	return s.request.IsOnlyCopy || s.needsReview() || isStateUnconfirmed
+	return s.request.IsOnlyCopy || s.needsReview(m) || isStateUnconfirmed
 }
 
 func (s *editSubmission) propose(now mesh.Time, m *member) {
@@ -128,7 +128,7 @@ func (s *editSubmission) propose(now mesh.Time, m *member) {
 		}
 		return
 	}
-	if s.needsReview() {
+	if s.needsReview(m) {
 		m.queueReview(now, s)
 		return
 	}
@@ -136,12 +136,18 @@ func (s *editSubmission) propose(now mesh.Time, m *member) {
 	s.proposeOrRefuse(now, m, err)
 }
 
-func (s *editSubmission) needsReview() bool { return hazard.NeedsReview(s.edit) || s.edit.IsExpiry() }
+func (s *editSubmission) needsReview(m *member) bool {
+	return hazard.NeedsReview(s.edit) || s.edit.IsExpiry() || m.hasUnconfirmedEdit()
+}
 
 // answerWithoutProposal replies and returns true if the edit already has an outcome, or if m may not propose it.
 func (s *editSubmission) answerWithoutProposal(now mesh.Time, m *member) bool {
 	if reply, ok := m.state.findReply(s.edit); ok {
 		m.replica.sendReply(now, s.requester, reply)
+		return true
+	}
+	if !s.request.IsOnlyCopy && !s.edit.IsExpiry() && m.state.evictedIDs.mayContain(s.edit.ID) {
+		m.replica.sendReply(now, s.requester, newEvictedReply())
 		return true
 	}
 	if !m.isActive() || !m.isLeader() || m.getTerm() != s.request.Term {
@@ -234,6 +240,8 @@ func (r *Replica) handleLookupRequest(now mesh.Time, from requester, id config.E
 		reply := wire.ReplicaReply{Code: wire.ReplyNotFound, Version: m.state.config.Version}
 		if outcome, ok := m.state.outcomeByID[id]; ok {
 			reply = outcome.toReply()
+		} else if m.state.evictedIDs.mayContain(id) {
+			reply = newEvictedReply()
 		}
 		r.sendReply(now, from, reply)
 	}))

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/hazard"
@@ -25,6 +29,10 @@ type review struct {
 }
 
 func (r *review) run() error {
+	if err := r.edit.CheckUplinkNameCount(); err != nil {
+		r.err = cmp.Or(r.applied.VerifyEdit(r.edit), err)
+		return nil
+	}
 	r.next, r.err = r.applied.Apply(r.edit)
 	if errors.Is(r.err, config.ErrUnauthorized) {
 		return nil
@@ -45,6 +53,26 @@ func (r *review) run() error {
 		_, r.err = hazard.Review(r.previous, r.next, r.edit)
 	}
 	return nil
+}
+
+// hasUnconfirmedEdit reports whether an edit that awaits confirmation may precede the next proposal.
+func (m *member) hasUnconfirmedEdit() bool {
+	return len(m.state.config.UnconfirmedEdits()) > 0 || m.hasInheritedUnconfirmedEdit() ||
+		slices.ContainsFunc(m.proposals, func(entry proposal) bool { return entry.edit.ConfirmWithin != 0 }) ||
+		slices.ContainsFunc(m.reviews, func(queued *editSubmission) bool { return queued.edit.ConfirmWithin != 0 })
+}
+
+// hasInheritedUnconfirmedEdit searches the entries of earlier leaders that are not yet applied.
+func (m *member) hasInheritedUnconfirmedEdit() bool {
+	lastIndex, _ := m.storage.LastIndex() // never fails
+	if m.applied.GetTerm() == m.getTerm() || lastIndex <= m.applied.GetIndex() {
+		return false
+	}
+	entries, err := m.storage.Entries(m.applied.GetIndex()+1, lastIndex+1, math.MaxUint64)
+	return err != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		edit, _ := decodeEntryEdit(entry) // applying the entry reports the error
+		return edit != nil && edit.ConfirmWithin != 0
+	})
 }
 
 func (m *member) queueReview(now mesh.Time, submission *editSubmission) {

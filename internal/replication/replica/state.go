@@ -39,6 +39,7 @@ type stateSnapshot struct {
 	config       *config.Config
 	history      history
 	outcomes     []*editOutcome // in commit order
+	evictedIDs   idFilter
 	elapsedTimes elapsedTimes
 	// isTentative means that the state includes entries that a re-formed group adopted, and that
 	// may be on fewer than three disks. Nothing is signed or answered until the next entry commits.
@@ -52,13 +53,14 @@ type encodedState struct {
 	IsTentative   bool                `cbor:"4,keyasint"`
 	HistoryBlocks []historyBlock      `cbor:"5,keyasint"`
 	ElapsedTimes  elapsedTimes        `cbor:"6,keyasint,omitempty"`
+	EvictedIDs    idFilter            `cbor:"7,keyasint,omitempty"`
 }
 
 func (s *stateSnapshot) encode() ([]byte, error) {
 	buffer := bytes.NewBuffer([]byte{stateFormat})
 	err := cbor.MarshalToBuffer(encodedState{
 		Config: s.config.EncodeSnapshot(), HistoryBlocks: s.history.blocks, RecentHistory: s.history.recent,
-		Outcomes: s.outcomes, IsTentative: s.isTentative, ElapsedTimes: s.elapsedTimes,
+		Outcomes: s.outcomes, IsTentative: s.isTentative, ElapsedTimes: s.elapsedTimes, EvictedIDs: s.evictedIDs,
 	}, buffer)
 	return buffer.Bytes(), err
 }
@@ -87,7 +89,7 @@ func decodeState(data []byte) (*stateMachine, error) {
 		return nil, fmt.Errorf("decode replica state: %w", err)
 	}
 	state := newStateMachine(initial)
-	state.isTentative, state.elapsedTimes = encoded.IsTentative, encoded.ElapsedTimes
+	state.isTentative, state.elapsedTimes, state.evictedIDs = encoded.IsTentative, encoded.ElapsedTimes, encoded.EvictedIDs
 	state.history = newHistory(encoded.HistoryBlocks, encoded.RecentHistory)
 	for _, outcome := range encoded.Outcomes {
 		state.appendOutcome(outcome)
@@ -154,6 +156,6 @@ func (s *stateMachine) appendOutcome(outcome *editOutcome) {
 	for s.outcomeBytes > maxOutcomeBytes || len(s.outcomes) > maxOutcomeCount {
 		s.outcomeBytes -= s.outcomes[0].size()
 		delete(s.outcomeByID, s.outcomes[0].ID)
-		s.outcomes = s.outcomes[1:]
+		s.evictedIDs, s.outcomes = s.evictedIDs.withID(s.outcomes[0].ID), s.outcomes[1:]
 	}
 }

@@ -48,19 +48,21 @@ func (s *configService) newHistory(ctx context.Context, current *config.Config) 
 	}}
 }
 
-// getNewestConfig returns this gateway's configuration once it includes the newest edit that a replica reports.
+// errNewestVersionUnknown is wrapped by the error of getNewestConfig.
+var errNewestVersionUnknown = errors.New("the newest version is unknown")
+
+// getNewestConfig returns this gateway's configuration once it includes every edit that was acknowledged before the call.
 func (s *configService) getNewestConfig(ctx context.Context) (localConfig, error) {
-	entries, err := s.fetchHistoryPage(ctx, 0, 1)
+	version, err := awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(uint64, error)) {
+		g.ConfigPlane().ReadNewestVersion(now, func(_ mesh.Time, version uint64, err error) { complete(version, err) })
+	})
 	if err != nil {
-		return localConfig{}, err
+		return localConfig{}, fmt.Errorf("%w: %w", errNewestVersionUnknown, err)
 	}
-	if len(entries) == 0 {
-		return s.getConfig(ctx)
-	}
-	current, err := s.waitForVersion(ctx, entries[0].Version)
-	if err == nil && current.Version < entries[0].Version {
-		err = fmt.Errorf("%w: this gateway runs version %d and has not yet received version %d",
-			editplan.ErrHistoryUnavailable, current.Version, entries[0].Version)
+	current, err := s.waitForVersion(ctx, version)
+	if err == nil && current.Version < version {
+		err = fmt.Errorf("%w: this gateway runs version %d and has not yet received version %d; try again",
+			errNewestVersionUnknown, current.Version, version)
 	}
 	return current, err
 }

@@ -16,15 +16,16 @@ import (
 	"pathmesh.example/pathmesh/internal/query/preview"
 )
 
-// recheckTimeout bounds the query for a newer version before a plan is reported as invalid or empty.
+// recheckTimeout bounds the query for a newer version before a plan is reported as invalid.
 const recheckTimeout = time.Second
 
 // PlanEdit normally plans against this gateway's version without a round trip: the replicas validate the
 // edit again, against the version that it lands on. That does not cover a plan that is never submitted,
-// or one that must overwrite every later edit, so for those it first catches up with the replicas.
+// or one that must overwrite every later edit, so those need a quorum read.
 func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEditRequest) (*pathmeshv1.PlanEditResponse, error) {
 	getBase := s.getConfig
-	if request.GetRollbackVersion() != 0 || request.GetRevertVersion() != 0 || request.GetPolicyFile().GetForce() {
+	isNewest := request.GetRollbackVersion() != 0 || request.GetRevertVersion() != 0 || request.GetPolicyFile().GetForce()
+	if isNewest {
 		getBase = s.getNewestConfig
 	}
 	current, err := getBase(ctx)
@@ -32,10 +33,17 @@ func (s *configService) PlanEdit(ctx context.Context, request *pathmeshv1.PlanEd
 		return nil, convertConfigError(err)
 	}
 	response, err := s.planAgainst(ctx, current.Config, request)
-	if len(response.GetOperations()) == 0 && !errors.Is(err, editplan.ErrHistoryUnavailable) {
+	switch {
+	case isNewest || errors.Is(err, editplan.ErrHistoryUnavailable):
+	case err != nil:
 		recheckContext, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
 		if newest, recheckErr := s.getNewestConfig(recheckContext); recheckErr == nil && newest.Version > current.Version {
+			response, err = s.planAgainst(ctx, newest.Config, request)
+		}
+	case len(response.Operations) == 0:
+		var newest localConfig
+		if newest, err = s.getNewestConfig(ctx); err == nil && newest.Version > current.Version {
 			response, err = s.planAgainst(ctx, newest.Config, request)
 		}
 	}
@@ -62,6 +70,9 @@ func (s *configService) planAgainst(
 	}
 	draft.ID, draft.Operator, draft.Time = cmp.Or(config.EditID(request.Id), config.NewEditID()), operator, time.Now().Truncate(time.Second)
 	draft.Source, draft.Operations = plan.Source, plan.Operations
+	if plan.RequiresVersion {
+		draft.IfVersion = cmp.Or(draft.IfVersion, current.Version)
+	}
 	response := &pathmeshv1.PlanEditResponse{
 		Version: current.Version, RetainedOperations: editplan.EncodeOperations(plan.RetainedOperations), RetainedPolicies: plan.RetainedPolicies,
 		Omissions: plan.Omissions,
@@ -79,13 +90,14 @@ func (s *configService) planAgainst(
 	if err != nil {
 		return nil, err
 	}
+	if err := hazard.CheckOutlastsReverts(current, next, plan.Requested); err != nil {
+		return nil, err
+	}
 	findings, err := hazard.Review(current, next, &draft)
 	if err != nil {
 		return nil, err
 	}
-	for _, finding := range findings {
-		response.Hazards = append(response.Hazards, &pathmeshv1.HazardFinding{Hazard: string(finding.Hazard), Description: finding.Description})
-	}
+	response.Hazards = editplan.EncodeFindings(findings)
 	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
 	if response.LaggingSites, err = s.findLaggingSites(ctx, current, next); err != nil {
 		return nil, err
