@@ -40,7 +40,7 @@ func executeAtGateway(t *testing.T, gateway *daemontest.Gateway, commandLine str
 	return code, text.String()
 }
 
-var quorumRefusalPattern = regexp.MustCompile("no quorum|newest version is unknown|history is unavailable")
+var quorumRefusalPattern = regexp.MustCompile("no quorum|history is unavailable")
 
 // executeWithQuorum repeats commandLine until the replicas have judged it. A busy host can cost them their leader at any time.
 func executeWithQuorum(t *testing.T, gateway *daemontest.Gateway, commandLine string) (code int, output string) {

@@ -143,6 +143,7 @@ type operationTarget interface {
 func (t *transaction) getInventory() *inventoryBuilder {
 	if t.inventory == nil {
 		t.inventory = newInventoryBuilder(t.base.inventory)
+		t.inventory.featureLevel = t.base.FeatureLevel
 	}
 	return t.inventory
 }

@@ -80,12 +80,16 @@ func TestIDsAreNeverReused(t *testing.T) {
 }
 
 func TestUplinksKeepTheirIndexes(t *testing.T) {
-	version := newTestConfig(t)
+	checkUplinkIndexes(t, configtest.WithFeatureLevel(t, newTestConfig(t), 3), "lte,isp,,backup")
+	checkUplinkIndexes(t, newTestConfig(t), ",isp,lte,backup")
+}
+
+func checkUplinkIndexes(t *testing.T, version *config.Config, expectedLastNames string) {
 	for _, step := range []struct{ changes, expectedNames string }{
 		{"!uplinks.mpls", ",isp,lte"},
 		{"!uplinks.lte", ",isp,"},
 		{"uplinks.backup.carrier=isp uplinks.backup.capacity=1Mbit", ",isp,,backup"},
-		{"uplinks.lte.capacity=1Mbit uplinks.isp.nat=true", "lte,isp,,backup"},
+		{"uplinks.lte.capacity=1Mbit uplinks.isp.nat=true", expectedLastNames},
 	} {
 		version = applyText(t, version, "update site site-6 "+step.changes)
 		var names []string

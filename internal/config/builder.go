@@ -19,8 +19,9 @@ import (
 // entry does not exist), put adds or replaces the entry, and delete removes an existing one.
 type inventoryBuilder struct {
 	*inventory
-	base       *inventory
-	addedSites map[string]mesh.SiteID // by folded name
+	base         *inventory
+	addedSites   map[string]mesh.SiteID // by folded name
+	featureLevel FeatureLevel           // of the version that an edit is applied to
 }
 
 func newInventoryBuilder(base *inventory) *inventoryBuilder {
@@ -149,7 +150,11 @@ func (b *inventoryBuilder) putSite(spec SiteSpec) error {
 		if site.IsPlanned() && !previous.IsPlanned() {
 			return yamlfile.Errorf("public_key", "a public key is required once a site is installed; set another, or revoke the site")
 		}
-		site.ID, site.Uplinks = previous.ID, assignUplinkIndexes(previous.Uplinks, site.Uplinks)
+		site.ID = previous.ID
+		site.assignUplinkIndexes(previous)
+		if b.featureLevel >= levelUplinkRestoration {
+			site.recordRemovedUplinks(previous)
+		}
 	} else {
 		b.addedSites[policy.FoldName(site.Name)] = site.ID
 	}

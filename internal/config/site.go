@@ -35,6 +35,8 @@ type Site struct {
 	// version: removing one leaves a vacant element, and the slice never shrinks.
 	Uplinks  []Uplink
 	Prefixes []netip.Prefix
+
+	removedUplinkNames *[mesh.MaxUplinks]string // by vacant index; nil if there are none
 }
 
 // Uplink is one WAN link of a site. The zero value is a vacant element of Site.Uplinks.
@@ -144,27 +146,4 @@ func (u *Uplink) validate(precedingUplinks []Uplink) error {
 		return yamlfile.Errorf("endpoint", "peers cannot send to %v, expected a unicast address and a port, such as 192.0.2.1:7470", u.Endpoint)
 	}
 	return yamlfile.PrefixPath("name", policy.ValidateName(u.Name))
-}
-
-// assignUplinkIndexes returns uplinks arranged so that each one that is also in previous keeps
-// its index. A new uplink takes an index that was never used if there is one, because a
-// peer on an older version still associates a vacant index with the removed uplink.
-func assignUplinkIndexes(previous, uplinks []Uplink) []Uplink {
-	assigned := make([]Uplink, len(previous), max(len(previous), len(uplinks)))
-	var added []Uplink
-	for _, uplink := range uplinks {
-		if index := findUplink(previous, uplink.Name); index >= 0 {
-			assigned[index] = uplink
-		} else {
-			added = append(added, uplink)
-		}
-	}
-	for _, uplink := range added {
-		if len(assigned) < mesh.MaxUplinks {
-			assigned = append(assigned, uplink)
-		} else {
-			assigned[slices.Index(assigned, Uplink{})] = uplink
-		}
-	}
-	return assigned
 }

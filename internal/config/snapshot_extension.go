@@ -25,6 +25,8 @@ const (
 	extensionReleasedPrefixes = 4
 	// extensionDownloadCapacities is a list of: site ID, uplink index (1), rate.
 	extensionDownloadCapacities = 5
+	// extensionRemovedUplinks is a list of: site ID, uplink index (1), name.
+	extensionRemovedUplinks = 6
 	// extensionUnconfirmedEdits is a list of JSON strings. It is not part of the inventory, and its tag is the highest.
 	extensionUnconfirmedEdits = 255
 )
@@ -50,7 +52,7 @@ func (v *inventory) appendExtensions(data []byte) []byte {
 	if len(readOnlyNames) > 0 {
 		data = appendList(append(data, extensionReadOnlyOperators), readOnlyNames, appendString)
 	}
-	return v.appendDownloadCapacities(v.appendRemovedPrefixes(data))
+	return v.appendRemovedUplinks(v.appendDownloadCapacities(v.appendRemovedPrefixes(data)))
 }
 
 func (v *inventory) appendDownloadCapacities(data []byte) []byte {
@@ -98,6 +100,8 @@ func (d *snapshotDecoder) readExtensions() {
 			d.builder.releasedPrefixes = d.readMaskedPrefixes()
 		case extensionDownloadCapacities:
 			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readDownloadCapacity)
+		case extensionRemovedUplinks:
+			readList(d, mesh.MaxUplinks*len(d.builder.sites), d.readRemovedUplink)
 		case extensionUnconfirmedEdits:
 			d.unconfirmed = readList(d, maxUnconfirmedCount, d.readUnconfirmedEdit)
 		default:

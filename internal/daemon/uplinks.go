@@ -44,6 +44,8 @@ type uplinkManager struct {
 	sourceSearches  [mesh.MaxUplinks]uplink.SourceSearch
 	portSearches    [mesh.MaxUplinks]uplink.PortSearch
 	sourceTrialTime mesh.Time
+
+	trial uplinkTrial
 }
 
 func (d *daemon) bindUplinks() error {
@@ -75,6 +77,9 @@ func (d *daemon) bindUplinks() error {
 		}
 		if now >= m.sourceTrialTime {
 			m.searchSources(now, g)
+		}
+		if now >= m.trial.nextTime {
+			m.advanceTrial(now, g)
 		}
 	})
 	m.Reconcile(clock.Read(), d.gateway)
@@ -155,7 +160,9 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 	for _, index := range m.listBindOrder() {
 		entry := m.site.Uplink(index)
 		if entry == nil {
-			m.ports.Unbind(index)
+			if !m.trial.ports.Contains(index) {
+				m.ports.Unbind(index)
+			}
 			continue
 		}
 		wasAbsent := m.bindErrors[index] != nil

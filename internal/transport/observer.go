@@ -47,7 +47,9 @@ func (t *Transport) publishPeer(p *peer) {
 		}
 	}
 	for path := range allTunnelsBetween(t.local, p.site) {
-		state.Endpoints[path.Local][path.Remote] = p.getEndpoint(path)
+		if !t.IsTrialUplink(path.Local) {
+			state.Endpoints[path.Local][path.Remote] = p.getEndpoint(path)
+		}
 	}
 	t.observer(p.site.ID, state)
 }

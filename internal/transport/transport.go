@@ -40,7 +40,7 @@ const (
 // send methods, and those never call the Handler.
 type Handler interface {
 	// HandleMessage delivers a non-empty authenticated message, which is valid only
-	// during the call. Every site and uplink of path exists in the active configuration.
+	// during the call. Every site and uplink of path exists in the active configuration, unless IsTrialUplink.
 	HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte)
 	// HandlePeerReady reports that a Send to site that failed or was filtered may now succeed.
 	HandlePeerReady(now mesh.Time, site mesh.SiteID)
@@ -95,13 +95,14 @@ type Transport struct {
 	capacity           capacityMeter
 	uplinks            [mesh.MaxUplinks]localUplink
 
-	local      *config.Site
-	config     *config.Config
-	homeRelays []mesh.SiteID // of local
-	identity   *identity
-	random     *rand.Rand
-	router     Router
-	observer   PeerObserver // nil without a data plane
+	local       *config.Site
+	config      *config.Config
+	homeRelays  []mesh.SiteID // of local
+	trialUplink config.Uplink // see SetTrialUplink
+	identity    *identity
+	random      *rand.Rand
+	router      Router
+	observer    PeerObserver // nil without a data plane
 
 	logger              *slog.Logger
 	listFormerEndpoints FormerEndpoints
@@ -169,10 +170,13 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 // SetConfig activates next. Sessions with sites that next revokes or gives another key end at once.
 func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
 	previousLocal := t.local
+	if local := next.Site(t.site); local != nil && local != t.config.Site(t.site) {
+		t.trialUplink = config.Uplink{}
+	}
 	t.config = next
 	// A revoked gateway keeps its last entry. Its peers reject it.
 	if local := next.Site(t.site); local != nil {
-		t.local = local
+		t.local = t.addTrialUplinks(local)
 	}
 	t.homeRelays = next.HomeRelays(t.site)
 	for _, p := range t.peers.ListValues() {

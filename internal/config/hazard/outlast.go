@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // CheckOutlastsReverts returns an error that wraps config.ErrConflict if the automatic revert of an edit up to previous
@@ -85,4 +86,20 @@ func keepsNewNeighbors(order []string, previous, next, reverted policyIndexes) b
 		hasNewPair, hasSwappedPair = hasNewPair || isNew, hasSwappedPair || isSwapped
 	}
 	return hasNewPair || !hasSwappedPair
+}
+
+// checkUplinkRevert refuses a timeout for the removal of an uplink if the revert would not reconnect a site that it cuts off.
+func checkUplinkRevert(previous, next *config.Config, edit *config.Edit) error {
+	levelErr := previous.CheckUplinksRestorable()
+	if edit.ConfirmWithin == 0 || levelErr == nil {
+		return nil
+	}
+	for site := range previous.Sites() {
+		for index, uplink := range site.Uplinks {
+			if kept := next.Site(site.ID).Uplink(mesh.UplinkIndex(index)); !uplink.IsVacant() && (kept == nil || kept.Name != uplink.Name) {
+				return fmt.Errorf("confirm_within cannot be used, because reverting the removal of %s/%s %w", site.Name, uplink.Name, levelErr)
+			}
+		}
+	}
+	return nil
 }

@@ -136,3 +136,11 @@ func TestNoFlagAllowsAValueThatWouldBeIgnored(t *testing.T) {
 		checkLastReview(t, newOrderedConfig(t), edits, expected, config.HazardAll)
 	}
 }
+
+func TestUnconfirmedRemovalOfAnUplinkNeedsLevel4(t *testing.T) {
+	const removal = "update site site-6 !uplinks.isp"
+	earlier := configtest.WithFeatureLevel(t, configtest.New(t, 8), 3)
+	checkLastReview(t, earlier, "unconfirmed "+removal, "site-6/isp needs feature level 4", config.HazardAll)
+	checkLastReview(t, earlier, removal, accepted)
+	checkLastReview(t, configtest.New(t, 8), "unconfirmed "+removal, accepted)
+}

@@ -48,6 +48,7 @@ type dispatcher Shard
 // HandleMessage passes message to the component that owns its protocol.
 func (d *dispatcher) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
 	switch messageType := wire.MessageType(message[0]); {
+	case messageType.Protocol() != wire.ProtocolGossip && d.transport.IsTrialUplink(path.Local):
 	case messageType.Protocol() == wire.ProtocolProbe:
 		d.probes.HandleMessage(now, arrivalTime, path, message)
 		d.rates.HandleProbe(arrivalTime, path, message)

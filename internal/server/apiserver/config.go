@@ -86,7 +86,7 @@ func convertConfigError(err error) error {
 		return connect.NewError(connect.CodePermissionDenied, err)
 	case errors.Is(err, config.ErrConflict):
 		return connect.NewError(connect.CodeAborted, err)
-	case errors.Is(err, editplan.ErrHistoryUnavailable) || errors.Is(err, errNewestVersionUnknown) || errors.Is(err, hazard.ErrHazardous):
+	case errors.Is(err, editplan.ErrHistoryUnavailable) || errors.Is(err, hazard.ErrHazardous):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewError(connect.CodeInvalidArgument, err)

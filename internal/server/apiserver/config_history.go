@@ -49,7 +49,7 @@ func (s *configService) newHistory(ctx context.Context, current *config.Config) 
 }
 
 // errNewestVersionUnknown is wrapped by the error of getNewestConfig.
-var errNewestVersionUnknown = errors.New("the newest version is unknown")
+var errNewestVersionUnknown = fmt.Errorf("the newest version is unknown, because the %w", editplan.ErrHistoryUnavailable)
 
 // getNewestConfig returns this gateway's configuration once it includes every edit that was acknowledged before the call.
 func (s *configService) getNewestConfig(ctx context.Context) (localConfig, error) {
