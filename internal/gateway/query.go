@@ -56,6 +56,8 @@ func (g *Gateway) FindCoreProblem(now mesh.Time, status *Status) (cause, message
 	switch {
 	case g.Config().Site(g.site) == nil:
 		return "revoked", "the site has been revoked"
+	case g.plane.CheckDisk() != nil:
+		return "disk", g.plane.CheckDisk().Error()
 	case g.plane.State() == replication.StateCatchingUp:
 		return "catching_up", g.plane.DescribeWait()
 	case status.PeerCount == 0 || status.ReachablePeerCount > 0:

@@ -35,6 +35,7 @@ const (
 // Advance must follow every other call and every executor completion, in the same wake-up.
 type Plane struct {
 	network *loopbackNetwork
+	disk    *store.Monitor
 	gossip  *gossip.Gossip
 	replica *replica.Replica // nil on most gateways
 	client  client
@@ -46,14 +47,23 @@ func New(now mesh.Time, options Options) (*Plane, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	network := &loopbackNetwork{remote: options.Network, localSite: options.Site}
-	options.Network = network
+	disk := store.NewMonitor(options.Storage, options.Executor)
+	options.Network, options.Storage, options.Executor = network, disk, disk
+	if prepareVersion := options.PrepareVersion; prepareVersion != nil {
+		options.PrepareVersion = func(next *config.Config) { _ = disk.RunWrite(func() error { prepareVersion(next); return nil }) }
+	}
+	if options.Genesis.IsReplica(options.Site) {
+		if err := replica.PrepareLog(options.Storage, options.Genesis); err != nil {
+			return nil, err
+		}
+	}
 	versions, err := gossip.New(now, options)
 	if err != nil {
 		return nil, err
 	}
-	p := &Plane{network: network, gossip: versions, client: client{network: network, random: options.Random, versions: versions}}
+	p := &Plane{network: network, disk: disk, gossip: versions, client: client{network: network, random: options.Random, versions: versions}}
 	if options.Genesis.IsReplica(options.Site) {
-		p.replica = replica.New(options, versions)
+		p.replica = replica.New(options, versions, disk)
 		versions.SetAuthority(p.replica)
 	}
 	return p, nil
@@ -93,6 +103,9 @@ func (p *Plane) SetUnstableUplinks(uplinks mesh.UplinkSet) {
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 
+// CheckDisk calls store.Monitor.CheckProgress.
+func (p *Plane) CheckDisk() error { return p.disk.CheckProgress() }
+
 // IsLeader reports whether the local replica, if any, considers itself the Raft leader.
 func (p *Plane) IsLeader() bool { return p.replica != nil && p.replica.IsLeader() }
 
@@ -119,6 +132,7 @@ func (p *Plane) HandleMessage(now mesh.Time, path mesh.Path, data []byte) {
 
 // Advance runs the timers that are due, and performs the work that earlier calls queued.
 func (p *Plane) Advance(now mesh.Time) {
+	p.disk.Advance(now)
 	for {
 		p.gossip.Advance(now)
 		p.client.advance(now)

@@ -171,3 +171,20 @@ func TestRestoreRefusesRepairThatLacksLaterEdit(t *testing.T) {
 	checkError(t, c.nodes[3].restoreGroup(false), "")
 	c.checkRecovery()
 }
+
+func TestReplicaDoesNotStartOnRepairThatUndoesRevocation(t *testing.T) {
+	c := newCluster(t, 7)
+	killNodes(c.nodes[6])
+	n := c.nodes[0]
+	staleRepair := n.repairOffline()
+	revocation, err := c.genesis.SignEdit(configtest.OperatorKey(), config.Edit{
+		ID: "revocation", Allow: []config.Hazard{config.HazardAll}, Operations: configtest.ParseOperations(t, "delete site site-7"),
+	})
+	checkError(t, err, "")
+	checkResult(t, n.submitEdit(revocation), acknowledged, "")
+	c.waitUntilConverged(time.Second)
+	n.genesis = staleRepair
+	checkError(t, n.startProcess(), `the keys of ["site-7"], which are revoked in version 2`)
+	n.genesis = n.repairOffline()
+	checkError(t, n.startProcess(), "")
+}

@@ -62,6 +62,16 @@ func ReadVersion(storage store.Storage, genesis *config.Config) (*config.Config,
 	return current.config, nil
 }
 
+// HasSignedVersion reports whether the records of LogName end with a signed version of at least minVersion.
+func HasSignedVersion(records [][]byte, minVersion uint64) bool {
+	if len(records) == 0 {
+		return false
+	}
+	message, _ := wire.ParseConfigMessage(records[len(records)-1])
+	update, isUpdate := message.(*wire.Update)
+	return isUpdate && update.Certificate.Version >= minVersion && hasSignatures(&update.Certificate)
+}
+
 func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*certifiedVersion, error) {
 	message, err := wire.ParseConfigMessage(record)
 	if err != nil {

@@ -94,10 +94,15 @@ type storedLog struct {
 	// finalState has every entry applied, committed or not. It is nil if the runtime marker proves the log current.
 	finalState  *stateMachine
 	finalDigest []byte // of finalState
+	// conflictingVersion is the certified version, if it had other contents on the way to finalState, or 0.
+	conflictingVersion uint64
+
+	positions      *positionLog
+	syncedPosition logPosition // the last record of positions
 }
 
-// loadLog reads the log. An empty disk holds genesis at term 1, index 1. It blocks.
-func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) {
+// readLog reads the log, and applies no entry. An empty disk holds genesis at term 1, index 1. It blocks.
+func readLog(storage store.Storage, genesis *config.Config) (*storedLog, error) {
 	file, records, err := store.OpenLog(storage, LogName)
 	if err != nil {
 		return nil, err
@@ -121,26 +126,47 @@ func loadLog(storage store.Storage, genesis *config.Config) (*storedLog, error) 
 	if log.state.config.MeshID != genesis.MeshID {
 		return nil, errors.New(LogName + " belongs to another mesh than the genesis file")
 	}
-	if !file.IsMarked() {
-		log.finalState = log.state.clone()
-		for _, entry := range log.entries {
-			log.finalState.applyElapsedTimes(entry)
-			edit, err := decodeEntryEdit(entry)
-			if err != nil {
-				return nil, err
-			}
-			if edit != nil {
-				log.finalState.applyEdit(edit)
-			}
-		}
-		log.finalDigest, err = log.finalState.computeDigest()
+	return log, nil
+}
+
+// loadLog is readLog for a replica whose gateway runs the version certified.
+func loadLog(storage store.Storage, genesis, certified *config.Config) (*storedLog, error) {
+	log, err := readLog(storage, genesis)
+	if err != nil {
+		return nil, err
 	}
+	if log.positions, log.syncedPosition, err = openPositionLog(storage); err != nil || log.file.IsMarked() {
+		return log, err
+	}
+	if err := log.replayEntries(certified); err != nil {
+		return nil, err
+	}
+	log.finalDigest, err = log.finalState.computeDigest()
 	return log, err
+}
+
+// replayEntries sets finalState and conflictingVersion.
+func (l *storedLog) replayEntries(certified *config.Config) error {
+	l.finalState = l.state.clone()
+	for _, entry := range l.entries {
+		l.finalState.applyElapsedTimes(entry)
+		edit, err := decodeEntryEdit(entry)
+		if err != nil {
+			return err
+		}
+		if edit != nil {
+			l.finalState.applyEdit(edit)
+		}
+		if isConflict(certified, l.finalState.config) && entry.GetIndex() <= l.hardState.GetCommit() {
+			l.conflictingVersion = certified.Version
+		}
+	}
+	return nil
 }
 
 // ReadVersion returns the last version in the log of storage, committed or not, without starting a replica.
 func ReadVersion(storage store.Storage, genesis *config.Config) (*config.Config, error) {
-	log, err := loadLog(storage, genesis)
+	log, err := loadLog(storage, genesis, genesis)
 	if err != nil {
 		return nil, err
 	}

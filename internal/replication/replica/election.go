@@ -85,6 +85,11 @@ func (r *Replica) getQuorumRoundTrip(now mesh.Time, leaderID uint64) time.Durati
 }
 
 func (m *member) handleTimer(now mesh.Time) {
+	if m.replica.disk.CheckProgress() != nil { // Heartbeats need no disk, but a leader applies only what it has stored.
+		m.stepDown()
+		m.scheduleCampaign(now)
+		return
+	}
 	role := m.node.BasicStatus().RaftState
 	if role == raft.StateLeader {
 		m.leaderContactTime, m.timerDeadline = now, now.Add(heartbeatInterval)

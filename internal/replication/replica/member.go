@@ -27,11 +27,12 @@ const (
 // only a leader is ticked, and the member starts campaigns itself.
 type member struct {
 	identity
-	replica *Replica
-	node    *raft.RawNode
-	storage *raft.MemoryStorage // the durable entries; its snapshot has no data
-	file    *store.Log          // accessed only by executor jobs
-	writer  logWriter
+	replica   *Replica
+	node      *raft.RawNode
+	storage   *raft.MemoryStorage // the durable entries; its snapshot has no data
+	file      *store.Log          // accessed only by executor jobs
+	positions *positionLog
+	writer    logWriter
 
 	state   *stateMachine
 	applied *raftpb.SnapshotMetadata // the position and membership of state; replaced, never modified
@@ -72,7 +73,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 
 func newMember(now mesh.Time, replica *Replica, log *storedLog) (*member, error) {
 	m := &member{
-		identity: log.identity, replica: replica, storage: raft.NewMemoryStorage(), file: log.file,
+		identity: log.identity, replica: replica, storage: raft.NewMemoryStorage(), file: log.file, positions: log.positions,
 		state: log.state, applied: log.snapshot.GetMetadata(), leaderContactTime: now,
 	}
 	m.writer.hardState = log.hardState
@@ -105,6 +106,7 @@ func (m *member) isVoter() bool {
 func (m *member) getTerm() uint64 { return m.node.BasicStatus().GetTerm() }
 
 func (m *member) advance(now mesh.Time) {
+	m.detectConflict()
 	m.processReady(now)
 	if !m.isActive() {
 		return
@@ -171,6 +173,7 @@ func (m *member) applyEntries(now mesh.Time, message *raftpb.Message) {
 		m.state.applyElapsedTimes(entry)
 		if edit != nil {
 			m.applyEdit(now, edit)
+			m.detectConflict()
 		}
 		if len(message.GetEntries())-index <= maxSignedPerBatch {
 			m.replica.signVersion(now, m.state.config)

@@ -19,21 +19,62 @@ type restoreRequest struct {
 	onResult     func(now mesh.Time, err error)
 }
 
+var errForeignLog = errors.New(LogName + " belongs to another replica")
+
 // MarkCurrent resumes voting under the Raft ID on the disk, on the operator's word that the disk
 // has lost nothing. If that is wrong, an acknowledged edit can be lost. onResult may be called before MarkCurrent returns.
 func (r *Replica) MarkCurrent(now mesh.Time, onResult func(now mesh.Time, err error)) {
-	switch {
-	case r.recovery == nil:
-		onResult(now,
-			fmt.Errorf("replica phase is %v, expected %v: there is nothing to vouch for", r.getStatus(now).Phase, wire.ReplicaRecovering))
-	case r.recovery.log.raftID == 0 || r.recovery.log.file.IsCorrupt():
-		onResult(now, errors.New(LogName+" is missing or corrupt: start the other replicas, or run `pathmesh replica restore`"))
+	phase := r.getStatus(now).Phase
+	switch err := r.checkLogIsComplete(); {
+	case phase != wire.ReplicaRecovering && phase != wire.ReplicaLearner:
+		onResult(now, fmt.Errorf("replica phase is %v, expected %v: there is nothing to vouch for", phase, wire.ReplicaRecovering))
+	case err != nil:
+		onResult(now, fmt.Errorf("%w: start the other replicas, or run `pathmesh replica restore`", err))
 	case r.isLeaderReported(now):
 		onResult(now, errors.New("the group has a leader: this replica rejoins without an operator"))
+	case phase == wire.ReplicaLearner:
+		r.regroupProvenReplicas(now, onResult)
 	default:
 		r.options.Logger.Warn("an operator vouched for the replica's disk")
 		r.reloadLog(r.recovery.log.file.Mark, onResult)
 	}
+}
+
+// checkLogIsComplete returns an error if the replica is recovering, and its disk shows that the log has lost a write.
+func (r *Replica) checkLogIsComplete() error {
+	if r.recovery == nil {
+		return nil
+	}
+	log := r.recovery.log
+	switch term, index := log.getLastPosition(); {
+	case log.raftID == 0 || log.file.IsCorrupt():
+		return errors.New(LogName + " is missing or corrupt")
+	case getReplicaIndex(log.raftID) != r.index:
+		return errForeignLog
+	case logPosition{term, index}.isBehind(log.syncedPosition):
+		return fmt.Errorf("%s has lost writes: it ends at entry %d, and entry %d was synced", LogName, index, log.syncedPosition.index)
+	case log.finalState.config.Version < r.versions.GetLostVersion():
+		return fmt.Errorf("the data directory has lost writes: %s ends at version %d, and this gateway had applied version %d",
+			LogName, log.finalState.config.Version, r.versions.GetLostVersion())
+	}
+	return nil
+}
+
+// regroupProvenReplicas replaces a group whose leader failed before its learners could vote. A learner holds every committed entry
+// that its former Raft ID acknowledged, so any three members hold all acknowledged edits, and the version keeps its number.
+func (r *Replica) regroupProvenReplicas(now mesh.Time, onResult func(now mesh.Time, err error)) {
+	memberCount := 1
+	for _, status := range r.listPeerStatuses(now) {
+		if status.Phase >= wire.ReplicaLearner && status.GroupID == r.member.groupID {
+			memberCount++
+		}
+	}
+	if memberCount < wire.ReplicaQuorum {
+		onResult(now, fmt.Errorf("%d replicas are voters or learners, expected at least %d: first start the others, or vouch for a recovering one",
+			memberCount, wire.ReplicaQuorum))
+		return
+	}
+	r.startRestore(now, true, wire.RestoreParameters{}, onResult)
 }
 
 func (r *Replica) isLeaderReported(now mesh.Time) bool {

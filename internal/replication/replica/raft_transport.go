@@ -55,6 +55,9 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 	case messageType == raftpb.MsgHeartbeat && isFromLeader && message.GetCommit() > m.getLastIndex():
 		m.replica.stopVoting("the log lacks entries that this replica acknowledged") // an operator vouched for an old disk
 		return
+	case messageType == raftpb.MsgApp && isFromLeader && slices.ContainsFunc(message.GetEntries(), m.contradictsAppliedEntry):
+		m.replica.stopVoting("the leader lacks an entry that was committed") // as above, on another replica
+		return
 	case messageType == raftpb.MsgHeartbeat:
 		m.leaderTimestamps[peerIndex] = received.LeaderTimestamp
 		if isFromLeader && received.Timestamp <= now {
@@ -82,6 +85,12 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 	if isFromLeader || message.GetType() == raftpb.MsgVote && m.node.BasicStatus().GetVote() == message.GetFrom() {
 		m.scheduleCampaign(now)
 	}
+}
+
+// contradictsAppliedEntry reports whether the member has applied another entry at the same index. Raft would keep that one silently.
+func (m *member) contradictsAppliedEntry(entry *raftpb.Entry) bool {
+	term, err := m.storage.Term(entry.GetIndex())
+	return err == nil && entry.GetIndex() <= m.applied.GetIndex() && term != entry.GetTerm()
 }
 
 func (m *member) recordVoterResponse(now mesh.Time, peerIndex int, message *raftpb.Message, envelope *wire.RaftMessage) {
@@ -117,6 +126,8 @@ func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 		if m.hasRecentQuorum(now, maxLeaderRoundTripAge) {
 			envelope.Timestamp = m.followerTimestamps[peerIndex] // without it, the follower stops its referrals
 		}
+	case messageType == raftpb.MsgHeartbeatResp && m.replica.disk.CheckProgress() != nil:
+		return // the leader would count this replica toward its quorum
 	case messageType == raftpb.MsgHeartbeatResp:
 		envelope.Timestamp, envelope.LeaderTimestamp, envelope.Tunnels = now, m.leaderTimestamps[peerIndex], m.replica.reportTunnels(now)
 	}

@@ -110,14 +110,30 @@ func (r *Replica) completeReads(now mesh.Time, readStates []raft.ReadState) {
 // gateway with a later version was reachable. Another edit would reuse a version number.
 func (m *member) recordRead(now mesh.Time, batch *readBatch) {
 	m.lastRead, m.lastReadEndTime = batch, now
-	if m.lacksVersion(batch.certified) {
+	if batch.certified.Version > m.state.config.Version {
 		m.lostVersionDetail = describeLostVersion(batch.certified.Version, m.state.config.Version)
 	}
 }
 
 func (m *member) lacksVersion(certified *config.Config) bool {
 	applied := m.state.config
-	return certified.Version > applied.Version || certified.Version == applied.Version && certified.Digest() != applied.Digest()
+	return certified.Version > applied.Version || isConflict(certified, applied)
+}
+
+func isConflict(first, second *config.Config) bool {
+	return first.Version == second.Version && first.Digest() != second.Digest()
+}
+
+// detectConflict stops a member whose log gives the signed version other contents, until the two agree on a later one.
+// No gateway could apply the edits that it acknowledged.
+func (m *member) detectConflict() {
+	switch certified := m.replica.versions.Config(); {
+	case certified.Digest() == m.state.config.Digest():
+		m.lostVersionDetail = ""
+	case m.lostVersionDetail == "" && isConflict(certified, m.state.config):
+		m.lostVersionDetail = describeConflict(certified.Version)
+		m.replica.options.Logger.Error("one version number has two contents", "version", certified.Version)
+	}
 }
 
 func (r *Replica) finishOldestRead(now mesh.Time, m *member) {

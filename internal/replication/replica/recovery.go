@@ -189,6 +189,8 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	switch {
 	case laterVersionDetail != "" && (hasEmptyLog(best) || r.versions.HasLostData() || now.Sub(r.recovery.startTime) < maxEvidenceWait):
 		return laterVersionDetail
+	case bestIndex == r.index && r.recovery.log.conflictingVersion != 0:
+		return describeConflict(r.recovery.log.conflictingVersion)
 	case best.LogVersion < certifiedVersion:
 		return describeLostVersion(certifiedVersion, best.LogVersion)
 	case hasEmptyLog(best) && best.LogVersion > 1:
@@ -201,6 +203,11 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 func describeLostVersion(certifiedVersion, logVersion uint64) string {
 	return fmt.Sprintf("a gateway holds signed version %d, which the replicas' log (at version %d) lacks: run `pathmesh replica restore`",
 		certifiedVersion, logVersion)
+}
+
+func describeConflict(version uint64) string {
+	return fmt.Sprintf("signed version %d has other contents in the replicas' log: "+
+		"`pathmesh replica restore --allow-loss` continues from the signed one, and discards the log's later edits", version)
 }
 
 // joinReplicaNames returns the comma-separated site names of the replicas for whose index isListed is true.
@@ -236,13 +243,17 @@ func (r *Replica) formGroup(group *groupStatus, term uint64, state stateSnapshot
 	}
 	state.isTentative = true
 	r.options.Logger.Info("replica forms a new group", "term", term, "version", state.config.Version)
-	r.joinGroup(func() ([]byte, error) { return checkpoint.encodeCheckpoint(&state) })
+	r.joinGroup(func() ([]byte, error) { return checkpoint.encodeCheckpoint(&state) }, func(_ mesh.Time, err error) {
+		if err != nil {
+			r.sendUnstoredState(group, checkpoint, &state)
+		}
+	})
 }
 
 func (r *Replica) handleBootstrap(bootstrap *wire.Bootstrap) {
 	if r.recovery != nil && bootstrap.RaftID == r.recovery.raftID {
 		log := r.recovery.log
-		r.joinGroup(func() ([]byte, error) { return log.resolveBootstrap(bootstrap) })
+		r.joinGroup(func() ([]byte, error) { return log.resolveBootstrap(bootstrap) }, nil)
 	}
 }
 
@@ -265,8 +276,8 @@ func (l *storedLog) resolveBootstrap(bootstrap *wire.Bootstrap) ([]byte, error) 
 	return record.encodeCheckpoint(&state)
 }
 
-// joinGroup replaces the unproven log by a checkpoint, and marks it.
-func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error)) {
+// joinGroup replaces the unproven log by a checkpoint, and marks it. onDone may be nil.
+func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error), onDone func(now mesh.Time, err error)) {
 	file := r.recovery.log.file
 	r.reloadLog(func() error {
 		checkpoint, err := encodeCheckpoint()
@@ -277,5 +288,5 @@ func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error)) {
 			return err
 		}
 		return file.Mark()
-	}, nil)
+	}, onDone)
 }

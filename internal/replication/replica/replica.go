@@ -44,6 +44,7 @@ type Versions interface {
 type Replica struct {
 	options    gossip.Options
 	versions   Versions
+	disk       *store.Monitor
 	signingKey ed25519.PrivateKey
 	publicKey  config.PublicKey
 	sites      []mesh.SiteID // the five replicas, which never change
@@ -55,6 +56,7 @@ type Replica struct {
 	storageError error
 
 	storageRetryTime mesh.Time
+	unwritable       unwritableState
 	peers            [wire.ReplicaCount]peerState
 	nextStatusTime   mesh.Time
 	firstLedTerm     uint64 // the first term that this process led, or 0
@@ -68,10 +70,10 @@ type Replica struct {
 
 // New starts the replica of options.Site, which must be one of the five.
 // options.Network must also deliver messages to options.Site itself.
-func New(options gossip.Options, versions Versions) *Replica {
+func New(options gossip.Options, versions Versions, disk *store.Monitor) *Replica {
 	sites := options.Genesis.Replicas()
 	r := &Replica{
-		options: options, versions: versions, signingKey: options.Key.SigningKey(), publicKey: options.Key.Public(),
+		options: options, versions: versions, disk: disk, signingKey: options.Key.SigningKey(), publicKey: options.Key.Public(),
 		sites: sites, index: slices.Index(sites, options.Site),
 	}
 	r.confirmations.startTimes = map[uint64]mesh.Time{}
@@ -128,7 +130,7 @@ func (r *Replica) handlePeerMessage(now mesh.Time, peerIndex int, message wire.C
 // Advance runs the timers that are due, and performs the work that earlier calls queued.
 func (r *Replica) Advance(now mesh.Time) {
 	if r.storageError != nil && now >= r.storageRetryTime {
-		r.retryStorage()
+		r.retryStorage(now)
 	}
 	r.tunnels.setConfig(now, r.versions.Config())
 	r.advanceEvidence(now)
@@ -155,11 +157,14 @@ func (r *Replica) NextDeadline() mesh.Time {
 // as a member if the log is marked, and otherwise recovering under a fresh Raft ID. onDone may be nil.
 func (r *Replica) reloadLog(modifyLog func() error, onDone func(now mesh.Time, err error)) {
 	r.leaveGroup(nil)
-	storage, genesis := r.options.Storage, r.options.Genesis
+	storage, genesis, certified := r.options.Storage, r.options.Genesis, r.versions.Config()
 	var log *storedLog
 	r.options.Executor.Submit(func() (err error) {
 		if err = modifyLog(); err == nil {
-			log, err = loadLog(storage, genesis)
+			log, err = loadLog(storage, genesis, certified)
+		}
+		if err == nil && log.file.IsMarked() && getReplicaIndex(log.raftID) != r.index { // an earlier release let an operator vouch for it
+			err = errors.Join(errForeignLog, log.file.Unmark())
 		}
 		return err
 	}, func(now mesh.Time, err error) {
@@ -194,16 +199,20 @@ func (r *Replica) leaveGroup(storageError error) {
 func (r *Replica) failStorage(now mesh.Time, err error) {
 	r.options.Logger.Error("replica stopped", "error", err)
 	r.leaveGroup(err)
-	r.storageRetryTime = now.Add(storageRetryInterval)
+	r.storageRetryTime, r.unwritable.rejoinTime = now.Add(storageRetryInterval), now.Add(unwritableRejoinDelay)
 	if errors.Is(err, config.ErrUnsupportedLevel) {
 		r.storageRetryTime = mesh.Never
 	}
 }
 
 // retryStorage reloads the log once the disk takes a write, so that a replica with a full disk counts toward no quorum check.
-func (r *Replica) retryStorage() {
+func (r *Replica) retryStorage(now mesh.Time) {
 	r.storageRetryTime = mesh.Never
 	storage := r.options.Storage
+	if r.isNeededForNewGroup(now) {
+		r.reloadLog(func() error { return storage.WriteMarker(LogName, nil) }, nil)
+		return
+	}
 	r.options.Executor.Submit(func() error { return store.CheckWritable(storage) }, func(now mesh.Time, err error) {
 		if err != nil {
 			r.storageRetryTime = now.Add(storageRetryInterval)

@@ -33,6 +33,9 @@ func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wi
 	if parameters.AllowsLoss {
 		return nil
 	}
+	if r.recovery != nil && r.recovery.log.conflictingVersion != 0 {
+		return errors.New(describeConflict(r.recovery.log.conflictingVersion))
+	}
 	var newestVersion, storedVersion uint64 // storedVersion excludes what only a genesis file holds
 	storedIndex := 0
 	for index, status := range group {
@@ -72,7 +75,9 @@ func hasEmptyLog(status *wire.ReplicaStatus) bool { return status.LastIndex <= 1
 // formRestoredGroup is formGroup for a restore. term is the highest of any participant.
 func (r *Replica) formRestoredGroup(group *groupStatus, term uint64, parameters *wire.RestoreParameters) {
 	state := r.recovery.log.finalState.clone().stateSnapshot
-	if certified := r.versions.Config(); certified.Version >= state.config.Version {
+	if certified := r.versions.Config(); r.recovery.log.conflictingVersion != 0 {
+		state = stateSnapshot{config: certified} // the log's outcomes and history are those of other contents
+	} else if certified.Version >= state.config.Version {
 		state.config = certified
 	}
 	term += restoreTermGap

@@ -62,7 +62,7 @@ func (r *Replica) getSignatureSet(version uint64) *signatureSet {
 // signVersion sends the local signature of a committed version to all replicas.
 func (r *Replica) signVersion(now mesh.Time, committed *config.Config) {
 	set := r.getSignatureSet(committed.Version)
-	if set == nil {
+	if set == nil || r.member.lostVersionDetail != "" {
 		return
 	}
 	set.committed = committed

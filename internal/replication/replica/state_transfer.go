@@ -53,21 +53,25 @@ func (m *member) sendBootstrap(status *wire.ReplicaStatus) {
 		return
 	}
 	checkpoint, state := m.newCheckpoint(), m.state.stateSnapshot
+	transfer := &stateTransfer{raftID: status.RaftID, isBootstrap: true}
+	m.queueTransfer(transfer, func() ([]byte, error) { return encodeBootstrap(*checkpoint, &state, status) })
+}
+
+// encodeBootstrap returns the message that gives checkpoint and state to the sender of status.
+func encodeBootstrap(checkpoint logRecord, state *stateSnapshot, status *wire.ReplicaStatus) ([]byte, error) {
+	digest, err := state.computeDigest()
+	if err != nil {
+		return nil, err
+	}
 	checkpoint.raftID = status.RaftID
-	m.queueTransfer(&stateTransfer{raftID: status.RaftID, isBootstrap: true}, func() ([]byte, error) {
-		digest, err := state.computeDigest()
-		if err != nil {
-			return nil, err
-		}
-		bootstrap := &wire.Bootstrap{RaftID: status.RaftID}
-		if slices.Equal(digest, status.StateDigest) {
-			bootstrap.StateDigest, bootstrap.IsTentative = digest, state.isTentative
-			bootstrap.Record, err = checkpoint.encode()
-		} else {
-			bootstrap.Record, err = checkpoint.encodeCheckpoint(&state)
-		}
-		return wire.EncodeConfigMessage(bootstrap), err
-	})
+	bootstrap := &wire.Bootstrap{RaftID: status.RaftID}
+	if slices.Equal(digest, status.StateDigest) {
+		bootstrap.StateDigest, bootstrap.IsTentative = digest, state.isTentative
+		bootstrap.Record, err = checkpoint.encode()
+	} else {
+		bootstrap.Record, err = checkpoint.encodeCheckpoint(state)
+	}
+	return wire.EncodeConfigMessage(bootstrap), err
 }
 
 // queueTransfer replaces the transfer to the same replica, and runs encodeMessage on the executor.

@@ -67,7 +67,9 @@ func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 		Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version,
 		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence,
 	}
-	switch {
+	switch stallError := r.disk.CheckProgress(); {
+	case stallError != nil:
+		status.Phase, status.Detail = wire.ReplicaStorageFailed, stallError.Error()
 	case r.member != nil:
 		r.member.fillStatus(now, status)
 	case r.recovery != nil:

@@ -57,7 +57,7 @@ func (m *member) queueWrite(message *raftpb.Message) {
 
 // startWrite takes the pending write. No other may be running.
 func (m *member) startWrite(now mesh.Time) {
-	write, file := m.writer.pending, m.file
+	write, file, positions := m.writer.pending, m.file, m.positions
 	m.writer.pending = nil
 	if !write.hasChanges { // such as a pre-vote
 		m.stepMessages(now, write.responses)
@@ -70,7 +70,12 @@ func (m *member) startWrite(now mesh.Time) {
 		write.checkpoint.entries = m.listUnappliedEntries()
 		write.checkpoint.merge(&write.record)
 	}
-	m.replica.options.Executor.Submit(func() error { return write.execute(file) }, func(now mesh.Time, err error) {
+	m.replica.options.Executor.Submit(func() error {
+		if err := write.execute(file); err != nil {
+			return err
+		}
+		return positions.recordPosition(&write.record)
+	}, func(now mesh.Time, err error) {
 		if !m.isActive() {
 			return
 		}
