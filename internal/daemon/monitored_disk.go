@@ -27,6 +27,11 @@ func (d *monitoredDisk) AppendFile(name string, offset int, data []byte) error {
 	return d.recordWrite(d.Disk.AppendFile(name, offset, data))
 }
 
+// WriteBoundFile implements store.Storage.
+func (d *monitoredDisk) WriteBoundFile(name string, data []byte) error {
+	return d.recordWrite(d.Disk.WriteBoundFile(name, data))
+}
+
 func (d *monitoredDisk) recordWrite(err error) error {
 	if err != nil {
 		d.writeErr.Store(new(err))

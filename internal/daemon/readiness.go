@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"time"
@@ -14,6 +15,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/sys/clock"
+	"pathmesh.example/pathmesh/internal/sys/durable"
 	"pathmesh.example/pathmesh/internal/sys/rtnl"
 )
 
@@ -93,7 +95,17 @@ func (m *readinessMonitor) checkHost(interfaces uplinkInterfaces) {
 	m.problems.SetProblem(readiness.CauseDisk, cmp.Or(
 		readiness.CheckDirectory("data_directory", m.settings.DataDirectory),
 		readiness.CheckDirectory("runtime_directory", m.settings.RuntimeDirectory),
+		m.restoreVersionDirectory(),
 		m.storage.checkWrites(m.settings.DataDirectory)))
+}
+
+// restoreVersionDirectory creates the directory of version_file if it was deleted, and returns why no version can be written there.
+func (m *readinessMonitor) restoreVersionDirectory() error {
+	directory := filepath.Dir(m.settings.VersionFile)
+	if err := durable.MakeDirectories(directory, 0o750); err != nil {
+		return fmt.Errorf("the directory of version_file is unusable: %w", err)
+	}
+	return readiness.CheckDirectory("the directory of version_file", directory)
 }
 
 func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *kernelroute.Delivery, downInterfaces []string) {

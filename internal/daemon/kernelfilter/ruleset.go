@@ -19,15 +19,15 @@ type family struct {
 	tableFamily                                  nftables.TableFamily
 	addressType                                  nftables.SetDatatype
 	addressSize, sourceOffset, destinationOffset int
-	icmpProtocol                                 byte
+	icmpProtocol, echoReplyType                  byte
 	icmpErrorTypes                               []byte // of the messages that quote a packet after icmpHeaderSize bytes
 }
 
 const icmpHeaderSize = 8
 
 var families = [...]family{
-	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, []byte{3, 5, 11, 12}},
-	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, []byte{1, 2, 3, 4}},
+	{"IPv4", nftables.TableFamilyIPv4, nftables.TypeIPAddr, 4, 12, 16, unix.IPPROTO_ICMP, 0, []byte{3, 5, 11, 12}},
+	{"IPv6", nftables.TableFamilyIPv6, nftables.TypeIP6Addr, 16, 8, 24, unix.IPPROTO_ICMPV6, 129, []byte{1, 2, 3, 4}},
 }
 
 // The priorities of the base chains. Source NAT happens at 100, whatever the priority of its chain.
@@ -68,9 +68,16 @@ func matchInterface(key expr.MetaKey, name string) clause {
 	return matchMeta(key, padded...)
 }
 
+// The offsets of the ports in a UDP or TCP header.
+const sourcePortOffset, destinationPortOffset = 0, 2
+
+func matchPort(protocol byte, offset uint32, port uint16) clause {
+	load := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: 2}
+	return append(matchMeta(expr.MetaKeyL4PROTO, protocol), matchValue(load, binary.BigEndian.AppendUint16(nil, port))...)
+}
+
 func matchUDPSourcePort(port uint16) clause {
-	load := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 2}
-	return append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP), matchValue(load, binary.BigEndian.AppendUint16(nil, port))...)
+	return matchPort(unix.IPPROTO_UDP, sourcePortOffset, port)
 }
 
 func (f *family) matchVersion() clause { return matchMeta(expr.MetaKeyNFPROTO, byte(f.tableFamily)) }
@@ -167,8 +174,9 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	for _, port := range b.spec.TunnelPorts {
 		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
 	}
-	b.addRule(egress, f.matchAddress(f.sourceOffset, subnets), acceptPacket)
 	b.addRule(egress, f.matchAddress(f.destinationOffset, subnets), acceptPacket)
+	b.addSharedRules(f, egress, toShared, fromOwn)
+	b.addRule(egress, f.matchAddress(f.sourceOffset, subnets), acceptPacket)
 	b.addRule(egress, toDefault, fromOwn, discardPacket)
 	b.addRule(egress, matchOwnSource, acceptPacket)
 

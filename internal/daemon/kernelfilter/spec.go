@@ -25,8 +25,8 @@ const (
 	ClassUnrestricted Class = iota // any
 	ClassLocal                     // any but an uplink, except for underlay traffic
 	ClassExclusive                 // only the device
-	ClassShared                    // only the device, except for underlay traffic
-	ClassDefault                   // as ClassShared, and any for the host's packets whose source is not in Spec.OwnPrefixes
+	ClassShared                    // only the device, except for the underlay traffic of addSharedRules
+	ClassDefault                   // only the device, except for underlay traffic and the host's packets whose source is not in Spec.OwnPrefixes
 )
 
 // Spec determines the content of the table.
@@ -36,11 +36,12 @@ type Spec struct {
 	Classes map[netip.Prefix]Class
 	// Exceptions lists, by interface name, the prefixes that may leave by that interface whatever their class.
 	// An exception does not extend to a longer prefix of Classes.
-	Exceptions    map[string][]netip.Prefix
-	OwnPrefixes   []netip.Prefix // of the site and its services
-	Uplinks       []string       // interface names
-	UplinkSubnets []netip.Prefix
-	TunnelPorts   []uint16
+	Exceptions      map[string][]netip.Prefix
+	OwnPrefixes     []netip.Prefix // of the site and its services
+	Uplinks         []string       // interface names
+	UplinkSubnets   []netip.Prefix
+	TunnelPorts     []uint16
+	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.
 	HostAddresses []netip.Prefix
 	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.

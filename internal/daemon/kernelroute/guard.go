@@ -43,6 +43,8 @@ type Guard struct {
 	Shared   []netip.Prefix `json:"shared"`
 	Local    []LocalPrefix  `json:"local"`
 	Underlay Underlay       `json:"underlay"`
+	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared.
+	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
 	// LANInterfaces are those that have an address of the site and are no uplink.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
 }
@@ -73,10 +75,11 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 		for prefix := range remote.iterateCovering(newHostPrefix(address)) {
 			if !config.IsDefaultRoute(prefix) {
 				guard.Shared = append(guard.Shared, prefix)
+				guard.SharedEndpoints = append(guard.SharedEndpoints, newHostPrefix(address))
 			}
 		}
 	}
-	guard.Shared = config.SortPrefixes(guard.Shared)
+	guard.Shared, guard.SharedEndpoints = config.SortPrefixes(guard.Shared), config.SortPrefixes(guard.SharedEndpoints)
 
 	for _, prefix := range inventory.listOwnPrefixes() {
 		if config.IsDefaultRoute(prefix) {
@@ -126,7 +129,7 @@ func parseGuard(data []byte) (*Guard, error) {
 	if guard.Format != guardFileFormat {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
-	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.Underlay.Subnets)
+	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.Underlay.Subnets)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

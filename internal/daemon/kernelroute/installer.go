@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -146,8 +147,11 @@ func (i *Installer) SetPeerAddresses(site mesh.SiteID, addresses []netip.Addr) {
 }
 
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
-// Those show in counters, so it must be called periodically. It is safe for concurrent use.
+// It also has a deleted guard file written again. It must be called periodically. It is safe for concurrent use.
 func (i *Installer) CheckHost(delivery *Delivery) {
+	if i.isGuardFileMissing() {
+		wakeup.Send(i.signal)
+	}
 	status := i.filter.ReadStatus(time.Now(), delivery.ForwardingInterfaces[rtnl.IPv4] != nil, delivery.ForwardingInterfaces[rtnl.IPv6] != nil)
 	i.handlers.SetProblem(readiness.CauseHostFirewall, status.FirewallErr)
 	if checker := i.ruleChecker.Load(); checker != nil {
@@ -224,7 +228,7 @@ func (i *Installer) Reconcile() bool {
 // updateGuardFile reports whether the file holds guard afterwards.
 func (i *Installer) updateGuardFile(guard *Guard) bool {
 	var err error
-	if !reflect.DeepEqual(guard, i.saved) {
+	if !reflect.DeepEqual(guard, i.saved) || i.isGuardFileMissing() {
 		err = saveGuard(i.options.GuardFile, guard)
 	}
 	if err == nil {
@@ -236,6 +240,11 @@ func (i *Installer) updateGuardFile(guard *Guard) bool {
 	}
 	i.handlers.SetProblem(readiness.CauseGuardFile, err)
 	return err == nil
+}
+
+func (i *Installer) isGuardFileMissing() bool {
+	_, err := os.Stat(i.options.GuardFile)
+	return errors.Is(err, os.ErrNotExist)
 }
 
 func findRootCause(err error) error {
