@@ -203,5 +203,6 @@ func checkRestore(s operatorSession) {
 	s.expectResult("policy set payment priority=2", exitRefused, "restore")
 	s.selectSite("dc-east").expectResult("replica restore", exitSuccess, "restored")
 	s.waitForVoters(5)
-	s.expectResult("policy set payment priority=2", exitSuccess, "priority: 1 -> 2.*is version 4")
+	s.expectResult("policy set payment priority=2", exitSuccess, `priority: 1 -> 2.*is version \d{4,}`)
+	s.expectResult("policy history", exitSuccess, "source: restore of version 3\n")
 }
