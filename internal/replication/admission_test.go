@@ -50,9 +50,12 @@ func TestReviewSeesAProposalOfAnyAge(t *testing.T) {
 		return !isRaft || !strings.Contains(string(wire.EncodeConfigMessage(message)), `"operations"`)
 	}
 	leader.startEdit(c.signDraft(config.Edit{}, "update site site-6 prefixes=10.0.6.0/24,10.50.0.0/16"))
-	c.runFor(11 * time.Second)
+	c.runFor(16 * time.Second) // its gateway sends further copies for 4.5 s
 	leader.startEdit(c.signDraft(config.Edit{}, "update policy payment priority=5"))
 	c.runFor(time.Second)
+	if version := leader.getVersion(); version != 1 {
+		t.Fatalf("version is %d, expected 1 with both edits in flight", version)
+	}
 	takeover := c.signDraft(config.Edit{}, "update site site-7 prefixes=10.0.7.0/24,10.50.1.0/24")
 	checkResult(t, leader.submitEdit(takeover), replication.OutcomeRefused, "address-takeover")
 }
