@@ -31,7 +31,9 @@ func (c *Config) PlanRevert(undo []Operation) Revert {
 	r := reverter{current: c, lookup: newTransaction(c), restoredServices: map[string][]string{}}
 	var siteRemovals []Operation
 	var reorder Operation
-	for _, operation := range undo {
+	isOther := func(operation Operation) bool { return !createsPlannedSite(operation) }
+	plannedSites, others := slices.DeleteFunc(slices.Clone(undo), isOther), slices.DeleteFunc(slices.Clone(undo), createsPlannedSite)
+	for _, operation := range append(plannedSites, others...) { // a service may list a restored site
 		if operation.Action == ActionReorder {
 			reorder = operation
 			continue
@@ -46,6 +48,10 @@ func (c *Config) PlanRevert(undo []Operation) Revert {
 	r.removeSites(siteRemovals)
 	r.restoreOrder(reorder)
 	return r.Revert
+}
+
+func createsPlannedSite(operation Operation) bool {
+	return operation.Action == ActionCreate && operation.Kind == KindSite && !fields.HasPath(operation.Changes, publicKeyPath)
 }
 
 type reverter struct {
@@ -64,7 +70,7 @@ func (r *reverter) omit(operation Operation, format string, arguments ...any) {
 func (r *reverter) restrictOperation(operation Operation) (Operation, bool) {
 	current := r.lookup.listFields(operation)
 	switch {
-	case operation.Action == ActionCreate && operation.Kind != KindPolicy && operation.Kind != KindService:
+	case operation.Action == ActionCreate && operation.Kind != KindPolicy && operation.Kind != KindService && !createsPlannedSite(operation):
 		r.omit(operation, "it was revoked or removed, and a revert never restores a key")
 	case operation.Kind == KindOperator: // the signer could not tell such an operation from one that the gateway made up
 		r.omit(operation, "a rollback or a revert never changes an operator; use 'pathmesh operator'")
@@ -171,10 +177,7 @@ func (r *reverter) dropMissingSites(operation Operation) []fields.Field {
 		return operation.Changes
 	}
 	changes := slices.Clone(operation.Changes)
-	names := slices.DeleteFunc(
-		strings.Split(changes[index].Value, ","),
-		func(name string) bool { return r.current.SiteByName(name) == nil },
-	)
+	names := slices.DeleteFunc(strings.Split(changes[index].Value, ","), r.isMissingSite)
 	if len(names) == 0 {
 		r.omit(operation, "none of its sites still exists")
 		return nil
@@ -185,6 +188,11 @@ func (r *reverter) dropMissingSites(operation Operation) []fields.Field {
 	}
 	r.restoredServices[policy.FoldName(operation.Name)] = names
 	return changes
+}
+
+func (r *reverter) isMissingSite(name string) bool {
+	key := Operation{Kind: KindSite, Name: name}.Key()
+	return r.current.SiteByName(name) == nil && !slices.ContainsFunc(r.Operations, func(restored Operation) bool { return restored.Key() == key })
 }
 
 func (r *reverter) removeSites(removals []Operation) {

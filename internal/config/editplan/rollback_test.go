@@ -208,3 +208,17 @@ func TestOversizedUndoDependsOnTheVersionOrSuggestsSteps(t *testing.T) {
 		t.Errorf("error %v, expected one that suggests steps", err)
 	}
 }
+
+func TestRollbackRestoresADeletedPlannedSite(t *testing.T) {
+	log := newTestLog(t, "")
+	commitTexts(t, log, "create site depot region=region-1 uplinks.isp.capacity=1Mbit; update service service-1 sites=site-1,depot")
+	expected := describeConfig(log.Current)
+	commitTexts(t, log, "delete site depot", "update service service-1 failover_delay=1s")
+	plan, err := log.PlanRollback(2, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if log.commitPlan("alice", plan); describeConfig(log.Current) != expected {
+		t.Errorf("the rollback omits %q, expected nothing", plan.Omissions)
+	}
+}

@@ -122,7 +122,7 @@ func Review(previous, next *config.Config, edit *config.Edit) ([]Finding, error)
 	}
 	if err := cmp.Or(
 		previous.CheckOperatorRemains(edit, next), checkReplicasRemain(previous, next), checkPolicyValues(previous, next, edit),
-		CheckOutlastsReverts(previous, next, edit.Operations), checkUplinkRevert(previous, next, edit),
+		CheckOutlastsReverts(previous, next, edit.Operations), checkUplinkRevert(previous, next, edit), checkServicesRemain(previous, next),
 	); err != nil {
 		return nil, err
 	}

@@ -144,3 +144,14 @@ func TestUnconfirmedRemovalOfAnUplinkNeedsLevel4(t *testing.T) {
 	checkLastReview(t, earlier, removal, accepted)
 	checkLastReview(t, configtest.New(t, 8), "unconfirmed "+removal, accepted)
 }
+
+func TestServiceKeepsAnInstalledSite(t *testing.T) {
+	const planned = "create site depot region=region-1 uplinks.isp.capacity=1Mbit; update service service-1 sites=site-7,depot | "
+	for edits, expected := range map[string]string{
+		planned + "delete site site-7":                   "last installed site",
+		planned + "update service service-1 sites=depot": "last installed site",
+		planned + "create service future sites=depot":    accepted,
+	} {
+		checkLastReview(t, configtest.New(t, 8), edits, expected, config.HazardAll)
+	}
+}

@@ -266,3 +266,17 @@ func (d *detector) detectRemovedSites() {
 		d.report(config.HazardStrandedSites, "%s would be removed from the mesh", formatNames(names))
 	}
 }
+
+// checkServicesRemain refuses an edit that leaves a service with planned sites alone, as Apply does one that leaves it none.
+func checkServicesRemain(previous, next *config.Config) error {
+	isServed := func(version *config.Config, id mesh.ServiceID) bool {
+		service := version.Service(id)
+		return service != nil && slices.ContainsFunc(service.Sites, func(site mesh.SiteID) bool { return version.Site(site).IsInstalled() })
+	}
+	for service := range next.Services() {
+		if isServed(previous, service.ID) && !isServed(next, service.ID) {
+			return fmt.Errorf("service %q would lose its last installed site, and keep only planned ones", service.Name)
+		}
+	}
+	return nil
+}

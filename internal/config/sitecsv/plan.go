@@ -38,7 +38,7 @@ func PlanImport(
 				spec.Name, change.Path, previous.FormatValue(), change.FormatValue()))
 		}
 	}
-	if err := hazard.RejectUnallowed(hazard.Detect(current, imported), allowed); err != nil {
+	if _, err := hazard.Review(current, imported, &config.Edit{Operations: slices.Concat(updates, creations), Allow: allowed}); err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
 	// Updates precede creations, because they may release a prefix that a new site takes.

@@ -176,3 +176,10 @@ func TestBatchesThatAreValidOnlyTogetherAreJoined(t *testing.T) {
 		t.Errorf("batches are %v with error %v, expected %v", joined, err, expected)
 	}
 }
+
+func TestImportThatReaddressesThreeReplicasIsRefusedBeforeAnyEdit(t *testing.T) {
+	const rows = "site-3,,,,isp,1Gbit,,127.9.0.3:1\nsite-4,,,,isp,1Gbit,,127.9.0.4:1\nsite-5,,,,isp,1Gbit,,127.9.0.5:1\n"
+	if _, err := importFile(t, configtest.New(t, 5), header+rows, true); !strings.Contains(fmt.Sprint(err), "one replica at a time") {
+		t.Errorf("error is %v, expected one about the replicas", err)
+	}
+}

@@ -99,7 +99,7 @@ func (s *configService) planAgainst(
 	}
 	response.Hazards = editplan.EncodeFindings(findings)
 	response.Operations = editplan.EncodeOperations(current.AddPreviousValues(plan.Operations))
-	if response.LaggingSites, err = s.findLaggingSites(ctx, current, next); err != nil {
+	if response.LaggingSites, err = s.findLaggingSites(ctx, current, next, request.PreviewFlows); err != nil {
 		return nil, err
 	}
 	if request.PreviewFlows {

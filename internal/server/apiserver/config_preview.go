@@ -134,16 +134,19 @@ func (s *configService) previewPolicies(now mesh.Time, g *gateway.Gateway, next 
 	return moves
 }
 
-// previewRemovedPaths returns the flows whose path uses a site, an uplink or a relay that next removes.
+// previewRemovedPaths returns the flows whose path uses a site, an uplink, a relay or a service's site that next removes.
 func (s *configService) previewRemovedPaths(now mesh.Time, g *gateway.Gateway, next *config.Config) []gateway.PredictedMove {
 	var moves []gateway.PredictedMove
 	for group := range g.Flows().Groups() {
-		if next.HasPath(s.localSite, group.Path) || !g.Config().HasPath(s.localSite, group.Path) {
-			continue
-		}
+		isKept := next.HasPath(s.localSite, group.Path)
 		sites := []mesh.SiteID{group.Path.Site}
-		if service := next.Service(group.Destination.Service); service != nil {
+		if service := next.Service(group.Destination.Service); service != nil && slices.Contains(service.Sites, group.Path.Site) {
 			sites = append(sites, service.Sites...)
+		} else if service != nil {
+			sites, isKept = service.Sites, false
+		}
+		if isKept || !g.Config().HasPath(s.localSite, group.Path) {
+			continue
 		}
 		move := gateway.PredictedMove{Policy: group.Policy.Name, Path: group.Path, FlowCount: group.Len()}
 		for index := 0; index < len(sites) && move.Decision.Path.Site == 0; index++ {

@@ -2,9 +2,11 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
@@ -57,13 +59,28 @@ func (s siteSurvey) encodeFeatureLevels() (spreads []*pathmeshv1.FeatureLevelSpr
 	return spreads
 }
 
+// checkReplicaLevels anticipates the leader's refusal of a raise to level.
+func (s siteSurvey) checkReplicaLevels(level config.FeatureLevel) error {
+	lagging := slices.DeleteFunc(slices.Clone(s.current.Replicas()), func(site mesh.SiteID) bool { return s.states[site].MaxFeatureLevel >= level })
+	if len(lagging) > 0 {
+		return fmt.Errorf("feature level %d needs all five replicas; these run an older release or do not answer: %s",
+			level, strings.Join(s.current.ListSiteNames(lagging), ", "))
+	}
+	return nil
+}
+
 // findLaggingSites returns the sites that are not known to support the feature level of next, if that is higher than in current.
-func (s *configService) findLaggingSites(ctx context.Context, current, next *config.Config) ([]*pathmeshv1.FeatureLevelSpread, error) {
+func (s *configService) findLaggingSites(
+	ctx context.Context, current, next *config.Config, isDryRun bool,
+) ([]*pathmeshv1.FeatureLevelSpread, error) {
 	if next.FeatureLevel == current.FeatureLevel {
 		return nil, nil
 	}
 	survey, err := s.surveySites(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := survey.checkReplicaLevels(next.FeatureLevel); err != nil && isDryRun {
 		return nil, err
 	}
 	return slices.DeleteFunc(survey.encodeFeatureLevels(), func(spread *pathmeshv1.FeatureLevelSpread) bool {
