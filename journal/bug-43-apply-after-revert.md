@@ -1,0 +1,11 @@
+# Bug 43: a file committed nothing after its revert
+
+**Found by** a tester of edits and files (a model).
+
+**Symptom.** Applied again after its automatic revert, a file printed "no changes".
+
+**Cause.** The file's base advanced by its own edit, although that had been undone.
+
+**Fix.** A revert or a rollback moves the base back, in the fields that the file's own edits wrote.
+
+**Test.** `TestFileAppliesAgainAfterItsEditWasUndone` failed without the fix. The tester's script no longer shows the bug.
