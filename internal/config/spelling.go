@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
@@ -135,7 +136,7 @@ func (s *Speller) respellList(namespace Kind, list string) string {
 	if policy.IsASCII(list) {
 		return list
 	}
-	return strings.Join(s.respellNames(namespace, strings.Split(strings.Trim(list, "[]"), ",")), ",")
+	return strings.Join(s.respellNames(namespace, fields.SplitList(list)), ",")
 }
 
 // RespellInventory respells every name of spec in place.

@@ -46,3 +46,11 @@ func TestInventoryInMixedNormalFormsGivesOneMesh(t *testing.T) {
 		t.Errorf("mesh IDs are %v, expected one", meshIDs)
 	}
 }
+
+func TestRespellingKeepsTheBracketOfAName(t *testing.T) {
+	const change = "sites=K\u00f6ln [2]"
+	operation := configtest.NewOperation(t, config.ActionSet, config.KindPolicy, "a", change)
+	if actual := config.NewSpeller(nil).RespellOperation(operation).Changes[0].String(); actual != change {
+		t.Errorf("change is %q, expected %q", actual, change)
+	}
+}

@@ -164,12 +164,16 @@ func applyToElement(target reflect.Value, subpath string, change Field) error {
 	return applyToRecord(target.Index(index), rest, change)
 }
 
-// parseList parses "a,b" or "[a, b]".
-func parseList(text string, target reflect.Value) error {
+// SplitList returns the elements of "a,b" or "[a, b]", with their white space.
+func SplitList(text string) []string {
 	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
 	}
-	elements := strings.Split(text, ",")
+	return strings.Split(text, ",")
+}
+
+func parseList(text string, target reflect.Value) error {
+	elements := SplitList(text)
 	target.Set(reflect.MakeSlice(target.Type(), len(elements), len(elements)))
 	for index, element := range elements {
 		if err := yamlfile.ParseScalar(strings.TrimSpace(element), target.Index(index)); err != nil {
