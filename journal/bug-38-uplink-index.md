@@ -11,7 +11,8 @@ A gateway that reaches no peer for 4 s offers each link that only its settings n
 
 Accepting gossip on vacant indexes was rejected unbuilt: the site would then receive the removal of its only working uplink, and never the revert.
 
-A new genesis file is still needed after a manual removal and restoration below level 4, whose rules must not change, and for a site whose settings do not name the new link
+**Open.** A new genesis file is still needed after a manual removal and restoration below level 4, whose rules must not change, and for a site whose settings do not name the new link
 (nothing tells it what to bind) or whose old version uses all four indexes.
 
 **Test.** `TestRestoredUplinkGetsItsIndexBackFromLevel4`, `TestUnconfirmedRemovalOfAnUplinkNeedsLevel4` and `TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced` failed without the fix. Both scripts pass.
+`TestSiteReturnsAfterItsUplinkIsRestored` has level 3 as an expected failure.
