@@ -16,7 +16,7 @@ const (
 	MessageFlowAck
 )
 
-// OfferVersion is the first wire version with FlowDwell.Offer.
+// OfferVersion is the first wire version with FlowDwell.Offer and FlowDeny.
 const OfferVersion = 3
 
 // MaxFlowRecordSize bounds the encoded length of one FlowRecord.
@@ -45,6 +45,8 @@ const (
 	FlowRestore
 	// FlowClose removes a binding. Only the record's ID is encoded.
 	FlowClose
+	// FlowDeny ends a flow of the receiver, whose binding a policy of the sender has removed. Only the record's ID is encoded.
+	FlowDeny
 )
 
 // FlowRecord is the state of one flow, as the sender sees it.
@@ -147,7 +149,7 @@ func (w *FlowUpdateWriter) AppendRecord(record *FlowRecord) {
 	maskOffset, mask, previous := len(w.message), byte(record.Kind), &w.previous
 	w.message = binary.AppendVarint(append(w.message, mask), int64(record.ID-previous.ID))
 	previous.ID = record.ID
-	if record.Kind == FlowClose {
+	if record.Kind >= FlowClose {
 		return
 	}
 	if record.Decision != previous.Decision {
@@ -260,8 +262,8 @@ func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
 	previous.ID += zigzagDelta>>1 ^ -(zigzagDelta & 1)
 	kind := FlowRecordKind(mask & flowKindMask)
 	if kind >= FlowClose {
-		reader.failed = reader.failed || mask != byte(FlowClose)
-		return FlowRecord{Kind: FlowClose, ID: previous.ID}
+		reader.failed = reader.failed || mask != byte(kind)
+		return FlowRecord{Kind: kind, ID: previous.ID}
 	}
 	if mask&flowHasDecision != 0 {
 		previous.Decision = readFlowDecision(reader)

@@ -21,6 +21,7 @@ func newTestFlowRecords() []FlowRecord {
 	return []FlowRecord{
 		{ID: 7<<32 + 5, Decision: decision, Policy: 2, Service: 1, Rate: 64000, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 6}},
 		{ID: 7<<32 + 3, Kind: FlowClose},
+		{ID: 7<<32 + 4, Kind: FlowDeny},
 		{ID: 7<<32 + 6, Decision: decision, Policy: 2, Service: 1, Rate: 64000},
 		{ID: 2, Dwell: FlowDwell{RemainingTime: 301 * FlowDwellUnit, IsUnconfirmed: true}},
 		{ID: 3, Kind: FlowRestore, Dwell: FlowDwell{HasOffer: true, Offer: FlowDecision{Version: 9, Path: mesh.Path{Relay: 300, Local: 1}}}},
@@ -71,7 +72,7 @@ func TestParseFlowUpdateRejectsMalformedMessages(t *testing.T) {
 		"truncated header":     valid[:5],
 		"truncated record":     valid[:len(valid)-1],
 		"floor above sequence": encodeFlowUpdate(FlowUpdate{Sequence: 1, Floor: 2}),
-		"unknown record kind":  append(encodeFlowUpdate(testFlowHeader), 3, 0),
+		"denial with a field":  append(encodeFlowUpdate(testFlowHeader), byte(FlowDeny)|flowHasRate, 0),
 	} {
 		if _, _, err := ParseFlowUpdate(message, nil); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: error %v, expected %v", name, err, ErrMalformed)

@@ -58,6 +58,9 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		peer.stopRestore(flow)
 		flow.limitLifetime(now.Add(resyncGracePeriod))
 	}
+	if flow.state == stateUnbound && sequence >= flow.sequence { // An earlier message carried its restore record.
+		delete(peer.deniedByID, flow.id)
+	}
 	if flow.state >= stateInbound || !flow.isCarriedBy(peer, sequence) {
 		return
 	}

@@ -1,6 +1,9 @@
 package flow
 
 import (
+	"maps"
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -31,9 +34,15 @@ func (t *Table) FindDenial(version *config.Config, flow *Flow) *policy.Policy {
 	return version.FindDenial(t.site, flow.policy, tuple)
 }
 
-// isBindingDenied judges a record that would create an inbound binding.
+// isBindingDenied judges a record that would create an inbound binding, or give one its tuple.
 func (t *Table) isBindingDenied(peer *peer, record *wire.FlowRecord) bool {
-	if t.isCatchingUp || !t.config.Policies.HasDenials() || peer.inboundByID[ID(record.ID)] != nil {
+	if peer.deniedByID[ID(record.ID)] != nil {
+		return true
+	}
+	if t.isCatchingUp || !t.config.Policies.HasDenials() {
+		return false
+	}
+	if bound := peer.inboundByID[ID(record.ID)]; bound != nil && (bound.tuple != nil || TupleKey(record.Tuple).IsZero()) {
 		return false
 	}
 	var tuple policy.FiveTuple
@@ -57,11 +66,44 @@ func (t *Table) continueDenialScan(now mesh.Time) {
 			return true
 		}
 		if flow.state == stateInbound {
-			t.unbindFlow(now, t.peerBySite[flow.path.Site], flow, CauseDenied)
+			t.denyBinding(now, t.peerBySite[flow.path.Site], flow)
 		} else {
 			t.closeFlow(now, flow, CauseDenied)
 		}
 		return true
 	})
 	t.denialScan.isActive = t.denialScan.cursor != 0
+}
+
+// denyBinding removes an inbound binding and tells its owner, which may skip the version that denies it.
+func (t *Table) denyBinding(now mesh.Time, peer *peer, flow *Flow) {
+	t.unbindFlow(now, peer, flow, CauseDenied)
+	if peer.deniedByID == nil {
+		peer.deniedByID = make(map[ID]*Flow)
+	}
+	peer.deniedByID[flow.id], flow.sequence = flow, t.lastSequence+1
+	t.enqueueDenial(now, peer, flow)
+}
+
+func (t *Table) enqueueDenial(now mesh.Time, peer *peer, flow *Flow) {
+	flow.flags &^= flagInUrgentQueue | flagInRoutineQueue
+	peer.enqueueFlow(flow, mesh.Routine)
+	t.scheduleFlushByUrgency(now, peer, mesh.Routine)
+}
+
+// repeatDenials queues the unacknowledged denials again, because a resync or the lack of a session discards them.
+func (t *Table) repeatDenials(now mesh.Time, peer *peer) {
+	if len(peer.deniedByID) == 0 || t.isLegacyPeer(peer.site) {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(peer.deniedByID)) {
+		t.enqueueDenial(now, peer, peer.deniedByID[id])
+	}
+}
+
+// applyDenial ends the owned flow with id, unless it has left peer.
+func (t *Table) applyDenial(now mesh.Time, peer *peer, id ID) {
+	if flow := t.owned[id]; flow != nil && (flow.path.Site == peer.site || flow.getRecordSite() == peer.site) {
+		t.closeFlow(now, flow, CauseDenied)
+	}
 }

@@ -71,6 +71,7 @@ type Flow struct {
 	isCopyingPaused    bool
 	supportsSecondPath bool // see Request
 	mayHaveSecondPath  bool // see updateEligibility
+	isTooFastToCopy    bool // likewise
 }
 
 // DwellEnd returns the earliest time of a move without a path failure. It is 0 before

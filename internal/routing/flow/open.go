@@ -31,6 +31,8 @@ type Request struct {
 	IsEstablished bool
 	// SupportsSecondPath means that the flow's data plane can send and receive copies.
 	SupportsSecondPath bool
+	// Classify is optional. It replaces Destination and Policy if another version applies while the flow is pending.
+	Classify Classifier
 }
 
 // pendingKey identifies flows that wait for the same event, so that RetryPending asks only for the oldest.
@@ -74,6 +76,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	decision := t.selectPlacement(now, flow, key, request.Policy)
 	if decision.Reason == mesh.ReasonPending {
 		t.enqueuePendingFlow(flow, key)
+		t.classifiers[flow] = request.Classify
 	} else {
 		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, EventOpened)
 	}
@@ -120,7 +123,9 @@ func (t *Table) reopenFlow(now mesh.Time, flow *Flow, request *Request) {
 		return
 	}
 	t.setLease(now, flow, request.Lease)
-	flow.supportsSecondPath = request.SupportsSecondPath
+	if request.SupportsSecondPath || request.Lease.Client != 0 { // A unary call does not replace the flow's data plane.
+		flow.supportsSecondPath = request.SupportsSecondPath
+	}
 	t.setOwnedRate(now, flow, cmp.Or(request.Rate, flow.rate))
 }
 
@@ -173,6 +178,7 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 	} else {
 		flow.state = statePlaced
 		t.pendingCount--
+		delete(t.classifiers, flow)
 		group := t.getGroup(now, flow.newGroupKey(getPathPair(&decision.Decision)))
 		t.joinGroup(now, flow, group)
 		t.enqueueDecision(now, group.peer, flow, urgency)
@@ -184,6 +190,9 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 
 // RetryPending asks the selector again for the flows that await a decision.
 func (t *Table) RetryPending(now mesh.Time) {
+	if t.classifiedVersion != t.config.Version && !t.isCatchingUp {
+		t.reclassifyPendingFlows(now)
+	}
 	budget := workLimit
 	t.pendingQueues = slices.DeleteFunc(t.pendingQueues, func(queue *pendingQueue) bool {
 		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key); budget-- {
@@ -275,6 +284,7 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	flow.state = stateClosed
 	if flow.group == nil {
 		t.pendingCount--
+		delete(t.classifiers, flow)
 		return
 	}
 	if flow.hasFlag(flagPeerMayKnow) {

@@ -58,6 +58,7 @@ type peer struct {
 	inbound      flowSet
 	inboundByID  map[ID]*Flow
 	offers       map[ID]wire.FlowDecision // of inbound flows, as the owner sees them
+	deniedByID   map[ID]*Flow             // removed bindings whose owner has neither acknowledged the denial nor closed them
 	tombstones   tombstoneSet
 	restoreCount int // inbound flows with flagRestoring
 	receiveTime  mesh.Time
@@ -248,8 +249,10 @@ func (t *Table) maintainPeer(now mesh.Time, peer *peer) bool {
 		t.enqueueKeepalive(now, peer, mesh.Routine)
 	}
 	if now.Sub(peer.receiveTime) < bindingTimeout {
+		t.repeatDenials(now, peer)
 		return true
 	}
+	peer.deniedByID = nil
 	for _, flow := range peer.inbound {
 		flow.limitLifetime(now)
 	}

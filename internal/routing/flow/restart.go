@@ -19,7 +19,7 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 		return
 	}
 	peer.bootNonce, peer.receiveFloor, peer.receiveBase, peer.receiveTime = 0, 0, 0, now
-	peer.tombstones, peer.restoreCount = tombstoneSet{}, len(peer.inbound)
+	peer.tombstones, peer.deniedByID, peer.restoreCount = tombstoneSet{}, nil, len(peer.inbound)
 	for _, flow := range peer.inbound {
 		flow.sequence = 0
 		flow.flags |= flagRestoring
@@ -135,10 +135,11 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	if !t.hasPath(decision.Second.Path) {
 		decision.Second = mesh.SecondPath{}
 	}
-	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state == statePending && !reopened.hasClientLease {
+	reopened := t.tuples.find(tuple)
+	if reopened != nil && reopened.state == statePending && !reopened.hasClientLease {
 		t.removeOwnedFlow(now, reopened) // The flow's own packets opened it. The forwarder follows the tuple, so it needs no event.
 	} else if reopened != nil && reopened.state != stateInbound {
-		t.continueAsReopenedFlow(now, reopened, decision, dwellEnd)
+		t.continueAsReopenedFlow(now, reopened, record, decision, dwellEnd)
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}
@@ -154,6 +155,9 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	t.setLease(now, flow, lease)
 	t.addPendingFlow(flow, tuple)
 	t.completeOpen(now, flow, decision, urgency, EventRestored)
+	if reopened != nil && reopened.state == stateInbound { // Both ends had opened the tuple.
+		t.resolveOwnership(now, flow, reopened)
+	}
 }
 
 // claimRestoredID reports whether id is returned for the first time. A
@@ -171,10 +175,10 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 	return true
 }
 
-// continueAsReopenedFlow transfers a restored decision to the flow that a client has opened with the same tuple.
-func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, decision Decision, dwellEnd mesh.Time) {
+// continueAsReopenedFlow transfers a restored decision and policy to the flow that a client has opened with the same tuple.
+func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, record *wire.FlowRecord, decision Decision, dwellEnd mesh.Time) {
 	if flow.state == statePending {
-		flow.dwellEnd = dwellEnd
+		flow.policy, flow.service, flow.dwellEnd = policy.ID(record.Policy), record.Service, dwellEnd
 		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
 	} else {
 		// Its placement may have been a change of paths.

@@ -33,7 +33,7 @@ type queuedRestore struct {
 // it closes the one with the earlier site epoch. If it returns false, the caller must restore the flow.
 func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
 	id, service := ID(record.ID), t.config.Service(record.Service)
-	if _, isRestored := t.restoredIDs[id]; isRestored || service == nil || !slices.Contains(service.Sites, peer.site) {
+	if _, isRestored := t.restoredIDs[id]; isRestored || service == nil {
 		return false
 	}
 	if t.journal.covers(id) && !t.journal.mayHaveStaleBindings(peer.site) {
@@ -147,7 +147,7 @@ func (t *Table) releaseRestore(now mesh.Time, queued *queuedRestore, restore fun
 		restore(t.getPeer(now, queued.site))
 	}
 	if flow := queued.reopened; flow != nil && flow.state == statePending { // The restore record was refused, or is held.
-		t.enqueuePendingFlow(flow, queued.reopenedKey)
+		t.enqueuePendingFlow(flow, t.reclassifyFlow(now, flow, queued.reopenedKey))
 	}
 	t.hasPendingBacklog = true
 }

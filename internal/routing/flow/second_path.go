@@ -66,10 +66,19 @@ func (f *Flow) newGroupKey(paths pathPair) groupKey {
 // updateEligibility sets mayHaveSecondPath. A flow that was too fast must slow to half the limit, so that a rate near it causes no churn.
 func (f *Flow) updateEligibility() {
 	limit := mesh.MaxCopiedRate
-	if f.group != nil && !f.mayHaveSecondPath {
+	if f.group != nil && f.isTooFastToCopy {
 		limit /= 2
 	}
-	f.mayHaveSecondPath = f.supportsSecondPath && f.rate <= limit
+	f.isTooFastToCopy = f.rate > limit
+	f.mayHaveSecondPath = f.supportsSecondPath && !f.isTooFastToCopy
+}
+
+// SetSecondPathSupport sets Request.SupportsSecondPath of the owned flow with id, if there is one, for the data plane that has claimed it.
+func (t *Table) SetSecondPathSupport(now mesh.Time, id ID, isSupported bool) {
+	if flow := t.owned[id]; flow != nil {
+		flow.supportsSecondPath = isSupported
+		t.reviewEligibility(now, flow)
+	}
 }
 
 // reviewEligibility must follow a change of the rate or the data plane of an owned flow.

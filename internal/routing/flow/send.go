@@ -137,7 +137,7 @@ func (p *peer) getRetryDelay(now mesh.Time) time.Duration {
 
 // getRetryUrgency returns mesh.Urgent if the two ends may disagree on the path of flow, or a move waits for its record.
 func getRetryUrgency(flow *Flow) mesh.Urgency {
-	if flow.state == stateClosed || flow.isSettledAtPeer() {
+	if flow.state == stateClosed || flow.state == stateUnbound || flow.isSettledAtPeer() {
 		return mesh.Routine
 	}
 	return mesh.Urgent
@@ -169,7 +169,9 @@ func (f *Flow) hasDeadline() bool {
 // needsTransmission reports whether peer has yet to acknowledge the current state of flow.
 func (t *Table) needsTransmission(peer *peer, flow *Flow) bool {
 	switch {
-	case flow.state >= stateInbound:
+	case flow.state == stateUnbound:
+		return peer.deniedByID[flow.id] == flow && !t.isLegacyPeer(peer.site)
+	case flow.state == stateInbound:
 		return flow.hasFlag(flagRestoring)
 	case flow.getRecordSite() != peer.site || flow.sequence == sequenceAcknowledged:
 		return false
@@ -344,12 +346,15 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	if flow.state == stateClosed {
 		record.Kind = wire.FlowClose
 	}
-	if flow.state == stateInbound {
+	switch {
+	case flow.state == stateUnbound:
+		record.Kind = wire.FlowDeny
+	case flow.state == stateInbound:
 		record.Kind = wire.FlowRestore
 		if !t.isLegacyPeer(peer.site) {
 			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
 		}
-	} else if flow.sequence == sequenceUnsent {
+	case flow.sequence == sequenceUnsent:
 		flow.sequence = sequence
 		flow.flags |= flagPeerMayKnow
 	}

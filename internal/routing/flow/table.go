@@ -109,7 +109,9 @@ type Table struct {
 
 	pendingQueues     []*pendingQueue
 	pendingQueueByKey map[pendingKey]*pendingQueue
-	hasPendingBacklog bool // Advance must call RetryPending
+	classifiers       map[*Flow]Classifier // of the pending flows; may hold nil
+	classifiedVersion uint64               // of the last reclassifyPendingFlows
+	hasPendingBacklog bool                 // Advance must call RetryPending
 
 	criticalMoves, otherMoves []*Group // groups whose MoveGroup is unfinished
 	moveBudget                int      // flows that MoveGroup may still process before the next Advance
@@ -163,6 +165,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		tuples:            newTupleIndex(),
 		groups:            make(map[groupKey]*Group),
 		pendingQueueByKey: make(map[pendingKey]*pendingQueue),
+		classifiers:       make(map[*Flow]Classifier),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
 		heldByID:          make(map[ID]*queuedRestore),

@@ -71,6 +71,19 @@ func resolveOpenRequest(
 	return request, err
 }
 
+// newClassifier resolves a valid message under a later version. A policy that has been deleted since becomes the default one.
+func newClassifier(origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest) flow.Classifier {
+	return func(active *config.Config) (mesh.Destination, *policy.Policy) {
+		tuple := parseRequestTuple(message).value
+		destination, _ := resolveDestination(active, message, tuple.Destination.Addr())
+		flowPolicy, err := resolvePolicy(active, origin, message, tuple)
+		if err != nil {
+			flowPolicy = active.Policies.Default()
+		}
+		return destination, flowPolicy
+	}
+}
+
 // resolvePolicy ignores the name of a policy that does not apply at origin, so that limiting a policy fails no client elsewhere.
 func resolvePolicy(
 	active *config.Config, origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple,

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -15,6 +16,7 @@ import (
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/units"
 )
@@ -107,9 +109,13 @@ func (s *flowService) openFlow(
 	now mesh.Time, g *gateway.Gateway, holder *flowSubscriber, message *pathmeshv1.OpenFlowRequest, tuple *parsedTuple,
 ) (flow.Info, error) {
 	request, err := resolveOpenRequest(g.Config(), s.localSite, message, tuple)
+	if err != nil && connect.CodeOf(err) == connect.CodeNotFound && g.ConfigPlane().State() == replication.StateCatchingUp {
+		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is catching up, and %w", errors.Unwrap(err)))
+	}
 	if err != nil {
 		return flow.Info{}, err
 	}
+	request.Classify = newClassifier(s.localSite, message)
 	var client flow.ClientID
 	if holder != nil {
 		client, request.SupportsSecondPath = holder.client, holder.seesSecondPaths

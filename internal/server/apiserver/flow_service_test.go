@@ -80,6 +80,13 @@ func TestOpenFlowRejectsInvalidRequests(t *testing.T) {
 	t.Parallel()
 	gateway := daemontest.NewMesh(t, 5)[2]
 	gateway.Start()
+	_, err := gateway.Client.Flows.OpenFlow(t.Context(), &pathmeshv1.OpenFlowRequest{Site: "x"})
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("error %v while catching up, expected unavailable, because a later version may have the site", err)
+	}
+	if _, err := gateway.Client.Config.AcceptLocalVersion(t.Context(), &pathmeshv1.AcceptLocalVersionRequest{}); err != nil {
+		t.Fatal(err)
+	}
 	for expectedText, request := range map[string]*pathmeshv1.OpenFlowRequest{
 		"invalid_argument: the flow has no destination":                {},
 		"invalid_argument: both site and service":                      {Site: "site-1", Service: "service-1"},

@@ -193,7 +193,11 @@ func (s *flowService) executeCommand(
 		}
 		return nil
 	case *pathmeshv1.FlowCommand_SetRate:
-		return setFlowRate(now, g.Flows(), subscriber.client, operation.SetRate)
+		err := setFlowRate(now, g.Flows(), subscriber.client, operation.SetRate)
+		if err == nil {
+			g.Flows().SetSecondPathSupport(now, flow.ID(operation.SetRate.GetId()), subscriber.seesSecondPaths)
+		}
+		return err
 	case *pathmeshv1.FlowCommand_Close:
 		subscriber.closingFlow = flow.ID(operation.Close.GetId())
 		err := g.Flows().Close(now, subscriber.closingFlow)
