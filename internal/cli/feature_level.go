@@ -2,7 +2,10 @@ package cli
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,9 +34,48 @@ A site with an older release keeps routing, but applies no further version until
 		if err != nil || level == 0 {
 			return fmt.Errorf("LEVEL is %q, expected a number from 1 to 255", arguments[0])
 		}
-		return e.submitOperations(config.NewLevelRaise(config.FeatureLevel(level)))
+		guard, err := e.planPrefixGuard(config.FeatureLevel(level))
+		if err != nil {
+			return err
+		}
+		return e.submitOperations(slices.Insert(guard, 0, config.NewLevelRaise(config.FeatureLevel(level)))...)
 	})
 	return newParentCommand("feature-level", "Show and raise the level that enables a newer release's fields", groupConfigure, status, raise)
+}
+
+// planPrefixGuard returns the operations that list the prefixes which edits removed before a raise to level.
+// A gateway that is installed later could not know them otherwise.
+func (e *editor) planPrefixGuard(level config.FeatureLevel) ([]config.Operation, error) {
+	current, err := e.options.fetchConfig(e.command)
+	if err != nil || !current.StartsListingPrefixes(level) {
+		return nil, err
+	}
+	history, err := fetchHistory(e.command, e.options, &pathmeshv1.ListHistoryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if current, err = e.options.fetchNewestConfig(e.command); err != nil { // includes all of history
+		return nil, err
+	}
+	var formerPrefixes []netip.Prefix
+	for _, entry := range history.Entries {
+		for _, operation := range entry.Operations {
+			formerPrefixes = append(formerPrefixes, listChangedPrefixes(operation)...)
+		}
+	}
+	return current.PlanPrefixGuard(formerPrefixes), nil
+}
+
+// listChangedPrefixes returns the old and the new prefixes of a site or a service, because the history may omit old values.
+func listChangedPrefixes(operation *pathmeshv1.Operation) (prefixes []netip.Prefix) {
+	for _, change := range operation.Changes {
+		for text := range strings.SplitSeq(change.GetValue()+","+change.GetPreviousValue(), ",") {
+			if prefix, err := netip.ParsePrefix(strings.TrimSpace(text)); err == nil && strings.EqualFold(change.Field, "prefixes") {
+				prefixes = append(prefixes, prefix)
+			}
+		}
+	}
+	return prefixes
 }
 
 func writeFeatureLevels(output *textOutput, status *pathmeshv1.GetReplicationStatusResponse) {

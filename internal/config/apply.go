@@ -88,6 +88,7 @@ type transaction struct {
 	unconfirmed    []*UnconfirmedEdit // those of base that no operation has settled
 	featureLevel   FeatureLevel
 	releases       []netip.Prefix
+	formerPrefixes []netip.Prefix // of ActionGuard
 }
 
 func newTransaction(base *Config) *transaction {
@@ -114,6 +115,9 @@ func (t *transaction) applyOperation(operation Operation) error {
 	t.changedEntries[key] = true
 	if operation.Kind == KindEdit {
 		return t.settleEdit(operation)
+	}
+	if operation.Kind == KindPrefix && operation.Action == ActionGuard {
+		return t.guardPrefixes(operation)
 	}
 	if operation.Kind == KindPrefix {
 		return t.releasePrefix(operation)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -14,10 +15,12 @@ import (
 // so gateways discard its packets until an operator releases it. From levelRemovedPrefixes on, the inventory lists these
 // prefixes. Below that level each gateway remembers them itself, and so the inventory also lists every release.
 
-// KindPrefix is a range of removed prefixes, named by its CIDR notation. ActionRelease is its only action.
+// KindPrefix is a range of removed prefixes, which ActionRelease names by its CIDR notation.
+// ActionGuard follows the raise to levelRemovedPrefixes in one edit, and lists the prefixes that were removed earlier.
 const (
 	KindPrefix    Kind   = "prefix"
 	ActionRelease Action = "release"
+	ActionGuard   Action = "guard"
 )
 
 const levelRemovedPrefixes FeatureLevel = 4
@@ -128,6 +131,38 @@ func (t *transaction) releasePrefix(operation Operation) error {
 	return nil
 }
 
+// guardSpec holds the field of ActionGuard.
+type guardSpec struct {
+	Prefixes []netip.Prefix `json:"prefixes"`
+}
+
+// StartsListingPrefixes reports whether a raise of c to level starts the list of removed prefixes.
+func (c *Config) StartsListingPrefixes(level FeatureLevel) bool {
+	return c.FeatureLevel < levelRemovedPrefixes && level >= levelRemovedPrefixes
+}
+
+// PlanPrefixGuard returns the ActionGuard for those of formerPrefixes that no route of c covers, or no operation.
+func (c *Config) PlanPrefixGuard(formerPrefixes []netip.Prefix) []Operation {
+	removed := c.MergeRemovedPrefixes(formerPrefixes, true)
+	if len(removed) == 0 {
+		return nil
+	}
+	return []Operation{{Action: ActionGuard, Kind: KindPrefix, Changes: fields.Flatten(guardSpec{removed})}}
+}
+
+func (t *transaction) guardPrefixes(operation Operation) error {
+	if !t.base.StartsListingPrefixes(t.featureLevel) {
+		return fmt.Errorf("the action guard must follow the raise to feature level %d in one edit", levelRemovedPrefixes)
+	}
+	var spec guardSpec
+	if err := fields.Apply(&spec, operation.Changes); err != nil {
+		return err
+	}
+	t.getInventory()
+	t.formerPrefixes = append(t.formerPrefixes, spec.Prefixes...)
+	return policy.ValidatePrefixes("prefixes", spec.Prefixes)
+}
+
 // trackRemovedPrefixes updates the lists of next, whose inventory the transaction has just built.
 func (t *transaction) trackRemovedPrefixes(next *Config) error {
 	if next.FeatureLevel < levelRemovedPrefixes {
@@ -141,6 +176,7 @@ func (t *transaction) trackRemovedPrefixes(next *Config) error {
 			return fmt.Errorf("prefix %v is a part of the removed prefix %v, which can only be released whole", prefix, enclosing)
 		}
 	}
+	removed = append(removed, t.formerPrefixes...)
 	for prefix := range t.base.RoutesAbsentFrom(next) {
 		removed = append(removed, prefix)
 	}
