@@ -16,6 +16,6 @@ type HeardSite struct {
 	Site mesh.SiteID
 	// RemoteUplinks holds, for each local uplink, the uplinks of Site that it hears.
 	RemoteUplinks [mesh.MaxUplinks]mesh.UplinkSet
-	// PublicUplinks holds the uplinks of Site that have no NAT, and are heard from their endpoint in the inventory.
+	// PublicUplinks holds the uplinks of Site that are heard from their endpoint in the inventory.
 	PublicUplinks mesh.UplinkSet
 }

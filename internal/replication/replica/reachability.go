@@ -16,7 +16,7 @@ import (
 // Those three can commit the correction. Like the review for hazards, this precedes the log, so releases cannot disagree on an entry.
 //
 // A tunnel counts only if it would also open after a restart of both ends: one end is at its public endpoint in
-// the inventory, and neither is bound to a former one. Learned and former endpoints therefore prove nothing.
+// the inventory, or both are at theirs, and neither is bound to a former one. Learned and former endpoints therefore prove nothing.
 
 var errHubChangePending = errors.New("an earlier change of a replica or a relay has not yet taken effect")
 
@@ -104,7 +104,7 @@ func (p *reachabilityProof) hasTunnel(first, second mesh.SiteID) bool {
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks * mesh.MaxUplinks) {
 		near, far := tunnelEnd{first, index / mesh.MaxUplinks}, tunnelEnd{second, index % mesh.MaxUplinks}
 		if p.next.HasPath(first, mesh.Path{Site: second, Local: near.index, Remote: far.index}) &&
-			(p.isPublic(near) || p.isPublic(far)) && p.canHear(near, far) && p.canHear(far, near) {
+			(p.isPublic(near) || p.isPublic(far) || p.opensNAT(near) && p.opensNAT(far)) && p.canHear(near, far) && p.canHear(far, near) {
 			return true
 		}
 	}
@@ -113,6 +113,15 @@ func (p *reachabilityProof) hasTunnel(first, second mesh.SiteID) bool {
 
 // isPublic reports whether a replica hears end from its public endpoint in the inventory.
 func (p *reachabilityProof) isPublic(end tunnelEnd) bool {
+	return !p.getUplink(end).NAT && p.isHeardAtEndpoint(end)
+}
+
+// opensNAT reports whether end probes every replica from its endpoint in the inventory. Two such ends need no relay to pass their NATs.
+func (p *reachabilityProof) opensNAT(end tunnelEnd) bool {
+	return p.previous.IsReplica(end.site) && !p.getUplink(end).Metered && p.isHeardAtEndpoint(end)
+}
+
+func (p *reachabilityProof) isHeardAtEndpoint(end tunnelEnd) bool {
 	return p.isHeardByAny(end.site, func(heard wire.HeardSite) bool { return heard.PublicUplinks.Contains(end.index) })
 }
 

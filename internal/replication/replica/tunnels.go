@@ -45,7 +45,7 @@ func (r *Replica) reportTunnels(now mesh.Time) *wire.TunnelReport {
 		for path, source := range r.options.Peers.ListHeardTunnels(site, max(w.startTime, now.Add(-mesh.MaxRoundTripAge))) {
 			if remote := w.active.Site(site).Uplink(path.Remote); remote != nil && !w.unstableUplinks.Contains(path.Local) {
 				heard.RemoteUplinks[path.Local] = heard.RemoteUplinks[path.Local].With(path.Remote, true)
-				if !remote.NAT && source == remote.Endpoint {
+				if source == remote.Endpoint {
 					heard.PublicUplinks = heard.PublicUplinks.With(path.Remote, true)
 				}
 			}
