@@ -17,8 +17,9 @@ func TestFormerEndpointsSurviveRestartWhenTheirEditReplacesTheLog(t *testing.T) 
 		precedingCount int
 		isLagging      bool
 	}{
-		"compaction": {precedingCount: 255},
-		"snapshot":   {precedingCount: 4, isLagging: true},
+		"compaction":         {precedingCount: 255},
+		"earlier compaction": {precedingCount: 300},
+		"snapshot":           {precedingCount: 4, isLagging: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 7)
@@ -31,6 +32,9 @@ func TestFormerEndpointsSurviveRestartWhenTheirEditReplacesTheLog(t *testing.T) 
 				c.runFor(5 * time.Second)
 			}
 			moveEndpoint()
+			if testCase.precedingCount > 255 {
+				moveEndpoint() // neither the genesis file nor the snapshot has the endpoint that this replaces
+			}
 			var changes []string
 			if testCase.isLagging {
 				killNodes(observer)

@@ -1,5 +1,11 @@
 package wire
 
+import (
+	"net/netip"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
 const (
 	typeVersionQuery = MessageType(ProtocolGossip) + iota
 	typeVersionReport
@@ -63,6 +69,15 @@ type Update struct {
 	// Edits holds one encoded edit per version, oldest first. The last one produces Certificate.Version.
 	Edits    [][]byte `cbor:"3,keyasint,omitempty"`
 	Snapshot []byte   `cbor:"4,keyasint,omitempty"`
+	// FormerEndpoints is unsigned, and counts only in a gateway's own log.
+	FormerEndpoints []FormerEndpoints `cbor:"5,keyasint,omitempty"`
+}
+
+// FormerEndpoints holds the endpoints that earlier versions gave an uplink, newest first.
+type FormerEndpoints struct {
+	Site      mesh.SiteID      `cbor:"1,keyasint"`
+	Uplink    mesh.UplinkIndex `cbor:"2,keyasint"`
+	Endpoints []netip.AddrPort `cbor:"3,keyasint"`
 }
 
 func (*VersionQuery) messageType() MessageType  { return typeVersionQuery }

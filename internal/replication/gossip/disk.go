@@ -90,7 +90,11 @@ func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*ce
 	default:
 		l.deltaBytes += len(record)
 	}
-	return current.applyUpdate(update)
+	next, err := current.applyUpdate(update)
+	if err == nil && update.FormerEndpoints != nil {
+		next.formerEndpoints = decodeEndpointHistory(update.FormerEndpoints)
+	}
+	return next, err
 }
 
 // keepCertificates returns current with the certificates of an update that it includes, which a genesis file lacks.
@@ -146,7 +150,9 @@ func (l *versionLog) rewrite(current *certifiedVersion) error {
 	if !hasSignatures(&current.certificate) {
 		return l.log.Rewrite(current.encodeDelta(current.config.Version))
 	}
-	return l.log.Rewrite(current.encodeSnapshot())
+	update := current.newSnapshotUpdate()
+	update.FormerEndpoints = current.formerEndpoints.encode()
+	return l.log.Rewrite(wire.EncodeConfigMessage(update))
 }
 
 // saveConfirmation records that the data is no longer lost and, with mustMark, that a restart of the process may route at once.

@@ -1,16 +1,21 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // maxFormerEndpoints lets an endpoint outlast a wrong edit and two wrong corrections.
 const maxFormerEndpoints = 3
+
+// maxStoredUplinks is the longest array that the CBOR decoder accepts.
+const maxStoredUplinks = 1 << 17
 
 type uplinkKey struct {
 	site   mesh.SiteID
@@ -18,7 +23,7 @@ type uplinkKey struct {
 }
 
 // endpointHistory holds the endpoints that the uplinks had in this gateway's earlier versions, newest first. It is
-// immutable, and is not stored: a start rebuilds it from the genesis configuration and the versions in the log.
+// immutable. A compaction stores it, and a start extends that by the later versions in the log.
 type endpointHistory map[uplinkKey][]netip.AddrPort
 
 // extend returns the history after the step from previous to next.
@@ -40,6 +45,25 @@ func (h endpointHistory) extend(previous, next *config.Config) endpointHistory {
 		}
 	}
 	return extended
+}
+
+// encode returns the entries of h in a fixed order.
+func (h endpointHistory) encode() (entries []wire.FormerEndpoints) {
+	for key, endpoints := range h {
+		entries = append(entries, wire.FormerEndpoints{Site: key.site, Uplink: key.uplink, Endpoints: endpoints})
+	}
+	slices.SortFunc(entries, func(a, b wire.FormerEndpoints) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Uplink, b.Uplink))
+	})
+	return entries[:min(len(entries), maxStoredUplinks)]
+}
+
+func decodeEndpointHistory(entries []wire.FormerEndpoints) endpointHistory {
+	history := endpointHistory{}
+	for _, entry := range entries {
+		history[uplinkKey{entry.Site, entry.Uplink}] = entry.Endpoints
+	}
+	return history
 }
 
 func (h endpointHistory) listEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {

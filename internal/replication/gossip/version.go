@@ -118,5 +118,9 @@ func (v *certifiedVersion) encodeDelta(baseVersion uint64) []byte {
 
 // encodeSnapshot returns the update from any earlier version. Its cost grows with the inventory.
 func (v *certifiedVersion) encodeSnapshot() []byte {
-	return wire.EncodeConfigMessage(&wire.Update{Certificate: v.certificate, KeyChanges: v.keyChanges, Snapshot: v.config.EncodeSnapshot()})
+	return wire.EncodeConfigMessage(v.newSnapshotUpdate())
+}
+
+func (v *certifiedVersion) newSnapshotUpdate() *wire.Update {
+	return &wire.Update{Certificate: v.certificate, KeyChanges: v.keyChanges, Snapshot: v.config.EncodeSnapshot()}
 }
