@@ -56,9 +56,14 @@ func EncodeConfigMessage(message ConfigMessage) []byte {
 }
 
 // ParseConfigMessage decodes data. The result does not alias data.
-func ParseConfigMessage(data []byte) (ConfigMessage, error) {
+func ParseConfigMessage(data []byte) (_ ConfigMessage, err error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%w: empty message", ErrMalformed)
+	}
+	if MessageType(data[0]) == typeCompressedMessage {
+		if data, err = decompressMessage(data); err != nil {
+			return nil, err
+		}
 	}
 	newMessage, ok := configMessageFactories[MessageType(data[0])]
 	if !ok {

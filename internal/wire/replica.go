@@ -21,6 +21,7 @@ const (
 	typeReplicaReply
 	typeForwardedEdit
 	typeForwardedReply
+	typeCompressedMessage
 )
 
 // RaftMessage carries a protobuf raftpb.Message within one incarnation of the replica group.
