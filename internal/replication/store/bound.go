@@ -55,6 +55,9 @@ func (d *Disk) ReadBoundFile(name string) ([]byte, error) {
 func (d *Disk) WriteBoundFile(name string, data []byte) error {
 	path := d.boundPath(name)
 	nextPath, previousPath := path+".tmp", path+".previous"
+	if err := durable.MakeDirectories(filepath.Dir(path), directoryMode); err != nil {
+		return err
+	}
 	if err := retireLink(previousPath, path); err != nil { // left by an interrupted call
 		return err
 	}

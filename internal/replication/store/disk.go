@@ -40,11 +40,15 @@ func OpenDisk(dataDirectory, runtimeDirectory, versionFile string) (*Disk, error
 		}
 	}
 	versionDirectory := filepath.Dir(versionFile)
-	if err := durable.MakeDirectories(versionDirectory, directoryMode); err != nil {
+	// The previous process may have been killed between a rename and the directory's fsync.
+	err := durable.MakeDirectories(versionDirectory, directoryMode)
+	if err == nil {
+		err = durable.SyncDirectory(versionDirectory)
+	}
+	if err != nil && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) { // WriteBoundFile tries again
 		return nil, fmt.Errorf("%s must be on a persistent, writable disk: %w", VersionFileName, err)
 	}
-	// The previous process may have been killed between a rename and the directory's fsync.
-	if err := errors.Join(durable.SyncDirectory(dataDirectory), durable.SyncDirectory(versionDirectory)); err != nil {
+	if err := durable.SyncDirectory(dataDirectory); err != nil {
 		return nil, fmt.Errorf("open storage: %w", err)
 	}
 	bootID, err := readOptionalFile(bootIDPath)
