@@ -9,7 +9,17 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-const restoreTimeout = 15 * time.Second
+const (
+	restoreTimeout = 15 * time.Second
+	// laterVersionTimeout is the time for which a restore waits for a later version to arrive, before it is refused.
+	laterVersionTimeout = 10 * time.Second
+)
+
+// waitingRestore is a restore that has not yet affected the group.
+type waitingRestore struct {
+	deadline mesh.Time
+	start    func(now mesh.Time)
+}
 
 type restoreRequest struct {
 	participants wire.ReplicaSet
@@ -18,6 +28,8 @@ type restoreRequest struct {
 	deadline     mesh.Time
 	onResult     func(now mesh.Time, err error)
 }
+
+var allReplicas = wire.ReplicaSet{true, true, true, true, true}
 
 var errForeignLog = errors.New(LogName + " belongs to another replica")
 
@@ -97,10 +109,25 @@ type RestoreOptions struct {
 }
 
 // Restore forms a new group from the best log of the replicas in contact, or from the highest signed version that
-// they can reach if that is newer. The contents get a new version number. onResult may be called before Restore returns.
+// they can reach if that is newer. The contents get a new version number.
 func (r *Replica) Restore(now mesh.Time, options RestoreOptions, onResult func(now mesh.Time, err error)) {
 	parameters := wire.RestoreParameters{MinVersion: getMinRestoredVersion(options.Date), AllowsLoss: options.AllowLoss}
-	r.startRestore(now, options.AllowMissing, parameters, onResult)
+	r.waitingRestores = append(r.waitingRestores, waitingRestore{
+		deadline: now.Add(laterVersionTimeout),
+		start:    func(now mesh.Time) { r.startRestore(now, options.AllowMissing, parameters, onResult) },
+	})
+}
+
+func (r *Replica) startWaitingRestores(now mesh.Time) {
+	for len(r.waitingRestores) > 0 {
+		group, _ := r.getGroupStatus(now, allReplicas)
+		waiting := r.waitingRestores[0]
+		if now < waiting.deadline && r.describeLaterVersion(now, group.getNewestVersion()) != "" {
+			return
+		}
+		r.waitingRestores = r.waitingRestores[1:]
+		waiting.start(now)
+	}
 }
 
 func (r *Replica) startRestore(now mesh.Time, allowMissing bool, parameters wire.RestoreParameters, onResult func(mesh.Time, error)) {
@@ -144,7 +171,7 @@ func (r *Replica) getParticipants(now mesh.Time) (participants wire.ReplicaSet, 
 			return status.RestoreSet, &status.Restore
 		}
 	}
-	return wire.ReplicaSet{true, true, true, true, true}, nil
+	return allReplicas, nil
 }
 
 // isUnusable reports whether a restore must replace the member's group. It is false for the group that the restore forms.

@@ -65,6 +65,7 @@ type Replica struct {
 	confirmations    confirmationTimers
 	tunnels          tunnelWatcher
 	laterVersion     evidenceCache
+	waitingRestores  []waitingRestore
 	restore          *restoreRequest
 }
 
@@ -139,6 +140,7 @@ func (r *Replica) Advance(now mesh.Time) {
 	if r.member != nil {
 		r.member.advance(now)
 	}
+	r.startWaitingRestores(now)
 	r.advanceRestore(now)
 	r.advanceRecovery(now)
 	r.advanceStatus(now)

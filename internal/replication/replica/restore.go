@@ -36,13 +36,12 @@ func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wi
 	if r.recovery != nil && r.recovery.log.conflictingVersion != 0 {
 		return errors.New(describeConflict(r.recovery.log.conflictingVersion))
 	}
-	var newestVersion, storedVersion uint64 // storedVersion excludes what only a genesis file holds
+	newestVersion, storedVersion := group.getNewestVersion(), uint64(0) // storedVersion excludes what only a genesis file holds
 	storedIndex := 0
 	for index, status := range group {
 		if status == nil {
 			continue
 		}
-		newestVersion = max(newestVersion, status.CertifiedVersion, status.LogVersion)
 		if version := getStoredVersion(status); version > storedVersion {
 			storedVersion, storedIndex = version, index
 		}
@@ -57,6 +56,15 @@ func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wi
 			r.versions.Config().Site(r.sites[storedIndex]).Name, storedVersion, newestVersion)
 	}
 	return nil
+}
+
+func (g *groupStatus) getNewestVersion() (version uint64) {
+	for _, status := range g {
+		if status != nil {
+			version = max(version, status.CertifiedVersion, status.LogVersion)
+		}
+	}
+	return version
 }
 
 // getStoredVersion returns the newest version in a replica's data directory, or 0 if it has only its genesis file.
