@@ -1,0 +1,49 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+// checkEditsWithLossyReplica returns an error if edits pause for over 5 s, while one of three running replicas has lossRate in each direction.
+func checkEditsWithLossyReplica(t *testing.T, lossRate float64) error {
+	f := newReplicaFixture(t, func(site *config.SiteSpec) { site.Uplinks = site.Uplinks[:isp] }, func(*gateway.Options) {})
+	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
+	f.RunFor(3 * time.Second)
+	random := rand.New(rand.NewPCG(1, 0))
+	f.Nodes[2].Impairments[mpls] = func(bool) (time.Duration, bool) { return 0, random.Float64() < lossRate }
+	operation := configtest.NewOperation(t, config.ActionSet, config.KindPolicy, "probe", "priority=3")
+	var longestPause time.Duration
+	lastTime := f.Now
+	for index := range 120 {
+		edit := configtest.SignEdit(t, f.source.Config(), config.EditID(fmt.Sprint("edit-", index)), operation)
+		f.source.ConfigPlane().SubmitEdit(f.Now, edit, func(now mesh.Time, result replication.EditResult) {
+			if result.Outcome == replication.OutcomeAcknowledged {
+				lastTime = now
+			}
+		})
+		f.RunFor(time.Second)
+		longestPause = max(longestPause, f.Now.Sub(lastTime))
+	}
+	t.Logf("loss rate %v: longest pause %v", lossRate, longestPause)
+	if longestPause > 5*time.Second {
+		return fmt.Errorf("no edit was acknowledged for %v at a loss rate of %v, expected at most 5s", longestPause, lossRate)
+	}
+	return nil
+}
+
+func TestEditsContinueWithLossAtNeededReplica(t *testing.T) {
+	if err := checkEditsWithLossyReplica(t, 0.29); err != nil { // half of the round trips complete
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, 56, checkEditsWithLossyReplica(t, 0.75))
+}
