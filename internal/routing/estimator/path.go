@@ -13,11 +13,8 @@ import (
 // Estimate is the quality of one path, from samples younger than mesh.MaxMeasurementAge.
 type Estimate struct {
 	// Mean is the best estimate of the present, and Lower and Upper bound it.
-	// Upper.LossPercent is at least the plain share of lost packets, which exceeds Mean while the losses may be chance.
+	// Upper.LossPercent is the plain share of lost packets, which exceeds Mean while the losses may be chance.
 	Lower, Mean, Upper policy.Metrics
-	// MeasuredLossPercent is the rate of the risk group that LossScope blames, or else the plain share of lost packets.
-	// Mean and Upper are maximums of several noisy rates, and so are biased upwards.
-	MeasuredLossPercent float64
 	// QueueDelayMs is the recent growth of the round-trip time on the links that the path shares with others.
 	QueueDelayMs float64
 	// LossScope is the risk group that is blamed for the loss.
@@ -180,7 +177,7 @@ func (p *Path) updateOwnEstimate(now mesh.Time) {
 	if e.Mean.LossPercent > 0 {
 		e.Mean.LossStddevPercent = p.series.computeLossStddev(now)
 	}
-	e.Lower, e.Upper, e.MeasuredLossPercent = e.Mean, e.Mean, e.Mean.LossPercent
+	e.Lower, e.Upper = e.Mean, e.Mean
 	if p.estimator.isPooled {
 		e.addBounds(&pathRuns)
 		// A test multiplies the samples of a spike, which would stay significant after its end.
@@ -294,9 +291,6 @@ func (p *Path) inheritLoss(now mesh.Time, group *groupEstimate, scope Scope) {
 	e := &p.estimate
 	if e.LossScope == ScopeUnknown && 2*group.Mean > e.Lower.LossPercent {
 		e.LossScope = scope
-		if group.Mean >= p.own.Lower.LossPercent {
-			e.MeasuredLossPercent = group.Mean
-		}
 	}
 	e.Lower.LossPercent = max(e.Lower.LossPercent, group.Lower)
 	e.Mean.LossPercent = max(e.Mean.LossPercent, group.Mean)

@@ -30,14 +30,14 @@ type Candidate struct {
 	Cost        float64
 }
 
-// DescribePath returns the status of the path of monitor. Its loss includes losses that are too few to be significant.
+// DescribePath returns the status of the path of monitor. Its loss is the plain share of lost packets, however few.
 func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
 	state := s.describeMonitor(now, monitor)
 	status := PathStatus{
 		Path: monitor.Path, State: monitor.State(), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
 		SampleCount: state.Estimate.SampleCount, MeasurementAge: now.Sub(state.Estimate.OldestTime),
 	}
-	status.Metrics.LossPercent = state.Estimate.MeasuredLossPercent
+	status.Metrics.LossPercent = state.Estimate.Upper.LossPercent
 	return status
 }
 
