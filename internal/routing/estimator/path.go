@@ -13,8 +13,11 @@ import (
 // Estimate is the quality of one path, from samples younger than mesh.MaxMeasurementAge.
 type Estimate struct {
 	// Mean is the best estimate of the present, and Lower and Upper bound it.
-	// Upper.LossPercent is the plain share of lost packets, which exceeds Mean while the losses may be chance.
+	// Upper.LossPercent is at least OwnLossPercent, which exceeds Mean while the losses may be chance.
 	Lower, Mean, Upper policy.Metrics
+	// OwnLossPercent is the plain share of the path's own packets that were lost, or their recent share if that is significantly
+	// higher. No risk group raises it.
+	OwnLossPercent float64
 	// QueueDelayMs is the recent growth of the round-trip time on the links that the path shares with others.
 	QueueDelayMs float64
 	// LossScope is the risk group that is blamed for the loss.
@@ -177,7 +180,7 @@ func (p *Path) updateOwnEstimate(now mesh.Time) {
 	if e.Mean.LossPercent > 0 {
 		e.Mean.LossStddevPercent = p.series.computeLossStddev(now)
 	}
-	e.Lower, e.Upper = e.Mean, e.Mean
+	e.Lower, e.Upper, e.OwnLossPercent = e.Mean, e.Mean, e.Mean.LossPercent
 	if p.estimator.isPooled {
 		e.addBounds(&pathRuns)
 		// A test multiplies the samples of a spike, which would stay significant after its end.
@@ -215,7 +218,7 @@ func (e *Estimate) addBounds(pathRuns *runs) {
 	}
 	e.Lower.LatencyMs, e.Mean.LatencyMs, e.Upper.LatencyMs = latency.Lower, latency.Mean, latency.Upper
 	e.Lower.JitterMs, e.Mean.JitterMs, e.Upper.JitterMs = jitter.Lower, jitter.Mean, jitter.Upper
-	e.Lower.LossPercent, e.Mean.LossPercent = loss.Lower, loss.Mean
+	e.Lower.LossPercent, e.Mean.LossPercent, e.OwnLossPercent = loss.Lower, loss.Mean, max(e.OwnLossPercent, loss.Mean)
 
 	// One outlier raises the fluctuation variables, but not the bounds of jitter and loss.
 	e.Lower.LatencyStddevMs = min(e.Mean.LatencyStddevMs, jitter.Lower)

@@ -30,14 +30,15 @@ type Candidate struct {
 	Cost        float64
 }
 
-// DescribePath returns the status of the path of monitor. Its loss is the plain share of lost packets, however few.
+// DescribePath returns the status of the path of monitor. Its loss is the plain share of lost packets, however few,
+// but at least what its risk groups prove. The higher of that share and a group's mean would be biased upwards.
 func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatus {
 	state := s.describeMonitor(now, monitor)
 	status := PathStatus{
 		Path: monitor.Path, State: monitor.State(), IsDrained: state.IsDrained, Metrics: state.Estimate.Mean,
 		SampleCount: state.Estimate.SampleCount, MeasurementAge: now.Sub(state.Estimate.OldestTime),
 	}
-	status.Metrics.LossPercent = state.Estimate.Upper.LossPercent
+	status.Metrics.LossPercent = max(state.Estimate.OwnLossPercent, state.Estimate.Lower.LossPercent)
 	return status
 }
 
