@@ -112,6 +112,8 @@ func (t *Transport) handleRelayMessage(now mesh.Time, from *arrival, message []b
 	case messageType == wire.MessageSignalRequest && t.isRemoteSite(leg.Site) && len(relayed.Packet) <= wire.MaxSetupPacketSize:
 		t.counters.RelayedPackets++
 		t.forwardSignal(now, leg.Site, leg.Remote, wire.SignalDelivery{Source: from.source, Packet: relayed.Packet})
+	case messageType == wire.MessageRelayRequest && now.Sub(from.time) > mesh.MaxMeasurementAge:
+		t.counters.Rejected[RejectExpired]++ // A probe's timestamps wrap, so its receiver could take it as fresh.
 	case messageType == wire.MessageRelayRequest && t.isValidPath(leg):
 		t.counters.RelayedPackets++
 		t.forwardPacket(now, from.path, leg, header, relayed.Packet)

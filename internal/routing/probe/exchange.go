@@ -118,7 +118,7 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 // recordEcho processes the round trip that probe completes. Everything that needs a known age depends on one (P4).
 func (p *Shard) recordEcho(now, arrivalTime mesh.Time, monitor *Monitor, probe *wire.Probe, isNewest bool) {
 	echo := probe.Echo
-	echoTime := echo.SendTime.Expand(now)
+	echoTime := echo.SendTime.Expand(min(now, arrivalTime.Add(estimator.WindowDuration))) // A pause can outlast the timestamp's period.
 	if !echo.IsValid || echo.HoldTime > now.Sub(echoTime) || echoTime < monitor.lastEchoTime || echoTime > monitor.lastSendTime {
 		return
 	}
