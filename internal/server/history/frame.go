@@ -76,7 +76,7 @@ func decodeFrameBody(data []byte) (*Interval, int) {
 
 // selectRecords returns the records of full that fit. Within each of the two tiers the kinds take turns, so none displaces another.
 func selectRecords(full *Interval, routineSize, maxSize int) *Interval {
-	kept := &Interval{StartUnixMs: full.StartUnixMs, Length: full.Length, Uplinks: full.Uplinks, Events: full.Events}
+	kept := &Interval{StartUnixMs: full.StartUnixMs, Length: full.Length, Uplinks: full.Uplinks, Events: full.Events, Pauses: full.Pauses}
 	// Paths in use come first, and then the worst. The order is otherwise random, so that a hub records each path now and then.
 	paths := slices.Clone(full.Paths)
 	rand.Shuffle(len(paths), func(a, b int) { paths[a], paths[b] = paths[b], paths[a] })

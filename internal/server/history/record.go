@@ -35,6 +35,8 @@ type Interval struct {
 	Moves       []MoveRecord   `cbor:"8,keyasint,omitempty"`
 	// Incomplete holds the kinds of which some records did not fit.
 	Incomplete RecordKinds `cbor:"9,keyasint,omitempty"`
+	// Pauses holds the start and the end of each period in which the process did not run, in order.
+	Pauses [][2]Offset `cbor:"10,keyasint,omitempty"`
 }
 
 // Offset is a time in milliseconds since the start of an Interval.
@@ -49,6 +51,7 @@ func (i *Interval) clone() *Interval {
 	cloned := *i
 	cloned.Uplinks, cloned.Events, cloned.Paths = slices.Clone(i.Uplinks), slices.Clone(i.Events), slices.Clone(i.Paths)
 	cloned.Breaches, cloned.Flows, cloned.Moves = slices.Clone(i.Breaches), slices.Clone(i.Flows), slices.Clone(i.Moves)
+	cloned.Pauses = slices.Clone(i.Pauses)
 	return &cloned
 }
 

@@ -136,14 +136,24 @@ func (r *Recorder) CloseInterval(now mesh.Time) {
 
 // CopyInterval returns a copy of the current interval.
 func (r *Recorder) CopyInterval(now mesh.Time) *Interval {
+	r.recordWakeup(now)
 	r.current.Length = r.current.getOffset(now)
 	return r.current.clone()
 }
 
+func (r *Recorder) recordWakeup(now mesh.Time) {
+	elapsedTime := now.Sub(r.lastWakeupTime)
+	if elapsedTime > maxWakeupGap {
+		r.current.Pauses = append(r.current.Pauses, [2]Offset{r.current.getOffset(r.lastWakeupTime), r.current.getOffset(now)})
+	}
+	r.unsampledDuration += min(elapsedTime, maxWakeupGap)
+	r.lastWakeupTime = now
+}
+
 // Advance does at most one step. Call it at the end of every wake-up.
 func (r *Recorder) Advance(now mesh.Time, g *gateway.Gateway) {
-	r.unsampledDuration += min(now.Sub(r.lastWakeupTime), maxWakeupGap)
-	r.lastWakeupTime, r.config = now, g.Config()
+	r.recordWakeup(now)
+	r.config = g.Config()
 	r.describeMoves(now, g)
 	if now < r.stepTime {
 		return

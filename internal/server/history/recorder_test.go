@@ -362,6 +362,26 @@ func TestPauseCountsAsNoFlowTime(t *testing.T) {
 	}
 }
 
+func TestPauseIsAGap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	f.startCall("voice")
+	withinPause := Period{f.getWallTime(f.Now.Add(3 * time.Second)), f.getWallTime(f.Now.Add(18 * time.Second))}
+	f.source.IsPaused = true
+	f.RunFor(20 * time.Second)
+	f.source.IsPaused = false
+	for _, delay := range []time.Duration{time.Second, IntervalDuration} { // in memory, and then on disk
+		f.RunFor(delay)
+		result := searchStore(t, f.source.store, Query{Period: withinPause}, f.source.recorder.CopyInterval(f.Now))
+		if len(result.Gaps) != 1 || !result.Gaps[0].Start.Equal(withinPause.Start) || !result.Gaps[0].End.Equal(withinPause.End) {
+			t.Errorf("gaps %v, expected %v", result.Gaps, withinPause)
+		}
+		if len(result.Uplinks) > 0 {
+			t.Errorf("%d rows of uplink quality, expected none", len(result.Uplinks))
+		}
+	}
+}
+
 func TestBulkFlowsInBreachDoNotDisplaceACall(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 7)

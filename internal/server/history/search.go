@@ -34,6 +34,15 @@ func (i *Interval) getPeriod(first, last Offset) Period {
 	return Period{i.GetTime(first), i.GetTime(last)}
 }
 
+// listRecordedPeriods returns the parts of i between its pauses.
+func (i *Interval) listRecordedPeriods() (periods []Period) {
+	var start Offset
+	for _, pause := range i.Pauses {
+		periods, start = append(periods, i.getPeriod(start, pause[0])), pause[1]
+	}
+	return append(periods, i.getPeriod(start, i.Length))
+}
+
 // Query selects records. A zero field selects everything.
 type Query struct {
 	Period
@@ -162,10 +171,13 @@ func NewSearch(query Query) *Search {
 
 // AddInterval adds the records of interval. Intervals should be added in the order of their recording.
 func (s *Search) AddInterval(interval *Interval) {
-	s.recorded = append(s.recorded, interval.getPeriod(0, interval.Length))
+	recorded := slices.DeleteFunc(interval.listRecordedPeriods(), func(period Period) bool { return !s.query.overlaps(period) })
+	s.recorded = append(s.recorded, recorded...)
 	s.result.Incomplete |= interval.Incomplete
 	s.addStays(interval)
-	s.addQuality(interval)
+	if len(recorded) > 0 {
+		s.addQuality(interval)
+	}
 	for _, move := range interval.Moves {
 		isSiteSelected := s.query.matchesSite(move.Usage.Path) || s.query.matchesSite(move.From)
 		if isSiteSelected && s.query.matchesPolicy(move.Usage) && s.query.matchesFlow(&move.Flow) {

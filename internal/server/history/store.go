@@ -238,7 +238,7 @@ func (s *Store) ensureFreeSpace(hours []time.Time) error {
 }
 
 // ReadIntervals visits each interval that overlaps the period from start to end, in the order of recording within each hour.
-// current is the recorder's interval, copied before the call.
+// current is the recorder's interval, copied before the call. What cannot be read is omitted, like a damaged frame.
 func (s *Store) ReadIntervals(ctx context.Context, start, end time.Time, current *Interval, visit func(*Interval)) error {
 	// An interval moves from the recorder to the queue to the disk, so reading in that order misses none.
 	inMemory := append(s.listQueued(), current)
@@ -259,7 +259,7 @@ func (s *Store) ReadIntervals(ctx context.Context, start, end time.Time, current
 	for hour := start.Add(-2 * IntervalDuration).Truncate(time.Hour); hour.Before(end); hour = hour.Add(time.Hour) {
 		data, err := s.readFile(hour)
 		if err != nil {
-			return err
+			s.logger.Warn("cannot read a file of the quality history", "error", err)
 		}
 		for interval := range decodeFrames(data) {
 			visitOnce(interval)

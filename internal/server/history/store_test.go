@@ -243,6 +243,17 @@ func TestStalledDiskBlocksNeitherTheRecorderNorAQuery(t *testing.T) {
 	expectMinutes(t, store, 16, 17, 18, 19, 20)
 }
 
+func TestUnreadableFileIsAGapBesideTheIntervalsInMemory(t *testing.T) {
+	store := newTestStore(t)
+	if err := os.MkdirAll(store.getFilePath(testEpoch), 0o700); err != nil { // reading a directory fails
+		t.Fatal(err)
+	}
+	store.Enqueue(newInterval(59))
+	if gaps := expectMinutes(t, store, 59).Gaps; len(gaps) != 1 || !gaps[0].End.Equal(getMinuteTime(59)) {
+		t.Errorf("gaps %v, expected one until minute 59", gaps)
+	}
+}
+
 func TestFailedWriteIsRetried(t *testing.T) {
 	store := newTestStore(t)
 	if err := os.MkdirAll(store.getFilePath(testEpoch), 0o700); err != nil {
