@@ -43,7 +43,11 @@ type Fleet struct {
 	// HeardSites holds the sites that a hub or the local site hears, whether or not they answered.
 	HeardSites mesh.SiteSet
 	// FailedCollectors answered the survey, but returned no summary. Their sites are missing from Summary.
-	FailedCollectors   []mesh.SiteID
+	FailedCollectors []mesh.SiteID
+	// UnpolledSites holds those of their sites that are among HeardSites. Their silence shows no fault.
+	UnpolledSites mesh.SiteSet
+	// Refusal is set if a hub's rate limit refused a step of the query. The other fields then say nothing about that hub's sites.
+	Refusal            *RefusalError
 	StartTime, EndTime mesh.Time
 }
 
@@ -70,6 +74,7 @@ func (s *Service) CollectFleet(now mesh.Time, onResult func(result *Fleet)) {
 		for site := range surveyed.states {
 			result.HeardSites.Add(site)
 		}
+		result.Refusal = surveyed.refusal
 		s.askCollectors(now, result, assignSites(result.Config, s.site, surveyed.hubs))
 	})
 }
@@ -86,7 +91,15 @@ func (s *Service) askCollectors(now mesh.Time, result *Fleet, assignments map[me
 				result.FailedCollectors = slices.DeleteFunc(result.FailedCollectors, func(site mesh.SiteID) bool { return site == collector })
 			}
 		},
+		onRefusal: func(refusal *RefusalError) {
+			if refusal.Code == RefusedOverLimit {
+				result.Refusal = refusal
+			}
+		},
 		onDone: func(now mesh.Time) {
+			for _, collector := range result.FailedCollectors {
+				result.addUnpolledSites(assignments[collector])
+			}
 			callbacks := s.fleet.callbacks
 			result.EndTime, s.fleet.result, s.fleet.callbacks = now, result, nil
 			for _, onResult := range callbacks {
@@ -94,6 +107,14 @@ func (s *Service) askCollectors(now mesh.Time, result *Fleet, assignments map[me
 			}
 		},
 	})
+}
+
+func (f *Fleet) addUnpolledSites(assigned mesh.SiteSet) {
+	for site := range assigned.UpTo(f.Config.MaxSiteID()) {
+		if f.HeardSites.Contains(site) {
+			f.UnpolledSites.Add(site)
+		}
+	}
 }
 
 // collector is a hub with the number of sites that are assigned to it so far.

@@ -109,6 +109,26 @@ func TestCollectorThatFailsDuringQueryIsNamed(t *testing.T) {
 	if !slices.Equal(result.FailedCollectors, []mesh.SiteID{1}) || result.Summary.HasAnswered(11) || !result.Summary.HasAnswered(12) {
 		t.Errorf("failed collectors %v, expected site 1, no answer from its site 11, and one from site 12", result.FailedCollectors)
 	}
+	if faults := result.Summary.FindFaults(result.Config, result.UnpolledSites); len(faults) > 0 {
+		t.Errorf("faults %+v, expected none for sites that were not asked", faults)
+	}
+}
+
+func TestConcurrentQueriesAreCompleteOrRefused(t *testing.T) {
+	network := newTestNetwork(configtest.New(t, 30))
+	var results []*Fleet
+	origins := network.nodes[10:]
+	for _, origin := range origins {
+		origin.CollectFleet(network.now, func(result *Fleet) { results = append(results, result) })
+	}
+	network.runUntil(t, maxFleetDelay, func() bool { return len(results) == len(origins) })
+	results = slices.DeleteFunc(results, func(result *Fleet) bool { return result.Refusal != nil })
+	if len(results) == 0 {
+		t.Error("every query was refused")
+	}
+	for _, result := range results {
+		network.expectReachableSites(t, result)
+	}
 }
 
 func TestRelayLimitsPollsOfOneSender(t *testing.T) {
@@ -172,6 +192,6 @@ func FuzzPayload(f *testing.F) {
 		if !result.Summary.HasAnswered(originSite) || !result.Summary.HasAnswered(relay.site) {
 			t.Error("the reports of the origin and of the other relay are missing")
 		}
-		result.Summary.FindFaults(genesis)
+		result.Summary.FindFaults(genesis, result.UnpolledSites)
 	})
 }

@@ -36,8 +36,9 @@ type stateGroup struct {
 // survey holds the replies of the hubs, which are the relays and replicas, and of the local site.
 // Every site probes its home relays, and probes carry versions, so these few replies cover the mesh at no standing cost.
 type survey struct {
-	states map[mesh.SiteID]SiteState
-	hubs   []surveyedHub // in the order of their replies
+	states  map[mesh.SiteID]SiteState
+	hubs    []surveyedHub // in the order of their replies
+	refusal *RefusalError // of any hub; only its rate limit refuses a survey
 }
 
 type surveyedHub struct {
@@ -57,7 +58,8 @@ func (s *Service) startSurvey(now mesh.Time, timeout time.Duration, onResult fun
 	slices.Sort(hubs)
 	requests := &fanOut{
 		kind: kindSurvey, sites: slices.Compact(hubs), deadline: now.Add(surveyTimeout),
-		onDone: func(now mesh.Time) { onResult(now, result) },
+		onRefusal: func(refusal *RefusalError) { result.refusal = refusal },
+		onDone:    func(now mesh.Time) { onResult(now, result) },
 	}
 	requests.onReply = func(_ mesh.Time, hub mesh.SiteID, payload []byte) {
 		groups, err := decodePayload[[]stateGroup](payload, maxSurveySize)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 const (
@@ -81,11 +82,12 @@ func (e Evidence) findSymptom() (Symptom, float64) {
 }
 
 // FindFaults returns the smallest set of shared faults that explains s, the widest first. active has the inventory.
+// The sites in unpolledSites were not asked, so they do not count as silent.
 //
 // A fault in one group also impairs every other group's observations of it. So the group that explains the most
 // impaired observations is blamed first, and those are removed before the next is judged (a greedy set cover).
-func (s *Summary) FindFaults(active *config.Config) []Fault {
-	faults, unexplained := s.findSilentRegions(active), maps.Clone(s.Routes)
+func (s *Summary) FindFaults(active *config.Config, unpolledSites mesh.SiteSet) []Fault {
+	faults, unexplained := s.findSilentRegions(active, unpolledSites), maps.Clone(s.Routes)
 	blameGroup := func(fault Fault) {
 		faults = append(faults, fault)
 		maps.DeleteFunc(unexplained, func(route Route, _ Evidence) bool {
@@ -108,14 +110,14 @@ func (s *Summary) FindFaults(active *config.Config) []Fault {
 	}
 }
 
-func (s *Summary) findSilentRegions(active *config.Config) (faults []Fault) {
+func (s *Summary) findSilentRegions(active *config.Config, unpolledSites mesh.SiteSet) (faults []Fault) {
 	regions, local, hubBalance := map[config.RegionID]Fault{}, Fault{Scope: ScopeLocal, Symptom: SymptomDown}, 0
 	for site := range active.InstalledSites() {
 		region := regions[site.RegionID]
 		region.TotalCount++
 		local.TotalCount++
 		vote := 1
-		if !s.HasAnswered(site.ID) {
+		if !s.HasAnswered(site.ID) && !unpolledSites.Contains(site.ID) {
 			region.AffectedCount++
 			local.AffectedCount++
 			vote = -1

@@ -85,7 +85,7 @@ func TestFindFaults(t *testing.T) {
 			summary.Merge(&single, assigned)
 		}
 		var faults []string
-		for _, fault := range summary.FindFaults(active) {
+		for _, fault := range summary.FindFaults(active, nil) {
 			faults = append(faults, fmt.Sprintf("%d %d/%d %v %.0f %d/%d",
 				fault.Scope, fault.Group.Region, fault.Group.Carrier, fault.Symptom, fault.Magnitude, fault.AffectedCount, fault.TotalCount))
 		}
@@ -107,7 +107,7 @@ func TestDownUplinksWithoutLivePeersBlameNoCarrier(t *testing.T) {
 			}
 			summary.AddReport(site, &Report{Uplinks: []UplinkReport{uplink}})
 		}
-		if faults := summary.FindFaults(active); len(faults) != expectedCount {
+		if faults := summary.FindFaults(active, nil); len(faults) != expectedCount {
 			t.Errorf("3 of 10 uplinks are %+v: faults %v, expected %d", silent, faults, expectedCount)
 		}
 	}
@@ -131,7 +131,7 @@ func TestGatewayThatReachesFewSitesBlamesNoRegion(t *testing.T) {
 			}
 		}
 		var scopes []Scope
-		for _, fault := range summary.FindFaults(active) {
+		for _, fault := range summary.FindFaults(active, nil) {
 			scopes = append(scopes, fault.Scope)
 		}
 		if !slices.Equal(scopes, testCase.expectedScopes) {

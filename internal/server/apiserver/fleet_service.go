@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -39,6 +40,9 @@ func (s *FleetService) GetFleet(ctx context.Context, _ *pathmeshv1.GetFleetReque
 	})
 	if err != nil {
 		return nil, err
+	}
+	if result.Refusal != nil {
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("a hub refused the fleet query: %w; try again", result.Refusal))
 	}
 	return fleetview.Encode(s.localSite, result), nil
 }

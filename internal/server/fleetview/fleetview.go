@@ -46,7 +46,7 @@ func Encode(localSite mesh.SiteID, result *query.Fleet) *pathmeshv1.GetFleetResp
 	for _, collector := range result.FailedCollectors {
 		response.FailedCollectors = append(response.FailedCollectors, e.getSiteName(collector))
 	}
-	faults := e.summary.FindFaults(e.active)
+	faults := e.summary.FindFaults(e.active, result.UnpolledSites)
 	for _, fault := range faults {
 		response.Faults = append(response.Faults, e.encodeFault(fault))
 	}
