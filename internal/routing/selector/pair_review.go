@@ -90,6 +90,8 @@ func (p *Planner) reviewPair(now mesh.Time, group *Group, second *PathState) (pa
 	switch {
 	case isOutageLasting(now, second, pair.First):
 		return pairDropSecond, mesh.ReasonPathFailed
+	case !isPaused && pair.First.Liveness >= LivenessDown && second.IsReady(now) && second.IsPermittedBy(pair.Policy):
+		return pairKeep, noCause // The copies alone deliver, until the flows have moved.
 	case second.IsDrained:
 		return pairDropSecond, mesh.ReasonDrain
 	case !pair.mayKeep(second) && pair.First.IsReady(now):

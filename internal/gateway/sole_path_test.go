@@ -1,0 +1,58 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/units"
+)
+
+// measureOutage runs the mesh for duration, and returns for how long the flow used only failed uplinks of source.
+func (f *pairFixture) measureOutage(id flow.ID, duration time.Duration) (outage time.Duration) {
+	for range duration / gatewaytest.StepDuration {
+		f.RunFor(gatewaytest.StepDuration)
+		decision, isFailed := f.decisions[id], f.source.IsUplinkFailed
+		if isFailed[decision.Path.Local] && (!decision.Second.IsActive() || isFailed[decision.Second.Path.Local]) {
+			outage += gatewaytest.StepDuration
+		}
+	}
+	return outage
+}
+
+func TestSecondPathIsKeptWhileItAloneDelivers(t *testing.T) {
+	for name, change := range map[string]func(*pairFixture, flow.ID) error{
+		"flow becomes a transfer": func(f *pairFixture, id flow.ID) error { return f.source.Flows().SetRate(f.Now, id, 10*units.Mbit) },
+		"uplink is drained":       func(f *pairFixture, _ flow.ID) error { f.source.SetUplinkDrained(f.Now, isp, true); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPairFixture(t)
+			id := f.openPairedFlow("voice", callRate)
+			failUplinks(f.source, mpls, lte)
+			f.RunFor(700 * time.Millisecond)
+			if err := change(f, id); err != nil {
+				t.Fatal(err)
+			}
+			if outage := f.measureOutage(id, 2*mesh.MaxFailoverTime); outage > 0 {
+				t.Errorf("the flow had no working path for %v, expected isp throughout", outage)
+			}
+		})
+	}
+}
+
+func TestSecondFailureBesideAMeteredUplinkLosesNothing(t *testing.T) {
+	f := newPairFixture(t)
+	id := f.openPairedFlow("voice", callRate)
+	failUplinks(f.source, mpls)
+	f.RunFor(10 * time.Second)
+	failUplinks(f.source, mpls, isp)
+	var violation error
+	if outage := f.measureOutage(id, mesh.MaxFailoverTime); outage > 0 {
+		violation = fmt.Errorf("the flow had no working path for %v", outage)
+	}
+	knownbug.ExpectFailure(t, 18, violation)
+}
