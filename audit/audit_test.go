@@ -57,7 +57,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		}
 	}
 	if !result.IsConclusive {
-		t.Skipf("inconclusive: %d checks failed during stalls", result.UndecidedCount)
+		t.Errorf("inconclusive: %d checks failed during stalls", result.UndecidedCount)
 	}
 }
 

@@ -264,7 +264,7 @@ func (c *cluster) expectChecksHold(names ...check) {
 		}
 	}
 	if undecidedCount > 0 {
-		c.t.Skipf("inconclusive: %d checks failed during stalls", undecidedCount)
+		c.t.Errorf("inconclusive: %d checks failed during stalls", undecidedCount)
 	}
 }
 
