@@ -19,7 +19,8 @@ const coresPerMesh = 2
 
 // maxParallelMeshes applies however many cores there are. All namespaces share the kernel's lock for changes of
 // interfaces, which each start and end of a mesh takes hundreds of times (journal/real-time-tests.md).
-const maxParallelMeshes = 8
+// A flooded mesh counts as three, so no two of those run at once.
+const maxParallelMeshes = 5
 
 // coresPerFloodedMesh is for a test whose traffic keeps a sender, two forwarders and two routing cores busy.
 const coresPerFloodedMesh = 6
