@@ -58,6 +58,7 @@ type Flow struct {
 	service      mesh.ServiceID
 	client       ClientID
 	expirySecond uint32 // the clock reading in seconds at which the flow expires; 0 means never
+	leaseSecond  uint32 // the end of the last lease of a unary call; no stream makes the flow expire before it
 	slot         int32  // index in Table.slots
 	setIndex     int32  // index in Group.flows or peer.inbound
 	flags        flowFlags
@@ -100,7 +101,7 @@ func (f *Flow) fillInfo(info *Info) {
 	if f.group != nil {
 		info.Policy, info.Service = f.group.Policy.ID, f.group.Destination.Service
 	}
-	if f.tuple != nil {
+	if f.tuple != nil && !f.tuple.isUnverified {
 		info.Tuple = f.tuple.key
 	}
 	measurementAge := info.Decision.MeasurementAge

@@ -50,6 +50,9 @@ func (t *Table) Renew(now mesh.Time, id ID, lease Lease) error {
 }
 
 func (t *Table) setLease(now mesh.Time, flow *Flow, lease Lease) {
+	if lease.Client == 0 && !lease.IsIdleTimeout {
+		flow.leaseSecond = toSecond(now.Add(lease.Duration)) + 1
+	}
 	if lease.Client == 0 && t.clients[flow.client] {
 		return
 	}
@@ -85,7 +88,7 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 			flow.client = 0
 			flow.limitLifetime(now.Add(OrphanTimeout))
 		}
-		if flow.expirySecond == 0 || currentSecond < flow.expirySecond {
+		if flow.expirySecond == 0 || currentSecond < max(flow.expirySecond, flow.leaseSecond) {
 			return true
 		}
 		if flow.state == stateInbound {

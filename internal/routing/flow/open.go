@@ -59,6 +59,9 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	tuple := NewTupleKey(request.Tuple)
 	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency}
 	if key.hasTuple {
+		if t.restoreTime != 0 {
+			t.verifyTuple(tuple, request.Destination)
+		}
 		if existing := t.tuples.find(tuple); existing != nil {
 			t.reopenFlow(now, existing, &request)
 			return existing.Info(), nil
@@ -266,6 +269,7 @@ func (t *Table) getOwnedFlow(id ID) (*Flow, error) {
 	if flow := t.owned[id]; flow != nil {
 		return flow, nil
 	}
+	t.disclaimID(id)
 	return nil, fmt.Errorf("%w: this gateway owns no flow with ID %d", ErrNotFound, id)
 }
 

@@ -121,8 +121,9 @@ func (t *Table) completeRestore(now mesh.Time, peer *peer) {
 
 // restoreFlow adopts a flow that peer returned, with decision, or makes peer remove its binding.
 func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, decision Decision) {
-	id, tuple := ID(record.ID), t.decodeTuple(peer, record)
-	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasCapacity(len(t.owned), len(t.restoredIDs)) {
+	id := ID(record.ID)
+	tuple, unverifiedTuple := t.decodeRestoredTuple(peer, record)
+	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
@@ -136,10 +137,15 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		decision.Second = mesh.SecondPath{}
 	}
 	reopened := t.tuples.find(tuple)
-	if reopened != nil && reopened.state == statePending && !reopened.hasClientLease {
+	_, isDisclaimed := t.restart.disclaimedIDs[id]
+	if reopened != nil && reopened.state == statePending && !reopened.hasClientLease && !isDisclaimed {
 		t.removeOwnedFlow(now, reopened) // The flow's own packets opened it. The forwarder follows the tuple, so it needs no event.
 	} else if reopened != nil && reopened.state != stateInbound {
 		t.continueAsReopenedFlow(now, reopened, record, decision, dwellEnd)
+		t.enqueueCloseOfID(now, peer, id)
+		return
+	}
+	if isDisclaimed {
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}
@@ -154,6 +160,10 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	}
 	t.setLease(now, flow, lease)
 	t.addPendingFlow(flow, tuple)
+	if !unverifiedTuple.IsZero() {
+		t.tuples.add(flow, unverifiedTuple)
+		flow.tuple.isUnverified = true
+	}
 	t.completeOpen(now, flow, decision, urgency, EventRestored)
 	if reopened != nil && reopened.state == stateInbound { // Both ends had opened the tuple.
 		t.resolveOwnership(now, flow, reopened)

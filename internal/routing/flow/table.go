@@ -132,6 +132,7 @@ type Table struct {
 	heldByID        map[ID]*queuedRestore
 	restoreByTuple  map[TupleKey]*queuedRestore // the queued restore records that have a tuple
 	journal         journal
+	restart         restartState
 
 	denialScan denialScan
 
@@ -168,6 +169,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		classifiers:       make(map[*Flow]Classifier),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
+		restart:           restartState{disclaimedIDs: make(map[ID]struct{})},
 		heldByID:          make(map[ID]*queuedRestore),
 		restoreByTuple:    make(map[TupleKey]*queuedRestore),
 		journal:           loadJournal(options, bootNonce),
@@ -178,6 +180,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 // Advance continues bulk work, expires flows and transmits bindings. It must be
 // called at least every tick, because retransmission and expiry set no deadline.
 func (t *Table) Advance(now mesh.Time) {
+	t.advanceRestartState(now)
 	if now >= t.maintenanceTime {
 		t.maintainPeers(now)
 	}

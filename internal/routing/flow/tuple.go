@@ -46,6 +46,8 @@ type tupleIndex struct {
 type tupleEntry struct {
 	next *Flow
 	key  TupleKey
+	// isUnverified hides the tuple from find and from Info. See restart_tuple.go.
+	isUnverified bool
 }
 
 func newTupleIndex() tupleIndex {
@@ -57,7 +59,7 @@ func newTupleIndex() tupleIndex {
 func (x *tupleIndex) find(key TupleKey) *Flow {
 	var newest *Flow
 	for flow := x.chains[maphash.Comparable(x.seed, key)]; flow != nil; flow = flow.tuple.next {
-		if flow.tuple.key != key {
+		if flow.tuple.key != key || flow.tuple.isUnverified {
 			continue
 		}
 		switch {
@@ -68,6 +70,16 @@ func (x *tupleIndex) find(key TupleKey) *Flow {
 		}
 	}
 	return newest
+}
+
+// findUnverified returns a flow that has key as its unverified tuple and satisfies isMatch, or nil.
+func (x *tupleIndex) findUnverified(key TupleKey, isMatch func(*Flow) bool) *Flow {
+	for flow := x.chains[maphash.Comparable(x.seed, key)]; flow != nil; flow = flow.tuple.next {
+		if flow.tuple.isUnverified && flow.tuple.key == key && isMatch(flow) {
+			return flow
+		}
+	}
+	return nil
 }
 
 // PreferSender makes FindByTuple prefer the inbound binding of site for tuple, if there is one, until a newer one arrives.

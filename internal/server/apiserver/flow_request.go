@@ -72,9 +72,11 @@ func resolveOpenRequest(
 }
 
 // newClassifier resolves a valid message under a later version. A policy that has been deleted since becomes the default one.
-func newClassifier(origin mesh.SiteID, message *pathmeshv1.OpenFlowRequest) flow.Classifier {
+func newClassifier(origin mesh.SiteID, request *pathmeshv1.OpenFlowRequest, tuple policy.FiveTuple) flow.Classifier {
+	// A pending flow keeps these. With unknown fields, request itself may have a megabyte.
+	dscp, policyName, siteName, serviceName := request.GetDscp(), request.GetPolicy(), request.GetSite(), request.GetService()
 	return func(active *config.Config) (mesh.Destination, *policy.Policy) {
-		tuple := parseRequestTuple(message).value
+		message := &pathmeshv1.OpenFlowRequest{Dscp: dscp, Policy: policyName, Site: siteName, Service: serviceName}
 		destination, _ := resolveDestination(active, message, tuple.Destination.Addr())
 		flowPolicy, err := resolvePolicy(active, origin, message, tuple)
 		if err != nil {
@@ -97,7 +99,7 @@ func resolvePolicy(
 			return named, err
 		}
 	}
-	if message.GetTuple() != nil {
+	if tuple.Source.IsValid() {
 		return active.Classify(origin, tuple, policy.DSCP(message.GetDscp())), nil
 	}
 	return active.Policies.Default(), nil

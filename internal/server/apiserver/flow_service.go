@@ -25,6 +25,8 @@ const (
 	maxFlowPageSize = 1000
 	// maxWaitersPerFlow limits the opens of one tuple that await the same decision.
 	maxWaitersPerFlow = 1024
+	// maxWaiterCount limits them for all flows together. Beyond it, each flow may still have one.
+	maxWaiterCount = flow.DefaultMaxFlows
 )
 
 // flowService implements pathmeshv1connect.FlowServiceHandler.
@@ -39,6 +41,9 @@ type flowService struct {
 	flowCount     int // at the end of the last wake-up
 	dispatchCount uint64
 	waiters       map[flow.ID][]func(flow.Event) // called with the event that ends a pending open
+	waiterCount   int
+	deferred      deferredCalls
+	config        *config.Config // at the end of the last wake-up
 }
 
 // NewFlowService returns the Flow API of the gateway that coreLoop runs.
@@ -48,6 +53,8 @@ func NewFlowService(coreLoop *loop.Loop, localSite mesh.SiteID, hasForwarder boo
 	service.dataPlane.hasForwarder = hasForwarder
 	coreLoop.SubscribeFlush(service.dataPlane.updateAttachment)
 	coreLoop.SubscribeFlowEvents(service.dispatchEvent)
+	coreLoop.SubscribeFlowEvents(service.deferred.handleEvent)
+	coreLoop.SubscribeFlush(service.deferred.runDueTasks)
 	coreLoop.SubscribeFlush(service.flushSubscribers)
 	return func(options ...connect.HandlerOption) (string, http.Handler) {
 		route, handler := pathmeshv1connect.NewFlowServiceHandler(service, options...)
@@ -65,7 +72,7 @@ func (s *flowService) OpenFlow(ctx context.Context, request *pathmeshv1.OpenFlow
 		info, err = s.openFlow(now, g, nil, request, &tuple)
 		if err == nil && info.Decision.Reason == mesh.ReasonPending {
 			outcome = make(chan flow.Event, 1)
-			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) { outcome <- event })
+			s.addWaiter(info.ID, func(event flow.Event) { outcome <- event })
 		}
 		return err
 	})
@@ -96,7 +103,7 @@ func (s *flowService) awaitOutcome(ctx context.Context, id flow.ID, outcome <-ch
 		return flow.Event{}, newStoppedError()
 	case <-ctx.Done():
 		s.loop.Post(func(now mesh.Time, g *gateway.Gateway) {
-			if len(s.waiters[id]) == 1 {
+			if len(s.waiters[id]) == 1 && s.findHolder(getClient(g.Flows().Find(id))) == nil {
 				_ = g.Flows().Close(now, id) // A flow with a waiter exists.
 			}
 		})
@@ -115,7 +122,7 @@ func (s *flowService) openFlow(
 	if err != nil {
 		return flow.Info{}, err
 	}
-	request.Classify = newClassifier(s.localSite, message)
+	request.Classify = newClassifier(s.localSite, message, request.Tuple)
 	var client flow.ClientID
 	if holder != nil {
 		client, request.SupportsSecondPath = holder.client, holder.seesSecondPaths
@@ -123,23 +130,34 @@ func (s *flowService) openFlow(
 	if request.Lease, err = resolveLease(client, message.GetLeaseSeconds()); err != nil {
 		return flow.Info{}, err
 	}
+	var previousClient flow.ClientID
+	if holder != nil && len(s.subscribers) > 1 && message.GetTuple() != nil {
+		previousClient = getClient(g.Flows().FindByTuple(request.Tuple))
+	}
 	info, err := g.Flows().Open(now, request)
-	if info.Decision.Reason == mesh.ReasonPending && len(s.waiters[info.ID]) >= maxWaitersPerFlow {
-		err = connect.NewError(connect.CodeResourceExhausted,
-			fmt.Errorf("%d opens already await the decision of flow %d", maxWaitersPerFlow, info.ID))
+	if err == nil && holder != nil && !info.Inbound {
+		s.recordClaim(holder, info.ID, previousClient) // The answer has the current decision.
+	}
+	if count := len(s.waiters[info.ID]); info.Decision.Reason == mesh.ReasonPending &&
+		(count >= maxWaitersPerFlow || count > 0 && s.waiterCount >= maxWaiterCount) {
+		err = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d opens already await the decision of flow %d", count, info.ID))
 	}
 	return info, convertTableError(err)
 }
 
+func (s *flowService) addWaiter(id flow.ID, waiter func(flow.Event)) {
+	s.waiters[id], s.waiterCount = append(s.waiters[id], waiter), s.waiterCount+1
+}
+
 func (s *flowService) SetFlowRate(ctx context.Context, request *pathmeshv1.SetFlowRateRequest) (*pathmeshv1.SetFlowRateResponse, error) {
-	response := &pathmeshv1.SetFlowRateResponse{}
-	return response, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
+	id := flow.ID(request.GetId())
+	discardUnknownFields(request)
+	return callForFlow(ctx, s, id, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.SetFlowRateResponse, error) {
 		if err := setFlowRate(now, g.Flows(), 0, request); err != nil {
-			return err
+			return nil, err
 		}
-		info := g.Flows().Find(flow.ID(request.GetId())).Info()
-		response.Flow = encoder{g.Config(), s.localSite}.encodeFlow(&info)
-		return nil
+		info := g.Flows().Find(id).Info()
+		return &pathmeshv1.SetFlowRateResponse{Flow: encoder{g.Config(), s.localSite}.encodeFlow(&info)}, nil
 	})
 }
 
@@ -155,8 +173,9 @@ func setFlowRate(now mesh.Time, table *flow.Table, client flow.ClientID, request
 }
 
 func (s *flowService) CloseFlow(ctx context.Context, request *pathmeshv1.CloseFlowRequest) (*pathmeshv1.CloseFlowResponse, error) {
-	return &pathmeshv1.CloseFlowResponse{}, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
-		return convertTableError(g.Flows().Close(now, flow.ID(request.GetId())))
+	id := flow.ID(request.GetId())
+	return callForFlow(ctx, s, id, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.CloseFlowResponse, error) {
+		return &pathmeshv1.CloseFlowResponse{}, convertTableError(g.Flows().Close(now, id))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/loop"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -73,6 +74,7 @@ func (s *flowService) runStream(ctx context.Context, stream flowStream) error {
 			subscriber.cancel(err)
 		}
 	}()
+	go s.reportPriorityChanges(ctx, subscriber)
 	return s.sendBatches(ctx, subscriber, stream.Send)
 }
 
@@ -153,10 +155,7 @@ func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pa
 			if command.GetReportCounters() == nil {
 				err = s.executeCommand(now, g, subscriber, command, &tuples[index])
 			}
-			if err != nil {
-				batch := subscriber.getOpenBatch()
-				batch.errors = append(batch.errors, encodeCommandError(command, err))
-			}
+			subscriber.addError(command, err)
 		}
 	}
 }
@@ -177,6 +176,9 @@ func (s *flowService) callWithBackpressure(ctx context.Context, subscriber *flow
 func (s *flowService) executeCommand(
 	now mesh.Time, g *gateway.Gateway, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand, tuple *parsedTuple,
 ) error {
+	if mustWait, err := s.deferCommand(now, g.Flows(), subscriber, command); mustWait {
+		return err
+	}
 	switch operation := command.GetCommand().(type) {
 	case *pathmeshv1.FlowCommand_Open:
 		info, err := s.openFlow(now, g, subscriber, operation.Open, tuple)
@@ -185,7 +187,8 @@ func (s *flowService) executeCommand(
 		}
 		requestID := command.GetRequestId()
 		if info.Decision.Reason == mesh.ReasonPending {
-			s.waiters[info.ID] = append(s.waiters[info.ID], func(event flow.Event) {
+			s.addWaiter(info.ID, func(event flow.Event) {
+				subscriber.answeredFlow = event.ID
 				subscriber.addNotification(flowNotification{Event: event, requestID: requestID})
 			})
 		} else {
@@ -193,11 +196,7 @@ func (s *flowService) executeCommand(
 		}
 		return nil
 	case *pathmeshv1.FlowCommand_SetRate:
-		err := setFlowRate(now, g.Flows(), subscriber.client, operation.SetRate)
-		if err == nil {
-			g.Flows().SetSecondPathSupport(now, flow.ID(operation.SetRate.GetId()), subscriber.seesSecondPaths)
-		}
-		return err
+		return s.claimFlow(now, g.Flows(), subscriber, operation.SetRate)
 	case *pathmeshv1.FlowCommand_Close:
 		subscriber.closingFlow = flow.ID(operation.Close.GetId())
 		err := g.Flows().Close(now, subscriber.closingFlow)
@@ -210,6 +209,14 @@ func (s *flowService) executeCommand(
 		return s.copies.addReport(operation.ReportCopies)
 	}
 	return newInvalidArgumentf("the command is empty, expected open, set_rate, close, report_counters or report_copies")
+}
+
+// addError reports the failure of command, unless err is nil.
+func (s *flowSubscriber) addError(command *pathmeshv1.FlowCommand, err error) {
+	if err != nil {
+		batch := s.getOpenBatch()
+		batch.errors = append(batch.errors, encodeCommandError(command, err))
+	}
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {
@@ -225,12 +232,23 @@ func getErrorMessage(err error) string {
 	return err.Error()
 }
 
-// reportExistingFlows adds the state of every flow to the subscriber's events, a part of the table per wake-up.
 func (s *flowService) reportExistingFlows(ctx context.Context, subscriber *flowSubscriber) {
+	s.reportFlows(ctx, subscriber, func(*config.Config, *flow.Info) bool { return true })
+}
+
+// reportFlows adds the state of the selected flows to the subscriber's events, a part of the table per wake-up.
+func (s *flowService) reportFlows(ctx context.Context, subscriber *flowSubscriber, isSelected func(*config.Config, *flow.Info) bool) {
+	var info flow.Info
 	cursor := 0
 	scanPart := func(now mesh.Time, g *gateway.Gateway) {
 		cursor = g.Flows().Scan(cursor, func(entry *flow.Flow) bool {
-			subscriber.addNotification(flowNotification{Event: flow.Event{Time: now, Info: entry.Info()}, isExisting: true})
+			if info = entry.Info(); !isSelected(g.Config(), &info) {
+				return true
+			}
+			if info.Decision.Reason == mesh.ReasonPending && subscriber.client != 0 {
+				subscriber.pendingFlows[info.ID] = true
+			}
+			subscriber.addNotification(flowNotification{Event: flow.Event{Time: now, Info: info}, isExisting: true})
 			return true
 		})
 	}

@@ -39,6 +39,10 @@ func (b *flowBatch) getWeight() int64 {
 	return int64(1 + len(b.notifications) + len(b.errors) + len(b.padding) + len(b.rateLimits))
 }
 
+func (b *flowBatch) isFull() bool {
+	return len(b.notifications) == eventsPerResponse || len(b.errors) == maxCommandsPerRequest
+}
+
 // flowSubscriber passes batches from the loop's goroutine to the goroutine of one
 // streaming call. It wakes that goroutine at most once per wake-up of the loop.
 type flowSubscriber struct {
@@ -59,6 +63,7 @@ type flowSubscriber struct {
 	isEvicted        bool
 	seesSecondPaths  bool    // for a stream, its data plane also supports them
 	closingFlow      flow.ID // the flow that the subscriber's own command is closing
+	holderState
 
 	hasEnded bool // guarded by externalDataPlane.mutex
 
@@ -75,7 +80,7 @@ type subscriptionOptions struct {
 func (s *flowService) subscribe(ctx context.Context, options subscriptionOptions) (context.Context, *flowSubscriber, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	abortWriteAfter(ctx)
-	subscriber := &flowSubscriber{cancel: cancel, readable: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	subscriber := &flowSubscriber{cancel: cancel, readable: make(chan struct{}, 1), drained: make(chan struct{}, 1), holderState: newHolderState()}
 	return ctx, subscriber, callLoop(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway) error {
 		subscriber.recordProgress(now, s.flowCount)
 		if len(s.subscribers) >= maxFlowSubscribers {
@@ -100,6 +105,7 @@ func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
 		s.dataPlane.removeSubscriber(subscriber)
 		s.dataPlane.updateAttachment(now, g)
 		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
+		s.returnSharedFlows(now, g.Flows(), subscriber.client)
 		s.updateAcceptsCopies(g)
 		subscriber.discardBatches()
 	})
@@ -117,16 +123,21 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 		for _, waiter := range s.waiters[event.ID] {
 			waiter(event)
 		}
+		s.waiterCount -= len(s.waiters[event.ID])
 		delete(s.waiters, event.ID)
 	}
-	answersOpen := endsPendingOpen || event.Kind == flow.EventOpened
 	// Any stream may be about to claim a flow that none holds, and must not miss its moves until then.
-	isUnheld := event.Client == 0 ||
-		!slices.ContainsFunc(s.subscribers, func(holder *flowSubscriber) bool { return holder.client == event.Client })
+	isUnheld := s.findHolder(event.Client) == nil
 	for _, subscriber := range s.subscribers {
-		isOwn := (isUnheld || event.Client == subscriber.client) && !answersOpen && event.ID != subscriber.closingFlow
-		if isOwn || subscriber.client == 0 || event.Inbound || event.Kind == flow.EventRestored {
+		isOwn := (isUnheld || subscriber.holdsFlow(&event.Info)) && event.Kind != flow.EventOpened
+		if endsPendingOpen { // A stream that claimed the flow with set_rate has no waiter.
+			isOwn = subscriber.holdsFlow(&event.Info) && subscriber.answeredFlow != event.ID
+		}
+		if isOwn && event.ID != subscriber.closingFlow || subscriber.client == 0 || event.Inbound || event.Kind == flow.EventRestored {
 			subscriber.addNotification(flowNotification{Event: event})
+		}
+		if event.Kind == flow.EventClosed || endsPendingOpen && event.Decision.Path.Site == 0 {
+			subscriber.forgetFlow(event.ID)
 		}
 	}
 	// One wake-up can move every flow, so its end is too late for the shared limits.
@@ -139,6 +150,7 @@ func (s *flowService) dispatchEvent(event flow.Event) {
 func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
 	table := g.Flows()
 	s.flowCount = table.OwnedCount() + table.PendingCount() + table.InboundCount()
+	s.recordPriorityChanges(g.Config())
 	for _, subscriber := range s.subscribers {
 		active := g.Config()
 		if subscriber.client != 0 && active.Version != subscriber.reportedVersion && g.ConfigPlane().State() == replication.StateConfirmed {
@@ -153,7 +165,7 @@ func (s *flowService) flushSubscribers(now mesh.Time, g *gateway.Gateway) {
 }
 
 func (s *flowSubscriber) getOpenBatch() *flowBatch {
-	if count := len(s.openBatches); count == 0 || len(s.openBatches[count-1].notifications) == eventsPerResponse {
+	if count := len(s.openBatches); count == 0 || s.openBatches[count-1].isFull() {
 		s.openBatches = append(s.openBatches, &flowBatch{})
 	}
 	return s.openBatches[len(s.openBatches)-1]

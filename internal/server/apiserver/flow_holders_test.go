@@ -1,0 +1,129 @@
+package apiserver_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/client"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/daemon/daemontest"
+	"pathmesh.example/pathmesh/internal/testing/slowtest"
+)
+
+const kindClosed = pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_CLOSED
+
+// waitForCommands returns once the gateway has read the commands that were sent. It keeps their events.
+func (s *recordedStream) waitForCommands() {
+	s.tb.Helper()
+	const requestID = 1000
+	s.sendCommands(&pathmeshv1.FlowCommand{RequestId: requestID})
+	for {
+		response, err := s.Receive()
+		if err != nil {
+			s.tb.Fatal(err)
+		}
+		s.events = append(s.events, response.Events...)
+		if len(response.Errors) > 0 {
+			if response.Errors[0].RequestId != requestID {
+				s.tb.Fatalf("a command failed: %v", response.Errors[0])
+			}
+			return
+		}
+	}
+}
+
+func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 6)
+	owner := gateways[5]
+	request := &pathmeshv1.OpenFlowRequest{Service: "service-1"}
+	renewed, closed := openFlow(t, owner, request), openFlow(t, owner, request)
+	daemontest.WaitUntil(t, "both flows are bound", func() bool {
+		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 2
+	})
+	// With its data lost and no quorum, the owner restores no flow to a service.
+	for _, gateway := range gateways[2:] {
+		gateway.Stop()
+	}
+	owner.Settings.DataDirectory += "-empty"
+	owner.Start()
+	stream := openRecordedStream(t, owner)
+	stream.sendCommands(client.NewSetRateCommand(1, renewed.Id, 5000), client.NewCloseCommand(2, closed.Id))
+	stream.waitForCommands()
+	for _, gateway := range gateways[2:5] {
+		gateway.Start()
+	}
+	for _, id := range []uint64{closed.Id, closed.Id + 1} {
+		if _, err := owner.Client.Flows.CloseFlow(t.Context(), &pathmeshv1.CloseFlowRequest{Id: id}); connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("a later close of flow %d returned %v, expected not_found", id, err)
+		}
+	}
+	if flows := listFlows(t, owner, &pathmeshv1.ListFlowsRequest{}).Flows; len(flows) != 1 || flows[0].Id != renewed.Id || flows[0].RateBps != 5000 {
+		t.Errorf("flows %v, expected only flow %d with a rate of 5000", flows, renewed.Id)
+	}
+}
+
+func TestStreamReceivesTheDecisionOfAPendingFlowThatItClaims(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.NewMesh(t, 6)
+	owner, request := gateways[5], &pathmeshv1.OpenFlowRequest{Site: "site-1"}
+	owner.Start() // It decides nothing before the replicas run.
+	opener := openRecordedStream(t, owner)
+	opener.sendCommands(client.NewOpenCommand(1, request))
+	opener.waitForCommands()
+	claimant := openRecordedStream(t, owner)
+	id := claimant.receiveEvent(kindExisting).Flow.Id
+	claimant.sendCommands(client.NewSetRateCommand(1, id, 1000))
+	claimant.waitForCommands()
+	for _, gateway := range gateways[:5] {
+		gateway.Start()
+	}
+	for _, stream := range []*recordedStream{opener, claimant} {
+		if event := stream.receiveEvent(kindDecided); event.Flow.Id != id {
+			t.Errorf("event %v, expected the decision of flow %d", event, id)
+		}
+	}
+}
+
+func TestFlowReturnsToItsFirstHolder(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	owner := daemontest.StartMesh(t, 5)[2]
+	open := client.NewOpenCommand(1, &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple("10.0.3.5:40000", "10.0.1.9:80")})
+	first, second := openRecordedStream(t, owner), openRecordedStream(t, owner)
+	first.sendCommands(open)
+	shared := first.receiveEvent(kindDecided).Flow
+	second.sendCommands(open, client.NewOpenCommand(2, &pathmeshv1.OpenFlowRequest{Site: "site-1"}))
+	second.receiveEvent(kindDecided)
+	second.receiveEvent(kindDecided)
+	second.Close()
+	// The sweep visits the shared flow before the one that only the second stream held.
+	if expired := first.receiveEvent(kindClosed); expired.Flow.Id == shared.Id {
+		t.Errorf("event %v, expected the shared flow to stay", expired)
+	}
+	waitForFlowCount(t, owner, 1)
+}
+
+func TestStreamsLearnOfAChangedPriority(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 5, paymentPolicy)
+	owner, remote := openRecordedStream(t, gateways[2]), openRecordedStream(t, gateways[0])
+	remote.waitForCommands()
+	for _, name := range []string{"default", "payment"} {
+		owner.sendCommands(client.NewOpenCommand(1, &pathmeshv1.OpenFlowRequest{Site: "site-1", Policy: name}))
+		remote.receiveEvent(kindBound)
+	}
+	edit := configtest.SignEdit(t, gateways[0].Genesis, "priority", configtest.ParseOperations(t, "update policy payment priority=6")...)
+	daemontest.WaitUntil(t, "the edit is acknowledged", func() bool {
+		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature(), Retry: true}
+		response, _ := gateways[0].Client.Config.SubmitEdit(t.Context(), request)
+		return response.GetResult().GetVersion() == 2
+	})
+	for _, stream := range []*recordedStream{owner, remote} {
+		if changed := stream.receiveEvent(kindExisting).Flow; changed.Policy != "payment" || changed.Priority != 6 {
+			t.Errorf("flow %v, expected the payment with priority 6", changed)
+		}
+	}
+}
