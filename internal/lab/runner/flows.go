@@ -83,6 +83,12 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 		s.observeNotificationLagLocked(mesh.Time(response.Events[0].BoottimeNs))
 	}
 	for _, event := range response.Events {
+		if s.firstEventTime == 0 {
+			s.firstEventTime = event.BoottimeNs
+		}
+		if repeatsDecision(event, s.firstEventTime) {
+			continue
+		}
 		if err := site.handleFlowEventLocked(event); err != nil {
 			return err
 		}
@@ -105,6 +111,13 @@ func (s *session) handleResponse(response *pathmeshv1.StreamFlowsResponse) error
 		}
 	}
 	return nil
+}
+
+// repeatsDecision reports whether event restates a decision that the stream has reported, as after an edit of the flow's priority.
+// The history would record that as a restoration.
+func repeatsDecision(event *pathmeshv1.FlowEvent, firstEventTime int64) bool {
+	return event.Kind == pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING && event.BoottimeNs > firstEventTime &&
+		event.Flow.GetDecision().GetBoottimeNs() >= firstEventTime
 }
 
 // handleFlowEventLocked ignores the flows of other clients.

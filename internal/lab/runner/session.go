@@ -18,6 +18,8 @@ import (
 
 // session is the lifetime of one gateway process and of the flow stream to it.
 type session struct {
+	firstEventTime int64 // on the gateway's clock; guarded by site.mutex
+
 	site        *site
 	client      *client.Client
 	ctx         context.Context // canceled when the process is killed or the cluster stops
