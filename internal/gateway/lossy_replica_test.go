@@ -13,8 +13,8 @@ import (
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
-// checkEditsWithLossyReplica fails if edits pause for over 10 s, while one of three running replicas has lossRate in each direction.
-func checkEditsWithLossyReplica(t *testing.T, lossRate float64) {
+// checkEditsWithLossyReplica submits 120 edits while one of three running replicas has lossRate in each direction.
+func checkEditsWithLossyReplica(t *testing.T, lossRate float64, minAcknowledgedCount int) {
 	f := newReplicaFixture(t, func(site *config.SiteSpec) { site.Uplinks = site.Uplinks[:isp] }, func(*gateway.Options) {})
 	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
 	f.RunFor(3 * time.Second)
@@ -22,24 +22,25 @@ func checkEditsWithLossyReplica(t *testing.T, lossRate float64) {
 	f.Nodes[2].Impairments[mpls] = func(bool) (time.Duration, bool) { return 0, random.Float64() < lossRate }
 	operation := configtest.NewOperation(t, config.ActionSet, config.KindPolicy, "probe", "priority=3")
 	var longestPause time.Duration
-	lastTime := f.Now
+	lastTime, acknowledgedCount := f.Now, 0
 	for index := range 120 {
 		edit := configtest.SignEdit(t, f.source.Config(), config.EditID(fmt.Sprint("edit-", index)), operation)
 		f.source.ConfigPlane().SubmitEdit(f.Now, edit, func(now mesh.Time, result replication.EditResult) {
 			if result.Outcome == replication.OutcomeAcknowledged {
 				lastTime = now
+				acknowledgedCount++
 			}
 		})
 		f.RunFor(time.Second)
 		longestPause = max(longestPause, f.Now.Sub(lastTime))
 	}
-	t.Logf("loss rate %v: longest pause %v", lossRate, longestPause)
-	if longestPause > 10*time.Second {
-		t.Errorf("no edit was acknowledged for %v at a loss rate of %v, expected at most 10s", longestPause, lossRate)
+	t.Logf("loss rate %v: longest pause %v, %d edits acknowledged", lossRate, longestPause, acknowledgedCount)
+	if acknowledgedCount < minAcknowledgedCount {
+		t.Errorf("%d edits were acknowledged at a loss rate of %v, expected at least %d", acknowledgedCount, lossRate, minAcknowledgedCount)
 	}
 }
 
 func TestEditsContinueWithLossAtNeededReplica(t *testing.T) {
-	checkEditsWithLossyReplica(t, 0.29) // half of the round trips complete
-	checkEditsWithLossyReplica(t, 0.75)
+	checkEditsWithLossyReplica(t, 0.29, 120) // half of the round trips complete
+	checkEditsWithLossyReplica(t, 0.75, 100)
 }

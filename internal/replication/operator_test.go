@@ -7,6 +7,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
@@ -134,4 +135,27 @@ func TestKeyChangeThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	checkResult(t, c.nodes[0].submitKeyChange(), refused, "would leave 2 voting replicas")
 	checkResult(t, c.nodes[3].submitKeyChange(), acknowledged, "")
 	checkResult(t, c.nodes[4].submitKeyChange(), acknowledged, "")
+}
+
+func TestConcurrentKeyChangesLeaveThreeKeysThatSign(t *testing.T) {
+	c := newCluster(t, 6)
+	_, followers := c.waitForLeader()
+	killNodes(followers[1])
+	c.runFor(3 * time.Second)
+	acknowledgedCount := 0
+	for _, n := range followers[2:] {
+		operation := configtest.NewOperation(t, config.ActionUpdate, config.KindSite,
+			fmt.Sprint("site-", n.site), "public_key="+configtest.SiteKey(n.site+1000).Public().String())
+		edit := configtest.SignEdit(t, c.genesis, config.EditID(fmt.Sprint("key-", n.site)), operation)
+		c.branch().plane.SubmitEdit(c.now, edit, func(_ mesh.Time, result replication.EditResult) {
+			if result.Outcome == acknowledged {
+				acknowledgedCount++
+			}
+		})
+	}
+	if c.runFor(editTimeout); acknowledgedCount != 1 {
+		t.Fatalf("%d key changes were acknowledged, expected 1", acknowledgedCount)
+	}
+	c.branch().commitEdits(1)
+	c.branch().waitForState(3*time.Second, replication.StateConfirmed, 3)
 }
