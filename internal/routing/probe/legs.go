@@ -50,8 +50,8 @@ func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessa
 					JitterMs: float32(metrics.JitterMs), LossPercent: float32(metrics.LossPercent),
 				})
 			}
-			// A lossy line of the site must not hide its metered one.
-			isLineClean := monitor.Estimate(now).LossScope != estimator.ScopeRemoteUplink
+			// A lossy or drained line of the site must not hide its metered one.
+			isLineClean := monitor.Estimate(now).LossScope != estimator.ScopeRemoteUplink && !p.getGroupStatus(monitor, nil).IsDrained
 			hasUnmeteredLeg = hasUnmeteredLeg || !isMetered && !query.NeedsMeteredLegs && (isPending || isUsable && isLineClean)
 			isWaiting = isWaiting || isPending
 		}

@@ -142,6 +142,11 @@ func (m *Monitor) IsOverdue(now mesh.Time) bool {
 	return m.test.requestCount > 0 && now.Sub(m.test.startTime) >= min(m.Timeout(now), maxDownTimeout)
 }
 
+// AwaitsFirstAnswer reports whether flows were restored on the path so recently that a long round trip explains its StateDown.
+func (m *Monitor) AwaitsFirstAnswer(now mesh.Time) bool {
+	return m.roundTripCount == 0 && m.isInUse() && now.Sub(m.demand.firstUseTime) < silentFailureAge-downLeadTime
+}
+
 // HadOutage reports whether the path, and not its whole peer, stopped answering within the window.
 func (m *Monitor) HadOutage(now mesh.Time) bool {
 	isInWindow := m.outageEndTime != 0 && now.Sub(m.outageEndTime) < estimator.WindowDuration-time.Second

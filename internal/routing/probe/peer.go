@@ -34,12 +34,14 @@ type Peer struct {
 	versionTime       mesh.Time // when Version was last passed to OnPeerVersion
 
 	// The newest status that it has reported.
-	uplinks         wire.UplinkStatus
-	downTimes       [mesh.MaxUplinks]mesh.Time // when each uplink last entered uplinks.Down
-	withdrawals     []wire.Withdrawal
-	withdrawalTime  mesh.Time      // when withdrawals last changed
-	statusTime      mesh.Time      // the arrival time of the probe that carried it
-	statusTimestamp wire.Timestamp // the send time of that probe
+	uplinks             wire.UplinkStatus
+	downTimes           [mesh.MaxUplinks]mesh.Time // when each uplink last entered uplinks.Down
+	withdrawals         []wire.Withdrawal
+	previousWithdrawals []wire.Withdrawal
+	withdrawalTime      mesh.Time      // when withdrawals last changed
+	statusTime          mesh.Time      // the arrival time of the probe that carried it
+	statusTimestamp     wire.Timestamp // the send time of that probe
+	statusSendTime      mesh.Time      // a lower bound of that on the local clock
 }
 
 // SetupTime returns when a handshake with the peer last completed or a tunnel to it opened, or 0. p may be nil.
@@ -80,12 +82,12 @@ func (p *Shard) recordPeerStatus(now, arrivalTime, minSendTime mesh.Time, source
 		status.Down = status.Down.With(source.Path.Remote, false) // This round trip refutes it.
 	}
 	newlyDown := status.Down &^ peer.uplinks.Down
-	peer.uplinks, peer.statusTime, peer.statusTimestamp = status, arrivalTime, probe.SendTime
+	peer.uplinks, peer.statusTime, peer.statusTimestamp, peer.statusSendTime = status, arrivalTime, probe.SendTime, minSendTime
 	if newlyDown != 0 {
 		p.suspectRemoteUplinks(now, peer, newlyDown)
 	}
 	if !slices.Equal(peer.withdrawals, probe.Withdrawals) {
-		peer.withdrawals, peer.withdrawalTime = probe.Withdrawals, now
+		peer.previousWithdrawals, peer.withdrawals, peer.withdrawalTime = peer.withdrawals, probe.Withdrawals, now
 	}
 	source.samples.SetSiteReports(minSendTime, probe.Reports, peer.Site.Relay)
 }
@@ -210,8 +212,8 @@ func (p *Shard) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 		return
 	}
 	peer.restartTime = now
-	// The zero copy states accept copies, which a data plane without support would deliver twice.
-	peer.uplinks, peer.statusTime = wire.UplinkStatus{Copies: peer.uplinks.Copies}, 0
+	// The zero copy states accept copies, which a data plane without support would deliver twice. A drain outlasts a restart.
+	peer.uplinks, peer.statusTime = wire.UplinkStatus{Copies: peer.uplinks.Copies, Drained: peer.uplinks.Drained}, 0
 	for _, monitor := range peer.monitors {
 		monitor.inbound, monitor.outbound, monitor.data = newInboundState(), outboundState{}, nil
 	}

@@ -132,6 +132,11 @@ func (p *Prober) GetGroupStatus(monitor *Monitor) GroupStatus {
 	return monitor.shard.getGroupStatus(monitor, p.FindPeer(monitor.Path.Relay))
 }
 
+// IsDrained reports whether an uplink on path, which need not be monitored, is known to be drained.
+func (p *Prober) IsDrained(path mesh.Path) bool {
+	return p.findShard(path.Site).isDrained(path, p.FindPeer(path.Site), p.FindPeer(path.Relay))
+}
+
 // UplinkStatus returns the local uplinks that are drained, and those that some shard finds down and none alive.
 func (p *Prober) UplinkStatus() wire.UplinkStatus {
 	var down, alive mesh.UplinkSet

@@ -39,7 +39,22 @@ func (p *Peer) ServiceState(now mesh.Time, service mesh.ServiceID) mesh.ServiceS
 	if p == nil || now.Sub(p.lastRoundTripTime) >= estimator.WindowDuration {
 		return mesh.ServiceAvailable
 	}
-	for _, withdrawal := range p.withdrawals {
+	return findServiceState(p.withdrawals, service)
+}
+
+// FindRecoveryTime returns since when the peer has been known to be reachable, with a state of service that is better than state.
+func (p *Peer) FindRecoveryTime(service mesh.ServiceID, state mesh.ServiceState) mesh.Time {
+	if findServiceState(p.previousWithdrawals, service) >= state {
+		return max(p.reachableTime, p.withdrawalTime)
+	}
+	return p.reachableTime
+}
+
+// StatusSendTime returns a time after which the peer sent the newest report of its services.
+func (p *Peer) StatusSendTime() mesh.Time { return p.statusSendTime }
+
+func findServiceState(withdrawals []wire.Withdrawal, service mesh.ServiceID) mesh.ServiceState {
+	for _, withdrawal := range withdrawals {
 		if withdrawal.Service == service || withdrawal.Service == 0 {
 			return withdrawal.State
 		}

@@ -62,13 +62,12 @@ type GroupStatus struct {
 func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 	path, local := monitor.Path, &p.uplinks[monitor.Path.Local]
 	status := GroupStatus{
-		IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.announcedStatus.Drained.Contains(path.Local),
+		IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.isDrained(path, monitor.Peer, relay),
 	}
 	status.IsSuspect = status.IsLocalSilent
 	addUplink := func(peer *Peer, uplink mesh.UplinkIndex) {
 		reported := peer.getUplinkStatus(p.tickTime)
 		status.IsSuspect = status.IsSuspect || reported.Down.Contains(uplink) && monitor.LastRoundTripTime() <= peer.downTimes[uplink]
-		status.IsDrained = status.IsDrained || reported.Drained.Contains(uplink)
 	}
 	addUplink(monitor.Peer, path.Remote)
 	if relay != nil {
@@ -76,6 +75,15 @@ func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 		addUplink(relay, path.RelayOut)
 	}
 	return status
+}
+
+// isDrained reports whether an uplink on path is drained. remote and relay may be nil.
+func (p *Shard) isDrained(path mesh.Path, remote, relay *Peer) bool {
+	isDrainedAt := func(peer *Peer, uplink mesh.UplinkIndex) bool {
+		return peer != nil && peer.getUplinkStatus(p.tickTime).Drained.Contains(uplink)
+	}
+	return p.announcedStatus.Drained.Contains(path.Local) || isDrainedAt(remote, path.Remote) ||
+		isDrainedAt(relay, path.RelayIn) || isDrainedAt(relay, path.RelayOut)
 }
 
 func (p *Shard) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Time) {

@@ -54,6 +54,7 @@ type Site struct {
 	ReturnTime        mesh.Time // when a path last came alive while no other was
 	LastRoundTripTime mesh.Time // on any path
 	LegTime           mesh.Time // when a relay last reported a leg to it
+	SilenceTime       mesh.Time // replaces Outage.ReachableTime once flows have gone to DefaultPath; otherwise 0
 	DefaultPath       mesh.Path // needed only during an outage; zero if the policy permits no tunnel
 }
 

@@ -100,6 +100,7 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	if group.getProbedTime(now, group.ReachableTime) < delay {
 		watchSite(group, plan)
 	}
+	group.ReachableTime = cmp.Or(group.Site.SilenceTime, group.ReachableTime)
 	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
 	// Paths to or through a new process need their own setup, and are tested only from then.
 	remainingTime = max(remainingTime, min(delay, minNoticedReturn+searchTimeout)-now.Sub(group.Service.RestartTime))

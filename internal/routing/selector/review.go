@@ -149,6 +149,7 @@ func (p *Planner) prepareExit(now mesh.Time, group *Group, plan *Plan, ranked *r
 		return c.isUncertain() && c.Tier < TierBad && !c.isFallback()
 	})
 	boostUncertain(plan, p.listComparedPaths(group, plan, ranked), fault, !awaitsTunnel)
+	p.boostBestEffortPath(group, plan, ranked)
 	ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool { return !c.mayBeTarget(fault, age) })
 	if cause == mesh.ReasonSLABreach && mayBeChanceLoss(group.getCurrent(), group.Policy.SLA) {
 		if len(plan.Boosts) == 0 && !isWaiting && !ranked.isWithinSLA() {
@@ -171,6 +172,9 @@ func (p *Planner) prepareExit(now mesh.Time, group *Group, plan *Plan, ranked *r
 	plan.Search = SearchBetter
 	if fault.isInCore && group.Policy.IsCritical() {
 		plan.Search = SearchDetour
+	}
+	if cause == mesh.ReasonDrain {
+		plan.Search = SearchUndrained
 	}
 	return age >= searchTimeout
 }
@@ -225,6 +229,22 @@ func boostUncertain(plan *Plan, candidates []Candidate, fault Fault, includesFal
 					plan.Boosts = append(plan.Boosts, c.PathState)
 				}
 			}
+		}
+	}
+}
+
+// boostBestEffortPath adds to plan the best candidate if that misses the SLA, but lacks only samples to be worth a move.
+func (p *Planner) boostBestEffortPath(group *Group, plan *Plan, ranked *ranking) {
+	if len(plan.Boosts) > 0 {
+		return
+	}
+	current := p.Evaluate(group.getCurrent(), group.Policy)
+	for index := range ranked.candidates {
+		c := &ranked.candidates[index]
+		if c.Tier == TierBad && c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount && c.Comparison != estimator.ComparisonAffected &&
+			(current.Tier == TierDrained || savesShare(&current, c, group.Policy, hysteresisShare)) {
+			plan.Boosts = append(plan.Boosts, c.PathState)
+			return
 		}
 	}
 }
@@ -297,7 +317,11 @@ func (c *Candidate) boundCost(flowPolicy *policy.Policy) float64 {
 // planWithdrawal plans for flows whose site has withdrawn from their service.
 func (p *Planner) planWithdrawal(now mesh.Time, group *Group, plan *Plan) {
 	ranked := p.rankPaths(now, group.Service.OtherPaths, group.Policy, group.Service.WithdrawalTime)
-	if isWaiting := p.testUnranked(now, plan, &ranked); len(ranked.candidates) > 0 && !isWaiting {
+	switch isWaiting := p.testUnranked(now, plan, &ranked); {
+	case isWaiting:
+	case len(ranked.candidates) == 0:
+		plan.Search, plan.SearchesOtherSites = SearchUndrained, true
+	default:
 		plan.Reason, plan.Share, plan.Targets, plan.OldestTime = mesh.ReasonDrain, 1, ranked.candidates, ranked.oldestTime
 	}
 }

@@ -93,6 +93,7 @@ const (
 	SearchNone       Search = iota
 	SearchBetter            // a path delivers, but none meets the SLA
 	SearchDetour            // likewise, and the home relays probably share the fault
+	SearchUndrained         // only a drained path or a withdrawn site delivers, so a path beyond the SLA is of use too
 	SearchBlocked           // no path delivers
 	SearchUnreported        // likewise, and the site is so far away that relays are tried before they have reported a leg
 )

@@ -25,6 +25,7 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 		if group.Len() == 0 || group.IsMoving() || s.moveBudget <= 0 && !group.Policy.IsCritical() || !isSelected(group) {
 			continue
 		}
+		s.searchServingSites(now, group)
 		described := s.describeGroup(now, u, group, group.Policy)
 		if described.IsReviewDue = isReviewDue; s.planner.IsSettled(now, &described) {
 			continue
@@ -32,6 +33,9 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 		s.describeAlternatives(now, u, group, &described)
 		var plan *selector.Plan
 		u.timers, plan = s.planner.Step(now, described)
+		if plan.Reason == mesh.ReasonDefaultPath {
+			s.recordSilentSite(u.path.Site, max(u.timers.ReachableTime, described.Site.LastRoundTripTime))
+		}
 		s.moveFlows(now, plan, group, &described)
 		s.requestGroupSamples(now, plan, u, group)
 	}

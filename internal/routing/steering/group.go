@@ -63,6 +63,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	}
 	if now.Sub(described.Site.LastRoundTripTime) >= mesh.MaxMeasurementAge {
 		described.Site.DefaultPath, _ = s.findDefaultTunnel([]mesh.SiteID{site}, described.Policy)
+		described.Site.SilenceTime = s.silentSites[site]
 	}
 	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp) {
 		service.RestartTime = s.findLastRestartTime(site, described.Policy)

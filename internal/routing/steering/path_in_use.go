@@ -82,7 +82,7 @@ func (s *Steering) RemoveGroup(now mesh.Time, group *flow.Group) {
 
 func (s *Steering) attachMonitor(now mesh.Time, u *pathInUse) {
 	previous := u.monitor
-	u.monitor, u.isStale = s.prober.MonitorPath(u.path), true
+	u.monitor, u.isStale = s.getMonitor(u.path), true
 	if u.monitor != nil && (!u.hasCritical || u.monitor != previous) {
 		s.prober.SetFlowRate(now, u.monitor, probe.RateNormal)
 	}
@@ -161,6 +161,7 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	}
 	if current.Liveness == selector.LivenessUp || current.Liveness == selector.LivenessSuspect {
 		s.watchPath(now, u, &current)
+		s.watchRelay(now, u)
 		s.detectBreach(now, u, &current)
 	}
 	if len(u.groups) == 0 {

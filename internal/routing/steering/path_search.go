@@ -47,6 +47,7 @@ type pathSearch struct {
 	isBlocked     bool      // a flow that needs it has no path that delivers
 	blockedTime   mesh.Time // when such a flow last needed it
 	needsDetour   bool      // a plan since the last round had selector.SearchDetour
+	drainTime     mesh.Time // when a plan last had selector.SearchUndrained
 	roundCount    int
 	sampleIndex   int // where in the list of all relays the next sample starts
 
@@ -76,6 +77,9 @@ func (s *Steering) searchPaths(now mesh.Time, site mesh.SiteID, flowPolicy *poli
 	current.needsDetour = current.needsDetour || need == selector.SearchDetour
 	if isBlocked {
 		current.blockedTime = now
+	}
+	if need == selector.SearchUndrained {
+		current.drainTime = now
 	}
 	if flowPolicy.Priority <= current.flowPolicy.Priority {
 		current.flowPolicy = flowPolicy
@@ -217,7 +221,8 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 			current.failedRegions = append(current.failedRegions, region)
 		}
 		// The first path to answer gets a blocked flow, so a degraded one is tested only after the good ones had their time.
-		acceptsDegradedPath := current.isBlocked && now.Sub(current.startTime) > urgentSearchDuration/2
+		acceptsDegradedPath := (current.isBlocked || now.Sub(current.drainTime) < searchIdleTimeout) &&
+			now.Sub(current.startTime) > urgentSearchDuration/2
 		predictions := s.composeRelayedPaths(now, relay, report, current.flowPolicy)
 		// What blocks a flow may have taken other local uplinks too, which their idle tunnels do not show yet.
 		if !current.isBlocked && len(predictions) > 0 {
@@ -230,17 +235,18 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 			if hasTunnel && attributes.MeteredCount > 0 && (predicted.isDegraded || !current.flowPolicy.IsCritical()) {
 				continue
 			}
-			if acceptsDegradedPath || !predicted.isDegraded {
+			if (acceptsDegradedPath || !predicted.isDegraded) && (current.isBlocked || !predicted.isDrained) {
 				s.testUnlessReady(now, predicted.path, 0)
 			}
 		}
 	}
 }
 
-// hasFoundTunnel reports whether a permitted tunnel to site is up, and has answered since current began.
+// hasFoundTunnel reports whether a permitted, undrained tunnel to site is up, and has answered since current began.
 func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *pathSearch) bool {
 	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
-		if monitor.Path.IsRelayed() || monitor.LastRoundTripTime() < max(current.startTime, now.Add(-2*maxBlockedRoundInterval)) {
+		if monitor.Path.IsRelayed() || s.prober.IsDrained(monitor.Path) ||
+			monitor.LastRoundTripTime() < max(current.startTime, now.Add(-2*maxBlockedRoundInterval)) {
 			return false
 		}
 		return monitor.State() == probe.StateAlive && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(current.flowPolicy)
@@ -267,16 +273,21 @@ type prediction struct {
 	path       mesh.Path
 	cost       float64
 	isDegraded bool
+	isDrained  bool
 }
 
 func comparePredictions(a, b prediction) int {
-	if a.isDegraded == b.isDegraded {
-		return cmp.Compare(a.cost, b.cost)
+	return cmp.Or(cmp.Compare(a.getTier(), b.getTier()), cmp.Compare(a.cost, b.cost))
+}
+
+func (p prediction) getTier() selector.Tier {
+	switch {
+	case p.isDrained:
+		return selector.TierDrained
+	case p.isDegraded:
+		return selector.TierBad
 	}
-	if a.isDegraded {
-		return 1
-	}
-	return -1
+	return selector.TierGood
 }
 
 // composeRelayedPaths returns, for each local uplink, the best combination of a live tunnel to relay and a reported leg, best first.
@@ -300,7 +311,7 @@ func (s *Steering) composeRelayedPaths(now mesh.Time, relay mesh.SiteID, report 
 			metrics.RelayCount, metrics.MeteredCount = 1, float64(attributes.MeteredCount)
 			isRelayMetered := monitor.Peer.Site.Uplinks[leg.RelayOut].Metered // Another relay's line is likely to work.
 			isDegraded := isRelayMetered || !flowPolicy.SLA.IsMetBy(&metrics) || metrics.LossPercent >= probe.OutageLossPercent
-			predictions = append(predictions, prediction{path, flowPolicy.Cost(&metrics), isDegraded})
+			predictions = append(predictions, prediction{path, flowPolicy.Cost(&metrics), isDegraded, s.prober.IsDrained(path)})
 		}
 	}
 	slices.SortStableFunc(predictions, comparePredictions)

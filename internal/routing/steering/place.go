@@ -56,6 +56,9 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	case mesh.ReasonShed:
 		return mesh.Decision{Reason: plan.Reason, MeasurementAge: now.Sub(plan.OldestTime)}
 	}
+	if s.awaitsAlternative(now, destination, &request, plan.Targets[0].PathState) {
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
 	s.cacheDecision(now, cacheKey, plan)
 	return plan.Decide(now, &plan.Targets[0])
 }

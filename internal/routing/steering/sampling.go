@@ -35,3 +35,13 @@ func (s *Steering) watchPath(now mesh.Time, u *pathInUse, path *selector.PathSta
 		s.boostPath(now, u.monitor, false)
 	}
 }
+
+// watchRelay keeps the uplink status of the relay of u within the window. Only a tunnel's probes tell of its drains.
+func (s *Steering) watchRelay(now mesh.Time, u *pathInUse) {
+	if !u.path.IsRelayed() || u.isEmpty() {
+		return
+	}
+	if relay := s.prober.FindPeer(u.path.Relay); relay == nil || now.Sub(relay.LastRoundTripTime()) >= estimator.WindowDuration/2 {
+		s.RequestRoundTrip(now, u.path.FirstLeg())
+	}
+}

@@ -2,6 +2,7 @@ package steering
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -76,10 +77,52 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 	s.service = selector.Service{
 		FailoverDelay: service.FailoverDelay, OtherPaths: s.service.OtherPaths[:0],
 		IsWithdrawn: !slices.Contains(service.Sites, group.Path.Site) ||
-			state > mesh.ServiceDraining && !slices.Contains(s.listServingSites(now, group.Destination), group.Path.Site),
+			state > mesh.ServiceDraining && s.hasReplacementSite(now, group),
 	}
 	if state == mesh.ServiceUnhealthy { // A shared dependency fails the checks of all sites.
 		s.service.WithdrawalTime = peer.WithdrawalTime()
 	}
 	return &s.service
+}
+
+// recoveryGracePeriod is the time within which the sites of a service count as recovering together.
+const recoveryGracePeriod = time.Second
+
+// hasReplacementSite reports whether a reachable site has a better service state than that of group. A move resets
+// connections, so the site of group must have repeated its withdrawal recoveryGracePeriod after the other's recovery.
+func (s *Steering) hasReplacementSite(now mesh.Time, group *flow.Group) bool {
+	peer, service := s.prober.FindPeer(group.Path.Site), group.Destination.Service
+	return slices.ContainsFunc(s.listBetterSites(now, group.Destination, group.Path.Site), func(site mesh.SiteID) bool {
+		other := s.prober.FindPeer(site)
+		if !other.IsReachable() {
+			return false
+		}
+		recoveryTime := other.FindRecoveryTime(service, peer.ServiceState(now, service))
+		return recoveryTime < peer.WithdrawalTime() || peer.StatusSendTime().Sub(recoveryTime) >= recoveryGracePeriod
+	})
+}
+
+// searchServingSites looks for metered and relayed paths to the other sites, if that of group cannot serve it.
+func (s *Steering) searchServingSites(now mesh.Time, group *flow.Group) {
+	if s.prober.FindPeer(group.Path.Site).ServiceState(now, group.Destination.Service) <= mesh.ServiceDraining {
+		return
+	}
+	for _, site := range s.listBetterSites(now, group.Destination, group.Path.Site) {
+		if !s.prober.FindPeer(site).IsReachable() {
+			s.searchPaths(now, site, group.Policy, selector.SearchUndrained)
+		}
+	}
+}
+
+// recordSilentSite keeps until when site was reachable, for the flows that leave their path's timers for the default path.
+func (s *Steering) recordSilentSite(site mesh.SiteID, reachableTime mesh.Time) {
+	s.silentSites[site] = max(s.silentSites[site], reachableTime)
+}
+
+func (s *Steering) expireSilentSites() {
+	for site, reachableTime := range s.silentSites {
+		if peer := s.prober.FindPeer(site); peer == nil || peer.LastRoundTripTime() > reachableTime {
+			delete(s.silentSites, site)
+		}
+	}
 }

@@ -35,6 +35,9 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		}
 	case probe.StateDown:
 		state.Liveness = selector.LivenessDown
+		if monitor.AwaitsFirstAnswer(now) {
+			state.Liveness = selector.LivenessUnknown
+		}
 	case probe.StateFailed:
 		state.Liveness = selector.LivenessFailed
 	}
@@ -46,7 +49,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	if !s.isEnabled {
 		return flow.Evidence{}
 	}
-	monitor := s.prober.MonitorPath(path)
+	monitor := s.getMonitor(path)
 	if monitor == nil {
 		return flow.Evidence{IsMissing: true, HasFailed: true}
 	}
@@ -82,7 +85,7 @@ func (s *Steering) describePaths(now mesh.Time, sites []mesh.SiteID) []selector.
 
 func (s *Steering) appendPathStates(states []selector.PathState, now mesh.Time, site mesh.SiteID, excluded ...mesh.Path) []selector.PathState {
 	for _, monitor := range s.prober.FindPeer(site).Monitors() {
-		if !slices.Contains(excluded, monitor.Path) {
+		if !slices.Contains(excluded, monitor.Path) && !s.isReplaced(monitor.Path) {
 			states = append(states, s.describeMonitor(now, monitor))
 		}
 	}

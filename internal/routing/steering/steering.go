@@ -58,6 +58,10 @@ type Steering struct {
 	services    map[serviceKey]serviceChoice
 	searches    map[searchKey]*pathSearch
 
+	alternativeWaits map[searchKey]alternativeWait
+	replacedPaths    map[mesh.Path]mesh.Time   // until when each counts as removed; see markReplacedPaths
+	silentSites      map[mesh.SiteID]mesh.Time // see recordSilentSite
+
 	lastTickTime mesh.Time
 	elapsed      time.Duration // since the previous tick; 0 once Advance has used it
 	hasNewInput  bool          // a path changed state or passed a test since the last Advance
@@ -75,12 +79,15 @@ type Steering struct {
 func New(now mesh.Time, options Options) *Steering {
 	return &Steering{
 		strategy: options.Strategy, config: options.Config, random: options.Random, prober: options.Prober, sender: options.Sender,
-		planner:      selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
-		budget:       options.Budget,
-		inUseByPath:  make(map[mesh.Path]*pathInUse),
-		services:     make(map[serviceKey]serviceChoice),
-		searches:     make(map[searchKey]*pathSearch),
-		lastTickTime: now, deadline: mesh.Never,
+		planner:          selector.NewPlanner(options.Strategy, options.Prober.Site().ID, options.Random),
+		budget:           options.Budget,
+		inUseByPath:      make(map[mesh.Path]*pathInUse),
+		services:         make(map[serviceKey]serviceChoice),
+		searches:         make(map[searchKey]*pathSearch),
+		alternativeWaits: make(map[searchKey]alternativeWait),
+		replacedPaths:    make(map[mesh.Path]mesh.Time),
+		silentSites:      make(map[mesh.SiteID]mesh.Time),
+		lastTickTime:     now, deadline: mesh.Never,
 	}
 }
 
@@ -97,6 +104,7 @@ func (s *Steering) SetEnabled(now mesh.Time, isEnabled bool) {
 
 // SetConfig activates next. The prober must have activated it before.
 func (s *Steering) SetConfig(now mesh.Time, next *config.Config) {
+	s.markReplacedPaths(now, next)
 	s.config = next
 	clear(s.services)
 	for _, u := range s.pathsInUse {
@@ -123,6 +131,9 @@ func (s *Steering) Tick(now mesh.Time) {
 	s.lastTickTime, s.hasNewInput, s.moveBudget = now, true, maxMovesPerTick
 	s.pathsInUse = slices.DeleteFunc(s.pathsInUse, func(u *pathInUse) bool { return !s.refreshPathInUse(now, u) })
 	s.expireSearches(now)
+	s.expireAlternativeWaits(now)
+	s.expireReplacedPaths(now)
+	s.expireSilentSites()
 	s.announceCopyStates()
 	clear(s.services)
 	if !s.isEnabled {
