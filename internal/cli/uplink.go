@@ -45,6 +45,9 @@ The drain lasts until "uplink undrain", across restarts too.`,
 			}
 			return options.printResult(command, response, func(output *textOutput) {
 				output.writeLinef("Uplink %s is drained. Flows still on it: %d.", response.Uplink.Name, response.Uplink.FlowCount)
+				if response.Uplink.Relaying {
+					output.writeLinef("It still relays traffic between other sites.")
+				}
 			})
 		},
 	}
@@ -69,8 +72,10 @@ func waitUntilUplinkIsEmpty(
 		switch {
 		case index < 0 || !status.Uplinks[index].Drained:
 			return nil, fmt.Errorf("uplink %s was undrained or removed during the wait", name)
-		case status.Uplinks[index].FlowCount == 0:
+		case status.Uplinks[index].FlowCount == 0 && !status.Uplinks[index].Relaying:
 			return status.Uplinks[index], nil
+		case status.Uplinks[index].FlowCount == 0 && time.Now().After(deadline):
+			return nil, fmt.Errorf("uplink %s stays drained, but after %v it still relays traffic between other sites", name, timeout)
 		case time.Now().After(deadline):
 			return nil, fmt.Errorf("uplink %s stays drained, but after %v its flow count is still %d; see 'pathmesh flows' and 'pathmesh explain'",
 				name, timeout, status.Uplinks[index].FlowCount)

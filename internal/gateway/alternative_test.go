@@ -136,8 +136,14 @@ func TestRelayedFlowsLeaveADrainedUplink(t *testing.T) {
 			id := f.openFlow(toTarget, "voice")
 			f.RunFor(35 * time.Second)
 			drainedSite, drainedUplink := getUplinks(f.decisions[id].Path)
+			isRelaying := func() bool { return f.Nodes[drainedSite-1].GetStatus(f.Now).Uplinks[drainedUplink].IsRelaying }
+			if isRelaying() != (name == "relay") {
+				t.Errorf("IsRelaying is %t at the %s", isRelaying(), name)
+			}
 			f.Nodes[drainedSite-1].SetUplinkDrained(f.Now, drainedUplink, true)
 			f.RunFor(10 * time.Second)
+			f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true} // The messages to its home relays were relayed too.
+			f.waitUntil(15*time.Second, "the end of relaying", func() bool { return !isRelaying() })
 			for _, id := range []flow.ID{id, f.openFlow(toTarget, "voice")} {
 				if site, uplink := getUplinks(f.decisions[id].Path); site == drainedSite && uplink == drainedUplink || !f.decisions[id].Path.IsRelayed() {
 					t.Errorf("decision %+v, expected a relayed path without uplink %d of site %d", f.decisions[id], drainedUplink, drainedSite)

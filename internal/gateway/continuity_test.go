@@ -54,7 +54,8 @@ func TestFlowLeavesAnUplinkWhoseIndexIsReused(t *testing.T) {
 	inventory := configtest.NewInventory(7)
 	inventory.Sites[5].Uplinks = append(inventory.Sites[5].Uplinks,
 		config.UplinkSpec{Name: "spare", Carrier: "lte", Capacity: 100 * units.Mbit, Endpoint: netip.MustParseAddrPort("127.4.0.6:7470")})
-	f := newFixtureWithInventory(t, inventory, policy.Spec{Name: "wired", Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband}})
+	f := newFixtureWithInventory(t, inventory,
+		policy.Spec{Name: "wired", Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband}})
 	id := f.openSettledFlow(toTarget, "wired")
 	failUplinks(f.source, mpls)
 	f.RunFor(3 * time.Second)

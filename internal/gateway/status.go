@@ -14,6 +14,9 @@ import (
 	"pathmesh.example/pathmesh/internal/units"
 )
 
+// relayIdleTimeout spans several probes of a path in use. A relay sees those, but not the flows.
+const relayIdleTimeout = 3 * time.Second
+
 // Status summarizes a gateway.
 type Status struct {
 	Site     *config.Site
@@ -27,6 +30,7 @@ type Status struct {
 // UplinkStatus summarizes a local uplink.
 type UplinkStatus struct {
 	IsDown, IsDrained bool
+	IsRelaying        bool       // other sites have used a path through it within relayIdleTimeout
 	Rate              units.Rate // of the owned and the inbound flows
 	PathCounts
 }
@@ -54,6 +58,7 @@ type Peer struct {
 
 // GetStatus returns the gateway's summary.
 func (g *Gateway) GetStatus(now mesh.Time) Status {
+	relayTimes := g.transport.Counters().RelayTimes
 	g.shards.Lock()
 	defer g.shards.Unlock()
 	status := Status{Site: g.prober.Site(), Strategy: g.strategy, Uptime: now.Sub(g.startTime), PeerCount: len(g.prober.Peers())}
@@ -61,7 +66,7 @@ func (g *Gateway) GetStatus(now mesh.Time) Status {
 	for index := range mesh.UplinkIndex(len(status.Site.Uplinks)) {
 		status.Uplinks = append(status.Uplinks, UplinkStatus{
 			IsDown: uplinks.Down.Contains(index), IsDrained: uplinks.Drained.Contains(index),
-			Rate: g.flows.UplinkRate(index),
+			Rate: g.flows.UplinkRate(index), IsRelaying: relayTimes[index] != 0 && now.Sub(relayTimes[index]) < relayIdleTimeout,
 		})
 	}
 	for _, monitor := range g.prober.Monitors() {

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -15,6 +16,8 @@ type Counters struct {
 	Retransmissions   uint64 // fragments sent again
 	RefusedMessages   uint64 // not sent, for lack of budget
 	AbandonedMessages uint64 // reliable messages that were never acknowledged
+
+	RelayTimes [mesh.MaxUplinks]mesh.Time // when each uplink last carried a packet between two other sites, or 0
 
 	Received [wire.KindCount]uint64 // datagrams, by kind
 	// UrgentWaitTime is the total time for which UrgentCount urgent datagrams waited to be read.
@@ -55,6 +58,9 @@ func (c *Counters) Add(other Counters) {
 	c.Retransmissions += other.Retransmissions
 	c.RefusedMessages += other.RefusedMessages
 	c.AbandonedMessages += other.AbandonedMessages
+	for uplink, relayTime := range other.RelayTimes {
+		c.RelayTimes[uplink] = max(c.RelayTimes[uplink], relayTime)
+	}
 	for kind, count := range other.Received {
 		c.Received[kind] += count
 	}

@@ -145,6 +145,7 @@ func (t *Transport) forwardPacket(now mesh.Time, inboundLeg, outboundLeg mesh.Pa
 	} else if isReady {
 		t.sendDirect(target, outboundLeg, header.Urgency, message)
 		target.forwarded.recordMessage(now, inboundLeg, outboundLeg, message)
+		t.counters.RelayTimes[inboundLeg.Local], t.counters.RelayTimes[outboundLeg.Local] = now, now
 	}
 	if !isReady {
 		t.holdMessage(now, target, outboundLeg, header.Urgency, message)

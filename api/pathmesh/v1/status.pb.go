@@ -536,6 +536,8 @@ type UplinkStatus struct {
 	// Control packets since the process started.
 	Received *PacketCounters `protobuf:"bytes,13,opt,name=received,proto3" json:"received,omitempty"`
 	Sent     *PacketCounters `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`
+	// Other sites have used a relayed path through the uplink in the last 3 s. Their flows are not in flow_count.
+	Relaying bool `protobuf:"varint,15,opt,name=relaying,proto3" json:"relaying,omitempty"`
 	// The median over the uplink's live direct paths, in the latest sample. Absent if it has none.
 	Quality *Quality `protobuf:"bytes,20,opt,name=quality,proto3" json:"quality,omitempty"`
 	// The monitored paths on the uplink, and those that are alive.
@@ -671,6 +673,13 @@ func (x *UplinkStatus) GetSent() *PacketCounters {
 		return x.Sent
 	}
 	return nil
+}
+
+func (x *UplinkStatus) GetRelaying() bool {
+	if x != nil {
+		return x.Relaying
+	}
+	return false
 }
 
 func (x *UplinkStatus) GetQuality() *Quality {
@@ -2345,7 +2354,7 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
 	"\x0eFlowMovesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb7\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x04\n" +
 	"\fUplinkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acarrier\x18\x02 \x01(\tR\acarrier\x12\x1c\n" +
@@ -2362,7 +2371,8 @@ const file_pathmesh_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\f \x01(\rR\tflowCount\x127\n" +
 	"\breceived\x18\r \x01(\v2\x1b.pathmesh.v1.PacketCountersR\breceived\x12/\n" +
-	"\x04sent\x18\x0e \x01(\v2\x1b.pathmesh.v1.PacketCountersR\x04sent\x12.\n" +
+	"\x04sent\x18\x0e \x01(\v2\x1b.pathmesh.v1.PacketCountersR\x04sent\x12\x1a\n" +
+	"\brelaying\x18\x0f \x01(\bR\brelaying\x12.\n" +
 	"\aquality\x18\x14 \x01(\v2\x14.pathmesh.v1.QualityR\aquality\x12\x1d\n" +
 	"\n" +
 	"path_count\x18\x1e \x01(\rR\tpathCount\x12&\n" +

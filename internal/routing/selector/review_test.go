@@ -116,7 +116,7 @@ func TestReview(t *testing.T) {
 		"drain": {
 			voice, false, paths{newPath(mpls, 30, withDrain), newPath(isp, 90)}, outcome{reason: mesh.ReasonDrain, target: isp},
 		},
-		"drain of the only path": {voice, false, paths{newPath(mpls, 30, withDrain)}, outcome{search: selector.SearchBetter}},
+		"drain of the only path": {voice, false, paths{newPath(mpls, 30, withDrain)}, outcome{search: selector.SearchUndrained}},
 		"forbidden path is left for a bad one": {
 			broadbandOnly, false, paths{newPath(mpls, 30), newPath(isp, 400)},
 			outcome{reason: mesh.ReasonPolicyChange, target: isp, search: selector.SearchBetter},

@@ -19,7 +19,9 @@ type alternativeWait struct{ startTime, lastNeedTime mesh.Time }
 
 // awaitsAlternative reports whether a new flow, whose best ready path is target, must wait for
 // a site that has not withdrawn or a path that is not drained. Nothing else may be measuring those, so it searches for them.
-func (s *Steering) awaitsAlternative(now mesh.Time, destination mesh.Destination, request *selector.Request, target *selector.PathState) (mustWait bool) {
+func (s *Steering) awaitsAlternative(
+	now mesh.Time, destination mesh.Destination, request *selector.Request, target *selector.PathState,
+) (mustWait bool) {
 	sites := s.listBetterSites(now, destination, target.Path.Site)
 	if target.IsDrained {
 		sites = append(sites, target.Path.Site)
@@ -72,7 +74,8 @@ func (s *Steering) listBetterSites(now mesh.Time, destination mesh.Destination, 
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.listSites(destination)), func(other mesh.SiteID) bool {
-		return other == s.prober.Site().ID || !s.config.Site(other).IsInstalled() || s.prober.FindPeer(other).ServiceState(now, destination.Service) >= state
+		return other == s.prober.Site().ID || !s.config.Site(other).IsInstalled() ||
+			s.prober.FindPeer(other).ServiceState(now, destination.Service) >= state
 	})
 }
 

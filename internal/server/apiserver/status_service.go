@@ -141,7 +141,7 @@ func (s *StatusService) listProblems(now mesh.Time, g *gateway.Gateway, status g
 func encodeUplink(entry *config.Uplink, status gateway.UplinkStatus, socket SocketState) *pathmeshv1.UplinkStatus {
 	message := &pathmeshv1.UplinkStatus{
 		Name: entry.Name, Carrier: entry.Carrier, Transport: entry.Transport.String(), Metered: entry.Metered,
-		State: "up", Drained: status.IsDrained, Interface: socket.Interface,
+		State: "up", Drained: status.IsDrained, Relaying: status.IsRelaying, Interface: socket.Interface,
 		CapacityBps: uint64(entry.Capacity), FlowRateBps: uint64(status.Rate),
 		PathCount: uint32(status.PathCount), LivePathCount: uint32(status.LivePathCount),
 		Received: &pathmeshv1.PacketCounters{Packets: socket.ReceivedPackets, Bytes: socket.ReceivedBytes, Drops: socket.ReceiveDrops},
