@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/forwarder"
@@ -31,7 +32,11 @@ func (d *daemon) startForwarder() error {
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
-		CutOffFile: filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
+		CutOffFile:     filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
+		ConnectionFile: filepath.Join(d.settings.DataDirectory, "connections.bin"),
+		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
+			return d.gateway.Shards().HasLeftService(now, site, service)
+		},
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })
 	d.pathMTUs, d.forwarderCopies = dataPlane, dataPlane

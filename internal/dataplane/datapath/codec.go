@@ -186,6 +186,12 @@ func (c *Codec) IsExtended(site mesh.SiteID) bool {
 	return current != nil && current.keys.WireVersion >= ExtendedVersion
 }
 
+// IsLegacy reports whether there is a session for sending to site, and it is below ExtendedVersion.
+func (c *Codec) IsLegacy(site mesh.SiteID) bool {
+	current := c.getSendSession(site)
+	return current != nil && current.keys.WireVersion < ExtendedVersion
+}
+
 // TakeRekeyRequests returns, once, the sites whose sessions have used half of their key's limit or of a stream's counters.
 func (c *Codec) TakeRekeyRequests() []mesh.SiteID {
 	c.mutex.Lock()

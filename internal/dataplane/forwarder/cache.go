@@ -38,12 +38,14 @@ type entry struct {
 	key   flow.TupleKey
 	owner *host // sent the first packet
 	firstPacket
+	isSuccessor bool // its first packet replaced the entry of an earlier flow with key
 
 	mutex sync.Mutex
 	forwardingState
 	// otherSender is a site other than that of path from which a packet came since the last visit, or 0.
 	otherSender    mesh.SiteID
 	queriedSite    mesh.SiteID // may answer a query for the flow's origin
+	policyID       policy.ID   // of the flow that it follows
 	heldPackets    [][]byte    // while not empty, later packets queue behind them
 	activity       activity
 	copies         *flowCopies  // nil until a packet is duplicated
@@ -51,6 +53,8 @@ type entry struct {
 
 	control entryControl // used only by the core's goroutine
 }
+
+func (e *entry) isTCP() bool { return policy.Protocol(e.key.Protocol) == policy.ProtocolTCP }
 
 // forwardingState determines how the packets of a flow are sent. Only the core's goroutine changes it.
 type forwardingState struct {
@@ -67,20 +71,29 @@ type forwardingPaths struct {
 }
 
 // firstPacket is what the classifier needs of a flow's first packet, and its verdict.
-// The core's goroutine may correct initiator and isMidstream, under the mutex of the entry.
+// The core's goroutine may correct initiator and isOriginKnown, under the mutex of the entry.
 type firstPacket struct {
-	initiator   mesh.SiteID // sent it
-	dscp        policy.DSCP
-	isMidstream bool // it was TCP, and not the first SYN
-	isCritical  bool
-	priority    int
-	wasDenied   bool
+	initiator     mesh.SiteID // opened the flow if isOriginKnown, and is otherwise the best guess
+	tcpSequence   uint32
+	isOriginKnown bool
+	isOpening     bool // see ippacket.Header
+	dscp          policy.DSCP
+	isMidstream   bool // it was TCP, and not the first SYN
+	isCritical    bool
+	priority      int
+	wasDenied     bool
 }
 
 // activity summarizes the packets of a flow.
 type activity struct {
 	sentBytes, receivedBytes uint64
-	isClosing                bool // a TCP FIN or RST followed the last SYN
+	isClosing                bool              // a TCP FIN or RST followed the last SYN
+	sentFlags, receivedFlags ippacket.TCPFlags // of all packets
+}
+
+// hasEnded reports whether a TCP connection was reset, or closed in both directions.
+func (a *activity) hasEnded() bool {
+	return (a.sentFlags|a.receivedFlags)&ippacket.FlagRST != 0 && a.isClosing || a.sentFlags&a.receivedFlags&ippacket.FlagFIN != 0
 }
 
 // isEstablished applies to a TCP connection.
@@ -152,14 +165,14 @@ func (c *flowCache) checkAdmissionLocked(address netip.Addr, isCritical bool) (c
 	return DropQueueFull, c.quotas.hasRoom(resourceNewEntries, owner, isCritical)
 }
 
-// addEntry returns the entry with key, and creates it if there is none and the host at address is
+// addEntry returns the entry with key, and creates it if there is none but replaced, which may be nil, and the host at address is
 // within its quotas. Otherwise it returns nil and the cause, and allocates nothing, so a flood is cheap to refuse.
 func (c *flowCache) addEntry(
-	key flow.TupleKey, address netip.Addr, first firstPacket, paths forwardingPaths,
+	key flow.TupleKey, address netip.Addr, first firstPacket, paths forwardingPaths, replaced *entry,
 ) (e *entry, isNew bool, cause DropCause) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if existing := c.findKey(key); existing != nil {
+	if existing := c.findKey(key); existing != nil && existing != replaced {
 		return existing, false, 0
 	}
 	if cause, isAdmitted := c.checkAdmissionLocked(address, first.isCritical); !isAdmitted {
@@ -168,7 +181,7 @@ func (c *flowCache) addEntry(
 	if c.hosts[address] == nil {
 		c.hosts[address] = &host{address: address}
 	}
-	e = &entry{key: key, owner: c.hosts[address], firstPacket: first}
+	e = &entry{key: key, owner: c.hosts[address], firstPacket: first, isSuccessor: replaced != nil}
 	e.forwardingState = forwardingState{forwardingPaths: paths, label: newFlowLabel(key.FiveTuple(), first.priority), isDenied: first.wasDenied}
 	c.storeLocked(key, e)
 	c.quotas.addUsage(resourceEntries, e.owner, 1)
@@ -179,29 +192,42 @@ func (c *flowCache) addEntry(
 func (c *flowCache) deleteEntry(e *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.storeLocked(e.key, nil)
+	if !c.isReplaced(e) {
+		c.storeLocked(e.key, nil)
+	}
 	c.quotas.addUsage(resourceEntries, e.owner, -1)
 	if e.owner.usage[resourceEntries].Load() == 0 {
 		delete(c.hosts, e.owner.address)
 	}
 }
 
+// isReplaced is also true for a deleted entry.
+func (c *flowCache) isReplaced(e *entry) bool { return c.findKey(e.key) != e }
+
 func (c *flowCache) countEntries() int { return int(c.quotas.usage[resourceEntries].Load()) }
 
 // ensureEntry returns the entry for tuple. A new entry starts with path and is passed to Advance.
 // If the sender of the packet with header may not open one, it counts a drop and returns nil.
 func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, header *ippacket.Header, paths forwardingPaths) *entry {
-	key := flow.NewTupleKey(tuple)
-	if existing := f.cache.findKey(key); existing != nil {
+	key, sender := flow.NewTupleKey(tuple), cmp.Or(paths.path.Site, f.options.Site)
+	existing, isNewFlow := f.cache.findKey(key), true
+	if existing != nil {
+		if !header.IsOpening {
+			return existing
+		}
+		var isRepetition bool
+		if isRepetition, isNewFlow = f.matchOpening(existing, header, sender); isRepetition {
+			return existing
+		}
+	}
+	first := f.classifyPacket(active, key, header, sender)
+	if existing != nil && first.wasDenied { // An opening packet must not pass as a reply.
+		f.countDrop(DropDenied)
+		return nil
+	} else if !isNewFlow {
 		return existing
 	}
-	isOpening := header.TCPFlags&(ippacket.FlagSYN|ippacket.FlagACK) == ippacket.FlagSYN
-	first := firstPacket{dscp: header.DSCP, isMidstream: tuple.Protocol == policy.ProtocolTCP && !isOpening}
-	first.initiator = cmp.Or(paths.path.Site, f.options.Site)
-	first.wasDenied = first.isDeniedBy(active, header.Tuple)
-	selected := first.selectPolicy(active, header.Tuple)
-	first.priority, first.isCritical = selected.Priority, !first.wasDenied && selected.IsCritical()
-	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, paths)
+	e, isNew, cause := f.cache.addEntry(key, header.Tuple.Source.Addr(), first, paths, existing)
 	if e == nil {
 		f.countDrop(cause)
 	}
@@ -211,10 +237,47 @@ func (f *Forwarder) ensureEntry(active *config.Config, tuple policy.FiveTuple, h
 	return e
 }
 
-// selectPolicy classifies tuple. When an idle connection resumes, its server may send first, so then the reverse tuple is tried too.
+// classifyPacket judges the flow with key by a packet with header from sender.
+func (f *Forwarder) classifyPacket(active *config.Config, key flow.TupleKey, header *ippacket.Header, sender mesh.SiteID) firstPacket {
+	first := firstPacket{
+		initiator: sender, isOriginKnown: header.IsOpening, isOpening: header.IsOpening, tcpSequence: header.TCPSequence,
+		dscp: header.DSCP, isMidstream: header.Tuple.Protocol == policy.ProtocolTCP && !header.IsOpening,
+	}
+	if first.isMidstream {
+		if initiator := f.connections.findInitiator(key); initiator != 0 {
+			first.initiator, first.isOriginKnown = initiator, true
+		}
+	}
+	tuple := f.orientTuple(key, first.initiator)
+	first.wasDenied = first.isDeniedBy(active, tuple)
+	selected := first.selectPolicy(active, tuple)
+	first.priority, first.isCritical = selected.Priority, !first.wasDenied && selected.IsCritical()
+	return first
+}
+
+// orientTuple returns the tuple of key with its source at initiator.
+func (f *Forwarder) orientTuple(key flow.TupleKey, initiator mesh.SiteID) policy.FiveTuple {
+	if initiator == f.options.Site {
+		return key.FiveTuple()
+	}
+	return key.FiveTuple().Reverse()
+}
+
+// matchOpening compares e with an opening packet from sender that has its tuple. If neither result is true, both hosts have opened the flow.
+func (f *Forwarder) matchOpening(e *entry, header *ippacket.Header, sender mesh.SiteID) (isRepetition, isNewFlow bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isSameHost := (e.initiator == f.options.Site) == (sender == f.options.Site)
+	if isSameHost && (!e.isTCP() || e.isOpening && e.tcpSequence == header.TCPSequence) {
+		return true, false
+	}
+	return false, e.isDenied || e.isTCP() && (isSameHost || e.activity.isClosing || !e.isOpening)
+}
+
+// selectPolicy classifies tuple. The server of an unknown connection may send first, so then the reverse tuple is tried too.
 func (p firstPacket) selectPolicy(active *config.Config, tuple policy.FiveTuple) *policy.Policy {
 	selected := active.Classify(p.initiator, tuple, p.dscp)
-	if p.isMidstream && selected == active.Policies.Default() {
+	if p.isOriginInDoubt() && selected == active.Policies.Default() {
 		responder, _ := active.LookupDestination(tuple.Destination.Addr())
 		if reverse := active.Classify(responder.Site, tuple.Reverse(), p.dscp); !reverse.Denies {
 			return reverse

@@ -17,8 +17,8 @@ const (
 	// idleTimeout ends a flow without packets. Its next packet opens a new flow.
 	idleTimeout = time.Minute
 	// serviceIdleTimeout applies to an established TCP connection to a service, where a new flow could select
-	// another site, and to one that its server is denied to resume. It exceeds the default TCP keepalive interval.
-	serviceIdleTimeout = 130 * time.Minute
+	// another site, and to one that its server is denied to resume.
+	serviceIdleTimeout = flow.LongIdleTimeout
 	// pressureIdleTimeout replaces those timeouts while the cache is short of room. See pressure.
 	pressureIdleTimeout = 2 * time.Second
 	// bindingTimeout is how long replies follow a remote site's packets without its binding.
@@ -46,6 +46,9 @@ type controlState struct {
 	originRetries    []*entry // in order of queryTime
 	entryByReplyFlow map[flow.ID]*entry
 	queries          *transmitter
+
+	owners         map[serviceOwner]*ownerState
+	ownerCheckTime mesh.Time
 }
 
 // entryControl is the part of an entry that only the core's goroutine uses.
@@ -59,6 +62,9 @@ type entryControl struct {
 	activityTime     mesh.Time // of the last visit that found new packets
 	visitedActivity  activity
 	origin           originCheck
+	openedFlowID     flow.ID     // of the last openFlow
+	adoptedFlowID    flow.ID     // see adoptFlow
+	abandonedSite    mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
 }
 
 func (f *Forwarder) initializeControl() {
@@ -68,12 +74,13 @@ func (f *Forwarder) initializeControl() {
 	}
 	f.control = controlState{
 		cutOffs: cutOffSet{entries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1)}, savedCutOffs: savedCutOffs,
-		entryByReplyFlow: make(map[flow.ID]*entry), queries: f.newTransmitter(nil),
+		entryByReplyFlow: make(map[flow.ID]*entry), queries: f.newTransmitter(nil), owners: make(map[serviceOwner]*ownerState),
 	}
 }
 
 // HandleFlowEvent notes a change of the flow table for the next Advance. It must be called on the core's goroutine.
 func (f *Forwarder) HandleFlowEvent(event flow.Event) {
+	f.recoverConnection(&event)
 	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
 		f.control.changedEntries = append(f.control.changedEntries, e)
 	}
@@ -100,13 +107,15 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 		f.control.openTime = now
 	}
 	f.isLANOpen.Store(!isCatchingUp) // last, so that no packet is judged by the previous version
-	for _, e := range f.control.changedEntries {
-		if !e.control.isDeleted {
+	changedEntries := f.control.changedEntries
+	f.control.changedEntries = nil
+	for _, e := range changedEntries {
+		if !f.cache.isReplaced(e) {
 			f.copyDecision(now, table, e)
 		}
 	}
-	f.control.changedEntries = nil
 	f.followSenders(now, table)
+	f.checkOwners(now, table)
 
 	entries, hasMore := f.newEntries.takeItems(maxOpensPerStep)
 	for _, e := range entries {
@@ -118,6 +127,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if now >= f.control.nextSweepTime {
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
 		f.sweepEntries(now, table)
+		f.connections.expireNextRecord(now)
 	}
 	f.advanceOriginChecks(now, table)
 	f.control.cutOffs.saveChanges(now)
@@ -139,16 +149,32 @@ func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 // trackEntry connects a new entry to the table. If the local site sent the first packet and no flow has its tuple, it opens one.
 func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
+	f.closePreviousConnection(now, table, e)
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	switch {
 	case current != nil || e.isDenied:
 		f.copyDecision(now, table, e)
-	case e.path == mesh.Path{}:
+	case e.path != mesh.Path{}:
+	case f.mayOpenLocally(e):
 		f.openFlow(now, table, e)
+		f.copyDecision(now, table, e)
+	default:
+		f.openReplyFlow(now, table, e, policy.DefaultID)
 		f.copyDecision(now, table, e)
 	}
 	f.startSweeping(now, e)
+}
+
+// closePreviousConnection lets a new local connection that reuses a tuple have a decision of its own, unless a client controls the flow.
+func (f *Forwarder) closePreviousConnection(now mesh.Time, table *flow.Table, e *entry) {
+	if !e.isOpening || !e.isTCP() || e.initiator != f.options.Site {
+		return
+	}
+	previous := table.FindByTuple(e.key.FiveTuple())
+	if previous != nil && previous.Group() != nil && !previous.HasClientLease() && (e.isSuccessor || previous.Info().Service != 0) {
+		_ = table.Close(now, previous.Info().ID) // the flow exists and is owned
+	}
 }
 
 // startSweeping makes a new entry a tracked one.
@@ -159,28 +185,49 @@ func (f *Forwarder) startSweeping(now mesh.Time, e *entry) {
 }
 
 func (f *Forwarder) openFlow(now mesh.Time, table *flow.Table, e *entry) {
+	// After an error the table has no such flow, which copyDecision treats as a refusal.
+	info, _ := table.Open(now, f.newTupleRequest(e))
+	e.control.openedFlowID = info.ID
+}
+
+// adoptFlow tells the table once what the forwarder supports for a flow that was restored after a restart.
+func (f *Forwarder) adoptFlow(now mesh.Time, table *flow.Table, e *entry, current *flow.Flow) {
+	info := current.Info()
+	if info.Inbound || info.Tuple.IsZero() || current.HasClientLease() || info.ID == e.control.openedFlowID || info.ID == e.control.adoptedFlowID {
+		return
+	}
+	e.control.adoptedFlowID = info.ID
+	_, _ = table.Open(now, f.newTupleRequest(e)) // fails if an edit has removed the address
+}
+
+func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
-	request.Policy, request.Tuple, request.IsEstablished = e.selectPolicy(active, tuple), tuple, e.isMidstream
-	// After an error the table has no such flow, which copyDecision treats as a refusal.
-	_, _ = table.Open(now, request)
+	request.Policy, request.Tuple, request.IsEstablished = e.selectPolicy(active, f.orientTuple(e.key, e.initiator)), tuple, e.isMidstream
+	request.Lease.IsLongLived = e.isTCP() && (request.Destination.Service != 0 || isReverseDenied(active, tuple))
+	return request
+}
+
+func newLease(timeout time.Duration) flow.Lease {
+	return flow.Lease{Duration: timeout, IsIdleTimeout: true, IsLongLived: timeout == serviceIdleTimeout}
 }
 
 // newFlowRequest returns a request for the destination of tuple, without a policy and a tuple.
 func newFlowRequest(active *config.Config, tuple policy.FiveTuple) flow.Request {
 	destination, _ := active.LookupDestination(tuple.Destination.Addr())
-	return flow.Request{Destination: destination, Lease: flow.Lease{Duration: idleTimeout}, Urgency: mesh.Urgent, SupportsSecondPath: true}
+	return flow.Request{Destination: destination, Lease: newLease(idleTimeout), Urgency: mesh.Urgent, SupportsSecondPath: true}
 }
 
 // copyDecision makes e agree with the table.
 func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
+	f.reviewBinding(now, table, e)
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	if id := e.control.origin.replyFlowID; id != 0 && current != table.Find(id) {
 		f.closeReplyFlow(now, table, e)
 	}
 	switch {
-	case e.isDenied && f.awaitOrigin(now, e):
+	case f.awaitOrigin(now, e):
 	case e.isDenied:
 		f.setPaths(e, mesh.Decision{})
 	case current == nil && e.path != mesh.Path{}:
@@ -188,6 +235,7 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case current == nil:
 		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
+		f.adoptFlow(now, table, e, current)
 		f.copyPriority(e, current.Info().Policy)
 		f.setPaths(e, current.Info().Decision.Decision)
 	}
@@ -195,9 +243,10 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 
 // copyPriority gives e the priority of its flow's policy, which its owner or a Flow API client chose, or an edit changed.
 func (f *Forwarder) copyPriority(e *entry, policyID policy.ID) {
-	if current := f.config.Load().Policies.ByID(policyID); current != nil && uint8(current.Priority) != e.label.priority {
+	current := f.config.Load().Policies.ByID(policyID)
+	if current != nil && (policyID != e.policyID || uint8(current.Priority) != e.label.priority) {
 		e.mutex.Lock()
-		e.label.priority = uint8(current.Priority)
+		e.policyID, e.label.priority = policyID, uint8(current.Priority)
 		e.mutex.Unlock()
 	}
 }
@@ -245,16 +294,18 @@ func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
 
 // visitEntry reports the rate of an owned flow and renews its lease if it had packets. The table expires it otherwise.
 func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
+	if f.cache.isReplaced(e) {
+		f.deleteEntry(now, table, e)
+		return
+	}
+	if f.reviewBinding(now, table, e) {
+		f.copyDecision(now, table, e)
+		return
+	}
 	current := findFlow(table, e)
 	active := f.config.Load()
 	if e.control.evaluatedVersion != active.Version {
 		f.updateDenial(e, current)
-	}
-	if current == nil && !e.isDenied {
-		if e.isRefused || now.Sub(e.control.creationTime) >= bindingTimeout {
-			f.deleteEntry(now, table, e)
-		}
-		return
 	}
 	e.mutex.Lock()
 	latest, previous := e.activity, e.control.visitedActivity
@@ -263,6 +314,11 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	e.control.visitedActivity = latest
 	if latest != previous {
 		e.control.activityTime = now
+		f.recordConnection(now, e, latest)
+	}
+	if current == nil && !e.isDenied {
+		f.visitUnboundEntry(now, table, e)
+		return
 	}
 	if e.isDenied {
 		f.visitDeniedEntry(now, table, e, current)
@@ -282,8 +338,14 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 		return
 	}
 	switch {
-	case info.Inbound || info.Client != 0:
+	case !info.Inbound && f.isMisrouted(e, current):
+		_ = table.Close(now, info.ID)
+		f.deleteEntry(now, table, e)
+	case info.Inbound || current.HasClientLease():
 		// The remote site or a client of the Flow API controls the flow.
+		if !info.Inbound && latest != previous {
+			_ = table.Renew(now, info.ID, newLease(timeout))
+		}
 		if isEvictable {
 			f.deleteEntry(now, table, e)
 		}
@@ -294,8 +356,21 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
 		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))
 		if byteCount > 0 {
-			_ = table.Renew(now, info.ID, flow.Lease{Duration: timeout})
+			_ = table.Renew(now, info.ID, newLease(timeout))
 		}
+	}
+}
+
+// visitUnboundEntry ends the wait for a binding. On a shared LAN, a local host may have opened the flow through a gateway that is lost.
+func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry) {
+	switch {
+	case !e.isRefused && now.Sub(e.control.creationTime) < bindingTimeout:
+	case !e.isRefused && !e.isOpening && e.control.visitedActivity.sentBytes > 0 &&
+		isSharedAddress(f.config.Load(), e.key.FiveTuple()) && f.mayOpenLocally(e):
+		f.openFlow(now, table, e)
+		f.copyDecision(now, table, e)
+	default:
+		f.deleteEntry(now, table, e)
 	}
 }
 

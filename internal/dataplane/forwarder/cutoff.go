@@ -23,7 +23,7 @@ const (
 	cutOffSaveInterval  = 100 * time.Millisecond
 )
 
-// cutOffRecord is an element of Options.CutOffFile, in big-endian order.
+// cutOffRecord is an element of Options.CutOffFile and Options.ConnectionFile, in big-endian order.
 type cutOffRecord struct {
 	Key       flow.TupleKey
 	Initiator mesh.SiteID
@@ -68,12 +68,16 @@ func (f *Forwarder) runCutOffWriter(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case records := <-f.control.cutOffs.snapshots:
-			data, _ := binary.Append(nil, binary.BigEndian, records) // fails only for a type without a fixed size
-			if err := durable.ReplaceFile(f.options.CutOffFile, data, 0o600); err != nil {
+			if err := writeRecords(f.options.CutOffFile, records); err != nil {
 				f.options.Logger.Warn("a denied flow's responder may resume it after a restart", "error", err)
 			}
 		}
 	}
+}
+
+func writeRecords(path string, records []cutOffRecord) error {
+	data, _ := binary.Append(nil, binary.BigEndian, records) // fails only for a type without a fixed size
+	return durable.ReplaceFile(path, data, 0o600)
 }
 
 // readCutOffs returns the records before any error, and none if there is no file at path.
@@ -85,7 +89,7 @@ func readCutOffs(path string) (records []cutOffRecord, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	for reader := bufio.NewReader(file); len(records) < maxSavedCutOffCount; {
+	for reader := bufio.NewReader(file); len(records) < max(maxSavedCutOffCount, maxConnectionCount); {
 		var record cutOffRecord
 		if err := binary.Read(reader, binary.BigEndian, &record); errors.Is(err, io.EOF) {
 			break
@@ -108,7 +112,7 @@ func (f *Forwarder) restoreCutOffs(now mesh.Time) {
 		if !active.OwnsAddress(record.Initiator, tuple.Source.Addr()) || !first.isDeniedBy(active, tuple) {
 			continue
 		}
-		if e, isNew, _ := f.cache.addEntry(record.Key, tuple.Source.Addr(), first, forwardingPaths{}); isNew {
+		if e, isNew, _ := f.cache.addEntry(record.Key, tuple.Source.Addr(), first, forwardingPaths{}, nil); isNew {
 			f.startSweeping(now, e)
 			f.control.cutOffs.setMember(e, true)
 			f.setPaths(e, mesh.Decision{})

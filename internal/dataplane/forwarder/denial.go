@@ -17,21 +17,38 @@ func (p firstPacket) isDeniedBy(active *config.Config, tuple policy.FiveTuple) b
 	if active.FindDenial(p.initiator, policy.DefaultID, tuple) != nil {
 		return true
 	}
-	return p.mayBeFromServer(tuple) && isReverseDenied(active, tuple)
+	return p.isOriginInDoubt() && isReverseDenied(active, tuple)
 }
 
-// mayBeFromServer reports whether the flow was first seen in midstream, and tuple has the lower port as its source.
-func (p firstPacket) mayBeFromServer(tuple policy.FiveTuple) bool {
-	return p.isMidstream && tuple.Source.Port() < tuple.Destination.Port()
-}
+// isOriginInDoubt reports whether either host may have opened the TCP connection. Its ports do not tell.
+func (p firstPacket) isOriginInDoubt() bool { return p.isMidstream && !p.isOriginKnown }
 
-// isReverseDenied reports whether the destination of tuple could not open the flow.
+// isReverseDenied reports whether the destination of tuple could not open the flow, at one of its sites or more.
 func isReverseDenied(active *config.Config, tuple policy.FiveTuple) bool {
+	isDenied, _ := judgeReverse(active, tuple)
+	return isDenied
+}
+
+// judgeReverse returns the verdicts on the flow if the destination of tuple opened it. They can differ between the sites of a service.
+func judgeReverse(active *config.Config, tuple policy.FiveTuple) (isDenied, isAllowed bool) {
 	if !active.Policies.HasDenials() {
-		return false
+		return false, true
 	}
 	responder, _ := active.LookupDestination(tuple.Destination.Addr())
-	return active.FindDenial(responder.Site, policy.DefaultID, tuple.Reverse()) != nil
+	sites := []mesh.SiteID{responder.Site}
+	if responder.Service != 0 {
+		sites = active.Service(responder.Service).Sites
+	}
+	for _, site := range sites {
+		denial := active.FindDenial(site, policy.DefaultID, tuple.Reverse())
+		isDenied, isAllowed = isDenied || denial != nil, isAllowed || denial == nil
+	}
+	return isDenied, isAllowed
+}
+
+// mayOpenLocally reports whether the local host may open the flow of e.
+func (f *Forwarder) mayOpenLocally(e *entry) bool {
+	return f.config.Load().FindDenial(f.options.Site, policy.DefaultID, e.key.FiveTuple()) == nil
 }
 
 // isErrorDenied judges an ICMP error from site. It shares the verdict of the flow that it reports on, if that is known.
@@ -53,16 +70,18 @@ func (f *Forwarder) isErrorDenied(active *config.Config, site mesh.SiteID, heade
 // knows the initiator better than an entry that was created by a reply after a restart or an eviction.
 func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	active := f.config.Load()
+	if e.isOriginInDoubt() {
+		if initiator := f.connections.findInitiator(e.key); initiator != 0 {
+			e.confirmInitiator(initiator)
+		}
+	}
 	// A peer that lags may have opened a flow for the replies of one that was cut off.
-	if current != nil && !e.control.isCutOff && e.control.origin.state != originConfirmed {
+	isCutOff := e.control.isCutOff || e.control.isTracked && !e.isDenied && e.isDeniedBy(active, f.orientTuple(e.key, e.initiator))
+	if current != nil && (!isCutOff || e.isMidstream) && !e.isOriginKnown {
 		f.copyInitiator(e, current.Info())
 	}
-	tuple := e.key.FiveTuple()
-	if e.initiator != f.options.Site {
-		tuple = tuple.Reverse()
-	}
 	e.control.evaluatedVersion = active.Version
-	if isDenied := e.isDeniedBy(active, tuple); isDenied != e.isDenied {
+	if isDenied := e.isDeniedBy(active, f.orientTuple(e.key, e.initiator)); isDenied != e.isDenied {
 		f.control.cutOffs.setMember(e, isDenied && e.control.isTracked)
 		e.mutex.Lock()
 		e.isDenied = isDenied
@@ -70,12 +89,21 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	}
 }
 
-func (f *Forwarder) copyInitiator(e *entry, info flow.Info) {
-	initiator := f.options.Site
+func (e *entry) confirmInitiator(initiator mesh.SiteID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.initiator, e.isOriginKnown = initiator, true
+}
+
+func (f *Forwarder) getOwner(info flow.Info) mesh.SiteID {
 	if info.Inbound {
-		initiator = info.Decision.Path.Site
+		return info.Decision.Path.Site
 	}
-	if initiator != e.initiator && !info.Tuple.IsZero() {
+	return f.options.Site
+}
+
+func (f *Forwarder) copyInitiator(e *entry, info flow.Info) {
+	if initiator := f.getOwner(info); initiator != e.initiator && !info.Tuple.IsZero() {
 		e.mutex.Lock()
 		e.initiator = initiator
 		e.mutex.Unlock()

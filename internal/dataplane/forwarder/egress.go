@@ -1,6 +1,9 @@
 package forwarder
 
 import (
+	"cmp"
+	"net/netip"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -15,7 +18,8 @@ const (
 	// readAheadCost is what it reads, and forwards of critical flows.
 	readAheadCost = 4 * turnCost
 
-	fragmentCacheSize = 256
+	// fragmentCacheSize is the number of other fragmented datagrams that may begin between two fragments of one.
+	fragmentCacheSize = 4096
 )
 
 // egress is the state of the goroutine that reads one queue of the device.
@@ -31,13 +35,15 @@ type egress struct {
 	lastTuple policy.FiveTuple
 	lastEntry *entry
 
-	firstFragments [fragmentCacheSize]firstFragment // by fragment ID
+	// The tuples of recent first fragments. When the first map is full, it replaces the second.
+	firstFragments, olderFirstFragments map[datagramKey]policy.FiveTuple
 }
 
-// firstFragment gives the later fragments of a datagram their ports.
-type firstFragment struct {
-	id    uint32
-	tuple policy.FiveTuple
+// datagramKey is what the fragments of one datagram have in common.
+type datagramKey struct {
+	source, destination netip.Addr
+	id                  uint32
+	protocol            policy.Protocol // 0 for IPv6, whose later fragments need not name it
 }
 
 func (f *Forwarder) newEgress() *egress {
@@ -115,6 +121,7 @@ func (w *egress) recordFrame(read *frame, flags ippacket.TCPFlags) (isDecided bo
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.activity.sentBytes += uint64(len(read.packet))
+	e.activity.sentFlags |= flags
 	e.activity.recordFlags(flags)
 	read.state = e.forwardingState
 	if e.isRefused || e.path != (mesh.Path{}) && len(e.heldPackets) == 0 {
@@ -170,7 +177,7 @@ func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
 	if header.IsFragment {
 		w.resolveFragment(header)
 	}
-	if w.lastEntry != nil && header.Tuple == w.lastTuple && !header.IsICMPError {
+	if w.lastEntry != nil && header.Tuple == w.lastTuple && !header.IsICMPError && !header.IsOpening {
 		return w.lastEntry
 	}
 	active, destination := w.config.Load(), header.Tuple.Destination.Addr()
@@ -201,11 +208,16 @@ func (w *egress) selectEntry(header *ippacket.Header, packet []byte) *entry {
 
 // resolveFragment gives a later fragment the tuple of its first fragment. Without one, it belongs to a flow with no ports.
 func (w *egress) resolveFragment(header *ippacket.Header) {
-	first, tuple := &w.firstFragments[header.FragmentID%fragmentCacheSize], header.Tuple
-	if !header.IsLaterFragment {
-		*first = firstFragment{id: header.FragmentID, tuple: tuple}
-	} else if first.id == header.FragmentID &&
-		first.tuple.Source.Addr() == tuple.Source.Addr() && first.tuple.Destination.Addr() == tuple.Destination.Addr() {
-		header.Tuple = first.tuple
+	key := datagramKey{source: header.Tuple.Source.Addr(), destination: header.Tuple.Destination.Addr(), id: header.FragmentID}
+	if key.source.Is4() {
+		key.protocol = header.Tuple.Protocol
 	}
+	if header.IsLaterFragment {
+		header.Tuple = cmp.Or(w.firstFragments[key], w.olderFirstFragments[key], header.Tuple)
+		return
+	}
+	if w.firstFragments == nil || len(w.firstFragments) == fragmentCacheSize {
+		w.firstFragments, w.olderFirstFragments = make(map[datagramKey]policy.FiveTuple), w.firstFragments
+	}
+	w.firstFragments[key] = header.Tuple
 }

@@ -26,6 +26,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
@@ -52,6 +53,10 @@ type Options struct {
 	DSCPRules []DSCPRule
 	// CutOffFile is the path at which the flows that an edit has denied outlast a restart. It may be empty.
 	CutOffFile string
+	// ConnectionFile is the same for the initiators of open TCP connections.
+	ConnectionFile string
+	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
+	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -64,6 +69,7 @@ type Forwarder struct {
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
 	uplinks      [mesh.MaxUplinks]uplinkState
 	cache        *flowCache
+	connections  connectionSet
 	control      controlState
 	counters     counters
 	kernelDrops  kernelDrops
@@ -96,6 +102,7 @@ func Start(options Options) *Forwarder {
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.initializeControl()
+	f.loadConnections(clock.Read())
 	f.config.Store(options.Config)
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
@@ -107,7 +114,7 @@ func Start(options Options) *Forwarder {
 		f.workers.Go(func() { f.runEgress(queue) })
 	}
 	for _, run := range []func(context.Context){
-		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runQueueSizer, f.runCutOffWriter,
+		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runQueueSizer, f.runCutOffWriter, f.runConnectionWriter,
 	} {
 		f.workers.Go(func() { run(ctx) })
 	}
@@ -130,9 +137,10 @@ func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Soc
 }
 
 // Close closes the device and waits for all goroutines. Every socket must
-// be closed before, and no other method but ReadStatistics may be called afterwards.
+// be closed before, and no other method but ReadStatistics may be called meanwhile or afterwards.
 func (f *Forwarder) Close() error {
 	err := f.options.Device.Close()
+	f.recordNewConnections()
 	f.stopWorkers()
 	f.workers.Wait()
 	return err

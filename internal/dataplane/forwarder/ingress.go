@@ -179,7 +179,7 @@ func (w *ingress) acceptPacket(path mesh.Path, duplicated *duplicateHeader, pack
 		outer := w.opener.ECNMonitor().ValidateField(w.now, ippacket.ReadTrafficClass(packet).ECN(), w.outerClass.ECN())
 		ippacket.DecapsulateECN(packet, outer)
 	}
-	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError
+	isSameFlow := path.Site == w.lastSite && header.Tuple == w.lastTuple && w.lastEntry != nil && !header.IsICMPError && !header.IsOpening
 	if !isSameFlow && !w.acceptFlow(inferPaths(path, duplicated), &header, packet) {
 		return false
 	}
@@ -201,6 +201,7 @@ func (w *ingress) recordArrival(e *entry, sender mesh.SiteID, header *ippacket.H
 	w.isCritical = e.label.priority <= policy.LowestCriticalPriority
 	if isFirst {
 		e.activity.receivedBytes += uint64(packetSize)
+		e.activity.receivedFlags |= header.TCPFlags
 		e.activity.recordFlags(header.TCPFlags)
 	}
 	isDenied, isDiverted := e.isDenied, isFirst && e.otherSender == 0 && e.path.Site != sender && e.path.Site != 0

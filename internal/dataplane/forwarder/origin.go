@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -14,6 +15,7 @@ import (
 // because it restarted or shares its LAN with another, asks the remote gateway before it denies the flow, and holds its
 // packets meanwhile. If the remote host opened the flow and its binding is at the other gateway, the replies get
 // a flow without a tuple: the table would deny one with the tuple as a new connection.
+// A flow's policy depends on that host too, so a gateway that shares its LAN asks even without a denial.
 
 const (
 	originQueryInterval = 200 * time.Millisecond
@@ -35,8 +37,7 @@ type originState uint8
 const (
 	originGuessed originState = iota
 	originPending
-	originConfirmed
-	originUnconfirmed // the guess stands
+	originQueried // unless entry.isOriginKnown, the guess stands
 )
 
 // originCheck is the part of an entryControl for the query.
@@ -44,12 +45,16 @@ type originCheck struct {
 	state               originState
 	replyFlowID         flow.ID // of the flow without a tuple, or 0
 	queryTime, deadline mesh.Time
+	isForPolicy         bool // the entry was not denied when the queries began
+	hasOpenedFlow       bool // for the queries' path
 }
 
 type originAnswer struct {
-	entry  *entry
+	entry  *entry // nil for the answer to recoverConnection
+	key    flow.TupleKey
 	sender mesh.SiteID
 	origin origin
+	policy policy.ID
 }
 
 // isSharedAddress reports whether another gateway may carry the packets to a local address.
@@ -62,20 +67,32 @@ func isSharedAddress(active *config.Config, tuple policy.FiveTuple) bool {
 // against a denial, because that site is not trusted to enforce it.
 func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
+	if e.isOriginKnown {
+		return false
+	}
 	if e.initiator != f.options.Site {
 		return active.FindDenial(e.initiator, policy.DefaultID, tuple.Reverse()) == nil
 	}
-	if isReverseDenied(active, tuple) && active.FindDenial(e.initiator, policy.DefaultID, tuple) != nil {
+	if _, isReverseAllowed := judgeReverse(active, tuple); !isReverseAllowed && !f.mayOpenLocally(e) {
 		return false
 	}
 	mayLackBinding := isSharedAddress(active, tuple) || now.Sub(f.control.openTime) < bindingTimeout
 	return e.isMidstream || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
 }
 
-// awaitOrigin reports whether the packets of the denied entry e must wait for an answer, and starts the queries if so.
+// mayBeSharedReply reports whether the new entry e may belong to a flow whose binding is at another gateway of the LAN.
+func (f *Forwarder) mayBeSharedReply(e *entry) bool {
+	return !e.control.isTracked && !e.isOriginKnown && e.control.openedFlowID != 0 && isSharedAddress(f.config.Load(), e.key.FiveTuple())
+}
+
+// awaitOrigin reports whether the packets of e must wait for an answer, and starts the queries if so.
 func (f *Forwarder) awaitOrigin(now mesh.Time, e *entry) bool {
 	check := &e.control.origin
-	if check.state == originGuessed && f.needsOriginQuery(now, e) {
+	if check.state == originQueried && check.isForPolicy && e.isDenied {
+		check.state = originGuessed
+	}
+	if check.state == originGuessed && (e.isDenied && f.needsOriginQuery(now, e) || !e.isDenied && f.mayBeSharedReply(e)) {
+		check.isForPolicy = !e.isDenied
 		check.state, check.queryTime, check.deadline = originPending, now, now.Add(originTimeout)
 		f.control.newOriginChecks = append(f.control.newOriginChecks, e)
 	}
@@ -84,7 +101,9 @@ func (f *Forwarder) awaitOrigin(now mesh.Time, e *entry) bool {
 
 func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 	for _, answer := range f.originAnswers.takeAll() {
-		if e := answer.entry; e.control.origin.state == originPending && !e.control.isDeleted {
+		if e := answer.entry; e == nil {
+			f.applyRecoveryAnswer(now, table, answer)
+		} else if e.control.origin.state == originPending && !f.cache.isReplaced(e) {
 			f.applyOrigin(now, table, answer)
 		}
 	}
@@ -97,9 +116,9 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 	}
 	for _, e := range dueEntries {
 		switch check := &e.control.origin; {
-		case check.state != originPending || e.control.isDeleted:
-		case !e.isDenied || now >= check.deadline || !f.sendOriginQuery(now, table, e):
-			f.applyOrigin(now, table, originAnswer{entry: e})
+		case check.state != originPending || f.cache.isReplaced(e):
+		case !e.isDenied && (!check.isForPolicy || e.initiator != f.options.Site), now >= check.deadline, !f.sendOriginQuery(now, table, e):
+			f.applyOrigin(now, table, originAnswer{entry: e, policy: policy.DefaultID})
 		default:
 			check.queryTime, *retries = now.Add(originQueryInterval), append(*retries, e)
 		}
@@ -110,8 +129,16 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 // sendOriginQuery does nothing while e has no path. It returns false if the remote site cannot answer.
 func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) bool {
 	path := e.path
-	if path.Site == 0 && findFlow(table, e) == nil && isSharedAddress(f.config.Load(), e.key.FiveTuple()) {
-		f.openReplyFlow(now, table, e)
+	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || isSharedAddress(f.config.Load(), e.key.FiveTuple())) {
+		switch {
+		case e.control.origin.hasOpenedFlow: // It was refused. A denied entry still waits for a binding.
+			return e.isDenied
+		case e.isDenied && f.mayOpenLocally(e): // After a restart, only a flow with the tuple finds the site of its service.
+			f.openFlow(now, table, e)
+		default:
+			f.openReplyFlow(now, table, e, policy.DefaultID)
+		}
+		e.control.origin.hasOpenedFlow = true
 	}
 	if current := findFlow(table, e); current != nil {
 		path = current.Info().Decision.Path
@@ -132,17 +159,15 @@ func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) 
 
 func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originAnswer) {
 	e := answer.entry
-	e.control.origin.state = originUnconfirmed
-	if answer.origin == originRemote || answer.origin == originLocal && e.initiator == f.options.Site {
-		e.mutex.Lock()
-		e.control.origin.state, e.isMidstream = originConfirmed, false
-		if answer.origin == originRemote {
-			e.initiator = answer.sender
-		}
-		e.mutex.Unlock()
-		f.updateDenial(e, nil)
+	e.control.origin.state = originQueried
+	if answer.origin == originRemote {
+		e.confirmInitiator(answer.sender)
+		_ = table.Close(now, e.control.openedFlowID) // fails if there is none
+	} else if answer.origin == originLocal && e.initiator == f.options.Site {
+		e.confirmInitiator(f.options.Site)
 	}
-	if e.isDenied || e.initiator == f.options.Site {
+	f.updateDenial(e, nil)
+	if e.isDenied || e.control.abandonedSite == 0 && (e.initiator == f.options.Site || answer.policy != policy.DefaultID) {
 		f.closeReplyFlow(now, table, e)
 	}
 	switch {
@@ -150,24 +175,29 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 	case e.initiator == f.options.Site:
 		f.openFlow(now, table, e)
 	default:
-		f.openReplyFlow(now, table, e)
+		f.openReplyFlow(now, table, e, answer.policy)
 	}
 	f.copyDecision(now, table, e)
 }
 
 // findFlow returns the flow whose decision e follows, or nil.
 func findFlow(table *flow.Table, e *entry) *flow.Flow {
-	if current := table.FindByTuple(e.key.FiveTuple()); current != nil || e.control.origin.replyFlowID == 0 {
-		return current
+	current := table.FindByTuple(e.key.FiveTuple())
+	if site := e.control.abandonedSite; current == nil || site != 0 && current.Info().Inbound && current.Info().Decision.Path.Site == site {
+		return table.Find(e.control.origin.replyFlowID)
 	}
-	return table.Find(e.control.origin.replyFlowID)
+	return current
 }
 
-func (f *Forwarder) openReplyFlow(now mesh.Time, table *flow.Table, e *entry) {
+// openReplyFlow takes the policy of the remote site's flow. For policy.DefaultID it applies the match rules.
+func (f *Forwarder) openReplyFlow(now mesh.Time, table *flow.Table, e *entry, policyID policy.ID) {
 	f.closeReplyFlow(now, table, e)
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
-	request.Policy = active.ResolvePolicy(f.options.Site, active.Classify(request.Destination.Site, tuple.Reverse(), e.dscp).ID)
+	if policyID == policy.DefaultID {
+		policyID = active.Classify(cmp.Or(request.Destination.Site, e.initiator), tuple.Reverse(), e.dscp).ID
+	}
+	request.Policy = active.ResolvePolicy(f.options.Site, policyID)
 	if info, err := table.Open(now, request); err == nil {
 		e.control.origin.replyFlowID, f.control.entryByReplyFlow[info.ID] = info.ID, e
 	}
@@ -188,12 +218,19 @@ func (w *ingress) handleOriginProbe(route datapath.Route, payload []byte) {
 		return
 	}
 	if probe.kind == kindOriginQuery {
-		probe.kind, probe.origin = kindOriginAnswer, w.findOrigin(route.Path.Site, probe.key.FiveTuple())
+		probe.kind = kindOriginAnswer
+		probe.origin, probe.policy = w.findOrigin(route.Path.Site, probe.key.FiveTuple())
 		w.answers.sendPayload(route, 0, encodeOriginProbe(probe))
-	} else if e := w.cache.findKey(probe.key); e != nil && e.claimAnswer(route.Path.Site) {
-		if w.originAnswers.pushItem(originAnswer{entry: e, sender: route.Path.Site, origin: probe.origin}, false) {
-			w.options.Wake()
-		}
+		return
+	}
+	answer := originAnswer{key: probe.key, sender: route.Path.Site, origin: probe.origin, policy: probe.policy}
+	if e := w.cache.findKey(probe.key); e != nil && e.claimAnswer(route.Path.Site) {
+		answer.entry = e
+	} else if !w.connections.claimAnswer() {
+		return
+	}
+	if w.originAnswers.pushItem(answer, false) {
+		w.options.Wake()
 	}
 }
 
@@ -209,19 +246,22 @@ func (e *entry) claimAnswer(site mesh.SiteID) bool {
 }
 
 // findOrigin answers the query of site about tuple, whose source is there. It confirms no guess that isDeniedBy would doubt.
-func (f *Forwarder) findOrigin(site mesh.SiteID, tuple policy.FiveTuple) origin {
-	e := f.cache.findEntry(tuple.Reverse())
-	if e == nil || !f.config.Load().OwnsAddress(site, tuple.Source.Addr()) {
-		return originUnknown
+func (f *Forwarder) findOrigin(site mesh.SiteID, tuple policy.FiveTuple) (origin, policy.ID) {
+	key := flow.NewTupleKey(tuple.Reverse())
+	initiator, policyID := f.connections.findInitiator(key), policy.DefaultID
+	if e := f.cache.findKey(key); e != nil {
+		e.mutex.Lock()
+		if e.isOriginKnown || !e.isDenied && !e.isMidstream {
+			initiator = e.initiator
+		}
+		policyID = cmp.Or(e.policyID, policyID)
+		e.mutex.Unlock()
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	result := originLocal
-	if e.initiator == f.options.Site {
-		result, tuple = originRemote, tuple.Reverse()
+	switch {
+	case initiator == 0 || !f.config.Load().OwnsAddress(site, tuple.Source.Addr()):
+		return originUnknown, policy.DefaultID
+	case initiator == f.options.Site:
+		return originRemote, policyID
 	}
-	if e.isDenied || e.mayBeFromServer(tuple) {
-		return originUnknown
-	}
-	return result
+	return originLocal, policyID
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
@@ -26,7 +27,7 @@ import (
 //	mark query:  kind, set of DSCPs (8)
 //	mark answer: kind, those of them that arrive (8), the others (8), 1 if the ECN field is invalid (1)
 //	announcing original, announcing copy: kind, sequence number (4), the other one's relay (4) and uplinks (4), IP packet
-//	origin query, origin answer: kind, the tuple as the asker sends it (37), origin (1)
+//	origin query, origin answer: kind, the tuple as the asker sends it (37), policy (4), origin (1)
 //
 // All queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
@@ -56,7 +57,7 @@ const (
 	markQuerySize        = 9
 	markAnswerSize       = 18
 	announcingHeaderSize = 13
-	originProbeSize      = 39
+	originProbeSize      = 43
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {
@@ -122,11 +123,12 @@ type originProbe struct {
 	kind   payloadKind
 	key    flow.TupleKey
 	origin origin
+	policy policy.ID // of the flow at the site that answers
 }
 
 func encodeOriginProbe(probe originProbe) []byte {
 	buffer, _ := binary.Append([]byte{byte(probe.kind)}, binary.BigEndian, probe.key) // fails only for a type without a fixed size
-	return append(buffer, byte(probe.origin))
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(probe.policy)), byte(probe.origin))
 }
 
 func parseOriginProbe(payload []byte) (originProbe, bool) {
@@ -134,6 +136,7 @@ func parseOriginProbe(payload []byte) (originProbe, bool) {
 		return originProbe{}, false
 	}
 	probe := originProbe{kind: payloadKind(payload[0]), origin: origin(payload[originProbeSize-1])}
+	probe.policy = policy.ID(binary.BigEndian.Uint32(payload[originProbeSize-5:]))
 	_, err := binary.Decode(payload[1:], binary.BigEndian, &probe.key)
 	return probe, err == nil
 }

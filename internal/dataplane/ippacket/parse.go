@@ -44,6 +44,9 @@ type Header struct {
 	Tuple    policy.FiveTuple
 	DSCP     policy.DSCP
 	TCPFlags TCPFlags
+	// IsOpening marks a packet that is never a reply: a TCP SYN without ACK, or an ICMP echo request.
+	IsOpening   bool
+	TCPSequence uint32
 
 	IsFragment      bool
 	IsLaterFragment bool // a fragment without the upper-layer header
@@ -59,9 +62,11 @@ func (h *Header) Parse(packet []byte) bool {
 	return h.parsePrefix(packet) && h.totalLength == len(packet) && !h.isFirstFragmentWithoutPorts()
 }
 
-// isFirstFragmentWithoutPorts reports a packet that would bypass every match on ports, and that RFC 7112 forbids.
+// isFirstFragmentWithoutPorts reports a packet that would bypass every match on ports, or hide its SYN, and that RFC 7112 forbids.
 func (h *Header) isFirstFragmentWithoutPorts() bool {
-	return h.IsFragment && !h.IsLaterFragment && h.Tuple.Protocol.HasPorts() && h.totalLength-h.payloadOffset < portsSize
+	size, protocol := h.totalLength-h.payloadOffset, h.Tuple.Protocol
+	return h.IsFragment && !h.IsLaterFragment &&
+		(protocol.HasPorts() && size < portsSize || protocol == policy.ProtocolTCP && size < tcpHeaderSize)
 }
 
 // parsePrefix is Parse for a packet that may be truncated after its IP headers.
@@ -124,12 +129,14 @@ func (h *Header) parseUpperLayer(payload []byte) (sourcePort, destinationPort ui
 	switch protocol := h.Tuple.Protocol; {
 	case protocol.HasPorts() && len(payload) >= portsSize:
 		if protocol == policy.ProtocolTCP && len(payload) >= tcpHeaderSize {
-			h.TCPFlags = TCPFlags(payload[13])
+			h.TCPFlags, h.TCPSequence = TCPFlags(payload[13]), binary.BigEndian.Uint32(payload[4:])
+			h.IsOpening = h.TCPFlags&(FlagSYN|FlagACK) == FlagSYN
 		}
 		return binary.BigEndian.Uint16(payload), binary.BigEndian.Uint16(payload[2:])
 	case len(payload) < icmpHeaderSize:
 		return 0, 0
 	case isICMPEcho(protocol, payload[0]):
+		h.IsOpening = payload[0] == byte(ipv4.ICMPTypeEcho) || payload[0] == byte(ipv6.ICMPTypeEchoRequest)
 		identifier := binary.BigEndian.Uint16(payload[4:])
 		return identifier, identifier
 	default:

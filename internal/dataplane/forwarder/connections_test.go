@@ -1,0 +1,132 @@
+package forwarder
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// In highPortTuple the server has the higher port.
+var highPortTuple = replacePort(serverTuple, 50051)
+
+// applyEdit activates an operation in the form "action kind name change..." at every site.
+func (m *testMesh) applyEdit(operation string) {
+	m.config = configtest.Apply(m.t, m.config, configtest.ParseOperations(m.t, operation)...)
+	for _, s := range m.sites {
+		s.table.SetConfig(m.now, m.config)
+	}
+	m.advanceTime(2 * sweepInterval)
+}
+
+func (s *testSite) openConnection(server *testSite, tuple policy.FiveTuple) {
+	s.mesh.t.Helper()
+	s.transferPackets(server, newPacket(tuple, ippacket.FlagSYN))
+	server.transferPackets(s, newPacket(tuple.Reverse(), ippacket.FlagSYN|ippacket.FlagACK))
+	s.mesh.advanceTime(2 * sweepInterval)
+}
+
+// expectDenial fails unless one of the two sites drops packet as denied.
+func (s *testSite) expectDenial(receiver *testSite, packet []byte) {
+	s.mesh.t.Helper()
+	countDenials := func() uint64 {
+		return s.ReadStatistics().Drops[DropDenied] + receiver.ReadStatistics().Drops[DropDenied]
+	}
+	deniedCount, received := countDenials(), receiver.ReadStatistics().Received
+	s.injectPackets(packet)
+	s.mesh.waitUntil("a denial", func() bool { return countDenials() > deniedCount || receiver.ReadStatistics().Received != received })
+	if countDenials() == deniedCount {
+		s.mesh.t.Fatalf("the packet %x was delivered, expected a denial", packet)
+	}
+}
+
+func TestDeniedConnectionStaysDeniedAfterSilence(t *testing.T) {
+	for _, source := range []string{"10.0.3.2:1000", "10.50.0.2:60000"} {
+		for _, isIdleAtEdit := range []bool{false, true} {
+			t.Run(fmt.Sprint(source, " idle at the edit: ", isIdleAtEdit), func(t *testing.T) {
+				m, tuple := newTestMesh(t), ippackettest.NewTuple(policy.ProtocolTCP, source, "10.0.4.2:50051")
+				m.applyEdit("create service dc sites=site-3 prefixes=10.50.0.0/24")
+				m.client.openConnection(m.server, tuple)
+				if isIdleAtEdit {
+					m.advanceTime(2 * idleTimeout)
+				}
+				m.denyClient(m.client, m.server)
+				m.advanceTime(2 * idleTimeout)
+				m.server.expectDenial(m.client, newPacket(tuple.Reverse(), ippacket.FlagACK))
+				m.client.expectDenial(m.server, newPacket(tuple, ippacket.FlagACK))
+				// No gateway has seen this connection.
+				m.server.expectDenial(m.client, newPacket(replacePort(tuple, 50052).Reverse(), ippacket.FlagACK))
+			})
+		}
+	}
+}
+
+func TestEitherHostResumesAnAllowedConnectionAfterItsFlowExpired(t *testing.T) {
+	m := newTestMesh(t)
+	for _, tuple := range []policy.FiveTuple{serverTuple, highPortTuple} {
+		m.server.openConnection(m.client, tuple.Reverse())
+	}
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagFIN)) // The other direction stays open.
+	m.advanceTime(2 * idleTimeout)
+	m.denyClient(m.client, m.server)
+	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagACK))
+	m.client.transferPackets(m.server, newPacket(highPortTuple, ippacket.FlagACK))
+}
+
+func TestOpeningPacketNeverPassesAsAReply(t *testing.T) {
+	const echoReply, echoRequest = 0, 8
+	echoTuple := ippackettest.NewTuple(policy.ProtocolICMP, "10.0.3.2:0", "10.0.4.2:0")
+	newEcho := func(tuple policy.FiveTuple, messageType byte) []byte {
+		return ippackettest.NewPacket(tuple, 0, []byte{0: messageType, 5: 1, 7: 0})
+	}
+	m := newTestMesh(t)
+	m.client.transferPackets(m.server, newEcho(echoTuple, echoRequest))
+	m.denyClient(m.client, m.server)
+	m.advanceTime(2 * sweepInterval)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	m.client.expectDenial(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+	m.server.transferPackets(m.client, newEcho(echoTuple.Reverse(), echoRequest))
+	m.client.transferPackets(m.server, newEcho(echoTuple, echoReply))
+	m.client.expectDenial(m.server, newEcho(echoTuple, echoRequest))
+	m.sendFromClient(directPath, newEcho(echoTuple, echoRequest)) // as a gateway that lacks the denial would
+	m.server.expectDrops(DropDenied, 1)
+}
+
+func TestNewConnectionOnAnOldTupleGetsItsOwnDecision(t *testing.T) {
+	const sequenceOffset = 24
+	m := newTestMesh(t)
+	other := m.addSite(2)
+	m.client.decision.Path = mesh.Path{Site: 1}
+	m.client.openConnection(m.hub, serviceTuple)
+	m.client.decision.Path = mesh.Path{Site: 2}
+	packet := newPacket(serviceTuple, ippacket.FlagSYN)
+	m.client.transferPackets(m.hub, packet) // a retransmission
+	packet[sequenceOffset]++
+	m.client.transferPackets(other, packet)
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(other, newPacket(serviceTuple, ippacket.FlagACK))
+	if entryCount, flowCount := m.client.ReadStatistics().FlowCount, m.client.table.OwnedCount(); entryCount != 1 || flowCount != 1 {
+		t.Errorf("%d entries and %d flows, expected 1 of each", entryCount, flowCount)
+	}
+}
+
+func TestRepliesThroughTheOtherGatewayKeepPolicyAndVerdict(t *testing.T) {
+	m, tuple := newTestMesh(t), ippackettest.NewTuple(policy.ProtocolUDP, "10.0.3.2:1000", "172.16.0.2:8583")
+	backup := m.addSite(2)
+	m.advanceTime(time.Minute)
+	m.client.decision.Path, backup.decision = mesh.Path{Site: 1}, m.server.decision
+	m.client.transferPackets(m.hub, newPacket(tuple, 0))
+	backup.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	if name := findFlow(backup.table, backup.cache.findEntry(tuple.Reverse())).Group().Policy.Name; name != "payment" {
+		t.Errorf("the replies have the policy %s, expected payment", name)
+	}
+	m.applyEdit("update policy payment match.dst_ports=[1]")
+	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
+	backup.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+	m.client.expectDenial(backup, newPacket(tuple, 0))
+}

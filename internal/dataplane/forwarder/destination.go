@@ -1,0 +1,105 @@
+package forwarder
+
+import (
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// A flow's packets renew it, so it would outlive the reason for its remote site. The forwarder closes an owned flow whose address
+// an edit has moved. It cannot close a binding, so it gives the replies a flow without a tuple while the owner cannot deliver them.
+
+const (
+	ownerCheckInterval = 30 * time.Millisecond
+	// ownerIdleTimeout exceeds the interval between the visits of an entry.
+	ownerIdleTimeout = 5 * sweepInterval
+)
+
+// serviceOwner is a remote site that owns flows from the addresses of a service with several sites.
+type serviceOwner struct {
+	site    mesh.SiteID
+	service mesh.ServiceID
+}
+
+type ownerState struct {
+	hasLeft bool // see Options.HasLeftService
+	useTime mesh.Time
+}
+
+// isMisrouted reports whether the owned flow of e leads to a site that drops its packets, and no move would correct that.
+func (f *Forwarder) isMisrouted(e *entry, owned *flow.Flow) bool {
+	active, address, info := f.config.Load(), e.key.FiveTuple().Destination.Addr(), owned.Info()
+	if active.OwnsAddress(info.Decision.Path.Site, address) {
+		return false
+	}
+	destination, _ := active.LookupDestination(address)
+	return !owned.HasClientLease() || info.Service == 0 || info.Service != destination.Service
+}
+
+// canDeliverReplies reports whether site, which has bound the tuple of e, reaches the remote host.
+func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry) bool {
+	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
+	destination, _ := active.LookupDestination(reverse.Source.Addr())
+	switch {
+	case destination.Service == 0:
+		return destination.Site == site
+	case !active.OwnsAddress(site, reverse.Source.Addr()):
+		return false
+	case f.options.HasLeftService == nil || !isSharedAddress(active, reverse):
+		return true
+	}
+	owner := serviceOwner{site, destination.Service}
+	if f.control.owners[owner] == nil {
+		f.control.owners[owner] = new(ownerState)
+	}
+	state := f.control.owners[owner]
+	state.useTime = now
+	return !state.hasLeft
+}
+
+// reviewBinding updates the abandonedSite of e, and reports whether it has changed.
+func (f *Forwarder) reviewBinding(now mesh.Time, table *flow.Table, e *entry) bool {
+	var abandoned flow.Info
+	if bound := table.FindByTuple(e.key.FiveTuple()); bound != nil {
+		if info := bound.Info(); info.Inbound && !f.canDeliverReplies(now, info.Decision.Path.Site, e) {
+			abandoned = info
+		}
+	}
+	if abandoned.Decision.Path.Site == e.control.abandonedSite {
+		return false
+	}
+	e.control.abandonedSite = abandoned.Decision.Path.Site
+	if abandoned.Inbound && !e.isDenied && findFlow(table, e) == nil {
+		f.openReplyFlow(now, table, e, abandoned.Policy)
+	}
+	return true
+}
+
+// checkOwners redirects the replies to each owner that has just left its service. The sweep does so beyond maxVisitsPerStep, and undoes it.
+func (f *Forwarder) checkOwners(now mesh.Time, table *flow.Table) {
+	if now.Sub(f.control.ownerCheckTime) < ownerCheckInterval {
+		return
+	}
+	f.control.ownerCheckTime = now
+	for owner, state := range f.control.owners {
+		service, hadLeft := f.config.Load().Service(owner.service), state.hasLeft
+		if service == nil || now.Sub(state.useTime) >= ownerIdleTimeout {
+			delete(f.control.owners, owner)
+		} else if state.hasLeft = f.options.HasLeftService(now, owner.site, service); state.hasLeft && !hadLeft {
+			f.reviewEntriesOfSite(now, table, owner.site)
+		}
+	}
+}
+
+func (f *Forwarder) reviewEntriesOfSite(now mesh.Time, table *flow.Table, site mesh.SiteID) {
+	budget := maxVisitsPerStep
+	for _, e := range f.control.sweepQueue {
+		if e.path.Site == site && !f.cache.isReplaced(e) {
+			f.copyDecision(now, table, e)
+			if budget--; budget == 0 {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+func TestPacketsFollowAnAddressThatAnEditMoves(t *testing.T) {
+	for _, isOwner := range []bool{true, false} {
+		m := newTestMesh(t)
+		if isOwner {
+			m.client.openConnection(m.server, serverTuple)
+		} else {
+			m.server.openConnection(m.client, serverTuple.Reverse())
+		}
+		m.client.decision.Path = mesh.Path{Site: 1}
+		m.applyEdit("update site site-1 prefixes=10.0.1.0/24,10.0.4.0/25")
+		m.client.transferPackets(m.hub, newPacket(serverTuple, ippacket.FlagACK))
+	}
+}
+
+func TestRepliesLeaveAnOwnerThatHasLeftItsService(t *testing.T) {
+	m, hasLeft := newTestMesh(t), false
+	m.client.options.HasLeftService = func(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool { return hasLeft && site == 1 }
+	backup := m.addSite(2)
+	m.advanceTime(time.Minute)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	m.hub.openConnection(m.client, serviceTuple.Reverse())
+	for _, receiver := range []*testSite{backup, m.hub, backup} {
+		hasLeft = receiver == backup
+		m.advanceTime(2 * sweepInterval)
+		m.client.transferPackets(receiver, newPacket(serviceTuple, ippacket.FlagACK))
+	}
+	backup.transferPackets(m.client, newPacket(serviceTuple.Reverse(), ippacket.FlagACK))
+	m.advanceTime(2 * bindingTimeout)
+	if backupCount, clientCount := backup.table.OwnedCount(), m.client.table.OwnedCount(); backupCount != 1 || clientCount != 0 {
+		t.Errorf("the backup owns %d flows and the client %d, expected 1 and 0", backupCount, clientCount)
+	}
+}
+
+func TestPacketsNeverShortenTheLeaseOfAClient(t *testing.T) {
+	m := newTestMesh(t)
+	info, err := m.client.table.Open(m.now, flow.Request{
+		Destination: mesh.Destination{Site: 4}, Policy: m.config.Policies.Default(), Tuple: serverTuple, Lease: flow.Lease{Duration: 3 * idleTimeout},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.client.openConnection(m.server, serverTuple)
+	for _, isExpected := range []bool{true, false} {
+		m.advanceTime(2 * idleTimeout)
+		if exists := m.client.table.Find(info.ID) != nil; exists != isExpected {
+			t.Errorf("the flow exists: %v, expected %v", exists, isExpected)
+		}
+	}
+}
+
+func TestInterleavedFragmentsFollowTheirFlows(t *testing.T) {
+	m := newTestMesh(t)
+	var first, later [][]byte
+	for _, source := range []string{"10.0.3.2:1000", "10.0.3.3:1000"} {
+		tuple := ippackettest.NewTuple(policy.ProtocolUDP, source, "10.0.4.2:53")
+		first = append(first, ippackettest.MarkFragment(newPacket(tuple, 0, 1, 2, 3, 4), 7, 0))
+		later = append(later, ippackettest.MarkFragment(ippackettest.NewPacket(tuple, 0, make([]byte, 8)), 7, 24))
+	}
+	m.client.injectPackets(append(first, later...)...)
+	m.waitUntil("the fragments", func() bool { return len(m.server.device.written) == 4 })
+	if count := m.client.table.OwnedCount(); count != 2 {
+		t.Errorf("%d flows, expected 2 and none without ports", count)
+	}
+}
