@@ -50,6 +50,9 @@ type Codec struct {
 	rekeySites []mesh.SiteID
 	// sequences outlast the sessions with a site, because its duplicate.Filter may.
 	sequences map[mesh.SiteID]*atomic.Uint32
+	// lastProcesses holds that of the last session for sending to each site. The site may
+	// keep its counters when the local sessions expire, and would not count packets that are numbered from 0 again.
+	lastProcesses map[mesh.SiteID]*peerProcess
 }
 
 type peer struct {
@@ -69,6 +72,7 @@ type session struct {
 
 // peerProcess is shared by the sessions with one process of the peer.
 type peerProcess struct {
+	bootNonce  uint64
 	paths      map[mesh.Path]*pathState
 	duplicates duplicate.Filter
 }
@@ -79,11 +83,15 @@ type pathState struct {
 	mtu      pmtu.Path
 	marks    marking.Validator
 	ecn      marking.ECNMonitor
+	relayed  pathCounters // of the packets that the remote site relays on this tunnel; only their classes are read
 }
 
 // NewCodec returns a Codec for the local site, with no sessions.
 func NewCodec(site mesh.SiteID) *Codec {
-	return &Codec{site: site, peers: make(map[mesh.SiteID]*peer), sequences: make(map[mesh.SiteID]*atomic.Uint32)}
+	return &Codec{
+		site: site, peers: make(map[mesh.SiteID]*peer), sequences: make(map[mesh.SiteID]*atomic.Uint32),
+		lastProcesses: make(map[mesh.SiteID]*peerProcess),
+	}
 }
 
 // SetPeerState is a transport.PeerObserver.
@@ -109,21 +117,27 @@ func (c *Codec) SetPeerState(site mesh.SiteID, state *transport.PeerState) {
 		s := p.findSession(keys.ReceiveKeyID)
 		if s == nil || s.keys != keys {
 			s = &session{keys: keys, streams: make(map[streamKey]*stream)}
-			s.peerProcess = selectProcess(slices.Concat(p.sessions, sessions[:index]), keys.PeerBootNonce)
+			s.peerProcess = selectProcess(slices.Concat(p.sessions, sessions[:index]), c.lastProcesses[site], keys.PeerBootNonce)
 		}
 		sessions[index] = s
 	}
 	p.sessions = sessions
+	if state.Current != nil {
+		c.lastProcesses[site] = p.findSession(state.Current.ReceiveKeyID).peerProcess
+	}
 }
 
 // selectProcess returns the shared state for a new session. Its counters start from 0 if the peer has restarted, as its own do.
-func selectProcess(sessions []*session, bootNonce uint64) *peerProcess {
+func selectProcess(sessions []*session, last *peerProcess, bootNonce uint64) *peerProcess {
 	for _, s := range sessions {
 		if s.keys.PeerBootNonce == bootNonce {
 			return s.peerProcess
 		}
 	}
-	return &peerProcess{paths: make(map[mesh.Path]*pathState)}
+	if last != nil && last.bootNonce == bootNonce {
+		return last
+	}
+	return &peerProcess{bootNonce: bootNonce, paths: make(map[mesh.Path]*pathState)}
 }
 
 // TakeSequence numbers a packet that is sent twice to site, and returns the Route.PeerBootNonce for both. That is 0 without a session.
@@ -143,8 +157,8 @@ func (c *Codec) TakeSequence(site mesh.SiteID) (sequence duplicate.Sequence, pee
 func (c *Codec) ReadCounters(path mesh.Path) mesh.DataCounters {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if p := c.peers[path.Site]; p != nil && p.state.Current != nil {
-		if state := p.findSession(p.state.Current.ReceiveKeyID).paths[path]; state != nil {
+	if process := c.lastProcesses[path.Site]; process != nil {
+		if state := process.paths[path]; state != nil {
 			return state.counters.readCounters()
 		}
 	}

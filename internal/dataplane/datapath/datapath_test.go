@@ -242,3 +242,19 @@ func BenchmarkTransfer(b *testing.B) {
 		})
 	}
 }
+
+func TestCountersShowLossAfterTheSessionsOfOneEndExpired(t *testing.T) {
+	m := newTestMesh(t)
+	for range 10 {
+		m.transferPayload(directPath)
+	}
+	m.codecs[source].SetPeerState(target, new(transport.PeerState))
+	local, remote := datapathtest.NewSession(1)
+	m.codecs[source].SetPeerState(target, datapathtest.NewPeerState(endpoints, local))
+	m.codecs[target].SetPeerState(source, datapathtest.NewPeerState(endpoints, remote))
+	m.sealPayload(source, Route{Path: directPath}, testPayload) // lost
+	m.transferPayload(directPath)
+	if counters := m.codecs[target].ReadCounters(directPath.Reverse(source)); counters.Received != 11 || counters.Expected != 12 {
+		t.Errorf("counters %+v, expected 11 packets of 12", counters)
+	}
+}

@@ -15,6 +15,7 @@ type Opener struct {
 	codec      *Codec
 	nonce      wire.Nonce
 	receipt    Receipt // of the last plaintext
+	leg        *stream // of the last datagram that crossed a relay
 	generation uint64  // of the codec, when lastFound was found
 	lastFound  *stream
 }
@@ -45,7 +46,7 @@ func (o *Opener) Open(
 			return nil, Route{}, false
 		}
 		if legType == wire.PacketDataToRelay {
-			route = Route{Path: otherLeg, InboundLeg: path}
+			route = Route{Path: otherLeg, InboundLeg: path, IsTransitProbe: header.Type == wire.PacketPathProbe}
 			route.Priority, route.IsCopy = readLegClass(envelope)
 			return datagram, route, header.Sender == path.Site && otherLeg.Site != path.Site
 		}
@@ -79,7 +80,17 @@ func (o *Opener) Receipt() Receipt { return o.receipt }
 
 // ListArrivingDSCPs returns the DSCP with which the last plaintext was sent, and those that its path has delivered lately.
 func (o *Opener) ListArrivingDSCPs(now mesh.Time) marking.DSCPSet {
-	return marking.NewDSCPSet(o.receipt.stream.dscp) | o.receipt.stream.state.counters.listArrivingDSCPs(now)
+	state := o.receipt.stream.state
+	return marking.NewDSCPSet(o.receipt.stream.dscp) | state.counters.listArrivingDSCPs(now) | state.relayed.listArrivingDSCPs(now)
+}
+
+// RecordLegDSCP notes the arrival of the DSCP that the relay gave the last plaintext, whose path must be relayed.
+func (o *Opener) RecordLegDSCP(now mesh.Time) {
+	if o.leg.dscp != 0 {
+		o.leg.counters.mutex.Lock()
+		o.leg.class.deliveryTime = now
+		o.leg.counters.mutex.Unlock()
+	}
 }
 
 // readLegClass takes a datagram that openLeg has accepted.
@@ -104,6 +115,7 @@ func (o *Opener) openLeg(header wire.SessionHeader, datagram []byte) (packet []b
 	if stream == nil {
 		return nil, mesh.Path{}
 	}
+	o.leg = stream
 	body := datagram[wire.SessionHeaderSize:tagOffset]
 	return body[wire.RelayLegSize:], wire.DecodeRelayLeg([wire.RelayLegSize]byte(body))
 }

@@ -22,6 +22,8 @@ type Route struct {
 	InboundLeg mesh.Path
 	// IsProbe marks a packet of the data plane's own protocols. Those are numbered apart, so that losing one is no loss sample.
 	IsProbe bool
+	// IsTransitProbe marks such a packet of two other sites.
+	IsTransitProbe bool
 	// Priority is sent to a relay, which schedules the packet by it. Open returns it only for a transit packet.
 	Priority uint8
 	// IsCopy marks a packet on its flow's second path, and is sent to a relay likewise. Priority must not be critical.
@@ -45,7 +47,7 @@ type Hop struct {
 	Urgency  mesh.Urgency
 	Overhead int                // bytes that Seal adds to a payload
 	MTU      *pmtu.Path         // nil for a transit route
-	Marks    *marking.Validator // nil for a transit route, and below ExtendedVersion
+	Marks    *marking.Validator // nil below ExtendedVersion; that of the outbound leg for a transit route
 }
 
 // GetOverhead returns the bytes that encapsulation adds to a payload on path.
@@ -92,6 +94,9 @@ func (s *Sealer) SetRoute(now mesh.Time, route Route) (Hop, bool) {
 	case route.IsTransit():
 		s.endToEnd, s.leg, s.otherLeg = nil, s.codec.getSendStream(tunnel, wire.PacketDataFromRelay, urgency), route.InboundLeg
 		hop.Overhead, ok = legOverhead, s.leg != nil
+		if ok && s.leg.session.keys.WireVersion >= ExtendedVersion {
+			hop.Marks = &s.leg.state.marks
+		}
 	case route.Path.IsRelayed():
 		s.endToEnd = s.codec.getSendStream(route.Path, packetType, urgency)
 		s.leg, s.otherLeg = s.codec.getSendStream(tunnel, wire.PacketDataToRelay, urgency), route.Path.SecondLeg()

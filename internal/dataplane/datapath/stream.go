@@ -47,7 +47,7 @@ func isEndToEnd(packetType wire.PacketType) bool {
 type stream struct {
 	streamKey
 	session   *session
-	state     *pathState    // nil for a relay leg
+	state     *pathState    // nil for a leg to a relay
 	counters  *pathCounters // reported only for wire.PacketData
 	class     *classCounters
 	numbering *numbering
@@ -80,11 +80,15 @@ func (s *session) newReceiveKey(path mesh.Path, header wire.SessionHeader) strea
 // receiver can count the packets that were lost at the end of that session.
 func (s *session) newStream(key streamKey) *stream {
 	created := &stream{streamKey: key, session: s, counters: new(pathCounters)}
-	if isEndToEnd(key.packetType) {
+	if key.packetType != wire.PacketDataToRelay {
 		created.state = s.ensurePath(key.path)
 	}
-	if key.packetType == wire.PacketData {
+	switch key.packetType {
+	case wire.PacketData:
 		created.counters = &created.state.counters
+	case wire.PacketDataFromRelay:
+		created.counters = &created.state.relayed
+	default:
 	}
 	created.class = created.counters.ensureClass(key.dscp)
 	shared := &created.class.numberings[key.urgency]

@@ -124,6 +124,9 @@ func (w *ingress) receiveData(path mesh.Path, buffer []byte) {
 	} else if !hasKind(buffer[deviceOffset:], kindPadding) {
 		w.receivePacket(path, buffer)
 	}
+	if path.IsRelayed() {
+		w.opener.RecordLegDSCP(w.now)
+	}
 	receipt.IsCritical = w.isCritical
 	w.receipts = append(w.receipts, receipt)
 	if len(w.packets) > packetCount && !mayCoalesce(w.lastTuple) {

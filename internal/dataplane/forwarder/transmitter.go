@@ -119,8 +119,12 @@ func (t *transmitter) countUnusableRoute() {
 // selectClass sets the outer traffic class of the following datagrams from that of their payloads.
 func (t *transmitter) selectClass(inner ippacket.TrafficClass) {
 	outer := inner
-	if !t.route.IsProbe {
+	switch dscp := t.dscps[t.route.Priority]; {
+	case t.route.IsProbe || t.route.IsTransitProbe:
+	case !t.route.IsTransit():
 		outer = t.restrictClass(t.dscps.getOuterClass(t.route.Priority, inner))
+	case dscp != nil: // The sender validates its own marks, and cannot remove this one.
+		outer = ippacket.NewTrafficClass(t.restrictClass(ippacket.NewTrafficClass(*dscp, ippacket.NotECT)).DSCP(), inner.ECN())
 	}
 	if outer != t.trafficClass {
 		t.sendMessage()

@@ -99,3 +99,15 @@ func TestECNMonitorTrustsOnlyMarksThatAQueueCanSet(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerAboutPacketsWithoutECNDoesNotDisableItAgain(t *testing.T) {
+	var validator Validator
+	retryTime := mesh.Time(time.Hour)
+	validator.HandleAnswer(retryTime.Add(-ecnRetryInterval), Answer{IsECNInvalid: true})
+	validator.Advance(retryTime)
+	for _, delay := range []time.Duration{time.Millisecond, 2 * time.Second} {
+		if _, isDisabled := validator.HandleAnswer(retryTime.Add(delay), Answer{IsECNInvalid: true}); isDisabled != (delay > ArrivalWindow) {
+			t.Errorf("an answer %v after the retry disables ECN: %v", delay, isDisabled)
+		}
+	}
+}

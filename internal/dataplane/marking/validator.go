@@ -26,6 +26,8 @@ const (
 	ArrivalWindow = 2 * RoundInterval
 	// ecnRetryInterval is how long a path that failed the validation of ECN is sent only Not-ECT.
 	ecnRetryInterval = 30 * time.Second
+	// ecnSettleTime follows it. Answers may still describe the Not-ECT packets, whose field seems cleared by the path.
+	ecnSettleTime = ArrivalWindow + 2*RoundInterval
 )
 
 // DSCPSet has one bit for each DSCP.
@@ -139,7 +141,7 @@ func (v *Validator) HandleAnswer(now mesh.Time, answer Answer) (newlyBlocked DSC
 	newlyBlocked = answer.Missing &^ v.blocked.loadSet() &^ NewDSCPSet(0)
 	v.blocked.bits.Store(uint64(v.blocked.loadSet()&^answer.Arriving | newlyBlocked))
 	v.validated = (v.validated | answer.Arriving) &^ answer.Missing
-	hasDisabledECN = answer.IsECNInvalid && !v.isECNDisabled.Swap(true)
+	hasDisabledECN = answer.IsECNInvalid && (v.ecnRetryTime == 0 || now.Sub(v.ecnRetryTime) >= ecnSettleTime) && !v.isECNDisabled.Swap(true)
 	if hasDisabledECN {
 		v.ecnRetryTime = now.Add(ecnRetryInterval)
 	}

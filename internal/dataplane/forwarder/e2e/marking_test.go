@@ -145,3 +145,21 @@ func TestMetricsOfTheForwarderFollowTheConventions(t *testing.T) {
 		t.Errorf("problems %v, error %v", problems, err)
 	}
 }
+
+func TestRelayStopsSettingADSCPThatIsDropped(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{})
+	source, target := m.sites[internetOnlySite], m.sites[privateOnlySite]
+	for _, relay := range m.sites[1:3] {
+		relay.settings["forwarder"] = "{enabled: true, device: pathmesh0, dscp: [{carrier: mpls, priorities: [0, 1, 2], value: ef}]}"
+	}
+	m.startDaemons()
+	target.host.serveEcho(voicePort)
+	source.host.startStream(newVoiceOptions(target.getHostAddress()))
+	hasMarkedData := func() bool { return m.underlay.countPackets("ip dscp ef ip length > 250") >= 20 }
+	waitUntil(t, "marked data packets", hasMarkedData)
+	m.failUplink(target.id, "mpls", "ip dscp ef")
+	waitUntil(t, "the call", func() bool { return target.host.countPackets("udp dport "+strconv.Itoa(voicePort)) >= 50 })
+	m.underlay.runScript("nft flush chain inet faults transit")
+	waitUntil(t, "marked data packets after the repair", hasMarkedData)
+}
