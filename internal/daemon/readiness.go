@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
+	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
@@ -29,6 +29,7 @@ type readinessMonitor struct {
 	// hostChecks passes the uplinks to checkHost, which may block on the disk and so cannot run on the loop's goroutine.
 	hostChecks       chan uplinkInterfaces
 	forwardingFaults kernelroute.ForwardingFaults // as last passed to the serviceManager
+	masterError      atomic.Pointer[error]        // from checkCore to checkDelivery
 }
 
 // uplinkInterfaces names the interfaces of the bound uplinks.
@@ -60,6 +61,7 @@ func (m *readinessMonitor) checkCore(now mesh.Time, g *gateway.Gateway) {
 	m.nextCheckTime = now.Add(readinessInterval)
 	m.problems.SetProblem(readiness.CauseEndpointMismatch, m.checkEndpoints(now, g))
 	m.problems.SetProblem(readiness.CauseDuplicateKey, checkKeyUse(now, g))
+	m.masterError.Store(new(m.services.checkVirtualAddresses(now, g)))
 	if len(m.hostChecks) == 0 {
 		m.hostChecks <- m.uplinks.listInterfaces(now, g)
 	}
@@ -119,7 +121,7 @@ func (m *readinessMonitor) checkDelivery(sysctls readiness.Sysctls, delivery *ke
 			m.services.Reconcile(now, g)
 		})
 	}
-	m.problems.SetProblem(readiness.CauseLANUnreachable, delivery.CheckSitePrefixes())
+	m.problems.SetProblem(readiness.CauseLANUnreachable, cmp.Or(delivery.CheckSitePrefixes(), *m.masterError.Load()))
 	// An IPv6 uplink that works without a router has its peers on its link.
 	m.problems.SetProblem(readiness.CauseAcceptRA, sysctls.CheckAcceptRA(slices.DeleteFunc(downInterfaces, func(name string) bool {
 		return !slices.Contains(delivery.UplinksWithoutIPv6Router, name)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -36,6 +37,8 @@ type serviceManager struct {
 	forwardingFaults kernelroute.ForwardingFaults
 	healthErrors     map[string]error // by the service's name in the settings
 	links            []uplink.Link    // nil unless a service has a virtual address
+
+	addressLinks atomic.Pointer[[]int] // the indexes of the interfaces with a virtual address, for pollCarriers
 
 	states map[mesh.ServiceID]apiserver.ServiceStatus
 }
@@ -82,9 +85,10 @@ func (m *serviceManager) watchVirtualAddresses() {
 	}
 	m.links, _ = uplink.ReadLinks() // WatchLinks repeats the read and reports its error.
 	d.addTask(func(ctx context.Context) error {
-		d.watchLinks(ctx, &m.links, m.Reconcile)
+		d.watchLinks(ctx, &m.links, m.applyLinks)
 		return nil
 	})
+	d.addTask(m.pollCarriers)
 }
 
 // findMissingAddress returns the virtual address of the service if it has one that the host lacks, and else an invalid one.

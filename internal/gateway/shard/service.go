@@ -29,3 +29,11 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	})
 	return hasLeft
 }
+
+// WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.
+func (s *Set) WatchServiceSite(now, endTime mesh.Time, site mesh.SiteID, service mesh.ServiceID) bool {
+	s.Lock()
+	defer s.Unlock()
+	peer := s.findShard(site).probes.ActivatePeer(now, site, endTime)
+	return peer.IsReachable() && peer.ServiceState(now, service) <= mesh.ServiceDraining
+}

@@ -127,3 +127,16 @@ func TestServiceFollowsItsVirtualAddress(t *testing.T) {
 	d.runCommand(site, "service drain dc")
 	waitForState("draining +drained by an operator")
 }
+
+func TestMasterWithoutARouteIsNotReadyWhileTheBackupHasIt(t *testing.T) {
+	t.Parallel()
+	d, _ := startGatewayPair(t, true)
+	master, backup := d.sites[1], d.sites[2]
+	master.gateway.runScript("ip address add %s/24 dev lan", virtualIPv4)
+	backup.gateway.runScript("ip route add 10.51.0.0/24 via 10.50.0.4")
+	d.waitForStatus(master, "site-2 should take the virtual address")
+	backup.gateway.runScript("ip route delete 10.51.0.0/24")
+	waitUntil(t, "a ready master", func() bool {
+		return master.gateway.tryScript("curl --silent --fail --noproxy '*' http://127.0.0.1:7471/readyz")
+	})
+}

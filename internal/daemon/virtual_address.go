@@ -1,0 +1,63 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/daemon/settings"
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+const carrierPollInterval = 50 * time.Millisecond
+
+// applyLinks follows a change of m.links.
+func (m *serviceManager) applyLinks(now mesh.Time, g *gateway.Gateway) {
+	var indexes []int
+	for _, link := range m.links {
+		if slices.ContainsFunc(m.daemon.settings.Services, func(service settings.Service) bool { return link.HasAddress(service.VirtualAddress) }) {
+			indexes = append(indexes, link.Index)
+		}
+	}
+	m.addressLinks.Store(&indexes)
+	m.Reconcile(now, g)
+}
+
+// pollCarriers makes the loss of a master's LAN port known to the gateway and to keepalived in time.
+func (m *serviceManager) pollCarriers(ctx context.Context) error {
+	for ticks := time.Tick(carrierPollInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		if indexes := m.addressLinks.Load(); indexes != nil {
+			for _, index := range *indexes {
+				uplink.FlushCarrierChange(index)
+			}
+		}
+	}
+}
+
+// checkVirtualAddresses returns an error if the host has the virtual address of a service to which it lacks a route, and another
+// site is healthy. Replies still come to that address, and rp_filter drops them. If no site is healthy, one must keep the address.
+func (m *serviceManager) checkVirtualAddresses(now mesh.Time, g *gateway.Gateway) error {
+	for _, entry := range m.daemon.settings.Services {
+		service := g.Config().ServiceByName(entry.Name)
+		if service == nil || !entry.VirtualAddress.IsValid() || m.findMissingAddress(entry.Name).IsValid() {
+			continue
+		}
+		for _, prefix := range service.Prefixes {
+			err := m.delivery.CheckPrefix(prefix, m.forwardingFaults)
+			for _, site := range service.Sites {
+				if err != nil && site != m.daemon.site && g.Shards().WatchServiceSite(now, now.Add(2*readinessInterval), site, service.ID) {
+					return fmt.Errorf("%s should take the virtual address %v: %w", g.Config().Site(site).Name, entry.VirtualAddress, err)
+				}
+			}
+		}
+	}
+	return nil
+}
