@@ -203,7 +203,12 @@ func (f *Forwarder) adoptFlow(now mesh.Time, table *flow.Table, e *entry, curren
 func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
-	request.Policy, request.Tuple, request.IsEstablished = e.selectPolicy(active, f.orientTuple(e.key, e.initiator)), tuple, e.isMidstream
+	request.Classify = func(version *config.Config) (mesh.Destination, *policy.Policy) {
+		destination, _ := version.LookupDestination(tuple.Destination.Addr())
+		return destination, e.selectPolicy(version, f.orientTuple(e.key, e.initiator))
+	}
+	_, request.Policy = request.Classify(active)
+	request.Tuple, request.IsEstablished = tuple, e.isMidstream
 	request.Lease.IsLongLived = e.isTCP() && (request.Destination.Service != 0 || isReverseDenied(active, tuple))
 	return request
 }

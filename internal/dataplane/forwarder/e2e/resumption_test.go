@@ -10,7 +10,7 @@ import (
 )
 
 // connectFromLowPort returns both ends of a TCP connection whose client has the lower port, and which sends no keepalives.
-func (m *testMesh) connectFromLowPort(address string) (client, server net.Conn) {
+func (m *testMesh) connectFromLowPort(address string, clientPort int) (client, server net.Conn) {
 	var listener net.Listener
 	endpoint := net.JoinHostPort(address, strconv.Itoa(feedPort))
 	m.waitForPing(m.client.host, address)
@@ -20,7 +20,7 @@ func (m *testMesh) connectFromLowPort(address string) (client, server net.Conn) 
 	})
 	defer listener.Close()
 	m.client.host.runInside(func() (err error) {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: lowClientPort}, Timeout: time.Minute, KeepAlive: -1}
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: clientPort}, Timeout: time.Minute, KeepAlive: -1}
 		if client, err = dialer.Dial("tcp", endpoint); err == nil {
 			server, err = listener.Accept()
 		}
@@ -43,8 +43,8 @@ func TestNoGatewayResumesADeniedConnectionThatItHasForgotten(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t)
 	serverByClient := make(map[net.Conn]net.Conn)
-	for _, address := range []string{serverIPv4, serverIPv6} {
-		client, server := m.connectFromLowPort(address)
+	for index, address := range []string{serverIPv4, serverIPv6} {
+		client, server := m.connectFromLowPort(address, lowClientPort+index)
 		serverByClient[client] = server
 	}
 	m.denySource("10.0.6.0/24,fd00:6::/64", m.client, m.server)
@@ -66,8 +66,8 @@ func TestIdleConnectionSurvivesTheRestartOfBothGateways(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t)
 	m.denySource("10.0.3.0/24,fd00:3::/64", m.client, m.server)
-	client, server := m.connectFromLowPort(serverIPv4)
-	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6)
+	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
+	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6, lowClientPort+1)
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(syscall.SIGTERM)
 	}
