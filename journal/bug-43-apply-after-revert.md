@@ -6,6 +6,6 @@
 
 **Cause.** The file's base advanced by its own edit, although that had been undone.
 
-**Fix.** A revert or a rollback moves the base back, in the fields that the file's own edits wrote.
+**Fix.** The base omits the file's own edits that were undone. A first attempt replayed every undo of the file's fields, which caused bug 250.
 
 **Test.** `TestFileAppliesAgainAfterItsEditWasUndone` failed without the fix. The tester's script no longer shows the bug.

@@ -108,3 +108,14 @@ func TestNullListTakesItsDefault(t *testing.T) {
 	path := writeInputFile(t, "policies: [{name: a, transports: null, default_path: ~, sites: null}]")
 	expectCommandOutput(t, "policy validate -f "+path, 0, "valid")
 }
+
+func TestRollbackOrMoveToTheEndThatRepeatsAnUnconfirmedEditIsRefused(t *testing.T) {
+	branch := startEditableMesh(t)[5]
+	expectOutputWithQuorum(t, branch, "policy apply -f "+writeInputFile(t, "policies: [{name: a}, {name: b}]"), 0, "version 2")
+	expectOutputWithQuorum(t, branch, "policy set a priority=1", 0, "version 3")
+	for _, commandLine := range []string{"policy rollback 2", "policy move a --before default"} {
+		version := expectOutputWithQuorum(t, branch, commandLine+" --confirm-within 1h", 0, `is version (\d+)`)[1]
+		expectOutputWithQuorum(t, branch, commandLine, exitRefused, "pathmesh edit confirm "+version)
+	}
+	expectOutputWithQuorum(t, branch, "policy rollback 3", 0, "acknowledged") // undoes both
+}

@@ -43,6 +43,9 @@ func NewExpiry(version uint64) *Edit {
 // IsExpiry reports whether NewExpiry returned e.
 func (e *Edit) IsExpiry() bool { return e.expiredVersion != 0 }
 
+// GetExpiredVersion returns the argument of NewExpiry, or 0 if e is no expiry.
+func (e *Edit) GetExpiredVersion() uint64 { return e.expiredVersion }
+
 // DecodeLoggedEdit is DecodeEdit for an edit from the replicas' log or from a certified version, which may be a refusal or an expiry.
 func DecodeLoggedEdit(encoded []byte) (*Edit, error) {
 	reader := wire.NewReader(encoded)

@@ -1,67 +1,49 @@
 package editplan
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/fields"
 	"pathmesh.example/pathmesh/internal/config/policy"
 )
 
 // advanceBase returns base after those of entries that came from one file, so that the file can be changed and applied
-// repeatedly. What a revert or a rollback has undone of them is left out, so that applying the file makes it again.
+// repeatedly. One that a revert or a rollback has undone is left out, so that applying the file makes it again.
 func advanceBase(base *policy.Set, entries []Entry, isOwnEdit func(*config.Edit) bool) *policy.Set {
-	written := writtenFields{}
-	for _, entry := range entries {
+	for _, entry := range omitUndoneEntries(entries) {
 		if isOwnEdit(entry.Edit) {
 			base = replayOperations(base, entry.Edit.Operations)
-			written.addOperations(entry.Edit.Operations)
-		} else if entry.isUndo() {
-			base = replayOperations(base, written.selectOperations(entry))
 		}
 	}
 	return base
 }
 
-// isUndo reports whether e is a rollback or a revert, automatic or not.
-func (e Entry) isUndo() bool {
-	return e.Edit.IsExpiry() || strings.HasPrefix(e.Edit.Source, rollbackSourcePrefix) || strings.HasPrefix(e.Edit.Source, revertSourcePrefix)
-}
-
-// fieldKey identifies a field. The empty path stands for a whole policy, or for the order.
-type fieldKey struct {
-	entry config.EntryKey
-	path  string
-}
-
-type writtenFields map[fieldKey]bool
-
-func (w writtenFields) addOperations(operations []config.Operation) {
-	for _, operation := range operations {
-		if operation.Action != config.ActionUpdate {
-			w[fieldKey{entry: operation.Key()}] = true
+// omitUndoneEntries goes from the newest entry to the oldest, so that an undo which was itself undone has no effect.
+func omitUndoneEntries(entries []Entry) (remaining []Entry) {
+	isReverted, lastVersion := map[uint64]bool{}, uint64(math.MaxUint64)
+	for _, entry := range slices.Backward(entries) {
+		if isReverted[entry.Version] || entry.Version > lastVersion {
+			continue
 		}
-		for _, change := range operation.Changes {
-			w[fieldKey{operation.Key(), change.Path}] = true
-		}
+		remaining = append(remaining, entry)
+		isReverted[cmp.Or(entry.Edit.GetExpiredVersion(), parseSourceVersion(entry.Edit, revertSourcePrefix))] = true
+		lastVersion = cmp.Or(parseSourceVersion(entry.Edit, rollbackSourcePrefix), lastVersion)
 	}
+	slices.Reverse(remaining)
+	return remaining
 }
 
-// selectOperations returns what entry did to the fields in w.
-func (w writtenFields) selectOperations(entry Entry) (selected []config.Operation) {
-	for _, undo := range entry.Undo.Operations {
-		operation := undo.Invert()
-		if !w[fieldKey{entry: operation.Key()}] {
-			isUnwritten := func(change fields.Field) bool { return !w[fieldKey{operation.Key(), change.Path}] }
-			operation.Changes = slices.DeleteFunc(slices.Clone(operation.Changes), isUnwritten)
-			if operation.Action != config.ActionUpdate || len(operation.Changes) == 0 {
-				continue
-			}
-		}
-		selected = append(selected, operation)
+// parseSourceVersion returns the version that follows prefix in the source of edit, or 0.
+func parseSourceVersion(edit *config.Edit, prefix string) uint64 {
+	text, hasPrefix := strings.CutPrefix(edit.Source, prefix)
+	if version, err := strconv.ParseUint(text, 10, 64); hasPrefix && err == nil {
+		return version
 	}
-	return selected
+	return 0
 }
 
 // replayOperations skips an operation that does not fit base.

@@ -299,3 +299,22 @@ func TestPlanThatDependsOnMoreThanItsPreconditionsRequiresItsVersion(t *testing.
 		}
 	}
 }
+
+func TestUndoOfAnotherEditDoesNotMakeAFileApplyAgain(t *testing.T) {
+	for _, isRollback := range []bool{false, true} {
+		log, options := newTestLog(t, "{name: a}"), ApplyOptions{Operator: "alice"}
+		_, applyErr := log.applyFile(parseTestFile(t, 1, "{name: a, cost: 1}"), options)
+		log.commitOtherEdit("{name: a, cost: 2}")
+		log.commitOtherEdit("{name: a, cost: 3}")
+		undo, undoErr := log.PlanRevert(4)
+		if isRollback {
+			undo, undoErr = log.PlanRollback(3, false)
+		}
+		log.commitPlan("bob", undo)
+		_, err := log.applyFile(parseTestFile(t, 1, "{name: a, cost: 1, priority: 2}"), options)
+		if err := errors.Join(applyErr, undoErr, err); err != nil {
+			t.Fatal(err)
+		}
+		log.checkPolicies("{name: a, cost: 2, priority: 2}")
+	}
+}

@@ -76,7 +76,7 @@ type Plan struct {
 	Source     string             // the value of config.Edit.Source
 	// RequiresVersion means that Operations depend on more than their preconditions state, so they fit no later version.
 	RequiresVersion bool
-	// Requested holds all changes of a file, including those that Operations omit because they are in effect already.
+	// Requested holds the changes of a file or a rollback, including those that Operations omit because they are in effect already.
 	Requested []config.Operation
 
 	// RetainedOperations are the changes since a file's export that the file lacks and Operations leaves in effect.

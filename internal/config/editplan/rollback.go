@@ -37,8 +37,21 @@ func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) 
 		undos = append(undos, entry.Undo)
 	}
 	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprint(rollbackSourcePrefix, version)}
-	plan.RequiresVersion = true
+	plan.RequiresVersion, plan.Requested = true, h.listUnconfirmedChanges(version, policiesOnly)
 	return plan.addRevert(h.Current.PlanRevert(h.Current.ComposeInventoryUndos(undos)))
+}
+
+// listUnconfirmedChanges returns what the edits after version that await confirmation have written. A rollback to version
+// overwrites each of these changes or asks for it.
+func (h *History) listUnconfirmedChanges(version uint64, policiesOnly bool) (changes []config.Operation) {
+	for _, edit := range h.Current.UnconfirmedEdits() {
+		for _, undo := range edit.Undo {
+			if edit.Version > version && (undo.Kind == config.KindPolicy || !policiesOnly) {
+				changes = append(changes, undo.Invert())
+			}
+		}
+	}
+	return changes
 }
 
 // PlanRevert returns the edit that undoes the one that created version, in the fields that still have the values that it wrote.

@@ -80,6 +80,11 @@ func keepsNewNeighbors(order []string, previous, next, reverted policyIndexes) b
 		first, second := policy.FoldName(order[index-1]), policy.FoldName(order[index])
 		isNew := previous[first] == 0 || previous[first]+1 != previous[second]
 		isSwapped := next[first] < next[second] && reverted[second] != 0 && reverted[first] > reverted[second]
+		if second == policy.DefaultName { // which is always last, so the pair asks for the end of the list
+			for other := range next {
+				isSwapped = isSwapped || next[other] < next[first] && reverted[first] != 0 && reverted[other] > reverted[first]
+			}
+		}
 		if isNew && isSwapped {
 			return false
 		}
