@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestFlowThatWasNotFoundIsNotRestored(t *testing.T) {
@@ -65,6 +66,21 @@ func TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart(t *testing.T) {
 	}
 }
 
+func TestRestoredFlowWithAnotherDestinationShowsItsTuple(t *testing.T) {
+	network, remote, addressOwner, owner := newTestNetwork(t, 1)
+	request := owner.newTupleRequest(addressOwner, 1)
+	request.Destination.Site = remote.id
+	expected := owner.openFlow(request).Tuple
+	network.runFor(time.Second)
+	owner.restart(true)
+	network.runFor(symmetryTimeout)
+	var violation error
+	if owner.getOnlyEvent(EventRestored).Tuple != expected {
+		violation = errors.New("the restored flow shows no tuple until a client opens it again")
+	}
+	knownbug.ExpectFailure(t, 85, violation)
+}
+
 func TestRestoredTupleCapturesNoFlowToItsAddressOwner(t *testing.T) {
 	network, remote, addressOwner, owner := newTestNetwork(t, 1)
 	request := owner.newTupleRequest(addressOwner, 1)
@@ -75,7 +91,6 @@ func TestRestoredTupleCapturesNoFlowToItsAddressOwner(t *testing.T) {
 	network.runFor(symmetryTimeout)
 	id := owner.openFlow(owner.newTupleRequest(addressOwner, 1)).ID
 	network.runFor(symmetryTimeout)
-	expectEqual(t, "tuple of the restored flow", owner.getOnlyEvent(EventRestored).Tuple, TupleKey{})
 	expectEqual(t, "site", owner.Find(id).Info().Decision.Path.Site, addressOwner.id)
 }
 

@@ -1,11 +1,29 @@
 package e2e
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"strings"
 	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
+
+// sendQueries sends one datagram to the DNS port of each address.
+func (n *namespace) sendQueries(addresses ...string) {
+	n.runInside(func() error {
+		socket, err := net.ListenUDP("udp", nil)
+		if err != nil {
+			return err
+		}
+		for _, address := range addresses {
+			_, _ = socket.WriteToUDP([]byte("query"), &net.UDPAddr{IP: net.ParseIP(address), Port: 53}) // fails if the guard drops it
+		}
+		return socket.Close()
+	})
+}
 
 func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 	t.Parallel()
@@ -28,16 +46,7 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 	m.underlay.runScript(`ping -n -c 1 -W 30 -I 10.223.0.1 10.222.0.2; ping -n -c 1 -W 30 -I fd00:223::1 fd00:222::2
 		nft 'add chain inet faults dns { type filter hook input priority 0; }
 			add rule inet faults dns ip daddr 10.223.0.1 udp dport 53 counter; add rule inet faults dns ip6 daddr fd00:223::1 udp dport 53 counter'`)
-	for _, resolver := range []string{"10.223.0.1:53", "[fd00:223::1]:53"} {
-		m.client.gateway.runInside(func() error {
-			connection, err := net.Dial("udp", resolver)
-			if err == nil {
-				defer connection.Close()
-				_, err = connection.Write([]byte("query"))
-			}
-			return err
-		})
-	}
+	m.client.gateway.sendQueries("10.223.0.1", "fd00:223::1")
 	waitUntil(t, "DNS queries at the carrier", func() bool {
 		return !strings.Contains(m.underlay.runScript("nft list chain inet faults dns"), "packets 0")
 	})
@@ -51,4 +60,17 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 		}
 		return err
 	})
+
+	// These addresses are on the hub's LAN, but the filter cannot tell them from the carrier's resolvers.
+	m.underlay.runScript(`nft 'flush chain inet faults arrival
+		add rule inet faults arrival ip daddr 10.0.1.2 counter name cleartext
+		add rule inet faults arrival ip6 daddr fd00:1::2 counter name cleartext'; nft reset counter inet faults cleartext`)
+	var violation error
+	for deadline := time.Now().Add(30 * time.Second); violation == nil && time.Now().Before(deadline); {
+		m.client.gateway.sendQueries("10.0.1.2", "fd00:1::2")
+		if count := m.readCleartextCount(); count > 0 {
+			violation = fmt.Errorf("the underlay received %d DNS queries for the hub's LAN, expected 0", count)
+		}
+	}
+	knownbug.ExpectFailure(t, 216, violation)
 }
