@@ -10,7 +10,8 @@
 2. The TUN queue held 500 packets, and grew to 8,192 only after the reader had seen a backlog. So the first burst always overflowed it.
 
 **Fix.** `workQueue` serves hosts round robin. A trial patch let hosts with under 128 waiting flows overtake; it was not taken, because a host with 200
-would still wait behind 9,000. The TUN queue is now long by default, and short only during a backlog of offloaded packets.
+would still wait behind 9,000. The TUN queue now always holds 8,192 packets. A first version shortened it during a backlog of
+offloaded packets, but a tester saw a call lose a packet at about the time of a resize.
 
 **Cost.** A map operation for each new flow. A gateway that is paused can hold up to 8,192 offloaded packets in each queue instead of 500.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Beyond three queries a second in the whole mesh, a client gets an error instead of a partial answer.
 
-**Tests.** `TestConcurrentQueriesAreCompleteOrRefused` and `TestCollectorThatFailsDuringQueryIsNamed`. The tester's script now shows 0 of 50.
+**Tests.** `TestConcurrentQueriesAreCompleteOrRefused` and `TestCollectorThatFailsDuringQueryIsNamed` fail without the fix. The tester's script now shows 0 of 50.

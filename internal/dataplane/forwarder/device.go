@@ -19,6 +19,10 @@ const cloneDevicePath = "/dev/net/tun"
 // More would mostly wait for the lock of an uplink's scheduler.
 const maxQueueCount = 8
 
+// deviceQueueLength holds one host's burst, or its flood while the process waits for a CPU, because an overflow drops the
+// packets of all hosts alike. The queue adds little delay, since the reader runs ahead of the forwarding (see readAheadCost).
+const deviceQueueLength = 8192
+
 // maxSegmentCount is the device's gso_max_segs. The kernel itself splits a packet that has more segments.
 const maxSegmentCount = 128
 
@@ -97,7 +101,7 @@ func createInterface(name string, mtu, queueCount int) (*tunInterface, error) {
 	link, err := netlink.LinkByName(name)
 	if err == nil {
 		created.index = link.Attrs().Index
-		err = netlink.LinkSetTxQLen(link, longQueueLength)
+		err = netlink.LinkSetTxQLen(link, deviceQueueLength)
 	}
 	if err == nil {
 		_, err = configureInterface(name, created.index, mtu)

@@ -29,7 +29,6 @@ type egress struct {
 	segmenter       ippacket.Segmenter
 	run             packetRun
 	order           routeOrder
-	fullBatchCount  int // consecutive
 
 	// The flow of the previous packet of this turn.
 	lastTuple policy.FiveTuple
@@ -75,8 +74,7 @@ func (w *egress) forwardTurn() {
 // readFrames moves frames from queue to the backlogs. It waits for one only if there is nothing to forward.
 func (w *egress) readFrames(queue DeviceQueue) error {
 	w.lastEntry = nil
-	frameCount, cost := 0, 0
-	for ; cost < readAheadCost; frameCount++ {
+	for frameCount, cost := 0, 0; cost < readAheadCost; frameCount++ {
 		buffer := w.other.getFreeBuffer()
 		size, err := queue.ReadFrame(buffer, frameCount == 0 && w.critical.isEmpty() && w.other.isEmpty())
 		if err != nil {
@@ -87,7 +85,6 @@ func (w *egress) readFrames(queue DeviceQueue) error {
 		w.acceptFrame(buffer[:size])
 		cost += size + frameOverhead
 	}
-	w.countBatch(frameCount, cost)
 	return nil
 }
 

@@ -82,7 +82,6 @@ type Forwarder struct {
 	decidedEntries  workQueue[*entry]       // for the release goroutine
 	activatedPaths  workQueue[activePath]   // for the discovery goroutine
 	discoverySignal chan struct{}
-	backlogSignal   chan struct{}
 	releaseSignal   chan struct{}
 	paddingPaths    chan mesh.Path
 	workers         sync.WaitGroup
@@ -96,7 +95,7 @@ func Start(options Options) *Forwarder {
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	f := &Forwarder{
 		options: options, cache: newFlowCache(options.MaxFlows), stopWorkers: stopWorkers,
-		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1), backlogSignal: make(chan struct{}, 1),
+		releaseSignal: make(chan struct{}, 1), discoverySignal: make(chan struct{}, 1),
 		paddingPaths: make(chan mesh.Path, maxQueuedPadding),
 	}
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
@@ -114,7 +113,7 @@ func Start(options Options) *Forwarder {
 		f.workers.Go(func() { f.runEgress(queue) })
 	}
 	for _, run := range []func(context.Context){
-		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runQueueSizer, f.runCutOffWriter, f.runConnectionWriter,
+		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter,
 	} {
 		f.workers.Go(func() { run(ctx) })
 	}
