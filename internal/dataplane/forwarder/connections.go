@@ -138,17 +138,19 @@ func (f *Forwarder) recordNewConnections() {
 // can lose it too. One of wire version 2 does not answer. It takes the owner for the initiator if that has the higher port.
 func (f *Forwarder) recoverConnection(event *flow.Event) {
 	isResync := f.control.openTime == 0 || event.Time.Sub(f.control.openTime) < idleTimeout
-	if !isResync || event.Kind != flow.EventBound && event.Kind != flow.EventRestored ||
+	if event.Kind != flow.EventBound && event.Kind != flow.EventRestored ||
 		policy.Protocol(event.Tuple.Protocol) != policy.ProtocolTCP || f.connections.findInitiator(event.Tuple) != 0 {
 		return
 	}
 	owner, path := f.getOwner(event.Info), event.Decision.Path
-	if tuple := f.orientTuple(event.Tuple, owner); !f.options.Codec.IsLegacy(path.Site) {
+	if tuple := f.orientTuple(event.Tuple, owner); f.options.Codec.IsLegacy(path.Site) {
+		if tuple.Source.Port() >= tuple.Destination.Port() {
+			f.connections.storeRecord(event.Time, cutOffRecord{Key: event.Tuple, Initiator: owner})
+		}
+	} else if isResync {
 		f.connections.queryCount.Add(1)
 		query := encodeOriginProbe(originProbe{kind: kindOriginQuery, key: event.Tuple})
 		f.control.queries.sendPayload(datapath.Route{Path: path, IsProbe: true}, 0, query)
-	} else if tuple.Source.Port() >= tuple.Destination.Port() {
-		f.connections.storeRecord(event.Time, cutOffRecord{Key: event.Tuple, Initiator: owner})
 	}
 }
 

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/datapath/datapathtest"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 // In highPortTuple the server has the higher port.
@@ -129,4 +132,41 @@ func TestRepliesThroughTheOtherGatewayKeepPolicyAndVerdict(t *testing.T) {
 	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
 	backup.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
 	m.client.expectDenial(backup, newPacket(tuple, 0))
+}
+
+func TestOtherGatewayAdmitsTheRepliesOfADeniedHost(t *testing.T) {
+	for _, protocol := range []policy.Protocol{policy.ProtocolTCP, policy.ProtocolUDP} {
+		m, tuple := newTestMesh(t), serviceTuple
+		tuple.Protocol = protocol
+		m.client.options.HasLeftService = func(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool { return site == 1 }
+		backup := m.addSite(2)
+		m.applyEdit("create policy branches action=deny match.src_prefixes=10.0.3.0/24 match.dst_ports=[80]")
+		m.advanceTime(time.Minute)
+		m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+		m.hub.openConnection(m.client, tuple.Reverse())
+		m.client.expectDenial(backup, newPacket(tuple, ippacket.FlagACK))
+		if protocol == policy.ProtocolUDP {
+			backup.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+			m.advanceTime(sweepInterval)
+		}
+		m.waitUntil("the answer", func() bool { return !backup.cache.findEntry(tuple.Reverse()).isDenied })
+		m.client.transferPackets(backup, newPacket(tuple, ippacket.FlagACK))
+	}
+}
+
+func TestRestartedGatewayRecoversTheInitiatorOfAnIdleConnection(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		m := newTestMesh(t)
+		m.client.openConnection(m.server, serverTuple)
+		if isLegacy {
+			keys, _ := datapathtest.NewSession(1)
+			keys.WireVersion = 2
+			m.server.options.Codec.SetPeerState(3, datapathtest.NewPeerState(m.client.endpoints, keys))
+		}
+		info := m.server.table.FindByTuple(serverTuple.Reverse()).Info()
+		m.server.connections.deleteKey(info.Tuple)
+		m.server.control.openTime = m.now
+		m.server.HandleFlowEvent(flow.Event{Info: info, Kind: flow.EventBound, Time: m.now})
+		m.waitUntil("the initiator", func() bool { return m.server.connections.findInitiator(info.Tuple) == 3 })
+	}
 }

@@ -64,20 +64,27 @@ func isSharedAddress(active *config.Config, tuple policy.FiveTuple) bool {
 }
 
 // needsOriginQuery reports whether an answer could admit the denied entry e. None admits what a remote site seems to have opened
-// against a denial, because that site is not trusted to enforce it.
+// against a denial, because that site is not trusted to enforce it, except for mayHaveOpenedElsewhere.
 func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	if e.isOriginKnown {
 		return false
 	}
 	if e.initiator != f.options.Site {
-		return active.FindDenial(e.initiator, policy.DefaultID, tuple.Reverse()) == nil
+		return active.FindDenial(e.initiator, policy.DefaultID, tuple.Reverse()) == nil || f.mayHaveOpenedElsewhere(e)
 	}
 	if _, isReverseAllowed := judgeReverse(active, tuple); !isReverseAllowed && !f.mayOpenLocally(e) {
 		return false
 	}
 	mayLackBinding := isSharedAddress(active, tuple) || now.Sub(f.control.openTime) < bindingTimeout
 	return e.isMidstream || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
+}
+
+// mayHaveOpenedElsewhere reports whether the remote site is believed if it says that the local host opened the flow through another gateway.
+// A false answer opens nothing: it admits no SYN, and other protocols only if the local host, which may open the flow, has sent a packet.
+func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
+	return (e.isMidstream || !e.control.isCutOff && e.control.visitedActivity.sentBytes > 0) &&
+		isSharedAddress(f.config.Load(), e.key.FiveTuple()) && f.mayOpenLocally(e)
 }
 
 // mayBeSharedReply reports whether the new entry e may belong to a flow whose binding is at another gateway of the LAN.
@@ -163,7 +170,7 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 	if answer.origin == originRemote {
 		e.confirmInitiator(answer.sender)
 		_ = table.Close(now, e.control.openedFlowID) // fails if there is none
-	} else if answer.origin == originLocal && e.initiator == f.options.Site {
+	} else if answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)) {
 		e.confirmInitiator(f.options.Site)
 	}
 	f.updateDenial(e, nil)

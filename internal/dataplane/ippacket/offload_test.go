@@ -99,3 +99,15 @@ func FuzzParseFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestSegmentLengthsIncludeIPv6ExtensionHeaders(t *testing.T) {
+	tuple := ippackettest.NewTuple(headerHopByHop, "[fd00::1]:1", "[fd00::2]:2")
+	payload := slices.Concat([]byte{0: byte(policy.ProtocolTCP), 7: 0}, ippackettest.NewSegment(tuple, byte(FlagACK)), make([]byte, 250))
+	segments := completeFrame(newFrame(unix.VIRTIO_NET_HDR_GSO_TCPV6, 100, 0, 0, ippackettest.NewPacket(tuple, 0, payload)))
+	if len(segments) != 3 {
+		t.Fatalf("%d segments, expected 3", len(segments))
+	}
+	for _, segment := range segments {
+		checkPacket(t, segment)
+	}
+}
