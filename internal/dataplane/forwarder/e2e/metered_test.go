@@ -24,6 +24,8 @@ func (m *testMesh) countWireBytes() (total int) {
 func startMeteredMesh(t *testing.T, bytesPerDay string) *testMesh {
 	always := newPortPolicy("always", 1, businessPort)
 	always.Redundancy = new(policy.RedundancyAlways)
+	// A flow that starts before its site is measured takes the default path. On mpls, its packets would count as copies.
+	always.DefaultPath = []policy.Transport{policy.TransportBroadband}
 	m := newMesh(t, meshOptions{editInventory: meterPrivateUplinks, policies: []policy.Spec{always}})
 	m.disableSegmentationOffload()
 	m.client.settings["metered_copies_per_day"] = bytesPerDay
