@@ -119,3 +119,18 @@ func TestRollbackOrMoveToTheEndThatRepeatsAnUnconfirmedEditIsRefused(t *testing.
 	}
 	expectOutputWithQuorum(t, branch, "policy rollback 3", 0, "acknowledged") // undoes both
 }
+
+func TestFileThatRepeatsAnUnconfirmedDeletionOrRestorationIsRefused(t *testing.T) {
+	branch := startEditableMesh(t)[5]
+	expectOutputWithQuorum(t, branch, "policy apply -f "+writeInputFile(t, "policies: [{name: a}, {name: b}]"), 0, "version 2")
+	path := writeInputFile(t, "{base_version: 2, policies: [{name: a, priority: 1}]}")
+	expectOutputWithQuorum(t, branch, "policy apply -f "+path, 0, "version 3")
+	const exported = "{base_version: 2, policies: [{name: a}]}"
+	if err := os.WriteFile(path, []byte(exported), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, commandLine := range []string{"policy apply -f " + path, "policy apply --prune -f " + writeInputFile(t, exported)} {
+		version := expectOutputWithQuorum(t, branch, commandLine+" --confirm-within 1h", 0, `is version (\d+)`)[1]
+		expectOutputWithQuorum(t, branch, commandLine, exitRefused, "pathmesh edit confirm "+version)
+	}
+}

@@ -15,7 +15,7 @@ func (l Lookup) ListFields(operation Operation) []fields.Field {
 	return l.unchanged.listFields(operation)
 }
 
-// IsInEffect reports whether the entry of operation already is as operation leaves it. It may be called once for each entry.
+// IsInEffect reports whether the entry of operation already is as operation leaves it. After a false result, l must be discarded.
 func (l Lookup) IsInEffect(operation Operation) bool {
 	current := l.ListFields(operation)
 	if operation.IsDeletion() || current == nil {

@@ -15,6 +15,17 @@ const (
 	uplinkPathPrefix = "uplinks."
 )
 
+// A version follows these in the Edit.Source of an operator's rollback or revert.
+const (
+	RollbackSourcePrefix = "rollback to version "
+	RevertSourcePrefix   = "revert of version "
+)
+
+// IsUndo reports whether e is an operator's rollback or revert, which writes only values that were committed before.
+func (e *Edit) IsUndo() bool {
+	return strings.HasPrefix(e.Source, RollbackSourcePrefix) || strings.HasPrefix(e.Source, RevertSourcePrefix)
+}
+
 // Revert is the part of an Undo that still applies to a version.
 type Revert struct {
 	Operations []Operation

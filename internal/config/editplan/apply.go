@@ -45,9 +45,10 @@ func (h *History) PlanApply(file *File, options ApplyOptions) (Plan, error) {
 	if err != nil {
 		return Plan{}, fmt.Errorf("find the edits made since %s was exported: %w", file.name, err)
 	}
-	base := advanceBase(exported, laterEntries, func(edit *config.Edit) bool {
+	isOwnEdit := func(edit *config.Edit) bool {
 		return edit.Source == source && edit.Operator == options.Operator && file.name != UnnamedFile
-	})
+	}
+	base := advanceBase(exported, laterEntries, isOwnEdit)
 	merger := merger{base: base, current: h.Current.Policies, file: file, prune: options.Prune}
 	plan, err := merger.mergePolicies()
 	if err != nil {
@@ -60,6 +61,10 @@ func (h *History) PlanApply(file *File, options ApplyOptions) (Plan, error) {
 		return Plan{}, describeConflicts(file.name, merger.conflicts, laterEntries)
 	}
 	plan.Source, plan.Requested = source, listRequestedChanges(exported, file, options.Force)
+	for _, pending := range h.Current.UnconfirmedEdits() {
+		isOwn := slices.ContainsFunc(laterEntries, func(entry Entry) bool { return entry.Version == pending.Version && isOwnEdit(entry.Edit) })
+		plan.Requested = append(plan.Requested, listRepeatedChanges(pending, file, isOwn, options.Prune)...)
+	}
 	hasReorder := slices.ContainsFunc(plan.Operations, func(operation config.Operation) bool { return operation.Action == config.ActionReorder })
 	plan.RequiresVersion = options.Force || baseVersion == 0 || hasReorder || merger.hasChangeInEffect
 	return plan, nil
@@ -83,6 +88,17 @@ func listRequestedChanges(exported *policy.Set, file *File, force bool) (request
 		requested = append(requested, config.Operation{Action: config.ActionReorder, Kind: config.KindPolicy, Order: order})
 	}
 	return requested
+}
+
+// listRepeatedChanges returns the changes of pending that file asks for again: all if it made them, and the deletions of prune.
+func listRepeatedChanges(pending *config.UnconfirmedEdit, file *File, isOwn, prune bool) (repeated []config.Operation) {
+	for _, undo := range pending.Undo {
+		isPruned := prune && undo.Kind == config.KindPolicy && undo.Action == config.ActionCreate && file.set.ByName(undo.Name) == nil
+		if isOwn || isPruned {
+			repeated = append(repeated, undo.Invert())
+		}
+	}
+	return repeated
 }
 
 func describeConflicts(fileName string, conflicts []conflict, entries []Entry) error {

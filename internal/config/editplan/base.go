@@ -30,8 +30,8 @@ func omitUndoneEntries(entries []Entry) (remaining []Entry) {
 			continue
 		}
 		remaining = append(remaining, entry)
-		isReverted[cmp.Or(entry.Edit.GetExpiredVersion(), parseSourceVersion(entry.Edit, revertSourcePrefix))] = true
-		lastVersion = cmp.Or(parseSourceVersion(entry.Edit, rollbackSourcePrefix), lastVersion)
+		isReverted[cmp.Or(entry.Edit.GetExpiredVersion(), parseSourceVersion(entry.Edit, config.RevertSourcePrefix))] = true
+		lastVersion = cmp.Or(parseSourceVersion(entry.Edit, config.RollbackSourcePrefix), lastVersion)
 	}
 	slices.Reverse(remaining)
 	return remaining

@@ -10,12 +10,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 )
 
-// A version follows these in config.Edit.Source.
-const (
-	rollbackSourcePrefix = "rollback to version "
-	revertSourcePrefix   = "revert of version "
-)
-
 // PlanRollback returns the edit that restores the policies of version and, unless policiesOnly is set, its sites and services.
 // It leaves the operators and every public key as they are, so that it never reinstates a key or locks an operator out.
 func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) {
@@ -36,7 +30,7 @@ func (h *History) PlanRollback(version uint64, policiesOnly bool) (Plan, error) 
 		}
 		undos = append(undos, entry.Undo)
 	}
-	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprint(rollbackSourcePrefix, version)}
+	plan := Plan{Operations: config.DiffPolicies(h.Current.Policies, policies), Source: fmt.Sprint(config.RollbackSourcePrefix, version)}
 	plan.RequiresVersion, plan.Requested = true, h.listUnconfirmedChanges(version, policiesOnly)
 	return plan.addRevert(h.Current.PlanRevert(h.Current.ComposeInventoryUndos(undos)))
 }
@@ -70,7 +64,7 @@ func (h *History) PlanRevert(version uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Source: fmt.Sprint(revertSourcePrefix, version)}
+	plan := Plan{Source: fmt.Sprint(config.RevertSourcePrefix, version)}
 	for _, operation := range page[0].Edit.Operations {
 		if !operation.Kind.HasUndo() {
 			plan.Omissions = append(

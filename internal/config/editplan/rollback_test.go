@@ -12,6 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/fields"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -220,5 +221,19 @@ func TestRollbackRestoresADeletedPlannedSite(t *testing.T) {
 	}
 	if log.commitPlan("alice", plan); describeConfig(log.Current) != expected {
 		t.Errorf("the rollback omits %q, expected nothing", plan.Omissions)
+	}
+}
+
+func TestUndoMayRestoreACommittedCostWithALineComment(t *testing.T) {
+	log := newTestLog(t, "{name: a, cost: latency_ms // round trip}")
+	commitTexts(t, log, "delete policy a")
+	revert, revertErr := log.PlanRevert(2)
+	rollback, rollbackErr := log.PlanRollback(1, false)
+	for _, plan := range []Plan{revert, rollback} {
+		edit := &config.Edit{Source: plan.Source, Operations: plan.Operations}
+		_, err := hazard.Review(log.Current, configtest.Apply(t, log.Current, plan.Operations...), edit)
+		if err := errors.Join(revertErr, rollbackErr, err); err != nil {
+			t.Errorf("%s: %v", plan.Source, err)
+		}
 	}
 }

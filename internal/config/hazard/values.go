@@ -17,6 +17,9 @@ func isAmbiguous(change fields.Field) bool {
 
 // checkPolicyValues refuses the values that config.Config.Apply accepts and then ignores, in whole or part.
 func checkPolicyValues(previous, next *config.Config, edit *config.Edit) error {
+	if edit.IsUndo() {
+		return nil
+	}
 	lookup := config.NewLookup(next)
 	for _, operation := range edit.Operations {
 		result := next.Policies.ByName(operation.Name)
