@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // In highPortTuple the server has the higher port.
@@ -169,4 +171,23 @@ func TestRestartedGatewayRecoversTheInitiatorOfAnIdleConnection(t *testing.T) {
 		m.server.HandleFlowEvent(flow.Event{Info: info, Kind: flow.EventBound, Time: m.now})
 		m.waitUntil("the initiator", func() bool { return m.server.connections.findInitiator(info.Tuple) == 3 })
 	}
+}
+
+// Its packets equal those of a denied connection that its server resumes, so passing them would break the denial.
+func TestAllowedConnectionThatBothGatewaysForgotContinues(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	for _, s := range []*testSite{m.client, m.server} {
+		e := s.control.sweepQueue[0]
+		s.deleteEntry(m.now, s.table, e)
+		s.connections.deleteKey(e.key)
+	}
+	m.server.injectPackets(newPacket(serverTuple.Reverse(), ippacket.FlagACK))
+	m.waitUntil("a verdict", func() bool { return len(m.client.device.written)+len(m.server.device.written) > 0 })
+	var violation error
+	if len(m.client.device.written) == 0 {
+		violation = errors.New("the segment of an allowed connection was denied")
+	}
+	knownbug.ExpectFailure(t, 58, violation)
 }
