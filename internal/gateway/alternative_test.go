@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 func (f *fixture) expectFlowSite(id flow.ID, expected mesh.SiteID) {
@@ -173,4 +175,19 @@ func TestFlowTakesCellularBeyondItsSLA(t *testing.T) {
 			f.waitUntil(15*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
 		})
 	}
+}
+
+func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name <= "site-5" }),
+		policy.Spec{Name: "payment", Priority: new(0), SLA: &policy.SLASpec{
+			Latency: new(units.Duration(80 * time.Millisecond)), Loss: new(units.Percent(0.5)),
+		}})
+	failUplinks(f.source, isp)
+	f.source.Impairments[lte] = addDelay(45 * time.Millisecond)
+	id := f.openSettledFlow(toTarget, "payment")
+	f.source.Impairments[mpls] = addLoss(0.1)
+	f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	f.RunFor(5 * time.Minute)
+	f.expectMoveCount(1)
 }

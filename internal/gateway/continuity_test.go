@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -65,4 +68,27 @@ func TestFlowLeavesAnUplinkWhoseIndexIsReused(t *testing.T) {
 	f.applyEdit("update site site-6 !uplinks.isp uplinks.radio.carrier=lte uplinks.radio.capacity=100Mbit uplinks.radio.endpoint=127.2.0.6:7470")
 	f.RunFor(time.Second)
 	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
+}
+
+func TestFlowThatIsBeingRestoredFailsOverToAnotherSite(t *testing.T) {
+	t.Parallel()
+	var storage flow.Storage
+	f, tuple := newFixture(t, func(options *gateway.Options) {
+		if options.Site == 6 {
+			storage = options.Storage
+		}
+	}), newSourceTuple("172.16.0.2:80")
+	id := f.openLeasedTuple(f.source, tuple, "default", flow.Lease{})
+	f.RunFor(time.Second)
+	f.applyEdit("update service service-1 sites=[site-1,site-2,site-7]")
+	site := f.decisions[id].Path.Site
+	failUplinks(f.target, mpls, isp, lte)
+	if err := errors.Join(storage.WriteMarker("moves", nil), storage.WriteBoundFile("moves.journal", nil)); err != nil {
+		t.Fatal(err)
+	}
+	f.source.Restart(t)
+	f.RunFor(1500 * time.Millisecond)
+	failUplinks(f.Nodes[site-1], mpls, isp, lte)
+	f.RunFor(8 * time.Second)
+	f.expectFlowSite(id, 3-site)
 }

@@ -99,12 +99,18 @@ func (s SLA) IsMetBy(metrics *Metrics) bool {
 		metrics.LossPercent <= s.LossPercent
 }
 
-// GetPreference returns the position in Prefer of the least preferred of transports. One that Prefer omits comes last.
+// GetPreference ranks transports by the position in Prefer of the least preferred, and then of the most preferred.
+// One that Prefer omits comes last. The best rank is 0.
 func (p *Policy) GetPreference(transports TransportSet) int {
+	count := len(p.Prefer)
+	bestIndex := count
 	for index, transport := range p.Prefer {
+		if transports.Contains(transport) {
+			bestIndex = min(bestIndex, index)
+		}
 		if transports &^= NewTransportSet(transport); transports == 0 {
-			return index
+			return index*(count+1) + min(bestIndex, index)
 		}
 	}
-	return len(p.Prefer)
+	return count*(count+1) + bestIndex
 }

@@ -137,13 +137,19 @@ func (j *journal) recordSiteChange(now mesh.Time, previousSite mesh.SiteID) {
 
 // recordMove stores the offer of flow, and reports whether it could. Flows that the entry does not name share the first offer of their path.
 func (j *journal) recordMove(now mesh.Time, flow *Flow, isUnconfirmed bool) bool {
-	entry, key := j.useEntry(now, flow.path.Site), moveKey{id: flow.id}
+	entry, key := j.entries[flow.path.Site], moveKey{id: flow.id}
+	if entry == nil {
+		entry = j.useEntry(now, flow.path.Site)
+	}
 	if !j.hasMove(flow) && len(entry.moves) >= maxJournaledFlows {
 		key = moveKey{policy: flow.policy, path: flow.path}
 	}
 	move, offer := entry.moves[key], encodeDecision(Decision{Decision: flow.group.Offer.Decision.Decision}, 0)
 	if !move.HasOffer || key.id != 0 {
 		move.HasOffer, move.Offer = true, offer
+	}
+	if move.Offer == offer || isUnconfirmed { // A refused offer waits for the deletion of the entry.
+		entry.useTime = now
 	}
 	if move.IsUnconfirmed = move.IsUnconfirmed || isUnconfirmed; move != entry.moves[key] {
 		entry.moves[key] = move
@@ -191,7 +197,8 @@ func (t *Table) needsJournalEntry(now mesh.Time, peer *peer, entry *journalEntry
 // hasUnacknowledgedMove reports whether peer has yet to acknowledge a commit, or the close after one.
 func (t *Table) hasUnacknowledgedMove(peer *peer) bool {
 	isUnacknowledged := func(flow *Flow) bool {
-		return (flow.dwellEnd == mesh.Never || flow.state == statePlaced && !flow.hasFlag(flagPeerHasPath)) && t.needsTransmission(peer, flow)
+		isRebinding := flow.state == statePlaced && flow.hasFlag(flagPeerHasTuple) && !flow.hasFlag(flagPeerHasPath)
+		return (flow.dwellEnd == mesh.Never || isRebinding) && t.needsTransmission(peer, flow)
 	}
 	return slices.ContainsFunc(peer.urgentQueue, isUnacknowledged) || slices.ContainsFunc(peer.routineQueue, isUnacknowledged) ||
 		slices.ContainsFunc(peer.sentMessages, func(message sentMessage) bool {

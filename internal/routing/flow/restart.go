@@ -12,6 +12,9 @@ import (
 // restoreTimeout bounds the wait for a peer's restore.
 const restoreTimeout = time.Second
 
+// maxUnknownTupleWait bounds that wait for a service's tuple that may be old or new, because a new flow's open must end.
+const maxUnknownTupleWait = 4 * time.Second
+
 // HandlePeerRestart transmits the owned flows of site again, and returns those that site owned.
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	peer := t.peerBySite[site]
@@ -83,6 +86,8 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		sites = service.Sites
 		if key.isEstablished { // Any site but its own would reset the connection.
 			timeout = max(timeout, service.FailoverDelay)
+		} else if !key.isNewConnection {
+			timeout = max(timeout, min(service.FailoverDelay, maxUnknownTupleWait))
 		}
 	}
 	for _, site := range sites {
@@ -132,6 +137,11 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	dwellEnd, urgency := decodeDwellEnd(now, record.Dwell), mesh.Routine
 	if bound := decodeDecision(now, peer, &record.Decision); getPathPair(&bound.Decision) != getPathPair(&decision.Decision) {
 		dwellEnd, urgency = mesh.Never, mesh.Urgent
+	}
+	if decision.Path.Site != peer.site { // See selectOtherSite.
+		record.Decision.SiteEpoch++
+		t.journal.recordSiteChange(now, peer.site)
+		t.enqueueCloseOfID(now, peer, id)
 	}
 	if !t.hasPath(decision.Second.Path) {
 		decision.Second = mesh.SecondPath{}

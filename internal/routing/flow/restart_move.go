@@ -106,7 +106,13 @@ func (t *Table) guardSiteChange(now mesh.Time, held *queuedRestore, restored Dec
 	isReplaceable := held.record.Dwell.RemainingTime == 0 && !t.config.PermitsPath(t.site, decision.Path, flowPolicy)
 	if isReplaceable || roundTripTime <= minTime && now >= held.deadline {
 		placement := t.selector.PlaceFlow(now, mesh.Destination{Site: held.site}, flowPolicy, held.deadline.Add(-mesh.MaxRoundTripAge))
-		return t.stampDecision(now, placement), placement.Path.Site != 0 || now >= held.deadline.Add(OrphanTimeout)
+		if placement.Reason == mesh.ReasonUnreachable && roundTripTime <= minTime {
+			placement = t.selectOtherSite(now, held, flowPolicy)
+		}
+		// Like any flow, it keeps a forbidden path that delivers if there is no other.
+		if placement.Path.Site != 0 || placement.Reason == mesh.ReasonPending || roundTripTime <= minTime {
+			return t.stampDecision(now, placement), placement.Path.Site != 0 || now >= held.deadline.Add(OrphanTimeout)
+		}
 	}
 	if decision.Second.Exists() {
 		secondTime := t.selector.GetEvidence(now, decision.Second.Path).RoundTripTime
@@ -121,4 +127,17 @@ func (t *Table) guardSiteChange(now mesh.Time, held *queuedRestore, restored Dec
 	}
 	decision.MeasurementAge = now.Sub(roundTripTime)
 	return decision, roundTripTime > minTime
+}
+
+// selectOtherSite places a held flow at any site of its service, once its own has been silent for the failover delay.
+func (t *Table) selectOtherSite(now mesh.Time, held *queuedRestore, flowPolicy *policy.Policy) mesh.Decision {
+	service := t.config.Service(held.record.Service)
+	if service == nil {
+		return mesh.Decision{Reason: mesh.ReasonUnreachable}
+	}
+	failoverTime := held.deadline.Add(service.FailoverDelay - mesh.MaxRoundTripAge)
+	if now < failoverTime {
+		return mesh.Decision{Reason: mesh.ReasonPending}
+	}
+	return t.selector.PlaceFlow(now, mesh.Destination{Service: service.ID}, flowPolicy, failoverTime)
 }

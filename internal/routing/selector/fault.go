@@ -40,3 +40,18 @@ func (f Fault) MayAffect(path *PathState) bool {
 func (f Fault) IsAvoidedBy(path *PathState) bool {
 	return f.faulty.Estimate.LossScope.IsUplink() && !f.MayAffect(path) && path.MeteredCount > f.faulty.MeteredCount
 }
+
+// FindSiblingLoss returns the highest loss beyond the SLA among the live alternatives that share an uplink with a metered or relayed path.
+// It ignores the uplinks of the present path, and returns 0 if there is no such loss.
+func (g *Group) FindSiblingLoss(path *PathState) (percent float64) {
+	current := g.getCurrent().Path
+	for index := range g.listAlternatives() {
+		other := &g.listAlternatives()[index]
+		isSibling := other.Path.Local == path.Path.Local && path.Path.Local != current.Local ||
+			other.Path.Remote == path.Path.Remote && path.Path.Remote != current.Remote
+		if isSibling && path.isFallback() && other != path && other.Liveness < LivenessDown && MayExceedLoss(other, g.Policy.SLA.LossPercent) {
+			percent = max(percent, other.Estimate.Mean.LossPercent)
+		}
+	}
+	return percent
+}

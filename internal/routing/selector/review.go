@@ -209,7 +209,7 @@ func (c *Candidate) isUncertain() bool {
 
 // mayBeTarget reports whether enough is known about c for flows that have had fault for age.
 func (c *Candidate) mayBeTarget(fault Fault, age time.Duration) bool {
-	if c.Comparison == estimator.ComparisonAffected {
+	if c.Comparison == estimator.ComparisonAffected || c.HasLossySibling {
 		return false
 	}
 	hasTimedOut := age >= comparisonTimeout
@@ -233,17 +233,20 @@ func boostUncertain(plan *Plan, candidates []Candidate, fault Fault, includesFal
 	}
 }
 
-// boostBestEffortPath adds to plan the best candidate if that misses the SLA, but lacks only samples to be worth a move.
+// boostBestEffortPath asks for the samples that could show the best candidate beyond the SLA to be worth a move.
 func (p *Planner) boostBestEffortPath(group *Group, plan *Plan, ranked *ranking) {
-	if len(plan.Boosts) > 0 {
-		return
-	}
 	current := p.Evaluate(group.getCurrent(), group.Policy)
 	for index := range ranked.candidates {
 		c := &ranked.candidates[index]
-		if c.Tier == TierBad && c.isFallback() && c.Estimate.SampleCount < minFallbackSampleCount && c.Comparison != estimator.ComparisonAffected &&
-			(current.Tier == TierDrained || savesShare(&current, c, group.Policy, hysteresisShare)) {
-			plan.Boosts = append(plan.Boosts, c.PathState)
+		switch {
+		case c.Tier != TierBad || c.Comparison == estimator.ComparisonAffected:
+		case current.Tier == TierDrained || savesShare(&current, c, group.Policy, hysteresisShare):
+			if c.isUncertain() {
+				plan.Boosts = append(plan.Boosts, c.PathState)
+			}
+			return
+		case c.MeteredCount > 0 && !current.isFallback() && c.Cost < (1-hysteresisShare)*current.Cost:
+			plan.Boosts = append(plan.Boosts, current.PathState) // Only its bounds are too wide.
 			return
 		}
 	}

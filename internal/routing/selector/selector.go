@@ -70,6 +70,8 @@ type PathState struct {
 	Estimate *estimator.Estimate
 	// Comparison tells whether an alternative has the loss or the jitter that puts a group's path in breach.
 	Comparison estimator.Comparison
+	// HasLossySibling is true if Comparison is that with Group.FindSiblingLoss, which no timeout replaces.
+	HasLossySibling bool
 }
 
 // isFallback reports whether the path is of a kind that is measured only on demand.

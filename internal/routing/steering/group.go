@@ -157,5 +157,23 @@ func (s *Steering) comparePaths(now mesh.Time, group *selector.Group) {
 		default:
 			path.Comparison = estimator.ComparisonUnaffected // One round trip shows a rise in latency.
 		}
+		if index > 0 && faulty.Mean.LossPercent <= sla.LossPercent && path.Comparison != estimator.ComparisonAffected {
+			s.compareSiblingLoss(now, group, path)
+		}
+	}
+}
+
+// siblingLossShare lengthens the test for a sibling's loss, because a lasting breach repeats it until chance passes it.
+const siblingLossShare = 0.25
+
+// compareSiblingLoss makes a metered or relayed path, which has few samples, show that it lacks the loss of another path on one of its uplinks.
+func (s *Steering) compareSiblingLoss(now mesh.Time, group *selector.Group, path *selector.PathState) {
+	percent := group.FindSiblingLoss(path)
+	if percent == 0 {
+		return
+	}
+	samples := s.prober.MonitorPath(path.Path).Samples()
+	if result := samples.CompareLoss(now, group.BreachTime, siblingLossShare*percent, estimator.ScopeUnknown); result != estimator.ComparisonUnaffected {
+		path.Comparison, path.HasLossySibling = result, true
 	}
 }
