@@ -186,7 +186,7 @@ func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
 	failUplinks(f.source, isp)
 	f.source.Impairments[lte] = addDelay(45 * time.Millisecond)
 	id := f.openSettledFlow(toTarget, "payment")
-	f.source.Impairments[mpls] = addLoss(0.1)
+	f.source.Impairments[mpls] = addLoss(0.15)
 	f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
 	f.RunFor(5 * time.Minute)
 	f.expectMoveCount(1)

@@ -118,13 +118,37 @@ func TestSecondPathSupportFollowsTheDataPlane(t *testing.T) {
 }
 
 func TestFlowIsNotRestoredAtARemovedSiteThatItHadLeft(t *testing.T) {
+	checkRestorationAfterServiceEdit(t, "update service service-1 sites=[site-2]")
+	checkRestorationAfterServiceEdit(t, "delete service service-1")
+}
+
+func checkRestorationAfterServiceEdit(t *testing.T, edit string) {
 	network, previous, current, owner := newTestNetwork(t, 1)
 	owner.restartAfterServiceFailover(previous, current)
-	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "update service service-1 sites=[site-2]"))
+	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, edit))
 	current.isPaused = true
 	network.runFor(300 * time.Millisecond)
 	current.isPaused = false
 	network.runFor(symmetryTimeout)
 	expectEqual(t, "site", owner.getOnlyEvent(EventRestored).Decision.Path.Site, current.id)
+	network.runFor(config.DefaultFailoverDelay)
+	expectEqual(t, "binding counts", [2]int{previous.InboundCount(), current.InboundCount()}, [2]int{0, 1})
+}
+
+func TestFlowOnAnAddedUplinkOutlastsALostDisk(t *testing.T) {
+	network, remote, _, owner := newTestNetwork(t, 1)
+	next := configtest.ApplyText(t, network.config,
+		"update site site-6 uplinks.spare.carrier=isp uplinks.spare.capacity=10Mbit uplinks.spare.endpoint=127.4.0.6:7470")
+	owner.SetConfig(network.now, next)
+	owner.placementUplink = uplinkCount
+	opened := owner.openFlow(owner.newRequest(remote))
+	network.runFor(time.Second)
+	owner.restartWithEmptyDisk()
+	owner.SetCatchingUp(true)
+	network.runFor(5 * time.Second)
+	owner.SetConfig(network.now, next)
+	owner.SetCatchingUp(false)
+	network.runFor(time.Second)
+	expectEqual(t, "path", owner.getOnlyEvent(EventRestored).Decision.Path, opened.Decision.Path)
 	network.checkSymmetry()
 }

@@ -32,12 +32,12 @@ func (t *Table) findPossibleMove(now mesh.Time, peer *peer, record *wire.FlowRec
 	return decision, move.IsUnconfirmed
 }
 
-// holdRestore reports whether the flow of record waits for restoreHeldFlows, because it may have made a move.
+// holdRestore reports whether the flow of record waits for restoreHeldFlows, because it may have made a move or awaitsVersion.
 // mayChangeSite means that it may have left peer for a site that is silent, or has restarted too.
 func (t *Table) holdRestore(now mesh.Time, peer *peer, record *wire.FlowRecord, mayChangeSite bool) bool {
 	_, isRestored := t.restoredIDs[ID(record.ID)]
 	move, _ := t.findPossibleMove(now, peer, record)
-	if move.Path.Site == 0 && !mayChangeSite || isRestored || len(t.heldRestores) >= t.maxFlows {
+	if move.Path.Site == 0 && !mayChangeSite && !t.awaitsVersion(now, peer.site, record) || isRestored || len(t.heldRestores) >= t.maxFlows {
 		return false
 	}
 	held := t.newQueuedRestore(peer, record)
@@ -47,12 +47,22 @@ func (t *Table) holdRestore(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	return true
 }
 
+// awaitsVersion reports whether the path of a restore record of site may exist only in a version that has yet to arrive.
+func (t *Table) awaitsVersion(now mesh.Time, site mesh.SiteID, record *wire.FlowRecord) bool {
+	isLagging := t.isCatchingUp || t.config.Version < record.Decision.Version && now.Sub(t.bootTime) < OrphanTimeout
+	return isLagging && !t.hasPath(record.Decision.Path.Reverse(site))
+}
+
 // restoreHeldFlows restores each held flow on the paths of its possible move once the guard permits that, or on those of
 // the remote site once it cannot.
 func (t *Table) restoreHeldFlows(now mesh.Time) {
 	budget := workLimit
 	t.heldRestores = slices.DeleteFunc(t.heldRestores, func(held *queuedRestore) bool {
 		if budget == 0 {
+			return false
+		}
+		if t.awaitsVersion(now, held.site, &held.record) {
+			held.deadline = now.Add(mesh.MaxRoundTripAge)
 			return false
 		}
 		decision, isDecided := t.decideHeldFlow(now, held)

@@ -13,6 +13,7 @@ import (
 type serviceRestore struct {
 	service      mesh.ServiceID
 	awaitedPeers []*peer
+	isDeleted    bool
 	deadline     mesh.Time        // the end of the wait for awaitedPeers
 	queue        []*queuedRestore // in order of arrival
 	queuedByID   map[ID]*queuedRestore
@@ -33,8 +34,14 @@ type queuedRestore struct {
 // it closes the one with the earlier site epoch. If it returns false, the caller must restore the flow.
 func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
 	id, service := ID(record.ID), t.config.Service(record.Service)
-	if _, isRestored := t.restoredIDs[id]; isRestored || service == nil {
+	if _, isRestored := t.restoredIDs[id]; isRestored || record.Service == 0 {
 		return false
+	}
+	if service == nil { // Its former sites are unknown, so they have the default delay to return their flows.
+		if !t.journal.mayHaveStaleBindings(peer.site) {
+			return false
+		}
+		service = &config.Service{ID: record.Service, FailoverDelay: config.DefaultFailoverDelay}
 	}
 	if t.journal.covers(id) && !t.journal.mayHaveStaleBindings(peer.site) {
 		return false
@@ -95,7 +102,7 @@ func (t *Table) findServiceRestore(service mesh.ServiceID) *serviceRestore {
 // binding of one, and restoring it elsewhere is a change of site, so the wait is the failover delay.
 func (t *Table) startServiceRestore(now mesh.Time, service *config.Service) *serviceRestore {
 	deadline := now.Add(max(restoreTimeout, service.FailoverDelay))
-	collection := &serviceRestore{service: service.ID, deadline: deadline, queuedByID: make(map[ID]*queuedRestore)}
+	collection := &serviceRestore{service: service.ID, isDeleted: len(service.Sites) == 0, deadline: deadline, queuedByID: make(map[ID]*queuedRestore)}
 	for _, site := range service.Sites {
 		if site == t.site {
 			continue
@@ -114,7 +121,7 @@ func (t *Table) startServiceRestore(now mesh.Time, service *config.Service) *ser
 func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
 	budget := workLimit
 	t.serviceRestores = slices.DeleteFunc(t.serviceRestores, func(collection *serviceRestore) bool {
-		hasSilentSite := slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.isRestoreComplete })
+		hasSilentSite := collection.isDeleted || slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.isRestoreComplete })
 		if hasSilentSite && now < collection.deadline || t.isCatchingUp {
 			return false
 		}

@@ -1,0 +1,11 @@
+# Bug 11: an inventory edit pinned a flow to a dead link
+
+**Found by.** A design review (a model), in virtual time.
+
+**How it showed.** After an edit of a region, 32 of 200 trials left a critical flow on a dead uplink, and one of 200 panicked.
+
+**Cause.** The edit replaced the monitor of the path. Steering did not set the flow rate of the new one, so the prober deleted it as idle while steering kept the pointer.
+
+**Fix.** Commit 5ccd30b: `attachMonitor` sets the rate whenever the monitor changes. It costs nothing.
+
+**Test.** `TestCriticalFlowsFailOverAfterAnEditRedefinesTheirPaths`. It still passed when that condition alone was removed from the present code, so it was not seen to fail.
