@@ -188,6 +188,11 @@ func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
 	id := f.openSettledFlow(toTarget, "payment")
 	f.source.Impairments[mpls] = addLoss(0.15)
 	f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	f.source.Impairments[mpls] = addLoss(0.1)
 	f.RunFor(5 * time.Minute)
-	f.expectMoveCount(1)
+	for _, move := range f.moves {
+		if path := move.Decision.Path; path.IsRelayed() && path.Local == mpls {
+			t.Fatalf("move to %+v, expected none to a relayed path on the lossy line", path)
+		}
+	}
 }
