@@ -9,3 +9,4 @@
 **Fix.** Answers do not disable ECN for 2 s after a retry. A path that is still faulty gets ECN-capable packets for that long.
 
 **Tests.** `TestAnswerAboutPacketsWithoutECNDoesNotDisableItAgain` failed without the fix.
+The tester's script passes.

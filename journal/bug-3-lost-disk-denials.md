@@ -11,3 +11,4 @@ afterwards.
 
 **Tests.** `TestDeletedDenialEndsNoFlowDuringCatchUp` failed without the fix, and the tester's script now loses 0 of 5. `TestGatewayThatCatchesUpOnlyRelays` and
 `TestLostDiskDeliversNothingThatTheGatewayHadForbidden` cover the LAN; I did not run them without 5ccd30b.
+The auditor's script, with `--allow removed-prefixes` added to its revocation, counts no forbidden packet.

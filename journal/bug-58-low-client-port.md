@@ -12,5 +12,5 @@ and bug 218. A connection from a low port that was opened before both gateways w
 **Tests.** `TestEitherHostResumesAnAllowedConnectionAfterItsFlowExpired` failed without the fix. `TestOneWayDenialLetsConnectionsSurviveRestarts` uses real packets. The
 tester's script passes.
 
-**Open.** A connection that neither gateway remembers is denied, whatever its ports, and its hosts must connect again.
+**Open.** A connection that neither gateway remembers is denied, unless [bug 270](bug-270-joint-restart.md)'s rule admits it, and its hosts must connect again.
 `TestAllowedConnectionThatBothGatewaysForgotContinues` is the expected failure.

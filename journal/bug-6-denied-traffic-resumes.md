@@ -19,3 +19,6 @@ every such connection.
 **Tests.** `TestDeniedConnectionStaysDeniedAfterSilence`, `TestOpeningPacketNeverPassesAsAReply` and, with real IPv4 and IPv6 packets,
 `TestNoGatewayResumesADeniedConnectionThatItHasForgotten` and `TestDeniedHostCannotReuseTheIdentifierOfAPing` failed without the fix. The testers' scripts pass.
 `TestRestartResumesNoDeniedStream` and `TestFirstFragmentOfDeniedPacketIsNeverDelivered` cover the earlier fixes, for IPv4; I did not run them without those.
+
+**Open.** The fix of [bug 270](bug-270-joint-restart.md) lets a server on a port of 32768 or more resume a denied connection from a port below 32768, if a crash or
+an upgrade has left both gateways without its record. `TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash` is the expected failure.

@@ -9,3 +9,4 @@
 **Fix.** The counters are kept until the peer restarts. That costs the state of each former peer's paths. A gateway of a5dadaf still forgets its own.
 
 **Tests.** `TestCountersShowLossAfterTheSessionsOfOneEndExpired` failed without the fix.
+In the tester's script the flow now moves after 3 to 4 s, with 9.4% and 10.5% loss shown.

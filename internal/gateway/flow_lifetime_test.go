@@ -113,6 +113,23 @@ func TestOwnerLeavesItsServiceAfterTheFailoverDelay(t *testing.T) {
 	}
 }
 
+func TestLocalOutageIsNoLossOfAnOwner(t *testing.T) {
+	for _, outage := range []time.Duration{5500 * time.Millisecond, 20 * time.Second} {
+		f := newFixture(t)
+		f.openLeasedTuple(f.Nodes[0], newSourceTuple("172.16.0.2:80").Reverse(), "default", idleLease)
+		f.RunFor(5 * time.Second)
+		failUplinks(f.source, mpls, isp, lte)
+		for repairTime := f.Now.Add(outage); f.Now < repairTime.Add(10*time.Second); f.RunFor(gatewaytest.StepDuration) {
+			if f.Now >= repairTime {
+				failUplinks(f.source)
+			}
+			if f.source.Shards().HasLeftService(f.Now, 1, f.source.Config().Service(toService.Service)) {
+				t.Fatalf("the owner left %v after the repair of an outage of %v", f.Now.Sub(repairTime), outage)
+			}
+		}
+	}
+}
+
 func TestDeletedDenialEndsNoFlowDuringCatchUp(t *testing.T) {
 	for _, lostIndex := range []int{5, 6} {
 		var storages []*replaceableStorage

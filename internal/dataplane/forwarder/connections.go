@@ -25,6 +25,9 @@ const (
 	saveDelayPerConnection    = time.Millisecond
 	// lazyConnectionSaveInterval applies while no policy denies.
 	lazyConnectionSaveInterval = 10 * time.Minute
+
+	// minEphemeralPort is the lowest port that Linux, Windows or macOS gives a client by default.
+	minEphemeralPort = 32768
 )
 
 // connectionSet maps open TCP connections to their initiators. It is safe for concurrent use.
@@ -95,11 +98,11 @@ func (s *connectionSet) expireNextRecord(now mesh.Time) {
 	}
 }
 
-// takeChangedRecords returns a copy of all records if they have changed since the previous call.
-func (s *connectionSet) takeChangedRecords() (records []cutOffRecord, hasChanged bool) {
+// takeChangedRecords returns a copy of all records if they have changed since the previous call, or if isForced.
+func (s *connectionSet) takeChangedRecords(isForced bool) (records []cutOffRecord, hasChanged bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.hasChanged {
+	if !s.hasChanged && !isForced {
 		return nil, false
 	}
 	s.hasChanged = false
@@ -165,30 +168,51 @@ func (f *Forwarder) applyRecoveryAnswer(now mesh.Time, table *flow.Table, answer
 	}
 }
 
+// seemsOpenedBySender applies to a connection that neither gateway knows. After a crash or an upgrade,
+// denying all of those would cut allowed ones, so the allowed host may resume one from an ephemeral port to a lower range.
+func (f *Forwarder) seemsOpenedBySender(now mesh.Time, e *entry) bool {
+	tuple := f.orientTuple(e.key, e.initiator)
+	return f.control.mayLackConnections && now.Sub(f.control.openTime) < serviceIdleTimeout &&
+		tuple.Source.Port() >= minEphemeralPort && tuple.Destination.Port() < minEphemeralPort &&
+		f.config.Load().FindDenial(e.initiator, policy.DefaultID, tuple) == nil
+}
+
 func (f *Forwarder) loadConnections(now mesh.Time) {
 	records, err := readCutOffs(f.options.ConnectionFile)
 	if err != nil {
 		f.options.Logger.Warn("the initiators of open TCP connections are lost", "path", f.options.ConnectionFile, "error", err)
 	}
 	f.connections.indexByKey = make(map[flow.TupleKey]int, len(records))
+	f.control.mayLackConnections = f.options.ConnectionFile != ""
 	for _, record := range records {
-		f.connections.storeRecord(now, record)
+		if record == (cutOffRecord{}) {
+			f.control.mayLackConnections = false
+		} else {
+			f.connections.storeRecord(now, record)
+		}
 	}
 }
 
-// runConnectionWriter writes Options.ConnectionFile periodically, and when ctx ends.
+// runConnectionWriter writes Options.ConnectionFile at once, periodically, and when ctx ends. Only the last write ends with a zero record.
 func (f *Forwarder) runConnectionWriter(ctx context.Context) {
-	saveTime, interval := time.Now(), minConnectionSaveInterval
-	for isRunning := f.options.ConnectionFile != ""; isRunning; {
-		isRunning = waitForRound(ctx, true, interval, nil)
-		if isRunning && !f.config.Load().Policies.HasDenials() && time.Since(saveTime) < lazyConnectionSaveInterval {
-			continue
-		}
-		if records, hasChanged := f.connections.takeChangedRecords(); hasChanged {
+	if f.options.ConnectionFile == "" {
+		return
+	}
+	var saveTime time.Time
+	var interval time.Duration
+	saveRecords := func(isForced bool, trailer ...cutOffRecord) {
+		if records, hasChanged := f.connections.takeChangedRecords(isForced); hasChanged {
 			saveTime, interval = time.Now(), minConnectionSaveInterval+time.Duration(len(records))*saveDelayPerConnection
-			if err := writeRecords(f.options.ConnectionFile, records); err != nil {
+			if err := writeRecords(f.options.ConnectionFile, append(records, trailer...)); err != nil {
 				f.options.Logger.Warn("a restart would lose the initiators of open TCP connections", "error", err)
 			}
 		}
 	}
+	saveRecords(true)
+	for waitForRound(ctx, true, interval, nil) {
+		if f.config.Load().Policies.HasDenials() || time.Since(saveTime) >= lazyConnectionSaveInterval {
+			saveRecords(false)
+		}
+	}
+	saveRecords(true, cutOffRecord{})
 }

@@ -178,11 +178,7 @@ func TestAllowedConnectionThatBothGatewaysForgotContinues(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
 	m.server.openConnection(m.client, serverTuple.Reverse())
-	for _, s := range []*testSite{m.client, m.server} {
-		e := s.control.sweepQueue[0]
-		s.deleteEntry(m.now, s.table, e)
-		s.connections.deleteKey(e.key)
-	}
+	m.forgetConnection()
 	m.server.injectPackets(newPacket(serverTuple.Reverse(), ippacket.FlagACK))
 	m.waitUntil("a verdict", func() bool { return len(m.client.device.written)+len(m.server.device.written) > 0 })
 	var violation error
@@ -190,4 +186,42 @@ func TestAllowedConnectionThatBothGatewaysForgotContinues(t *testing.T) {
 		violation = errors.New("the segment of an allowed connection was denied")
 	}
 	knownbug.ExpectFailure(t, 58, violation)
+}
+
+// forgetConnection leaves both ends as a crash does that precedes the first record in their files.
+func (m *testMesh) forgetConnection() {
+	for _, s := range []*testSite{m.client, m.server} {
+		e := s.control.sweepQueue[0]
+		s.deleteEntry(m.now, s.table, e)
+		s.connections.deleteKey(e.key)
+		s.control.mayLackConnections = true
+	}
+	m.advanceTime(2 * idleTimeout)
+}
+
+func TestClientWithAnEphemeralPortResumesAfterAJointCrash(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	m.server.openConnection(m.client, highPortTuple.Reverse())
+	m.forgetConnection()
+	m.server.expectDenial(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK)) // The receiving end asks too.
+	m.waitUntil("the answer", func() bool { e := m.client.cache.findEntry(highPortTuple); return e != nil && !e.isDenied })
+	m.server.transferPackets(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
+}
+
+// Both gateways have the same state and see the same packets as in TestClientWithAnEphemeralPortResumesAfterAJointCrash.
+func TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, highPortTuple)
+	m.forgetConnection()
+	m.denyClient(m.client, m.server)
+	m.server.expectDenial(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
+	var violation error
+	if e := m.client.cache.findEntry(highPortTuple); e != nil {
+		m.waitUntil("the answer", func() bool { return e.control.origin.state == originQueried })
+		if !e.isDenied {
+			violation = errors.New("both gateways admit a denied connection")
+		}
+	}
+	knownbug.ExpectFailure(t, 6, violation)
 }

@@ -42,6 +42,8 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
+	mayLackConnections bool // no clean stop wrote Options.ConnectionFile
+
 	newOriginChecks  []*entry
 	originRetries    []*entry // in order of queryTime
 	entryByReplyFlow map[flow.ID]*entry

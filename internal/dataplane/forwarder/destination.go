@@ -76,7 +76,7 @@ func (f *Forwarder) reviewBinding(now mesh.Time, table *flow.Table, e *entry) bo
 	return true
 }
 
-// checkOwners redirects the replies to each owner that has just left its service. The sweep does so beyond maxVisitsPerStep, and undoes it.
+// checkOwners redirects the replies to each owner that has just left its service or returned. The sweep does so beyond maxVisitsPerStep.
 func (f *Forwarder) checkOwners(now mesh.Time, table *flow.Table) {
 	if now.Sub(f.control.ownerCheckTime) < ownerCheckInterval {
 		return
@@ -86,7 +86,7 @@ func (f *Forwarder) checkOwners(now mesh.Time, table *flow.Table) {
 		service, hadLeft := f.config.Load().Service(owner.service), state.hasLeft
 		if service == nil || now.Sub(state.useTime) >= ownerIdleTimeout {
 			delete(f.control.owners, owner)
-		} else if state.hasLeft = f.options.HasLeftService(now, owner.site, service); state.hasLeft && !hadLeft {
+		} else if state.hasLeft = f.options.HasLeftService(now, owner.site, service); state.hasLeft != hadLeft {
 			f.reviewEntriesOfSite(now, table, owner.site)
 		}
 	}
@@ -95,7 +95,7 @@ func (f *Forwarder) checkOwners(now mesh.Time, table *flow.Table) {
 func (f *Forwarder) reviewEntriesOfSite(now mesh.Time, table *flow.Table, site mesh.SiteID) {
 	budget := maxVisitsPerStep
 	for _, e := range f.control.sweepQueue {
-		if e.path.Site == site && !f.cache.isReplaced(e) {
+		if (e.path.Site == site || e.control.abandonedSite == site) && !f.cache.isReplaced(e) {
 			f.copyDecision(now, table, e)
 			if budget--; budget == 0 {
 				return

@@ -46,6 +46,7 @@ type originCheck struct {
 	replyFlowID         flow.ID // of the flow without a tuple, or 0
 	queryTime, deadline mesh.Time
 	isForPolicy         bool // the entry was not denied when the queries began
+	isUnanswerable      bool // the remote site has wire version 2
 	hasOpenedFlow       bool // for the queries' path
 }
 
@@ -155,6 +156,7 @@ func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) 
 		return true
 	}
 	if !f.options.Codec.IsExtended(path.Site) {
+		e.control.origin.isUnanswerable = true
 		return false
 	}
 	e.mutex.Lock()
@@ -167,11 +169,15 @@ func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) 
 func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originAnswer) {
 	e := answer.entry
 	e.control.origin.state = originQueried
-	if answer.origin == originRemote {
+	isUnknown := answer.origin == originUnknown && (answer.sender != 0 || e.control.origin.isUnanswerable)
+	switch {
+	case answer.origin == originRemote:
 		e.confirmInitiator(answer.sender)
 		_ = table.Close(now, e.control.openedFlowID) // fails if there is none
-	} else if answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)) {
+	case answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)):
 		e.confirmInitiator(f.options.Site)
+	case isUnknown && e.isDenied && e.isOriginInDoubt() && f.seemsOpenedBySender(now, e):
+		e.confirmInitiator(e.initiator)
 	}
 	f.updateDenial(e, nil)
 	if e.isDenied || e.control.abandonedSite == 0 && (e.initiator == f.options.Site || answer.policy != policy.DefaultID) {

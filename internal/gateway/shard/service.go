@@ -20,14 +20,36 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	if !selector.NeedsFastFailover(maxSilence) {
 		maxSilence += maxProbeGap
 	}
-	isHeard := func(monitor *probe.Monitor) bool {
-		return monitor.State() == probe.StateAlive && monitor.CarriesFlows() || now.Sub(monitor.LastArrivalTime()) < maxSilence
-	}
+	var isInUse bool
+	var arrivalTime mesh.Time
 	s.readShard(site, func(shard *Shard) {
 		peer := shard.probes.FindPeer(site)
-		hasLeft = peer.ServiceState(now, service.ID) == mesh.ServiceUnroutable || !slices.ContainsFunc(peer.Monitors(), isHeard)
+		hasLeft = peer.ServiceState(now, service.ID) == mesh.ServiceUnroutable
+		for _, monitor := range peer.Monitors() {
+			isInUse = isInUse || monitor.State() == probe.StateAlive && monitor.CarriesFlows()
+			arrivalTime = max(arrivalTime, monitor.LastArrivalTime())
+		}
 	})
-	return hasLeft
+	if hasLeft || isInUse {
+		return hasLeft
+	}
+	isSilent := now.Sub(arrivalTime) >= maxSilence
+	if selector.NeedsFastFailover(service.FailoverDelay) {
+		return isSilent
+	}
+	// The silence may be an outage of the local site, so another site must have answered during it.
+	for _, other := range service.Sites {
+		if other != site && other != s.options.Site {
+			s.WatchServiceSite(now, now.Add(maxProbeGap), other, service.ID)
+		}
+	}
+	return isSilent && slices.ContainsFunc(slices.Concat(service.Sites, s.options.Config.Relays()), func(other mesh.SiteID) (hasAnswered bool) {
+		s.readShard(other, func(shard *Shard) {
+			peer := shard.probes.FindPeer(other)
+			hasAnswered = peer.IsReachable() && now.Sub(peer.ReachableTime()) >= maxSilence && peer.LastRoundTripTime().Sub(arrivalTime) > maxProbeGap
+		})
+		return hasAnswered
+	})
 }
 
 // WatchServiceSite probes site until endTime, and reports whether it is known to be reachable and healthy for service.
