@@ -41,10 +41,9 @@ func (q *receiveQueue) takeDatagram() udp.Message {
 // ReceiveDatagrams implements loop.Network. It merges the sockets in order of arrival,
 // so that splitting a port into several sockets reorders nothing. It reads at most
 // one batch per socket past the start of the call, so it returns even under a flood.
-// handleDatagram must not call Bind or Unbind.
+// handleDatagram runs without receiveMutex, because it may wait for a thread that is in Bind or Unbind.
 func (s *SocketSet) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(now mesh.Time, datagram mesh.Datagram)) mesh.Time {
 	s.receiveMutex.Lock()
-	defer s.receiveMutex.Unlock()
 	startTime := quietTime
 	if quietTime == 0 {
 		startTime = clock.Read()
@@ -60,7 +59,9 @@ func (s *SocketSet) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(no
 		s.received[queue.uplink].packetCount.Add(1)
 		s.received[queue.uplink].byteCount.Add(uint64(len(message.Payload)))
 		arrivalTime := s.converter.ConvertTimestamp(message.Timestamp, queue.emptyTime, now)
+		s.receiveMutex.Unlock()
 		handleDatagram(now, mesh.Datagram{Uplink: queue.uplink, Remote: message.Remote, Payload: message.Payload, ArrivalTime: arrivalTime})
+		s.receiveMutex.Lock() // If queue was detached meanwhile, it is not selected again.
 		if len(queue.pending) == 0 && queue.hasMore && arrivalTime < startTime {
 			queue.readBatch()
 			now = s.converter.Synchronize()
@@ -75,6 +76,7 @@ func (s *SocketSet) ReceiveDatagrams(quietTime mesh.Time, handleDatagram func(no
 			queue.isWatched = queue.socket.Control(s.reader.WatchDescriptor) == nil
 		}
 	}
+	s.receiveMutex.Unlock()
 	return now
 }
 

@@ -158,3 +158,25 @@ type watchingReader func(descriptor int) error
 
 func (r watchingReader) WatchDescriptor(descriptor int) error { return r(descriptor) }
 func (watchingReader) Wake()                                  {}
+
+// A shard's handler waits for the core, which may be rebinding an uplink.
+func TestUnbindDoesNotWaitForDatagramHandler(t *testing.T) {
+	ports, connection, _ := bindLoopbackPort(t)
+	for range 2 * receiveBatchSize {
+		sendPacket(t, connection, 0)
+	}
+	for handledCount := 0; handledCount == 0; {
+		ports.GetSocketSet(0).ReceiveDatagrams(0, func(mesh.Time, mesh.Datagram) {
+			if handledCount++; handledCount > 1 {
+				return
+			}
+			done := make(chan struct{})
+			go func() { ports.Unbind(1); close(done) }()
+			select {
+			case <-done:
+			case <-time.After(10 * time.Second):
+				t.Error("Unbind waits for the handler")
+			}
+		})
+	}
+}
