@@ -8,4 +8,4 @@
 
 **Fix.** The mutex is released while a datagram is handled, which costs one uncontended lock for each control packet.
 
-**Tests.** `TestUnbindDoesNotWaitForDatagramHandler`.
+**Tests.** `TestUnbindDoesNotWaitForDatagramHandler`, seen to fail without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Formation waited 1.5 s, and only for a version that a replica had already applied. Silence counted as proof.
 
-**Fix.** Replicas share evidence of a later version: a site's report, their own `version_file` (which now names its mesh), or packets of a site, key or uplink that their version lacks.
+**Fix.** Replicas share evidence of a later version: a site's report, their own `version_file` (which now names its mesh), or packets of a site or key that their version lacks.
 It stops formation and `restore`, and stops edits in a group that is still at version 1. Empty logs on an exported genesis file always need `restore`. `--allow-loss` overrides.
 Any packet can delay a formation, but only a handshake that decrypts with the mesh ID stops a running group.
 

@@ -6,9 +6,9 @@
 
 **Cause.** The group continued from the highest number that it could see.
 
-**Fix.** The restored contents get the seconds since 2026 as their number, and at least 1,000 more than before. A fixed step would collide on a second restore from the same version.
+**Fix.** The restored contents get the milliseconds since 2026 as their number, and at least 1,000 more than before. A fixed step would collide on a second restore from the same version.
 A history entry names the previous number, so a rollback passes over the gap.
 
-**Cost.** Version numbers have eight digits afterwards. They are unique if the clock is right, and edits since an earlier restore averaged under one a second. A founder that runs a5dadaf keeps the old number.
+**Cost.** Version numbers have eleven digits afterwards. They are unique if the clock is right, and edits since an earlier restore averaged under 1,000 a second. A founder that runs a5dadaf keeps the old number.
 
 **Tests.** `TestRestoreReusesNoNumberOfLostEdit`. Seen to fail with the fix disabled.

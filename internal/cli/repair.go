@@ -20,6 +20,7 @@ import (
 
 func newRepairCommand(options *globalOptions) *cobra.Command {
 	var settingsPath string
+	var baseVersion uint64
 	command := newGenesisCommand(options, func(command *cobra.Command) (*config.Config, error) {
 		operations, err := parseRepairs(command.Flags().Args())
 		if err != nil {
@@ -33,7 +34,7 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		current, err := readStoredVersion(local.DataDirectory, genesis)
+		current, err := readStoredVersion(local.DataDirectory, genesis, baseVersion)
 		if err != nil {
 			return nil, err
 		}
@@ -64,6 +65,7 @@ If the repair changes a replica's key, every site needs the file.`
 	command.Example = `  pathmesh repair --output repaired.bin operator/alice public_key=pmpub1_... \
     site/dc-east uplinks.isp.endpoint=192.0.2.1:7470 site/dc-west uplinks.isp.endpoint=192.0.2.2:7470`
 	command.Flags().StringVarP(&settingsPath, "config", "c", settings.DefaultFile, "`path` of the gateway's settings file")
+	command.Flags().Uint64Var(&baseVersion, "base-version", 0, "`version` to repair, if the genesis file and the data directory differ")
 	return command
 }
 
@@ -90,7 +92,7 @@ func parseRepairs(arguments []string) ([]config.Operation, error) {
 	return operations, nil
 }
 
-func readStoredVersion(dataDirectory string, genesis *config.Config) (_ *config.Config, err error) {
+func readStoredVersion(dataDirectory string, genesis *config.Config, baseVersion uint64) (_ *config.Config, err error) {
 	if _, err := os.Stat(filepath.Join(dataDirectory, gossip.LogName)); err != nil {
 		return nil, fmt.Errorf("data_directory has no version to repair: %w", err)
 	}
@@ -104,5 +106,5 @@ func readStoredVersion(dataDirectory string, genesis *config.Config) (_ *config.
 		return nil, err
 	}
 	defer disk.Close()
-	return replication.ReadNewestVersion(disk, genesis)
+	return replication.ReadNewestVersion(disk, genesis, baseVersion)
 }

@@ -8,6 +8,11 @@ func CanBeRepairOf(version, baseVersion uint64) bool {
 	return version > baseVersion && (version-baseVersion)%repairVersionGap == 0
 }
 
+// CanBeStaleRepair reports whether version, which is ahead of storedVersion, can be a repair of another version than that.
+func CanBeStaleRepair(version, storedVersion uint64) bool {
+	return version > max(storedVersion, repairVersionGap) && !CanBeRepairOf(version, storedVersion)
+}
+
 // Renumber returns the contents of c as version.
 func (c *Config) Renumber(version uint64) *Config {
 	result := *c

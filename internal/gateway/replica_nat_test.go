@@ -1,11 +1,14 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestReplicasBehindNATWithWorkingEndpointsCanBeEdited(t *testing.T) {
@@ -23,4 +26,15 @@ func TestReplicasBehindNATWithWorkingEndpointsCanBeEdited(t *testing.T) {
 		f.expectEdit(operations, replication.OutcomeAcknowledged, "")
 	}
 	f.expectQuorumAfterRestart()
+}
+
+func TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven(t *testing.T) {
+	f := newReplicaFixture(t, func(*config.SiteSpec) {}, func(*gateway.Options) {})
+	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
+	f.RunFor(3 * time.Second)
+	var violation error
+	if result := f.submitDraft(config.Edit{}, "update site site-3 uplinks.isp.endpoint=127.2.0.3:1"); result.Version == 0 {
+		violation = errors.New(result.Reason)
+	}
+	knownbug.ExpectFailure(t, 254, violation)
 }

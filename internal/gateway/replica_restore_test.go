@@ -51,3 +51,27 @@ func TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownSiteOnUnknownUplinkStopsNoEdit(t *testing.T) {
+	genesis, err := config.NewGenesis(newModifiedInventory(func(site *config.SiteSpec) {
+		if site.Name == "site-7" {
+			site.Uplinks = site.Uplinks[:isp]
+		}
+	}), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	withUplink, err := genesis.ApplyUnverified(&config.Edit{Operations: configtest.ParseOperations(t,
+		"update site site-7 uplinks.isp.carrier=isp uplinks.isp.capacity=1Gbit uplinks.isp.endpoint=127.9.0.7:1")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := startFixture(t, withUplink, func(options *gateway.Options) {
+		if options.Site != 7 {
+			options.Genesis = genesis
+		}
+	})
+	f.target.IsUplinkFailed[mpls] = true
+	f.RunFor(10 * time.Second)
+	f.expectEdit("set policy probe priority=3", replication.OutcomeAcknowledged, "")
+}

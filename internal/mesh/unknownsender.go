@@ -2,7 +2,7 @@ package mesh
 
 import "net/netip"
 
-// UnknownSender is the source of packets whose site, key or uplink the active version lacks. It may hold a later version.
+// UnknownSender is the source of packets whose site or key the active version lacks. It may hold a later version.
 type UnknownSender struct {
 	Site   SiteID         // 0 if there is no such sender
 	Source netip.AddrPort // invalid on a relayed path

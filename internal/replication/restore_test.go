@@ -142,10 +142,10 @@ func TestLogFromBeforeSecondRestoreDoesNotOutrankTheGroup(t *testing.T) {
 }
 
 // repairOffline does what the repair command does on n.
-func (n *node) repairOffline() *config.Config {
+func (n *node) repairOffline(baseVersion uint64) *config.Config {
 	tb, disk := n.cluster.tb, n.disk.Clone()
 	disk.ClearRuntime()
-	stored, err := replication.ReadNewestVersion(disk, n.genesis)
+	stored, err := replication.ReadNewestVersion(disk, n.genesis, baseVersion)
 	checkError(tb, err, "")
 	repaired, err := stored.Repair(configtest.ParseOperations(tb, "update policy payment priority=1"))
 	checkError(tb, err, "")
@@ -161,13 +161,13 @@ func TestRestoreRefusesRepairThatLacksLaterEdit(t *testing.T) {
 		}
 		c.runFor(4 * time.Second)
 	}
-	staleRepair := c.nodes[0].repairOffline()
+	staleRepair := c.nodes[0].repairOffline(0)
 	c.branch().commitEdits(1)
 	c.waitUntilConverged(time.Second)
 	installGenesis(staleRepair)
 	checkError(t, c.nodes[3].restoreGroup(false), "site-1 holds version 5, and the genesis file's version 1004 is not a repair of it")
-	installGenesis(c.nodes[0].repairOffline())
-	installGenesis(c.nodes[0].repairOffline()) // a correction of the repair
+	installGenesis(c.nodes[0].repairOffline(5))
+	installGenesis(c.nodes[0].repairOffline(0)) // a correction of the repair
 	checkError(t, c.nodes[3].restoreGroup(false), "")
 	c.checkRecovery()
 }
@@ -176,7 +176,7 @@ func TestReplicaDoesNotStartOnRepairThatUndoesRevocation(t *testing.T) {
 	c := newCluster(t, 7)
 	killNodes(c.nodes[6])
 	n := c.nodes[0]
-	staleRepair := n.repairOffline()
+	staleRepair := n.repairOffline(0)
 	revocation, err := c.genesis.SignEdit(configtest.OperatorKey(), config.Edit{
 		ID: "revocation", Allow: []config.Hazard{config.HazardAll}, Operations: configtest.ParseOperations(t, "delete site site-7"),
 	})
@@ -185,6 +185,40 @@ func TestReplicaDoesNotStartOnRepairThatUndoesRevocation(t *testing.T) {
 	c.waitUntilConverged(time.Second)
 	n.genesis = staleRepair
 	checkError(t, n.startProcess(), `the keys of ["site-7"], which are revoked in version 2`)
-	n.genesis = n.repairOffline()
+	n.genesis = n.repairOffline(0)
 	checkError(t, n.startProcess(), "")
+}
+
+func TestRestoresFromOneBackupGetDistinctNumbers(t *testing.T) {
+	c := newEditedCluster(t)
+	backup := c.branch().plane.Config()
+	killNodes(c.branch())
+	for index := range 3 {
+		for _, n := range c.replicas() {
+			n.genesis = backup
+		}
+		wipeNodes(c.replicas()...)
+		c.runFor(time.Second)
+		checkError(t, c.nodes[0].restoreGroup(false), "")
+		if index == 0 {
+			backup = c.nodes[0].plane.Config()
+		}
+		c.nodes[0].commitEdits(1)
+		c.runFor(time.Second) // checkVersionOrder fails on a number with two contents
+	}
+}
+
+func TestRepairKeepsEditsOfExportThatIsAheadOfTheData(t *testing.T) {
+	c := newCluster(t, 6)
+	n := c.nodes[0]
+	backup := n.disk.Clone()
+	backup.ClearRuntime()
+	n.commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	export := n.plane.Config()
+	if stored, err := replication.ReadNewestVersion(backup, export, 0); stored != export {
+		t.Errorf("error %v or another version, expected the export", err)
+	}
+	_, err := replication.ReadNewestVersion(backup, export.Renumber(1500), 0)
+	checkError(t, err, "--base-version 1500")
 }

@@ -30,7 +30,7 @@ func (t *Transport) FindUnknownSender(now mesh.Time) mesh.UnknownSender {
 	return mesh.UnknownSender{}
 }
 
-// recordUnknownSender takes a packet that was rejected for its site, its uplink or its tag. Only a replica uses the record.
+// recordUnknownSender takes a packet that was rejected for its site or its tag. Only a replica uses the record.
 func (t *Transport) recordUnknownSender(now mesh.Time, from *arrival, packet []byte) {
 	site, record := from.path.Site, &t.unknownSender
 	isRemoved := site <= t.config.MaxSiteID() && t.config.Site(site) == nil

@@ -23,7 +23,7 @@ func PrepareLog(storage store.Storage, genesis *config.Config) error {
 	}
 	if err == nil && genesis.Version > 1 && !gossip.HasSignedVersion(records, genesis.Version) {
 		if logged, readError := ReadVersion(readOnlyStorage{storage}, genesis); readError == nil && logged.Version < genesis.Version {
-			err = checkRevocations(logged, genesis)
+			err = CheckRevocations(logged, genesis)
 		}
 	}
 	return err
@@ -54,8 +54,8 @@ func (l *storedLog) recordFirstReleaseRefusals() error {
 	return l.file.Rewrite(checkpoint)
 }
 
-// checkRevocations returns an error if genesis has a key that the earlier version logged has revoked.
-func checkRevocations(logged, genesis *config.Config) error {
+// CheckRevocations returns an error if genesis has a key that the earlier version logged has revoked.
+func CheckRevocations(logged, genesis *config.Config) error {
 	var names []string
 	for site := range genesis.InstalledSites() {
 		if logged.IsRevoked(site.PublicKey) {

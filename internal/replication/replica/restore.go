@@ -16,16 +16,18 @@ import (
 // earlier restore. So it numbers its version by the date, and derives its term from that number.
 const (
 	// restoreVersionGap is the least step from the restored contents' number, whatever the date.
+	// A restore takes longer than that many milliseconds, so no number stays ahead of a correct clock.
 	restoreVersionGap = 1000
-	// restoreEpoch is the Unix time of 2026-01-01, from which the seconds are counted.
-	restoreEpoch = 1767225600
-	// restoreTermGap is the number of terms for each restored version.
-	restoreTermGap = 1 << 32
+	// restoreEpoch is the Unix time in milliseconds of 2026-01-01, from which the milliseconds are counted.
+	restoreEpoch = 1767225600_000
+	// restoreTermGap is the least step from the participants' terms.
+	restoreTermGap          = 1 << 32
+	termsPerRestoredVersion = 1 << 22
 )
 
-// getMinRestoredVersion returns a positive number whose product with restoreTermGap is a valid term.
+// getMinRestoredVersion returns a positive number whose product with termsPerRestoredVersion is a valid term.
 func getMinRestoredVersion(date time.Time) uint64 {
-	return uint64(min(max(date.Unix()-restoreEpoch, 1), math.MaxInt32))
+	return uint64(min(max(date.UnixMilli()-restoreEpoch, 1), math.MaxInt64/termsPerRestoredVersion))
 }
 
 // checkRestore returns an error if a restore from group would lose a version of which there is evidence.
@@ -94,7 +96,7 @@ func (r *Replica) formRestoredGroup(group *groupStatus, term uint64, parameters 
 			r.recovery.detail = formatError(err)
 			return
 		}
-		term = max(term, state.config.Version*restoreTermGap)
+		term = max(term, state.config.Version*termsPerRestoredVersion)
 	}
 	r.formGroup(group, term+1, state)
 }

@@ -1,0 +1,12 @@
+# Bug 259: a cut-off branch stops a new mesh
+
+**Found by** a tester of the recent fixes (a model).
+
+**Symptom.** A branch with an extra uplink in its settings kept the replicas from forming a group, or from taking the first edit.
+
+**Cause.** It offered that uplink on unused indexes (bug 38), and the replicas took the rejected packets as evidence of a later version (bug 30).
+
+**Fix.** Only an unknown site or key counts. A site whose uplinks alone have changed is evidence only once it states its version.
+
+**Tests.** `TestKnownSiteOnUnknownUplinkStopsNoEdit`.
+It was not run without the fix.
