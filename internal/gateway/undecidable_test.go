@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // Each test plays two executions that the source cannot tell apart in time, of which one demands a move and the
@@ -46,9 +48,11 @@ func TestFailureBehindLongDelayIsExpectedToMissFailover(t *testing.T) {
 			}
 		})
 	}
-	if failed, working := observe(true), observe(false); failed != working || working.uplink != isp {
+	failed, working := observe(true), observe(false)
+	if failed != working || working.uplink != isp {
 		t.Errorf("observation %+v with the failure and %+v without, expected equal ones on isp", failed, working)
 	}
+	knownbug.ExpectFailure(t, 16, checkUplink(failed.uplink, mpls))
 }
 
 func TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime(t *testing.T) {
@@ -57,4 +61,32 @@ func TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime(t *testing
 	if failed != queued || failed.uplink != mpls {
 		t.Errorf("observation %+v with a failure and %+v with a queue, expected equal ones on mpls", failed, queued)
 	}
+	knownbug.ExpectFailure(t, 243, checkUplink(queued.uplink, isp))
+}
+
+func TestRoundTripThatGrowsDuringPauseIsExpectedToOverrideDwellTime(t *testing.T) {
+	observe := func(hasFailed bool) observation {
+		return observeDeadline(t, func(f *fixture) {
+			f.source.IsPaused = true
+			startTime := f.Now
+			f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
+				delay, _ := delayOneWay(true, min(f.Now.Sub(startTime), 4*time.Second))(isOutbound)
+				return delay, hasFailed && isOutbound
+			}
+			f.RunFor(4 * time.Second)
+			f.source.IsPaused = false
+		})
+	}
+	failed, slow := observe(true), observe(false)
+	if failed != slow || failed.uplink != mpls {
+		t.Errorf("observation %+v with a failure and %+v with a delay, expected equal ones on mpls", failed, slow)
+	}
+	knownbug.ExpectFailure(t, 91, checkUplink(slow.uplink, isp))
+}
+
+func checkUplink(actual, expected mesh.UplinkIndex) error {
+	if actual != expected {
+		return fmt.Errorf("the flow is on uplink %d, expected %d", actual, expected)
+	}
+	return nil
 }

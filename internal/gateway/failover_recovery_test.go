@@ -1,0 +1,104 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+func TestRegionEditsDoNotRestartFailureDetection(t *testing.T) {
+	f, id := newTwoPathFixture(t, 4, 10*time.Millisecond)
+	f.startDwellTime(id)
+	f.RunFor(3 * time.Second)
+	failUplinks(f.source, isp)
+	deadline := f.Now.Add(mesh.MaxFailoverTime)
+	for _, site := range []string{"site-6", "site-7"} {
+		f.RunFor(800 * time.Millisecond)
+		f.submitEdit("update site " + site + " region=region-4")
+	}
+	f.RunFor(deadline.Sub(f.Now))
+	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+}
+
+func TestDefaultOrderWaitsForTunnelsOfSiteThatFirstAnswersAfterOutage(t *testing.T) {
+	f := newFixture(t)
+	failUplinks(f.target, mpls, isp, lte)
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(time.Second)
+	failUplinks(f.target, mpls)
+	f.waitUntil(2*time.Second, "an answer", f.source.Prober().FindPeer(toTarget.Site).IsReachable)
+	f.RunFor(600 * time.Millisecond)
+	failUplinks(f.target)
+	f.RunFor(time.Second)
+	knownbug.ExpectFailure(t, 240, checkUplink(f.decisions[id].Path.Local, mpls))
+}
+
+func TestShortPausesDoNotCountTowardMoveToDefaultPath(t *testing.T) {
+	const pauseDuration, pauseCount = 600 * time.Millisecond, 4
+	f, id := newTwoPathFixture(t, 4, 10*time.Millisecond)
+	f.startDwellTime(id)
+	f.source.Impairments[mpls] = addDelay(50 * time.Millisecond)
+	f.RunFor(mesh.MinDwellTime)
+	failUplinks(f.target, mpls, isp, lte)
+	expectedTime := f.Now.Add(mesh.MaxMeasurementAge + pauseCount*pauseDuration)
+	for range pauseCount {
+		f.RunFor(1500 * time.Millisecond)
+		f.source.IsPaused = true
+		f.RunFor(pauseDuration)
+		f.source.IsPaused = false
+	}
+	f.RunFor(expectedTime.Sub(f.Now) - 200*time.Millisecond)
+	knownbug.ExpectFailure(t, 241, checkUplink(f.decisions[id].Path.Local, isp))
+	f.RunFor(3 * time.Second)
+	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
+}
+
+// The relay returns in time to report a leg, but the first round trip through it ends after the failover delay.
+func TestSiteChangeWaitsForFirstTestThroughRelayThatHasReturned(t *testing.T) {
+	var violation error
+	for _, returnTime := range []time.Duration{2500 * time.Millisecond, 2700 * time.Millisecond} {
+		f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name == "site-3" }))
+		id, relay := f.openSettledFlow(toService, "voice"), f.Nodes[2]
+		site, delay := f.decisions[id].Path.Site, addDelay(60*time.Millisecond)
+		relay.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+		f.RunFor(3 * time.Second)
+		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.Nodes[site-1]: true, relay: true}
+		f.RunFor(returnTime)
+		delete(f.source.IsCutOffFrom, relay)
+		f.RunFor(4 * time.Second)
+		if path := f.decisions[id].Path; path.Site != site {
+			violation = fmt.Errorf("relay returned after %v: path %+v, expected site %d", returnTime, path, site)
+		}
+	}
+	knownbug.ExpectFailure(t, 242, violation)
+}
+
+// The relay releases its queued packets at once, which looks like a queue that is filling.
+func TestFailureDuringPauseOfRelayIsLeftInTime(t *testing.T) {
+	var violation error
+	for pauseDuration := 500 * time.Millisecond; pauseDuration < 2*time.Second; pauseDuration += 350 * time.Millisecond {
+		f := newFixture(t)
+		id := f.openFlow(toTarget, "default")
+		f.RunFor(2 * time.Second)
+		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+		f.expectFailover(id)
+		f.RunFor(3 * time.Second)
+		path := f.decisions[id].Path
+		relay := f.Nodes[path.Relay-1]
+		relay.IsPaused = true
+		f.RunFor(pauseDuration - 350*time.Millisecond)
+		f.target.Impairments[path.Remote] = dropOneWay(true, 0)
+		f.RunFor(350 * time.Millisecond)
+		relay.IsPaused = false
+		f.RunFor(mesh.MaxFailoverTime - pauseDuration)
+		if f.decisions[id].Path == path {
+			violation = fmt.Errorf("pause of %v: the flow is on %+v 3 s after it stopped delivering", pauseDuration, path)
+		}
+	}
+	knownbug.ExpectFailure(t, 16, violation)
+}
