@@ -1,0 +1,5 @@
+# A flow skips its preferred default path after an outage
+
+A model found it in simulated `random` seeds 300598, 300769 and 301198. `RecoveryTime` is 0 for a path that was down before its first answer, so the flow does not wait for other tunnels. Seed 300065 has another cause, a slow hole punch.
+
+Open, no time ([trial fix](bug-16-late-failover.md)): `TestDefaultOrderWaitsForTunnelsOfSiteThatFirstAnswersAfterOutage`.
