@@ -8,4 +8,4 @@
 
 **Fix.** Such a record is held until the gateway has caught up.
 
-**Test.** `TestFlowOnAnAddedUplinkOutlastsALostDisk`. It failed without the fix.
+**Test.** `TestFlowOnAnAddedUplinkOutlastsALostDisk`. It failed without the fix. The script now passes (3 of 3).

@@ -10,4 +10,4 @@
 
 **Still open:** a queue that grows by seconds between two packets. The gateway observes exactly what it does in a failure, which it must leave within 3 s.
 
-**Test.** `TestRestartKeepsFlowOnCleanSlowLink` failed without the fix, and the script now passes. `TestFillingBufferDoesNotOverrideDwellTime` and `TestTransfersDoNotFailOverFromATrunkThatShrinks` were not run without theirs. The old blackhole test has no test of its own. `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime` shows the open case.
+**Test.** `TestRestartKeepsFlowOnCleanSlowLink` failed without the fix, and the script now passes. `TestFillingBufferDoesNotOverrideDwellTime` and `TestTransfersDoNotFailOverFromATrunkThatShrinks` were not run without theirs. The old blackhole test has no test of its own. `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime` shows that the two executions look alike, and `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` is the expected failure.

@@ -8,4 +8,4 @@
 
 **Fix.** A stream's `set_rate` sets the support of the flow that it claims, and a unary open leaves it unchanged. The forwarder declares it when it adopts a flow.
 
-**Test.** `TestSecondPathSupportFollowsTheDataPlane` failed without the fix. The clients' script now passes.
+**Test.** `TestSecondPathSupportFollowsTheDataPlane` failed without the fix. Both scripts now pass.
