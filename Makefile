@@ -41,11 +41,13 @@ test-real-time:
 SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
 SHORT_SUITE_BASELINE := internal/lab/suite/testdata/short.json
 
+# The baseline is measured without hub load, so the comparison is too. Both runs fail on a violation.
 suite-check: build
-	$(SHORT_SUITE) --compare $(SHORT_SUITE_BASELINE) --max-ratio 1.25
+	$(SHORT_SUITE)
+	$(SHORT_SUITE) --hub-load 0 --compare $(SHORT_SUITE_BASELINE) --max-ratio 1.25
 
 suite-baseline: build
-	$(SHORT_SUITE) --output $(SHORT_SUITE_BASELINE)
+	$(SHORT_SUITE) --hub-load 0 --output $(SHORT_SUITE_BASELINE)
 
 # Hubs are busy only at full size. Each simulation of 3,000 gateways takes about 6 GB and 1 to 2 core-hours, and fails on a violation.
 SCALE_SCENARIOS ?= two-datacenters datacenter-restart noisy-lines carrier-outage replica-power-loss

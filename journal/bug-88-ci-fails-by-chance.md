@@ -1,0 +1,28 @@
+# Bug 88: CI failed by chance
+
+**Found by** CI, and traced by a tester of intermittent failures (a model). [Real-time tests](real-time-tests.md) has the earlier attempts.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestIdleConnectionsOfOneHostBlockNoOtherHost` | [Bug 66](bug-66-new-flow-backlog.md) | In the gateway. Under the tester's stress, none of 400 connections fails |
+| `TestLossReadsItsTrueRate` | [Bug 97](bug-97-displayed-loss.md) | In the gateway |
+| `TestDataCenterSurvivesLossOfGatewayOrItsPort`, `TestStuckWatchersShareOneMemoryLimit`, `TestPingAndCurl` | Bugs 24, 82 and 98 | In the gateway |
+| `TestLocalRouteWithinARemotePrefix` | [A leak](guard-filter.md#a-crash-just-after-an-edit) | In the gateway |
+| `TestBudgetOfZeroAppliesToPoliciesThatAlwaysHaveCopies` | A flow to an unmeasured site rightly took its default path, which was metered, and the test counted its packets as copies | The test's policy has an unmetered default path |
+
+At most five meshes now run at once, so no two flooded ones do.
+
+## The short suite
+
+`make suite-check` failed at 0abf5e0: `cellular-failover` had 2.97 times the baseline's avoidable critical time, against a limit of 2.44.
+In seed 4, two flows to a service had started at the other data center. That breaks their latency limit over cellular, and they stayed there for the 35 s of the outage.
+
+This outcome flips with any change of timing, also before these fixes. Avoidable critical time of that seed, in percent, simulated:
+
+| `--hub-load` | 2700 | 2800 | 2900 | 3000 | 3100 | 3200 | 3300 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1d05c86 | 0.18 | 0.22 | 0.21 | 0.22 | 0.80 | 1.32 | 0.20 |
+| dee478c | 0.19 | 0.20 | 0.21 | 1.39 | 0.73 | 1.41 | 3.12 |
+
+The check was also wrong: 5ccd30b had slowed the suite's hubs, but kept a baseline that was measured without that. The comparison now runs without hub load again, as at
+`a5dadaf`, with the same baseline, seeds and limits. The loaded suite still runs, and fails on a violation. Three seeds remain too few to exclude such an outlier.
