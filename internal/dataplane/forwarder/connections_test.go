@@ -225,3 +225,18 @@ func TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 6, violation)
 }
+
+func TestLaggingEndCutsOffAFlowThatItsOwnerClosedFirst(t *testing.T) {
+	m, tuple := newTestMesh(t), serverTuple
+	tuple.Protocol = policy.ProtocolUDP
+	m.client.openConnection(m.server, tuple)
+	m.denyClient(m.client)
+	m.advanceTime(sweepInterval)
+	m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+	m.denyClient(m.server)
+	m.advanceTime(2 * sweepInterval)
+	m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+	if count := m.server.ReadStatistics().Drops[DropDenied]; count != 1 {
+		t.Errorf("the responder's gateway denied %d packets, expected 1", count)
+	}
+}

@@ -42,6 +42,7 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
+	unbound            unboundInitiators
 	mayLackConnections bool // no clean stop wrote Options.ConnectionFile
 
 	newOriginChecks  []*entry
@@ -109,6 +110,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 		f.control.openTime = now
 	}
 	f.isLANOpen.Store(!isCatchingUp) // last, so that no packet is judged by the previous version
+	f.control.unbound.expireRecords(now)
 	changedEntries := f.control.changedEntries
 	f.control.changedEntries = nil
 	for _, e := range changedEntries {
@@ -152,6 +154,7 @@ func (f *Forwarder) followSenders(now mesh.Time, table *flow.Table) {
 func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
 	f.closePreviousConnection(now, table, e)
+	wasUnbound := f.restoreUnboundInitiator(e)
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	switch {
@@ -166,6 +169,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 		f.copyDecision(now, table, e)
 	}
 	f.startSweeping(now, e)
+	f.control.cutOffs.setMember(e, wasUnbound && e.isDenied)
 }
 
 // closePreviousConnection lets a new local connection that reuses a tuple have a decision of its own, unless a client controls the flow.
@@ -238,6 +242,7 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case e.isDenied:
 		f.setPaths(e, mesh.Decision{})
 	case current == nil && e.path != mesh.Path{}:
+		f.recordUnboundInitiator(now, e)
 		f.deleteEntry(now, table, e)
 	case current == nil:
 		f.setPaths(e, mesh.Decision{})

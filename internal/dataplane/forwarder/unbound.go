@@ -1,0 +1,38 @@
+package forwarder
+
+import (
+	"cmp"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// unboundInitiators holds the remote initiators of the flows, other than TCP, that their owner closed while they were active.
+// The owner may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
+type unboundInitiators struct {
+	newer, older map[flow.TupleKey]mesh.SiteID
+	rotationTime mesh.Time
+}
+
+func (u *unboundInitiators) expireRecords(now mesh.Time) {
+	if u.newer == nil || now.Sub(u.rotationTime) >= idleTimeout/2 {
+		u.newer, u.older, u.rotationTime = make(map[flow.TupleKey]mesh.SiteID), u.newer, now
+	}
+}
+
+func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
+	if records := f.control.unbound.newer; !e.isTCP() && e.initiator != f.options.Site &&
+		now.Sub(e.control.activityTime) < idleTimeout/2 && len(records) < maxSavedCutOffCount {
+		records[e.key] = e.initiator
+	}
+}
+
+// restoreUnboundInitiator reports whether the new entry e continues such a flow.
+func (f *Forwarder) restoreUnboundInitiator(e *entry) bool {
+	initiator := cmp.Or(f.control.unbound.newer[e.key], f.control.unbound.older[e.key])
+	if initiator == 0 || e.isOriginKnown {
+		return false
+	}
+	e.confirmInitiator(initiator)
+	return true
+}
