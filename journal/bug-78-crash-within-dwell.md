@@ -6,8 +6,11 @@
 
 **Cause.** Moves could take effect before anything durable knew of them. A restarted gateway cannot tell an old tuple from a new one until each site has answered.
 
-**Fix.** Commit 5ccd30b stores every offer before its commit; otherwise a flow returns on the paths that its peer uses (see bug 91). A tuple that may be old now waits for `failover_delay`, up to 4 s. The cost: if a site is dead, the first such flows after a start wait 3 s instead of 1 s.
+**Fix.** Commit 5ccd30b stores every offer before its commit; otherwise a flow returns on the paths that its peer uses (see bug 91).
 
-**Still open:** a `failover_delay` above 4 s. A new tuple looks the same, and its open must end within seconds. Only a durable record of every flow could tell them apart, which was not tried.
+**Failed attempt.** In e0ba213, a tuple that may be old waited for `failover_delay`, up to 4 s. New flows look the same, so they waited too,
+and 12 of 53 random seeds violated `availability`. That wait was reverted.
 
-**Test.** `TestRestartKeepsUDPTupleAtItsSilentSite` failed without the fix. `TestRestartKeepsUDPTupleForALongFailoverDelay` is the expected failure. The tests of the crashes, in `flow/crash_test.go`, were not run without their fix.
+**Still open:** the UDP or Flow API tuple. Only a durable record of every flow could tell old from new, which was not tried.
+
+**Test.** `TestRestartKeepsUDPTupleAtItsSilentSite` is the expected failure. The tests of the crashes, in `flow/crash_test.go`, were not run without their fix.

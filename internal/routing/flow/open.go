@@ -35,19 +35,13 @@ type Request struct {
 	Classify Classifier
 }
 
-// isNewConnection reports whether the forwarder has seen the SYN. A UDP packet or a client's call may continue an older flow.
-func (r *Request) isNewConnection() bool {
-	return r.Lease.IsIdleTimeout && r.Tuple.Protocol == policy.ProtocolTCP && !r.IsEstablished
-}
-
 // pendingKey identifies flows that wait for the same event, so that RetryPending asks only for the oldest.
 type pendingKey struct {
-	destination     mesh.Destination
-	policy          policy.ID
-	hasTuple        bool
-	isEstablished   bool
-	isNewConnection bool
-	urgency         mesh.Urgency
+	destination   mesh.Destination
+	policy        policy.ID
+	hasTuple      bool
+	isEstablished bool
+	urgency       mesh.Urgency
 }
 
 type pendingQueue struct {
@@ -63,7 +57,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		return Info{}, err
 	}
 	tuple := NewTupleKey(request.Tuple)
-	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.isNewConnection(), request.Urgency}
+	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency}
 	if key.hasTuple {
 		if t.restoreTime != 0 {
 			t.verifyTuple(tuple, request.Destination)

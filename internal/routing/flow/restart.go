@@ -12,9 +12,6 @@ import (
 // restoreTimeout bounds the wait for a peer's restore.
 const restoreTimeout = time.Second
 
-// maxUnknownTupleWait bounds that wait for a service's tuple that may be old or new, because a new flow's open must end.
-const maxUnknownTupleWait = 4 * time.Second
-
 // HandlePeerRestart transmits the owned flows of site again, and returns those that site owned.
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 	peer := t.peerBySite[site]
@@ -86,8 +83,6 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		sites = service.Sites
 		if key.isEstablished { // Any site but its own would reset the connection.
 			timeout = max(timeout, service.FailoverDelay)
-		} else if !key.isNewConnection {
-			timeout = max(timeout, min(service.FailoverDelay, maxUnknownTupleWait))
 		}
 	}
 	for _, site := range sites {

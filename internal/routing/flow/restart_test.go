@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
-	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
@@ -197,7 +196,6 @@ func TestOnlyEstablishedConnectionsWaitFailoverDelayForSilentSite(t *testing.T) 
 	current.isPaused = true
 	expectedDelays := map[ID]time.Duration{owner.openFlow(request).ID: config.DefaultFailoverDelay + oneWayDelay}
 	request.Tuple.Source = netip.AddrPortFrom(request.Tuple.Source.Addr(), 2)
-	request.Tuple.Protocol, request.Lease.IsIdleTimeout = policy.ProtocolTCP, true // a SYN
 	expectedDelays[owner.openFlow(request).ID] = restoreTimeout
 	request.Tuple.Source, request.IsEstablished = netip.AddrPortFrom(request.Tuple.Source.Addr(), 3), true
 	expectedDelays[owner.openFlow(request).ID] = config.DefaultFailoverDelay
