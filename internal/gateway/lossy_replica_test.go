@@ -35,6 +35,9 @@ func checkEditsWithLossyReplica(t *testing.T, lossRate float64, minAcknowledgedC
 		longestPause = max(longestPause, f.Now.Sub(lastTime))
 	}
 	t.Logf("loss rate %v: longest pause %v, %d edits acknowledged", lossRate, longestPause, acknowledgedCount)
+	if longestPause > 10*time.Second {
+		t.Errorf("no edit was acknowledged for %v at a loss rate of %v, expected at most 10s", longestPause, lossRate)
+	}
 	if acknowledgedCount < minAcknowledgedCount {
 		t.Errorf("%d edits were acknowledged at a loss rate of %v, expected at least %d", acknowledgedCount, lossRate, minAcknowledgedCount)
 	}
