@@ -1,11 +1,15 @@
 # A failover exceeds 3 s
 
-Testers of routing and an audit (models) found it. Partly fixed: [the deadline](failover-deadline.md) and [offers](offers.md) address a dying target, pauses and congestion. Their tests were not run again without those fixes.
+Testers of routing and an audit (models) found it. [The deadline](failover-deadline.md) and [offers](offers.md) address a dying target, pauses and congestion. Their tests were not run again without those fixes.
 
-| Open fault | Cause | Expected failure |
-|---|---|---|
-| A region edit (4.9 to 5.4 s on real processes). No time | `Shard.SetConfig` discards the detector. Keeping it if the uplinks are the same passed the test | `TestRegionEditsDoNotRestartFailureDetection` |
-| A relay's pause. No time | `getVerdictDeadline` takes the released packets for a second queue. Excluding a relayed path that is down passed the test | `TestFailureDuringPauseOfRelayIsLeftInTime` |
-| Packets in flight | The owner receives the same with and without the failure | `TestFailureBehindLongDelayIsExpectedToMissFailover` |
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| A region edit (4.9 to 5.4 s on real processes) | `Shard.SetConfig` discarded the detector | It keeps the detector if the uplinks are the same. The tester's script now measures 2.0 to 2.2 s, like its control | `TestRegionEditsDoNotRestartFailureDetection` |
+| A relay's pause | `getVerdictDeadline` took the released packets for a second queue | A relayed path that is down already is excluded | `TestFailureDuringPauseOfRelayIsLeftInTime` |
 
-The trial fixes of the region edit and of bugs 240 to 242 together passed 11 of 18 violating seeds, but `make suite-check` failed with them (`cellular-failover`, 2.92 times the baseline). The cause was not isolated, so none is in the tree.
+Both tests were expected failures before. The fixes were first tried in 1ec06c3, and reverted for lack of time. This file used to blame them for a failure
+of `make suite-check` (`cellular-failover`, 2.92 times the baseline). That was wrong: the same check failed with the same figure without them.
+
+## Packets in flight
+
+Open: `TestFailureBehindLongDelayIsExpectedToMissFailover`.

@@ -2,4 +2,4 @@
 
 A model found it in simulated `random` seeds 300692 and 300930. `planDefaultPath` does not subtract stalls under 1 s from its 10 s.
 
-Open, no time ([trial fix](bug-16-late-failover.md)): `TestShortPausesDoNotCountTowardMoveToDefaultPath`.
+Fixed. The stalls since the outage began are now subtracted, which delays the move by as much. The test was an expected failure before: `TestShortPausesDoNotCountTowardMoveToDefaultPath`.

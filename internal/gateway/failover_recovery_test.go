@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestRegionEditsDoNotRestartFailureDetection(t *testing.T) {
@@ -22,7 +20,7 @@ func TestRegionEditsDoNotRestartFailureDetection(t *testing.T) {
 		f.submitEdit("update site " + site + " region=region-4")
 	}
 	f.RunFor(deadline.Sub(f.Now))
-	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
 }
 
 func TestDefaultOrderWaitsForTunnelsOfSiteThatFirstAnswersAfterOutage(t *testing.T) {
@@ -35,7 +33,7 @@ func TestDefaultOrderWaitsForTunnelsOfSiteThatFirstAnswersAfterOutage(t *testing
 	f.RunFor(600 * time.Millisecond)
 	failUplinks(f.target)
 	f.RunFor(time.Second)
-	knownbug.ExpectFailure(t, 240, checkUplink(f.decisions[id].Path.Local, mpls))
+	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
 }
 
 func TestShortPausesDoNotCountTowardMoveToDefaultPath(t *testing.T) {
@@ -53,14 +51,13 @@ func TestShortPausesDoNotCountTowardMoveToDefaultPath(t *testing.T) {
 		f.source.IsPaused = false
 	}
 	f.RunFor(expectedTime.Sub(f.Now) - 200*time.Millisecond)
-	knownbug.ExpectFailure(t, 241, checkUplink(f.decisions[id].Path.Local, isp))
+	f.expectDecision(id, isp, mesh.ReasonPathFailed)
 	f.RunFor(3 * time.Second)
 	f.expectDecision(id, mpls, mesh.ReasonDefaultPath)
 }
 
 // The relay returns in time to report a leg, but the first round trip through it ends after the failover delay.
 func TestSiteChangeWaitsForFirstTestThroughRelayThatHasReturned(t *testing.T) {
-	var violation error
 	for _, returnTime := range []time.Duration{2500 * time.Millisecond, 2700 * time.Millisecond} {
 		f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name == "site-3" }))
 		id, relay := f.openSettledFlow(toService, "voice"), f.Nodes[2]
@@ -72,15 +69,13 @@ func TestSiteChangeWaitsForFirstTestThroughRelayThatHasReturned(t *testing.T) {
 		delete(f.source.IsCutOffFrom, relay)
 		f.RunFor(4 * time.Second)
 		if path := f.decisions[id].Path; path.Site != site {
-			violation = fmt.Errorf("relay returned after %v: path %+v, expected site %d", returnTime, path, site)
+			t.Errorf("relay returned after %v: path %+v, expected site %d", returnTime, path, site)
 		}
 	}
-	knownbug.ExpectFailure(t, 242, violation)
 }
 
 // The relay releases its queued packets at once, which looks like a queue that is filling.
 func TestFailureDuringPauseOfRelayIsLeftInTime(t *testing.T) {
-	var violation error
 	for pauseDuration := 500 * time.Millisecond; pauseDuration < 2*time.Second; pauseDuration += 350 * time.Millisecond {
 		f := newFixture(t)
 		id := f.openFlow(toTarget, "default")
@@ -97,8 +92,7 @@ func TestFailureDuringPauseOfRelayIsLeftInTime(t *testing.T) {
 		relay.IsPaused = false
 		f.RunFor(mesh.MaxFailoverTime - pauseDuration)
 		if f.decisions[id].Path == path {
-			violation = fmt.Errorf("pause of %v: the flow is on %+v 3 s after it stopped delivering", pauseDuration, path)
+			t.Errorf("pause of %v: the flow is on %+v 3 s after it stopped delivering", pauseDuration, path)
 		}
 	}
-	knownbug.ExpectFailure(t, 16, violation)
 }

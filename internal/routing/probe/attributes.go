@@ -38,6 +38,16 @@ func (p *Shard) DescribePath(path mesh.Path) (attributes Attributes, ok bool) {
 	return attributes, true
 }
 
+// listUplinkNames returns the names of the uplinks on the path of site, which active must have.
+func listUplinkNames(active *config.Config, site mesh.SiteID, path mesh.Path) (names [4]string) {
+	names[0], names[1] = active.Site(site).Uplinks[path.Local].Name, active.Site(path.Site).Uplinks[path.Remote].Name
+	if path.IsRelayed() {
+		uplinks := active.Site(path.Relay).Uplinks
+		names[2], names[3] = uplinks[path.RelayIn].Name, uplinks[path.RelayOut].Name
+	}
+	return names
+}
+
 func getTrunk(site *config.Site, uplink mesh.UplinkIndex) estimator.Trunk {
 	return estimator.Trunk{Region: site.RegionID, Carrier: site.Uplinks[uplink].CarrierID}
 }

@@ -56,6 +56,7 @@ type Monitor struct {
 	outageStartTime    mesh.Time // when the state last left StateAlive
 	outageOnsetTime    mesh.Time // getOnsetTime at that time
 	outageEndTime      mesh.Time
+	recoveryTime       mesh.Time // see RecoveryTime
 
 	sequenceNumber uint16 // of the latest probe sent
 	replyCount     uint8  // see claimReply
@@ -193,5 +194,8 @@ func (m *Monitor) updateTimeout(now mesh.Time, roundTrip time.Duration) {
 	m.jitterMargin = min(m.jitterMargin, maxJitterMargin)
 }
 
-// RecoveryTime returns the end of the path's latest outage, or 0.
-func (m *Monitor) RecoveryTime() mesh.Time { return m.outageEndTime }
+// StallDuration returns the total duration of the stalls of the monitor's shard, in which it sent no probe.
+func (m *Monitor) StallDuration() time.Duration { return m.shard.stallDuration }
+
+// RecoveryTime returns the end of the path's latest outage, which may have preceded its first answer, or 0.
+func (m *Monitor) RecoveryTime() mesh.Time { return m.recoveryTime }

@@ -83,9 +83,10 @@ type Shard struct {
 	tickCursor      int       // the index of the next monitor that the tick visits
 	hasRemovals     bool
 	lastContactTime mesh.Time
-	backlogTime     mesh.Time // when the sockets may last have overflowed
-	stallTime       mesh.Time // the end of the latest stall
-	resumeTime      mesh.Time // the start, or the end of the latest stall beyond maxBufferedStall
+	backlogTime     mesh.Time     // when the sockets may last have overflowed
+	stallTime       mesh.Time     // the end of the latest stall
+	resumeTime      mesh.Time     // the start, or the end of the latest stall beyond maxBufferedStall
+	stallDuration   time.Duration // of all stalls
 
 	buffer       []byte
 	reportBuffer []wire.Report
@@ -110,7 +111,7 @@ func (p *Shard) TickInterval() time.Duration { return p.options.TickInterval }
 // Monitors returns the monitors of all peers. The slice is valid until the next ContinueTick or SetConfig.
 func (p *Shard) Monitors() []*Monitor { return p.monitors }
 
-// SetConfig activates next. It removes the monitors of the paths that next removes or redefines.
+// SetConfig activates next. It removes the monitors of the paths that next removes, or whose uplinks it replaces.
 func (p *Shard) SetConfig(now mesh.Time, next *config.Config) {
 	previous := p.config
 	p.config = next
@@ -121,13 +122,21 @@ func (p *Shard) SetConfig(now mesh.Time, next *config.Config) {
 		p.site = site
 	}
 	for _, monitor := range p.monitors {
-		if attributes, ok := p.DescribePath(monitor.Path); !ok || attributes != monitor.Attributes {
+		switch attributes, ok := p.DescribePath(monitor.Path); {
+		case ok && attributes == monitor.Attributes:
+		case ok && listUplinkNames(previous, p.site.ID, monitor.Path) == listUplinkNames(next, p.site.ID, monitor.Path):
+			// The links are the same, so the detector's evidence holds. The samples belong to other risk groups.
+			monitor.Attributes, monitor.samples = attributes, p.estimator.NewPath(monitor.Path, attributes.Topology)
+		default:
 			monitor.isRemoved = true
 		}
 	}
 	p.deleteRemovedMonitors(now)
 	for _, peer := range p.peers {
 		peer.Site = next.Site(peer.Site.ID)
+		if peer.fastest != nil && peer.fastest.IsFallback() {
+			peer.fastest = nil
+		}
 		if peer.activeUntil > now {
 			p.addUnmeteredTunnels(peer.Site)
 		}
@@ -236,7 +245,7 @@ func (p *Shard) NextDeadline() mesh.Time { return p.testDeadline }
 
 // HandleStall keeps timeouts from counting the duration in which the gateway did not run. It must precede the queued packets.
 func (p *Shard) HandleStall(now mesh.Time, duration time.Duration) {
-	p.stallTime = now
+	p.stallTime, p.stallDuration = now, p.stallDuration+duration
 	for index := range p.uplinks {
 		p.uplinks[index].postpone(duration)
 	}

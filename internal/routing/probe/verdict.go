@@ -37,9 +37,11 @@ func (m *Monitor) getVerdictDeadline(now mesh.Time) mesh.Time {
 	}
 	onsetTime := max(m.getOnsetTime(), m.shard.resumeTime)
 	silenceTime := m.getDeliveryTime().Add(m.roundTrip + inUseInterval)
-	// One failure does not stop the two directions one after the other. Two queues do.
+	// One failure does not stop the two directions one after the other. Two queues do, and so does a relay
+	// that releases the packets of a pause onto a path that is down already.
+	isRelayPause := m.Path.IsRelayed() && m.state >= StateDown && m.outageStartTime < m.inbound.arrivalTime
 	dueTime := m.inbound.arrivalTime.Add(m.announcedInterval)
-	if m.hasRoundTripGrown() && m.inbound.arrivalTime > m.test.startTime && now.Sub(dueTime) > m.getDelayMargin(now) {
+	if m.hasRoundTripGrown() && !isRelayPause && m.inbound.arrivalTime > m.test.startTime && now.Sub(dueTime) > m.getDelayMargin(now) {
 		silenceTime = max(silenceTime, dueTime)
 	}
 	return max(onsetTime.Add(maxVerdictDelay), silenceTime.Add(failureSilence))

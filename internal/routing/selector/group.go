@@ -83,10 +83,11 @@ type Timers struct {
 // Outage holds the timers of one period in which a path is not up.
 type Outage struct {
 	StartTime       mesh.Time
-	FirstAnswerTime mesh.Time // the AnswerTime of the first alternative that answered
-	SearchTime      mesh.Time // when a plan first asked for a search
-	ReachableTime   mesh.Time // until when another path to the site may have delivered
-	RetestTime      mesh.Time // when a plan last had RetestsSite
+	FirstAnswerTime mesh.Time     // the AnswerTime of the first alternative that answered
+	SearchTime      mesh.Time     // when a plan first asked for a search
+	ReachableTime   mesh.Time     // until when another path to the site may have delivered
+	RetestTime      mesh.Time     // when a plan last had RetestsSite
+	StallDuration   time.Duration // PathState.StallDuration at StartTime
 }
 
 func (g *Group) getCurrent() *PathState        { return &g.Paths[0] }

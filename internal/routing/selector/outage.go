@@ -19,7 +19,7 @@ const overloadLossPercent = 1
 // watchOutage starts the timers of a path that is not up, and tests it.
 func watchOutage(now mesh.Time, group *Group, plan *Plan) {
 	if group.StartTime == 0 {
-		group.StartTime, group.ReachableTime = now, now
+		group.StartTime, group.ReachableTime, group.StallDuration = now, now, group.getCurrent().StallDuration
 	}
 	if current := group.getCurrent(); current.Liveness != LivenessFailed {
 		plan.Tests = append(plan.Tests, current)
@@ -104,6 +104,9 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	remainingTime := delay - group.getProbedTime(now, group.ReachableTime)
 	// Paths to or through a new process need their own setup, and are tested only from then.
 	remainingTime = max(remainingTime, min(delay, minNoticedReturn+searchTimeout)-now.Sub(group.Service.RestartTime))
+	if group.awaitsRelayedAnswer(now) && !NeedsFastFailover(group.Service.FailoverDelay) {
+		remainingTime += searchTimeout
+	}
 	if remainingTime > searchTimeout {
 		return
 	}
@@ -120,6 +123,11 @@ func (p *Planner) planSiteChange(now mesh.Time, group *Group, plan *Plan) {
 	case NeedsFastFailover(group.Service.FailoverDelay):
 		plan.Share = 1 // A paced exit would take longer than the delay that the operator chose.
 	}
+}
+
+// awaitsRelayedAnswer reports whether a relay has just reported a leg to the site, so that a path through it may be about to answer.
+func (g *Group) awaitsRelayedAnswer(now mesh.Time) bool {
+	return g.Site.LegTime > g.StartTime.Add(minNoticedReturn) && now.Sub(g.Site.LegTime) < searchTimeout
 }
 
 // watchSite tests the permitted paths to the site of group. Each may have delivered until its first test, and
@@ -144,9 +152,9 @@ func NeedsFastFailover(failoverDelay time.Duration) bool { return failoverDelay 
 
 // planDefaultPath moves flows to the default path once none of their paths has answered for a whole window (P4).
 func planDefaultPath(now mesh.Time, group *Group, plan *Plan) {
-	path := group.Site.DefaultPath
+	path, stallDuration := group.Site.DefaultPath, max(0, group.getCurrent().StallDuration-group.StallDuration)
 	if path.Site != 0 && path != group.getCurrent().Path &&
-		group.getProbedTime(now, max(group.StartTime, group.Site.LastRoundTripTime)) >= mesh.MaxMeasurementAge {
+		group.getProbedTime(now, max(group.StartTime, group.Site.LastRoundTripTime).Add(stallDuration)) >= mesh.MaxMeasurementAge {
 		plan.setDecision(mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath})
 	}
 }

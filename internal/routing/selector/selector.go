@@ -62,8 +62,9 @@ type PathState struct {
 	AnswerTime        mesh.Time // the remote site had read every request that was sent before it
 	LastArrivalTime   mesh.Time
 	LastTestTime      mesh.Time
-	RecoveryTime      mesh.Time // the end of its latest outage, or 0
-	EarlierOnsetTime  mesh.Time // of an outage that only seemed to end, or 0
+	RecoveryTime      mesh.Time     // the end of its latest outage, or 0
+	StallDuration     time.Duration // the total for which local stalls have suspended probing
+	EarlierOnsetTime  mesh.Time     // of an outage that only seemed to end, or 0
 	Timeout           time.Duration
 	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
 

@@ -20,6 +20,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		LastRoundTripTime: monitor.LastRoundTripTime(), AnswerTime: monitor.AnswerTime(),
 		LastArrivalTime: monitor.LastArrivalTime(), LastTestTime: monitor.LastTestTime(),
 		RecoveryTime:     monitor.RecoveryTime(),
+		StallDuration:    monitor.StallDuration(),
 		EarlierOnsetTime: monitor.EarlierOnsetTime(),
 		Timeout:          monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
 		NoisePercent: monitor.Samples().NoisePercent(),
