@@ -4,9 +4,13 @@
 
 **Symptom.** With a replica down, wrong endpoints of others could be neither reverted nor corrected, although edits committed.
 
-**Cause.** The proof dropped every replica that the edit readdressed.
+**Cause.** The proof of bug 8 dropped every replica that the edit readdressed.
 
-**Open, no time.** A proof that judges single uplinks, and counts one that the edit gives the endpoint from which it is heard, passed its own tests.
-It enlarges every heartbeat response, and the seeded simulations were not run with it, so it is not included.
+**Fix.** It judges uplinks: one counts if the edit leaves it alone, or gives it the endpoint from which it is heard. The replicas' reports carry a hash of that source.
+A first version also counted a replica that gained an uplink, or whose other uplink took the same endpoint. Either can keep the proven uplink from binding after a restart, so such a replica does not count.
 
-**Tests.** Expected failure: `TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven`.
+A change of every working uplink of a needed replica to something that nobody has heard still waits for a fourth replica, also as a revert. That is bug 8 itself: nothing shows whether the new value works.
+
+**Cost.** A heartbeat response grows by 5 to 21 bytes for each site that it lists.
+
+**Tests.** `TestWrongEndpointIsCorrectedWithTwoOtherReplicasDown`, and `TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven`, which was an expected failure.

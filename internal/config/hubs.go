@@ -26,6 +26,29 @@ func (s *Site) HasSameAddressing(other *Site) bool {
 	return other != nil && (s == other || slices.Equal(s.appendAddressing(nil), other.appendAddressing(nil)))
 }
 
+// KeepsUplink reports whether the uplink at index is reached as in previous, apart from its endpoint, and no other change of s can
+// keep the gateway from binding it. A new uplink can, through the settings under its name, and so can one that takes the same endpoint.
+func (s *Site) KeepsUplink(previous *Site, index mesh.UplinkIndex) bool {
+	before, after := previous.Uplink(index), s.Uplink(index)
+	if before == nil || after == nil || s.PublicKey != previous.PublicKey || before.NetworkID != after.NetworkID || before.NAT != after.NAT {
+		return false
+	}
+	previousNames := previous.listLastUplinkNames()
+	for otherIndex, other := range s.Uplinks {
+		if other.IsVacant() {
+			continue
+		}
+		if otherIndex >= len(previousNames) || other.Name != previousNames[otherIndex] {
+			return false
+		}
+		if otherIndex != int(index) && other.Endpoint.IsValid() && other.Endpoint == after.Endpoint &&
+			other.Endpoint != previous.Uplinks[otherIndex].Endpoint {
+			return false
+		}
+	}
+	return true
+}
+
 // ListReaddressedReplicas returns the replicas that next reaches in another way than c.
 func (c *Config) ListReaddressedReplicas(next *Config) []mesh.SiteID {
 	return slices.DeleteFunc(slices.Clone(c.replicas), func(id mesh.SiteID) bool { return c.Site(id).HasSameAddressing(next.Site(id)) })

@@ -1,14 +1,12 @@
 package gateway_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestReplicasBehindNATWithWorkingEndpointsCanBeEdited(t *testing.T) {
@@ -32,9 +30,14 @@ func TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven(t *testing.T) {
 	f := newReplicaFixture(t, func(*config.SiteSpec) {}, func(*gateway.Options) {})
 	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
 	f.RunFor(3 * time.Second)
-	var violation error
-	if result := f.submitDraft(config.Edit{}, "update site site-3 uplinks.isp.endpoint=127.2.0.3:1"); result.Version == 0 {
-		violation = errors.New(result.Reason)
+	f.expectEdit("update site site-3 uplinks.isp.endpoint=127.2.0.3:1", replication.OutcomeAcknowledged, "")
+	f.RunFor(3 * time.Second)
+	for _, changes := range []string{
+		"uplinks.mpls.endpoint=127.1.0.3:1 uplinks.isp.endpoint=127.2.0.3:2",
+		"uplinks.isp.endpoint=" + f.Nodes[2].Site.Uplinks[mpls].Endpoint.String(),
+		"uplinks.new.carrier=isp uplinks.new.capacity=1Gbit uplinks.new.endpoint=127.9.0.3:1",
+	} {
+		f.expectEdit("update site site-3 "+changes, replication.OutcomeRefused, "would leave 2")
 	}
-	knownbug.ExpectFailure(t, 254, violation)
+	f.expectQuorumAfterRestart()
 }

@@ -31,7 +31,7 @@ type RaftMessage struct {
 	// Timestamp, in a heartbeat response, is the follower's clock. A heartbeat echoes the last one that its sender received.
 	Timestamp mesh.Time `cbor:"3,keyasint,omitzero"`
 	// Tunnels accompanies a heartbeat response. A release that does not know it ignores it, and sends none.
-	Tunnels *TunnelReport `cbor:"4,keyasint,omitzero"`
+	Tunnels *TunnelReport `cbor:"6,keyasint,omitzero"`
 	// LeaderTimestamp, in a heartbeat, is the leader's clock. The response echoes it, except that of an older release.
 	LeaderTimestamp mesh.Time `cbor:"5,keyasint,omitzero"`
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // Nothing in the inventory shows whether a key, an endpoint or a carrier is right. So the leader proposes a change of how
-// a replica or a relay is reached only if three voters that it leaves alone reach each other on tunnels that it leaves alone.
+// a replica or a relay is reached only if three voters keep their keys, and reach each other on uplinks that it leaves
+// alone or returns to the endpoint from which they are heard.
 // Those three can commit the correction. Like the review for hazards, this precedes the log, so releases cannot disagree on an entry.
 //
 // A tunnel counts only if it would also open after a restart of both ends: one end is at its public endpoint in
@@ -48,7 +49,7 @@ func (m *member) checkReachability(now mesh.Time, previous, next *config.Config)
 			voters, proof.reports[r.sites[index]] = append(voters, r.sites[index]), report.tunnels
 		}
 	}
-	proven := proof.findLargestClique(slices.DeleteFunc(voters, proof.isReaddressed))
+	proven := proof.findLargestClique(slices.DeleteFunc(voters, proof.keepsNoUplink))
 	if len(proven) >= wire.ReplicaQuorum {
 		return nil
 	}
@@ -70,8 +71,31 @@ type reachabilityProof struct {
 	reports        map[mesh.SiteID]*wire.TunnelReport // nil for a site that does not report
 }
 
-func (p *reachabilityProof) isReaddressed(site mesh.SiteID) bool {
-	return !p.next.Site(site).HasSameAddressing(p.previous.Site(site))
+func (p *reachabilityProof) keepsNoUplink(site mesh.SiteID) bool {
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		if p.isKept(tunnelEnd{site, index}) {
+			return false
+		}
+	}
+	return true
+}
+
+// isKept reports whether end works under next as it does now, also after a restart.
+func (p *reachabilityProof) isKept(end tunnelEnd) bool {
+	if !p.next.Site(end.site).KeepsUplink(p.previous.Site(end.site), end.index) {
+		return false
+	}
+	report := p.reports[end.site]
+	return p.isCorrected(end) || p.getUplink(end).Endpoint == p.next.Site(end.site).Uplink(end.index).Endpoint &&
+		(report == nil || !report.UnstableUplinks.Contains(end.index))
+}
+
+// isCorrected reports whether next gives end the endpoint from which it is heard.
+func (p *reachabilityProof) isCorrected(end tunnelEnd) bool {
+	after := p.next.Site(end.site).Uplink(end.index)
+	return after != nil && p.isHeardByAny(end.site, func(heard wire.HeardSite) bool {
+		return heard.MovedSources[end.index] == wire.HashEndpoint(after.Endpoint)
+	})
 }
 
 // findLargestClique returns the largest subset of replicas of which every pair is connected. A leader with two followers would
@@ -90,7 +114,7 @@ func (p *reachabilityProof) findLargestClique(replicas []mesh.SiteID) (largest [
 func (p *reachabilityProof) isConnected(first, second mesh.SiteID) bool {
 	return p.hasTunnel(first, second) ||
 		slices.ContainsFunc(slices.Concat(p.next.HomeRelays(first), p.next.HomeRelays(second)), func(relay mesh.SiteID) bool {
-			return relay != first && relay != second && !p.isReaddressed(relay) && p.hasTunnel(first, relay) && p.hasTunnel(second, relay)
+			return relay != first && relay != second && p.hasTunnel(first, relay) && p.hasTunnel(second, relay)
 		})
 }
 
@@ -103,7 +127,7 @@ type tunnelEnd struct {
 func (p *reachabilityProof) hasTunnel(first, second mesh.SiteID) bool {
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks * mesh.MaxUplinks) {
 		near, far := tunnelEnd{first, index / mesh.MaxUplinks}, tunnelEnd{second, index % mesh.MaxUplinks}
-		if p.next.HasPath(first, mesh.Path{Site: second, Local: near.index, Remote: far.index}) &&
+		if p.next.HasPath(first, mesh.Path{Site: second, Local: near.index, Remote: far.index}) && p.isKept(near) && p.isKept(far) &&
 			(p.isPublic(near) || p.isPublic(far) || p.opensNAT(near) && p.opensNAT(far)) && p.canHear(near, far) && p.canHear(far, near) {
 			return true
 		}
@@ -122,7 +146,8 @@ func (p *reachabilityProof) opensNAT(end tunnelEnd) bool {
 }
 
 func (p *reachabilityProof) isHeardAtEndpoint(end tunnelEnd) bool {
-	return p.isHeardByAny(end.site, func(heard wire.HeardSite) bool { return heard.PublicUplinks.Contains(end.index) })
+	return p.isCorrected(end) ||
+		p.isHeardByAny(end.site, func(heard wire.HeardSite) bool { return heard.PublicUplinks.Contains(end.index) })
 }
 
 // canHear reports whether local receives what remote sends. That must be observed on a tunnel that local

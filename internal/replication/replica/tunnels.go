@@ -18,7 +18,7 @@ type tunnelWatcher struct {
 	unstableUplinks mesh.UplinkSet
 }
 
-// SetUnstableUplinks names the local uplinks that may not be bound after a restart. Their tunnels prove nothing.
+// SetUnstableUplinks names the local uplinks that may not be bound after a restart. Their tunnels count only for a correction.
 func (r *Replica) SetUnstableUplinks(uplinks mesh.UplinkSet) { r.tunnels.unstableUplinks = uplinks }
 
 func (w *tunnelWatcher) setConfig(now mesh.Time, active *config.Config) {
@@ -39,14 +39,16 @@ func (w *tunnelWatcher) setConfig(now mesh.Time, active *config.Config) {
 func (r *Replica) reportTunnels(now mesh.Time) *wire.TunnelReport {
 	w := &r.tunnels
 	w.setConfig(now, r.versions.Config())
-	report := &wire.TunnelReport{HubDigest: w.hubDigest}
+	report := &wire.TunnelReport{HubDigest: w.hubDigest, UnstableUplinks: w.unstableUplinks}
 	for _, site := range w.sites {
 		heard := wire.HeardSite{Site: site}
 		for path, source := range r.options.Peers.ListHeardTunnels(site, max(w.startTime, now.Add(-mesh.MaxRoundTripAge))) {
-			if remote := w.active.Site(site).Uplink(path.Remote); remote != nil && !w.unstableUplinks.Contains(path.Local) {
+			if remote := w.active.Site(site).Uplink(path.Remote); remote != nil {
 				heard.RemoteUplinks[path.Local] = heard.RemoteUplinks[path.Local].With(path.Remote, true)
 				if source == remote.Endpoint {
 					heard.PublicUplinks = heard.PublicUplinks.With(path.Remote, true)
+				} else if w.active.IsReplica(site) {
+					heard.MovedSources[path.Remote] = wire.HashEndpoint(source)
 				}
 			}
 		}
