@@ -12,7 +12,7 @@ const (
 	// maxOpenDuration is the documented 4 s for which an open waits for a path, plus the delays of the request and of the tick.
 	maxOpenDuration = 4*time.Second + stallThreshold + timingTolerance
 	// maxAnsweredWait is how much longer it may wait once its destination has answered.
-	maxAnsweredWait = 4 * time.Second
+	maxAnsweredWait = 2500 * time.Millisecond
 	// isolationTime is the 10 s of unanswered probes, plus the packets in flight and a tick.
 	isolationTime = 11 * time.Second
 	// maxVerdictDelay is the time from the end of a stall until its last effect: a path that answers again keeps its flows.
@@ -125,11 +125,8 @@ func (a auditor) checkOpen(siteIndex int, event *flowEvent, expect func(check, b
 	n := a.getNetwork(wait)
 	limit := maxOpenDuration
 	mayBeService := a.Sites[request.Destination].Name == commonServiceSite
-	// Packets of the destination still arrive if they were delayed, or if only the other direction is cut.
-	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool {
-		cutsReplies := f.Direction == "" || (f.Direction == "out") == f.Sites[int32(request.Destination)]
-		return !cutsReplies || n.getLatestArrival(f.Inject.End) > wait.Start
-	})
+	// A site is not cut off while its delayed packets still arrive.
+	n.faults = slices.DeleteFunc(slices.Clone(n.faults), func(f *fault) bool { return n.getLatestArrival(f.Inject.End) > wait.Start })
 	if mayBeService || !n.isCutOff(siteIndex, request.Destination) {
 		limit += maxAnsweredWait
 	}

@@ -54,6 +54,14 @@ type session struct {
 	creationTime  mesh.Time
 }
 
+// GetSessionCreationTime returns when the current session with site was created, or 0 if there is none.
+func (t *Transport) GetSessionCreationTime(site mesh.SiteID) mesh.Time {
+	if p := t.peers.Get(site); p != nil && p.current != nil {
+		return p.current.creationTime
+	}
+	return 0
+}
+
 func (t *Transport) newSession(
 	now mesh.Time, id wire.HandshakeID, keyID uint8, remote wire.SessionParameters, sendState, receiveState *noise.CipherState,
 ) *session {

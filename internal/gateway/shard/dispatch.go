@@ -94,7 +94,7 @@ func (d *dispatcher) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
 	if version := d.transport.GetWireVersion(site); !d.set.isInline {
 		d.set.postToCore(now, deliverLater, func(mesh.Time) { d.set.wireVersions[site] = version })
 	}
-	d.probes.HandlePeerReady(now, site)
+	d.probes.HandlePeerReady(now, site, d.transport.GetSessionCreationTime(site))
 	d.set.postToCore(now, deliverLater, func(now mesh.Time) { d.set.options.Core.HandlePeerReady(now, site) })
 }
 

@@ -27,7 +27,7 @@ type Peer struct {
 	aliveCount        int       // the number of monitors in StateAlive
 	reachableTime     mesh.Time // when aliveCount last became positive
 	lastRoundTripTime mesh.Time
-	setupTime         mesh.Time
+	handshakeTime     mesh.Time
 	restartTime       mesh.Time
 	measuredTime      mesh.Time // see MeasuredTime
 	changeCount       uint32    // see ChangeCount
@@ -44,12 +44,12 @@ type Peer struct {
 	statusSendTime      mesh.Time      // a lower bound of that on the local clock
 }
 
-// SetupTime returns when a handshake with the peer last completed or a tunnel to it opened, or 0. p may be nil.
-func (p *Peer) SetupTime() mesh.Time {
+// HandshakeTime returns when a new session with the peer last became usable, or 0. p may be nil.
+func (p *Peer) HandshakeTime() mesh.Time {
 	if p == nil {
 		return 0
 	}
-	return p.setupTime
+	return p.handshakeTime
 }
 
 // RestartTime returns when a handshake last revealed a new process of the peer, or 0. p may be nil.
@@ -191,12 +191,15 @@ func (p *Shard) addUnmeteredTunnels(site *config.Site) {
 }
 
 // HandlePeerReady tests the paths to site that are not alive again, because the transport may have dropped their probes until now.
-func (p *Shard) HandlePeerReady(now mesh.Time, site mesh.SiteID) {
+// sessionTime is when the current session with site was created.
+func (p *Shard) HandlePeerReady(now mesh.Time, site mesh.SiteID, sessionTime mesh.Time) {
 	peer := p.peersByID.Get(site)
 	if peer == nil {
 		return
 	}
-	peer.setupTime = now
+	if now.Sub(sessionTime) < mesh.MaxRoundTripAge {
+		peer.handshakeTime = now
+	}
 	for _, monitor := range peer.monitors {
 		isNeeded := monitor.getLocalRate(now) != RateNone || now.Sub(monitor.lastTestTime) < mesh.MaxRoundTripAge
 		if monitor.state != StateAlive && isNeeded {

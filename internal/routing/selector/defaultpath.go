@@ -45,7 +45,7 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
-func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time) *Plan {
+func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time, isOverdue bool) *Plan {
 	bestIndex, bestRank := 0, NoDefaultRank
 	for index := range ranked.candidates {
 		if rank := rankUndrainedFirst(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
@@ -80,7 +80,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
-	if deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)); isWaiting && now < deadline {
+	if deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)); isWaiting && !isOverdue && now < deadline {
 		plan.RetryTime = deadline
 		return plan
 	}

@@ -19,6 +19,8 @@ type Request struct {
 	WaitTime time.Duration
 	// FirstAnswerTime is 0 if those sites had fresh measurements when the flow arrived. Otherwise it is when one first answered.
 	FirstAnswerTime mesh.Time
+	// IsOverdue means that the flow may wait no longer for a better path than one that is ready.
+	IsOverdue bool
 }
 
 // Place plans the first path of a flow. If the plan has a reason other than pending or shed, its only target is the flow's path.
@@ -39,9 +41,9 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		}
 		return plan
 	case !isMeasured:
-		return p.placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime)
+		return p.placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime, request.IsOverdue)
 	// A search tests its paths together, however long the flow has waited for it.
-	case isWaiting && (request.WaitTime < betterPathTimeout ||
+	case isWaiting && !request.IsOverdue && (request.WaitTime < betterPathTimeout ||
 		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):
 		return plan
 	case !ranked.isWithinSLA():

@@ -15,7 +15,7 @@ const (
 	// It allows for a handshake and a hole punch over a link with a round-trip time of 900 ms.
 	placementTimeout = 4 * time.Second
 	// maxPlacementTime bounds the wait of a flow whose destination has answered.
-	maxPlacementTime = 2 * placementTimeout
+	maxPlacementTime = placementTimeout + mesh.MaxRoundTripAge
 )
 
 // PlaceFlow implements flow.Selector.
@@ -37,6 +37,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	request := selector.Request{
 		Policy: flowPolicy, WaitTime: s.prober.ProbingDuration(now, startTime), FirstAnswerTime: s.findFirstAnswerTime(now, sites, startTime),
 	}
+	request.IsOverdue = request.WaitTime+s.prober.TickInterval() > maxPlacementTime // The next tick is the next attempt.
 	if request.FirstAnswerTime != 0 {
 		s.testPreferredTunnels(now, sites, flowPolicy, requestTime)
 	}
@@ -45,11 +46,11 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	s.requestSamples(now, plan, sites, flowPolicy)
 	switch plan.Reason {
 	case mesh.ReasonPending:
-		// On a slow path, the setup takes most of placementTimeout, and P3's round trip follows it.
-		isJustSetUp := func(site mesh.SiteID) bool {
-			return now.Sub(s.prober.FindPeer(site).SetupTime()) < mesh.MaxRoundTripAge
+		// On a slow path, the handshake takes most of placementTimeout, and P3's round trip follows it.
+		hasNewSession := func(site mesh.SiteID) bool {
+			return now.Sub(s.prober.FindPeer(site).HandshakeTime()) < mesh.MaxRoundTripAge
 		}
-		if (plan.RetryTime != 0 || slices.ContainsFunc(sites, isJustSetUp)) && request.WaitTime < maxPlacementTime {
+		if (plan.RetryTime != 0 || slices.ContainsFunc(sites, hasNewSession)) && !request.IsOverdue {
 			return mesh.Decision{Reason: mesh.ReasonPending}
 		}
 		return s.placeWithoutAnswer(now, sites, flowPolicy, requestTime, request.WaitTime)
