@@ -6,8 +6,14 @@
 
 **Cause.** The rule also selects the uplink's address as the source, which exempted the packets.
 
-**Fix.** Within such a prefix the filter passes only tunnels, the uplinks' subnets, endpoints, DHCP, DNS queries, and answers to TCP, SNMP and ICMP. nftables cannot repeat a route lookup
-at that hook, and connection tracking would apply to all forwarded traffic. The cost: other traffic of the host from an uplink's address into that prefix, such as a VPN, is dropped.
-DNS must keep working, so such a rule still takes the host's own DNS queries to that prefix out by the uplink.
+**Fix.** Within such a prefix the filter passes only tunnels, the uplinks' subnets, endpoints, DHCP, answers to TCP, SNMP and ICMP, and DNS queries to a carrier's resolver.
+nftables cannot repeat a route lookup at that hook, and connection tracking would apply to all forwarded traffic.
 
-**Test.** `TestForeignRuleLeaksNoHostPacketToASharedPrefix` failed without the fix, and its last step shows the DNS queries as an expected failure. The script passes.
+The first fix passed every DNS query, so those to the hub's LAN still leaked. A query from a socket that is bound to the uplink and one that a rule diverted are the same packet,
+so only the destination can decide. An address now counts as a carrier's resolver if the main table has a host route to it through an uplink. A shorter route does not count,
+because a private line's routes lead to the other sites' LANs. `/etc/resolv.conf` does not either: the hub's resolver is its likeliest entry.
+
+**Cost.** Other traffic of the host from an uplink's address into that prefix, such as a VPN, is dropped. So are queries to a carrier's resolver that is within that prefix,
+outside the uplink's subnet and without a host route, until an operator adds that route.
+
+**Test.** `TestForeignRuleLeaksNoHostPacketToASharedPrefix` (IPv4 and IPv6) failed without each fix. The script passes.

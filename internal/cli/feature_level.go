@@ -11,6 +11,7 @@ import (
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 func newFeatureLevelCommand(options *globalOptions) *cobra.Command {
@@ -57,13 +58,26 @@ func (e *editor) planPrefixGuard(level config.FeatureLevel) ([]config.Operation,
 	if current, err = e.options.fetchNewestConfig(e.command); err != nil { // includes all of history
 		return nil, err
 	}
-	var formerPrefixes []netip.Prefix
+	formerOwners := make(map[netip.Prefix][]mesh.Destination)
 	for _, entry := range history.Entries {
 		for _, operation := range entry.Operations {
-			formerPrefixes = append(formerPrefixes, listChangedPrefixes(operation)...)
+			for _, prefix := range listChangedPrefixes(operation) {
+				formerOwners[prefix] = append(formerOwners[prefix], findChangedDestination(current, operation))
+			}
 		}
 	}
-	return current.PlanPrefixGuard(formerPrefixes), nil
+	return current.PlanPrefixGuard(formerOwners), nil
+}
+
+// findChangedDestination returns the site or service that operation names, or the zero value if current has none.
+func findChangedDestination(current *config.Config, operation *pathmeshv1.Operation) mesh.Destination {
+	if site := current.SiteByName(operation.Name); site != nil && config.Kind(operation.Kind) == config.KindSite {
+		return mesh.Destination{Site: site.ID}
+	}
+	if service := current.ServiceByName(operation.Name); service != nil && config.Kind(operation.Kind) == config.KindService {
+		return mesh.Destination{Service: service.ID}
+	}
+	return mesh.Destination{}
 }
 
 // listChangedPrefixes returns the old and the new prefixes of a site or a service, because the history may omit old values.

@@ -24,5 +24,5 @@ PREFIX also releases the removed prefixes within it. A default route, such as 0.
 		return e.submitOperations(entries.newOperations(config.ActionRelease, names)...)
 	})
 	return newParentCommand("prefix", "List and release the prefixes that edits removed", groupConfigure,
-		entries.newListCommand("List the removed prefixes, whose packets every gateway discards"), release)
+		entries.newListCommand("List the removed prefixes, whose packets leave by no uplink"), release)
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -11,9 +12,10 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// A removed prefix is one that an edit took from its site or service, and that no route covers since. Hosts still send to it,
+// A removed prefix is one that an edit took from its site or service, and that has no route of its own since. Hosts still send to it,
 // so gateways discard its packets until an operator releases it. From levelRemovedPrefixes on, the inventory lists these
 // prefixes. Below that level each gateway remembers them itself, and so the inventory also lists every release.
+// One that a shorter route covers is absorbed: its packets follow that route, but no cleartext route of that route's site.
 
 // KindPrefix is a range of removed prefixes, which ActionRelease names by its CIDR notation.
 // ActionGuard follows the raise to levelRemovedPrefixes in one edit, and lists the prefixes that were removed earlier.
@@ -58,6 +60,17 @@ func isSubdivided(table routeTable, prefix netip.Prefix) bool {
 	return false
 }
 
+// isAbsorbed reports whether only a shorter route covers prefix. Default routes have no such state, because their site needs no cleartext route.
+func (v *inventory) isAbsorbed(prefix netip.Prefix) bool {
+	return !IsDefaultRoute(prefix) && isCovered(v.routes, prefix) && !v.IsSubdivided(prefix)
+}
+
+// KeepsDestination reports whether the packets for a prefix of owner, a site or a service of c, stay there if nextOwner takes them.
+func (c *Config) KeepsDestination(owner, nextOwner mesh.Destination) bool {
+	service := c.Service(owner.Service)
+	return nextOwner == owner || service != nil && slices.Contains(service.Sites, nextOwner.Site)
+}
+
 // GetLastAddress returns the highest address of prefix, which must be valid.
 func GetLastAddress(prefix netip.Prefix) netip.Addr {
 	octets := prefix.Addr().AsSlice()
@@ -92,7 +105,7 @@ func (v *inventory) RoutesAbsentFrom(other *Config) iter.Seq2[netip.Prefix, mesh
 }
 
 // MergeRemovedPrefixes returns RemovedPrefixes and those of formerPrefixes, which a gateway guarded under other versions,
-// that v does not account for. Unless appliesReleases is set, that includes the released ones.
+// that v does not account for, without the absorbed ones. Unless appliesReleases is set, that includes the released ones.
 func (v *inventory) MergeRemovedPrefixes(formerPrefixes []netip.Prefix, appliesReleases bool) []netip.Prefix {
 	merged := slices.DeleteFunc(slices.Clone(formerPrefixes), func(prefix netip.Prefix) bool { return isCovered(v.routes, prefix) })
 	if len(merged) > 0 {
@@ -107,7 +120,21 @@ func (v *inventory) MergeRemovedPrefixes(formerPrefixes []netip.Prefix, appliesR
 		}
 		merged = slices.DeleteFunc(merged, func(prefix netip.Prefix) bool { return isCovered(known, prefix) })
 	}
-	return SortPrefixes(append(merged, v.removedPrefixes...))
+	return SortPrefixes(slices.DeleteFunc(append(merged, v.removedPrefixes...), v.isAbsorbed))
+}
+
+// MergeAbsorbedPrefixes is MergeRemovedPrefixes for the absorbed ones. A gateway passes the previous result as formerAbsorbed,
+// and the prefixes that it guarded and that were not its site's as formerForeign, which count only while the inventory has no list.
+func (c *Config) MergeAbsorbedPrefixes(formerAbsorbed, formerForeign []netip.Prefix, appliesReleases bool) []netip.Prefix {
+	merged := slices.Clone(formerAbsorbed)
+	if c.FeatureLevel < levelRemovedPrefixes {
+		merged = append(merged, formerForeign...)
+	}
+	if appliesReleases && len(merged) > 0 {
+		released := newPrefixTable(c.releasedPrefixes)
+		merged = slices.DeleteFunc(merged, func(prefix netip.Prefix) bool { return isCovered(released, prefix) })
+	}
+	return SortPrefixes(slices.DeleteFunc(append(merged, c.removedPrefixes...), func(prefix netip.Prefix) bool { return !c.isAbsorbed(prefix) }))
 }
 
 // releasePrefix applies an operation of KindPrefix. It concerns only the prefixes that earlier edits removed.
@@ -123,7 +150,11 @@ func (t *transaction) releasePrefix(operation Operation) error {
 	if err := policy.ValidatePrefix(prefix); err != nil {
 		return err
 	}
-	if route, destination, _ := t.base.LookupRoute(prefix); CoversPrefix(route, prefix) {
+	// An absorbed prefix need not be listed: a gateway may remember it from a lower feature level.
+	mayRelease := t.base.isAbsorbed(prefix) || slices.ContainsFunc(t.base.removedPrefixes, func(removed netip.Prefix) bool {
+		return CoversPrefix(prefix, removed)
+	})
+	if route, destination, _ := t.base.LookupRoute(prefix); CoversPrefix(route, prefix) && !mayRelease {
 		return fmt.Errorf("its addresses are in use, by %v of %s", route, t.base.DescribeDestination(destination))
 	}
 	t.getInventory()
@@ -141,13 +172,20 @@ func (c *Config) StartsListingPrefixes(level FeatureLevel) bool {
 	return c.FeatureLevel < levelRemovedPrefixes && level >= levelRemovedPrefixes
 }
 
-// PlanPrefixGuard returns the ActionGuard for those of formerPrefixes that no route of c covers, or no operation.
-func (c *Config) PlanPrefixGuard(formerPrefixes []netip.Prefix) []Operation {
-	removed := c.MergeRemovedPrefixes(formerPrefixes, true)
+// PlanPrefixGuard returns the ActionGuard for the removed prefixes among the keys of formerOwners, or no operation.
+// Its values are the sites and services of c that have had the prefix.
+func (c *Config) PlanPrefixGuard(formerOwners map[netip.Prefix][]mesh.Destination) []Operation {
+	removed := c.MergeRemovedPrefixes(slices.Collect(maps.Keys(formerOwners)), true)
+	for prefix, owners := range formerOwners {
+		_, nextOwner, _ := c.LookupRoute(prefix)
+		if c.isAbsorbed(prefix) && !slices.ContainsFunc(owners, func(owner mesh.Destination) bool { return c.KeepsDestination(owner, nextOwner) }) {
+			removed = append(removed, prefix)
+		}
+	}
 	if len(removed) == 0 {
 		return nil
 	}
-	return []Operation{{Action: ActionGuard, Kind: KindPrefix, Changes: fields.Flatten(guardSpec{removed})}}
+	return []Operation{{Action: ActionGuard, Kind: KindPrefix, Changes: fields.Flatten(guardSpec{SortPrefixes(removed)})}}
 }
 
 func (t *transaction) guardPrefixes(operation Operation) error {
@@ -177,10 +215,14 @@ func (t *transaction) trackRemovedPrefixes(next *Config) error {
 		}
 	}
 	removed = append(removed, t.formerPrefixes...)
-	for prefix := range t.base.RoutesAbsentFrom(next) {
-		removed = append(removed, prefix)
+	for prefix, owner := range t.base.RoutesAbsentFrom(next) {
+		if _, nextOwner, _ := next.LookupRoute(prefix); !next.isAbsorbed(prefix) || !t.base.KeepsDestination(owner, nextOwner) {
+			removed = append(removed, prefix)
+		}
 	}
-	removed = SortPrefixes(slices.DeleteFunc(removed, func(prefix netip.Prefix) bool { return isCovered(next.routes, prefix) }))
+	removed = SortPrefixes(slices.DeleteFunc(removed, func(prefix netip.Prefix) bool {
+		return isCovered(next.routes, prefix) && !next.isAbsorbed(prefix)
+	}))
 	if len(t.releases) == 0 && slices.Equal(removed, next.removedPrefixes) {
 		return nil
 	}

@@ -11,30 +11,34 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 func TestRemovedPrefixesStayListedUntilReleased(t *testing.T) {
 	const typo, defaultRoute = "update site site-6 prefixes=10.9.6.0/24", "update site site-1 prefixes=10.0.1.0/24,0.0.0.0/0"
-	const noDefaultRoute = "update site site-1 prefixes=10.0.1.0/24"
+	const noDefaultRoute, summary = "update site site-1 prefixes=10.0.1.0/24", "update site site-1 prefixes=10.0.0.0/16"
 	for name, testCase := range map[string]struct {
 		edits    []string
 		expected string
 	}{
-		"replaced":               {[]string{typo}, "[10.0.6.0/24]"},
-		"restored":               {[]string{typo, "update site site-6 prefixes=10.0.6.0/24"}, "[10.9.6.0/24]"},
-		"narrowed":               {[]string{"update site site-6 prefixes=10.0.6.0/25"}, "[10.0.6.0/24]"},
-		"widened":                {[]string{"update site site-6 prefixes=10.0.6.0/23"}, "[]"},
-		"split":                  {[]string{"update site site-6 prefixes=10.0.6.0/25,10.0.6.0/26,10.0.6.128/26,10.0.6.192/26"}, "[]"},
-		"moved":                  {[]string{"update site site-6 !prefixes; update service service-1 prefixes=172.16.0.0/24,10.0.6.0/24"}, "[]"},
-		"deleted entries":        {[]string{"delete site site-6; delete service service-1"}, "[10.0.6.0/24 172.16.0.0/24]"},
-		"within a summary":       {[]string{"update site site-1 prefixes=10.0.0.0/16", typo}, "[]"},
-		"within a default route": {[]string{defaultRoute, typo}, "[10.0.6.0/24]"},
-		"default route":          {[]string{defaultRoute, noDefaultRoute}, "[0.0.0.0/0]"},
-		"default route halved":   {[]string{defaultRoute, noDefaultRoute + ",0.0.0.0/1,128.0.0.0/1"}, "[]"},
-		"released":               {[]string{typo, "release prefix 10.0.6.0/24"}, "[]"},
-		"released with others":   {[]string{"delete site site-6; delete service service-1", "release prefix 10.0.0.0/8"}, "[172.16.0.0/24]"},
-		"released in advance":    {[]string{"release prefix 10.0.0.0/8", typo}, "[10.0.6.0/24]"},
-		"released default route": {[]string{defaultRoute, typo, noDefaultRoute, "release prefix 0.0.0.0/0"}, "[10.0.6.0/24]"},
+		"replaced":                {[]string{typo}, "[10.0.6.0/24]"},
+		"restored":                {[]string{typo, "update site site-6 prefixes=10.0.6.0/24"}, "[10.9.6.0/24]"},
+		"narrowed":                {[]string{"update site site-6 prefixes=10.0.6.0/25"}, "[10.0.6.0/24]"},
+		"widened":                 {[]string{"update site site-6 prefixes=10.0.6.0/23"}, "[]"},
+		"split":                   {[]string{"update site site-6 prefixes=10.0.6.0/25,10.0.6.0/26,10.0.6.128/26,10.0.6.192/26"}, "[]"},
+		"moved":                   {[]string{"update site site-6 !prefixes; update service service-1 prefixes=172.16.0.0/24,10.0.6.0/24"}, "[]"},
+		"deleted entries":         {[]string{"delete site site-6; delete service service-1"}, "[10.0.6.0/24 172.16.0.0/24]"},
+		"within a summary":        {[]string{summary, typo}, "[10.0.6.0/24]"},
+		"within a later summary":  {[]string{typo, summary}, "[10.0.6.0/24]"},
+		"released in a summary":   {[]string{summary, typo, "release prefix 10.0.6.0/24"}, "[]"},
+		"released by its summary": {[]string{summary, typo, "release prefix 10.0.0.0/16"}, "[]"},
+		"within a default route":  {[]string{defaultRoute, typo}, "[10.0.6.0/24]"},
+		"default route":           {[]string{defaultRoute, noDefaultRoute}, "[0.0.0.0/0]"},
+		"default route halved":    {[]string{defaultRoute, noDefaultRoute + ",0.0.0.0/1,128.0.0.0/1"}, "[]"},
+		"released":                {[]string{typo, "release prefix 10.0.6.0/24"}, "[]"},
+		"released with others":    {[]string{"delete site site-6; delete service service-1", "release prefix 10.0.0.0/8"}, "[172.16.0.0/24]"},
+		"released in advance":     {[]string{"release prefix 10.0.0.0/8", typo}, "[10.0.6.0/24]"},
+		"released default route":  {[]string{defaultRoute, typo, noDefaultRoute, "release prefix 0.0.0.0/0"}, "[10.0.6.0/24]"},
 	} {
 		next := configtest.ApplyText(t, configtest.New(t, 6), testCase.edits...)
 		decoded, err := config.DecodeSnapshot(next.EncodeSnapshot())
@@ -108,4 +112,16 @@ func TestGuardedAddressesMatchModelWhicheverVersionsAreSkipped(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRaiseListsOnlyTheAbsorbedPrefixesOfOtherOwners(t *testing.T) {
+	base := configtest.ApplyText(t, configtest.WithFeatureLevel(t, configtest.New(t, 6), 3),
+		"update site site-1 prefixes=10.0.0.0/16", "delete site site-6")
+	guard := base.PlanPrefixGuard(map[netip.Prefix][]mesh.Destination{
+		netip.MustParsePrefix("10.0.1.0/24"): {{Site: 1}}, netip.MustParsePrefix("10.0.5.0/24"): {{}}, netip.MustParsePrefix("10.0.6.0/24"): {{}},
+	})
+	next := configtest.Apply(t, base, slices.Insert(guard, 0, config.NewLevelRaise(4))...)
+	if actual, expected := fmt.Sprint(next.RemovedPrefixes()), "[10.0.6.0/24]"; actual != expected {
+		t.Errorf("removed prefixes are %s, expected %s", actual, expected)
+	}
 }

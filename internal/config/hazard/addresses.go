@@ -30,7 +30,7 @@ func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Dest
 			continue
 		}
 		enclosing, owner, isEnclosed := d.next.LookupRoute(netip.PrefixFrom(prefix.Addr(), prefix.Bits()-1).Masked())
-		if isEnclosed && owner != destination && !d.isSummaryRoute(enclosing, owner) && !isServedBy(d.next, destination, owner) {
+		if isEnclosed && !d.next.KeepsDestination(destination, owner) && !d.isSummaryRoute(enclosing, owner) {
 			d.report(config.HazardAddressTakeover, "%v of %s would take addresses from %v of %s",
 				prefix, d.next.DescribeDestination(destination), enclosing, d.next.DescribeDestination(owner))
 		}
@@ -40,12 +40,6 @@ func (d *detector) checkNewRoutes(prefixes []netip.Prefix, destination mesh.Dest
 func hasRoute(version *config.Config, prefix netip.Prefix) bool {
 	found, _, _ := version.LookupRoute(prefix)
 	return found == prefix
-}
-
-// isServedBy reports whether destination is a service of the site owner, which then still receives the service's addresses.
-func isServedBy(version *config.Config, destination, owner mesh.Destination) bool {
-	service := version.Service(destination.Service)
-	return service != nil && slices.Contains(service.Sites, owner.Site)
 }
 
 // isSummaryRoute reports whether prefix exists to catch the addresses that nobody else has: it is a default route,
@@ -81,7 +75,7 @@ func (d *detector) detectRemovedPrefixes() {
 		case d.next.IsSubdivided(prefix):
 		case !config.CoversPrefix(enclosing, prefix):
 			d.report(config.HazardRemovedPrefixes, "%v of %s would be removed, and its packets discarded", prefix, ownerName)
-		case nextOwner != owner && !isServedBy(d.previous, owner, nextOwner):
+		case !d.previous.KeepsDestination(owner, nextOwner):
 			d.report(config.HazardRemovedPrefixes, "%v of %s would be removed, and its packets sent to %v of %s",
 				prefix, ownerName, enclosing, d.next.DescribeDestination(nextOwner))
 		}

@@ -24,7 +24,7 @@ var matchTCPContinuation = append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_TC
 	&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 1, Mask: []byte{tcpFlagSYN | tcpFlagACK}, Xor: []byte{0}},
 	&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: []byte{tcpFlagSYN}})
 
-// addSharedRules drops the host's packets to a shared prefix, other than those to an endpoint, DHCP, DNS and replies.
+// addSharedRules drops the host's packets to a shared prefix, other than those to an endpoint, DHCP, DNS to a carrier's resolver, and replies.
 // An uplink's address as the source shows nothing here: a rule that diverts a packet of the mesh also selects that address.
 func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, toShared, fromOwn clause) {
 	if toShared == nil {
@@ -37,8 +37,9 @@ func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, toSha
 	for _, port := range []uint16{dhcpClientPort, dhcpv6ClientPort} {
 		b.addRule(chain, matchUDPSourcePort(port), resumeEgress)
 	}
+	toResolver := f.matchAddress(f.destinationOffset, b.addSet(f, "resolvers", newMembers(b.spec.SharedResolvers)))
 	for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
-		b.addRule(chain, matchPort(protocol, destinationPortOffset, dnsPort), resumeEgress)
+		b.addRule(chain, toResolver, matchPort(protocol, destinationPortOffset, dnsPort), resumeEgress)
 	}
 	b.addRule(chain, fromOwn, discardPacket) // Such a reply answers a packet from the mesh.
 	b.addRule(chain, matchTCPContinuation, resumeEgress)

@@ -42,6 +42,7 @@ type Spec struct {
 	UplinkSubnets   []netip.Prefix
 	TunnelPorts     []uint16
 	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared
+	SharedResolvers []netip.Prefix // the addresses within ClassShared that may get DNS queries by an uplink
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.
 	HostAddresses []netip.Prefix
 	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.

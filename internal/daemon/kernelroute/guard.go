@@ -45,6 +45,8 @@ type Guard struct {
 	Underlay Underlay       `json:"underlay"`
 	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared.
 	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
+	// SharedResolvers lists the addresses within Shared that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
+	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
 	// LANInterfaces are those that have an address of the site and are no uplink.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
 }
@@ -68,6 +70,7 @@ type Underlay struct {
 
 // newGuard returns the Guard for inventory on host. endpoints are the underlay addresses of all sites.
 func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Guard {
+	inventory.Exposed = inventory.listExposedPrefixes(host.cleartextPrefixes)
 	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay()}
 	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
 	guard.LANInterfaces = host.listLANInterfaces(own)
@@ -80,6 +83,7 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 		}
 	}
 	guard.Shared, guard.SharedEndpoints = config.SortPrefixes(guard.Shared), config.SortPrefixes(guard.SharedEndpoints)
+	guard.SharedResolvers = host.listUplinkHostRoutes(newPrefixSet(guard.Shared))
 
 	for _, prefix := range inventory.listOwnPrefixes() {
 		if config.IsDefaultRoute(prefix) {
@@ -96,7 +100,7 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 		guard.Local = append(guard.Local, LocalPrefix{Prefix: prefix, MinRouteLength: prefix.Bits(), Interfaces: host.listRouteInterfaces(prefix)})
 	}
 	// A removed prefix may still be the site's LAN, from which an operator must be able to reach the gateway.
-	for _, prefix := range inventory.Removed {
+	for _, prefix := range slices.Concat(inventory.Removed, inventory.Exposed) {
 		route, ok := host.findCoveringRoute(prefix, own)
 		if ok && !host.usesUplink(route) && !config.IsDefaultRoute(route.Prefix) && !slices.Contains(overrides, prefix) {
 			local := LocalPrefix{Prefix: prefix, MinRouteLength: route.Prefix.Bits(), Interfaces: host.listRouteInterfaces(route.Prefix)}
@@ -129,7 +133,8 @@ func parseGuard(data []byte) (*Guard, error) {
 	if guard.Format != guardFileFormat {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
-	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.Underlay.Subnets)
+	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
+		guard.Inventory.Exposed, guard.Underlay.Subnets)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

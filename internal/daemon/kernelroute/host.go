@@ -228,6 +228,16 @@ func (h *hostState) listUplinkAddresses() (addresses []netip.Addr) {
 	return addresses
 }
 
+// listUplinkHostRoutes returns the single addresses within prefixes that the main table sends to an uplink.
+func (h *hostState) listUplinkHostRoutes(prefixes prefixSet) (addresses []netip.Prefix) {
+	for prefix, route := range h.bestRoutes {
+		if prefix.IsSingleIP() && h.usesUplink(route) && prefixes.findCovering(prefix).IsValid() {
+			addresses = append(addresses, prefix)
+		}
+	}
+	return config.SortPrefixes(addresses)
+}
+
 // findCoveringRoute returns the longest route that contains or equals prefix, one of the site's own, if it may carry decrypted packets.
 //
 // A default route must use a LAN with an address of the site, because it may otherwise lead to the Internet.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -267,6 +268,7 @@ func selectInventory(input *installerInput, site mesh.SiteID, saved *Guard, inst
 	// A later version than input.config may have added a prefix again after its release.
 	isNewestVersion := !input.isCatchingUp && inventory.Version >= previous.Version
 	inventory.Removed = input.config.MergeRemovedPrefixes(previous.listAllPrefixes(), isNewestVersion)
+	inventory.Absorbed = input.config.MergeAbsorbedPrefixes(previous.Absorbed, slices.Concat(previous.Remote, previous.Removed), isNewestVersion)
 	if input.isCatchingUp {
 		known := newPrefixSet(inventory.listAllPrefixes())
 		for _, prefix := range installed.listRemotePrefixes() {

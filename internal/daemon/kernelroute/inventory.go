@@ -2,6 +2,7 @@ package kernelroute
 
 import (
 	"encoding/hex"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -20,6 +21,10 @@ type Inventory struct {
 	Remote  []netip.Prefix `json:"remote"`
 	// Removed lists the prefixes that edits removed and no operator has released. They are guarded like Remote, without a route to the device.
 	Removed []netip.Prefix `json:"removed,omitempty"`
+	// Absorbed lists the removed prefixes that a shorter route covers. Their packets follow that route.
+	Absorbed []netip.Prefix `json:"absorbed,omitempty"`
+	// Exposed lists those of Absorbed that a cleartext route of the site could send to an uplink. They are guarded like Removed. newGuard sets it.
+	Exposed []netip.Prefix `json:"exposed,omitempty"`
 }
 
 func newInventory(active *config.Config, site mesh.SiteID) Inventory {
@@ -40,10 +45,24 @@ func newInventory(active *config.Config, site mesh.SiteID) Inventory {
 func (v Inventory) listOwnPrefixes() []netip.Prefix { return slices.Concat(v.Site, v.Served) }
 
 // listDiscardedPrefixes returns the prefixes that have a blackhole route.
-func (v Inventory) listDiscardedPrefixes() []netip.Prefix { return slices.Concat(v.Remote, v.Removed) }
+func (v Inventory) listDiscardedPrefixes() []netip.Prefix {
+	return slices.Concat(v.Remote, v.Removed, v.Exposed)
+}
+
+// listExposedPrefixes takes the value of Options.CleartextPrefixes.
+func (v Inventory) listExposedPrefixes(cleartextPrefixes map[string][]netip.Prefix) (exposed []netip.Prefix) {
+	own, remote := newPrefixSet(v.listOwnPrefixes()), newPrefixSet(v.Remote)
+	permitted := slices.Concat(slices.Collect(maps.Values(cleartextPrefixes))...)
+	for _, prefix := range v.Absorbed {
+		if own.findCovering(prefix).Bits() > remote.findCovering(prefix).Bits() && slices.ContainsFunc(permitted, prefix.Overlaps) {
+			exposed = append(exposed, prefix)
+		}
+	}
+	return exposed
+}
 
 func (v Inventory) listAllPrefixes() []netip.Prefix {
-	return slices.Concat(v.Site, v.Served, v.Remote, v.Removed)
+	return slices.Concat(v.Site, v.Served, v.Remote, v.Removed, v.Absorbed)
 }
 
 // intersectOwnPrefixes returns the parts of prefixes that belong to the site or its services. A part may contain longer remote prefixes.
@@ -60,7 +79,7 @@ func (v Inventory) isSameSite(other Inventory) bool {
 
 func (v Inventory) hasSamePrefixes(other Inventory) bool {
 	return v.isSameSite(other) && slices.Equal(v.Site, other.Site) && slices.Equal(v.Served, other.Served) &&
-		slices.Equal(v.Remote, other.Remote) && slices.Equal(v.Removed, other.Removed)
+		slices.Equal(v.Remote, other.Remote) && slices.Equal(v.Removed, other.Removed) && slices.Equal(v.Absorbed, other.Absorbed)
 }
 
 // haveSamePrefixes reports whether site guards the same prefixes in the same way under both configurations.

@@ -1,14 +1,10 @@
 package e2e
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"strings"
 	"testing"
-	"time"
-
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // sendQueries sends one datagram to the DNS port of each address.
@@ -31,14 +27,18 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 	// The hub's summaries cover these addresses of a carrier.
 	m.underlay.runScript(`ip address add 10.222.0.1/30 dev isp6; ip address add fd00:222::1/64 dev isp6
 		ip address add 10.223.0.1/32 dev lo; ip address add fd00:223::1/128 dev lo`)
-	m.client.gateway.runScript("ip address add 10.222.0.2/30 dev isp; ip address add fd00:222::2/64 dev isp")
+	// The host routes lead to the carrier's resolvers, as those of a DHCP client do.
+	m.client.gateway.runScript(`ip address add 10.222.0.2/30 dev isp; ip address add fd00:222::2/64 dev isp
+		ip route add 10.223.0.1 via 10.222.0.1 proto dhcp; ip route add fd00:223::1 via fd00:222::1`)
 	m.submitEdit(m.server, "site set site-1 prefixes=10.0.0.0/8,fd00::/16 --allow all")
 	m.waitForStatus(m.client, "version 2")
 	_ = m.client.daemon.stopWithSignal(os.Kill)
 	m.countCleartext()
 	m.client.addForeignRules("-4 rule add table 100", "-6 rule add table 100")
 	stopStreams := m.client.gateway.startStreams("10.0.1.2", "fd00:1::2")
-	m.client.gateway.tryScript(`for host in 10.0.1.2 '[fd00:1::2]'; do curl --noproxy '*' --max-time 0.2 "http://$host/" || true; done
+	m.client.gateway.sendQueries("10.0.1.2", "fd00:1::2")
+	m.client.gateway.tryScript(`for host in 10.0.1.2:53 10.0.1.2:80 '[fd00:1::2]:53' '[fd00:1::2]:80'; do
+			curl --noproxy '*' --max-time 0.1 "http://$host/" || true; done
 		ping -n -c 1 -W 0.1 10.0.1.2 || ping -n -c 1 -W 0.1 fd00:1::2`)
 	m.checkNoCleartext("with the rules")
 	stopStreams()
@@ -60,17 +60,4 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 		}
 		return err
 	})
-
-	// These addresses are on the hub's LAN, but the filter cannot tell them from the carrier's resolvers.
-	m.underlay.runScript(`nft 'flush chain inet faults arrival
-		add rule inet faults arrival ip daddr 10.0.1.2 counter name cleartext
-		add rule inet faults arrival ip6 daddr fd00:1::2 counter name cleartext'; nft reset counter inet faults cleartext`)
-	var violation error
-	for deadline := time.Now().Add(30 * time.Second); violation == nil && time.Now().Before(deadline); {
-		m.client.gateway.sendQueries("10.0.1.2", "fd00:1::2")
-		if count := m.readCleartextCount(); count > 0 {
-			violation = fmt.Errorf("the underlay received %d DNS queries for the hub's LAN, expected 0", count)
-		}
-	}
-	knownbug.ExpectFailure(t, 216, violation)
 }
