@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -179,20 +180,23 @@ func TestFlowTakesCellularBeyondItsSLA(t *testing.T) {
 
 func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name <= "site-5" }),
-		policy.Spec{Name: "payment", Priority: new(0), SLA: &policy.SLASpec{
-			Latency: new(units.Duration(80 * time.Millisecond)), Loss: new(units.Percent(0.5)),
-		}})
-	failUplinks(f.source, isp)
-	f.source.Impairments[lte] = addDelay(45 * time.Millisecond)
-	id := f.openSettledFlow(toTarget, "payment")
-	f.source.Impairments[mpls] = addLoss(0.15)
-	f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
-	f.source.Impairments[mpls] = addLoss(0.1)
-	f.RunFor(5 * time.Minute)
-	for _, move := range f.moves {
-		if path := move.Decision.Path; path.IsRelayed() && path.Local == mpls {
-			t.Fatalf("move to %+v, expected none to a relayed path on the lossy line", path)
-		}
+	for _, lossShare := range []float64{0.15, 0.1} {
+		t.Run(fmt.Sprint("loss share ", lossShare), func(t *testing.T) {
+			t.Parallel()
+			f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name <= "site-5" }),
+				policy.Spec{Name: "payment", Priority: new(0), SLA: &policy.SLASpec{
+					Latency: new(units.Duration(80 * time.Millisecond)), Loss: new(units.Percent(0.5)),
+				}})
+			failUplinks(f.source, isp)
+			f.source.Impairments[lte] = addDelay(45 * time.Millisecond)
+			id := f.openSettledFlow(toTarget, "payment")
+			f.source.Impairments[mpls] = addLoss(0.15)
+			f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+			if lossShare != 0.15 {
+				f.source.Impairments[mpls] = addLoss(lossShare)
+			}
+			f.RunFor(5 * time.Minute)
+			f.expectMoveCount(1)
+		})
 	}
 }
