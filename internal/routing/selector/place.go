@@ -27,6 +27,9 @@ type Request struct {
 func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 	plan, ranked := p.startPlan(), p.rankPaths(now, request.Paths, request.Policy, 0)
 	isMeasured := request.FirstAnswerTime == 0
+	if isMeasured && !request.IsOverdue && request.WaitTime < newSiteTimeout && testUnmeasuredSites(plan, &ranked) {
+		return plan
+	}
 	if isMeasured && ranked.isWithinSLA() && ranked.candidates[0].Tier == TierGood && !ranked.candidates[0].isFallback() {
 		p.testCheaperPaths(now, plan, &ranked)
 		plan.IsRepeatable = len(plan.Tests) == 0 && ranked.candidates[0].Estimate.QueueDelayMs == 0
@@ -76,6 +79,9 @@ func (p *Planner) testCheaperPaths(now mesh.Time, plan *Plan, ranked *ranking) {
 }
 
 func (p *Planner) choosePlacement(plan *Plan, ranked *ranking) *Plan {
+	if p.strategy == StrategyDefault {
+		ranked.preferNearerSite()
+	}
 	flowPolicy, index := ranked.policy, p.drawCandidate(ranked.candidates, ranked.policy, preferLowestCost)
 	chosen := &ranked.candidates[index]
 	plan.OldestTime = ranked.oldestTime
