@@ -6,7 +6,11 @@
 
 **Cause.** A peer may not name another site's address, or it could capture that traffic. The limit for one peer was applied to the sum of all.
 
-**Fix.** The tuple is kept as unverified, and an open with the same destination verifies it and returns that flow. Until then listings and events omit it, because a data plane
-would otherwise act on the peer's word. Showing it at once needs a proof in the binding, which the protocol lacks. The limit counts by peer.
+**Fix.** The limit counts by peer. The binding of such a tuple carries a MAC by the owner's key over the remote site, the ID and the tuple, and a restore record returns it. It needs no disk.
+If the flow's packets have meanwhile opened a flow to the address's owner, the restored flow replaces that one. The cost is 32 bytes in the first binding of such an IPv4 flow.
 
-**Test.** `TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart` and `TestFullTableIsRestoredWhole` failed without the fix. `TestRestoredFlowWithAnotherDestinationShowsItsTuple` is the expected failure for the rest. Both scripts pass.
+A site can still return a flow that it once held and that has been closed, as it can any other. A binding of wire version 2 has no proof, and its
+record is exactly what a lying peer would send. So its tuple stays hidden until an open with the same destination verifies it, which also sends the proof.
+
+**Test.** `TestRestoredFlowWithAnotherDestinationShowsItsTuple`, `TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart`, `TestOverridingFlowReplacesTheOneThatItsPacketsOpened` and `TestFullTableIsRestoredWhole`
+fail without the fix. `TestRestoredTupleCapturesNoFlowToItsAddressOwner` tries five invalid proofs. Both scripts pass.

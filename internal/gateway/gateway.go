@@ -149,7 +149,7 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 	})
 	g.flows = flow.NewTable(now, flow.Options{
 		Storage: options.Storage, Executor: options.Executor,
-		Site: options.Site, Config: active, Random: source,
+		Site: options.Site, Key: options.Key, Config: active, Random: source,
 		Selector: (*lockingSelector)(g), Sender: g.transport, Router: g.shards, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})
 	g.steering.SetFlowTable(g.flows)

@@ -16,11 +16,11 @@ const (
 	MessageFlowAck
 )
 
-// OfferVersion is the first wire version with FlowDwell.Offer and FlowDeny.
+// OfferVersion is the first wire version with FlowDwell.Offer, FlowRecord.TupleProof and FlowDeny.
 const OfferVersion = 3
 
 // MaxFlowRecordSize bounds the encoded length of one FlowRecord.
-const MaxFlowRecordSize = 126
+const MaxFlowRecordSize = 128
 
 // FlowUpdate is the header of a message that carries the current state of some flows.
 //
@@ -58,6 +58,7 @@ const (
 //	rate
 //	dwell:    flags (1; the low five bits are ignored) | remaining time in units of FlowDwellUnit | an offer, like a decision
 //	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
+//	proof:    8 bytes, after a tuple with addresses of 16
 //
 // A decision, class, rate or dwell state that the mask omits equals that of the previous record.
 // The first record's ID is relative to the boot nonce shifted left by 32 bits.
@@ -70,6 +71,8 @@ type FlowRecord struct {
 	Rate     uint64 // bit/s
 	Dwell    FlowDwell
 	Tuple    FlowTuple // zero if the flow has none, or the receiver has acknowledged it
+	// TupleProof is optional and needs a Tuple and OfferVersion. Only the owner can compute it, and a restore record returns it unchanged.
+	TupleProof uint64
 }
 
 // FlowDecision is the part of a FlowRecord that a move changes.
@@ -104,13 +107,15 @@ type FlowTuple struct {
 }
 
 const (
-	flowKindMask    = 0x03
-	flowHasDecision = 0x04
-	flowHasClass    = 0x08
-	flowHasRate     = 0x10
-	flowHasTuple    = 0x20
-	flowTupleIsIPv4 = 0x40
-	flowHasDwell    = 0x80
+	flowKindMask       = 0x03
+	flowHasDecision    = 0x04
+	flowHasClass       = 0x08
+	flowHasRate        = 0x10
+	flowTupleMask      = 0x60
+	flowHasIPv6Tuple   = 0x20
+	flowHasProvenTuple = 0x40
+	flowHasIPv4Tuple   = 0x60
+	flowHasDwell       = 0x80
 
 	flowIsUnconfirmed = 0x20
 	flowHasOffer      = 0x40
@@ -169,20 +174,23 @@ func (w *FlowUpdateWriter) AppendRecord(record *FlowRecord) {
 		w.message = appendFlowDwell(w.message, record.Dwell)
 	}
 	if record.Tuple != (FlowTuple{}) {
-		mask |= w.appendTuple(&record.Tuple)
+		mask |= w.appendTuple(&record.Tuple, record.TupleProof)
 	}
 	w.message[maskOffset] = mask
 }
 
 // appendTuple returns the bits of the field mask that describe tuple.
-func (w *FlowUpdateWriter) appendTuple(tuple *FlowTuple) byte {
-	mask, start := byte(flowHasTuple), 0
-	if netip.AddrFrom16(tuple.Source).Is4In6() && netip.AddrFrom16(tuple.Destination).Is4In6() {
-		mask, start = mask|flowTupleIsIPv4, ipv4MappedPrefixLength
+func (w *FlowUpdateWriter) appendTuple(tuple *FlowTuple, proof uint64) byte {
+	mask, start := byte(flowHasIPv6Tuple), 0
+	if proof == 0 && netip.AddrFrom16(tuple.Source).Is4In6() && netip.AddrFrom16(tuple.Destination).Is4In6() {
+		mask, start = flowHasIPv4Tuple, ipv4MappedPrefixLength
 	}
 	w.message = binary.BigEndian.AppendUint16(append(w.message, tuple.Protocol), tuple.SourcePort)
 	w.message = binary.BigEndian.AppendUint16(w.message, tuple.DestinationPort)
 	w.message = append(append(w.message, tuple.Source[start:]...), tuple.Destination[start:]...)
+	if proof != 0 {
+		mask, w.message = flowHasProvenTuple, binary.BigEndian.AppendUint64(w.message, proof)
+	}
 	return mask
 }
 
@@ -280,8 +288,12 @@ func readFlowRecord(reader *Reader, previous *FlowRecord) FlowRecord {
 	}
 	record := *previous
 	record.Kind = kind
-	if mask&flowHasTuple != 0 {
-		record.Tuple = readFlowTuple(reader, mask&flowTupleIsIPv4 != 0)
+	if mask&flowTupleMask != 0 {
+		record.Tuple = readFlowTuple(reader, mask&flowTupleMask == flowHasIPv4Tuple)
+	}
+	if mask&flowTupleMask == flowHasProvenTuple {
+		record.TupleProof = reader.ReadUint64()
+		reader.failed = reader.failed || record.Tuple == FlowTuple{}
 	}
 	return record
 }

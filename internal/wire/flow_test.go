@@ -26,6 +26,7 @@ func newTestFlowRecords() []FlowRecord {
 		{ID: 2, Dwell: FlowDwell{RemainingTime: 301 * FlowDwellUnit, IsUnconfirmed: true}},
 		{ID: 3, Kind: FlowRestore, Dwell: FlowDwell{HasOffer: true, Offer: FlowDecision{Version: 9, Path: mesh.Path{Relay: 300, Local: 1}}}},
 		{ID: 1, Kind: FlowRestore, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
+		{ID: 4, Kind: FlowRestore, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 17}, TupleProof: 1<<63 + 1},
 	}
 }
 
@@ -57,6 +58,7 @@ func TestFlowRecordSize(t *testing.T) {
 		Decision: FlowDecision{Version: math.MaxUint64, SiteEpoch: 1, Path: mesh.Path{Relay: math.MaxUint32}}, Tuple: FlowTuple{Protocol: 6},
 	}
 	largest.Decision.HasSecond, largest.Decision.Second.Path = true, largest.Decision.Path
+	largest.Dwell.HasOffer, largest.Dwell.Offer, largest.TupleProof = true, largest.Decision, 1
 	if size := len(encodeFlowUpdate(testFlowHeader, largest)) - len(encodeFlowUpdate(testFlowHeader)); size > MaxFlowRecordSize {
 		t.Errorf("the largest record takes %d bytes, expected at most %d", size, MaxFlowRecordSize)
 	}

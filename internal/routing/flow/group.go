@@ -140,6 +140,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 		group.peer.groups = append(group.peer.groups, group)
 		if !group.peer.isDestination {
 			group.peer.isDestination, t.destinationPeers = true, append(t.destinationPeers, group.peer)
+			t.summary.addSite(group.peer.site)
 		}
 		if group.Offer != nil {
 			t.offeringGroups = append(t.offeringGroups, group)

@@ -42,7 +42,7 @@ func (t *Table) RemoveClient(client ClientID) { delete(t.clients, client) }
 
 // Renew replaces the lease of an owned flow. A lease without a client does not take the flow from a connected client.
 func (t *Table) Renew(now mesh.Time, id ID, lease Lease) error {
-	flow, err := t.getOwnedFlow(id)
+	flow, err := t.getClaimedFlow(now, id)
 	if err == nil {
 		t.setLease(now, flow, lease)
 	}

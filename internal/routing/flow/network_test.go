@@ -57,6 +57,7 @@ type testSite struct {
 	*Table
 	network *testNetwork
 	id      mesh.SiteID
+	key     config.PrivateKey
 	// PlaceFlow returns placementReason and, if that reason has a path, one on placementUplink.
 	placementReason   mesh.Reason
 	placementUplink   mesh.UplinkIndex
@@ -108,7 +109,7 @@ func (n *testNetwork) getSite(id mesh.SiteID) *testSite {
 func (s *testSite) createTable(bootTime mesh.Time) {
 	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
 	s.Table = NewTable(bootTime, Options{
-		Site: s.id, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
+		Site: s.id, Key: s.key, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
 		Storage: testStorage{s.storage, s}, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})

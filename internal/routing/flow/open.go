@@ -14,6 +14,7 @@ import (
 // Errors that the table's methods wrap.
 var (
 	ErrNotFound       = errors.New("flow not found")
+	ErrNotRestored    = errors.New("flow not restored yet")
 	ErrTableFull      = errors.New("flow table is full")
 	ErrInvalidRequest = errors.New("invalid flow request")
 )
@@ -60,12 +61,13 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency}
 	if key.hasTuple {
 		if t.restoreTime != 0 {
-			t.verifyTuple(tuple, request.Destination)
+			t.verifyTuple(now, tuple, request.Destination)
 		}
 		if existing := t.tuples.find(tuple); existing != nil {
 			t.reopenFlow(now, existing, &request)
 			return existing.Info(), nil
 		}
+		key.isEstablished = key.isEstablished || t.summary.previous.hasTuple(tuple)
 	}
 	if len(t.owned) >= t.maxFlows {
 		return Info{}, fmt.Errorf("%w: the limit is %d owned flows", ErrTableFull, t.maxFlows)
@@ -182,6 +184,7 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 		flow.state = statePlaced
 		t.pendingCount--
 		delete(t.classifiers, flow)
+		t.summary.addFlow(flow)
 		group := t.getGroup(now, flow.newGroupKey(getPathPair(&decision.Decision)))
 		t.joinGroup(now, flow, group)
 		t.enqueueDecision(now, group.peer, flow, urgency)
@@ -233,7 +236,7 @@ func (t *Table) SetRate(now mesh.Time, id ID, rate units.Rate) error {
 	if err := validateRate(rate); err != nil {
 		return err
 	}
-	flow, err := t.getOwnedFlow(id)
+	flow, err := t.getClaimedFlow(now, id)
 	if err == nil {
 		t.setOwnedRate(now, flow, rate)
 	}
@@ -263,6 +266,14 @@ func (t *Table) Close(now mesh.Time, id ID) error {
 		t.closeFlow(now, flow, CauseClosed)
 	}
 	return err
+}
+
+// getClaimedFlow is getOwnedFlow for a client that keeps using the flow, whose restoration it must not prevent.
+func (t *Table) getClaimedFlow(now mesh.Time, id ID) (*Flow, error) {
+	if t.mayReturn(id) && t.mayBeHeld(now, id) {
+		return nil, fmt.Errorf("%w: a site that is silent since the restart may hold flow %d; repeat the call, or close the flow", ErrNotRestored, id)
+	}
+	return t.getOwnedFlow(id)
 }
 
 func (t *Table) getOwnedFlow(id ID) (*Flow, error) {

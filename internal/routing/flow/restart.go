@@ -74,9 +74,6 @@ func (p *peer) stopRestore(flow *Flow) {
 // may hold that tuple from before the local restart: placing it anew could change its path within
 // the dwell time. The first call for a site sends it a keepalive, whose acknowledgement ends the wait.
 func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
-	if now.Sub(t.bootTime) >= dwellTime {
-		return false
-	}
 	sites, timeout := []mesh.SiteID{key.destination.Site}, restoreTimeout
 	if key.destination.Service != 0 {
 		service := t.config.Service(key.destination.Service)
@@ -84,6 +81,9 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		if key.isEstablished { // Any site but its own would reset the connection.
 			timeout = max(timeout, service.FailoverDelay)
 		}
+	}
+	if now.Sub(t.bootTime) >= max(dwellTime, timeout) {
+		return false
 	}
 	for _, site := range sites {
 		if site == t.site {
@@ -123,7 +123,11 @@ func (t *Table) completeRestore(now mesh.Time, peer *peer) {
 func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, decision Decision) {
 	id := ID(record.ID)
 	tuple, unverifiedTuple := t.decodeRestoredTuple(peer, record)
-	if !t.claimRestoredID(now, id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
+	if t.restart.closingIDs[id] {
+		tuple, unverifiedTuple = TupleKey{}, TupleKey{}
+	}
+	_, isDisclaimed := t.restart.disclaimedIDs[id]
+	if !t.claimRestoredID(now, id) || isDisclaimed || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		return
 	}
@@ -142,15 +146,14 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		decision.Second = mesh.SecondPath{}
 	}
 	reopened := t.tuples.find(tuple)
-	_, isDisclaimed := t.restart.disclaimedIDs[id]
-	if reopened != nil && reopened.state == statePending && !reopened.hasClientLease && !isDisclaimed {
+	switch {
+	case reopened == nil || reopened.state == stateInbound:
+	case reopened.state == statePending && !reopened.hasClientLease:
 		t.removeOwnedFlow(now, reopened) // The flow's own packets opened it. The forwarder follows the tuple, so it needs no event.
-	} else if reopened != nil && reopened.state != stateInbound {
+	case !reopened.hasClientLease && record.TupleProof != 0 && reopened.path.Site != peer.site:
+		t.closeFlow(now, reopened, CauseClosed) // Its packets went to the owner of their address, which the flow's client had overridden.
+	default:
 		t.continueAsReopenedFlow(now, reopened, record, decision, dwellEnd)
-		t.enqueueCloseOfID(now, peer, id)
-		return
-	}
-	if isDisclaimed {
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}

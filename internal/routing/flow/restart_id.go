@@ -12,6 +12,8 @@ const (
 	RestoreWindow = 5 * time.Second
 	// maxRestoreDelay exceeds the time for which a peer keeps the bindings of a previous process.
 	maxRestoreDelay = 2 * bindingTimeout
+	// maxBindingLifetime is how long a peer that hears nothing keeps its bindings, with the delay of its maintenance.
+	maxBindingLifetime = bindingTimeout + 2*maintenanceInterval
 )
 
 // restartState is what a table keeps for maxRestoreDelay after its start.
@@ -19,6 +21,8 @@ type restartState struct {
 	catchUpTime mesh.Time // when the table was last catching up
 	// disclaimedIDs were reported to a client as not found, so their flows must not return.
 	disclaimedIDs map[ID]struct{}
+	closingIDs    map[ID]bool // see PrepareClose
+	requestTime   mesh.Time   // the earliest time at which RequestRestore asks again
 }
 
 func (t *Table) advanceRestartState(now mesh.Time) {
@@ -46,9 +50,49 @@ func (t *Table) IsRestoring(now mesh.Time) bool {
 }
 
 // AwaitsRestore reports whether a call for id should wait for an EventRestored, or for the end of IsRestoring.
-// Otherwise it may get ErrNotFound, which is final: that flow is no longer restored.
+// Otherwise it may get ErrNotRestored, or ErrNotFound, which is final: that flow is no longer restored.
 func (t *Table) AwaitsRestore(now mesh.Time, id ID) bool {
 	return t.mayReturn(id) && t.IsRestoring(now)
+}
+
+// RequestRestore asks the sites that may hold the flow with id to return it. One that has restarted too would never report that it has none.
+func (t *Table) RequestRestore(now mesh.Time, id ID) {
+	if !t.mayReturn(id) || now < t.restart.requestTime {
+		return
+	}
+	t.restart.requestTime = now.Add(RestoreWindow)
+	for _, site := range t.summary.previous.sites {
+		if t.mayHoldFlows(now, site) {
+			t.selector.PlaceFlow(now, mesh.Destination{Site: site}, t.config.Policies.Default(), now) // It probes the paths to site.
+			t.requestRestore(now, t.getPeer(now, site), t.restart.requestTime)
+		}
+	}
+}
+
+// PrepareClose announces that the flow with id will be closed once it is restored. From now on, an open of its tuple is a new flow.
+func (t *Table) PrepareClose(id ID) {
+	if t.mayReturn(id) && len(t.restart.closingIDs) < t.maxFlows {
+		t.restart.closingIDs[id] = true
+	}
+}
+
+// mayBeHeld reports whether a site may still return the flow with id, which is of a previous process.
+func (t *Table) mayBeHeld(now mesh.Time, id ID) bool {
+	previous := &t.summary.previous
+	if !slices.Contains(previous.bootNonces, uint32(id>>32)) {
+		return !t.haveBindingsExpired(now)
+	}
+	return slices.ContainsFunc(previous.sites, func(site mesh.SiteID) bool { return t.mayHoldFlows(now, site) })
+}
+
+// mayHoldFlows reports whether site may have flows of a previous process that it has not returned.
+func (t *Table) mayHoldFlows(now mesh.Time, site mesh.SiteID) bool {
+	peer := t.peerBySite[site]
+	return t.config.Site(site) != nil && !t.haveBindingsExpired(now) && (peer == nil || !peer.isRestoreComplete)
+}
+
+func (t *Table) haveBindingsExpired(now mesh.Time) bool {
+	return now.Sub(t.bootTime) >= maxBindingLifetime
 }
 
 func (t *Table) disclaimID(id ID) {

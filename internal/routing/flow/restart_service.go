@@ -69,7 +69,8 @@ func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.Fl
 
 // newQueuedRestore returns a restore record for which a flow that is opened with its tuple waits, until releaseRestore.
 func (t *Table) newQueuedRestore(peer *peer, record *wire.FlowRecord) *queuedRestore {
-	queued := &queuedRestore{site: peer.site, record: *record, tuple: t.decodeTuple(peer, record)}
+	queued := &queuedRestore{site: peer.site, record: *record}
+	queued.tuple, _ = t.decodeRestoredTuple(peer, record)
 	if !queued.tuple.IsZero() {
 		t.restoreByTuple[queued.tuple] = queued
 	}

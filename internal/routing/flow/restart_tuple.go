@@ -1,6 +1,9 @@
 package flow
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -8,7 +11,43 @@ import (
 )
 
 // A client may send a tuple to a site that does not own its address. When that site returns the flow after a restart, its word
-// is no proof: it could capture another site's traffic. So the tuple is unverified until a client opens it with that destination.
+// is no proof: it could capture another site's traffic. So the binding carries a proof, a MAC by the owner's key.
+// A tuple that returns without a valid one, as from wire version 2, is unverified until a client opens it with that destination.
+
+func computeMAC(key, message []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(message)
+	return mac.Sum(nil)
+}
+
+// computeTupleProof returns the proof that the local site bound tuple at site, for the flow with id. It is never 0.
+func (t *Table) computeTupleProof(site mesh.SiteID, id ID, tuple TupleKey) uint64 {
+	message := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(site)), uint64(id))
+	return max(binary.BigEndian.Uint64(computeMAC(t.proofKey, tuple.appendBytes(message))), 1)
+}
+
+// getTupleProof returns the proof for a record of flow that carries its tuple to peer, or 0 if there is none.
+func (t *Table) getTupleProof(peer *peer, flow *Flow) (proof uint64) {
+	if flow.state == stateInbound {
+		proof = peer.tupleProofs[flow.id]
+	} else if key := flow.tuple.key; !flow.tuple.isUnverified && t.isForeignAddress(peer.site, key.FiveTuple().Destination.Addr()) {
+		proof = t.computeTupleProof(peer.site, flow.id, key)
+	}
+	if proof != 0 && t.isLegacyPeer(peer.site) {
+		return 0
+	}
+	return proof
+}
+
+func (p *peer) storeTupleProof(record *wire.FlowRecord) {
+	if record.TupleProof == 0 {
+		return
+	}
+	if p.tupleProofs == nil {
+		p.tupleProofs = make(map[ID]uint64)
+	}
+	p.tupleProofs[ID(record.ID)] = record.TupleProof
+}
 
 // decodeRestoredTuple returns the tuple of a restore record in one of its results, or in neither.
 func (t *Table) decodeRestoredTuple(peer *peer, record *wire.FlowRecord) (verified, unverified TupleKey) {
@@ -16,6 +55,9 @@ func (t *Table) decodeRestoredTuple(peer *peer, record *wire.FlowRecord) (verifi
 		return verified, TupleKey{}
 	}
 	tuple := NewTupleKey(TupleKey(record.Tuple).FiveTuple().Reverse())
+	if record.TupleProof == t.computeTupleProof(peer.site, ID(record.ID), tuple) {
+		return tuple, TupleKey{}
+	}
 	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
 		isRequested := reopened.path.Site == peer.site
 		if classify := t.classifiers[reopened]; classify != nil {
@@ -38,11 +80,13 @@ func (t *Table) isSiteOf(destination mesh.Destination, site mesh.SiteID) bool {
 }
 
 // verifyTuple gives tuple to the flow that was restored with it for destination, unless another flow has it.
-func (t *Table) verifyTuple(tuple TupleKey, destination mesh.Destination) {
+func (t *Table) verifyTuple(now mesh.Time, tuple TupleKey, destination mesh.Destination) {
 	flow := t.tuples.findUnverified(tuple, func(flow *Flow) bool {
 		return flow.service == destination.Service && t.isSiteOf(destination, flow.path.Site)
 	})
 	if flow != nil && t.tuples.find(tuple) == nil {
 		flow.tuple.isUnverified = false
+		flow.flags &^= flagPeerHasTuple // The next record carries the proof.
+		t.enqueueRecord(now, t.getRecordPeer(now, flow), flow, mesh.Routine)
 	}
 }

@@ -342,6 +342,8 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	}
 	if flow.hasFlag(flagPeerHasTuple) {
 		record.Tuple = wire.FlowTuple{}
+	} else if flow.tuple != nil {
+		record.TupleProof = t.getTupleProof(peer, flow)
 	}
 	if flow.state == stateClosed {
 		record.Kind = wire.FlowClose

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,14 +10,14 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// checkTupleKeepsSilentSite restarts the owner of a UDP flow to a service, whose site then pauses for just under failoverDelay.
-func checkTupleKeepsSilentSite(t *testing.T, failoverDelay time.Duration) error {
+// checkTupleKeepsSilentSite lets restartOwner restart the owner of a UDP flow to a service, whose site then pauses for just under failoverDelay.
+func checkTupleKeepsSilentSite(t *testing.T, failoverDelay time.Duration, restartOwner func(owner *testSite)) error {
 	network, other, current, owner := newTestNetwork(t, 1)
 	network.config = configtest.ApplyText(t, network.config, fmt.Sprint("update service service-1 failover_delay=", failoverDelay))
 	request := owner.restartAfterServiceFailover(other, current)
-	network.runFor(5 * time.Second)
-	owner.restart(true)
+	network.runFor(15 * time.Second)
 	current.isPaused = true
+	restartOwner(owner)
 	owner.openFlow(request)
 	network.runFor(failoverDelay - 500*time.Millisecond)
 	current.isPaused = false
@@ -27,6 +28,78 @@ func checkTupleKeepsSilentSite(t *testing.T, failoverDelay time.Duration) error 
 	return nil
 }
 
+// reboot is a restart that loses the markers.
+func (s *testSite) reboot() {
+	for _, name := range []string{journalMarkerName, summaryMarkerName} {
+		expectNoError(s.network.tb, s.storage.WriteMarker(name, nil))
+	}
+	s.restart(true)
+}
+
 func TestRestartKeepsUDPTupleAtItsSilentSite(t *testing.T) {
-	knownbug.ExpectFailure(t, 78, checkTupleKeepsSilentSite(t, 4*time.Second))
+	for _, failoverDelay := range []time.Duration{4 * time.Second, time.Minute} {
+		expectNoError(t, checkTupleKeepsSilentSite(t, failoverDelay, func(owner *testSite) { owner.restart(true) }))
+		expectNoError(t, checkTupleKeepsSilentSite(t, failoverDelay, (*testSite).reboot))
+	}
+}
+
+func TestLostDiskKeepsUDPTupleAtItsSilentSite(t *testing.T) {
+	knownbug.ExpectFailure(t, 78, checkTupleKeepsSilentSite(t, 4*time.Second, (*testSite).restartWithEmptyDisk))
+}
+
+// isAwaitedAfterRestart opens a tuple just after another, and lets restartOwner restart their owner. It reports
+// whether the next open of that tuple waits for over restoreTimeout while the service's site is silent.
+func isAwaitedAfterRestart(t *testing.T, restartOwner func(owner *testSite, id ID)) bool {
+	network, site, _, owner := newTestNetwork(t, 1)
+	request := owner.newTupleRequest(site, 1)
+	request.Destination.Site, request.Destination.Service = 0, testService
+	owner.openFlow(request)
+	network.runFor(0)
+	request.Tuple.Source = netip.AddrPortFrom(request.Tuple.Source.Addr(), 2)
+	id := owner.openFlow(request).ID
+	network.runFor(tickInterval)
+	site.isPaused = true
+	restartOwner(owner, id)
+	id = owner.openFlow(request).ID
+	network.runFor(restoreTimeout + tickInterval)
+	return owner.Find(id).state == statePending
+}
+
+func TestSummaryFollowsTheOpenTuples(t *testing.T) {
+	expectEqual(t, "wait after a crash", isAwaitedAfterRestart(t, func(owner *testSite, _ ID) {
+		owner.network.runFor(minSummaryInterval)
+		owner.restart(true)
+	}), true)
+	expectEqual(t, "wait after two crashes", isAwaitedAfterRestart(t, func(owner *testSite, _ ID) {
+		owner.network.runFor(minSummaryInterval)
+		owner.restart(true)
+		owner.openFlow(owner.newRequest(owner.network.getSite(2))) // The summary is written again.
+		owner.network.runFor(2 * maintenanceInterval)
+		owner.restart(true)
+	}), true)
+	expectEqual(t, "wait after a reboot", isAwaitedAfterRestart(t, func(owner *testSite, _ ID) {
+		owner.network.runFor(summarySyncFactor * minSummaryInterval)
+		owner.reboot()
+	}), true)
+	expectEqual(t, "wait for a closed flow", isAwaitedAfterRestart(t, func(owner *testSite, id ID) {
+		owner.closeID(id)
+		owner.network.runFor(maintenanceInterval + time.Second)
+		owner.restart(true)
+	}), false)
+}
+
+func TestRestartWaitsForTheSiteOfTheNewestTuple(t *testing.T) {
+	for name, restartOwner := range map[string]func(*testSite, ID){
+		"crash": func(owner *testSite, _ ID) { owner.restart(true) },
+		"reboot": func(owner *testSite, _ ID) {
+			owner.network.runFor(5 * time.Second)
+			owner.reboot()
+		},
+	} {
+		var violation error
+		if !isAwaitedAfterRestart(t, restartOwner) {
+			violation = fmt.Errorf("after a %s, a tuple that the summary lacked did not wait for its silent site", name)
+		}
+		knownbug.ExpectFailure(t, 78, violation)
+	}
 }

@@ -75,7 +75,9 @@ type Options struct {
 	Selector Selector
 	Sender   Sender
 	Router   Router
-	// Storage holds the journal, which Executor writes. Without them, every start counts as one with a lost disk.
+	// Key authenticates the tuples that other sites return after a restart.
+	Key config.PrivateKey
+	// Storage holds the journal and the summary, which Executor writes. Without them, every start counts as one with a lost disk.
 	Storage  Storage
 	Executor mesh.Executor
 	// OnEvent is optional. It must not call the table's mutating methods.
@@ -133,6 +135,8 @@ type Table struct {
 	restoreByTuple  map[TupleKey]*queuedRestore // the queued restore records that have a tuple
 	journal         journal
 	restart         restartState
+	summary         summaryState
+	proofKey        []byte
 
 	denialScan denialScan
 
@@ -169,7 +173,9 @@ func NewTable(now mesh.Time, options Options) *Table {
 		classifiers:       make(map[*Flow]Classifier),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
-		restart:           restartState{disclaimedIDs: make(map[ID]struct{})},
+		restart:           restartState{disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool)},
+		summary:           summaryState{previous: loadSummary(options.Storage), sites: make(map[mesh.SiteID]bool)},
+		proofKey:          computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
 		heldByID:          make(map[ID]*queuedRestore),
 		restoreByTuple:    make(map[TupleKey]*queuedRestore),
 		journal:           loadJournal(options, bootNonce),
@@ -203,6 +209,10 @@ func (t *Table) Advance(now mesh.Time) {
 	}
 	t.continueGroupMoves(now)
 	t.writeJournal(now)
+	if now >= t.summary.scanTime {
+		t.pruneSummary(now)
+	}
+	t.writeSummary(now)
 	if now >= t.sendTime {
 		t.servicePeers(now)
 	}

@@ -30,10 +30,12 @@ type deferredCalls struct {
 
 // mustDefer keeps the order of the calls for one flow.
 func (d *deferredCalls) mustDefer(now mesh.Time, table *flow.Table, id flow.ID) bool {
+	table.RequestRestore(now, id)
 	return len(d.tasks[id]) > 0 || table.AwaitsRestore(now, id)
 }
 
-func (d *deferredCalls) addTask(id flow.ID, task loop.Task) error {
+// addTask defers a call. A close takes effect at once for the flow's tuple, which a later open may name.
+func (d *deferredCalls) addTask(table *flow.Table, id flow.ID, isClose bool, task loop.Task) error {
 	if d.taskCount >= maxDeferredCallCount {
 		return connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("flow %d may still be restored, and %d calls already wait for a restoration; repeat the call", id, maxDeferredCallCount))
@@ -42,6 +44,9 @@ func (d *deferredCalls) addTask(id flow.ID, task loop.Task) error {
 		d.tasks = make(map[flow.ID][]loop.Task)
 	}
 	d.tasks[id], d.taskCount = append(d.tasks[id], task), d.taskCount+1
+	if isClose {
+		table.PrepareClose(id)
+	}
 	return nil
 }
 
@@ -80,12 +85,12 @@ func (d *deferredCalls) runTasks(now mesh.Time, g *gateway.Gateway, id flow.ID) 
 
 // callForFlow returns the result of task, which runs on the loop once it is known whether the flow with id exists.
 func callForFlow[Response any](
-	ctx context.Context, s *flowService, id flow.ID, task func(now mesh.Time, g *gateway.Gateway) (Response, error),
+	ctx context.Context, s *flowService, id flow.ID, isClose bool, task func(now mesh.Time, g *gateway.Gateway) (Response, error),
 ) (Response, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(Response, error)) {
 		if !s.deferred.mustDefer(now, g.Flows(), id) {
 			complete(task(now, g))
-		} else if err := s.deferred.addTask(id, func(now mesh.Time, g *gateway.Gateway) { complete(task(now, g)) }); err != nil {
+		} else if err := s.deferred.addTask(g.Flows(), id, isClose, func(now mesh.Time, g *gateway.Gateway) { complete(task(now, g)) }); err != nil {
 			var none Response
 			complete(none, err)
 		}
@@ -101,7 +106,7 @@ func (s *flowService) deferCommand(
 		return false, nil
 	}
 	discardUnknownFields(command, command.GetSetRate(), command.GetClose())
-	return true, s.deferred.addTask(id, func(now mesh.Time, g *gateway.Gateway) {
+	return true, s.deferred.addTask(table, id, command.GetClose() != nil, func(now mesh.Time, g *gateway.Gateway) {
 		if command.GetClose() != nil { // The stream has seen the restoration, so it gets the event of this close.
 			subscriber.addError(command, convertTableError(g.Flows().Close(now, id)))
 		} else if s.findHolder(subscriber.client) != nil {

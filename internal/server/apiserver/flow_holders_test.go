@@ -127,3 +127,54 @@ func TestStreamsLearnOfAChangedPriority(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenFollowsTheCloseOfAFlowThatIsNotRestoredYet(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 6)
+	owner, tuple := gateways[5], newTCPTuple("10.0.6.5:40000", "10.0.1.9:80")
+	closed := openFlow(t, owner, &pathmeshv1.OpenFlowRequest{Tuple: tuple, Service: "service-1"})
+	daemontest.WaitUntil(t, "the flow is bound", func() bool {
+		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 1
+	})
+	// With its data lost and no quorum, the owner restores no flow to a service.
+	for _, gateway := range gateways[2:] {
+		gateway.Stop()
+	}
+	owner.Settings.DataDirectory += "-empty"
+	owner.Start()
+	stream := openRecordedStream(t, owner)
+	request := &pathmeshv1.OpenFlowRequest{Tuple: tuple, Site: closed.Decision.Path.Site}
+	stream.sendCommands(client.NewCloseCommand(1, closed.Id), client.NewOpenCommand(2, request))
+	stream.waitForCommands()
+	for _, gateway := range gateways[2:5] {
+		gateway.Start()
+	}
+	var flows []*pathmeshv1.Flow
+	daemontest.WaitUntil(t, "only the new flow is left", func() bool {
+		flows = listFlows(t, owner, &pathmeshv1.ListFlowsRequest{}).Flows
+		return len(flows) == 1 && flows[0].Id != closed.Id && flows[0].Decision.GetPath() != nil
+	})
+	if flows[0].Service != "" {
+		t.Errorf("flow %v has the service of the closed flow, expected none", flows[0])
+	}
+}
+
+func TestRateReportIsUnavailableUntilTheFlowsSiteAnswers(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 7)
+	owner, remote := gateways[5], gateways[6]
+	request := &pathmeshv1.SetFlowRateRequest{Id: openFlow(t, owner, &pathmeshv1.OpenFlowRequest{Site: "site-7"}).Id}
+	daemontest.WaitUntil(t, "the flow is bound", func() bool { return remote.GetStatus().InboundFlowCount == 1 })
+	remote.Stop()
+	owner.Stop()
+	owner.Start()
+	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), request); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("error %v while the flow's site is silent, expected unavailable", err)
+	}
+	remote.Start()
+	daemontest.WaitUntil(t, "the flow is not found", func() bool {
+		_, err := owner.Client.Flows.SetFlowRate(t.Context(), request)
+		return connect.CodeOf(err) == connect.CodeNotFound
+	})
+}

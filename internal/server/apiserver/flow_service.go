@@ -152,7 +152,7 @@ func (s *flowService) addWaiter(id flow.ID, waiter func(flow.Event)) {
 func (s *flowService) SetFlowRate(ctx context.Context, request *pathmeshv1.SetFlowRateRequest) (*pathmeshv1.SetFlowRateResponse, error) {
 	id := flow.ID(request.GetId())
 	discardUnknownFields(request)
-	return callForFlow(ctx, s, id, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.SetFlowRateResponse, error) {
+	return callForFlow(ctx, s, id, false, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.SetFlowRateResponse, error) {
 		if err := setFlowRate(now, g.Flows(), 0, request); err != nil {
 			return nil, err
 		}
@@ -174,7 +174,7 @@ func setFlowRate(now mesh.Time, table *flow.Table, client flow.ClientID, request
 
 func (s *flowService) CloseFlow(ctx context.Context, request *pathmeshv1.CloseFlowRequest) (*pathmeshv1.CloseFlowResponse, error) {
 	id := flow.ID(request.GetId())
-	return callForFlow(ctx, s, id, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.CloseFlowResponse, error) {
+	return callForFlow(ctx, s, id, true, func(now mesh.Time, g *gateway.Gateway) (*pathmeshv1.CloseFlowResponse, error) {
 		return &pathmeshv1.CloseFlowResponse{}, convertTableError(g.Flows().Close(now, id))
 	})
 }

@@ -1,0 +1,209 @@
+package flow
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+const (
+	summaryFileName   = "flows.summary"
+	summaryMarkerName = "flows"
+	summaryFormat     = 1
+
+	// The marker is written at most once per minSummaryInterval, or per summaryIntervalPerTuple times its tuple count if that is longer.
+	minSummaryInterval      = 100 * time.Millisecond
+	summaryIntervalPerTuple = 2 * time.Microsecond
+	// summarySyncFactor is the ratio of the file's interval to the marker's.
+	summarySyncFactor = 100
+)
+
+// summary tells a restarted owner what a silent site may hold. No flow waits for its writes, so it may lack the newest ones.
+//
+//	format (1) | boot count | boot nonces (4 each) | site count | sites | tuple hashes (4 each) | CRC-32 (4)
+//
+// Fields without a size are varints.
+type summary struct {
+	bootNonces  []uint32      // the boots whose flows are all at sites
+	sites       []mesh.SiteID // the remote sites of the owned flows
+	tupleHashes []uint32      // of the flows to services
+}
+
+// summaryState maintains the summary of this process, which includes the previous one until its flows have returned.
+type summaryState struct {
+	previous    summary // with sorted tupleHashes
+	sites       map[mesh.SiteID]bool
+	tupleHashes []uint32 // only appended to, because a write may be reading it
+
+	scannedHashes []uint32 // replaces tupleHashes at the end of a scan
+	scanCursor    int
+	scanTime      mesh.Time
+
+	isMarkerStale, isFileStale bool
+	markerTime                 mesh.Time // the earliest time of the next write; mesh.Never during one
+	fileTime                   mesh.Time
+}
+
+// loadSummary treats an unreadable, copied or corrupt summary as an empty one, which covers no boot.
+func loadSummary(storage Storage) (loaded summary) {
+	if storage == nil {
+		return loaded
+	}
+	if marker, err := storage.ReadMarker(summaryMarkerName); err == nil {
+		loaded = decodeSummary(marker)
+	}
+	if loaded.bootNonces == nil {
+		if data, err := storage.ReadBoundFile(summaryFileName); err == nil {
+			loaded.tupleHashes = decodeSummary(data).tupleHashes // The file is not written for a new site.
+		}
+	}
+	slices.Sort(loaded.tupleHashes)
+	loaded.tupleHashes = slices.Compact(loaded.tupleHashes)
+	return loaded
+}
+
+func (s *summary) encode() []byte {
+	data := binary.AppendUvarint([]byte{summaryFormat}, uint64(len(s.bootNonces)))
+	for _, nonce := range s.bootNonces {
+		data = binary.BigEndian.AppendUint32(data, nonce)
+	}
+	data = binary.AppendUvarint(data, uint64(len(s.sites)))
+	for _, site := range s.sites {
+		data = binary.AppendUvarint(data, uint64(site))
+	}
+	for _, hash := range s.tupleHashes {
+		data = binary.BigEndian.AppendUint32(data, hash)
+	}
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// decodeSummary returns the zero value unless data is a complete summary of the known format.
+func decodeSummary(data []byte) (decoded summary) {
+	length := len(data) - crc32.Size
+	if length < 1 || data[0] != summaryFormat || crc32.ChecksumIEEE(data[:length]) != binary.BigEndian.Uint32(data[length:]) {
+		return summary{}
+	}
+	reader := wire.NewReader(data[1:length])
+	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
+		decoded.bootNonces = append(decoded.bootNonces, reader.ReadUint32())
+	}
+	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
+		decoded.sites = append(decoded.sites, mesh.SiteID(reader.ReadUvarint()))
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		decoded.tupleHashes = append(decoded.tupleHashes, reader.ReadUint32())
+	}
+	if reader.Err() != nil {
+		return summary{}
+	}
+	return decoded
+}
+
+// computeHash returns a value that is equal in every process.
+func (k TupleKey) computeHash() uint32 { return crc32.ChecksumIEEE(k.appendBytes(nil)) }
+
+func (k TupleKey) appendBytes(data []byte) []byte {
+	data = append(append(slices.Grow(data, 2*len(k.Source)+5), k.Source[:]...), k.Destination[:]...)
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(append(data, k.Protocol), k.SourcePort), k.DestinationPort)
+}
+
+// hasTuple reports whether a flow to a service had tuple, or one with the same hash.
+func (s *summary) hasTuple(tuple TupleKey) bool {
+	if len(s.tupleHashes) == 0 {
+		return false
+	}
+	_, isFound := slices.BinarySearch(s.tupleHashes, tuple.computeHash())
+	return isFound
+}
+
+func (s *summaryState) addSite(site mesh.SiteID) {
+	if !s.sites[site] {
+		s.sites[site], s.isMarkerStale = true, true
+	}
+}
+
+func (f *Flow) hasServiceTuple() bool {
+	return f.state == statePlaced && f.service != 0 && f.tuple != nil
+}
+
+// addFlow records a flow that has just been placed.
+func (s *summaryState) addFlow(flow *Flow) {
+	if !flow.hasServiceTuple() {
+		return
+	}
+	hash := flow.tuple.key.computeHash()
+	s.tupleHashes, s.isMarkerStale, s.isFileStale = append(s.tupleHashes, hash), true, true
+	if int(flow.slot) < s.scanCursor {
+		s.scannedHashes = append(s.scannedHashes, hash)
+	}
+}
+
+// pruneSummary continues the scan that removes the tuples and sites of closed flows.
+func (t *Table) pruneSummary(now mesh.Time) {
+	s := &t.summary
+	if len(s.tupleHashes) > 0 {
+		s.scanCursor = t.Scan(s.scanCursor, func(flow *Flow) bool {
+			if flow.hasServiceTuple() {
+				s.scannedHashes = append(s.scannedHashes, flow.tuple.key.computeHash())
+			}
+			return true
+		})
+	}
+	if s.scanTime = now.Add(sweepStepInterval); s.scanCursor != 0 {
+		return
+	}
+	siteCount, tupleCount := len(s.sites)+len(s.previous.sites), len(s.tupleHashes)+len(s.previous.tupleHashes)
+	s.tupleHashes, s.scannedHashes, s.scanTime = s.scannedHashes, nil, now.Add(maintenanceInterval)
+	maps.DeleteFunc(s.sites, func(site mesh.SiteID, _ bool) bool {
+		return t.peerBySite[site] == nil || !t.peerBySite[site].isDestination
+	})
+	if !t.IsRestoring(now) {
+		s.previous.sites = slices.DeleteFunc(s.previous.sites, func(site mesh.SiteID) bool { return !t.mayHoldFlows(now, site) })
+		if len(s.previous.sites) == 0 && s.previous.bootNonces != nil || t.haveBindingsExpired(now) {
+			s.previous.tupleHashes = nil
+		}
+	}
+	hasLostTuples := len(s.tupleHashes)+len(s.previous.tupleHashes) < tupleCount
+	s.isFileStale = s.isFileStale || hasLostTuples
+	s.isMarkerStale = s.isMarkerStale || hasLostTuples || len(s.sites)+len(s.previous.sites) < siteCount
+}
+
+// writeSummary starts a write that is due. A failed one is repeated when the file is next due.
+func (t *Table) writeSummary(now mesh.Time) {
+	s, storage := &t.summary, t.journal.storage
+	isFileDue := s.isFileStale && now >= s.fileTime
+	if storage == nil || now < s.markerTime || !s.isMarkerStale && !isFileDue {
+		return
+	}
+	next := summary{
+		bootNonces: slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
+		sites:      slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
+	}
+	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
+	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)
+	s.isMarkerStale, s.markerTime = false, mesh.Never
+	if isFileDue {
+		s.isFileStale, s.fileTime = false, now.Add(summarySyncFactor*interval)
+	}
+	t.journal.executor.Submit(func() error {
+		slices.Sort(next.sites)
+		next.sites, next.tupleHashes = slices.Compact(next.sites), slices.Concat(previousHashes, hashes)
+		data := next.encode()
+		err := storage.WriteMarker(summaryMarkerName, data)
+		if isFileDue {
+			err = errors.Join(err, storage.WriteBoundFile(summaryFileName, data))
+		}
+		return err
+	}, func(_ mesh.Time, err error) {
+		s.markerTime = now.Add(interval)
+		if err != nil {
+			s.isFileStale = true
+		}
+	})
+}

@@ -1,0 +1,36 @@
+package flow
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+var testSummary = summary{bootNonces: []uint32{7, 1 << 31}, sites: []mesh.SiteID{1, 300}, tupleHashes: []uint32{5, 4}}
+
+func TestDamagedSummaryIsEmpty(t *testing.T) {
+	data := testSummary.encode()
+	expectEqual(t, "the intact summary is decoded", reflect.DeepEqual(decodeSummary(data), testSummary), true)
+	for index := range data {
+		corrupt := slices.Clone(data)
+		corrupt[index] ^= 1
+		for _, damaged := range [][]byte{corrupt, data[:index]} {
+			expectEqual(t, "the damaged summary is empty", reflect.DeepEqual(decodeSummary(damaged), summary{}), true)
+		}
+	}
+}
+
+func FuzzDecodeSummary(f *testing.F) {
+	seed := testSummary.encode()
+	f.Add(seed[:len(seed)-crc32.Size])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		expected := decodeSummary(binary.BigEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data)))
+		if actual := decodeSummary(expected.encode()); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v, expected %+v", actual, expected)
+		}
+	})
+}
