@@ -9,19 +9,64 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// A memory snapshot includes the runtime directory.
+// checkResumedReplica takes a snapshot of a replica, with its runtime directory, and lets the group run for snapshotAge.
+// Three replicas then acknowledge an edit. The resumed one spends isolationTime alone, and then meets only the two that lack the edit.
+func checkResumedReplica(t *testing.T, isLeader bool, snapshotAge, isolationTime time.Duration) error {
+	t.Helper()
+	c := newCluster(t, 6)
+	leader, followers := c.waitForLeader()
+	resumed := followers[0]
+	if isLeader {
+		resumed = leader
+	}
+	snapshot := resumed.disk.CloneDevice()
+	c.runFor(snapshotAge)
+	holders, others := c.commitOnThreeReplicas()
+	resumed.disk = snapshot
+	startNodes(resumed)
+	holders = slices.DeleteFunc(holders, func(n *node) bool { return n == resumed })
+	c.isolateNodes(holders...)
+	c.isolateNodes(resumed)
+	c.runFor(isolationTime)
+	clear(c.blocked)
+	c.isolateNodes(holders...)
+	lacking := append(slices.Clone(others), resumed)
+	if c.runUntil(20*time.Second, func() bool { return slices.ContainsFunc(lacking, func(n *node) bool { return n.plane.IsLeader() }) }) {
+		return errors.New("three replicas without an acknowledged edit elected a leader")
+	}
+	c.healNetwork()
+	c.waitUntilAllVote(10 * time.Second)
+	c.waitUntilConverged(5 * time.Second)
+	return nil
+}
+
 func TestReplicaResumedFromMemorySnapshotDoesNotVote(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		for _, isolationTime := range []time.Duration{0, time.Minute} {
+			if err := checkResumedReplica(t, isLeader, 2*time.Second, isolationTime); err != nil {
+				t.Errorf("isLeader %t, isolationTime %v: %v", isLeader, isolationTime, err)
+			}
+		}
+	}
+}
+
+// The two have heard nothing of the replica since its snapshot, so all three are in the same state as if it had only paused.
+func TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot(t *testing.T) {
+	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 0, 0))
+}
+
+func TestPauseAndRestartAreNoRollback(t *testing.T) {
 	c := newCluster(t, 6)
 	_, followers := c.waitForLeader()
-	snapshot := followers[0].disk.CloneDevice()
-	holders, others := c.commitOnThreeReplicas()
-	holders[0].disk = snapshot
-	startNodes(holders[0])
-	c.isolateNodes(holders[1:]...)
-	lacking := slices.Concat(others, holders[:1])
-	var violation error
-	if c.runUntil(20*time.Second, func() bool { return slices.ContainsFunc(lacking, func(n *node) bool { return n.plane.IsLeader() }) }) {
-		violation = errors.New("three replicas without an acknowledged edit elected a leader")
+	killNodes(followers[:2]...)
+	for offset := time.Duration(0); offset < 2*time.Second; offset += 50 * time.Millisecond {
+		leader, _ := c.waitForLeader()
+		for _, n := range []*node{leader, followers[2]} {
+			n.pauseFor(offset)
+			c.runFor(2*offset + time.Second)
+			startNodes(n)
+		}
+		c.runFor(2 * time.Second)
+		c.branch().commitEdits(1) // needs all three
 	}
-	knownbug.ExpectFailure(t, 53, violation)
 }

@@ -43,7 +43,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 	switch id := received.ID; {
 	case p.unconfirmed != nil && p.unconfirmed.handshakeID == id:
 		// A retry, or a copy on another path.
-	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence:
+	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence && !p.mayBeRolledBack(now):
 		t.counters.Rejected[RejectReplayed]++
 		return nil
 	case p.getInitiation() != nil && t.site < p.site.ID:
@@ -68,6 +68,12 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		t.sendEarlyMessages(now, p, from.path)
 	}
 	return nil
+}
+
+// mayBeRolledBack reports whether an old handshake ID of p can stem from a process that was resumed from a memory snapshot.
+// That process would otherwise stay on its old keys, and repeat their nonces, until its IDs have caught up.
+func (p *peer) mayBeRolledBack(now mesh.Time) bool {
+	return p.unconfirmed == nil && !p.isSessionLive(now) && (p.current == nil || !isRecent(now, p.current.creationTime, maxInitiationAge))
 }
 
 func (t *Transport) answerDeferredInitiation(now mesh.Time, p *peer) {

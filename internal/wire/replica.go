@@ -34,6 +34,8 @@ type RaftMessage struct {
 	Tunnels *TunnelReport `cbor:"6,keyasint,omitzero"`
 	// LeaderTimestamp, in a heartbeat, is the leader's clock. The response echoes it, except that of an older release.
 	LeaderTimestamp mesh.Time `cbor:"5,keyasint,omitzero"`
+	// Progress holds, by replica index, the latest that the sender knows of each replica. An older release ignores it, and sends none.
+	Progress [ReplicaCount]Progress `cbor:"7,keyasint,omitzero"`
 }
 
 // Bootstrap gives the recovering replica with RaftID the first record of its new log.

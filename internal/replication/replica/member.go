@@ -33,6 +33,7 @@ type member struct {
 	file      *store.Log          // accessed only by executor jobs
 	positions *positionLog
 	writer    logWriter
+	progress  progressTracker
 
 	state   *stateMachine
 	applied *raftpb.SnapshotMetadata // the position and membership of state; replaced, never modified
@@ -77,6 +78,7 @@ func newMember(now mesh.Time, replica *Replica, log *storedLog) (*member, error)
 		state: log.state, applied: log.snapshot.GetMetadata(), leaderContactTime: now,
 	}
 	m.writer.hardState = log.hardState
+	m.progress.startTime, m.progress.byReplica[replica.index] = now, log.progress
 	err := m.storeRecord(&log.logRecord)
 	if err == nil {
 		m.node, err = raft.NewRawNode(&raft.Config{

@@ -46,6 +46,11 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 		message.GetTo() != m.raftID || getReplicaIndex(message.GetFrom()) != peerIndex {
 		return
 	}
+	if m.isRolledBack(received) {
+		m.replica.stopVoting("another replica knows a later state of this one, which was probably resumed from a memory snapshot")
+		return
+	}
+	m.mergeProgress(received)
 	isFromLeader := slices.Contains(leaderMessageTypes, message.GetType()) && message.GetTerm() >= m.getTerm()
 	switch messageType := message.GetType(); {
 	case messageType == raftpb.MsgPreVote:
@@ -62,6 +67,9 @@ func (m *member) handleRaftMessage(now mesh.Time, peerIndex int, received *wire.
 		m.leaderTimestamps[peerIndex] = received.LeaderTimestamp
 		if isFromLeader && received.Timestamp <= now {
 			m.roundTripTimes[peerIndex] = received.Timestamp
+			if received.Timestamp >= m.progress.startTime && received.LeaderTimestamp != 0 {
+				m.advanceProgress(message.GetTerm(), received.LeaderTimestamp)
+			}
 		}
 	case messageType == raftpb.MsgHeartbeatResp:
 		m.followerTimestamps[peerIndex] = received.Timestamp
@@ -117,7 +125,7 @@ func encodeRaftMessage(envelope wire.RaftMessage, message *raftpb.Message) (_ []
 // sendRaftMessage sends all but heartbeats reliably. Raft tolerates loss, but a lost vote costs a whole campaign.
 func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 	peerIndex := getReplicaIndex(message.GetTo())
-	envelope := wire.RaftMessage{GroupID: m.groupID}
+	envelope := wire.RaftMessage{GroupID: m.groupID, Progress: m.progress.byReplica}
 	switch messageType := message.GetType(); {
 	case messageType == raftpb.MsgHeartbeat && !m.isLeader():
 		return // queued by stepDown
@@ -125,6 +133,7 @@ func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 		envelope.LeaderTimestamp = now
 		if m.hasRecentQuorum(now, maxLeaderRoundTripAge) {
 			envelope.Timestamp = m.followerTimestamps[peerIndex] // without it, the follower stops its referrals
+			m.advanceProgress(m.getTerm(), now)
 		}
 	case messageType == raftpb.MsgHeartbeatResp && m.replica.disk.CheckProgress() != nil:
 		return // the leader would count this replica toward its quorum

@@ -168,6 +168,9 @@ func (r *Replica) reloadLog(modifyLog func() error, onDone func(now mesh.Time, e
 		if err == nil && log.file.IsMarked() && getReplicaIndex(log.raftID) != r.index { // an earlier release let an operator vouch for it
 			err = errors.Join(errForeignLog, log.file.Unmark())
 		}
+		if err == nil {
+			log.progress, err = loadProgress(storage, log.file)
+		}
 		return err
 	}, func(now mesh.Time, err error) {
 		r.nextStatusTime = now
