@@ -39,10 +39,7 @@ type SessionKeys struct {
 
 // NewSessionKeys returns the AES-GCM ciphers for the keys of the two directions.
 func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
-	return SessionKeys{
-		SendCipher: newSyntheticIV(newAESGCM, sendKey), ReceiveCipher: newSyntheticIV(newAESGCM, receiveKey),
-		SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID,
-	}
+	return SessionKeys{SendCipher: newAESGCM(sendKey), ReceiveCipher: newAESGCM(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
 // session is the result of one handshake. The fields that every packet reads come first.
@@ -71,9 +68,6 @@ func (t *Transport) newSession(
 	newAEAD := newChaChaPoly
 	if t.hasAESInstructions && remote.HasAESInstructions {
 		newAEAD = newAESGCM
-	}
-	if base := newAEAD; min(t.versions.Highest, remote.MaxVersion) >= 3 {
-		newAEAD = func(key [32]byte) cipher.AEAD { return newSyntheticIV(base, key) }
 	}
 	keys := SessionKeys{
 		SendCipher: newAEAD(sendState.UnsafeKey()), ReceiveCipher: newAEAD(receiveState.UnsafeKey()),
