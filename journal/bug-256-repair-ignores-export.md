@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 31 took every such file for a stale repair.
 
-**Fix.** The file is skipped only if it has a key that the log revoked, and used if its number cannot be a stale repair's. Otherwise the command demands `--base-version`. The restore from those old disks needs `--allow-loss`.
+**Fix.** The file is skipped only if it has a key that the log revoked, and used if its number cannot be a stale repair's. Otherwise the command demands `--base-version`. In that case the restore from those old disks needs `--allow-loss`.
 
 **Tests.** `TestRepairKeepsEditsOfExportThatIsAheadOfTheData`.
 It was not run without the fix.

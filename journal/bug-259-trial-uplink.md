@@ -6,7 +6,7 @@
 
 **Cause.** It offered that uplink on unused indexes (bug 38), and the replicas took the rejected packets as evidence of a later version (bug 30).
 
-**Fix.** Only an unknown site or key counts. A site whose uplinks alone have changed is evidence only once it states its version.
+**Fix.** A handshake [states whether its sender runs version 1](bug-351-replaced-uplinks.md), and then is no evidence. Ignoring all packets on unknown uplinks, the first fix, reopened a part of bug 30.
 
 **Tests.** `TestKnownSiteOnUnknownUplinkStopsNoEdit`.
 It was not run without the fix.

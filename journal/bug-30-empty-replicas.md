@@ -12,8 +12,16 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 
 **Cost.** A site that lies about its version delays a formation from intact disks by 20 s, and blocks a mesh's first edit until `restore --allow-loss`.
 
-**Still open.** Five replicas without any file, on the original genesis file, that hear no gateway have exactly the inputs of a first boot, which must need no command. No rule can separate the two.
-A later `restore` discards the edits that they took meanwhile, without naming them.
+**A later restore** discarded the edits that such a group had taken, without naming them. Three replicas stored every signed version, so three intact logs that all lack one are of another history.
+`restore` is now refused then, names the last edits, and needs `--allow-loss`. A rollback of three whole block devices looks the same, and gets the same refusal.
+
+**Given up: replicas that hear nothing.** Compare the first boot of a mesh whose branches are not yet installed with five replicas that have lost every file, start from the same genesis file, and receive no packet of another gateway.
+Their files, keys and packets are equal. Their clocks may be too, because any time may pass between `init` and a first boot. The first must take an edit as version 2 without a command, and the second must not.
+Numbering a first edit by the date would avoid the repeated number, but the empty history would then outrank the real one at every site.
+
+The proof ends with the first packet of another gateway, which is what the evidence covers ([351](bug-351-replaced-uplinks.md) closed a gap in that). If the second history has passed the real one's number by then,
+the gateway's version is no evidence, and it takes the second history as it would after any split.
 
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
+`TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore.
 Expected failure: `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber`.

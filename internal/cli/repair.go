@@ -42,6 +42,10 @@ func newRepairCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		if names := repaired.ListRevokedKeyHolders(genesis); len(names) > 0 {
+			return nil, fmt.Errorf("a repair of version %d would restore the keys of %q, which the genesis file has revoked: "+
+				"give --base-version %d to repair that file, or replace those keys in this command", current.Version, names, genesis.Version)
+		}
 		if repaired = repaired.RenumberRepair(genesis.Version); options.jsonOutput {
 			return repaired, nil
 		}

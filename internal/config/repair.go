@@ -8,9 +8,10 @@ func CanBeRepairOf(version, baseVersion uint64) bool {
 	return version > baseVersion && (version-baseVersion)%repairVersionGap == 0
 }
 
-// CanBeStaleRepair reports whether version, which is ahead of storedVersion, can be a repair of another version than that.
+// CanBeStaleRepair reports whether version, which is ahead of storedVersion, can be a repair of an earlier version than that.
 func CanBeStaleRepair(version, storedVersion uint64) bool {
-	return version > max(storedVersion, repairVersionGap) && !CanBeRepairOf(version, storedVersion)
+	lowestBase := (version-1)%repairVersionGap + 1
+	return version > storedVersion && lowestBase < storedVersion && !CanBeRepairOf(version, storedVersion)
 }
 
 // Renumber returns the contents of c as version.
@@ -45,4 +46,19 @@ func (c *Config) Repair(operations []Operation) (*Config, error) {
 	result.Version, result.unconfirmed = c.Version+repairVersionGap, nil
 	result.updateDigest()
 	return &result, nil
+}
+
+// ListRevokedKeyHolders returns the names of the sites and operators of c whose keys other has revoked.
+func (c *Config) ListRevokedKeyHolders(other *Config) (names []string) {
+	for site := range c.InstalledSites() {
+		if other.IsRevoked(site.PublicKey) {
+			names = append(names, site.Name)
+		}
+	}
+	for _, operator := range c.Operators() {
+		if other.IsRevoked(operator.PublicKey) {
+			names = append(names, operator.Name)
+		}
+	}
+	return names
 }

@@ -7,8 +7,11 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/transport"
 )
 
 func TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends(t *testing.T) {
@@ -52,7 +55,9 @@ func TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends(t *testing.T) {
 	})
 }
 
-func TestKnownSiteOnUnknownUplinkStopsNoEdit(t *testing.T) {
+// startWithAddedUplink returns a mesh at version 1, in whose network site 7 works only on an uplink that version 2 adds.
+func startWithAddedUplink(t *testing.T, hasLaterVersion bool) *fixture {
+	t.Helper()
 	genesis, err := config.NewGenesis(newModifiedInventory(func(site *config.SiteSpec) {
 		if site.Name == "site-7" {
 			site.Uplinks = site.Uplinks[:isp]
@@ -66,12 +71,61 @@ func TestKnownSiteOnUnknownUplinkStopsNoEdit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := startFixture(t, withUplink, func(options *gateway.Options) {
-		if options.Site != 7 {
+	return startFixture(t, withUplink, func(options *gateway.Options) {
+		if options.Site != 7 || !hasLaterVersion {
 			options.Genesis = genesis
 		}
+		if options.Site == 7 {
+			options.Sender = uplinkFilter{options.Sender, isp}
+		}
 	})
-	f.target.IsUplinkFailed[mpls] = true
-	f.RunFor(10 * time.Second)
+}
+
+// uplinkFilter drops the datagrams of all uplinks but one.
+type uplinkFilter struct {
+	mesh.DatagramSender
+	uplink mesh.UplinkIndex
+}
+
+func (s uplinkFilter) SendDatagram(datagram mesh.Datagram) {
+	if datagram.Uplink == s.uplink {
+		s.DatagramSender.SendDatagram(datagram)
+	}
+}
+
+func TestKnownSiteOnUnknownUplinkStopsNoEdit(t *testing.T) {
+	f := startWithAddedUplink(t, false)
+	for range 10 {
+		for _, trial := range f.target.ListTrialUplinks() {
+			f.target.QueryThroughTrialUplink(f.Now, trial)
+			f.RunFor(time.Second)
+		}
+	}
+	if f.Nodes[0].Transport().Counters().Rejected[transport.RejectUnknownPath] == 0 {
+		t.Fatal("the replica rejected no packet, expected those of the trial")
+	}
 	f.expectEdit("set policy probe priority=3", replication.OutcomeAcknowledged, "")
+}
+
+func TestKnownSiteOnUplinkOfLaterVersionStopsEdits(t *testing.T) {
+	f := startWithAddedUplink(t, true)
+	f.RunFor(10 * time.Second)
+	f.expectEdit("set policy probe priority=3", replication.OutcomeRefused, "sends as site ID 7")
+}
+
+func TestSiteOfAnotherMeshStopsNoEdit(t *testing.T) {
+	other := configtest.New(t, 7)
+	for _, siteCount := range []int{6, 7} {
+		genesis, err := config.NewGenesis(configtest.NewInventory(siteCount), []policy.Spec{{Name: "corrected"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f := startFixture(t, other, func(options *gateway.Options) {
+			if options.Site != 7 {
+				options.Genesis = genesis
+			}
+		})
+		f.RunFor(10 * time.Second)
+		f.expectEdit("set policy probe priority=3", replication.OutcomeAcknowledged, "")
+	}
 }

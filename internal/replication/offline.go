@@ -33,7 +33,8 @@ func ReadNewestVersion(storage Storage, genesis *config.Config, baseVersion uint
 		return logged, nil
 	case certified == genesis && config.CanBeStaleRepair(genesis.Version, logged.Version):
 		return nil, fmt.Errorf("the genesis file has version %d and %s has version %d, and either may hold edits that the other lacks: "+
-			"give --base-version %[1]d if the file is an export, or --base-version %[3]d if it is an earlier repair",
+			"give --base-version %[1]d if the file is an export of a later version than %[3]d or a repair of one, "+
+			"or --base-version %[3]d if it is a repair of an earlier version",
 			genesis.Version, replica.LogName, logged.Version)
 	}
 	return certified, nil

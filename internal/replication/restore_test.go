@@ -78,9 +78,8 @@ func TestEmptyReplicasOnExportedGenesisNeedRestore(t *testing.T) {
 	c.nodes[0].commitEdits(1)
 }
 
-// Nothing tells these replicas from those of a new mesh.
-func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
-	c := newEditedCluster(t)
+// wipeReplicasAlone leaves five replicas that nothing tells from those of a new mesh.
+func (c *cluster) wipeReplicasAlone() {
 	killNodes(c.branch())
 	for _, n := range c.replicas() {
 		n.appliedVersion = 0
@@ -88,6 +87,11 @@ func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
 	clear(c.digests)
 	wipeNodes(c.replicas()...)
 	c.runFor(10 * time.Second)
+}
+
+func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
+	c := newEditedCluster(t)
+	c.wipeReplicasAlone()
 	var violation error
 	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version <= 4 {
 		violation = fmt.Errorf("an edit was acknowledged as version %d, expected a refusal or a version above 4", result.Version)
@@ -211,6 +215,8 @@ func TestRestoresFromOneBackupGetDistinctNumbers(t *testing.T) {
 func TestRepairKeepsEditsOfExportThatIsAheadOfTheData(t *testing.T) {
 	c := newCluster(t, 6)
 	n := c.nodes[0]
+	n.commitEdits(1)
+	c.waitUntilConverged(time.Second)
 	backup := n.disk.Clone()
 	backup.ClearRuntime()
 	n.commitEdits(1)
@@ -219,6 +225,39 @@ func TestRepairKeepsEditsOfExportThatIsAheadOfTheData(t *testing.T) {
 	if stored, err := replication.ReadNewestVersion(backup, export, 0); stored != export {
 		t.Errorf("error %v or another version, expected the export", err)
 	}
-	_, err := replication.ReadNewestVersion(backup, export.Renumber(1500), 0)
-	checkError(t, err, "--base-version 1500")
+	_, err := replication.ReadNewestVersion(backup, export.Renumber(1001), 0) // can be a repair of version 1
+	checkError(t, err, "--base-version 1001")
+}
+
+func TestRepairOfExportThatIsAheadOfTheDataIsRestored(t *testing.T) {
+	c := newEditedCluster(t)
+	backups := c.cloneDisks()
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	c.nodes[0].genesis, c.nodes[0].disk = c.branch().plane.Config(), backups[c.nodes[0]]
+	repaired := c.nodes[0].repairOffline(0)
+	for _, n := range c.replicas() {
+		n.genesis = repaired
+		n.rebootWithDisk(backups[n])
+	}
+	c.runFor(4 * time.Second)
+	checkError(t, c.nodes[0].restoreGroup(false), "")
+	c.checkRecovery()
+}
+
+func TestRestoreNamesEditsOfGroupThatRestartedTheNumbers(t *testing.T) {
+	for _, restart := range []func(...*node){func(...*node) {}, startNodes, rebootNodes} {
+		c := newEditedCluster(t)
+		c.wipeReplicasAlone()
+		edit := c.newEdit(0)
+		checkResult(t, c.nodes[0].submitEdit(edit), acknowledged, "")
+		c.runFor(time.Second)
+		restart(c.replicas()...)
+		c.runFor(5 * time.Second)
+		startNodes(c.branch())
+		c.runFor(10 * time.Second)
+		checkError(t, c.nodes[0].restoreGroup(false), string(edit.ID)+" (version 2)")
+		checkError(t, c.nodes[0].restoreWithOptions(replication.RestoreOptions{AllowLoss: true}), "")
+		c.checkRecovery()
+	}
 }

@@ -30,33 +30,47 @@ func (t *Transport) FindUnknownSender(now mesh.Time) mesh.UnknownSender {
 	return mesh.UnknownSender{}
 }
 
-// recordUnknownSender takes a packet that was rejected for its site or its tag. Only a replica uses the record.
-func (t *Transport) recordUnknownSender(now mesh.Time, from *arrival, packet []byte) {
+// recordUnknownSender takes a packet that was rejected for its site, its uplinks or its tag. Only a replica uses the record.
+//
+// An initiation shows whether its sender is of this mesh and past version 1, so no other setup packet counts.
+// A site that still has a session with an earlier process sends none for minutes, and its packets cannot be checked.
+func (t *Transport) recordUnknownSender(now mesh.Time, from *arrival, header wire.PacketHeader, packet []byte) {
 	site, record := from.path.Site, &t.unknownSender
 	isRemoved := site <= t.config.MaxSiteID() && t.config.Site(site) == nil
 	if isRemoved || !t.config.IsReplica(t.site) {
 		return
 	}
 	sender := mesh.UnknownSender{Site: site, Source: from.source}
-	setup, isSetup := wire.ParseSetupPacket(packet)
-	if isSetup && setup.Type == wire.PacketInitiation && !isRecent(now, record.decryptionTime, minUnknownInitiationInterval) {
-		record.decryptionTime, sender.IsOfMesh = now, t.canDecryptInitiation(setup.Body)
+	if header.Type == wire.PacketInitiation && !isRecent(now, record.decryptionTime, minUnknownInitiationInterval) {
+		record.decryptionTime, sender.IsOfMesh = now, t.isInitiationOfLaterVersion(packet)
 	}
-	if sender.IsOfMesh || !t.FindUnknownSender(now).IsOfMesh {
+	if sender.IsOfMesh || header.Type == wire.PacketControl && t.isOfUnknownSession(site, packet) && !t.FindUnknownSender(now).IsOfMesh {
 		record.sender, record.version, record.receiveTime = sender, t.config.Version, now
 	}
 }
 
-// canDecryptInitiation reports whether body was encrypted for the local key and this mesh, by whatever key.
-func (t *Transport) canDecryptInitiation(body []byte) bool {
-	received, err := wire.ParseHandshake(body)
-	if err != nil {
+func (t *Transport) isOfUnknownSession(site mesh.SiteID, packet []byte) bool {
+	header, ok := wire.ParseSessionHeader(packet)
+	p := t.peers.Get(site)
+	return ok && !isVersionProbe(packet) && (p == nil || p.findSession(header.KeyID) == nil)
+}
+
+// isInitiationOfLaterVersion reports whether packet was encrypted for the local key and this mesh, by whatever key,
+// and does not state that its sender runs version 1.
+func (t *Transport) isInitiationOfLaterVersion(packet []byte) bool {
+	setup, ok := wire.ParseSetupPacket(packet)
+	received, err := wire.ParseHandshake(setup.Body)
+	if !ok || err != nil {
 		return false
 	}
 	noiseState, err := t.identity.newNoiseState(&staticSecret{}, received.ID, false)
 	if err != nil {
 		return false
 	}
-	_, _, _, err = noiseState.ReadMessage(nil, received.NoiseMessage)
-	return err == nil
+	payload, _, _, err := noiseState.ReadMessage(nil, received.NoiseMessage)
+	if err != nil {
+		return false
+	}
+	parameters, err := wire.ParseSessionParameters(payload)
+	return err == nil && !parameters.RunsFirstVersion
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -54,6 +55,9 @@ func (t *Transport) sendVersionProbe(p *peer, path mesh.Path) {
 	}
 	t.sendDatagram(p, path, p.getEndpoint(path), append(wire.AppendSessionHeader(nil, header), make([]byte, 1+wire.TagSize)...))
 }
+
+// isVersionProbe reports whether the control packet is one of sendVersionProbe.
+func isVersionProbe(packet []byte) bool { return bytes.HasSuffix(packet, make([]byte, wire.TagSize)) }
 
 // DescribeVersionMismatch returns why a peer was recently refused for its release, or "".
 func (t *Transport) DescribeVersionMismatch(now mesh.Time) string {

@@ -39,15 +39,23 @@ type SessionParameters struct {
 	// The sender's release and processor.
 	MaxVersion, MaxFeatureLevel uint8
 	HasAESInstructions          bool
+	// RunsFirstVersion means that the sender's configuration is version 1. An older release never sets it.
+	RunsFirstVersion bool
 }
 
-const sessionFlagAESInstructions = 1 << 0
+const (
+	sessionFlagAESInstructions = 1 << iota
+	sessionFlagFirstVersion
+)
 
 // AppendSessionParameters appends the encoding of parameters to payload.
 func AppendSessionParameters(payload []byte, parameters SessionParameters) []byte {
 	var flags byte
 	if parameters.HasAESInstructions {
 		flags |= sessionFlagAESInstructions
+	}
+	if parameters.RunsFirstVersion {
+		flags |= sessionFlagFirstVersion
 	}
 	payload = binary.BigEndian.AppendUint64(payload, parameters.BootNonce)
 	return append(payload, parameters.KeyID, parameters.MaxVersion, parameters.MaxFeatureLevel, flags)
@@ -58,6 +66,7 @@ func ParseSessionParameters(payload []byte) (SessionParameters, error) {
 	reader := NewReader(payload)
 	parameters := SessionParameters{BootNonce: reader.ReadUint64(), KeyID: reader.ReadUint8()}
 	parameters.MaxVersion, parameters.MaxFeatureLevel = reader.ReadUint8(), reader.ReadUint8()
-	parameters.HasAESInstructions = reader.ReadUint8()&sessionFlagAESInstructions != 0
+	flags := reader.ReadUint8()
+	parameters.HasAESInstructions, parameters.RunsFirstVersion = flags&sessionFlagAESInstructions != 0, flags&sessionFlagFirstVersion != 0
 	return parameters, reader.Err()
 }

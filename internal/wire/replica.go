@@ -128,6 +128,8 @@ type ReplicaStatus struct {
 	IsSigned bool `cbor:"16,keyasint,omitzero"`
 	// Restore accompanies RestoreSet.
 	Restore RestoreParameters `cbor:"17,keyasint,omitzero"`
+	// HasIntactData means that nothing shows the sender's data directory to be empty, corrupt or a copy. An older release never sets it.
+	HasIntactData bool `cbor:"18,keyasint,omitzero"`
 }
 
 // VersionEvidence is an unverified indication that a gateway holds, or has applied, at least Version.

@@ -112,3 +112,16 @@ func checkOfflineRepair(t *testing.T, hasLostSiteKeys bool) {
 		t.Error("the lost operator key is still in the inventory")
 	}
 }
+
+func TestRepairOfOldDataKeepsRevocationsOfTheGenesisFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	sites := startSites(t)
+	lagging := sites[config.ReplicaCount-1]
+	lagging.stopProcess()
+	sites[0].waitForCommand("site revoke site-7 --allow all", 0)
+	sites[0].waitForCommand("export-genesis --force --output "+lagging.getPath("genesis.bin"), 0)
+	const repair = "repair --config gateway.yaml --output repaired.bin site/site-5 uplinks.mpls.capacity=5Mbit"
+	lagging.waitForCommand(repair+" --base-version 1", 1, `would restore the keys of ["site-7"]`)
+	lagging.waitForCommand(repair, 0, "changes to version 2")
+}

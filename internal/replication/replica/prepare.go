@@ -56,17 +56,7 @@ func (l *storedLog) recordFirstReleaseRefusals() error {
 
 // CheckRevocations returns an error if genesis has a key that the earlier version logged has revoked.
 func CheckRevocations(logged, genesis *config.Config) error {
-	var names []string
-	for site := range genesis.InstalledSites() {
-		if logged.IsRevoked(site.PublicKey) {
-			names = append(names, site.Name)
-		}
-	}
-	for _, operator := range genesis.Operators() {
-		if logged.IsRevoked(operator.PublicKey) {
-			names = append(names, operator.Name)
-		}
-	}
+	names := genesis.ListRevokedKeyHolders(logged)
 	if len(names) == 0 {
 		return nil
 	}

@@ -65,7 +65,7 @@ func isHealthy(status *wire.ReplicaStatus) bool {
 func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
 		Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version,
-		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence,
+		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence, HasIntactData: !r.versions.HasLostData(),
 	}
 	switch stallError := r.disk.CheckProgress(); {
 	case stallError != nil:
