@@ -1,7 +1,11 @@
 package selector
 
 import (
+	"cmp"
+	"time"
+
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -10,11 +14,24 @@ const (
 	fullLoadShare = 0.6
 	// One of them moves to a path whose spare capacity is minRateGain times its rate.
 	minRateGain = 1.5
+	// maxOwnQueueBreach is the time in which rate control drains a queue, plus the window in which its samples expire.
+	maxOwnQueueBreach = 5*time.Second + estimator.WindowDuration
 )
 
 // IsFull reports whether rate fills path.
 func IsFull(path *PathState, rate units.Rate) bool {
 	return path.Capacity > 0 && float64(rate) >= fullLoadShare*float64(path.Capacity)
+}
+
+// mayHaveCaused reports whether the flows of g may be the cause to leave their path, and so would take it along.
+// The true capacity can be far below the stated one, but rate control drains such a queue well within a window.
+func (g *Group) mayHaveCaused(now mesh.Time, cause mesh.Reason) bool {
+	if !g.IsGreedy || cause != mesh.ReasonSLABreach {
+		return g.IsGreedy && cause == mesh.ReasonCongestion
+	}
+	current := g.getCurrent()
+	isDelayed := !meetsDelayLimits(&g.Policy.SLA, &current.Estimate.Mean)
+	return IsFull(current, g.PathRate) || MayCongest(current) || isDelayed && now.Sub(cmp.Or(g.BreachTime, now)) < maxOwnQueueBreach
 }
 
 // planWiderPath moves the fastest flow of a full path to the unmetered tunnel with the most spare capacity.

@@ -44,7 +44,7 @@ func (p *Planner) Review(now mesh.Time, group *Group) *Plan {
 func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	current := p.Evaluate(group.getCurrent(), group.Policy)
 	cause := p.findCause(&current, group)
-	if cause == noCause && !group.IsReviewDue || group.IsGreedy && (cause == mesh.ReasonSLABreach || cause == mesh.ReasonCongestion) {
+	if cause == noCause && !group.IsReviewDue || group.mayHaveCaused(now, cause) {
 		return
 	}
 	if p.strategy != StrategyDefault {
