@@ -10,6 +10,10 @@
 
 The first attempt sampled only the candidate. In its three runs 1, 1 and 2 of 3 flows ended on the line with 10% loss; the one examined had returned from cellular through a relay, on a few clean samples. A metered or relayed target must now show that it lacks the loss of the other paths on its uplinks.
 
-A move still needs the lower bound of the cost to save 20%. In virtual time, a flow at 10% loss (mean cost about 520, against 310) had not moved after 20 s, so the test uses the 15% of the report.
+**At 10% loss** (a mean cost of about 520, against 310) that was not enough. A move needed the lower bound of the cost, at a score of 3.5, to save 20%, while the return needed only the
+line's mean. In 12 runs in virtual time the flow left after 15 to 80 s, twice returned to the line, and once took a relay over it. A path in breach is now judged with two thirds of that margin, and a lossy target with its
+margin added. In 30 runs the flow then moved once, after 2 to 17 s.
 
-**Test.** `TestFlowTakesCellularBeyondItsSLA` and `TestFlowDoesNotReturnToALossyLineThroughARelay` failed without the fixes. The script now passes.
+Commit c4c7da3 had weakened the test: it lowered the loss to 10% after the move, and forbade only a relayed path. The test again expects exactly one move.
+
+**Test.** `TestFlowTakesCellularBeyondItsSLA` and `TestFlowDoesNotReturnToALossyLineThroughARelay` failed without the fixes, the latter's case of 10% without the last one.

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -180,8 +179,11 @@ func TestFlowTakesCellularBeyondItsSLA(t *testing.T) {
 
 func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
 	t.Parallel()
-	for _, lossShare := range []float64{0.15, 0.1} {
-		t.Run(fmt.Sprint("loss share ", lossShare), func(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		firstShare, laterShare float64
+		timeout                time.Duration
+	}{"15%": {0.15, 0.15, 20 * time.Second}, "15%, then 10%": {0.15, 0.1, 20 * time.Second}, "10%": {0.1, 0.1, 30 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Relay = site.Name <= "site-5" }),
 				policy.Spec{Name: "payment", Priority: new(0), SLA: &policy.SLASpec{
@@ -190,10 +192,10 @@ func TestFlowDoesNotReturnToALossyLineThroughARelay(t *testing.T) {
 			failUplinks(f.source, isp)
 			f.source.Impairments[lte] = addDelay(45 * time.Millisecond)
 			id := f.openSettledFlow(toTarget, "payment")
-			f.source.Impairments[mpls] = addLoss(0.15)
-			f.waitUntil(20*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
-			if lossShare != 0.15 {
-				f.source.Impairments[mpls] = addLoss(lossShare)
+			f.source.Impairments[mpls] = addLoss(testCase.firstShare)
+			f.waitUntil(testCase.timeout, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+			if testCase.laterShare != testCase.firstShare {
+				f.source.Impairments[mpls] = addLoss(testCase.laterShare)
 			}
 			f.RunFor(5 * time.Minute)
 			f.expectMoveCount(1)

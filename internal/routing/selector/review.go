@@ -240,7 +240,7 @@ func (p *Planner) boostBestEffortPath(group *Group, plan *Plan, ranked *ranking)
 		c := &ranked.candidates[index]
 		switch {
 		case c.Tier != TierBad || c.Comparison == estimator.ComparisonAffected:
-		case current.Tier == TierDrained || savesShare(&current, c, group.Policy, hysteresisShare):
+		case current.Tier == TierDrained || isLesserBreach(&current, c, group.Policy):
 			if c.isUncertain() {
 				plan.Boosts = append(plan.Boosts, c.PathState)
 			}
@@ -286,7 +286,7 @@ func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.P
 	case !isSafeTarget(current, best, flowPolicy, cause):
 		return false
 	case cause == mesh.ReasonSLABreach:
-		return savesShare(current, best, flowPolicy, hysteresisShare)
+		return isLesserBreach(current, best, flowPolicy)
 	case best.Preference != current.Preference:
 		return best.Preference < current.Preference
 	case current.MeteredCount > best.MeteredCount, current.isFallback() && !best.isFallback():
@@ -310,6 +310,21 @@ func isSafeTarget(current, best *Candidate, flowPolicy *policy.Policy, cause mes
 func savesShare(current, best *Candidate, flowPolicy *policy.Policy, share float64) bool {
 	currentCost := current.boundCost(flowPolicy)
 	return currentCost-best.Cost > share*math.Abs(currentCost)
+}
+
+// isLesserBreach reports whether target saves hysteresisShare of the cost of current, which is in breach. The lower bound of
+// current's loss is meant to exclude chance on healthy paths, so two thirds of its margin are enough.
+// A lossy target's margin is added to its loss.
+func isLesserBreach(current, target *Candidate, flowPolicy *policy.Policy) bool {
+	lower, upper := current.Estimate.Lower, target.Estimate.Mean
+	if lower.LossPercent > 0 {
+		lower.LossPercent += (current.Estimate.Mean.LossPercent - lower.LossPercent) / 3
+	}
+	if upper.LossPercent > 0 {
+		upper.LossPercent = 2*target.Estimate.Upper.LossPercent - target.Estimate.Lower.LossPercent
+	}
+	currentCost := min(current.Cost, flowPolicy.Cost(&lower))
+	return currentCost-max(target.Cost, flowPolicy.Cost(&upper)) > hysteresisShare*math.Abs(currentCost)
 }
 
 // boundCost returns the lower bound of the cost of c, so that sampling noise moves no flow.
