@@ -40,13 +40,15 @@ test-real-time:
 # The short form of the suite; see docs/lab/suite.md.
 SHORT_SUITE := bin/pathmesh-lab suite --gateways 40 --seeds 3
 SHORT_SUITE_BASELINE := internal/lab/suite/testdata/short.json
+LOADED_SUITE_BASELINE := internal/lab/suite/testdata/short-loaded.json
 
-# The baseline is measured without hub load, so the comparison is too. Both runs fail on a violation.
+# Each run is compared with a baseline of the same hub load.
 suite-check: build
-	$(SHORT_SUITE)
+	$(SHORT_SUITE) --compare $(LOADED_SUITE_BASELINE) --max-ratio 1.25
 	$(SHORT_SUITE) --hub-load 0 --compare $(SHORT_SUITE_BASELINE) --max-ratio 1.25
 
 suite-baseline: build
+	$(SHORT_SUITE) --output $(LOADED_SUITE_BASELINE)
 	$(SHORT_SUITE) --hub-load 0 --output $(SHORT_SUITE_BASELINE)
 
 # Hubs are busy only at full size. Each simulation of 3,000 gateways takes about 6 GB and 1 to 2 core-hours, and fails on a violation.

@@ -24,5 +24,6 @@ This outcome flips with any change of timing, also before these fixes. Avoidable
 | 1d05c86 | 0.18 | 0.22 | 0.21 | 0.22 | 0.80 | 1.32 | 0.20 |
 | dee478c | 0.19 | 0.20 | 0.21 | 1.39 | 0.73 | 1.41 | 3.12 |
 
-The check was also wrong: 5ccd30b had slowed the suite's hubs, but kept a baseline that was measured without that. The comparison now runs without hub load again, as at
-`a5dadaf`, with the same baseline, seeds and limits. The loaded suite still runs, and fails on a violation. Three seeds remain too few to exclude such an outlier.
+The check was also wrong: 5ccd30b had slowed the suite's hubs, but kept a baseline that was measured without that. bec63b1 compared only a run without hub load, which a
+review (a model) judged less strict. Now the loaded run is compared too, with the same seeds and limits, against a second baseline that was measured with hub load at 1d05c86.
+The outlier was a fault of the product: [bug 320](bug-320-farther-data-center.md). With its fix, the loaded scores are 1.01 and 1.05 times that baseline's. Three seeds remain too few to exclude such an outlier.
