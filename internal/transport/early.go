@@ -28,7 +28,7 @@ type earlyPacket struct {
 
 // sendEarlyMessages follows a response on path, if the initiation came from a new process of p.
 func (t *Transport) sendEarlyMessages(now mesh.Time, p *peer, path mesh.Path) {
-	if !p.isRestartedIn(p.unconfirmed) {
+	if !p.isRestartedIn(p.getLatestUnconfirmed().session) {
 		return
 	}
 	t.handler.RequestEarlyMessages(now, path)
@@ -38,17 +38,17 @@ func (t *Transport) sendEarlyMessages(now mesh.Time, p *peer, path mesh.Path) {
 	}
 }
 
-// SendEarlyMessage sends message in the unconfirmed session with path.Site. It returns false if there is none, if
+// SendEarlyMessage sends message in the latest unconfirmed session with path.Site. It returns false if there is none, if
 // the peer's budget is exhausted, or if a direct path is not open: its endpoint may then be forged.
 func (t *Transport) SendEarlyMessage(now mesh.Time, path mesh.Path, message []byte) bool {
 	p := t.ensurePathPeer(now, path)
-	if p == nil || p.unconfirmed == nil || !path.IsRelayed() && (p.current == nil || !p.getTunnel(path).isOpen(now)) {
+	if p == nil || len(p.unconfirmed) == 0 || !path.IsRelayed() && (p.current == nil || !p.getTunnel(path).isOpen(now)) {
 		return false
 	}
 	if !p.earlyBudget.takeToken(now, earlyMessagesPerSecond, MaxEarlyMessageCount) {
 		return false
 	}
-	packet := t.sealMessage(t.packetBuffer[:0], p.unconfirmed, path, mesh.Urgent, message)
+	packet := t.sealMessage(t.packetBuffer[:0], p.getLatestUnconfirmed().session, path, mesh.Urgent, message)
 	if path.IsRelayed() {
 		return t.sendThroughRelay(now, path, mesh.ClassAgreed, packet)
 	}

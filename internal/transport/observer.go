@@ -41,10 +41,13 @@ func (t *Transport) publishPeer(p *peer) {
 	if p.current != nil {
 		state.Current = &p.current.keys
 	}
-	for _, s := range append([]*session{p.current, p.unconfirmed}, p.replaced...) {
+	for _, s := range append([]*session{p.current}, p.replaced...) {
 		if s != nil {
 			state.Sessions = append(state.Sessions, &s.keys)
 		}
+	}
+	for _, s := range p.unconfirmed {
+		state.Sessions = append(state.Sessions, &s.keys)
 	}
 	for path := range allTunnelsBetween(t.local, p.site) {
 		if !t.IsTrialUplink(path.Local) {

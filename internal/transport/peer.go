@@ -27,9 +27,8 @@ type peer struct {
 	tunnels [maxTunnelCount]tunnel // by getTunnelIndex; zero unless valid
 
 	site        *config.Site
-	replaced    []*session // receive only; oldest first
-	unconfirmed *session   // answers an initiation that may be a replay; the peer's first packet confirms it
-	response    []byte     // the handshake body of unconfirmed, which answers a repeated initiation
+	replaced    []*session            // receive only; oldest first
+	unconfirmed []*unconfirmedSession // the latest answer last
 
 	bootNonce        uint64           // of the last confirmed session; 0 if there was none
 	lastInitiationID wire.HandshakeID // of the last initiation that was answered

@@ -27,23 +27,27 @@ type handshakeReply struct {
 	path       mesh.Path
 	source     netip.AddrPort
 	packetType wire.PacketType
+	body       []byte
 	time       mesh.Time
 }
 
 // handleInitiation answers an initiation whose tag is valid.
 //
 // No clock tells whether it is a replay from an earlier run of either process.
-// It therefore changes nothing but p.unconfirmed: the session in use, the endpoints and
+// It therefore only adds to p.unconfirmed: the session in use, the endpoints and
 // the boot nonce change only when a packet proves that the peer holds the new keys.
 func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body []byte) error {
 	received, err := wire.ParseHandshake(body)
 	if err != nil {
 		return err
 	}
+	answered := p.findUnconfirmed(received.ID.BootNonce)
 	switch id := received.ID; {
-	case p.unconfirmed != nil && p.unconfirmed.handshakeID == id:
+	case answered != nil && answered.handshakeID == id:
 		// A retry, or a copy on another path.
-	case id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence && !p.mayBeRolledBack(now):
+		t.storeUnconfirmed(p, answered)
+	case answered != nil && id.Sequence < answered.handshakeID.Sequence,
+		id.BootNonce == p.lastInitiationID.BootNonce && id.Sequence <= p.lastInitiationID.Sequence && !p.mayBeRolledBack(now):
 		t.counters.Rejected[RejectReplayed]++
 		return nil
 	case p.getInitiation() != nil && t.site < p.site.ID:
@@ -60,11 +64,12 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 		if err != nil {
 			return err
 		}
-		p.unconfirmed, p.response, p.lastInitiationID = created, response, id
+		answered, p.lastInitiationID = &unconfirmedSession{created, response}, id
+		t.storeUnconfirmed(p, answered)
 		t.ensureSetup(now, p).replies = nil
 		t.publishPeer(p)
 	}
-	if t.sendHandshakeReply(now, p, from, wire.PacketResponse, p.response) {
+	if t.sendHandshakeReply(now, p, from, wire.PacketResponse, answered.response) {
 		t.sendEarlyMessages(now, p, from.path)
 	}
 	return nil
@@ -73,7 +78,7 @@ func (t *Transport) handleInitiation(now mesh.Time, p *peer, from *arrival, body
 // mayBeRolledBack reports whether an old handshake ID of p can stem from a process that was resumed from a memory snapshot.
 // That process would otherwise stay on its old keys, and repeat their nonces, until its IDs have caught up.
 func (p *peer) mayBeRolledBack(now mesh.Time) bool {
-	return p.unconfirmed == nil && !p.isSessionLive(now) && (p.current == nil || !isRecent(now, p.current.creationTime, maxInitiationAge))
+	return len(p.unconfirmed) == 0 && !p.isSessionLive(now) && (p.current == nil || !isRecent(now, p.current.creationTime, maxInitiationAge))
 }
 
 func (t *Transport) answerDeferredInitiation(now mesh.Time, p *peer) {
@@ -116,13 +121,14 @@ func (t *Transport) createResponderSession(now mesh.Time, p *peer, received wire
 func (t *Transport) sendHandshakeReply(now mesh.Time, p *peer, from *arrival, packetType wire.PacketType, body []byte) bool {
 	setup := t.ensureSetup(now, p)
 	isAnswered := slices.ContainsFunc(setup.replies, func(reply handshakeReply) bool {
-		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType && now.Sub(reply.time) < minReplyInterval
+		return reply.path == from.path && reply.source == from.source && reply.packetType == packetType &&
+			now.Sub(reply.time) < minReplyInterval && bytes.Equal(reply.body, body)
 	})
 	if isAnswered || !t.isValidPath(from.path) {
 		return false
 	}
 	setup.replies = appendBounded(setup.replies, maxRecentReplies, handshakeReply{
-		path: from.path, source: from.source, packetType: packetType, time: now,
+		path: from.path, source: from.source, packetType: packetType, body: body, time: now,
 	})
 	packet := t.sealSetupPacket(nil, p, from.path, packetType, mesh.Urgent, body)
 	if from.path.IsRelayed() {

@@ -152,8 +152,10 @@ func (p *peer) findSession(keyID uint8) *session {
 	if p.current != nil && p.current.keys.ReceiveKeyID == keyID {
 		return p.current
 	}
-	if p.unconfirmed != nil && p.unconfirmed.keys.ReceiveKeyID == keyID {
-		return p.unconfirmed
+	for _, s := range p.unconfirmed {
+		if s.keys.ReceiveKeyID == keyID {
+			return s.session
+		}
 	}
 	for _, s := range p.replaced {
 		if s.keys.ReceiveKeyID == keyID {
@@ -202,12 +204,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	} else if p.current != nil {
 		p.retireSession(now, p.current)
 	}
-	if p.unconfirmed == s {
-		p.unconfirmed = nil
-	} else if p.unconfirmed != nil && p.unconfirmed.keys.PeerBootNonce != s.keys.PeerBootNonce {
-		// If its process is the newer one after all, it repeats the initiation, which must then be answered.
-		p.unconfirmed, p.lastInitiationID = nil, wire.HandshakeID{}
-	}
+	p.discardOtherProcesses(s)
 	p.cancelHandshake()
 	t.expediteHandshakesAfterOutage(now)
 	for _, tunnel := range p.allTunnels() {
@@ -227,18 +224,16 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 // confirmSession processes the first packet of s, which proves that the peer uses s. It reports whether the peer has restarted.
 func (t *Transport) confirmSession(now mesh.Time, p *peer, s *session) (hasRestarted bool) {
 	s.hasReceived = true
-	if s == p.unconfirmed {
-		p.response = nil
-	}
+	wasUnconfirmed := p.isUnconfirmed(s)
+	p.removeUnconfirmed(s)
 	s.rekeyTime = now.Add(minRekeyAge + time.Duration(t.random.Int64N(int64(minRekeyAge))))
 	switch {
 	case s == p.current:
 		p.cancelHandshake()
-	case s != p.unconfirmed:
+	case !wasUnconfirmed:
 		return false
 	case p.current != nil && p.current.creationTime > s.creationTime && p.bootNonce == s.keys.PeerBootNonce:
 		// The packet was delayed past a later handshake.
-		p.unconfirmed = nil
 		p.retireSession(now, s)
 		t.publishPeer(p)
 	default:
@@ -264,9 +259,7 @@ func (t *Transport) expireSessions(now mesh.Time, p *peer) {
 	if isExpired(p.current, idleTimeout) {
 		p.current = nil
 	}
-	if isExpired(p.unconfirmed, standbyTimeout) {
-		p.unconfirmed = nil
-	}
+	p.unconfirmed = slices.DeleteFunc(p.unconfirmed, func(s *unconfirmedSession) bool { return isExpired(s.session, standbyTimeout) })
 	if p.predecessor != nil && isExpired(p.predecessor.session, standbyTimeout) {
 		p.predecessor = nil
 	}
