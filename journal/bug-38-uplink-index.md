@@ -11,8 +11,16 @@ A gateway that reaches no peer for 4 s offers each link that only its settings n
 
 Accepting gossip on vacant indexes was rejected unbuilt: the site would then receive the removal of its only working uplink, and never the revert.
 
-**Open.** A new genesis file is still needed after a manual removal and restoration below level 4, whose rules must not change, and for a site whose settings do not name the new link
-(nothing tells it what to bind) or whose old version uses all four indexes.
+**The remaining cases** needed no change of the rules for edits either, only a wider trial:
 
-**Test.** `TestRestoredUplinkGetsItsIndexBackFromLevel4`, `TestUnconfirmedRemovalOfAnUplinkNeedsLevel4` and `TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced` failed without the fix. Both scripts pass.
-`TestSiteReturnsAfterItsUplinkIsRestored` has level 3 as an expected failure.
+| Case | The trial also |
+|---|---|
+| A manual removal and restoration below level 4 | Offers the site's own links at the unused indexes |
+| A lost disk, and settings that name no new link | Binds the wildcard address, so the host's routes select the link |
+| A version that uses all four indexes | Takes those of absent uplinks, and in every fourth round that of one bound uplink |
+
+**Cost.** A gateway with lost data and no peer sends handshakes to its hubs on whatever link its routes select. A bound uplink is unusable while its index is borrowed, which can delay the end of an outage by 5 s.
+So that starts after 10 minutes, or at once with lost data and no other index. A gateway with intact data at level 4 does none of this. A link that neither the settings nor a route names cannot be found.
+
+**Tests.** `TestRestoredUplinkGetsItsIndexBackFromLevel4`, `TestUnconfirmedRemovalOfAnUplinkNeedsLevel4` and `TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced` failed without the fix. Both scripts pass.
+`TestSiteReturnsAfterItsUplinkIsRestoredAtLevel3` and the three cases of `TestSiteWithLostDataFindsItsNewUplink` fail without the wider trial. `TestTrialRoundsCoverEveryCombinationAtEveryIndex` covers the order of the rounds.

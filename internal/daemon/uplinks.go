@@ -165,6 +165,9 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 			}
 			continue
 		}
+		if m.trial.ports.Contains(index) && m.trial.site == m.site { // releaseTrialPorts reconciles it
+			continue
+		}
 		wasAbsent := m.bindErrors[index] != nil
 		binding, isFormer := m.selectBinding(index, entry, g.ConfigPlane().ListFormerEndpoints(m.siteID, index))
 		if isFormer && binding != m.bindings[index] {
@@ -214,9 +217,14 @@ func resolveBinding(local settings.Uplink, endpoint netip.AddrPort) uplink.Bindi
 	if local.Listen.IsValid() || local.Interface == "" {
 		return uplink.Binding{Address: cmp.Or(local.Listen, endpoint), Interface: local.Interface}
 	}
-	wildcard := netip.IPv4Unspecified()
+	address := netip.AddrPortFrom(getWildcardAddress(endpoint), cmp.Or(endpoint.Port(), settings.DefaultPort))
+	return uplink.Binding{Address: address, Interface: local.Interface}
+}
+
+// getWildcardAddress returns the unspecified address of the family of endpoint, which is IPv4 for an invalid one.
+func getWildcardAddress(endpoint netip.AddrPort) netip.Addr {
 	if endpoint.Addr().Is6() {
-		wildcard = netip.IPv6Unspecified()
+		return netip.IPv6Unspecified()
 	}
-	return uplink.Binding{Address: netip.AddrPortFrom(wildcard, cmp.Or(endpoint.Port(), settings.DefaultPort)), Interface: local.Interface}
+	return netip.IPv4Unspecified()
 }

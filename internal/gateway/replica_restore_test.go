@@ -97,7 +97,7 @@ func TestKnownSiteOnUnknownUplinkStopsNoEdit(t *testing.T) {
 	f := startWithAddedUplink(t, false)
 	for range 10 {
 		for _, trial := range f.target.ListTrialUplinks() {
-			f.target.QueryThroughTrialUplink(f.Now, trial)
+			f.target.QueryThroughTrialUplink(f.Now, trial, 1<<isp)
 			f.RunFor(time.Second)
 		}
 	}

@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// checkReturnAfterRestoration removes the only working uplink of a branch and adds it again.
-func checkReturnAfterRestoration(t *testing.T, level config.FeatureLevel) error {
-	t.Helper()
-	f := startFixture(t, configtest.WithFeatureLevel(t, configtest.New(t, 7), level))
+func TestSiteReturnsAfterItsUplinkIsRestored(t *testing.T) {
+	f := startFixture(t, configtest.New(t, 7))
 	branch := f.Nodes[5]
 	branch.IsUplinkFailed[mpls], branch.IsUplinkFailed[lte] = true, true
 	f.RunFor(5 * time.Second)
@@ -24,14 +20,6 @@ func checkReturnAfterRestoration(t *testing.T, level config.FeatureLevel) error 
 		replication.OutcomeAcknowledged, "")
 	f.RunFor(30 * time.Second)
 	if version := branch.Config().Version; version != 3 {
-		return fmt.Errorf("the branch runs version %d, expected 3", version)
+		t.Errorf("the branch runs version %d, expected 3", version)
 	}
-	return nil
-}
-
-func TestSiteReturnsAfterItsUplinkIsRestored(t *testing.T) {
-	if err := checkReturnAfterRestoration(t, 4); err != nil {
-		t.Error(err)
-	}
-	knownbug.ExpectFailure(t, 38, checkReturnAfterRestoration(t, 3))
 }

@@ -23,9 +23,9 @@ func (g *Gateway) ListTrialUplinks() (trials []config.Uplink) {
 	return trials
 }
 
-// QueryThroughTrialUplink asks the hubs for their version, with trial at every index that the local site does not use.
-func (g *Gateway) QueryThroughTrialUplink(now mesh.Time, trial config.Uplink) {
-	g.shards.SetTrialUplink(now, trial)
+// QueryThroughTrialUplink asks the hubs for their version, with trial at indexes.
+func (g *Gateway) QueryThroughTrialUplink(now mesh.Time, trial config.Uplink, indexes mesh.UplinkSet) {
+	g.shards.SetTrialUplink(now, trial, indexes)
 	query := wire.EncodeConfigMessage(&wire.VersionQuery{Version: g.Config().Version})
 	for _, hub := range g.listTrialHubs() {
 		g.transport.SendToSite(now, hub, mesh.Urgent, query)
@@ -33,7 +33,7 @@ func (g *Gateway) QueryThroughTrialUplink(now mesh.Time, trial config.Uplink) {
 }
 
 // EndUplinkTrial undoes QueryThroughTrialUplink.
-func (g *Gateway) EndUplinkTrial(now mesh.Time) { g.shards.SetTrialUplink(now, config.Uplink{}) }
+func (g *Gateway) EndUplinkTrial(now mesh.Time) { g.shards.SetTrialUplink(now, config.Uplink{}, 0) }
 
 func (g *Gateway) listTrialHubs() []mesh.SiteID {
 	hubs := slices.Concat(g.Config().HomeRelays(g.site), g.Config().Replicas())

@@ -78,6 +78,12 @@ func (p *Plane) State() State { return p.gossip.State() }
 // DescribeWait returns why State is StateCatchingUp, or "".
 func (p *Plane) DescribeWait() string { return p.gossip.DescribeWait() }
 
+// HasLostData calls gossip.Gossip.HasLostData.
+func (p *Plane) HasLostData() bool { return p.gossip.HasLostData() }
+
+// IsBehind reports whether a site has recently stated a later version than Config.
+func (p *Plane) IsBehind(now mesh.Time) bool { return p.gossip.IsBehind(now) }
+
 // AcceptLocalVersion calls gossip.Gossip.AcceptLocalVersion.
 func (p *Plane) AcceptLocalVersion(now mesh.Time, onResult func(now mesh.Time, err error)) {
 	p.gossip.AcceptLocalVersion(now, onResult)

@@ -95,14 +95,15 @@ type Transport struct {
 	capacity           capacityMeter
 	uplinks            [mesh.MaxUplinks]localUplink
 
-	local       *config.Site
-	config      *config.Config
-	homeRelays  []mesh.SiteID // of local
-	trialUplink config.Uplink // see SetTrialUplink
-	identity    *identity
-	random      *rand.Rand
-	router      Router
-	observer    PeerObserver // nil without a data plane
+	local        *config.Site
+	config       *config.Config
+	homeRelays   []mesh.SiteID // of local
+	trialUplink  config.Uplink // see SetTrialUplink
+	trialIndexes mesh.UplinkSet
+	identity     *identity
+	random       *rand.Rand
+	router       Router
+	observer     PeerObserver // nil without a data plane
 
 	logger              *slog.Logger
 	listFormerEndpoints FormerEndpoints
@@ -171,7 +172,7 @@ func New(now mesh.Time, options Options) (*Transport, error) {
 func (t *Transport) SetConfig(_ mesh.Time, next *config.Config) {
 	previousLocal := t.local
 	if local := next.Site(t.site); local != nil && local != t.config.Site(t.site) {
-		t.trialUplink = config.Uplink{}
+		t.trialIndexes = 0
 	}
 	t.config = next
 	// A revoked gateway keeps its last entry. Its peers reject it.

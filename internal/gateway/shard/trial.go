@@ -6,10 +6,10 @@ import (
 )
 
 // SetTrialUplink calls transport.Transport.SetTrialUplink in each shard.
-func (s *Set) SetTrialUplink(now mesh.Time, trial config.Uplink) {
+func (s *Set) SetTrialUplink(now mesh.Time, trial config.Uplink, indexes mesh.UplinkSet) {
 	s.Lock()
 	defer s.Unlock()
 	for _, shard := range s.shards {
-		shard.transport.SetTrialUplink(now, trial)
+		shard.transport.SetTrialUplink(now, trial, indexes)
 	}
 }

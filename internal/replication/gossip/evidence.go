@@ -24,10 +24,15 @@ func (a *announcement) record(now mesh.Time, site mesh.SiteID, version uint64) {
 	}
 }
 
+// IsBehind reports whether a site has recently stated a version above the active one.
+func (g *Gossip) IsBehind(now mesh.Time) bool {
+	return g.announcement.version > g.current.config.Version && now < g.announcement.expiry
+}
+
 // FindLaterVersion returns the evidence of the highest version above the active one, or the zero value.
 func (g *Gossip) FindLaterVersion(now mesh.Time) (evidence wire.VersionEvidence) {
 	active, announced := g.current.config, &g.announcement
-	if site := active.Site(announced.site); site != nil && announced.version > active.Version && now < announced.expiry {
+	if site := active.Site(announced.site); site != nil && g.IsBehind(now) {
 		evidence.Version = announced.version
 		evidence.Description = fmt.Sprintf("%.64s reports version %d, which has not yet arrived", site.Name, announced.version)
 	}
