@@ -6,6 +6,11 @@
 
 **Cause.** That gateway plans the edit, and knows neither the new hazard nor the gap that a restore leaves in the version numbers.
 
-**Fix.** Open, not attempted: the refusing code is in the released program, and what it refuses are the fixes of bugs 1 and 54. Nothing is lost. Any upgraded gateway accepts these commands.
+**Fix.** That gateway still carries remote calls and submits any signed edit. So `PlanEdit` counts as a remote read, and after either refusal the new command lets an upgraded replica plan.
+A request above a remote call's 64 KiB, or a dry run without a key, gets a refusal that names the cause. The leader's refusal names `--allow all` for the previous command.
 
-**Test.** `TestCommandsThroughAGatewayOfThePreviousRelease` has the first case as an expected failure.
+**Given up: the previous command on the previous gateway, across a restore.** Both programs are released, so only the replicas' answers can change. That planner demands one history entry for each number
+down to its base, at most 256 KiB for each round trip. A restore must skip every number that an unreachable gateway may hold (bug 54), which is over 30 billion by the date: about a terabyte of filler entries for one command.
+Nothing is lost, and the new command does it through the same gateway.
+
+**Tests.** `TestCommandsThroughAGatewayOfThePreviousRelease` had the first case as an expected failure. `TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease` has the second, and ends with the expected failure.

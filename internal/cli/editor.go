@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
+	"pathmesh.example/pathmesh/api/pathmesh/v1/pathmeshv1connect"
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
@@ -193,13 +194,23 @@ func (e *editor) planChange(request *pathmeshv1.PlanEditRequest) (plan *pathmesh
 		}
 		request.Successor = successor.ProvePossession(operator)
 	}
-	service := e.options.newClient().Config
-	plan, err = service.PlanEdit(e.command.Context(), request)
-	if operator != nil && len(plan.GetPreviewPayload()) > 0 {
-		request.PreviewSignature = operator.SignPreview(plan)
-		plan, err = service.PlanEdit(e.command.Context(), request)
+	plan, err = e.requestPlan(e.options.newClient().Config, operator, request)
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && e.needsUpgradedPlanner(refusal) {
+		plan, err = e.planAtReplica(operator, request, refusal)
 	}
 	return plan, operator, err
+}
+
+// requestPlan also obtains the preview at every site, unless operator is nil.
+func (e *editor) requestPlan(
+	service pathmeshv1connect.ConfigServiceClient, operator *client.Operator, request *pathmeshv1.PlanEditRequest,
+) (*pathmeshv1.PlanEditResponse, error) {
+	plan, err := service.PlanEdit(e.command.Context(), request)
+	if operator != nil && len(plan.GetPreviewPayload()) > 0 {
+		request.PreviewSignature = operator.SignPreview(plan)
+		return service.PlanEdit(e.command.Context(), request)
+	}
+	return plan, err
 }
 
 // fetchBase returns the newest version, for a command that derives its operations from it.

@@ -2,10 +2,13 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/daemon/daemontest"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/releasetest"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
@@ -21,12 +24,47 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 	older.program = current // of its commands only
 	older.waitForCommand("status --wait 1s", 0)
 
-	var refusal error
-	if output, _ := older.runCommand("site", "revoke", "site-7", "--allow", "removed-prefixes"); strings.Contains(output, "unknown hazard") {
-		refusal = fmt.Errorf("the flag that the leader requires is refused: %s", output)
-	}
-	knownbug.ExpectFailure(t, 255, refusal)
+	older.waitForCommand("site revoke site-7", exitRefused, "--allow removed-prefixes", "--allow all")
+	older.waitForCommand("site revoke site-7 --allow removed-prefixes", 0)
 
 	sites[0].waitForCommand(fmt.Sprint("feature-level raise ", config.MaxFeatureLevel), 0)
 	older.waitForCommand("export-genesis --force --output export.bin", 1, "has not yet received version")
+}
+
+func TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	current, previous := requireValue(buildCurrentRelease())(t), releasetest.BuildPrevious(t)
+	sites := startRelease(t, release{program: current, level: config.PreviousFeatureLevel})
+	older := sites[config.ReplicaCount]
+	older.stopProcess()
+	older.startProcess(previous)
+	older.program = current // of its commands only
+	sites[0].waitForCommand("policy set payment labels.edit=first", 0)
+	sites[0].waitForCommand("policy get payment", 0, "first")
+	export, _ := sites[0].runCommand("policy", "get")
+	checkNoError(t, os.WriteFile(older.getPath("export.yaml"), []byte(strings.Replace(export, "first", "second", 1)), 0o600))
+	waitUntilConverged(sites)
+
+	sites[3].stopProcess()
+	sites[4].stopProcess()
+	restartSites(sites[:3])
+	sites[0].waitForCommand("replica restore --allow-missing", 0)
+	waitUntilConverged(slices.Concat(sites[:3], sites[config.ReplicaCount:]))
+	older.waitForCommand("policy apply -f export.yaml", 0)
+	older.waitForCommand("policy get payment", 0, "second")
+	older.waitForCommand("policy rollback 2 --policies-only", 0)
+	older.waitForCommand("policy get payment", 0, "first")
+
+	// Neither of the two programs that take part in the plan can be changed.
+	older.program = previous
+	older.waitForCommand("policy set payment labels.edit=third", 0)
+	var refusal error
+	daemontest.WaitUntil(t, "the rollback is acknowledged, or refused for its history", func() bool {
+		output, exitCode := older.runCommand("policy", "rollback", "2")
+		if strings.Contains(output, "keep no version before") {
+			refusal = fmt.Errorf("the previous release's command cannot roll back across a restore: %s", output)
+		}
+		return refusal != nil || exitCode == 0
+	})
+	knownbug.ExpectFailure(t, 255, refusal)
 }

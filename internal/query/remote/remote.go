@@ -43,7 +43,7 @@ const (
 // The API names a method that changes nothing with one of these verbs. A new one is therefore available
 // remotely at once, and any other new method stays local until it is added to writeProcedurePattern.
 var (
-	readProcedurePattern  = regexp.MustCompile(`^/pathmesh\.v1\.\w+/(Get|List|LookUp|Explain|Find|Query)[A-Z]\w*$`)
+	readProcedurePattern  = regexp.MustCompile(`^/pathmesh\.v1\.\w+/(Get|List|LookUp|Explain|Find|Plan|Query)[A-Z]\w*$`)
 	writeProcedurePattern = regexp.MustCompile(`^/pathmesh\.v1\.StatusService/Set(Uplink|Service)Drained$`)
 )
 
