@@ -158,20 +158,7 @@ func (pair *Pair) needsCopies(second *PathState) bool {
 	sla, first := &pair.Policy.SLA, pair.First.Estimate
 	projected := policy.Metrics{LatencyMs: first.Mean.LatencyMs + first.QueueDelayMs, JitterMs: first.Upper.JitterMs}
 	isSecondGood := second.Estimate.SampleCount > 0 && meetsDelayLimits(sla, &second.Estimate.Mean)
-	return IsAtRisk(pair.First, pair.Policy) || pair.hasLostSpareUplink() || isSecondGood && !sla.IsMetBy(&projected)
-}
-
-// hasLostSpareUplink reports whether an unmetered tunnel that shares no uplink with the first path is down, and none is up.
-func (pair *Pair) hasLostSpareUplink() (hasLost bool) {
-	for index := range pair.Paths {
-		if path := &pair.Paths[index]; !path.isFallback() && countSharedUplinks(path.Path, pair.First.Path) == 0 {
-			if path.Liveness < LivenessDown {
-				return false
-			}
-			hasLost = true
-		}
-	}
-	return hasLost
+	return IsAtRisk(pair.First, pair.Policy) || isSecondGood && !sla.IsMetBy(&projected)
 }
 
 // isWithinLimits is mayKeep for a path whose budget is open to the flows.

@@ -78,7 +78,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 // monitorSecondPaths adds the metered tunnels to the site of first if flows on it may need one. That
 // sends nothing, but a plan can then ask for their tests.
 func (s *Steering) monitorSecondPaths(first *selector.PathState, flowPolicy *policy.Policy) {
-	if flowPolicy.Redundancy == policy.RedundancyAlways || selector.IsAtRisk(first, flowPolicy) || s.prober.UplinkStatus().Down != 0 {
+	if flowPolicy.Redundancy == policy.RedundancyAlways || selector.IsAtRisk(first, flowPolicy) {
 		for tunnel := range s.prober.Tunnels(s.config.Site(first.Path.Site)) {
 			s.prober.MonitorPath(tunnel)
 		}
