@@ -1,4 +1,4 @@
-# Bug 18: a protected flow can lose packets (partly open)
+# Bug 18: a protected flow can lose packets (partly given up)
 
 **Found by** a reviewer of the design (a model), by reading, and by [a test with real packets](duplication-and-parity.md).
 
@@ -12,9 +12,18 @@
 
 **Test.** `TestSecondPathIsKeptWhileItAloneDelivers`. Its case of the rate fails without the fix; that of the drain passed before too.
 
-## Open: a second failure beside a metered uplink
+## Given up: a second failure beside a metered uplink
 
 After one unmetered uplink has failed, `redundancy: auto` sends no copies on the metered one while the other is healthy. That other's failure
 then costs one detection and a move: 210 ms in `TestSecondFailureBesideAMeteredUplinkLosesNothing`, an expected failure that restores the case that had been removed.
-No fix was tried. Copies throughout every outage of one line would use up the daily budget that lossy lines need.
+
+**No fix can keep the other promise.** No loss is promised only while a second path is active, and by default copies use a metered uplink only while the first path is in doubt.
+Take two executions in which one unmetered line is dead and the other is healthy until time t. In one it fails at t, and in the other never. Until t the gateway sees the same in both.
+The first loses nothing only if copies are already on the metered uplink at t, and in the second such copies are forbidden. After t, the packets in flight and those sent until the silence shows are lost.
+This covers an abrupt failure. One that begins with loss or delay does start copies. `redundancy: always` lifts the rule, and loses nothing: `TestSecondFailureLosesNothingIfCopiesMayAlwaysBeMetered`.
+
+**Failed attempt** (the commit "Try metered copies while the spare unmetered uplink is down", and its revert). The loss fell to 0. But copies then ran on cellular beside a healthy path for the whole outage, and adding that path started
+a dwell time: `TestMeteredCopiesLastOnlyWhileFirstPathIsAtRisk`, `TestLossLeavesPartOfTheDailyBudgetToOutages` and `TestDroppingFailedFirstPathStartsNoDwellTime` failed.
+By calculation, one call of 100 kbit/s would use up the 25 MB that are reserved for a first fault in 17 minutes.
+
 The outages of 1.2 s with an unmetered third uplink were never explained; `TestCriticalFlowLosesNothingThroughASecondFailure` would show them.

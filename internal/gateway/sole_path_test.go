@@ -56,3 +56,15 @@ func TestSecondFailureBesideAMeteredUplinkLosesNothing(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 18, violation)
 }
+
+func TestSecondFailureLosesNothingIfCopiesMayAlwaysBeMetered(t *testing.T) {
+	f := newPairFixture(t)
+	f.applyEdit("update policy voice redundancy=always")
+	id := f.openPairedFlow("voice", callRate)
+	failUplinks(f.source, mpls)
+	f.RunFor(10 * time.Second)
+	failUplinks(f.source, mpls, isp)
+	if outage := f.measureOutage(id, mesh.MaxFailoverTime); outage > 0 {
+		t.Errorf("the flow had no working path for %v, expected copies on lte", outage)
+	}
+}
