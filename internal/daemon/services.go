@@ -38,7 +38,7 @@ type serviceManager struct {
 	healthErrors     map[string]error // by the service's name in the settings
 	links            []uplink.Link    // nil unless a service has a virtual address
 
-	addressLinks atomic.Pointer[[]int] // the indexes of the interfaces with a virtual address, for pollCarriers
+	addressLinks atomic.Pointer[[]uplink.Link] // the interfaces with a virtual address, for pollCarriers
 
 	states map[mesh.ServiceID]apiserver.ServiceStatus
 }

@@ -16,28 +16,27 @@ const carrierPollInterval = 50 * time.Millisecond
 
 // applyLinks follows a change of m.links.
 func (m *serviceManager) applyLinks(now mesh.Time, g *gateway.Gateway) {
-	var indexes []int
+	var addressLinks []uplink.Link
 	for _, link := range m.links {
 		if slices.ContainsFunc(m.daemon.settings.Services, func(service settings.Service) bool { return link.HasAddress(service.VirtualAddress) }) {
-			indexes = append(indexes, link.Index)
+			addressLinks = append(addressLinks, link)
 		}
 	}
-	m.addressLinks.Store(&indexes)
+	m.addressLinks.Store(&addressLinks)
 	m.Reconcile(now, g)
 }
 
-// pollCarriers makes the loss of a master's LAN port known to the gateway and to keepalived in time.
+// pollCarriers makes the loss of a master's LAN port known in time, so that it withdraws its services.
 func (m *serviceManager) pollCarriers(ctx context.Context) error {
+	var poller uplink.CarrierPoller
 	for ticks := time.Tick(carrierPollInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
 		}
-		if indexes := m.addressLinks.Load(); indexes != nil {
-			for _, index := range *indexes {
-				uplink.FlushCarrierChange(index)
-			}
+		if links := m.addressLinks.Load(); links != nil && poller.PollLinks(*links) && m.daemon.routeInstaller != nil {
+			m.daemon.routeInstaller.RequestPass()
 		}
 	}
 }

@@ -147,6 +147,9 @@ func (i *Installer) SetPeerAddresses(site mesh.SiteID, addresses []netip.Addr) {
 	}
 }
 
+// RequestPass makes Run read the host again, after a change that the kernel has not announced. It is safe for concurrent use.
+func (i *Installer) RequestPass() { wakeup.Send(i.signal) }
+
 // CheckHost reports the routing rules and the firewall of other programs that keep the mesh's packets from passing.
 // It also has a deleted guard file written again. It must be called periodically. It is safe for concurrent use.
 func (i *Installer) CheckHost(delivery *Delivery) {

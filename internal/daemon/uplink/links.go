@@ -23,6 +23,8 @@ type Link struct {
 	IsUp       bool // administratively up, with a carrier
 	IsLoopback bool
 	Addresses  []netip.Prefix // each with the length of its subnet
+
+	carrierIndexes []int // for a CarrierPoller
 }
 
 // HasAddress reports whether address is assigned to l.
@@ -106,12 +108,13 @@ func ReadLinks() ([]Link, error) {
 		addressesByLink[address.linkIndex] = append(addressesByLink[address.linkIndex], address.prefix)
 	}
 	const upFlags = net.FlagUp | net.FlagRunning
-	links := make([]Link, len(devices))
+	links, stack := make([]Link, len(devices)), newLinkStack(devices)
 	for index, device := range devices {
 		attributes := device.Attrs()
 		links[index] = Link{
 			Name: attributes.Name, Index: attributes.Index, Group: attributes.Group, Addresses: addressesByLink[attributes.Index],
-			IsUp: attributes.Flags&upFlags == upFlags, IsLoopback: attributes.Flags&net.FlagLoopback != 0,
+			IsUp: attributes.Flags&upFlags == upFlags && stack.hasCarrier(attributes.Index, 0), IsLoopback: attributes.Flags&net.FlagLoopback != 0,
+			carrierIndexes: stack.listCarrierIndexes(attributes.Index, 0),
 		}
 	}
 	return links, nil
