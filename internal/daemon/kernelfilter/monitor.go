@@ -20,10 +20,21 @@ const (
 type checkpoint string
 
 const (
-	checkpointToMesh    checkpoint = "to_mesh"   // the forward hook
-	checkpointFromMesh  checkpoint = "from_mesh" // the forward hook
-	checkpointSourceNAT checkpoint = "own_source"
+	checkpointToMesh      checkpoint = "to_mesh"   // the forward hook
+	checkpointFromMesh    checkpoint = "from_mesh" // the forward hook
+	checkpointSourceNAT   checkpoint = "own_source"
+	checkpointPrerouting  checkpoint = "prerouting"  // of the packets from the device
+	checkpointPostrouting checkpoint = "postrouting" // of those to it
 )
+
+// filterPoints lists the checkpoints at which a firewall can drop packets, with their hooks.
+var filterPoints = []struct {
+	checkpoint
+	hook *nftables.ChainHook
+}{
+	{checkpointToMesh, nftables.ChainHookForward}, {checkpointFromMesh, nftables.ChainHookForward},
+	{checkpointPrerouting, nftables.ChainHookPrerouting}, {checkpointPostrouting, nftables.ChainHookPostrouting},
+}
 
 func (c checkpoint) getCounterNames(f *family) (offered, passed string) {
 	name := string(c) + "_" + f.name
@@ -35,13 +46,18 @@ type lossDetector struct {
 	offeredCount, passedCount uint64
 	lostCount                 uint64 // since a packet last passed
 	lossTime                  time.Time
+	firstLossTime             time.Time // since a packet last passed, and since the last pause of lossMemory
+	passTime                  time.Time
 }
 
 // update takes the counters' values at time now, and reports whether packets were lost recently and none has passed since.
 func (d *lossDetector) update(now time.Time, offeredCount, passedCount uint64) bool {
 	if passedCount != d.passedCount {
-		d.lostCount = 0
+		d.lostCount, d.passTime = 0, now
 	} else if offeredCount > d.offeredCount {
+		if d.lostCount == 0 || now.Sub(d.lossTime) >= lossMemory {
+			d.firstLossTime = now
+		}
 		d.lostCount, d.lossTime = d.lostCount+offeredCount-d.offeredCount, now
 	}
 	d.offeredCount, d.passedCount = offeredCount, passedCount
@@ -50,6 +66,19 @@ func (d *lossDetector) update(now time.Time, offeredCount, passedCount uint64) b
 
 // monitor holds the detectors of one installation of the table, by the name of their first counter.
 type monitor map[string]lossDetector
+
+// hasLastingLoss reports whether the losses at the counter called name have lasted for lossMemory, in which its hook has passed nothing.
+// That shows a change of iptables-legacy, which does not reset the counters.
+func (m monitor) hasLastingLoss(now time.Time, name string, hook *nftables.ChainHook) bool {
+	for _, point := range filterPoints {
+		for index := range families {
+			if other, _ := point.getCounterNames(&families[index]); *point.hook == *hook && now.Sub(m[other].passTime) < lossMemory {
+				return false
+			}
+		}
+	}
+	return m[name].lossTime.Sub(m[name].firstLossTime) >= lossMemory
+}
 
 // Status is what the table's counters show.
 type Status struct {
@@ -93,10 +122,11 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 				"the host translates the source of, or drops, the site's %s packets to the mesh; exempt the output interface %s in %s",
 				f.name, t.spec.DeviceName, formatChains(listForeignChains(chains, f, nftables.ChainHookPostrouting))))
 		}
-		for _, point := range []checkpoint{checkpointToMesh, checkpointFromMesh} {
+		for _, point := range filterPoints {
 			// A firewall that has passed any packet since it was last changed is selective, which is the operator's choice.
-			if offeredName, passedName := point.getCounterNames(f); isLosing(offeredName, passedName) && counts[passedName] == 0 {
-				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, listForeignChains(chains, f, nftables.ChainHookForward)...))
+			offeredName, passedName := point.getCounterNames(f)
+			if isLosing(offeredName, passedName) && (counts[passedName] == 0 || t.monitor.hasLastingLoss(now, offeredName, point.hook)) {
+				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, listForeignChains(chains, f, point.hook)...))
 			}
 		}
 	}

@@ -84,21 +84,17 @@ func (f *family) matchVersion() clause { return matchMeta(expr.MetaKeyNFPROTO, b
 
 // matchAddress returns nil, which no packet matches, if set is nil.
 func (f *family) matchAddress(offset int, set *nftables.Set) clause {
-	return f.matchAddressAt(expr.PayloadBaseNetworkHeader, offset, set)
+	if set == nil {
+		return nil
+	}
+	return append(f.matchVersion(),
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: uint32(offset), Len: uint32(f.addressSize)},
+		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
 }
 
 func (f *family) matchICMPType(messageType byte) clause {
 	load := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 1}
 	return append(matchMeta(expr.MetaKeyL4PROTO, f.icmpProtocol), matchValue(load, []byte{messageType})...)
-}
-
-func (f *family) matchAddressAt(base expr.PayloadBase, offset int, set *nftables.Set) clause {
-	if set == nil {
-		return nil
-	}
-	return append(f.matchVersion(),
-		&expr.Payload{DestRegister: register, Base: base, Offset: uint32(offset), Len: uint32(f.addressSize)},
-		&expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
 }
 
 func countPacket(counterName string) clause {
@@ -110,8 +106,9 @@ type rulesetBuilder struct {
 	conn *nftables.Conn
 	spec Spec
 
-	toDevice                                    clause
-	forwardFirst, forwardLast, egress, afterNAT *nftables.Chain
+	toDevice                                          clause
+	forwardFirst, forwardLast, egress, afterNAT       *nftables.Chain
+	preroutingFirst, preroutingLast, postroutingFirst *nftables.Chain // only count
 }
 
 func addRuleset(conn *nftables.Conn, spec Spec) {
@@ -120,6 +117,9 @@ func addRuleset(conn *nftables.Conn, spec Spec) {
 	b.forwardLast = b.addChain("forward_last", nftables.ChainHookForward, priorityLast)
 	b.egress = b.addChain("egress", nftables.ChainHookPostrouting, priorityBeforeSourceNAT)
 	b.afterNAT = b.addChain("after_nat", nftables.ChainHookPostrouting, priorityLast)
+	b.preroutingFirst = b.addChain("prerouting_first", nftables.ChainHookPrerouting, priorityFirst)
+	b.preroutingLast = b.addChain("prerouting_last", nftables.ChainHookPrerouting, priorityLast)
+	b.postroutingFirst = b.addChain("postrouting_first", nftables.ChainHookPostrouting, priorityFirst)
 	b.addCounter(discardedCounter)
 	for index := range families {
 		b.addFamily(&families[index])
@@ -136,14 +136,15 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	}
 	toExclusive, toShared := matchClass("exclusive", ClassExclusive), matchClass("shared", ClassShared)
 	toDefault, toLocal := matchClass("default", ClassDefault), matchClass("local", ClassLocal)
-	own := b.addSet(f, "own", newMembers(b.spec.OwnPrefixes))
-	fromOwn := f.matchAddress(f.sourceOffset, own)
+	fromOwn := f.matchAddress(f.sourceOffset, b.addSet(f, "own", newMembers(b.spec.OwnPrefixes)))
 	subnets := b.addSet(f, "uplink_subnets", newMembers(b.spec.UplinkSubnets))
 	if toExclusive == nil && toShared == nil && toDefault == nil && toLocal == nil && fromOwn == nil {
 		return
 	}
 	b.addCheckpoint(f, checkpointToMesh, b.forwardFirst, b.forwardLast, b.toDevice)
 	b.addCheckpoint(f, checkpointFromMesh, b.forwardFirst, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
+	b.addCheckpoint(f, checkpointPrerouting, b.preroutingFirst, b.preroutingLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
+	b.addCheckpoint(f, checkpointPostrouting, b.postroutingFirst, b.afterNAT, b.toDevice)
 	lanMembers := newMembers(b.spec.OwnPrefixes)
 	for _, address := range b.spec.HostAddresses {
 		lanMembers[address] = false
@@ -165,12 +166,7 @@ func (b *rulesetBuilder) addFamily(f *family) {
 
 	b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, "lo"), acceptPacket)
 	b.addRule(egress, toExclusive, discardPacket)
-	// An error about a packet from the mesh quotes its payload, so it is no underlay traffic, whatever its addresses.
-	quotesPacketToOwn := f.matchAddressAt(expr.PayloadBaseTransportHeader, icmpHeaderSize+f.destinationOffset, own)
-	for _, messageType := range f.icmpErrorTypes {
-		b.addRule(egress, f.matchICMPType(messageType), toShared, quotesPacketToOwn, discardPacket)
-		b.addRule(egress, f.matchICMPType(messageType), toDefault, quotesPacketToOwn, discardPacket)
-	}
+	b.addErrorRules(f, egress, toShared, toDefault, toLocal)
 	for _, port := range b.spec.TunnelPorts {
 		b.addRule(egress, matchUDPSourcePort(port), acceptPacket)
 	}
