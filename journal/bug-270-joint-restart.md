@@ -6,10 +6,13 @@
 
 **Cause.** Neither had a record of its initiator, so both directions had to be allowed.
 
-**Fix, in part.** A clean stop marks the file as complete. For 130 minutes after any other start, a connection that the other end does not know either can be resumed
-by the allowed host, from a port of 32768 or more to one below 32768. Other ports stay denied ([bug 58](bug-58-low-client-port.md)).
+**First fix.** For 130 minutes after any start without a clean stop, the allowed host could resume a connection from a port of 32768 or more to one below. That reopened a case of bug 6.
 
-**Cost.** A denied connection with the opposite ports sends the same packets, so that case of bug 6 is open again.
+**Fix.** The file is a log. The first acknowledgment of a handshake wakes the core, which records the connection, and a goroutine appends it at once, with or without a denial.
+Before, a write came after up to 10 s under a denial and 10 minutes without one. The guess from ports applies only after an upgrade, which a missing file beside a version log shows.
 
-**Tests.** `TestClientWithAnEphemeralPortResumesAfterAJointCrash` failed without the fix.
-The tester's joint upgrade and joint crash pass. The rolling upgrade with a low client port stays open.
+**Cost.** An append of 41 bytes when a connection opens and another when it ends, as much again for compaction, and one sync a second while a policy denies.
+Beside a5dadaf, a connection that predates the upgrade continues under a one-way denial only from a port of 32768 or more to one below; before, any higher client port sufficed.
+
+**Tests.** `TestNewConnectionSurvivesTheCrashOfBothGateways` (IPv4 and IPv6) failed without the fix. `TestConnectionFileHoldsEachChange` covers the log.
+The tester's joint upgrade and joint crash pass. The rolling upgrade with a low client port is given up with [bug 58](bug-58-low-client-port.md).

@@ -4,7 +4,18 @@
 
 **Symptom.** A server sends first after 66 s of silence, and a denial of its prefix is added later. With a5dadaf at either end, the connection stops.
 
-**Cause.** By reading, the gateway of a5dadaf takes the server for the initiator, and denies the connection by itself.
+**Cause.** a5dadaf knows the initiator only from the flow, which expires after 60 s. It then takes the server for the initiator, and denies the connection by itself.
 
-**Open.** No fix was tried: each end judges alone, so the old gateway's verdict should stand whatever the new one does. Two upgraded gateways pass.
-No test in the repository shows it.
+**Fix, for a5dadaf at the server.** An upgraded owner gives an established connection to such a gateway the idle timeout of 130 minutes, so the binding stays.
+The cost is that those flows stay longer in both tables. `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` failed without it.
+
+## Given up: a5dadaf has lost the flow
+
+That is when it runs at the client, where it owns the flow and expires it, or after 130 minutes of silence.
+
+**Proof.** a5dadaf judges a segment without a flow by `FindDenial(sender, tuple)` (`isDeniedBy` in its `denial.go`), and drops it if the server is denied. Only a flow that
+the client's gateway owns changes that verdict. At the client, that gateway opens one only for a packet from its own LAN, and renews it only for packets of that tuple. No message
+of wire version 2 lets the other end open or renew it. So while both hosts are silent for 60 s, and the server then sends first, no upgraded gateway can prevent the drop,
+unless it forges segments of the hosts' connection. At the server, a longer timeout only moves the limit, because a dead connection looks like a silent one.
+
+`TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure. Two upgraded gateways pass.

@@ -12,5 +12,21 @@ and bug 218. A connection from a low port that was opened before both gateways w
 **Tests.** `TestEitherHostResumesAnAllowedConnectionAfterItsFlowExpired` failed without the fix. `TestOneWayDenialLetsConnectionsSurviveRestarts` uses real packets. The
 tester's script passes.
 
-**Open.** A connection that neither gateway remembers is denied, unless [bug 270](bug-270-joint-restart.md)'s rule admits it, and its hosts must connect again.
-`TestAllowedConnectionThatBothGatewaysForgotContinues` is the expected failure.
+**Later.** The record no longer expires after 24 hours (`TestConnectionOutlastsAnySilence` failed without that), a full table evicts the least recently active connection,
+and [bug 270](bug-270-joint-restart.md) shortened the time until it is on disk. Dead connections now stay until they are evicted, so the table can reach its full size.
+
+## Given up: a connection that neither gateway has a record of
+
+Under a one-way denial it is denied, and its hosts must connect again. `TestAllowedConnectionThatBothGatewaysForgotContinues` is the expected failure; every case below leaves its state.
+
+**Proof.** Take the two executions of [bug 6](bug-6-denied-traffic-resumes.md). Without a record they are the same to both gateways, and one demands a drop. So that drop is chosen.
+
+| Both lack the record because | Why no gateway can have it |
+|---|---|
+| The connection predates the upgrade, and does not go from a port of 32768 or more to one below | a5dadaf stored none |
+| Both data directories are lost | Nothing else holds it |
+| Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. The number itself is a choice |
+| Both processes die between the handshake and the append, or both machines lose power before the sync | A crash can precede any write that the handshake does not wait for |
+
+The last row is a trade and not an impossibility. Holding each handshake until its record is synced would close it, but a slow or full disk would then stop every new connection,
+and the forwarder must work with such a disk.

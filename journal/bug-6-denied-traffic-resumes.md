@@ -12,13 +12,30 @@ known tuple shared that flow's verdict.
 gateways keep the initiators apart from the flows, and in `connections.bin`. Keeping only cut-off entries for longer, as suggested, misses a connection that is idle at
 the edit. A SYN or echo request is judged in its own direction, which also stops a denied host from connecting on the tuple of an allowed connection.
 
-**Cost.** A file of 41 bytes for each connection. Under a one-way denial, an allowed connection is cut if both gateways have lost its record: after 24 hours without a
-packet, beyond 262,144 connections, or if both crash together before saving it. For flows with a gateway of wire version 2 the port rule remains, or an upgrade would cut
-every such connection.
+For a while, the fix of [bug 270](bug-270-joint-restart.md) brought a guess from ports back after every crash, and any higher port counted beside a5dadaf.
+Now each handshake is written at once, and the guess is gone except for the case below.
 
-**Tests.** `TestDeniedConnectionStaysDeniedAfterSilence`, `TestOpeningPacketNeverPassesAsAReply` and, with real IPv4 and IPv6 packets,
-`TestNoGatewayResumesADeniedConnectionThatItHasForgotten` and `TestDeniedHostCannotReuseTheIdentifierOfAPing` failed without the fix. The testers' scripts pass.
+**Cost.** A file of 41 bytes for each connection, and an allowed connection is cut if both gateways lack its record ([bug 58](bug-58-low-client-port.md)).
+
+**Tests.** `TestDeniedConnectionStaysDeniedAfterSilence`, `TestOpeningPacketNeverPassesAsAReply`, `TestBindingOfTheSecondReleaseResumesNoDeniedConnection` and, with real IPv4 and IPv6 packets,
+`TestNoGatewayResumesADeniedConnectionThatItHasForgotten` and `TestDeniedHostCannotReuseTheIdentifierOfAPing` failed without the fix.
+`TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash` was an expected failure, and passes. The testers' scripts pass.
 `TestRestartResumesNoDeniedStream` and `TestFirstFragmentOfDeniedPacketIsNeverDelivered` cover the earlier fixes, for IPv4; I did not run them without those.
 
-**Open.** The fix of [bug 270](bug-270-joint-restart.md) lets a server on a port of 32768 or more resume a denied connection from a port below 32768, if a crash or
-an upgrade has left both gateways without its record. `TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash` is the expected failure.
+## Given up: the upgrade from a5dadaf
+
+A denied connection from a port below 32768 to one of 32768 or more can be resumed by its server, if no upgraded gateway has its record, and either the other
+gateway runs a5dadaf or the upgrade is under 130 minutes old. a5dadaf resumes the same connection.
+
+**Proof.** Host A may connect to host B, and B may not connect to A. Both gateways run a5dadaf, which stores no initiator and forgets it with the flow.
+
+1. A connects from port 40000 to B's port 700. Later the denial commits.
+2. B connects from port 700 to A's port 40000. Later the denial commits.
+
+In both, the connection is silent from before the denial until its flow has expired. Then the gateways are upgraded, and A sends a segment. The files, the peers' state and
+the segment are the same, because only a SYN shows who connected. The promises demand delivery in 1 (upgrades under traffic) and a drop in 2.
+
+So one of the two must fail. Dropping was built first, and it cut every open connection under a one-way denial at each upgrade (bug 270). Delivery is therefore kept for exactly the ports
+that clients use by default, and every other pair of ports is dropped. The proof covers gateways that only forward; it does not exclude one that probes the hosts with forged SYNs.
+
+`TestServerWithAnEphemeralPortResumesNothingAfterAJointUpgrade` is the expected failure, and `TestClientWithAnEphemeralPortResumesAfterAJointUpgrade` its twin.

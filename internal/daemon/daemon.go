@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) error {
 		d.tuneHeap()
 	}
 	for _, start := range []func() error{
-		d.loadIdentity, d.openStorage, d.createLoop, d.startForwarder, d.createPorts, d.createGateway,
+		d.loadIdentity, d.openStorage, d.createLoop, func() error { return d.startForwarder(options.SettingsPath) }, d.createPorts, d.createGateway,
 		d.bindUplinks, d.manageServices, d.monitorReadiness, d.startServers,
 	} {
 		if err := start(); err != nil {

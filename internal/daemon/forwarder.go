@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -12,30 +13,37 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/transport"
 )
 
 // startForwarder creates the TUN device and connects the data plane to the loop, if the settings enable it.
-func (d *daemon) startForwarder() error {
+func (d *daemon) startForwarder(settingsPath string) error {
 	settings := d.settings.Forwarder
 	if !settings.Enabled {
 		d.removeUnusedGuard()
 		return nil
 	}
+	d.adoptGuardFile(settingsPath)
 	mtu := cmp.Or(settings.MTU, forwarder.DefaultMTU)
 	device, err := forwarder.OpenDevice(settings.Device, mtu)
 	if err != nil {
 		return fmt.Errorf("forwarder: %w", err)
 	}
 	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
+	_, versionLogErr := os.Stat(filepath.Join(d.settings.DataDirectory, gossip.LogName))
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
 		CutOffFile:     filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
 		ConnectionFile: filepath.Join(d.settings.DataDirectory, "connections.bin"),
+		HasEarlierData: versionLogErr == nil,
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)
+		},
+		SelectPath: func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool) {
+			return d.gateway.Shards().SelectWatchedPath(now, now.Add(mesh.MaxMeasurementAge), site)
 		},
 	})
 	d.addCleanup(func() { _ = dataPlane.Close() })

@@ -23,8 +23,8 @@ func InstallGuard(settingsPath string) error {
 		return nil
 	}
 	forwarder := &gatewaySettings.Forwarder
-	if _, err := os.Stat(forwarder.GuardFile); err != nil || settingsErr != nil {
-		forwarder.GuardFile = cmp.Or(findLastGuardFile(settingsPath), forwarder.GuardFile)
+	if last := findLastGuardFile(settingsPath); isNewerFile(last, forwarder.GuardFile) || settingsErr != nil {
+		forwarder.GuardFile = cmp.Or(last, forwarder.GuardFile)
 	}
 	d := &daemon{settings: gatewaySettings}
 	if !forwarder.Enabled {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pathmesh.example/pathmesh/internal/daemon/kernelroute"
 	"pathmesh.example/pathmesh/internal/daemon/settings"
 	"pathmesh.example/pathmesh/internal/encoding/limitedfile"
 	"pathmesh.example/pathmesh/internal/sys/durable"
@@ -28,6 +29,24 @@ func findLastGuardFile(settingsPath string) string {
 		return ""
 	}
 	return string(path)
+}
+
+// isNewerFile reports whether a file exists at path, and none as recent at otherPath.
+func isNewerFile(path, otherPath string) bool {
+	info, err := os.Stat(path)
+	other, otherErr := os.Stat(otherPath)
+	return err == nil && (otherErr != nil || info.ModTime().After(other.ModTime()))
+}
+
+// adoptGuardFile copies the guard file of the last gateway, if the settings now name another that is missing or outdated.
+func (d *daemon) adoptGuardFile(settingsPath string) {
+	last, path := findLastGuardFile(settingsPath), d.settings.Forwarder.GuardFile
+	if !isNewerFile(last, path) {
+		return
+	}
+	if err := kernelroute.CopyGuardFile(last, path); err != nil {
+		d.logger.Warn("cannot copy the previous guard file, so its prefixes may be unguarded", "previous_path", last, "error", err)
+	}
 }
 
 // recordGuardFile does not create the directory, which the package provides, so a gateway in a lab writes only to its own.

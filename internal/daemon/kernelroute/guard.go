@@ -156,3 +156,12 @@ func saveGuard(path string, guard *Guard) error {
 	}
 	return durable.ReplaceFile(path, data, 0o640)
 }
+
+// CopyGuardFile replaces the guard file at path with the one at sourcePath, if that exists and is valid.
+func CopyGuardFile(sourcePath, path string) error {
+	guard, err := loadGuard(sourcePath)
+	if guard == nil {
+		return err
+	}
+	return saveGuard(path, guard)
+}

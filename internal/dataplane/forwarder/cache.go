@@ -87,13 +87,19 @@ type firstPacket struct {
 // activity summarizes the packets of a flow.
 type activity struct {
 	sentBytes, receivedBytes uint64
-	isClosing                bool              // a TCP FIN or RST followed the last SYN
-	sentFlags, receivedFlags ippacket.TCPFlags // of all packets
+	isClosing                bool // a TCP FIN or RST followed the last SYN
+	local, remote            tcpEndpoint
+}
+
+// tcpEndpoint summarizes the segments of one host.
+type tcpEndpoint struct {
+	flags                        ippacket.TCPFlags // of all of them
+	nextSequence, acknowledgment uint32            // of the last
 }
 
 // hasEnded reports whether a TCP connection was reset, or closed in both directions.
 func (a *activity) hasEnded() bool {
-	return (a.sentFlags|a.receivedFlags)&ippacket.FlagRST != 0 && a.isClosing || a.sentFlags&a.receivedFlags&ippacket.FlagFIN != 0
+	return (a.local.flags|a.remote.flags)&ippacket.FlagRST != 0 && a.isClosing || a.local.flags&a.remote.flags&ippacket.FlagFIN != 0
 }
 
 // isEstablished applies to a TCP connection.
@@ -111,10 +117,28 @@ func (a *activity) classify(silence time.Duration) flow.Activity {
 	return flow.ActivitySending
 }
 
-func (a *activity) recordFlags(flags ippacket.TCPFlags) {
-	if flags&(ippacket.FlagSYN|ippacket.FlagFIN|ippacket.FlagRST) != 0 {
-		a.isClosing = flags&ippacket.FlagSYN == 0
+// recordSegmentLocked notes the TCP header of a packet that sender describes, and reports whether it completes the handshake.
+func (e *entry) recordSegmentLocked(header *ippacket.Header, sender, receiver *tcpEndpoint) (isHandshake bool) {
+	flags := header.TCPFlags
+	isUnacknowledged := e.isOpening && (sender.flags|receiver.flags)&ippacket.FlagACK == 0
+	if flags&ippacket.FlagRST == 0 {
+		sender.nextSequence = header.TCPNextSequence
+		if flags&ippacket.FlagACK != 0 {
+			sender.acknowledgment = header.TCPAcknowledgment
+		}
+	} else if !isUnacknowledged && !isResetInSequence(header.TCPSequence, sender, receiver) {
+		return false
 	}
+	sender.flags |= flags
+	if flags&(ippacket.FlagSYN|ippacket.FlagFIN|ippacket.FlagRST) != 0 {
+		e.activity.isClosing = flags&ippacket.FlagSYN == 0
+	}
+	return isUnacknowledged && flags&(ippacket.FlagACK|ippacket.FlagRST) == ippacket.FlagACK
+}
+
+// isResetInSequence reports whether the receiver would accept a RST with sequence. It ignores or challenges any other (RFC 5961).
+func isResetInSequence(sequence uint32, sender, receiver *tcpEndpoint) bool {
+	return sender.flags != 0 && sequence == sender.nextSequence || receiver.flags&ippacket.FlagACK != 0 && sequence == receiver.acknowledgment
 }
 
 func newFlowCache(maxEntryCount int) *flowCache {

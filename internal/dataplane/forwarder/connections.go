@@ -1,30 +1,23 @@
 package forwarder
 
 import (
-	"context"
+	"container/list"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
 // Only its SYN shows which host opened a TCP connection, and the connection can outlast its flow and the gateway's process.
 // So the initiators of open connections are kept apart from the flows, and in Options.ConnectionFile.
 
 const (
-	maxConnectionCount    = DefaultMaxFlows
-	connectionIdleTimeout = 24 * time.Hour
-
-	// The file is written at most once in minConnectionSaveInterval plus saveDelayPerConnection for each record, so at 41 kB/s.
-	minConnectionSaveInterval = 10 * time.Second
-	saveDelayPerConnection    = time.Millisecond
-	// lazyConnectionSaveInterval applies while no policy denies.
-	lazyConnectionSaveInterval = 10 * time.Minute
+	maxConnectionCount = DefaultMaxFlows
 
 	// minEphemeralPort is the lowest port that Linux, Windows or macOS gives a client by default.
 	minEphemeralPort = 32768
@@ -32,81 +25,85 @@ const (
 
 // connectionSet maps open TCP connections to their initiators. It is safe for concurrent use.
 type connectionSet struct {
-	queryCount atomic.Int32 // of recoverConnection, without an answer
+	queryCount   atomic.Int32  // of recoverConnection, without an answer
+	changeSignal chan struct{} // to runConnectionWriter
 
-	mutex         sync.Mutex
-	indexByKey    map[flow.TupleKey]int
-	records       []cutOffRecord
-	activityTimes []mesh.Time // by index
-	cursor        int         // the index that is tested for expiry next, or evicted
-	hasChanged    bool        // since takeChangedRecords
+	mutex        sync.Mutex
+	elementByKey map[flow.TupleKey]*list.Element
+	records      list.List // of cutOffRecord, the least recently active first
+	// changes holds those since takeChanges, unless there are maxConnectionCount. A deletion has no Initiator.
+	changes []cutOffRecord
+}
+
+func newConnectionSet() *connectionSet {
+	return &connectionSet{changeSignal: make(chan struct{}, 1), elementByKey: make(map[flow.TupleKey]*list.Element)}
 }
 
 // findInitiator returns 0 for an unknown connection.
 func (s *connectionSet) findInitiator(key flow.TupleKey) mesh.SiteID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index, ok := s.indexByKey[key]; ok {
-		return s.records[index].Initiator
+	if element := s.elementByKey[key]; element != nil {
+		return element.Value.(cutOffRecord).Initiator
 	}
 	return 0
 }
 
-func (s *connectionSet) storeRecord(now mesh.Time, record cutOffRecord) {
+// storeRecord makes record the most recently active. In a full set it replaces the least recently active.
+func (s *connectionSet) storeRecord(record cutOffRecord) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index, ok := s.indexByKey[record.Key]; ok {
-		s.hasChanged = s.hasChanged || s.records[index] != record
-		s.records[index], s.activityTimes[index] = record, now
+	if element := s.elementByKey[record.Key]; element != nil && element.Value.(cutOffRecord) == record {
+		s.records.MoveToBack(element)
 		return
 	}
-	if len(s.records) == maxConnectionCount {
-		s.cursor = (s.cursor + 1) % len(s.records)
-		s.deleteIndexLocked(s.cursor)
+	s.deleteKeyLocked(record.Key)
+	if s.records.Len() == maxConnectionCount {
+		s.deleteKeyLocked(s.records.Front().Value.(cutOffRecord).Key)
 	}
-	s.indexByKey[record.Key], s.hasChanged = len(s.records), true
-	s.records, s.activityTimes = append(s.records, record), append(s.activityTimes, now)
+	s.elementByKey[record.Key] = s.records.PushBack(record)
+	s.addChangeLocked(record)
 }
 
 func (s *connectionSet) deleteKey(key flow.TupleKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index, ok := s.indexByKey[key]; ok {
-		s.deleteIndexLocked(index)
+	s.deleteKeyLocked(key)
+}
+
+func (s *connectionSet) deleteKeyLocked(key flow.TupleKey) {
+	if element := s.elementByKey[key]; element != nil {
+		s.records.Remove(element)
+		delete(s.elementByKey, key)
+		s.addChangeLocked(cutOffRecord{Key: key})
 	}
 }
 
-func (s *connectionSet) deleteIndexLocked(index int) {
-	key, lastIndex := s.records[index].Key, len(s.records)-1
-	s.records[index], s.activityTimes[index] = s.records[lastIndex], s.activityTimes[lastIndex]
-	s.indexByKey[s.records[index].Key] = index
-	delete(s.indexByKey, key)
-	s.records, s.activityTimes, s.hasChanged = s.records[:lastIndex], s.activityTimes[:lastIndex], true
+func (s *connectionSet) addChangeLocked(change cutOffRecord) {
+	if len(s.changes) < maxConnectionCount {
+		s.changes = append(s.changes, change)
+	}
+	wakeup.Send(s.changeSignal)
 }
 
-// expireNextRecord tests one record against connectionIdleTimeout.
-func (s *connectionSet) expireNextRecord(now mesh.Time) {
+// takeChanges returns the changes since the last call or takeRecords, and whether they are complete. recordCount is the size of the set.
+func (s *connectionSet) takeChanges() (changes []cutOffRecord, isComplete bool, recordCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case s.cursor >= len(s.records):
-		s.cursor = 0
-	case now.Sub(s.activityTimes[s.cursor]) >= connectionIdleTimeout:
-		s.deleteIndexLocked(s.cursor)
-	default:
-		s.cursor++
-	}
+	changes, s.changes = s.changes, nil
+	return changes, len(changes) < maxConnectionCount, s.records.Len()
 }
 
-// takeChangedRecords returns a copy of all records if they have changed since the previous call, or if isForced.
-func (s *connectionSet) takeChangedRecords(isForced bool) (records []cutOffRecord, hasChanged bool) {
+// takeRecords returns a copy of all records, and discards the changes.
+func (s *connectionSet) takeRecords() []cutOffRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.hasChanged && !isForced {
-		return nil, false
+	records := make([]cutOffRecord, 0, s.records.Len())
+	for element := s.records.Front(); element != nil; element = element.Next() {
+		records = append(records, element.Value.(cutOffRecord))
 	}
-	s.hasChanged = false
-	return slices.Clone(s.records), true
+	s.changes = nil
+	return records
 }
 
 // claimAnswer reports whether a query is unanswered, and then counts one fewer.
@@ -115,30 +112,43 @@ func (s *connectionSet) claimAnswer() bool {
 }
 
 // recordConnection stores or deletes the connection of e, whose activity is latest.
-func (f *Forwarder) recordConnection(now mesh.Time, e *entry, latest activity) {
+func (f *Forwarder) recordConnection(e *entry, latest activity) {
 	switch {
 	case !e.isTCP() || e.isDenied:
 	case latest.hasEnded() || e.isOpening && min(latest.sentBytes, latest.receivedBytes) == 0:
 		f.connections.deleteKey(e.key)
 	case e.isOriginKnown:
-		f.connections.storeRecord(now, cutOffRecord{Key: e.key, Initiator: e.initiator})
+		f.connections.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
 	}
 }
 
-// recordNewConnections records what has happened since the last visits of the sweep.
-func (f *Forwarder) recordNewConnections() {
-	for _, e := range slices.Concat(f.control.sweepQueue, f.newEntries.takeAll()) {
+// recordConnections records what has happened since the last visits of entries.
+func (f *Forwarder) recordConnections(entries ...[]*entry) {
+	for _, e := range slices.Concat(entries...) {
 		e.mutex.Lock()
 		latest := e.activity
 		e.mutex.Unlock()
-		if !f.cache.isReplaced(e) {
-			f.recordConnection(e.control.visitTime, e, latest)
+		if latest != e.control.visitedActivity && !f.cache.isReplaced(e) {
+			f.recordConnection(e, latest)
 		}
 	}
 }
 
+// reportHandshake has the connection of e recorded without waiting for the sweep. The caller may hold the mutex of e.
+func (f *Forwarder) reportHandshake(e *entry) {
+	if f.establishedEntries.pushItem(e, false) {
+		f.options.Wake()
+	}
+}
+
+// hasClientPorts reports whether tuple goes from an ephemeral port to a lower range. That stands in for the initiator only
+// of a connection that a gateway of wire version 2 has carried: it keeps no record, so an upgrade would otherwise cut them all.
+func hasClientPorts(tuple policy.FiveTuple) bool {
+	return tuple.Source.Port() >= minEphemeralPort && tuple.Destination.Port() < minEphemeralPort
+}
+
 // recoverConnection asks for the initiator of a flow that returns after a restart and is not in the file, before the remote gateway
-// can lose it too. One of wire version 2 does not answer. It takes the owner for the initiator if that has the higher port.
+// can lose it too. One of wire version 2 does not answer, so the owner of its flow counts as the initiator if hasClientPorts.
 func (f *Forwarder) recoverConnection(event *flow.Event) {
 	isResync := f.control.openTime == 0 || event.Time.Sub(f.control.openTime) < idleTimeout
 	if event.Kind != flow.EventBound && event.Kind != flow.EventRestored ||
@@ -146,9 +156,9 @@ func (f *Forwarder) recoverConnection(event *flow.Event) {
 		return
 	}
 	owner, path := f.getOwner(event.Info), event.Decision.Path
-	if tuple := f.orientTuple(event.Tuple, owner); f.options.Codec.IsLegacy(path.Site) {
-		if tuple.Source.Port() >= tuple.Destination.Port() {
-			f.connections.storeRecord(event.Time, cutOffRecord{Key: event.Tuple, Initiator: owner})
+	if f.options.Codec.IsLegacy(path.Site) {
+		if hasClientPorts(f.orientTuple(event.Tuple, owner)) {
+			f.connections.storeRecord(cutOffRecord{Key: event.Tuple, Initiator: owner})
 		}
 	} else if isResync {
 		f.connections.queryCount.Add(1)
@@ -158,61 +168,19 @@ func (f *Forwarder) recoverConnection(event *flow.Event) {
 }
 
 // applyRecoveryAnswer accepts only that the owner of a flow is its initiator.
-func (f *Forwarder) applyRecoveryAnswer(now mesh.Time, table *flow.Table, answer originAnswer) {
+func (f *Forwarder) applyRecoveryAnswer(table *flow.Table, answer originAnswer) {
 	current := table.FindByTuple(answer.key.FiveTuple())
 	if current == nil || answer.origin == originUnknown || f.connections.findInitiator(answer.key) != 0 {
 		return
 	}
 	if info := current.Info(); info.Decision.Path.Site == answer.sender && info.Inbound == (answer.origin == originRemote) {
-		f.connections.storeRecord(now, cutOffRecord{Key: answer.key, Initiator: f.getOwner(info)})
+		f.connections.storeRecord(cutOffRecord{Key: answer.key, Initiator: f.getOwner(info)})
 	}
 }
 
-// seemsOpenedBySender applies to a connection that neither gateway knows. After a crash or an upgrade,
-// denying all of those would cut allowed ones, so the allowed host may resume one from an ephemeral port to a lower range.
+// seemsOpenedBySender applies to a connection that neither gateway knows. Just after an upgrade, the allowed host may resume it if hasClientPorts.
 func (f *Forwarder) seemsOpenedBySender(now mesh.Time, e *entry) bool {
 	tuple := f.orientTuple(e.key, e.initiator)
-	return f.control.mayLackConnections && now.Sub(f.control.openTime) < serviceIdleTimeout &&
-		tuple.Source.Port() >= minEphemeralPort && tuple.Destination.Port() < minEphemeralPort &&
+	return f.control.isUpgraded && now.Sub(f.control.openTime) < serviceIdleTimeout && hasClientPorts(tuple) &&
 		f.config.Load().FindDenial(e.initiator, policy.DefaultID, tuple) == nil
-}
-
-func (f *Forwarder) loadConnections(now mesh.Time) {
-	records, err := readCutOffs(f.options.ConnectionFile)
-	if err != nil {
-		f.options.Logger.Warn("the initiators of open TCP connections are lost", "path", f.options.ConnectionFile, "error", err)
-	}
-	f.connections.indexByKey = make(map[flow.TupleKey]int, len(records))
-	f.control.mayLackConnections = f.options.ConnectionFile != ""
-	for _, record := range records {
-		if record == (cutOffRecord{}) {
-			f.control.mayLackConnections = false
-		} else {
-			f.connections.storeRecord(now, record)
-		}
-	}
-}
-
-// runConnectionWriter writes Options.ConnectionFile at once, periodically, and when ctx ends. Only the last write ends with a zero record.
-func (f *Forwarder) runConnectionWriter(ctx context.Context) {
-	if f.options.ConnectionFile == "" {
-		return
-	}
-	var saveTime time.Time
-	var interval time.Duration
-	saveRecords := func(isForced bool, trailer ...cutOffRecord) {
-		if records, hasChanged := f.connections.takeChangedRecords(isForced); hasChanged {
-			saveTime, interval = time.Now(), minConnectionSaveInterval+time.Duration(len(records))*saveDelayPerConnection
-			if err := writeRecords(f.options.ConnectionFile, append(records, trailer...)); err != nil {
-				f.options.Logger.Warn("a restart would lose the initiators of open TCP connections", "error", err)
-			}
-		}
-	}
-	saveRecords(true)
-	for waitForRound(ctx, true, interval, nil) {
-		if f.config.Load().Policies.HasDenials() || time.Since(saveTime) >= lazyConnectionSaveInterval {
-			saveRecords(false)
-		}
-	}
-	saveRecords(true, cutOffRecord{})
 }

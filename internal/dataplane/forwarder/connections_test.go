@@ -157,15 +157,13 @@ func TestOtherGatewayAdmitsTheRepliesOfADeniedHost(t *testing.T) {
 }
 
 func TestRestartedGatewayRecoversTheInitiatorOfAnIdleConnection(t *testing.T) {
-	for _, isLegacy := range []bool{false, true} {
-		m := newTestMesh(t)
-		m.client.openConnection(m.server, serverTuple)
+	for source, isLegacy := range map[string]bool{"10.0.3.2:1000": false, "10.0.3.2:40000": true} {
+		m, tuple := newTestMesh(t), ippackettest.NewTuple(policy.ProtocolTCP, source, "10.0.4.2:80")
+		m.client.openConnection(m.server, tuple)
 		if isLegacy {
-			keys, _ := datapathtest.NewSession(1)
-			keys.WireVersion = 2
-			m.server.options.Codec.SetPeerState(3, datapathtest.NewPeerState(m.client.endpoints, keys))
+			m.server.useSecondWireVersion(m.client)
 		}
-		info := m.server.table.FindByTuple(serverTuple.Reverse()).Info()
+		info := m.server.table.FindByTuple(tuple.Reverse()).Info()
 		m.server.connections.deleteKey(info.Tuple)
 		m.server.control.openTime = m.now
 		m.server.HandleFlowEvent(flow.Event{Info: info, Kind: flow.EventBound, Time: m.now})
@@ -188,42 +186,57 @@ func TestAllowedConnectionThatBothGatewaysForgotContinues(t *testing.T) {
 	knownbug.ExpectFailure(t, 58, violation)
 }
 
-// forgetConnection leaves both ends as a crash does that precedes the first record in their files.
+// forgetConnection leaves both ends without a record, as the loss of both disks does.
 func (m *testMesh) forgetConnection() {
 	for _, s := range []*testSite{m.client, m.server} {
 		e := s.control.sweepQueue[0]
 		s.deleteEntry(m.now, s.table, e)
 		s.connections.deleteKey(e.key)
-		s.control.mayLackConnections = true
 	}
 	m.advanceTime(2 * idleTimeout)
 }
 
-func TestClientWithAnEphemeralPortResumesAfterAJointCrash(t *testing.T) {
+// upgradeBothEnds leaves them as the first start after the second release does.
+func (m *testMesh) upgradeBothEnds() {
+	m.forgetConnection()
+	m.client.control.isUpgraded, m.server.control.isUpgraded = true, true
+}
+
+func TestClientWithAnEphemeralPortResumesAfterAJointUpgrade(t *testing.T) {
 	m := newTestMesh(t)
 	m.denyClient(m.client, m.server)
 	m.server.openConnection(m.client, highPortTuple.Reverse())
-	m.forgetConnection()
+	m.upgradeBothEnds()
 	m.server.expectDenial(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK)) // The receiving end asks too.
 	m.waitUntil("the answer", func() bool { e := m.client.cache.findEntry(highPortTuple); return e != nil && !e.isDenied })
 	m.server.transferPackets(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
 }
 
-// Both gateways have the same state and see the same packets as in TestClientWithAnEphemeralPortResumesAfterAJointCrash.
-func TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash(t *testing.T) {
+// checkResumptionByServer returns an error if the server of a connection from a low port can resume it under a denial, after loseRecords.
+func checkResumptionByServer(t *testing.T, loseRecords func(*testMesh)) error {
 	m := newTestMesh(t)
 	m.client.openConnection(m.server, highPortTuple)
-	m.forgetConnection()
+	loseRecords(m)
 	m.denyClient(m.client, m.server)
 	m.server.expectDenial(m.client, newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
-	var violation error
 	if e := m.client.cache.findEntry(highPortTuple); e != nil {
 		m.waitUntil("the answer", func() bool { return e.control.origin.state == originQueried })
 		if !e.isDenied {
-			violation = errors.New("both gateways admit a denied connection")
+			return errors.New("both gateways admit a denied connection")
 		}
 	}
-	knownbug.ExpectFailure(t, 6, violation)
+	return nil
+}
+
+func TestServerWithAnEphemeralPortResumesNothingAfterAJointCrash(t *testing.T) {
+	if err := checkResumptionByServer(t, (*testMesh).forgetConnection); err != nil {
+		t.Error(err)
+	}
+}
+
+// Both gateways have the same state and see the same packets as in TestClientWithAnEphemeralPortResumesAfterAJointUpgrade.
+func TestServerWithAnEphemeralPortResumesNothingAfterAJointUpgrade(t *testing.T) {
+	knownbug.ExpectFailure(t, 6, checkResumptionByServer(t, (*testMesh).upgradeBothEnds))
 }
 
 func TestLaggingEndCutsOffAFlowThatItsOwnerClosedFirst(t *testing.T) {
@@ -238,5 +251,45 @@ func TestLaggingEndCutsOffAFlowThatItsOwnerClosedFirst(t *testing.T) {
 	m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
 	if count := m.server.ReadStatistics().Drops[DropDenied]; count != 1 {
 		t.Errorf("the responder's gateway denied %d packets, expected 1", count)
+	}
+}
+
+// useSecondWireVersion makes s take remote for a gateway of the second release.
+func (s *testSite) useSecondWireVersion(remote *testSite) {
+	local, peer := datapathtest.NewSession(1)
+	local.WireVersion, peer.WireVersion = 2, 2
+	s.options.Codec.SetPeerState(remote.options.Site, datapathtest.NewPeerState(remote.endpoints, local))
+	remote.options.Codec.SetPeerState(s.options.Site, datapathtest.NewPeerState(s.endpoints, peer))
+}
+
+func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.useSecondWireVersion(m.server)
+	m.client.openConnection(m.server, serverTuple)
+	m.advanceTime(3 * idleTimeout)
+	if m.server.table.FindByTuple(serverTuple.Reverse()) == nil {
+		t.Error("the binding has expired, which is that gateway's only record of the initiator")
+	}
+}
+
+func TestConnectionOutlastsAnySilence(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	m.now = m.now.Add(30 * 24 * time.Hour)
+	m.advanceTime(2 * idleTimeout)
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
+}
+
+// The server's gateway stands for one of the second release, which binds the flow of a server that has the higher port.
+func TestBindingOfTheSecondReleaseResumesNoDeniedConnection(t *testing.T) {
+	for clientPort, serverPort := range map[int]int{700: 2049, 40001: 50051} {
+		m := newTestMesh(t)
+		m.client.useSecondWireVersion(m.server)
+		m.denyClient(m.client)
+		tuple := ippackettest.NewTuple(policy.ProtocolTCP, fmt.Sprint("10.0.4.2:", serverPort), fmt.Sprint("10.0.3.2:", clientPort))
+		m.server.expectDenial(m.client, newPacket(tuple, ippacket.FlagACK))
+		m.advanceTime(2 * sweepInterval)
+		m.server.expectDenial(m.client, newPacket(tuple, ippacket.FlagACK))
 	}
 }

@@ -17,7 +17,7 @@ const (
 	// idleTimeout ends a flow without packets. Its next packet opens a new flow.
 	idleTimeout = time.Minute
 	// serviceIdleTimeout applies to an established TCP connection to a service, where a new flow could select
-	// another site, and to one that its server is denied to resume.
+	// another site, to one that its server is denied to resume, and to one whose remote gateway knows the initiator only from the binding.
 	serviceIdleTimeout = flow.LongIdleTimeout
 	// pressureIdleTimeout replaces those timeouts while the cache is short of room. See pressure.
 	pressureIdleTimeout = 2 * time.Second
@@ -42,8 +42,8 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
-	unbound            unboundInitiators
-	mayLackConnections bool // no clean stop wrote Options.ConnectionFile
+	unbound    unboundInitiators
+	isUpgraded bool // the previous process wrote no Options.ConnectionFile
 
 	newOriginChecks  []*entry
 	originRetries    []*entry // in order of queryTime
@@ -56,18 +56,19 @@ type controlState struct {
 
 // entryControl is the part of an entry that only the core's goroutine uses.
 type entryControl struct {
-	isTracked        bool // Advance has taken the entry from newEntries
-	isDeleted        bool
-	isCutOff         bool   // the entry was allowed, and is now denied
-	evaluatedVersion uint64 // of the last updateDenial
-	creationTime     mesh.Time
-	visitTime        mesh.Time
-	activityTime     mesh.Time // of the last visit that found new packets
-	visitedActivity  activity
-	origin           originCheck
-	openedFlowID     flow.ID     // of the last openFlow
-	adoptedFlowID    flow.ID     // see adoptFlow
-	abandonedSite    mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
+	isTracked         bool // Advance has taken the entry from newEntries
+	isDeleted         bool
+	isCutOff          bool   // the entry was allowed, and is now denied
+	wasClosedAsDenied bool   // by the last event of its flow
+	evaluatedVersion  uint64 // of the last updateDenial
+	creationTime      mesh.Time
+	visitTime         mesh.Time
+	activityTime      mesh.Time // of the last visit that found new packets
+	visitedActivity   activity
+	origin            originCheck
+	openedFlowID      flow.ID     // of the last openFlow
+	adoptedFlowID     flow.ID     // see adoptFlow
+	abandonedSite     mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
 }
 
 func (f *Forwarder) initializeControl() {
@@ -85,6 +86,7 @@ func (f *Forwarder) initializeControl() {
 func (f *Forwarder) HandleFlowEvent(event flow.Event) {
 	f.recoverConnection(&event)
 	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
+		e.control.wasClosedAsDenied = event.Kind == flow.EventClosed && event.Cause == flow.CauseDenied
 		f.control.changedEntries = append(f.control.changedEntries, e)
 	}
 }
@@ -118,6 +120,10 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 			f.copyDecision(now, table, e)
 		}
 	}
+	f.recordConnections(f.establishedEntries.takeAll())
+	for _, notice := range f.cutOffNotices.takeAll() {
+		f.applyCutOffNotice(now, table, notice)
+	}
 	f.followSenders(now, table)
 	f.checkOwners(now, table)
 
@@ -131,7 +137,6 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if now >= f.control.nextSweepTime {
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
 		f.sweepEntries(now, table)
-		f.connections.expireNextRecord(now)
 	}
 	f.advanceOriginChecks(now, table)
 	f.control.cutOffs.saveChanges(now)
@@ -316,8 +321,10 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	current := findFlow(table, e)
 	active := f.config.Load()
-	if e.control.evaluatedVersion != active.Version {
-		f.updateDenial(e, current)
+	if wasDenied := e.isDenied; e.control.evaluatedVersion != active.Version {
+		if f.updateDenial(e, current); wasDenied && !e.isDenied && current != nil {
+			f.copyDecision(now, table, e) // No event follows for a flow that was bound during the denial.
+		}
 	}
 	e.mutex.Lock()
 	latest, previous := e.activity, e.control.visitedActivity
@@ -326,7 +333,8 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	e.control.visitedActivity = latest
 	if latest != previous {
 		e.control.activityTime = now
-		f.recordConnection(now, e, latest)
+		f.recordConnection(e, latest)
+		f.announceCutOff(now, e)
 	}
 	if current == nil && !e.isDenied {
 		f.visitUnboundEntry(now, table, e)
@@ -339,7 +347,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current.SetActivity(latest.classify(now.Sub(e.control.activityTime)))
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
-	timeout := selectIdleTimeout(active, info, latest)
+	timeout := f.selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {
 		requiredPressure = pressureSevere
@@ -386,9 +394,9 @@ func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry
 	}
 }
 
-func selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
+func (f *Forwarder) selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
 	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.isEstablished()
-	if isEstablished && (info.Service != 0 || isReverseDenied(active, info.Tuple.FiveTuple())) {
+	if isEstablished && (info.Service != 0 || f.options.Codec.IsLegacy(info.Decision.Path.Site) || isReverseDenied(active, info.Tuple.FiveTuple())) {
 		return serviceIdleTimeout
 	}
 	return idleTimeout

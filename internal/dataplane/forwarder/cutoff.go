@@ -89,7 +89,7 @@ func readCutOffs(path string) (records []cutOffRecord, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	for reader := bufio.NewReader(file); len(records) < max(maxSavedCutOffCount, maxConnectionCount); {
+	for reader := bufio.NewReader(file); len(records) < max(maxSavedCutOffCount, 2*maxConnectionCount); {
 		var record cutOffRecord
 		if err := binary.Read(reader, binary.BigEndian, &record); errors.Is(err, io.EOF) {
 			break
@@ -101,22 +101,26 @@ func readCutOffs(path string) (records []cutOffRecord, err error) {
 	return records, nil
 }
 
-// restoreCutOffs creates an entry for each saved flow that the active version denies. So a corrupt record can deny nothing else.
 func (f *Forwarder) restoreCutOffs(now mesh.Time) {
-	active := f.config.Load()
 	for _, record := range f.control.savedCutOffs {
-		first, tuple := firstPacket{initiator: record.Initiator, wasDenied: true}, record.Key.FiveTuple()
-		if record.Initiator != f.options.Site {
-			tuple = tuple.Reverse()
-		}
-		if !active.OwnsAddress(record.Initiator, tuple.Source.Addr()) || !first.isDeniedBy(active, tuple) {
-			continue
-		}
-		if e, isNew, _ := f.cache.addEntry(record.Key, tuple.Source.Addr(), first, forwardingPaths{}, nil); isNew {
-			f.startSweeping(now, e)
-			f.control.cutOffs.setMember(e, true)
-			f.setPaths(e, mesh.Decision{})
-		}
+		f.addCutOff(now, record)
 	}
 	f.control.cutOffs.hasChanged, f.control.savedCutOffs = len(f.control.savedCutOffs) > 0, nil
+}
+
+// addCutOff returns the entry of record, and creates a missing one as cut off. It returns nil unless
+// the active version denies the flow, so a corrupt record can deny nothing else.
+func (f *Forwarder) addCutOff(now mesh.Time, record cutOffRecord) *entry {
+	active, tuple := f.config.Load(), f.orientTuple(record.Key, record.Initiator)
+	first := firstPacket{initiator: record.Initiator, wasDenied: true}
+	if !active.OwnsAddress(record.Initiator, tuple.Source.Addr()) || !first.isDeniedBy(active, tuple) {
+		return nil
+	}
+	e, isNew, _ := f.cache.addEntry(record.Key, tuple.Source.Addr(), first, forwardingPaths{}, nil)
+	if isNew {
+		f.startSweeping(now, e)
+		f.control.cutOffs.setMember(e, true)
+		f.setPaths(e, mesh.Decision{})
+	}
+	return e
 }

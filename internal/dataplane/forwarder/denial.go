@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"net/netip"
+
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
@@ -34,16 +36,20 @@ func judgeReverse(active *config.Config, tuple policy.FiveTuple) (isDenied, isAl
 	if !active.Policies.HasDenials() {
 		return false, true
 	}
-	responder, _ := active.LookupDestination(tuple.Destination.Addr())
-	sites := []mesh.SiteID{responder.Site}
-	if responder.Service != 0 {
-		sites = active.Service(responder.Service).Sites
-	}
-	for _, site := range sites {
+	for _, site := range listSitesOfAddress(active, tuple.Destination.Addr()) {
 		denial := active.FindDenial(site, policy.DefaultID, tuple.Reverse())
 		isDenied, isAllowed = isDenied || denial != nil, isAllowed || denial == nil
 	}
 	return isDenied, isAllowed
+}
+
+// listSitesOfAddress returns the site of address, which is 0 if it has none, or the sites of its service.
+func listSitesOfAddress(active *config.Config, address netip.Addr) []mesh.SiteID {
+	destination, _ := active.LookupDestination(address)
+	if destination.Service != 0 {
+		return active.Service(destination.Service).Sites
+	}
+	return []mesh.SiteID{destination.Site}
 }
 
 // mayOpenLocally reports whether the local host may open the flow of e.
@@ -51,12 +57,12 @@ func (f *Forwarder) mayOpenLocally(e *entry) bool {
 	return f.config.Load().FindDenial(f.options.Site, policy.DefaultID, e.key.FiveTuple()) == nil
 }
 
-// isErrorDenied judges an ICMP error from site. It shares the verdict of the flow that it reports on, if that is known.
+// isErrorDenied judges an ICMP error from site. It shares the verdict of the flow that it reports on, if that is known and leads to site.
 func (f *Forwarder) isErrorDenied(active *config.Config, site mesh.SiteID, header *ippacket.Header, packet []byte) bool {
 	if !active.Policies.HasDenials() {
 		return false
 	}
-	if quoted, ok := header.ParseQuotedTuple(packet); ok {
+	if quoted, ok := header.ParseQuotedTuple(packet); ok && active.OwnsAddress(site, quoted.Destination.Addr()) {
 		if e := f.cache.findEntry(quoted); e != nil {
 			e.mutex.Lock()
 			defer e.mutex.Unlock()

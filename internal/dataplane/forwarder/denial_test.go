@@ -171,3 +171,39 @@ func TestErrorOfAllowedFlowReachesNoDeniedHost(t *testing.T) {
 		t.Errorf("%d errors reached another host of the server's site, expected none", count)
 	}
 }
+
+func TestDeniedSiteCannotReportOnTheFlowOfAnotherSite(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	m.server.decision.Path = mesh.Path{Site: 1}
+	request := newPacket(ippackettest.NewTuple(policy.ProtocolTCP, "10.0.4.2:50000", "10.0.1.2:22"), ippacket.FlagSYN)
+	m.server.transferPackets(m.hub, request)
+	report := ippacket.NewUnreachableError(request)
+	report[14] = 3 // moves the source to the client's site
+	m.sendFromClient(directPath, report)
+	m.waitUntil("a verdict", func() bool {
+		return m.server.ReadStatistics().Drops[DropDenied] > 0 || len(m.server.device.written) > 0
+	})
+	if count := len(m.server.device.written); count != 0 {
+		t.Errorf("%d errors of the denied site reached the server's host, expected none", count)
+	}
+}
+
+// The server's gateway stands for one that missed the cut-off, and so opens a flow for the replies.
+func TestFlowResumesInBothDirectionsAfterItsDenialIsDeleted(t *testing.T) {
+	m, tuple := newTestMesh(t), serverTuple
+	tuple.Protocol = policy.ProtocolUDP
+	m.client.openConnection(m.server, tuple)
+	m.denyClient(m.client, m.server)
+	m.advanceTime(2 * sweepInterval)
+	m.server.deleteEntry(m.now, m.server.table, m.server.cache.findEntry(tuple.Reverse()))
+	m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+	m.advanceTime(2 * sweepInterval)
+	if m.client.table.FindByTuple(tuple) == nil {
+		t.Fatal("the client's gateway has no binding")
+	}
+	m.activateVersion(configtest.ApplyText(t, m.client.version, "delete policy guests"), m.client, m.server)
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(m.server, newPacket(tuple, 0))
+	m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+}

@@ -76,3 +76,13 @@ func TestInterleavedFragmentsFollowTheirFlows(t *testing.T) {
 		t.Errorf("%d flows, expected 2 and none without ports", count)
 	}
 }
+
+func TestPacketsLeaveASiteThatAnEditRemovesFromTheirService(t *testing.T) {
+	m := newTestMesh(t)
+	backup := m.addSite(2)
+	m.client.decision.Path = mesh.Path{Site: 1}
+	m.client.openConnection(m.hub, serviceTuple)
+	m.client.decision.Path = mesh.Path{Site: 2}
+	m.applyEdit("update service service-1 sites=site-2")
+	m.client.transferPackets(backup, newPacket(serviceTuple, ippacket.FlagACK))
+}

@@ -107,19 +107,20 @@ func (w *egress) acceptFrame(data []byte) {
 		header.ClampMSS(w.segmenter.CompletePacket(read.packet, offload)[0], w.options.MTU)
 		read.offload = ippacket.Offload{}
 	}
-	if w.recordFrame(&read, header.TCPFlags) && !w.selectBacklog(read.state.label.priority).pushFrame(&read) {
+	if w.recordFrame(&read, &header) && !w.selectBacklog(read.state.label.priority).pushFrame(&read) {
 		w.countDrop(DropOverload)
 	}
 }
 
 // recordFrame accounts for a frame and sets its state. If the flow is not decided, it holds the packets instead.
-func (w *egress) recordFrame(read *frame, flags ippacket.TCPFlags) (isDecided bool) {
+func (w *egress) recordFrame(read *frame, header *ippacket.Header) (isDecided bool) {
 	e := read.entry
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.activity.sentBytes += uint64(len(read.packet))
-	e.activity.sentFlags |= flags
-	e.activity.recordFlags(flags)
+	if header.TCPFlags != 0 && e.recordSegmentLocked(header, &e.activity.local, &e.activity.remote) {
+		w.reportHandshake(e)
+	}
 	read.state = e.forwardingState
 	if e.isRefused || e.path != (mesh.Path{}) && len(e.heldPackets) == 0 {
 		return true

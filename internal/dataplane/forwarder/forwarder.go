@@ -26,7 +26,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/datapath"
 	"pathmesh.example/pathmesh/internal/dataplane/scheduler"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/sys/clock"
 	"pathmesh.example/pathmesh/internal/sys/udp"
 )
 
@@ -55,8 +54,12 @@ type Options struct {
 	CutOffFile string
 	// ConnectionFile is the same for the initiators of open TCP connections.
 	ConnectionFile string
+	// HasEarlierData is set if a gateway has run with the same data before. Without a ConnectionFile, that one recorded no connections.
+	HasEarlierData bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
 	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
+	// SelectPath returns a live path to site, or has one found for a later call. Advance calls it, unless it is nil.
+	SelectPath func(now mesh.Time, site mesh.SiteID) (mesh.Path, bool)
 	// Wake asks for a call to Advance. It must not block.
 	Wake func()
 }
@@ -69,23 +72,25 @@ type Forwarder struct {
 	ports        [mesh.MaxUplinks]atomic.Pointer[port]
 	uplinks      [mesh.MaxUplinks]uplinkState
 	cache        *flowCache
-	connections  connectionSet
+	connections  *connectionSet
 	control      controlState
 	counters     counters
 	kernelDrops  kernelDrops
 	deviceOutput deviceOutput
 	validation   validationState
 
-	newEntries      workQueue[*entry]       // for Advance
-	divertedEntries workQueue[*entry]       // for Advance; see entry.otherSender
-	originAnswers   workQueue[originAnswer] // for Advance
-	decidedEntries  workQueue[*entry]       // for the release goroutine
-	activatedPaths  workQueue[activePath]   // for the discovery goroutine
-	discoverySignal chan struct{}
-	releaseSignal   chan struct{}
-	paddingPaths    chan mesh.Path
-	workers         sync.WaitGroup
-	stopWorkers     context.CancelFunc
+	newEntries         workQueue[*entry]       // for Advance
+	divertedEntries    workQueue[*entry]       // for Advance; see entry.otherSender
+	establishedEntries workQueue[*entry]       // for Advance; see reportHandshake
+	originAnswers      workQueue[originAnswer] // for Advance
+	cutOffNotices      workQueue[cutOffNotice] // for Advance
+	decidedEntries     workQueue[*entry]       // for the release goroutine
+	activatedPaths     workQueue[activePath]   // for the discovery goroutine
+	discoverySignal    chan struct{}
+	releaseSignal      chan struct{}
+	paddingPaths       chan mesh.Path
+	workers            sync.WaitGroup
+	stopWorkers        context.CancelFunc
 }
 
 // Start returns a running Forwarder, which owns options.Device. It only relays until Advance permits more.
@@ -101,7 +106,7 @@ func Start(options Options) *Forwarder {
 	f.deviceOutput.errorLog.Interval = deviceErrorLogInterval
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.initializeControl()
-	f.loadConnections(clock.Read())
+	f.loadConnections()
 	f.config.Store(options.Config)
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
@@ -113,7 +118,7 @@ func Start(options Options) *Forwarder {
 		f.workers.Go(func() { f.runEgress(queue) })
 	}
 	for _, run := range []func(context.Context){
-		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter,
+		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter, f.runConnectionSync,
 	} {
 		f.workers.Go(func() { run(ctx) })
 	}
@@ -139,7 +144,7 @@ func (f *Forwarder) SetUplinkSockets(uplink mesh.UplinkIndex, sockets []*udp.Soc
 // be closed before, and no other method but ReadStatistics may be called meanwhile or afterwards.
 func (f *Forwarder) Close() error {
 	err := f.options.Device.Close()
-	f.recordNewConnections()
+	f.recordConnections(f.control.sweepQueue, f.newEntries.takeAll())
 	f.stopWorkers()
 	f.workers.Wait()
 	return err

@@ -109,6 +109,7 @@ func (w *ingress) receiveDatagram(arrivalTime mesh.Time, datagram []byte) {
 		w.handleProbe(w.now, route, payload[deviceOffset:])
 		w.handleRateProbe(arrivalTime, route, payload[deviceOffset:])
 		w.handleOriginProbe(route, payload[deviceOffset:])
+		w.handleCutOffNotice(route, payload[deviceOffset:])
 		w.handleMarkProbe(route, payload[deviceOffset:])
 	default:
 		w.receiveData(route.Path, payload)
@@ -204,8 +205,9 @@ func (w *ingress) recordArrival(e *entry, sender mesh.SiteID, header *ippacket.H
 	w.isCritical = e.label.priority <= policy.LowestCriticalPriority
 	if isFirst {
 		e.activity.receivedBytes += uint64(packetSize)
-		e.activity.receivedFlags |= header.TCPFlags
-		e.activity.recordFlags(header.TCPFlags)
+		if header.TCPFlags != 0 && e.recordSegmentLocked(header, &e.activity.remote, &e.activity.local) {
+			w.reportHandshake(e)
+		}
 	}
 	isDenied, isDiverted := e.isDenied, isFirst && e.otherSender == 0 && e.path.Site != sender && e.path.Site != 0
 	if isDiverted {

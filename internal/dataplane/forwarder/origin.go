@@ -110,7 +110,7 @@ func (f *Forwarder) awaitOrigin(now mesh.Time, e *entry) bool {
 func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 	for _, answer := range f.originAnswers.takeAll() {
 		if e := answer.entry; e == nil {
-			f.applyRecoveryAnswer(now, table, answer)
+			f.applyRecoveryAnswer(table, answer)
 		} else if e.control.origin.state == originPending && !f.cache.isReplaced(e) {
 			f.applyOrigin(now, table, answer)
 		}

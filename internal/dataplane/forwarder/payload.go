@@ -28,8 +28,9 @@ import (
 //	mark answer: kind, those of them that arrive (8), the others (8), 1 if the ECN field is invalid (1)
 //	announcing original, announcing copy: kind, sequence number (4), the other one's relay (4) and uplinks (4), IP packet
 //	origin query, origin answer: kind, the tuple as the asker sends it (37), policy (4), origin (1)
+//	cut-off notice: kind, the tuple as its sender's LAN sends it (37), the initiator's site (4)
 //
-// All queries, rate probes, their answers and the padding that probes a size travel on a datapath.Route with IsProbe.
+// All queries, rate probes, their answers, notices and the padding that probes a size travel on a datapath.Route with IsProbe.
 type payloadKind byte
 
 const (
@@ -47,6 +48,7 @@ const (
 	kindAnnouncingCopy
 	kindOriginQuery
 	kindOriginAnswer
+	kindCutOffNotice
 
 	duplicateHeaderSize  = 5
 	fragmentHeaderSize   = 9
@@ -58,6 +60,7 @@ const (
 	markAnswerSize       = 18
 	announcingHeaderSize = 13
 	originProbeSize      = 43
+	cutOffNoticeSize     = 42
 )
 
 func hasKind(payload []byte, kind payloadKind) bool {

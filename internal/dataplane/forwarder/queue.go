@@ -42,6 +42,12 @@ func (q *workQueue[Item]) takeItems(maxCount int) (items []Item, hasMore bool) {
 	return items, q.itemCount > 0
 }
 
+func (q *workQueue[Item]) countItems() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.itemCount
+}
+
 func (q *workQueue[Item]) takeAll() []Item {
 	items, _ := q.takeItems(math.MaxInt)
 	return items

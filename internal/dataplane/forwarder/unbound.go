@@ -7,8 +7,8 @@ import (
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
-// unboundInitiators holds the remote initiators of the flows, other than TCP, that their owner closed while they were active.
-// The owner may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
+// unboundInitiators holds the initiators of the flows, other than TCP, that the remote site closed or denied while they were active.
+// That site may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
 type unboundInitiators struct {
 	newer, older map[flow.TupleKey]mesh.SiteID
 	rotationTime mesh.Time
@@ -21,7 +21,7 @@ func (u *unboundInitiators) expireRecords(now mesh.Time) {
 }
 
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
-	if records := f.control.unbound.newer; !e.isTCP() && e.initiator != f.options.Site &&
+	if records := f.control.unbound.newer; !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedAsDenied) &&
 		now.Sub(e.control.activityTime) < idleTimeout/2 && len(records) < maxSavedCutOffCount {
 		records[e.key] = e.initiator
 	}

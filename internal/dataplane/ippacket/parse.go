@@ -3,6 +3,7 @@ package ippacket
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
 
 	"golang.org/x/net/ipv4"
@@ -47,6 +48,8 @@ type Header struct {
 	// IsOpening marks a packet that is never a reply: a TCP SYN without ACK, or an ICMP echo request.
 	IsOpening   bool
 	TCPSequence uint32
+	// TCPNextSequence follows the segment's data, and its SYN or FIN.
+	TCPNextSequence, TCPAcknowledgment uint32
 
 	IsFragment      bool
 	IsLaterFragment bool // a fragment without the upper-layer header
@@ -131,6 +134,8 @@ func (h *Header) parseUpperLayer(payload []byte) (sourcePort, destinationPort ui
 		if protocol == policy.ProtocolTCP && len(payload) >= tcpHeaderSize {
 			h.TCPFlags, h.TCPSequence = TCPFlags(payload[13]), binary.BigEndian.Uint32(payload[4:])
 			h.IsOpening = h.TCPFlags&(FlagSYN|FlagACK) == FlagSYN
+			h.TCPAcknowledgment = binary.BigEndian.Uint32(payload[8:])
+			h.TCPNextSequence = h.TCPSequence + uint32(len(payload)-4*int(payload[12]>>4)+bits.OnesCount8(uint8(h.TCPFlags&(FlagSYN|FlagFIN))))
 		}
 		return binary.BigEndian.Uint16(payload), binary.BigEndian.Uint16(payload[2:])
 	case len(payload) < icmpHeaderSize:

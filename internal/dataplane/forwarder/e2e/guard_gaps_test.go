@@ -42,14 +42,19 @@ func TestICMPErrorsAboutDecryptedPacketsStayInTheMesh(t *testing.T) {
 	m.checkNoCleartext("with a rule that diverts the errors")
 }
 
+// isolateStateDirectory gives the gateway its own /var/lib, and returns the directory that it sees as /var/lib/pathmesh-guard.
+func (s *testSite) isolateStateDirectory() (locationDirectory string) {
+	stateDirectory := filepath.Join(s.directory, "state")
+	locationDirectory = filepath.Join(stateDirectory, "pathmesh-guard")
+	s.gateway.runScript("mkdir -p %q", locationDirectory)
+	s.commandPrefix = fmt.Sprintf(`unshare --mount sh -ec 'mount --bind %q /var/lib; exec "$@"' sh`, stateDirectory)
+	return locationDirectory
+}
+
 func TestNoCleartextAtBootWithAMistakeInTheSettings(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{})
-	// The client's gateway sees stateDirectory as /var/lib.
-	stateDirectory := filepath.Join(m.client.directory, "state")
-	locationDirectory := filepath.Join(stateDirectory, "pathmesh-guard")
-	m.client.gateway.runScript("mkdir -p %q", locationDirectory)
-	m.client.commandPrefix = fmt.Sprintf(`unshare --mount sh -ec 'mount --bind %q /var/lib; exec "$@"' sh`, stateDirectory)
+	locationDirectory := m.client.isolateStateDirectory()
 	m.startDaemons()
 	m.addLaterPrefixes()
 	m.countCleartext()
@@ -162,4 +167,41 @@ func TestOwnPrefixWithinAHubsSummaryIsDelivered(t *testing.T) {
 		ip route delete 10.9.0.0/24; ip route delete fd09::/64`, serverIPv4, serverIPv6)
 	m.waitForPing(m.client.host, laterIPv4)
 	m.waitForPing(m.client.host, laterIPv6)
+}
+
+func TestICMPErrorsToALANHostLeaveByNoUplink(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	m.countCleartext()
+	m.client.gateway.runScript(`nft 'add table inet host; add chain inet host output { type filter hook output priority 0; }
+		add rule inet host output oifname isp ip daddr 10.0.6.2 counter; add rule inet host output oifname isp ip6 daddr fd00:6::2 counter'`)
+	// Neighbor discovery on the LAN must not depend on the diverted route.
+	m.waitForPing(m.client.host, serverIPv6)
+	m.client.addForeignRules("-4 rule add iif lo to 10.0.6.2 table 100", "-6 rule add iif lo to fd00:6::2 table 100")
+	waitUntil(t, "errors of both families that are routed to an uplink", func() bool {
+		m.client.host.tryScript("ping -n -c 1 -W 0.1 -s 1400 -M do %s || ping -n -c 1 -W 0.1 -s 1400 -M do %s", serverIPv4, serverIPv6)
+		return !strings.Contains(m.client.gateway.runScript("nft list table inet host"), "packets 0")
+	})
+	m.checkNoCleartext("with a rule that diverts the errors")
+}
+
+func TestNoCleartextAtBootAfterTheGuardFileHasMovedBack(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{})
+	m.client.isolateStateDirectory()
+	m.startDaemons()
+	defaultSettings := m.client.settings["forwarder"]
+	m.client.settings["forwarder"] = "{enabled: true, guard_file: custom/guard.json}"
+	m.restartDaemon(m.client)
+	m.addLaterPrefixes()
+	m.countCleartext()
+	m.client.settings["forwarder"] = defaultSettings
+	m.rebootWithoutData(m.client)
+	m.client.host.startStreams(laterIPv4, laterIPv6)
+	m.checkNoCleartext("after a boot")
+	m.failUplink(clientSite, "isp", "meta l4proto udp")
+	m.failUplink(clientSite, "mpls", "meta l4proto udp")
+	m.startDaemon(m.client)
+	m.waitForStatus(m.client, "version 1")
+	m.checkNoCleartext("while the gateway catches up")
 }

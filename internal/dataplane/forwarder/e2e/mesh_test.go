@@ -50,6 +50,8 @@ type meshOptions struct {
 	isFlooded bool
 	// policies follow the policy "voice".
 	policies []policy.Spec
+	// featureLevel replaces the value of the flag.
+	featureLevel config.FeatureLevel
 }
 
 // testMesh is six sites, each with a gateway and a host, and one router that is the underlay.
@@ -112,7 +114,7 @@ func (m *testMesh) writeGenesis(options meshOptions) *config.Config {
 		options.editInventory(&inventory)
 	}
 	voiceMatch := &policy.MatchSpec{DestinationPorts: []policy.PortRange{{First: voicePort, Last: voicePort}}}
-	genesis, err := config.NewGenesisAtLevel(config.FeatureLevel(*featureLevel), inventory,
+	genesis, err := config.NewGenesisAtLevel(cmp.Or(options.featureLevel, config.FeatureLevel(*featureLevel)), inventory,
 		append([]policy.Spec{{Name: "voice", Priority: new(1), Match: voiceMatch}}, options.policies...))
 	if err == nil {
 		err = cmp.Or(config.WriteGenesisFile(filepath.Join(m.directory, "genesis.bin"), genesis),

@@ -17,7 +17,7 @@ func (m *testMesh) rebootWithoutData(site *testSite) {
 	}
 	site.gateway.runScript("echo 0 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding")
 	site.resetRouting()
-	site.gateway.runScript("%q guard install --config %q", m.program, m.writeSettings(site))
+	site.gateway.runScript("%s %q guard install --config %q", site.commandPrefix, m.program, m.writeSettings(site))
 	site.gateway.runScript("echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding")
 }
 

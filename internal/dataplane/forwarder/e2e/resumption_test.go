@@ -3,11 +3,14 @@ package e2e
 import (
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
 )
+
+const connectionRecordSize = 41
 
 // connectFromLowPort returns both ends of a TCP connection whose client has the lower port, and which sends no keepalives.
 func (m *testMesh) connectFromLowPort(address string, clientPort int) (client, server net.Conn) {
@@ -89,6 +92,28 @@ func TestDeniedHostCannotReuseTheIdentifierOfAPing(t *testing.T) {
 		m.waitForPing(m.server.host, "-e 1 "+guest)
 		if m.client.host.tryPing("-e 1 " + server) {
 			t.Errorf("%s answered a denied echo request", server)
+		}
+	}
+}
+
+func TestNewConnectionSurvivesTheCrashOfBothGateways(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t)
+	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
+	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6, lowClientPort+1)
+	waitUntil(t, "both connections in the file", func() bool {
+		info, err := os.Stat(filepath.Join(m.client.directory, "data", "connections.bin"))
+		return err == nil && info.Size() >= 2*connectionRecordSize
+	})
+	for _, site := range []*testSite{m.client, m.server} {
+		_ = site.daemon.stopWithSignal(os.Kill)
+	}
+	m.startDaemon(m.client)
+	m.startDaemon(m.server)
+	m.denySource("10.0.3.0/24,fd00:3::/64", m.client, m.server)
+	for sender, receiver := range map[net.Conn]net.Conn{server: client, ipv6Client: ipv6Server} {
+		if err := transferByte(sender, receiver, time.Minute); err != nil {
+			t.Errorf("from %v: %v", sender.LocalAddr(), err)
 		}
 	}
 }

@@ -33,6 +33,8 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 	m.submitEdit(m.server, "site set site-1 prefixes=10.0.0.0/8,fd00::/16 --allow all")
 	m.waitForStatus(m.client, "version 2")
 	_ = m.client.daemon.stopWithSignal(os.Kill)
+	// The rules must mean the same after an administrator has saved and loaded them.
+	m.client.gateway.runScript(`saved=$(nft list ruleset); printf 'flush ruleset\n%%s\n' "$saved" | nft --file -`)
 	m.countCleartext()
 	m.client.addForeignRules("-4 rule add table 100", "-6 rule add table 100")
 	stopStreams := m.client.gateway.startStreams("10.0.1.2", "fd00:1::2")

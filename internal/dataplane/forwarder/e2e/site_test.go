@@ -20,6 +20,7 @@ type testSite struct {
 	directory     string
 	daemon        *process
 	subnet        byte   // the second byte of getHostAddress
+	program       string // replaces that of the mesh for the daemon
 	commandPrefix string // precedes the command line of the daemon, and of wireguard-go
 	wireGuard     *process
 
@@ -104,7 +105,7 @@ func (m *testMesh) writeSettings(site *testSite) string {
 }
 
 func (m *testMesh) startDaemon(site *testSite) {
-	program := m.program
+	program := cmp.Or(site.program, m.program)
 	if site.id%2 == 0 {
 		program = cmp.Or(*evenProgram, program)
 	}
