@@ -12,4 +12,30 @@ of `make suite-check` (`cellular-failover`, 2.92 times the baseline). That was w
 
 ## Packets in flight
 
-Open: `TestFailureBehindLongDelayIsExpectedToMissFailover`.
+A sweep in virtual time showed that the fault was much wider than the old argument for giving up. A flow within its dwell time left a path with a
+round trip of 1.5 s after 3.1 to 3.7 s, because a test spends one round trip on the miss and another on its timeouts. And the argument assumed that the peer has nothing to report, which is true only if the slow direction is the one that failed.
+
+**Fix** (`probe/slow_path.go`). On a slow path a request leaves in every tick, so the 20 requests of a verdict are already in flight when the failure begins. From 1.4 s the owner also asks the peer,
+on a faster path, which request it got last. That is a new message in wire version 3. The cost is 20 or 40 small packets a second and as many answers for each such path, within a budget.
+
+| Worst time to leave, within the dwell time, simulated | Before | After |
+|---|--:|--:|
+| 750 ms each way, outbound fails | 3.13 s | 2.80 s |
+| 1.8 s inbound, inbound fails | 4.20 s | 2.99 s |
+| 1.8 s outbound, outbound fails | 4.33 s | 3.00 s |
+| 1.2 s each way, outbound fails | 4.72 s | 2.82 s |
+| 2.4 s inbound, both fail | 3.75 s | 2.82 s |
+
+The tests are `TestDwellingFlowLeavesFailedSlowPathInTime` and `TestFlowOutsideDwellTimeLeavesFailedSlowPathInTime`. `TestSlowPathThatDeliversKeepsDwellingFlow` checks the other side.
+
+**Given up: a delay D of over 1.9 s in every direction that failed.** Proof, for a flow within its dwell time:
+
+1. In execution A, the link drops every packet that enters it from T on. The flow must have left by T + 3 s.
+2. In execution B, it delays each of them by a further s, where 3 s - D < s < 1.1 s. Such an s exists exactly if D > 1.9 s. Nothing is lost and no gap reaches 1.1 s, so P5 forbids a move.
+3. In both, the receiver gets the earlier packets until T + D, and nothing more until after T + 3 s. No gateway has any other source of knowledge, so all behave alike until then.
+
+The fix reaches D = 1.8 s; the other 0.1 s is one tick between requests, one between evaluations, and the scheduling margin. A flow outside its dwell time may move on suspicion, so for it the proof holds only
+from D = 3 s, where A and an execution without any fault are alike. It leaves in time up to D = 2.2 s, because it waits for eight lost requests and for the next path's answer. The expected failures are
+`TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
+
+The proof does not cover a path whose budget refuses the requests: a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).

@@ -90,3 +90,22 @@ func checkUplink(actual, expected mesh.UplinkIndex) error {
 	}
 	return nil
 }
+
+// With 2 s in flight, the last second of the failover's time shows a silence that a step in delay below 1.1 s explains too.
+func TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover(t *testing.T) {
+	observe := func(hasFailed bool) observation {
+		return observeDeadline(t, func(f *fixture) {
+			failLink := f.slowDownUplink(slowLink{inboundDelay: 2 * time.Second, dropsInbound: true})
+			if hasFailed {
+				failLink()
+			} else {
+				f.target.Impairments[isp] = delayOneWay(true, 1050*time.Millisecond)
+			}
+		})
+	}
+	failed, delayed := observe(true), observe(false)
+	if failed != delayed || delayed.uplink != isp {
+		t.Errorf("observation %+v with the failure and %+v with a step in delay, expected equal ones on isp", failed, delayed)
+	}
+	knownbug.ExpectFailure(t, 16, checkUplink(failed.uplink, mpls))
+}

@@ -47,6 +47,7 @@ type Offer struct {
 	hasStoredFlows bool // the remote site may have acknowledged the offer for a flow that is still in the group
 	isUrgent       bool
 	isReplacement  bool // the flows have already waited for another offer
+	isSlow         bool // the round trip of its path may expire during maxFailoverWait
 	isSiteChange   bool // it travels as a binding of its paths, because that site has no binding to attach it to
 	isLegacy       bool // the remote site cannot store it, so the journal does
 }
@@ -96,7 +97,10 @@ func (t *Table) getOfferingGroup(now mesh.Time, source *Group, move *move) *Grou
 		group.Offer.isLegacy = !group.Offer.isSiteChange && t.isLegacyPeer(site)
 		group.Offer.isReplacement = source.Offer != nil
 	}
-	group.Offer.isUrgent = move.kind == OfferUrgent
+	if group.Offer.isUrgent = move.kind == OfferUrgent; group.Offer.isUrgent {
+		_, roundTrip, _ := t.router.SelectControlPath(now, site, 0)
+		group.Offer.isSlow = roundTrip > mesh.MaxRoundTripAge/2
+	}
 	group.Offer.Decision, group.Offer.IsTentative, group.Offer.expiryTime = move.Decision, move.kind == OfferTentative, now.Add(offerLifetime)
 	return group
 }
@@ -192,7 +196,7 @@ func (t *Table) describeOffer(now mesh.Time, group *Group) (m transition, ok boo
 
 // mayUseJournal reports whether the flows cannot wait for the remote site to store o.
 func (o *Offer) mayUseJournal(now mesh.Time) bool {
-	hasWaited := o.isReplacement || now.Sub(o.startTime) >= maxFailoverWait
+	hasWaited := o.isReplacement || o.isSlow || now.Sub(o.startTime) >= maxFailoverWait
 	return o.Reason == mesh.ReasonDefaultPath || o.isLegacy || o.isUrgent && !o.isSiteChange && hasWaited
 }
 

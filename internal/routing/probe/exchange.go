@@ -67,7 +67,11 @@ func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency,
 
 // HandleMessage processes a message of wire.ProtocolProbe that arrived on path at arrivalTime.
 func (p *Shard) HandleMessage(now, arrivalTime mesh.Time, path mesh.Path, message []byte) {
-	if messageType := wire.MessageType(message[0]); messageType != wire.MessageProbe && messageType != wire.MessageProbeRequest {
+	messageType := wire.MessageType(message[0])
+	if messageType == wire.MessageEchoQuery || messageType == wire.MessageEchoReport {
+		p.handleEchoMessage(now, arrivalTime, path, message)
+	}
+	if messageType != wire.MessageProbe && messageType != wire.MessageProbeRequest {
 		return
 	}
 	probe, err := wire.ParseProbe(message)

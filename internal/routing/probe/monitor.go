@@ -32,6 +32,7 @@ type Monitor struct {
 
 	inbound  inboundState
 	outbound outboundState
+	series   requestSeries
 
 	// These serve timeouts and never decisions, so they may be of any age (P4).
 	roundTrip        time.Duration

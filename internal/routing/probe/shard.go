@@ -87,6 +87,8 @@ type Shard struct {
 	stallTime       mesh.Time     // the end of the latest stall
 	resumeTime      mesh.Time     // the start, or the end of the latest stall beyond maxBufferedStall
 	stallDuration   time.Duration // of all stalls
+	pauseEndTime    mesh.Time     // of the latest stall between minVerdictPause and maxBufferedStall
+	pauseDuration   time.Duration // of that stall
 
 	buffer       []byte
 	reportBuffer []wire.Report
@@ -253,6 +255,9 @@ func (p *Shard) HandleStall(now mesh.Time, duration time.Duration) {
 		// The socket buffers have kept every answer, but the last requests may have left late.
 		for _, monitor := range p.testedMonitors {
 			monitor.postpone(duration)
+		}
+		if duration >= minVerdictPause { // The gateway may have slept for one tick of it.
+			p.pauseEndTime, p.pauseDuration = now, duration-p.options.TickInterval
 		}
 		return
 	}

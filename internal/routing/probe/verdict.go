@@ -13,6 +13,10 @@ const (
 	sparseFailureSilence = 2400 * time.Millisecond
 	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
 	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
+	// minVerdictPause is the shortest pause of the gateway that delays a verdict. A shorter one resembles the gap between two probes.
+	minVerdictPause = 250 * time.Millisecond
+	// resumeMargin is by how much a verdict after a pause or a start precedes its deadline, because the gateway is busy then.
+	resumeMargin = 100 * time.Millisecond
 )
 
 // getMinFailureTime returns until when a queue could explain the running test.
@@ -20,10 +24,17 @@ func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
 	switch {
 	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
+	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
+		return m.getVerdictDeadline(now).Add(-resumeMargin)
 	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime), m.EarlierOnsetTime() != 0:
 		return m.getDeliveryTime().Add(failureSilence)
 	}
 	return m.getOnsetTime().Add(sparseFailureSilence)
+}
+
+// measureRecentPause returns the part of the gateway's latest short pause that followed the onset. A failover's count excludes it.
+func (m *Monitor) measureRecentPause() time.Duration {
+	return max(0, min(m.shard.pauseDuration, m.shard.pauseEndTime.Sub(m.getOnsetTime())))
 }
 
 // hasRoundTripGrown reports whether a queue may have been filling when the running test began.
@@ -35,7 +46,7 @@ func (m *Monitor) getVerdictDeadline(now mesh.Time) mesh.Time {
 	if onsetTime := m.EarlierOnsetTime(); onsetTime > m.shard.resumeTime {
 		return onsetTime.Add(maxVerdictDelay)
 	}
-	onsetTime := max(m.getOnsetTime(), m.shard.resumeTime)
+	onsetTime := max(m.getOnsetTime().Add(m.measureRecentPause()), m.shard.resumeTime)
 	silenceTime := m.getDeliveryTime().Add(m.roundTrip + inUseInterval)
 	// One failure does not stop the two directions one after the other. Two queues do, and so does a relay
 	// that releases the packets of a pause onto a path that is down already.

@@ -106,6 +106,9 @@ func (s *Steering) requestGroupSamples(now mesh.Time, plan *selector.Plan, u *pa
 	}
 	if plan.Search >= selector.SearchBlocked {
 		s.restartSearch(u.path.Site, group.Policy, u.timers.SearchTime)
+		if u.timers.SearchTime == now && s.hasSlowHomeRelay(now, u.path.Site) {
+			plan.Search = selector.SearchUnreported
+		}
 	}
 	destination := mesh.Destination{Site: u.path.Site}
 	if plan.SearchesOtherSites {

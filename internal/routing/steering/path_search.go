@@ -27,6 +27,8 @@ const (
 	// siteOutageDuration is how long relays without legs are taken to show that the site is down. By then the
 	// flows of a service have left it, so a dead data center does not make every branch contact every relay.
 	siteOutageDuration = 5 * time.Second
+	// maxLegQueryRoundTrip is the longest round trip to a relay with which a failover waits for its report.
+	maxLegQueryRoundTrip = 400 * time.Millisecond
 	// maxExhaustivePairCount bounds the sites times the relays of a mesh in which every site may ask every relay at once.
 	maxExhaustivePairCount = 2000
 )
@@ -223,7 +225,7 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 		// The first path to answer gets a blocked flow, so a degraded one is tested only after the good ones had their time.
 		acceptsDegradedPath := (current.isBlocked || now.Sub(current.drainTime) < searchIdleTimeout) &&
 			now.Sub(current.startTime) > urgentSearchDuration/2
-		predictions := s.composeRelayedPaths(now, relay, report, current.flowPolicy)
+		predictions := s.composeRelayedPaths(now, relay, report, current.flowPolicy, false)
 		// What blocks a flow may have taken other local uplinks too, which their idle tunnels do not show yet.
 		if !current.isBlocked && len(predictions) > 0 {
 			predictions = predictions[:1]
@@ -253,6 +255,14 @@ func (s *Steering) hasFoundTunnel(now mesh.Time, site mesh.SiteID, current *path
 	})
 }
 
+// hasSlowHomeRelay reports whether the leg report of a home relay of either end would leave too little of a failover's time for a test.
+func (s *Steering) hasSlowHomeRelay(now mesh.Time, site mesh.SiteID) bool {
+	return slices.ContainsFunc(slices.Concat(s.config.HomeRelays(s.prober.Site().ID), s.config.HomeRelays(site)), func(relay mesh.SiteID) bool {
+		_, roundTrip, isReachable := s.prober.SelectControlPath(now, relay, 0)
+		return relay != site && isReachable && roundTrip > maxLegQueryRoundTrip
+	})
+}
+
 // testUnreportedLegs tests a path through each home relay to each uplink of site.
 func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, flowPolicy *policy.Policy) {
 	for _, relay := range s.listRelays(now, site, s.searches[newSearchKey(site, flowPolicy)]) {
@@ -261,7 +271,7 @@ func (s *Steering) testUnreportedLegs(now mesh.Time, site mesh.SiteID, flowPolic
 			for relayOut := range mesh.UplinkIndex(mesh.MaxUplinks) {
 				report.Legs = append(report.Legs, wire.Leg{RelayOut: relayOut, Remote: remote})
 			}
-			for _, predicted := range s.composeRelayedPaths(now, relay, report, flowPolicy) {
+			for _, predicted := range s.composeRelayedPaths(now, relay, report, flowPolicy, true) {
 				s.testUnlessReady(now, predicted.path, 0)
 			}
 		}
@@ -291,10 +301,14 @@ func (p prediction) getTier() selector.Tier {
 }
 
 // composeRelayedPaths returns, for each local uplink, the best combination of a live tunnel to relay and a reported leg, best first.
-func (s *Steering) composeRelayedPaths(now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy) []prediction {
+// With includesSuspect, it does not wait for the test of a slow tunnel or of its uplink.
+func (s *Steering) composeRelayedPaths(
+	now mesh.Time, relay mesh.SiteID, report wire.LegMessage, flowPolicy *policy.Policy, includesSuspect bool,
+) []prediction {
 	var predictions []prediction
 	for _, monitor := range s.prober.FindPeer(relay).Monitors() {
 		first, isUsable := s.prober.EstimateLeg(now, monitor)
+		isUsable = isUsable || includesSuspect && monitor.State() == probe.StateAlive && monitor.Timeout(now) > maxLegQueryRoundTrip
 		if !isUsable || monitor.Path.IsRelayed() {
 			continue
 		}

@@ -1,0 +1,142 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// slowLink is an uplink whose delays grow gradually to their final values, so that the growth is no failure.
+type slowLink struct {
+	inboundDelay, outboundDelay time.Duration
+	dropsInbound, dropsOutbound bool
+}
+
+// slowDownUplink gives the isp uplink of source the delays of link, and returns a function that starts its losses.
+func (f *fixture) slowDownUplink(link slowLink) (failLink func()) {
+	startTime, hasFailed := f.Now, false
+	f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
+		if isOutbound {
+			return min(f.Now.Sub(startTime), link.outboundDelay), hasFailed && link.dropsOutbound
+		}
+		return min(f.Now.Sub(startTime), link.inboundDelay), hasFailed && link.dropsInbound
+	}
+	f.RunFor(2*(link.inboundDelay+link.outboundDelay) + 2*time.Second)
+	return func() { hasFailed = true }
+}
+
+func newDwellingFlowFixture(t *testing.T, priority int) (*fixture, flow.ID) {
+	t.Helper()
+	f, id := newTwoPathFixture(t, priority, 10*time.Millisecond)
+	f.startDwellTime(id)
+	f.RunFor(3 * time.Second)
+	return f, id
+}
+
+func TestDwellingFlowLeavesFailedSlowPathInTime(t *testing.T) {
+	const maxDelay = 1750 * time.Millisecond
+	for _, link := range []slowLink{
+		{inboundDelay: maxDelay, dropsInbound: true},
+		{outboundDelay: maxDelay, dropsOutbound: true},
+		{inboundDelay: 750 * time.Millisecond, outboundDelay: 750 * time.Millisecond, dropsOutbound: true},
+		{inboundDelay: maxDelay, outboundDelay: maxDelay, dropsOutbound: true},
+		{inboundDelay: 3500 * time.Millisecond, dropsInbound: true, dropsOutbound: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", link), func(t *testing.T) {
+			t.Parallel()
+			f, id := newDwellingFlowFixture(t, 4)
+			f.slowDownUplink(link)()
+			f.expectMoveCount(1)
+			f.expectFailover(id)
+		})
+	}
+}
+
+func TestFlowOutsideDwellTimeLeavesFailedSlowPathInTime(t *testing.T) {
+	t.Parallel()
+	f, id := newDwellingFlowFixture(t, 4)
+	failUplinks(f.source, mpls)
+	f.RunFor(mesh.MinDwellTime)
+	failLink := f.slowDownUplink(slowLink{inboundDelay: 2 * time.Second, dropsOutbound: true})
+	failUplinks(f.source)
+	failLink()
+	f.expectFailover(id)
+	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
+}
+
+func TestSlowPathThatDeliversKeepsDwellingFlow(t *testing.T) {
+	const delay = 2 * time.Second
+	for name, newImpairment := range map[string]func() gatewaytest.Impairment{
+		"25% loss":          func() gatewaytest.Impairment { return addLoss(0.25) },
+		"1 s step inbound":  func() gatewaytest.Impairment { return delayOneWay(false, time.Second) },
+		"1 s step outbound": func() gatewaytest.Impairment { return delayOneWay(true, time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, _ := newDwellingFlowFixture(t, 1)
+			f.slowDownUplink(slowLink{inboundDelay: delay, outboundDelay: delay})
+			f.target.Impairments[isp] = newImpairment()
+			f.RunFor(12 * time.Second)
+			f.expectMoveCount(1)
+		})
+	}
+}
+
+func TestFailoverToSlowTunnelIsInTime(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < time.Second; offset += 170 * time.Millisecond {
+		f, id := newTwoPathFixture(t, 4, 1160*time.Millisecond)
+		f.RunFor(8*time.Second + offset)
+		failUplinks(f.source, mpls)
+		f.expectFailover(id)
+	}
+}
+
+func TestFailoverThroughSlowRelayIsInTime(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 170 * time.Millisecond {
+		f, delay := newFixture(t), addDelay(500*time.Millisecond)
+		for _, relay := range f.Nodes[:2] {
+			relay.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+		}
+		id := f.openSettledFlow(toTarget, "wired")
+		f.RunFor(offset)
+		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+		f.expectFailover(id)
+	}
+}
+
+// pauseDuringGrowth pauses source, while the outbound delay of isp grows steadily by growth.
+func (f *fixture) pauseDuringGrowth(pauseDuration, growth time.Duration, hasFailed bool) {
+	startTime := f.Now
+	f.source.IsPaused = true
+	f.source.Impairments[isp] = func(isOutbound bool) (time.Duration, bool) {
+		share := min(1, f.Now.Sub(startTime).Seconds()/pauseDuration.Seconds())
+		delay, _ := delayOneWay(true, time.Duration(share*float64(growth)))(isOutbound)
+		return delay, hasFailed && isOutbound
+	}
+	f.RunFor(pauseDuration)
+	f.source.IsPaused = false
+}
+
+func TestRoundTripThatGrowsDuringPauseKeepsDwellingFlow(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond, 4 * time.Second} {
+		for _, priority := range []int{1, 4} {
+			t.Run(fmt.Sprintf("pause %v, priority %d", pauseDuration, priority), func(t *testing.T) {
+				t.Parallel()
+				f, _ := newDwellingFlowFixture(t, priority)
+				f.pauseDuringGrowth(pauseDuration, 2200*time.Millisecond, false)
+				f.RunFor(6 * time.Second)
+				f.expectMoveCount(1)
+
+				f, id := newDwellingFlowFixture(t, priority)
+				f.pauseDuringGrowth(pauseDuration, 0, true)
+				f.expectFailover(id)
+			})
+		}
+	}
+}
