@@ -8,4 +8,6 @@
 
 **Fix.** Commit 5ccd30b: `attachMonitor` sets the rate whenever the monitor changes. It costs nothing.
 
-**Test.** `TestCriticalFlowsFailOverAfterAnEditRedefinesTheirPaths`. It still passed when that condition alone was removed from the present code, so it was not seen to fail.
+**Test.** `TestCriticalFlowsFailOverAfterAnEditRedefinesTheirPaths`. It passes without that condition, because a region edit now keeps the monitor.
+An edit still replaces one if it gives an uplink's index to another uplink and changes the path's attributes. `TestCriticalFlowFailsOverAfterEditReplacesItsMonitor` does that,
+and demands that the new monitor carries flows as soon as the version applies. It fails on its first seed with the condition removed.
