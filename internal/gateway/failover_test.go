@@ -236,6 +236,7 @@ func TestPathThatRecoversLateInItsTestHasNotFailed(t *testing.T) {
 
 func TestPathSlowerThanTheWindowHasNotFailed(t *testing.T) {
 	f := newDwellFixture(t)
+	f.applyEdit("update policy voice default_path=broadband") // The 12 s without an answer demand a move to any other default path.
 	failUplinks(f.source, lte)
 	f.source.Impairments[mpls], f.source.Impairments[isp] = addDelay(6*time.Second), addDelay(6*time.Second)
 	f.RunFor(18 * time.Second)

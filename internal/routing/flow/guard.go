@@ -49,7 +49,7 @@ func (m *transition) check(now, dwellEnd mesh.Time) error {
 		return errNoRoundTrip
 	case m.sampleTime < now.Add(-mesh.MaxMeasurementAge):
 		return errStaleSample
-	case m.isPathChange && now < dwellEnd && (!isFailover || !m.hasFailed):
+	case m.isPathChange && now < dwellEnd && (!isFailover && !m.isUncheckedDefault() || !m.hasFailed):
 		return errWithinDwell
 	case isFailover && !m.isMissing:
 		return errCauseHasPassed
@@ -76,7 +76,7 @@ func (t *Table) describeTransition(now mesh.Time, current pathPair, decision *De
 		m.roundTripTime = min(m.roundTripTime, t.selector.GetEvidence(now, path).RoundTripTime)
 		m.isPermitted = m.isPermitted && t.config.PermitsPath(t.site, path, flowPolicy)
 	}
-	if decision.Reason == mesh.ReasonPathFailed {
+	if decision.Reason == mesh.ReasonPathFailed || decision.Reason == mesh.ReasonDefaultPath {
 		for path := range current.listPathsNotIn(pathPair{}) {
 			evidence := t.selector.GetEvidence(now, path)
 			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed

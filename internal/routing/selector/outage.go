@@ -156,5 +156,8 @@ func planDefaultPath(now mesh.Time, group *Group, plan *Plan) {
 	if path.Site != 0 && path != group.getCurrent().Path &&
 		group.getProbedTime(now, max(group.StartTime, group.Site.LastRoundTripTime).Add(stallDuration)) >= mesh.MaxMeasurementAge {
 		plan.setDecision(mesh.Decision{Path: path, Reason: mesh.ReasonDefaultPath})
+		if group.HasDwellingFlow && plan.Confirmation == nil {
+			plan.Confirmation = group.getCurrent()
+		}
 	}
 }

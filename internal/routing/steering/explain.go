@@ -45,7 +45,7 @@ func (s *Steering) DescribePath(now mesh.Time, monitor *probe.Monitor) PathStatu
 // Explain returns the paths to destination: first those that a new flow of flowPolicy
 // could take, in the order of their rank, and then the others. It sends no probe and moves no flow.
 func (s *Steering) Explain(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) (candidates []Candidate) {
-	servingSites := s.listServingSites(now, destination)
+	servingSites := s.listServingSites(now, destination, flowPolicy)
 	addCandidate := func(evaluated selector.Candidate) {
 		candidate := Candidate{
 			PathStatus:  s.DescribePath(now, s.prober.MonitorPath(evaluated.Path)),

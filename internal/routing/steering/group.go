@@ -67,7 +67,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 	}
 	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp) {
 		service.RestartTime = s.findLastRestartTime(site, described.Policy)
-		for _, other := range s.listServingSites(now, group.Destination) {
+		for _, other := range s.listServingSites(now, group.Destination, described.Policy) {
 			if other != site {
 				service.OtherPaths = s.appendPathStates(service.OtherPaths, now, other)
 			}

@@ -33,7 +33,7 @@ func (s *Steering) PlaceFlow(now mesh.Time, destination mesh.Destination, flowPo
 	if site := s.config.Site(destination.Site); destination.Service == 0 && site != nil && site.IsPlanned() {
 		return mesh.Decision{Reason: mesh.ReasonUnreachable}
 	}
-	sites, startTime := s.listServingSites(now, destination), max(requestTime, s.enableTime)
+	sites, startTime := s.listServingSites(now, destination, flowPolicy), max(requestTime, s.enableTime)
 	request := selector.Request{
 		Policy: flowPolicy, WaitTime: s.prober.ProbingDuration(now, startTime), FirstAnswerTime: s.findFirstAnswerTime(now, sites, startTime),
 	}

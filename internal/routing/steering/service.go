@@ -7,6 +7,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
@@ -22,9 +23,9 @@ func (s *Steering) listSites(destination mesh.Destination) []mesh.SiteID {
 	return nil
 }
 
-// listServingSites returns the sites of destination that may take new flows: those whose service state is no worse than
-// that of any reachable site. So a failed health check has no effect if all sites have one. The caller must not modify it.
-func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination) []mesh.SiteID {
+// listServingSites returns the sites of destination that may take new flows of flowPolicy: those whose service state is no worse than
+// that of any site that they can reach. So a failed health check has no effect if all sites have one. The caller must not modify it.
+func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination, flowPolicy *policy.Policy) []mesh.SiteID {
 	sites := s.listSites(destination)
 	if destination.Service == 0 {
 		return sites
@@ -35,7 +36,7 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination)
 	bestState, worstState := mesh.ServiceUnroutable, mesh.ServiceAvailable
 	for _, site := range sites {
 		worstState = max(worstState, getState(site))
-		if s.prober.FindPeer(site).IsReachable() {
+		if s.hasPermittedPath(site, flowPolicy) {
 			bestState = min(bestState, getState(site))
 		}
 	}
@@ -43,6 +44,13 @@ func (s *Steering) listServingSites(now mesh.Time, destination mesh.Destination)
 		return sites
 	}
 	return slices.DeleteFunc(slices.Clone(sites), func(site mesh.SiteID) bool { return getState(site) > bestState })
+}
+
+// hasPermittedPath reports whether a path to site that flowPolicy permits is alive.
+func (s *Steering) hasPermittedPath(site mesh.SiteID, flowPolicy *policy.Policy) bool {
+	return slices.ContainsFunc(s.prober.FindPeer(site).Monitors(), func(monitor *probe.Monitor) bool {
+		return monitor.State() == probe.StateAlive && describeUnmeasured(monitor.Path, monitor.Attributes).IsPermittedBy(flowPolicy)
+	})
 }
 
 // needsFastFailover reports whether either end of group must notice the loss of the other within a short failover delay.
@@ -88,16 +96,15 @@ func (s *Steering) describeService(now mesh.Time, group *flow.Group) *selector.S
 // recoveryGracePeriod is the time within which the sites of a service count as recovering together.
 const recoveryGracePeriod = time.Second
 
-// hasReplacementSite reports whether a reachable site has a better service state than that of group. A move resets
+// hasReplacementSite reports whether group can reach a site with a better service state than its own. A move resets
 // connections, so the site of group must have repeated its withdrawal recoveryGracePeriod after the other's recovery.
 func (s *Steering) hasReplacementSite(now mesh.Time, group *flow.Group) bool {
 	peer, service := s.prober.FindPeer(group.Path.Site), group.Destination.Service
 	return slices.ContainsFunc(s.listBetterSites(now, group.Destination, group.Path.Site), func(site mesh.SiteID) bool {
-		other := s.prober.FindPeer(site)
-		if !other.IsReachable() {
+		if !s.hasPermittedPath(site, group.Policy) {
 			return false
 		}
-		recoveryTime := other.FindRecoveryTime(service, peer.ServiceState(now, service))
+		recoveryTime := s.prober.FindPeer(site).FindRecoveryTime(service, peer.ServiceState(now, service))
 		return recoveryTime < peer.WithdrawalTime() || peer.StatusSendTime().Sub(recoveryTime) >= recoveryGracePeriod
 	})
 }
@@ -108,7 +115,7 @@ func (s *Steering) searchServingSites(now mesh.Time, group *flow.Group) {
 		return
 	}
 	for _, site := range s.listBetterSites(now, group.Destination, group.Path.Site) {
-		if !s.prober.FindPeer(site).IsReachable() {
+		if !s.hasPermittedPath(site, group.Policy) {
 			s.searchPaths(now, site, group.Policy, selector.SearchUndrained)
 		}
 	}
