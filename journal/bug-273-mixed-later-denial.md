@@ -7,7 +7,7 @@
 **Cause.** a5dadaf knows the initiator only from the flow, which expires after 60 s. It then takes the server for the initiator, and denies the connection by itself.
 
 **Fix, for a5dadaf at the server.** An upgraded owner gives an established connection to such a gateway the idle timeout of 130 minutes, so the binding stays.
-The cost is that those flows stay longer in both tables. `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` failed without it.
+The cost is that those flows stay longer in both tables. `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` failed without it, and that case of the script passes.
 
 ## Given up: a5dadaf has lost the flow
 

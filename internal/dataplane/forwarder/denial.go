@@ -88,6 +88,10 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	}
 	e.control.evaluatedVersion = active.Version
 	if isDenied := e.isDeniedBy(active, f.orientTuple(e.key, e.initiator)); isDenied != e.isDenied {
+		if e.control.isCutOff && !e.isTCP() { // The responder may send first now, and the denial may return.
+			e.confirmInitiator(e.initiator)
+			f.control.unbound.storeRecord(e)
+		}
 		f.control.cutOffs.setMember(e, isDenied && e.control.isTracked)
 		e.mutex.Lock()
 		e.isDenied = isDenied

@@ -207,3 +207,29 @@ func TestFlowResumesInBothDirectionsAfterItsDenialIsDeleted(t *testing.T) {
 	m.client.transferPackets(m.server, newPacket(tuple, 0))
 	m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
 }
+
+func TestRepeatedDenialEndsAFlowThatItsResponderResumed(t *testing.T) {
+	for _, isClientLagging := range []bool{false, true} {
+		m, tuple := newTestMesh(t), serverTuple
+		tuple.Protocol = policy.ProtocolUDP
+		const denial = "create policy guests action=deny match.src_prefixes=10.0.3.0/24"
+		m.client.openConnection(m.server, tuple)
+		m.applyEdit(denial)
+		if isClientLagging { // so that it still has its entry when the binding arrives
+			m.activateVersion(configtest.ApplyText(t, m.config, "delete policy guests"), m.server)
+			m.advanceTime(2 * sweepInterval)
+			m.server.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+			m.advanceTime(sweepInterval)
+			m.server.version = nil
+		}
+		m.applyEdit("delete policy guests")
+		m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+		m.advanceTime(2 * sweepInterval)
+		m.applyEdit(denial)
+		for s, local := range map[*testSite]policy.FiveTuple{m.client: tuple, m.server: tuple.Reverse()} {
+			if !s.hasCutOff(local) {
+				t.Errorf("site %d has not cut off the flow; the client lagged: %v", s.options.Site, isClientLagging)
+			}
+		}
+	}
+}

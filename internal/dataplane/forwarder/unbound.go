@@ -9,6 +9,7 @@ import (
 
 // unboundInitiators holds the initiators of the flows, other than TCP, that the remote site closed or denied while they were active.
 // That site may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
+// It also holds those of the cut-off flows that an edit has allowed again.
 type unboundInitiators struct {
 	newer, older map[flow.TupleKey]mesh.SiteID
 	rotationTime mesh.Time
@@ -20,10 +21,15 @@ func (u *unboundInitiators) expireRecords(now mesh.Time) {
 	}
 }
 
+func (u *unboundInitiators) storeRecord(e *entry) {
+	if len(u.newer) < maxSavedCutOffCount {
+		u.newer[e.key] = e.initiator
+	}
+}
+
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
-	if records := f.control.unbound.newer; !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedAsDenied) &&
-		now.Sub(e.control.activityTime) < idleTimeout/2 && len(records) < maxSavedCutOffCount {
-		records[e.key] = e.initiator
+	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedAsDenied) && now.Sub(e.control.activityTime) < idleTimeout/2 {
+		f.control.unbound.storeRecord(e)
 	}
 }
 
