@@ -8,4 +8,4 @@
 
 **Fix.** Commit 5ccd30b: a flow returns on the paths that its peer uses, and any other path must pass the guard. The script now shows 0 of 16.
 
-**Test.** `TestLostDiskTakesNoUnprobedPath`. It was not run without the fix, which replaced the code that it would need.
+**Test.** `TestLostDiskTakesNoUnprobedPath`. It fails if a flow without a journal is again presumed to be on the default path, and also if such a flow gets no full dwell time.

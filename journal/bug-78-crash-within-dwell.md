@@ -21,5 +21,20 @@ The owner's state and every packet are equal in both. So no rule is right after 
 The proof does not cover a tuple from the last 100 ms before a crash, or the last 10 s before a reboot. Closing that gap needs a write, for a reboot an `fsync`, before every
 placement of a service flow, behind the replica's writes. That was not built. e0ba213 is the attempt that covered these tuples too.
 
-**Test.** `TestRestartKeepsUDPTupleAtItsSilentSite` and `TestSummaryFollowsTheOpenTuples` fail without the fix.
+**Given up: a move to the default path, followed by a lost disk.** In one execution the owner is cut off, moves the flow, and loses its disk; P5 then demands the default path.
+In the other it is merely down for as long, and loses its disk; the flow must then return on its own path. The remote site heard nothing in both, and the disk is empty in both.
+The second release presumed the move, which was bug 68. `TestLostDiskDoesNotUndoUnacknowledgedMoveToDefaultPath` is the expected failure.
+
+**Test.** Each part of the first fix was disabled in turn:
+
+| Disabled | A test that fails |
+|---|---|
+| Reading moves from the journal | `TestCrashDoesNotUndoUnacknowledgedMoveToDefaultPath`, and seven others |
+| The journal's copy in the runtime directory | `TestCrashKeepsMoveToDefaultPathThatFullDiskDidNotJournal` |
+| The commit's wait for the journal | `TestUnacknowledgedMoveToDefaultPathWaitsForJournal` |
+| Journaling a commit within the dwell time | `TestCrashWithinDwellTimeRestoresOfferedPathOnlyAfterCommit` |
+| The offer in a restore record | `TestCrashAfterCommitRestoresOfferedPathOnlyIfItDelivers` |
+| The guard of a restoration | `TestCrashBetweenJournalAndCommitKeepsDwellTime`, and three others |
+
+`TestRestartKeepsUDPTupleAtItsSilentSite` and `TestSummaryFollowsTheOpenTuples` fail without the fix.
 `TestLostDiskKeepsUDPTupleAtItsSilentSite` and `TestRestartWaitsForTheSiteOfTheNewestTuple` are the expected failures.

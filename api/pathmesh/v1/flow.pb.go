@@ -739,7 +739,7 @@ type FlowEvent struct {
 	PreviousPath *Path `protobuf:"bytes,5,opt,name=previous_path,json=previousPath,proto3" json:"previous_path,omitempty"`
 	// CLOSED and UNBOUND only: closed, expired, site_revoked, peer_table_full, superseded or denied.
 	CloseCause string `protobuf:"bytes,6,opt,name=close_cause,json=closeCause,proto3" json:"close_cause,omitempty"`
-	// With superseded: both ends opened the tuple, and the flow continues as the inbound flow with this ID.
+	// With superseded: the ID under which the flow continues. It is inbound if both ends opened the tuple, and restored otherwise.
 	SuccessorId uint64 `protobuf:"varint,7,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// MOVED, REBOUND and SECOND_PATH_CHANGED only.
 	PreviousSecondPath       *Path `protobuf:"bytes,8,opt,name=previous_second_path,json=previousSecondPath,proto3" json:"previous_second_path,omitempty"`

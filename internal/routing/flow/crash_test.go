@@ -244,7 +244,7 @@ func TestRestoredFlowKeepsRemainingDwellTime(t *testing.T) {
 				}
 				owner.restart(true)
 				if isReopened {
-					id = owner.openFlow(owner.newTupleRequest(remote, 1)).ID
+					owner.openFlow(owner.newTupleRequest(remote, 1))
 				}
 				expectedEnd := network.now.Add(testCase.expectedRemainingTime)
 				network.runFor(time.Second)

@@ -82,6 +82,7 @@ func (c CloseCause) String() string {
 type Event struct {
 	Info
 	Time           mesh.Time
+	PendingID      ID              // with EventDecided, the ID that Open returned, if the flow has since been restored under its former one
 	Successor      ID              // with CauseSuperseded, the inbound flow that replaces this one
 	PreviousPath   mesh.Path       // EventMoved and EventRebound only
 	PreviousSecond mesh.SecondPath // likewise, and EventSecondPathChanged

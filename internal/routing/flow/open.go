@@ -83,7 +83,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		t.enqueuePendingFlow(flow, key)
 		t.classifiers[flow] = request.Classify
 	} else {
-		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, EventOpened)
+		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventOpened})
 	}
 	info := flow.Info()
 	info.Decision.MeasurementAge = decision.MeasurementAge
@@ -175,8 +175,8 @@ func (t *Table) stampDecision(now mesh.Time, decision mesh.Decision) Decision {
 	return Decision{Decision: decision, Version: t.config.Version, Provisional: t.isProvisional, Time: now}
 }
 
-// completeOpen places or refuses a pending flow and emits an event of the given kind.
-func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgency mesh.Urgency, kind EventKind) {
+// completeOpen places or refuses a pending flow and emits event for it.
+func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgency mesh.Urgency, event Event) {
 	flow.setDecision(&decision)
 	if decision.Path.Site == 0 {
 		t.removeOwnedFlow(now, flow)
@@ -189,7 +189,6 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 		t.joinGroup(now, flow, group)
 		t.enqueueDecision(now, group.peer, flow, urgency)
 	}
-	event := Event{Kind: kind}
 	event.Decision.MeasurementAge = decision.MeasurementAge
 	t.emitEvent(now, flow, event)
 }
@@ -227,7 +226,7 @@ func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
 	if decision.Reason == mesh.ReasonPending {
 		return false
 	}
-	t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, EventDecided)
+	t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventDecided})
 	return true
 }
 
@@ -261,7 +260,7 @@ func (t *Table) setOwnedRate(now mesh.Time, flow *Flow, rate units.Rate) {
 
 // Close ends an owned flow.
 func (t *Table) Close(now mesh.Time, id ID) error {
-	flow, err := t.getOwnedFlow(id)
+	flow, err := t.getOwnedFlow(now, id)
 	if err == nil {
 		t.closeFlow(now, flow, CauseClosed)
 	}
@@ -273,14 +272,14 @@ func (t *Table) getClaimedFlow(now mesh.Time, id ID) (*Flow, error) {
 	if t.mayReturn(id) && t.mayBeHeld(now, id) {
 		return nil, fmt.Errorf("%w: a site that is silent since the restart may hold flow %d; repeat the call, or close the flow", ErrNotRestored, id)
 	}
-	return t.getOwnedFlow(id)
+	return t.getOwnedFlow(now, id)
 }
 
-func (t *Table) getOwnedFlow(id ID) (*Flow, error) {
+func (t *Table) getOwnedFlow(now mesh.Time, id ID) (*Flow, error) {
 	if flow := t.owned[id]; flow != nil {
 		return flow, nil
 	}
-	t.disclaimID(id)
+	t.disclaimID(now, id)
 	return nil, fmt.Errorf("%w: this gateway owns no flow with ID %d", ErrNotFound, id)
 }
 
@@ -304,6 +303,7 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	}
 	if flow.hasFlag(flagPeerMayKnow) {
 		t.enqueueClose(now, flow.group.peer, flow)
+		t.summary.addClose(now, flow)
 	}
 	t.leaveGroup(now, flow)
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -86,7 +87,7 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		return false
 	}
 	for _, site := range sites {
-		if site == t.site {
+		if site == t.site || t.isPlanned(site) {
 			continue
 		}
 		peer := t.getPeer(now, site)
@@ -99,6 +100,12 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		}
 	}
 	return mustWait
+}
+
+// isPlanned reports whether site has no gateway yet, so that it holds no flow and never answers.
+func (t *Table) isPlanned(id mesh.SiteID) bool {
+	site := t.config.Site(id)
+	return site != nil && site.IsPlanned()
 }
 
 // requestRestore makes peer report whether it has flows to return, with fast retransmissions until deadline.
@@ -152,8 +159,12 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		t.removeOwnedFlow(now, reopened) // The flow's own packets opened it. The forwarder follows the tuple, so it needs no event.
 	case !reopened.hasClientLease && record.TupleProof != 0 && reopened.path.Site != peer.site:
 		t.closeFlow(now, reopened, CauseClosed) // Its packets went to the owner of their address, which the flow's client had overridden.
-	default:
-		t.continueAsReopenedFlow(now, reopened, record, decision, dwellEnd)
+	case reopened.state == statePending:
+		t.restorePendingFlow(now, reopened, record, decision, dwellEnd)
+		return
+	default: // Its placement may have been a change of paths.
+		reopened.setDwellEnd(max(reopened.dwellEnd, now.Add(dwellTime)))
+		t.enqueueRate(now, t.getRecordPeer(now, reopened), reopened)
 		t.enqueueCloseOfID(now, peer, id)
 		return
 	}
@@ -172,7 +183,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		t.tuples.add(flow, unverifiedTuple)
 		flow.tuple.isUnverified = true
 	}
-	t.completeOpen(now, flow, decision, urgency, EventRestored)
+	t.completeOpen(now, flow, decision, urgency, Event{Kind: EventRestored})
 	if reopened != nil && reopened.state == stateInbound { // Both ends had opened the tuple.
 		t.resolveOwnership(now, flow, reopened)
 	}
@@ -193,16 +204,16 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 	return true
 }
 
-// continueAsReopenedFlow transfers a restored decision and policy to the flow that a client has opened with the same tuple.
-func (t *Table) continueAsReopenedFlow(now mesh.Time, flow *Flow, record *wire.FlowRecord, decision Decision, dwellEnd mesh.Time) {
-	if flow.state == statePending {
-		flow.policy, flow.service, flow.dwellEnd = policy.ID(record.Policy), record.Service, dwellEnd
-		t.completeOpen(now, flow, decision, mesh.Urgent, EventDecided)
-	} else {
-		// Its placement may have been a change of paths.
-		flow.setDwellEnd(max(flow.dwellEnd, now.Add(dwellTime)))
-		t.enqueueRate(now, t.getRecordPeer(now, flow), flow)
-	}
+// restorePendingFlow gives the ID, policy and decision of a restore record to the flow that a client has opened with the same tuple.
+func (t *Table) restorePendingFlow(now mesh.Time, flow *Flow, record *wire.FlowRecord, decision Decision, dwellEnd mesh.Time) {
+	event := Event{Kind: EventDecided, PendingID: flow.id}
+	delete(t.owned, flow.id)
+	flow.id, flow.policy, flow.service = ID(record.ID), policy.ID(record.Policy), record.Service
+	flow.dwellEnd, flow.siteEpoch, flow.rate = dwellEnd, record.Decision.SiteEpoch, cmp.Or(flow.rate, decodeRate(record))
+	flow.flags |= flagPeerMayKnow
+	flow.updateEligibility()
+	t.owned[flow.id] = flow
+	t.completeOpen(now, flow, decision, mesh.Urgent, event)
 }
 
 // hasPath reports whether the configuration defines every site and uplink of path.

@@ -51,7 +51,7 @@ func TestTupleWithAnotherDestinationKeepsItsFlowAfterARestart(t *testing.T) {
 			owner.restart(true)
 			owner.placementUplink = 1
 			if testCase.opensBeforeRestore {
-				previous.ID = owner.openFlow(request).ID
+				owner.openFlow(request)
 			}
 			network.runFor(10 * time.Second)
 			expectEqual(t, "a flow has the tuple", owner.FindByTuple(request.Tuple) != nil, testCase.opensBeforeRestore || !testCase.isLegacy)

@@ -19,7 +19,7 @@ const (
 // restartState is what a table keeps for maxRestoreDelay after its start.
 type restartState struct {
 	catchUpTime mesh.Time // when the table was last catching up
-	// disclaimedIDs were reported to a client as not found, so their flows must not return.
+	// disclaimedIDs were closed, or reported to a client as not found, so their flows must not return.
 	disclaimedIDs map[ID]struct{}
 	closingIDs    map[ID]bool // see PrepareClose
 	requestTime   mesh.Time   // the earliest time at which RequestRestore asks again
@@ -63,7 +63,7 @@ func (t *Table) RequestRestore(now mesh.Time, id ID) {
 	t.restart.requestTime = now.Add(RestoreWindow)
 	for _, site := range t.summary.previous.sites {
 		if t.mayHoldFlows(now, site) {
-			t.selector.PlaceFlow(now, mesh.Destination{Site: site}, t.config.Policies.Default(), now) // It probes the paths to site.
+			t.probeSite(now, site)
 			t.requestRestore(now, t.getPeer(now, site), t.restart.requestTime)
 		}
 	}
@@ -95,9 +95,10 @@ func (t *Table) haveBindingsExpired(now mesh.Time) bool {
 	return now.Sub(t.bootTime) >= maxBindingLifetime
 }
 
-func (t *Table) disclaimID(id ID) {
+func (t *Table) disclaimID(now mesh.Time, id ID) {
 	if t.mayReturn(id) && len(t.restart.disclaimedIDs) < t.maxFlows {
 		t.restart.disclaimedIDs[id] = struct{}{}
+		t.summary.addClose(now, &Flow{id: id})
 	}
 }
 

@@ -33,15 +33,15 @@ func (t *Table) findPossibleMove(now mesh.Time, peer *peer, record *wire.FlowRec
 }
 
 // holdRestore reports whether the flow of record waits for restoreHeldFlows, because it may have made a move or awaitsVersion.
-// mayChangeSite means that it may have left peer for a site that is silent, or has restarted too.
-func (t *Table) holdRestore(now mesh.Time, peer *peer, record *wire.FlowRecord, mayChangeSite bool) bool {
+// liveTime is 0 unless it may have left peer for a site that is silent, or has restarted too. It is then when peer was last reachable.
+func (t *Table) holdRestore(now mesh.Time, peer *peer, record *wire.FlowRecord, liveTime mesh.Time) bool {
 	_, isRestored := t.restoredIDs[ID(record.ID)]
 	move, _ := t.findPossibleMove(now, peer, record)
-	if move.Path.Site == 0 && !mayChangeSite && !t.awaitsVersion(now, peer.site, record) || isRestored || len(t.heldRestores) >= t.maxFlows {
+	if move.Path.Site == 0 && liveTime == 0 && !t.awaitsVersion(now, peer.site, record) || isRestored || len(t.heldRestores) >= t.maxFlows {
 		return false
 	}
 	held := t.newQueuedRestore(peer, record)
-	held.mayChangeSite = mayChangeSite
+	held.liveTime = liveTime
 	held.deadline, t.offerReviewTime, t.deadline = now.Add(mesh.MaxRoundTripAge), now, now
 	t.heldRestores, t.heldByID[ID(record.ID)] = append(t.heldRestores, held), held
 	return true
@@ -66,7 +66,7 @@ func (t *Table) restoreHeldFlows(now mesh.Time) {
 			return false
 		}
 		decision, isDecided := t.decideHeldFlow(now, held)
-		if isDecided && held.mayChangeSite {
+		if isDecided && held.liveTime != 0 {
 			decision, isDecided = t.guardSiteChange(now, held, decision)
 		}
 		if isDecided {
@@ -121,7 +121,7 @@ func (t *Table) guardSiteChange(now mesh.Time, held *queuedRestore, restored Dec
 		}
 		// Like any flow, it keeps a forbidden path that delivers if there is no other.
 		if placement.Path.Site != 0 || placement.Reason == mesh.ReasonPending || roundTripTime <= minTime {
-			return t.stampDecision(now, placement), placement.Path.Site != 0 || now >= held.deadline.Add(OrphanTimeout)
+			return t.stampDecision(now, placement), placement.Path.Site != 0 || now >= max(held.deadline, t.getFailoverTime(held)).Add(OrphanTimeout)
 		}
 	}
 	if decision.Second.Exists() {
@@ -145,9 +145,18 @@ func (t *Table) selectOtherSite(now mesh.Time, held *queuedRestore, flowPolicy *
 	if service == nil {
 		return mesh.Decision{Reason: mesh.ReasonUnreachable}
 	}
-	failoverTime := held.deadline.Add(service.FailoverDelay - mesh.MaxRoundTripAge)
+	failoverTime := t.getFailoverTime(held)
 	if now < failoverTime {
 		return mesh.Decision{Reason: mesh.ReasonPending}
 	}
 	return t.selector.PlaceFlow(now, mesh.Destination{Service: service.ID}, flowPolicy, failoverTime)
+}
+
+// getFailoverTime returns when a held flow may leave its site, if that stays silent. It is not before the start of the hold.
+func (t *Table) getFailoverTime(held *queuedRestore) mesh.Time {
+	failoverTime := held.deadline.Add(-mesh.MaxRoundTripAge)
+	if service := t.config.Service(held.record.Service); service != nil {
+		return max(failoverTime, held.liveTime.Add(service.FailoverDelay))
+	}
+	return failoverTime
 }

@@ -17,6 +17,36 @@ type serviceRestore struct {
 	deadline     mesh.Time        // the end of the wait for awaitedPeers
 	queue        []*queuedRestore // in order of arrival
 	queuedByID   map[ID]*queuedRestore
+	holders      []holderSite // the sites that have returned a record
+}
+
+// holderSite tracks an outage that begins while the records of a site are queued. It counts towards the failover delay.
+type holderSite struct {
+	site     mesh.SiteID
+	liveTime mesh.Time // when a path to site was last live
+}
+
+func (r *serviceRestore) findHolder(site mesh.SiteID) int {
+	return slices.IndexFunc(r.holders, func(holder holderSite) bool { return holder.site == site })
+}
+
+// probeHolderSites updates the liveTime of each site whose records are queued.
+func (t *Table) probeHolderSites(now mesh.Time) {
+	for _, collection := range t.serviceRestores {
+		for index, holder := range collection.holders {
+			t.probeSite(now, holder.site)
+			if _, _, isLive := t.router.SelectControlPath(now, holder.site, 0); isLive {
+				collection.holders[index].liveTime = now
+			}
+		}
+	}
+}
+
+// probeSite makes the selector look for a path to site, as it does for a new flow.
+func (t *Table) probeSite(now mesh.Time, site mesh.SiteID) {
+	if t.config.Site(site) != nil {
+		t.selector.PlaceFlow(now, mesh.Destination{Site: site}, t.config.Policies.Default(), now)
+	}
 }
 
 type queuedRestore struct {
@@ -24,10 +54,10 @@ type queuedRestore struct {
 	record wire.FlowRecord
 	tuple  TupleKey
 	// reopened is the pending flow with tuple, if any. It waits here, so that it does not block the queue with reopenedKey.
-	reopened      *Flow
-	reopenedKey   pendingKey
-	deadline      mesh.Time // see holdRestore
-	mayChangeSite bool      // likewise
+	reopened    *Flow
+	reopenedKey pendingKey
+	deadline    mesh.Time // see holdRestore
+	liveTime    mesh.Time // likewise
 }
 
 // collectServiceRestore queues record for restoreServiceFlows. Of two sites' bindings of one flow,
@@ -49,6 +79,9 @@ func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.Fl
 	collection := t.findServiceRestore(record.Service)
 	if collection == nil {
 		collection = t.startServiceRestore(now, service)
+	}
+	if collection.findHolder(peer.site) < 0 {
+		collection.holders = append(collection.holders, holderSite{peer.site, now})
 	}
 	switch queued := collection.queuedByID[id]; {
 	case queued == nil && len(collection.queue) >= t.maxFlows/len(t.serviceRestores):
@@ -122,6 +155,9 @@ func (t *Table) startServiceRestore(now mesh.Time, service *config.Service) *ser
 func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
 	budget := workLimit
 	t.serviceRestores = slices.DeleteFunc(t.serviceRestores, func(collection *serviceRestore) bool {
+		if !t.isCatchingUp { // An older version may show a site as planned that has flows.
+			collection.awaitedPeers = slices.DeleteFunc(collection.awaitedPeers, func(peer *peer) bool { return t.isPlanned(peer.site) })
+		}
 		hasSilentSite := collection.isDeleted || slices.ContainsFunc(collection.awaitedPeers, func(peer *peer) bool { return !peer.isRestoreComplete })
 		if hasSilentSite && now < collection.deadline || t.isCatchingUp {
 			return false
@@ -138,7 +174,7 @@ func (t *Table) restoreServiceFlows(now mesh.Time) (hasBacklog bool) {
 				queued.record.Dwell.IsUnconfirmed = true
 			}
 			t.releaseRestore(now, queued, func(peer *peer) {
-				if !t.holdRestore(now, peer, &queued.record, true) {
+				if !t.holdRestore(now, peer, &queued.record, collection.holders[collection.findHolder(peer.site)].liveTime) {
 					t.restoreFlow(now, peer, &queued.record, decodeDecision(now, peer, &queued.record.Decision))
 				}
 			})

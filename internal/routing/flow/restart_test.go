@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -95,12 +96,12 @@ func TestTupleReopenedBeforeRestoreKeepsItsPath(t *testing.T) {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	previous := owner.restartAfterMove(remote)
 	network.dropMessages(func(message testMessage) bool { return message.source == remote && !message.isAck() })
-	id := owner.openFlow(owner.newTupleRequest(remote, 1)).ID
+	owner.openFlow(owner.newTupleRequest(remote, 1))
 	network.runFor(300 * time.Millisecond)
 	network.heal()
 	network.runFor(symmetryTimeout)
 	expectEqual(t, "path", owner.getOnlyEvent(EventDecided).Decision.Path, previous.Decision.Path)
-	expectEqual(t, "move within the dwell time", owner.moveID(id, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
+	expectEqual(t, "move within the dwell time", owner.moveID(previous.ID, newPath(remote.id, 2), mesh.ReasonSLABreach), false)
 	network.checkSymmetry()
 }
 
@@ -203,7 +204,7 @@ func TestOnlyEstablishedConnectionsWaitFailoverDelayForSilentSite(t *testing.T) 
 	decisions := owner.listEvents(EventDecided)
 	expectEqual(t, "decision count", len(decisions), len(expectedDelays))
 	for _, event := range decisions {
-		expectEqual(t, "delay of the decision", event.Time.Sub(restartTime), expectedDelays[event.ID])
+		expectEqual(t, "delay of the decision", event.Time.Sub(restartTime), expectedDelays[cmp.Or(event.PendingID, event.ID)])
 	}
 }
 

@@ -26,13 +26,17 @@ const (
 
 // summary tells a restarted owner what a silent site may hold. No flow waits for its writes, so it may lack the newest ones.
 //
-//	format (1) | boot count | boot nonces (4 each) | site count | sites | tuple hashes (4 each) | CRC-32 (4)
+//	format (1) | boot count | boot nonces (4 each) | site count | sites | path count | paths
+//	| close count | flow IDs (8 each) | tuple hashes (4 each) | CRC-32 (4)
+//	path: site | relay | four uplink indexes (1 each)
 //
 // Fields without a size are varints.
 type summary struct {
-	bootNonces  []uint32      // the boots whose flows are all at sites
-	sites       []mesh.SiteID // the remote sites of the owned flows
-	tupleHashes []uint32      // of the flows to services
+	bootNonces   []uint32      // the boots whose flows are all at sites
+	sites        []mesh.SiteID // the remote sites of the owned flows
+	inboundPaths []mesh.Path   // of the inbound bindings
+	closedIDs    []ID          // of the closed flows that a site may still hold
+	tupleHashes  []uint32      // of the flows to services
 }
 
 // summaryState maintains the summary of this process, which includes the previous one until its flows have returned.
@@ -41,6 +45,11 @@ type summaryState struct {
 	sites       map[mesh.SiteID]bool
 	tupleHashes []uint32 // only appended to, because a write may be reading it
 
+	inboundPaths map[mesh.Path]int // with the last scanCount at which each had a binding
+
+	closes []pendingClose
+
+	scanCount     int
 	scannedHashes []uint32 // replaces tupleHashes at the end of a scan
 	scanCursor    int
 	scanTime      mesh.Time
@@ -48,6 +57,10 @@ type summaryState struct {
 	isMarkerStale, isFileStale bool
 	markerTime                 mesh.Time // the earliest time of the next write; mesh.Never during one
 	fileTime                   mesh.Time
+}
+
+func newSummaryState(storage Storage) summaryState {
+	return summaryState{previous: loadSummary(storage), sites: make(map[mesh.SiteID]bool), inboundPaths: make(map[mesh.Path]int)}
 }
 
 // loadSummary treats an unreadable, copied or corrupt summary as an empty one, which covers no boot.
@@ -60,7 +73,8 @@ func loadSummary(storage Storage) (loaded summary) {
 	}
 	if loaded.bootNonces == nil {
 		if data, err := storage.ReadBoundFile(summaryFileName); err == nil {
-			loaded.tupleHashes = decodeSummary(data).tupleHashes // The file is not written for a new site.
+			loaded = decodeSummary(data)
+			loaded.bootNonces, loaded.sites = nil, nil // The file is not written for a new site.
 		}
 	}
 	slices.Sort(loaded.tupleHashes)
@@ -76,6 +90,15 @@ func (s *summary) encode() []byte {
 	data = binary.AppendUvarint(data, uint64(len(s.sites)))
 	for _, site := range s.sites {
 		data = binary.AppendUvarint(data, uint64(site))
+	}
+	data = binary.AppendUvarint(data, uint64(len(s.inboundPaths)))
+	for _, path := range s.inboundPaths {
+		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(path.Site)), uint64(path.Relay))
+		data = append(data, byte(path.Local), byte(path.Remote), byte(path.RelayIn), byte(path.RelayOut))
+	}
+	data = binary.AppendUvarint(data, uint64(len(s.closedIDs)))
+	for _, id := range s.closedIDs {
+		data = binary.BigEndian.AppendUint64(data, uint64(id))
 	}
 	for _, hash := range s.tupleHashes {
 		data = binary.BigEndian.AppendUint32(data, hash)
@@ -95,6 +118,16 @@ func decodeSummary(data []byte) (decoded summary) {
 	}
 	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
 		decoded.sites = append(decoded.sites, mesh.SiteID(reader.ReadUvarint()))
+	}
+	readUplink := func() mesh.UplinkIndex { return mesh.UplinkIndex(reader.ReadUint8()) }
+	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
+		decoded.inboundPaths = append(decoded.inboundPaths, mesh.Path{
+			Site: mesh.SiteID(reader.ReadUvarint()), Relay: mesh.SiteID(reader.ReadUvarint()),
+			Local: readUplink(), Remote: readUplink(), RelayIn: readUplink(), RelayOut: readUplink(),
+		})
+	}
+	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
+		decoded.closedIDs = append(decoded.closedIDs, ID(reader.ReadUint64()))
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		decoded.tupleHashes = append(decoded.tupleHashes, reader.ReadUint32())
@@ -144,17 +177,17 @@ func (s *summaryState) addFlow(flow *Flow) {
 	}
 }
 
-// pruneSummary continues the scan that removes the tuples and sites of closed flows.
+// pruneSummary continues the scan that removes the tuples, sites and paths of closed flows.
 func (t *Table) pruneSummary(now mesh.Time) {
 	s := &t.summary
-	if len(s.tupleHashes) > 0 {
-		s.scanCursor = t.Scan(s.scanCursor, func(flow *Flow) bool {
-			if flow.hasServiceTuple() {
-				s.scannedHashes = append(s.scannedHashes, flow.tuple.key.computeHash())
-			}
-			return true
-		})
-	}
+	s.scanCursor = t.Scan(s.scanCursor, func(flow *Flow) bool {
+		if flow.hasServiceTuple() {
+			s.scannedHashes = append(s.scannedHashes, flow.tuple.key.computeHash())
+		} else if flow.state == stateInbound {
+			s.addInboundPath(flow.path)
+		}
+		return true
+	})
 	if s.scanTime = now.Add(sweepStepInterval); s.scanCursor != 0 {
 		return
 	}
@@ -163,15 +196,22 @@ func (t *Table) pruneSummary(now mesh.Time) {
 	maps.DeleteFunc(s.sites, func(site mesh.SiteID, _ bool) bool {
 		return t.peerBySite[site] == nil || !t.peerBySite[site].isDestination
 	})
+	pathCount := len(s.inboundPaths)
+	maps.DeleteFunc(s.inboundPaths, func(_ mesh.Path, scanCount int) bool { return scanCount != s.scanCount })
+	s.scanCount++
+	s.pruneCloses(now)
+	if len(s.closes) > 0 && now.Sub(s.closes[0].time) >= time.Second { // Most closes are acknowledged before the file could be written.
+		s.isFileStale = true
+	}
 	if !t.IsRestoring(now) {
 		s.previous.sites = slices.DeleteFunc(s.previous.sites, func(site mesh.SiteID) bool { return !t.mayHoldFlows(now, site) })
 		if len(s.previous.sites) == 0 && s.previous.bootNonces != nil || t.haveBindingsExpired(now) {
 			s.previous.tupleHashes = nil
 		}
 	}
-	hasLostTuples := len(s.tupleHashes)+len(s.previous.tupleHashes) < tupleCount
-	s.isFileStale = s.isFileStale || hasLostTuples
-	s.isMarkerStale = s.isMarkerStale || hasLostTuples || len(s.sites)+len(s.previous.sites) < siteCount
+	hasShrunk := len(s.tupleHashes)+len(s.previous.tupleHashes) < tupleCount || len(s.inboundPaths) < pathCount
+	s.isFileStale = s.isFileStale || hasShrunk
+	s.isMarkerStale = s.isMarkerStale || hasShrunk || len(s.sites)+len(s.previous.sites) < siteCount
 }
 
 // writeSummary starts a write that is due. A failed one is repeated when the file is next due.
@@ -182,8 +222,10 @@ func (t *Table) writeSummary(now mesh.Time) {
 		return
 	}
 	next := summary{
-		bootNonces: slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
-		sites:      slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
+		bootNonces:   slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
+		sites:        slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
+		inboundPaths: s.listInboundPaths(),
+		closedIDs:    s.listClosedIDs(now),
 	}
 	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
 	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)

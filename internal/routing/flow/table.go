@@ -162,7 +162,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	}
 	// The range excludes 0, which means "unknown", and leaves room for IDs to count up without wrapping.
 	bootNonce := 1 + rand.New(options.Random).Uint32N(1<<32-1<<16)
-	return &Table{
+	t := &Table{
 		site: options.Site, config: options.Config, maxFlows: options.MaxFlows,
 		selector: options.Selector, sender: options.Sender, router: options.Router, onEvent: options.OnEvent,
 		bootNonce: bootNonce, bootTime: now, lastID: ID(bootNonce) << 32,
@@ -174,13 +174,15 @@ func NewTable(now mesh.Time, options Options) *Table {
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
 		restart:           restartState{disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool)},
-		summary:           summaryState{previous: loadSummary(options.Storage), sites: make(map[mesh.SiteID]bool)},
+		summary:           newSummaryState(options.Storage),
 		proofKey:          computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
 		heldByID:          make(map[ID]*queuedRestore),
 		restoreByTuple:    make(map[TupleKey]*queuedRestore),
 		journal:           loadJournal(options, bootNonce),
 		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
+	t.disclaimClosedFlows(now)
+	return t
 }
 
 // Advance continues bulk work, expires flows and transmits bindings. It must be
@@ -192,6 +194,8 @@ func (t *Table) Advance(now mesh.Time) {
 	}
 	if now >= t.pollTime {
 		t.pollPeers(now)
+		t.contactFormerOwners(now)
+		t.probeHolderSites(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)

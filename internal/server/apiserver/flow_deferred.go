@@ -51,7 +51,7 @@ func (d *deferredCalls) addTask(table *flow.Table, id flow.ID, isClose bool, tas
 }
 
 func (d *deferredCalls) handleEvent(event flow.Event) {
-	if event.Kind == flow.EventRestored && len(d.tasks[event.ID]) > 0 {
+	if (event.Kind == flow.EventRestored || event.PendingID != 0) && len(d.tasks[event.ID]) > 0 {
 		d.restoredIDs = append(d.restoredIDs, event.ID)
 	}
 }

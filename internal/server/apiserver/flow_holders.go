@@ -18,8 +18,9 @@ type holderState struct {
 	// sharedFlows are those that another stream claimed later. The table knows only that stream as their client.
 	sharedFlows map[flow.ID]bool
 	// pendingFlows were pending when the stream was told of them, and it has not claimed them since.
-	pendingFlows map[flow.ID]bool
-	answeredFlow flow.ID // the flow whose decision last answered an open of the stream
+	pendingFlows       map[flow.ID]bool
+	hasSeenPendingFlow bool
+	answeredFlow       flow.ID // the flow whose decision last answered an open of the stream
 
 	changedPolicies map[policy.ID]bool // those whose flows must be reported with a new priority
 	priorityChanges chan struct{}      // signaled when changedPolicies grows
@@ -70,6 +71,21 @@ func (s *flowService) recordClaim(claimant *flowSubscriber, id flow.ID, previous
 func (h *holderState) forgetFlow(id flow.ID) {
 	delete(h.sharedFlows, id)
 	delete(h.pendingFlows, id)
+}
+
+// replacePendingID ends the pending ID of decided for the subscribers that may have been told of it.
+func (s *flowService) replacePendingID(decided *flow.Event) {
+	closed := flow.Event{Kind: flow.EventClosed, Cause: flow.CauseSuperseded, Successor: decided.ID, Time: decided.Time, Info: decided.Info}
+	closed.ID, closed.Decision.Decision = decided.PendingID, mesh.Decision{Reason: mesh.ReasonPending}
+	for _, subscriber := range s.subscribers {
+		if subscriber.hasSeenPendingFlow {
+			subscriber.addNotification(flowNotification{Event: closed})
+		}
+		if subscriber.sharedFlows[closed.ID] {
+			subscriber.sharedFlows[decided.ID] = true
+		}
+		subscriber.forgetFlow(closed.ID)
+	}
 }
 
 // returnSharedFlows gives the flows of a stream that has ended to another that holds them.

@@ -34,6 +34,17 @@ func (s *recordedStream) waitForCommands() {
 	}
 }
 
+// restartOwnerWithoutQuorum empties the sixth gateway and stops three replicas. Until they run, it restores no flow to a service.
+func restartOwnerWithoutQuorum(gateways []*daemontest.Gateway) {
+	for _, gateway := range gateways[2:] {
+		gateway.Stop()
+	}
+	owner := gateways[5]
+	owner.Settings.DataDirectory += "-empty"
+	owner.Settings.RuntimeDirectory += "-empty"
+	owner.Start()
+}
+
 func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
 	t.Parallel()
 	gateways := daemontest.StartMesh(t, 6)
@@ -43,12 +54,7 @@ func TestCallsWaitForTheRestorationOfTheirFlows(t *testing.T) {
 	daemontest.WaitUntil(t, "both flows are bound", func() bool {
 		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 2
 	})
-	// With its data lost and no quorum, the owner restores no flow to a service.
-	for _, gateway := range gateways[2:] {
-		gateway.Stop()
-	}
-	owner.Settings.DataDirectory += "-empty"
-	owner.Start()
+	restartOwnerWithoutQuorum(gateways)
 	stream := openRecordedStream(t, owner)
 	stream.sendCommands(client.NewSetRateCommand(1, renewed.Id, 5000), client.NewCloseCommand(2, closed.Id))
 	stream.waitForCommands()
@@ -136,12 +142,7 @@ func TestOpenFollowsTheCloseOfAFlowThatIsNotRestoredYet(t *testing.T) {
 	daemontest.WaitUntil(t, "the flow is bound", func() bool {
 		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 1
 	})
-	// With its data lost and no quorum, the owner restores no flow to a service.
-	for _, gateway := range gateways[2:] {
-		gateway.Stop()
-	}
-	owner.Settings.DataDirectory += "-empty"
-	owner.Start()
+	restartOwnerWithoutQuorum(gateways)
 	stream := openRecordedStream(t, owner)
 	request := &pathmeshv1.OpenFlowRequest{Tuple: tuple, Site: closed.Decision.Path.Site}
 	stream.sendCommands(client.NewCloseCommand(1, closed.Id), client.NewOpenCommand(2, request))
@@ -177,4 +178,33 @@ func TestRateReportIsUnavailableUntilTheFlowsSiteAnswers(t *testing.T) {
 		_, err := owner.Client.Flows.SetFlowRate(t.Context(), request)
 		return connect.CodeOf(err) == connect.CodeNotFound
 	})
+}
+
+func TestTupleThatIsOpenedBeforeItsRestorationKeepsItsID(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 6)
+	owner := gateways[5]
+	request := &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple("10.0.6.5:40000", "10.0.1.9:80"), Service: "service-1"}
+	id := openFlow(t, owner, request).Id
+	daemontest.WaitUntil(t, "the flow is bound", func() bool {
+		return gateways[0].GetStatus().InboundFlowCount+gateways[1].GetStatus().InboundFlowCount == 1
+	})
+	restartOwnerWithoutQuorum(gateways)
+	opener := openRecordedStream(t, owner)
+	opener.sendCommands(client.NewOpenCommand(1, request))
+	opener.waitForCommands()
+	observer := openRecordedStream(t, owner)
+	pendingID := observer.receiveEvent(kindExisting).Flow.Id
+	for _, gateway := range gateways[2:5] {
+		gateway.Start()
+	}
+	if answer := opener.receiveEvent(kindDecided); answer.Flow.Id != id || answer.RequestId != 1 {
+		t.Errorf("answer %v, expected flow %d for request 1", answer, id)
+	}
+	if closed := observer.receiveEvent(kindClosed); closed.Flow.Id != pendingID || closed.SuccessorId != id {
+		t.Errorf("event %v, expected flow %d to continue as %d", closed, pendingID, id)
+	}
+	if restored := observer.receiveEvent(kindRestored); restored.Flow.Id != id {
+		t.Errorf("event %v, expected the restoration of flow %d", restored, id)
+	}
 }

@@ -245,8 +245,11 @@ func (s *flowService) reportFlows(ctx context.Context, subscriber *flowSubscribe
 			if info = entry.Info(); !isSelected(g.Config(), &info) {
 				return true
 			}
-			if info.Decision.Reason == mesh.ReasonPending && subscriber.client != 0 {
-				subscriber.pendingFlows[info.ID] = true
+			if info.Decision.Reason == mesh.ReasonPending {
+				subscriber.hasSeenPendingFlow = true
+				if subscriber.client != 0 {
+					subscriber.pendingFlows[info.ID] = true
+				}
 			}
 			subscriber.addNotification(flowNotification{Event: flow.Event{Time: now, Info: info}, isExisting: true})
 			return true

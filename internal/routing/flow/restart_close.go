@@ -1,0 +1,46 @@
+package flow
+
+import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A site that has missed the close of a flow returns it after a restart. So the summary lists the unacknowledged closes.
+
+// maxSummarizedCloses bounds that list.
+const maxSummarizedCloses = 1 << 16
+
+type pendingClose struct {
+	flow *Flow
+	time mesh.Time
+}
+
+func (s *summaryState) addClose(now mesh.Time, flow *Flow) {
+	if len(s.closes) < maxSummarizedCloses {
+		s.closes = append(s.closes, pendingClose{flow, now})
+	}
+	s.isMarkerStale = true
+}
+
+func (s *summaryState) pruneCloses(now mesh.Time) {
+	s.closes = slices.DeleteFunc(s.closes, func(pending pendingClose) bool {
+		return pending.flow.sequence == sequenceAcknowledged || now.Sub(pending.time) >= maxBindingLifetime
+	})
+}
+
+func (s *summaryState) listClosedIDs(now mesh.Time) (ids []ID) {
+	s.pruneCloses(now)
+	for _, pending := range s.closes {
+		ids = append(ids, pending.flow.id)
+	}
+	return ids
+}
+
+// disclaimClosedFlows keeps the flows that a previous process closed from being restored, by this process or the next.
+func (t *Table) disclaimClosedFlows(now mesh.Time) {
+	for _, id := range t.summary.previous.closedIDs {
+		t.disclaimID(now, id)
+	}
+	t.summary.previous.closedIDs = nil
+}

@@ -1,0 +1,56 @@
+package flow
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+// countRestoredClosedFlows closes a flow whose site is cut off, and lets restartOwner restart its owner.
+func countRestoredClosedFlows(t *testing.T, restartOwner func(owner *testSite)) int {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	keptID, closedID := owner.openFlow(owner.newRequest(remote)).ID, owner.openSettledFlow(remote)
+	network.partition()
+	owner.closeID(closedID)
+	restartOwner(owner)
+	network.heal()
+	network.runFor(2 * time.Second)
+	expectEqual(t, "the open flow is restored", owner.Find(keptID) != nil, true)
+	network.checkSymmetry()
+	return owner.OwnedCount() - 1
+}
+
+func TestRestartDoesNotRestoreAFlowWhoseCloseWasLost(t *testing.T) {
+	for name, restartOwner := range map[string]func(owner *testSite){
+		"two crashes": func(owner *testSite) {
+			for range 2 {
+				owner.network.runFor(minSummaryInterval)
+				owner.restart(true)
+			}
+		},
+		"reboot": func(owner *testSite) {
+			owner.network.runFor(2 * maintenanceInterval)
+			owner.reboot()
+		},
+	} {
+		expectEqual(t, "closed flows restored after "+name, countRestoredClosedFlows(t, restartOwner), 0)
+	}
+}
+
+func TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow(t *testing.T) {
+	for name, restartOwner := range map[string]func(owner *testSite){
+		"a crash at the close": func(owner *testSite) { owner.restart(true) },
+		"a lost disk": func(owner *testSite) {
+			owner.network.runFor(time.Minute)
+			owner.restartWithEmptyDisk()
+		},
+	} {
+		var violation error
+		if countRestoredClosedFlows(t, restartOwner) > 0 {
+			violation = fmt.Errorf("a closed flow was restored after %s", name)
+		}
+		knownbug.ExpectFailure(t, 302, violation)
+	}
+}

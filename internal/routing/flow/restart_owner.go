@@ -1,0 +1,52 @@
+package flow
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+// A restarted site that waits for a packet of an owner gets its bindings after one and a half round trips: that packet, the
+// initiation, and the response. P6 allows one, so the site starts the handshakes itself, on the paths of its former bindings.
+
+// maxInboundPaths is the number of paths above which a hub lists none. Its budget of handshakes goes to the owners that it hears.
+const maxInboundPaths = 256
+
+func (s *summaryState) addInboundPath(path mesh.Path) {
+	if _, exists := s.inboundPaths[path]; !exists && len(s.inboundPaths) <= maxInboundPaths {
+		s.isMarkerStale, s.isFileStale = true, true
+	}
+	s.inboundPaths[path] = s.scanCount
+}
+
+// listInboundPaths returns the paths for the next summary, in a deterministic order.
+func (s *summaryState) listInboundPaths() []mesh.Path {
+	if len(s.previous.inboundPaths)+len(s.inboundPaths) > maxInboundPaths {
+		return nil
+	}
+	paths := slices.AppendSeq(slices.Clone(s.previous.inboundPaths), maps.Keys(s.inboundPaths))
+	slices.SortFunc(paths, func(a, b mesh.Path) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Relay, b.Relay), slices.Compare(listUplinks(a), listUplinks(b)))
+	})
+	return slices.Compact(paths)
+}
+
+func listUplinks(path mesh.Path) []mesh.UplinkIndex {
+	return []mesh.UplinkIndex{path.Local, path.Remote, path.RelayIn, path.RelayOut}
+}
+
+// contactFormerOwners sends an empty update on each path of a former binding, until its site has a session.
+func (t *Table) contactFormerOwners(now mesh.Time) {
+	previous := &t.summary.previous
+	previous.inboundPaths = slices.DeleteFunc(previous.inboundPaths, func(path mesh.Path) bool {
+		return t.haveBindingsExpired(now) || t.sender.GetWireVersion(path.Site) != 0
+	})
+	for _, path := range previous.inboundPaths {
+		if t.hasPath(path) {
+			t.writer.Reset(t.newUntrackedHeader(now, t.getPeer(now, path.Site)))
+			t.sender.Send(now, path, mesh.Urgent, t.writer.Bytes())
+		}
+	}
+}
