@@ -12,7 +12,7 @@ import (
 const (
 	// sendWindow limits the messages in flight to one peer. After
 	// two consecutive timeouts the limit is lossWindow.
-	sendWindow = 2048
+	sendWindow = 256
 	lossWindow = 4
 	// maxRoutineInFlight keeps a burst from overflowing the peer's socket buffer before its next tick: further messages are urgent.
 	maxRoutineInFlight = 16
