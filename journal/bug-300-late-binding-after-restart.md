@@ -15,7 +15,17 @@ A hub with over 256 such paths lists none, because its budget of handshakes is t
 |---|---|
 | An empty or old disk, on a round trip of over 1.4 s (300127) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The alternative is to call every site of the inventory on every path twice a second, metered ones included |
 | Two NATs, a lost mapping and no relay (301116) | Each NAT admits only endpoints that its site has sent to, and neither site can learn the other's new endpoint without a third party. This does not cover a site that both reach and that is no relay; the inventory does not permit it to forward |
-| Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. The proof does not cover the present limit, which is the window of 256 messages per round trip: about 30,000 flows at 320 ms. A larger window would only move that limit, and was not tried |
+| Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. The proof does not cover the present limit, which is the window of 256 messages per round trip: about 30,000 flows at 320 ms. See the attempt below |
+
+**Failed attempt.** A window of 2,048 messages, in the commit "Try a window of 2,048 binding messages". Simulated, for 100,000 flows, a round trip of 320 ms and a buffer of 100 ms:
+
+| Line | Window of 256 | Window of 2,048 |
+|---|---|---|
+| 200 Mbit/s | 2.3 s | Within the limit of 1.3 s |
+| 50 Mbit/s | 2.0 s, no packet dropped | 2.1 s, 4,372 dropped |
+| 10 Mbit/s | 4.7 s, 3,491 dropped | 9.5 s, 30,185 dropped |
+
+It harms the lines that branches have, so it was reverted.
 
 **Test.** `TestPeerThatRestartedInAnOutageIsBoundWithinSecondAndRoundTrip` and `TestPeerIsBoundInTimeAfterShortRestartAndLostPackets` fail without the handshakes, and
 `TestPeerThatRestartedInAnOutageOfTheOwnerIsBoundWithinSecondAndRoundTrip` without their fast repetition. The expected failures are `TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip`,

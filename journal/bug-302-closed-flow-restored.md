@@ -9,7 +9,7 @@
 **Fix.** The summary (bug 78) lists such closes, and the IDs that were reported as not found. The next process refuses their restoration.
 
 **Given up.** After a lost disk, the owner and the peer are in the same state whether the flow was closed or not, so one of the two is restored wrongly.
-The same holds for a close that the summary lacks: one of the last 100 ms before a crash or 20 s before a reboot, or beyond 65,536. The proof does not cover those:
-an `fsync` before each answer to a close would, and was not tried.
+The same holds for a close that the summary lacks: one of the last 100 ms before a crash or 20 s before a power cut, or beyond 65,536. No design removes that case,
+because a close must succeed while the disk stalls. An `fsync` before each answer would narrow it on a healthy disk, and was not tried.
 
 **Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the fix. `TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow` is the expected failure.

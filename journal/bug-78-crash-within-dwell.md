@@ -11,14 +11,14 @@
 **Failed attempt.** In e0ba213, a tuple that may be old waited for `failover_delay`, up to 4 s. New flows look the same, so they waited too,
 and 12 of 53 random seeds violated `availability`. That wait was reverted.
 
-**Second fix.** The owner keeps a summary with a hash of each service tuple, and only those tuples wait. It is written to the runtime directory within 100 ms, and to the disk within 10 s.
+**Second fix.** The owner keeps a summary with a hash of each service tuple, and only those tuples wait. It is written to the runtime directory within 100 ms, to the disk within 10 s, and to both when the gateway stops.
 Moving the flow back when the old binding arrives was rejected on paper: it changes the site twice. The wait also ended 30 s after the start, which cut a longer `failover_delay` short.
 
 **Given up: a tuple that the summary lacks.** Take a restarted owner with no record of tuple T, and a service whose site A is silent while B answers.
 In one execution T was at A, and must not go to B before `failover_delay`. In the other T is new, and must go to B within 3 s plus 4 round trips (`availability`), which can be earlier.
 The owner's state and every packet are equal in both. So no rule is right after a lost disk, and e0ba213 measured the other choice.
 
-The proof does not cover a tuple from the last 100 ms before a crash, or the last 10 s before a reboot. Closing that gap needs a write, for a reboot an `fsync`, before every
+The proof does not cover a tuple from the last 100 ms before a crash, or the last 10 s before a power cut. Closing that gap needs a write, for a power cut an `fsync`, before every
 placement of a service flow, behind the replica's writes. That was not built. e0ba213 is the attempt that covered these tuples too.
 
 **Given up: a move to the default path, followed by a lost disk.** In one execution the owner is cut off, moves the flow, and loses its disk; P5 then demands the default path.

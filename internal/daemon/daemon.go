@@ -184,6 +184,7 @@ func (d *daemon) createGateway() (err error) {
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {
 		return err
 	}
+	d.addCleanup(func() { d.gateway.Flows().FlushSummary(clock.Read()) })
 	d.guardVersion(d.gateway.Config())
 	d.addLoopTasks()
 	return nil

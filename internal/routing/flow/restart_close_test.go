@@ -30,7 +30,8 @@ func TestRestartDoesNotRestoreAFlowWhoseCloseWasLost(t *testing.T) {
 				owner.restart(true)
 			}
 		},
-		"reboot": func(owner *testSite) {
+		"a planned reboot": (*testSite).stopAndReboot,
+		"a reboot": func(owner *testSite) {
 			owner.network.runFor(2 * maintenanceInterval)
 			owner.reboot()
 		},

@@ -36,6 +36,13 @@ func (s *testSite) reboot() {
 	s.restart(true)
 }
 
+// stopAndReboot is a planned reboot.
+func (s *testSite) stopAndReboot() {
+	s.FlushSummary(s.network.now)
+	s.runJobs()
+	s.reboot()
+}
+
 func TestRestartKeepsUDPTupleAtItsSilentSite(t *testing.T) {
 	for _, failoverDelay := range []time.Duration{4 * time.Second, time.Minute} {
 		expectNoError(t, checkTupleKeepsSilentSite(t, failoverDelay, func(owner *testSite) { owner.restart(true) }))
@@ -81,6 +88,7 @@ func TestSummaryFollowsTheOpenTuples(t *testing.T) {
 		owner.network.runFor(summarySyncFactor * minSummaryInterval)
 		owner.reboot()
 	}), true)
+	expectEqual(t, "wait after a planned reboot", isAwaitedAfterRestart(t, func(owner *testSite, _ ID) { owner.stopAndReboot() }), true)
 	expectEqual(t, "wait for a closed flow", isAwaitedAfterRestart(t, func(owner *testSite, id ID) {
 		owner.closeID(id)
 		owner.network.runFor(maintenanceInterval + time.Second)

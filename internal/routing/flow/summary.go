@@ -249,3 +249,11 @@ func (t *Table) writeSummary(now mesh.Time) {
 		}
 	})
 }
+
+// FlushSummary submits a write of all that the summary lacks, so that a planned reboot loses nothing. The table must not be used afterwards.
+func (t *Table) FlushSummary(now mesh.Time) {
+	s := &t.summary
+	s.pruneCloses(now)
+	s.markerTime, s.fileTime, s.isFileStale = now, now, s.isFileStale || len(s.closes) > 0
+	t.writeSummary(now)
+}

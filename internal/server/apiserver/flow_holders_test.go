@@ -208,3 +208,21 @@ func TestTupleThatIsOpenedBeforeItsRestorationKeepsItsID(t *testing.T) {
 		t.Errorf("event %v, expected the restoration of flow %d", restored, id)
 	}
 }
+
+func TestFlowThatWasClosedJustBeforeARebootIsNotRestored(t *testing.T) {
+	t.Parallel()
+	gateways := daemontest.StartMesh(t, 6)
+	owner := gateways[5]
+	id := openFlow(t, owner, &pathmeshv1.OpenFlowRequest{Site: "site-1"}).Id
+	daemontest.WaitUntil(t, "the flow is bound", func() bool { return gateways[0].GetStatus().InboundFlowCount == 1 })
+	gateways[0].Stop() // It acknowledges no close.
+	if _, err := owner.Client.Flows.CloseFlow(t.Context(), &pathmeshv1.CloseFlowRequest{Id: id}); err != nil {
+		t.Fatal(err)
+	}
+	owner.Stop()
+	owner.Settings.RuntimeDirectory += "-empty"
+	owner.Start()
+	if _, err := owner.Client.Flows.SetFlowRate(t.Context(), &pathmeshv1.SetFlowRateRequest{Id: id}); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("error %v of a rate report, expected not_found", err)
+	}
+}
