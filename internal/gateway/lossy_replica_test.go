@@ -13,8 +13,8 @@ import (
 	"pathmesh.example/pathmesh/internal/replication"
 )
 
-// checkEditsWithLossyReplica submits 120 edits while one of three running replicas has lossRate in each direction.
-func checkEditsWithLossyReplica(t *testing.T, lossRate float64, minAcknowledgedCount int) {
+// checkEditsWithLossyReplica submits 120 edits, one per interval, while one of three running replicas has lossRate in each direction.
+func checkEditsWithLossyReplica(t *testing.T, lossRate float64, interval time.Duration, minAcknowledgedCount int) {
 	f := newReplicaFixture(t, func(site *config.SiteSpec) { site.Uplinks = site.Uplinks[:isp] }, func(*gateway.Options) {})
 	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
 	f.RunFor(3 * time.Second)
@@ -31,12 +31,12 @@ func checkEditsWithLossyReplica(t *testing.T, lossRate float64, minAcknowledgedC
 				acknowledgedCount++
 			}
 		})
-		f.RunFor(time.Second)
+		f.RunFor(interval)
 		longestPause = max(longestPause, f.Now.Sub(lastTime))
 	}
 	t.Logf("loss rate %v: longest pause %v, %d edits acknowledged", lossRate, longestPause, acknowledgedCount)
-	if longestPause > 10*time.Second {
-		t.Errorf("no edit was acknowledged for %v at a loss rate of %v, expected at most 10s", longestPause, lossRate)
+	if maxPause := interval + 5*time.Second; longestPause > maxPause {
+		t.Errorf("no edit was acknowledged for %v at a loss rate of %v, expected at most %v", longestPause, lossRate, maxPause)
 	}
 	if acknowledgedCount < minAcknowledgedCount {
 		t.Errorf("%d edits were acknowledged at a loss rate of %v, expected at least %d", acknowledgedCount, lossRate, minAcknowledgedCount)
@@ -44,6 +44,7 @@ func checkEditsWithLossyReplica(t *testing.T, lossRate float64, minAcknowledgedC
 }
 
 func TestEditsContinueWithLossAtNeededReplica(t *testing.T) {
-	checkEditsWithLossyReplica(t, 0.29, 120) // half of the round trips complete
-	checkEditsWithLossyReplica(t, 0.75, 100)
+	checkEditsWithLossyReplica(t, 0.29, time.Second, 120) // half of the round trips complete
+	checkEditsWithLossyReplica(t, 0.75, time.Second, 117)
+	checkEditsWithLossyReplica(t, 0.75, 5*time.Second, 119) // only heartbeats keep the leader
 }

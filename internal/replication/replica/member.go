@@ -48,6 +48,7 @@ type member struct {
 	deferral            deferralState
 	confChangeTime      mesh.Time // when the pending membership change was proposed, or 0
 	largeAppends        [wire.ReplicaCount]largeAppend
+	lossyFollowers      [wire.ReplicaCount]lossyFollower
 	stateTransfers      [wire.ReplicaCount]*stateTransfer
 	voterReports        [wire.ReplicaCount]voterReport
 	voterContactTimes   [wire.ReplicaCount]mesh.Time // of the last response

@@ -152,6 +152,7 @@ func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 		}
 		return
 	}
+	m.sendAppendCopies(now, envelope, message)
 	// Raft repeats an unanswered append on every heartbeat, which would congest a slow link.
 	last, key := &m.largeAppends[peerIndex], appendKey{message.GetTo(), message.GetTerm(), message.GetIndex()}
 	if len(data) > wire.MaxSinglePacketMessageSize && m.isProbing(message.GetTo()) {
@@ -161,23 +162,6 @@ func (m *member) sendRaftMessage(now mesh.Time, message *raftpb.Message) {
 		*last = largeAppend{key, now.Add(getRepeatTimeout(data))}
 	}
 	network.SendReliable(now, site, data)
-}
-
-// getHeartbeatCopyCount returns more than 1 for a follower that loses packets, and without which the leader has no quorum.
-// Each copy that arrives is answered. Another follower must be responding, or the copies might fill the leader's own uplink.
-func (m *member) getHeartbeatCopyCount(now mesh.Time, peerIndex int) int {
-	const lossyCopyCount, responseTimeout, maxSilence = 8, 3 * heartbeatInterval / 2, 5 * time.Second
-	respondingCount := 0
-	for _, contactTime := range m.voterContactTimes {
-		if now.Sub(contactTime) < responseTimeout {
-			respondingCount++
-		}
-	}
-	silence := now.Sub(m.voterContactTimes[peerIndex])
-	if m.isLeader() && respondingCount == 1 && responseTimeout <= silence && silence < maxSilence {
-		return lossyCopyCount
-	}
-	return 1
 }
 
 func (m *member) isProbing(raftID uint64) bool {
