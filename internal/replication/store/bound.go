@@ -45,10 +45,6 @@ func (d *Disk) ReadBoundFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	data, isOriginal := bytes.CutPrefix(contents, identity)
-	const numberSize, birthTimeSize = 8, 12
-	if !isOriginal && len(identity) == numberSize+birthTimeSize && len(contents) >= numberSize {
-		data, isOriginal = bytes.CutPrefix(contents[numberSize:], identity[numberSize:])
-	}
 	if !isOriginal {
 		return nil, ErrCopied
 	}
