@@ -261,3 +261,20 @@ func TestRestoreNamesEditsOfGroupThatRestartedTheNumbers(t *testing.T) {
 		c.checkRecovery()
 	}
 }
+
+func TestReplicasFromBackupsNeedRestore(t *testing.T) {
+	c := newEditedCluster(t)
+	backups := c.cloneDisks()
+	c.branch().expectOutcome(acknowledged)
+	c.waitUntilConverged(time.Second)
+	c.acknowledged = c.acknowledged[:len(c.acknowledged)-1]
+	killNodes(c.branch())
+	for _, n := range c.replicas() {
+		n.rebootWithDisk(backups[n])
+	}
+	c.checkEditsRefused("5 data directories are empty, corrupt or copies")
+	checkError(t, c.nodes[0].restoreGroup(false), "")
+	c.nodes[0].commitEdits(1)
+	startNodes(c.branch())
+	c.waitUntilConverged(3 * time.Second) // checkVersionOrder fails on a number with two contents
+}

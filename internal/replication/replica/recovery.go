@@ -196,8 +196,20 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
+	case best.HasLostLog && best.LogVersion > 1 && group.countLostDisks() >= wire.ReplicaQuorum:
+		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
+			group.countLostDisks(), best.LogVersion)
 	}
 	return ""
+}
+
+func (g *groupStatus) countLostDisks() (count int) {
+	for _, status := range g {
+		if status != nil && status.HasLostLog {
+			count++
+		}
+	}
+	return count
 }
 
 func describeLostVersion(certifiedVersion, logVersion uint64) string {
@@ -278,7 +290,7 @@ func (l *storedLog) resolveBootstrap(bootstrap *wire.Bootstrap) ([]byte, error) 
 
 // joinGroup replaces the unproven log by a checkpoint, and marks it. onDone may be nil.
 func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error), onDone func(now mesh.Time, err error)) {
-	file := r.recovery.log.file
+	file, storage, hasLostData := r.recovery.log.file, r.options.Storage, r.versions.HasLostData()
 	r.reloadLog(func() error {
 		checkpoint, err := encodeCheckpoint()
 		if err != nil {
@@ -286,6 +298,11 @@ func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error), onDone func
 		}
 		if err := file.Rewrite(checkpoint); err != nil {
 			return err
+		}
+		if hasLostData {
+			if err := storage.WriteBoundFile(joinedFileName, []byte{}); err != nil {
+				return err
+			}
 		}
 		return file.Mark()
 	}, onDone)

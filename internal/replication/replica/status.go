@@ -65,7 +65,8 @@ func isHealthy(status *wire.ReplicaStatus) bool {
 func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{
 		Phase: wire.ReplicaLoading, CertifiedVersion: r.versions.Config().Version,
-		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence, HasIntactData: !r.versions.HasLostData(),
+		IsSigned: r.versions.IsSigned(), LaterVersion: r.laterVersion.evidence,
+		HasIntactData: !r.versions.HasLostData(),
 	}
 	switch stallError := r.disk.CheckProgress(); {
 	case stallError != nil:
@@ -74,6 +75,7 @@ func (r *Replica) getStatus(now mesh.Time) *wire.ReplicaStatus {
 		r.member.fillStatus(now, status)
 	case r.recovery != nil:
 		r.recovery.fillStatus(status)
+		status.HasLostLog = !status.HasIntactData && !r.recovery.log.hasJoined
 	case r.storageError != nil:
 		detail := []rune(formatError(r.storageError))
 		status.Phase, status.Detail = wire.ReplicaStorageFailed, string(detail[max(len(detail)-maxDetailLength, 0):])
