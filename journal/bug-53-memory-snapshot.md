@@ -11,7 +11,7 @@ The test of that found a third fault: a peer rejected the resumed process's hand
 
 - **Votes.** Each replica announces the last second in which it had a leader (`replica/progress.go`), and every Raft message carries the latest value of all five.
   A replica that is told of a later value than its own stops voting before it handles that message. The value advances only with a leader, so a resumed replica cannot catch up in isolation.
-  It is written to the runtime directory before it is announced, so it also survives a restart of the process.
+  All five values are written to the runtime directory before the own is announced, so they survive a restart of the process.
 - **Sessions.** A peer whose session has been silent for 2 s answers an initiation with an old sequence number. In the test, the new session exists within 1 s.
 
 **Cost.** About 30 bytes in each Raft message, and one write to the runtime directory each second on a replica. An older release neither sends nor passes on the values.
@@ -29,7 +29,7 @@ In 1 they are an intact majority that must take edits, and in 2 they must not. F
 
 Outside the proof, and not covered:
 
-- D and E heard of A for under 2 s after t, or have both restarted since, or had no leader meanwhile. The value has a resolution of one second, and they keep it in memory.
+- D and E heard of A for under 2 s after t (3 s if both have restarted since), or only while there was no leader. The value has a resolution of one second.
 - A hypervisor can tell the guest through a generation ID. The gateway reads none: it needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack, and no virtual machine was available to test it.
 
 ## Given up: the nonces of the first packets

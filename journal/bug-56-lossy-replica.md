@@ -17,7 +17,7 @@ A leader that hears exactly one follower sends copies to one that answered in th
 | Heartbeats, 8 to 32 | 12 | 103 to 120 | 2.6 to 16.9 s |
 | Heartbeats, 8 to 16; small appends, 8 | 24 | 119 or 120 | 1.7 to 2.9 s |
 
-More heartbeats alone gained nothing, because the leader was no longer the cause: the appends were. More heartbeats matter when edits are rare: of 1,440 edits 5 s apart, 8 copies left 51 unacknowledged, and 16 none.
+More heartbeats alone gained nothing, because the leader was no longer the cause: the appends were. More heartbeats matter when edits are rare: of 1,440 edits 5 s apart, 8 copies left 49 unacknowledged, and 16 none.
 No number of copies covers every loss rate, since n copies complete a round trip with a probability of at most n(1-p)². The promise ends at paths that deliver half of their round trips.
 
 **Cost.** Up to 16 heartbeats and 8 appends of one packet every 100 ms, while two replicas are down and a third is late. With a needed replica on a simulated link of 72 to 512 kbit/s all 120 edits commit.

@@ -10,7 +10,8 @@ import (
 )
 
 // checkResumedReplica takes a snapshot of a replica, with its runtime directory, and lets the group run for snapshotAge.
-// Three replicas then acknowledge an edit. The resumed one spends isolationTime alone, and then meets only the two that lack the edit.
+// Three replicas then acknowledge an edit. The resumed one spends isolationTime alone,
+// and then meets only the two that lack the edit, whose processes have restarted.
 func checkResumedReplica(t *testing.T, isLeader bool, snapshotAge, isolationTime time.Duration) error {
 	t.Helper()
 	c := newCluster(t, 6)
@@ -24,6 +25,7 @@ func checkResumedReplica(t *testing.T, isLeader bool, snapshotAge, isolationTime
 	holders, others := c.commitOnThreeReplicas()
 	resumed.disk = snapshot
 	startNodes(resumed)
+	startNodes(others...)
 	holders = slices.DeleteFunc(holders, func(n *node) bool { return n == resumed })
 	c.isolateNodes(holders...)
 	c.isolateNodes(resumed)
@@ -43,7 +45,7 @@ func checkResumedReplica(t *testing.T, isLeader bool, snapshotAge, isolationTime
 func TestReplicaResumedFromMemorySnapshotDoesNotVote(t *testing.T) {
 	for _, isLeader := range []bool{false, true} {
 		for _, isolationTime := range []time.Duration{0, time.Minute} {
-			if err := checkResumedReplica(t, isLeader, 2*time.Second, isolationTime); err != nil {
+			if err := checkResumedReplica(t, isLeader, 3*time.Second, isolationTime); err != nil {
 				t.Errorf("isLeader %t, isolationTime %v: %v", isLeader, isolationTime, err)
 			}
 		}

@@ -79,7 +79,7 @@ func newMember(now mesh.Time, replica *Replica, log *storedLog) (*member, error)
 		state: log.state, applied: log.snapshot.GetMetadata(), leaderContactTime: now,
 	}
 	m.writer.hardState = log.hardState
-	m.progress.startTime, m.progress.byReplica[replica.index] = now, log.progress
+	m.progress.startTime, m.progress.byReplica = now, log.progress
 	err := m.storeRecord(&log.logRecord)
 	if err == nil {
 		m.node, err = raft.NewRawNode(&raft.Config{

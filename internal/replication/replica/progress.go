@@ -15,8 +15,8 @@ import (
 // It learns that from the very message that it would otherwise count or answer. Its value advances only with a leader,
 // so neither time nor isolation lets it catch up, and a pause never looks like a rollback.
 
-// progressMarkerName is the runtime marker of a member's own progress, as two big-endian integers.
-// It is written before the value is announced, so a restart of the process resumes no lower value.
+// progressMarkerName is the runtime marker of the progress of all replicas, each as two big-endian integers.
+// It is written before the member's own is announced, so a restart of the process resumes no lower value.
 const progressMarkerName = "replica.progress"
 
 // progressTracker holds the highest announced progress of each replica.
@@ -27,16 +27,19 @@ type progressTracker struct {
 }
 
 // loadProgress returns the progress of a marked log. That of any other is void. It blocks.
-func loadProgress(storage store.Storage, log *store.Log) (wire.Progress, error) {
+func loadProgress(storage store.Storage, log *store.Log) (byReplica [wire.ReplicaCount]wire.Progress, err error) {
 	marker, err := storage.ReadMarker(progressMarkerName)
 	if err != nil || len(marker) == 0 {
-		return wire.Progress{}, err
+		return byReplica, err
 	}
 	if !log.IsMarked() {
-		return wire.Progress{}, storage.WriteMarker(progressMarkerName, nil)
+		return byReplica, storage.WriteMarker(progressMarkerName, nil)
 	}
 	reader := wire.NewReader(marker)
-	return wire.Progress{Term: reader.ReadUint64(), Seconds: reader.ReadUint64()}, nil
+	for index := range byReplica {
+		byReplica[index] = wire.Progress{Term: reader.ReadUint64(), Seconds: reader.ReadUint64()}
+	}
+	return byReplica, nil
 }
 
 // isRolledBack reports whether the sender of message knows a later progress of this member than the member does.
@@ -60,10 +63,15 @@ func (m *member) advanceProgress(term uint64, leaderTime mesh.Time) {
 	if tracker.isWriting || !own.IsBehind(next) {
 		return
 	}
+	var marker []byte
+	for index, progress := range tracker.byReplica {
+		if index == m.replica.index {
+			progress = next
+		}
+		marker = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(marker, progress.Term), progress.Seconds)
+	}
 	tracker.isWriting = true
-	m.replica.options.Executor.Submit(func() error {
-		return storage.WriteMarker(progressMarkerName, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, next.Term), next.Seconds))
-	}, func(_ mesh.Time, err error) {
+	m.replica.options.Executor.Submit(func() error { return storage.WriteMarker(progressMarkerName, marker) }, func(_ mesh.Time, err error) {
 		if tracker.isWriting = false; err == nil { // A failed write only postpones the announcement.
 			*own = next
 		}
