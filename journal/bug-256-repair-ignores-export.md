@@ -9,4 +9,4 @@
 **Fix.** The file is skipped only if it has a key that the log revoked, and used if its number cannot be a stale repair's. Otherwise the command demands `--base-version`. In that case the restore from those old disks needs `--allow-loss`.
 
 **Tests.** `TestRepairKeepsEditsOfExportThatIsAheadOfTheData`.
-It was not run without the fix.
+Seen to fail with the fix disabled.

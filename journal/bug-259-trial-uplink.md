@@ -9,4 +9,4 @@
 **Fix.** A handshake [states whether its sender runs version 1](bug-351-replaced-uplinks.md), and then is no evidence. Ignoring all packets on unknown uplinks, the first fix, reopened a part of bug 30.
 
 **Tests.** `TestKnownSiteOnUnknownUplinkStopsNoEdit`.
-It was not run without the fix.
+Seen to fail with the fix disabled.

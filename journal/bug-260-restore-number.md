@@ -9,4 +9,4 @@
 **Fix.** The date counts in milliseconds, so that step passes within a restore.
 
 **Tests.** `TestRestoresFromOneBackupGetDistinctNumbers`.
-It was not run without the fix.
+Seen to fail with the fix disabled.

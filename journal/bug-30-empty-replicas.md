@@ -23,5 +23,5 @@ The proof ends with the first packet of another gateway, which is what the evide
 the gateway's version is no evidence, and it takes the second history as it would after any split.
 
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
-`TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore.
+`TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
 Expected failure: `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber`.

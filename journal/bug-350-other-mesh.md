@@ -9,3 +9,4 @@
 **Fix.** An initiation counts only if it decrypts, and no other setup packet or version probe counts. Packets of a session from before the replica's start cannot be checked, and still delay a formation if their site or uplink is unknown. That ends with the session, after 6 minutes.
 
 **Test.** `TestSiteOfAnotherMeshStopsNoEdit`.
+Seen to fail with the fix disabled.

@@ -10,3 +10,4 @@
 The previous release never sets the flag, and never tries an uplink that its version lacks.
 
 **Tests.** `TestKnownSiteOnUplinkOfLaterVersionStopsEdits`. `TestKnownSiteOnUnknownUplinkStopsNoEdit` used a site at version 2 in place of a trial, which is this bug; it now runs a real trial.
+Seen to fail with the fix disabled.

@@ -9,3 +9,4 @@
 **Fix.** A file can be stale only if its number less a multiple of 1,000 is below the log's. Both messages name the case, for larger numbers. `repair` refuses a result with a key that the installed file has revoked.
 
 **Tests.** `TestRepairOfExportThatIsAheadOfTheDataIsRestored`, `TestRepairOfOldDataKeepsRevocationsOfTheGenesisFile`.
+Seen to fail with the fix disabled.

@@ -12,3 +12,4 @@ Counting the gateways' own verdicts failed 2 of 100 random fault schedules: a ve
 **Cost.** Moving three replicas' data directories to other filesystems while no quorum runs needs a `replica restore`. Backups of version 1, or beside an intact log that is as recent, still form a group, as in bug 30.
 
 **Test.** `TestReplicasFromBackupsNeedRestore`.
+Seen to fail with the fix disabled.

@@ -6,4 +6,4 @@
 
 **Fix** (5ccd30b). Packets are counted for each key. **Cost:** more handshakes at such rates.
 
-**Test.** `TestKeyLimitCoversAllStreams`. It was not run again without the fix.
+**Test.** `TestKeyLimitCoversAllStreams`. Seen to fail with the fix disabled.
