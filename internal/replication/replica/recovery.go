@@ -196,7 +196,7 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
-	case best.HasLostLog && best.LogVersion > 1 && group.countLostDisks() >= wire.ReplicaQuorum:
+	case bestIndex == r.index && best.HasLostLog && best.LogVersion > 1 && group.countLostDisks() >= wire.ReplicaQuorum:
 		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
 			group.countLostDisks(), best.LogVersion)
 	}
