@@ -27,6 +27,7 @@ So one execution of each pair is restored wrongly, and the gateway chooses the l
 |---|---|---|
 | To another site | Committed | The move was due when it was offered. Undoing it would reset a connection twice |
 | A failover within the dwell time | Not committed | The peer then sees no change, and the offer may have been tentative |
+| From a tentative offer | Not committed | Most such offers never are (bug 338) |
 | Any other | Committed, if the guard permits it | That keeps P5 in both executions |
 
-The test runs both executions of each row. It asserts the presumed one, and expects the other to fail.
+The test runs both executions of each row but the third. It asserts the presumed one, and expects the other to fail.

@@ -69,7 +69,7 @@ type journalEntry struct {
 	moves             map[moveKey]wire.FlowDwell
 	hasStaleBindings  bool // service flows have left the site, which may have missed their closes
 	isFromEarlierBoot bool
-	generation        uint32    // of its last change
+	generation        uint32    // of its last change that a commit must wait for
 	changeTime        mesh.Time // of its first change that is not on the disk
 	useTime           mesh.Time // when the entry was last known to be needed
 }
@@ -151,10 +151,14 @@ func (j *journal) recordMove(now mesh.Time, flow *Flow, isUnconfirmed bool) bool
 	if move.Offer == offer || isUnconfirmed { // A refused offer waits for the deletion of the entry.
 		entry.useTime = now
 	}
-	if move.IsUnconfirmed = move.IsUnconfirmed || isUnconfirmed; move != entry.moves[key] {
-		entry.moves[key] = move
+	if move != entry.moves[key] {
 		j.markChanged(entry)
 	}
+	if isUnconfirmed && !move.IsUnconfirmed {
+		move.IsUnconfirmed = true
+		j.generation++ // The commit has happened, so the offers of the other flows do not wait for this write.
+	}
+	entry.moves[key] = move
 	return move.Offer == offer
 }
 

@@ -339,6 +339,7 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed = dwellTime, true
 	} else if offer != nil && !offer.isLegacy {
 		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
+		record.Dwell.IsTentative, offer.wasSentAsTentative = offer.IsTentative, offer.wasSentAsTentative || offer.IsTentative
 	}
 	if flow.hasFlag(flagPeerHasTuple) {
 		record.Tuple = wire.FlowTuple{}
@@ -354,7 +355,8 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	case flow.state == stateInbound:
 		record.Kind = wire.FlowRestore
 		if !t.isLegacyPeer(peer.site) {
-			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
+			stored := peer.offers[flow.id]
+			record.Dwell.HasOffer, record.Dwell.Offer, record.Dwell.IsTentative = stored.HasOffer, stored.Offer, stored.IsTentative
 		}
 	case flow.sequence == sequenceUnsent:
 		flow.sequence = sequence
