@@ -205,7 +205,7 @@ func DecodeEdit(encoded []byte) (*Edit, error) {
 func checkListLengths(payload []byte) error {
 	const operationDepth = 2
 	if err := CheckOperationLimit(jsonscan.CountElements(payload, operationDepth)); err != nil {
-		return err
+		return fmt.Errorf("%w; each allowed hazard counts as an operation", err)
 	}
 	if count := jsonscan.CountElements(payload, math.MaxInt); count > maxListElementCount {
 		return fmt.Errorf("list element count %d exceeds the maximum of %d", count, maxListElementCount)
