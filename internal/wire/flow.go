@@ -56,8 +56,7 @@ const (
 //	          | relay and uplink indexes of the second path, if there is one
 //	class:    policy | service
 //	rate
-//	dwell:    flags (1; the low four bits are ignored, and the fifth without an offer) | remaining time in units of FlowDwellUnit
-//	          | an offer, like a decision
+//	dwell:    flags (1; the low five bits are ignored) | remaining time in units of FlowDwellUnit | an offer, like a decision
 //	tuple:    protocol (1) | source and destination port (2 each) | source and destination address (4 or 16 each)
 //	proof:    8 bytes, after a tuple with addresses of 16
 //
@@ -95,8 +94,6 @@ type FlowDwell struct {
 	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged. It needs OfferVersion.
 	HasOffer bool
 	Offer    FlowDecision
-	// IsTentative needs HasOffer. Most such offers are never committed, so the owner journals those that are.
-	IsTentative bool
 }
 
 // FlowDwellUnit is the resolution of FlowDwell.RemainingTime.
@@ -120,7 +117,6 @@ const (
 	flowHasIPv4Tuple   = 0x60
 	flowHasDwell       = 0x80
 
-	flowIsTentative   = 0x10
 	flowIsUnconfirmed = 0x20
 	flowHasOffer      = 0x40
 	flowIsLongLived   = 0x80 // wire version 2 ignores it
@@ -242,9 +238,6 @@ func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
 	if dwell.HasOffer {
 		flags |= flowHasOffer
 	}
-	if dwell.IsTentative {
-		flags |= flowIsTentative
-	}
 	if dwell.IsLongLived {
 		flags |= flowIsLongLived
 	}
@@ -330,7 +323,7 @@ func readFlowDwell(reader *Reader) FlowDwell {
 		IsUnconfirmed: flags&flowIsUnconfirmed != 0, IsLongLived: flags&flowIsLongLived != 0,
 	}
 	if flags&flowHasOffer != 0 {
-		dwell.HasOffer, dwell.IsTentative, dwell.Offer = true, flags&flowIsTentative != 0, readFlowDecision(reader)
+		dwell.HasOffer, dwell.Offer = true, readFlowDecision(reader)
 	}
 	return dwell
 }

@@ -25,7 +25,6 @@ func newTestFlowRecords() []FlowRecord {
 		{ID: 7<<32 + 6, Decision: decision, Policy: 2, Service: 1, Rate: 64000},
 		{ID: 2, Dwell: FlowDwell{RemainingTime: 301 * FlowDwellUnit, IsUnconfirmed: true}},
 		{ID: 3, Kind: FlowRestore, Dwell: FlowDwell{HasOffer: true, Offer: FlowDecision{Version: 9, Path: mesh.Path{Relay: 300, Local: 1}}}},
-		{ID: 5, Dwell: FlowDwell{HasOffer: true, IsTentative: true}},
 		{ID: 1, Kind: FlowRestore, Decision: FlowDecision{Provisional: true}, Tuple: FlowTuple{ipv6, ipv4, 0, 0, 58}},
 		{ID: 4, Kind: FlowRestore, Tuple: FlowTuple{ipv4, ipv4, 1, 2, 17}, TupleProof: 1<<63 + 1},
 	}

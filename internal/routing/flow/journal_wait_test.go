@@ -31,24 +31,3 @@ func TestFailoverWithinDwellTimeWaitsForOneJournalWrite(t *testing.T) {
 		expectEqual(t, "flows moved after one write", owner.UplinkFlowCount(2), flowCount)
 	}
 }
-
-func TestRestartCompletesATentativeOfferOnlyAfterItsCommit(t *testing.T) {
-	for expectedUplink, isCommitted := range []bool{false, true} {
-		network, owner, remote, _ := newTestNetwork(t, 1)
-		flow := owner.Find(owner.openSettledFlow(remote))
-		decision := mesh.Decision{Path: newPath(remote.id, 1), Reason: mesh.ReasonPathFailed}
-		owner.OfferMove(network.now, flow.Group(), decision, OfferTentative)
-		network.runFor(time.Second)
-		network.partition()
-		if isCommitted {
-			owner.MoveGroup(network.now, flow.Group(), decision)
-			network.runFor(tickInterval)
-			owner.getOnlyEvent(EventMoved)
-		}
-		owner.restart(true)
-		network.heal()
-		network.runFor(symmetryTimeout)
-		expectEqual(t, "restored uplink", owner.getOnlyEvent(EventRestored).Decision.Path.Local, mesh.UplinkIndex(expectedUplink))
-		network.checkSymmetry()
-	}
-}

@@ -50,8 +50,6 @@ type Offer struct {
 	isSlow         bool // the round trip of its path may expire during maxFailoverWait
 	isSiteChange   bool // it travels as a binding of its paths, because that site has no binding to attach it to
 	isLegacy       bool // the remote site cannot store it, so the journal does
-
-	wasSentAsTentative bool
 }
 
 // bindingHoldTime is how long after its last decision an offer of another site cannot be replaced. It is the silence that P5 calls a failure.
@@ -280,9 +278,8 @@ func (t *Table) commitMove(now mesh.Time, flow *Flow, m *transition) bool {
 		decision.Version, decision.Provisional = flow.version, flow.hasFlag(flagProvisional)
 	}
 	isPathChange := source.key.paths.isPathChange(source.key.offered)
-	// A restoration could not presume a move within the dwell time or a tentative one, and must not presume an earlier one.
-	overridesDwell := isPathChange && now < flow.dwellEnd
-	if !offer.isSiteChange && (overridesDwell || offer.wasSentAsTentative || t.journal.hasMove(flow)) {
+	// A restoration could not presume a move within the dwell time, and must not presume an earlier one.
+	if overridesDwell := isPathChange && now < flow.dwellEnd && !offer.isSiteChange; overridesDwell || !offer.isSiteChange && t.journal.hasMove(flow) {
 		t.journal.recordMove(now, flow, overridesDwell)
 	}
 	if isPathChange {

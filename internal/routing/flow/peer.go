@@ -57,9 +57,9 @@ type peer struct {
 	// The remote site as owner.
 	inbound      flowSet
 	inboundByID  map[ID]*Flow
-	offers       map[ID]wire.FlowDwell // of inbound flows, as the owner sees them
-	tupleProofs  map[ID]uint64         // of inbound flows; see restart_tuple.go
-	deniedByID   map[ID]*Flow          // removed bindings whose owner has neither acknowledged the denial nor closed them
+	offers       map[ID]wire.FlowDecision // of inbound flows, as the owner sees them
+	tupleProofs  map[ID]uint64            // of inbound flows; see restart_tuple.go
+	deniedByID   map[ID]*Flow             // removed bindings whose owner has neither acknowledged the denial nor closed them
 	tombstones   tombstoneSet
 	restoreCount int // inbound flows with flagRestoring
 	receiveTime  mesh.Time

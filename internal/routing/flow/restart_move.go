@@ -18,7 +18,7 @@ import (
 // without a path. isCertain is true if the journal shows that its dwell time did not prevent the move.
 func (t *Table) findPossibleMove(now mesh.Time, peer *peer, record *wire.FlowRecord) (decision mesh.Decision, isCertain bool) {
 	move := t.journal.findMove(moveKey{ID(record.ID), policy.ID(record.Policy), record.Decision.Path.Reverse(peer.site)})
-	if !move.HasOffer && !record.Dwell.IsTentative {
+	if !move.HasOffer {
 		move.HasOffer, move.Offer = record.Dwell.HasOffer, record.Dwell.Offer
 	}
 	if !move.HasOffer || now.Sub(t.bootTime) >= dwellTime { // The dwell time of that move has expired too.

@@ -339,7 +339,6 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed = dwellTime, true
 	} else if offer != nil && !offer.isLegacy {
 		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
-		record.Dwell.IsTentative, offer.wasSentAsTentative = offer.IsTentative, offer.wasSentAsTentative || offer.IsTentative
 	}
 	if flow.hasFlag(flagPeerHasTuple) {
 		record.Tuple = wire.FlowTuple{}
@@ -355,8 +354,7 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	case flow.state == stateInbound:
 		record.Kind = wire.FlowRestore
 		if !t.isLegacyPeer(peer.site) {
-			stored := peer.offers[flow.id]
-			record.Dwell.HasOffer, record.Dwell.Offer, record.Dwell.IsTentative = stored.HasOffer, stored.Offer, stored.IsTentative
+			record.Dwell.Offer, record.Dwell.HasOffer = peer.offers[flow.id]
 		}
 	case flow.sequence == sequenceUnsent:
 		flow.sequence = sequence
