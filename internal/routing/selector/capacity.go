@@ -14,6 +14,8 @@ const (
 	fullLoadShare = 0.6
 	// One of them moves to a path whose spare capacity is minRateGain times its rate.
 	minRateGain = 1.5
+	// That path must also have minSpareGain times the flow's rate more to spare than the present one. The flow would otherwise return.
+	minSpareGain = 1.25
 	// maxOwnQueueBreach is the time in which rate control drains a queue, plus the window in which its samples expire.
 	maxOwnQueueBreach = 5*time.Second + estimator.WindowDuration
 )
@@ -21,6 +23,11 @@ const (
 // IsFull reports whether rate fills path.
 func IsFull(path *PathState, rate units.Rate) bool {
 	return path.Capacity > 0 && float64(rate) >= fullLoadShare*float64(path.Capacity)
+}
+
+// wouldFill reports whether one more flow of g could fill target, so that planWiderPath would move another back.
+func (g *Group) wouldFill(target *PathState) bool {
+	return g.FastestRate > 0 && !g.getCurrent().isFallback() && IsFull(target, target.Rate+g.FastestRate)
 }
 
 // mayHaveCaused reports whether the flows of g may be the cause to leave their path, and so would take it along.
@@ -37,6 +44,9 @@ func (g *Group) mayHaveCaused(now mesh.Time, cause mesh.Reason) bool {
 // planWiderPath moves the fastest flow of a full path to the unmetered tunnel with the most spare capacity.
 func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 	current, minRate := p.Evaluate(group.getCurrent(), group.Policy), units.Rate(minRateGain*float64(group.FastestRate))
+	if !current.isFallback() {
+		minRate = max(minRate, current.SpareCapacity+units.Rate(minSpareGain*float64(group.FastestRate)))
+	}
 	var widest *PathState
 	for index := range group.listAlternatives() {
 		path := &group.listAlternatives()[index]

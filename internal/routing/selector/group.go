@@ -25,7 +25,7 @@ type Group struct {
 	MayHaveSecondPath bool
 	// PathRate is the summed rate of all owned flows on the present path.
 	PathRate units.Rate
-	// FastestRate is that of the fastest flow outside its dwell time if the flows are not critical and IsFull, and otherwise 0.
+	// FastestRate is that of the fastest flow outside its dwell time if the flows are not critical, and IsFull or IsReviewDue. Otherwise it is 0.
 	FastestRate units.Rate
 	// IsGreedy is true if the flows are not critical and fill their path by themselves. They
 	// would take their queue with them, to the path that critical flows have escaped to.
@@ -77,6 +77,8 @@ type Timers struct {
 	BreachTime mesh.Time
 	// ExitTime is when the first plan after that moved flows that are not critical.
 	ExitTime mesh.Time
+	// BlockedTime is since when the policy has forbidden the path, and no other to its site has been ready.
+	BlockedTime mesh.Time
 	Outage
 }
 

@@ -57,6 +57,7 @@ func (p *Planner) planReview(now mesh.Time, group *Group, plan *Plan) {
 	}
 	ranked := p.rankPaths(now, group.listAlternatives(), group.Policy, minTime)
 	if cause == noCause {
+		ranked.candidates = slices.DeleteFunc(ranked.candidates, func(c Candidate) bool { return group.wouldFill(c.PathState) })
 		p.seekCheaperPath(now, group, &current, plan, &ranked)
 	}
 	if mustLeave && !p.prepareExit(now, group, plan, &ranked, cause) || len(ranked.candidates) == 0 {
@@ -338,7 +339,7 @@ func (p *Planner) planWithdrawal(now mesh.Time, group *Group, plan *Plan) {
 	switch isWaiting := p.testUnranked(now, plan, &ranked); {
 	case isWaiting:
 	case len(ranked.candidates) == 0:
-		plan.Search, plan.SearchesOtherSites = SearchUndrained, true
+		plan.Search, plan.SearchesOtherSites = max(plan.Search, SearchUndrained), true
 	default:
 		plan.Reason, plan.Share, plan.Targets, plan.OldestTime = mesh.ReasonDrain, 1, ranked.candidates, ranked.oldestTime
 	}

@@ -47,6 +47,8 @@ type PathState struct {
 
 	// Capacity is the lower of those that the inventory states for its two ends, or 0. SpareCapacity is less the known flows.
 	Capacity, SpareCapacity units.Rate
+	// Rate is that of the known flows on the path itself. Like SpareCapacity, it is set only if Group.FastestRate is.
+	Rate units.Rate
 
 	IsTesting      bool // a request is unanswered
 	IsOverdue      bool // for longer than Timeout

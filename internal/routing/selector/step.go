@@ -50,14 +50,21 @@ func (p *Planner) planDeparture(now mesh.Time, group *Group, plan *Plan) {
 	second := group.findPath(group.Second.Path)
 	// The failure of either path permits a change (P5), so flows with a dead second path can leave a brownout.
 	hasFailedSecond := second != nil && second.Liveness == LivenessFailed && group.BreachTime != 0 && group.HasDwellingFlow
-	switch {
-	case group.getCurrent().Estimate.SampleCount == 0 || !group.HasMovableFlow && !hasFailedSecond:
-		return
-	case group.Service != nil && group.Service.IsWithdrawn:
-		p.planWithdrawal(now, group, plan)
+	isBlocked := p.watchForbiddenPath(now, group, plan)
+	if group.getCurrent().Estimate.SampleCount == 0 || !group.HasMovableFlow && !hasFailedSecond {
 		return
 	}
-	if group.FastestRate > 0 && (group.IsReviewDue || group.isLeaving()) && p.strategy == StrategyDefault {
+	if isWithdrawn := group.Service != nil && group.Service.IsWithdrawn; isWithdrawn || isBlocked && group.HasMovableFlow {
+		if p.planWithdrawal(now, group, plan); !isWithdrawn && plan.Reason != mesh.ReasonPending {
+			plan.Reason, plan.IsForced = mesh.ReasonPolicyChange, true
+		}
+		// While no other site answers, the flows still leave a path in breach for another to their own site.
+		if !plan.SearchesOtherSites || group.BreachTime == 0 {
+			return
+		}
+	}
+	defer func(search Search) { plan.Search = max(plan.Search, search) }(plan.Search)
+	if group.FastestRate > 0 && IsFull(group.getCurrent(), group.PathRate) && (group.IsReviewDue || group.isLeaving()) && p.strategy == StrategyDefault {
 		if p.planWiderPath(now, group, plan); plan.MovesFastestFlow {
 			return
 		}
@@ -75,6 +82,26 @@ func (p *Planner) planDeparture(now mesh.Time, group *Group, plan *Plan) {
 	case group.ExitTime == 0 && group.BreachTime != 0 && !group.Policy.IsCritical():
 		group.ExitTime = now
 	}
+}
+
+// watchForbiddenPath searches for a permitted path to the site of a service's flows whose own path is forbidden.
+// It reports whether none has answered for so long that the site counts as unreachable.
+func (p *Planner) watchForbiddenPath(now mesh.Time, group *Group, plan *Plan) bool {
+	if group.BreachTime == 0 {
+		group.BlockedTime = 0
+	}
+	if group.Service == nil || group.BreachTime == 0 || group.getCurrent().IsPermittedBy(group.Policy) {
+		return false
+	}
+	if len(p.Rank(now, group.listAlternatives(), group.Policy)) > 0 {
+		group.BlockedTime = 0
+		return false
+	}
+	if group.BlockedTime < group.BreachTime {
+		group.BlockedTime = now
+	}
+	plan.Search = SearchBlocked
+	return group.getProbedTime(now, group.BlockedTime) >= group.Service.FailoverDelay+mesh.MaxFailoverTime
 }
 
 // DrawMove returns the decision for one flow, or for all, of the group for which Step returned plan. The

@@ -65,7 +65,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 		described.Site.DefaultPath, _ = s.findDefaultTunnel([]mesh.SiteID{site}, described.Policy)
 		described.Site.SilenceTime = s.silentSites[site]
 	}
-	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp) {
+	if service := described.Service; service != nil && (service.IsWithdrawn || !isUp || described.BlockedTime != 0) {
 		service.RestartTime = s.findLastRestartTime(site, described.Policy)
 		for _, other := range s.listServingSites(now, group.Destination, described.Policy) {
 			if other != site {
@@ -90,18 +90,21 @@ func (s *Steering) describeCapacities(now mesh.Time, group *flow.Group, describe
 	local, remote, current := s.prober.Site().Uplinks, s.config.Site(group.Path.Site).Uplinks, &described.Paths[0]
 	current.Capacity = min(local[group.Path.Local].Capacity, remote[group.Path.Remote].Capacity)
 	described.IsGreedy = current.Capacity > 0 && group.Rate()/units.Rate(group.Len()) > units.Rate(estimator.LightLoadShare*float64(current.Capacity))
-	if !selector.IsFull(current, described.PathRate) {
+	if !selector.IsFull(current, described.PathRate) && (!described.IsReviewDue || group.Rate() == 0) {
 		return
 	}
 	described.FastestRate = findFastestFlow(now, group).Rate()
 	var remoteRates [mesh.MaxUplinks]units.Rate
-	for _, state := range described.Paths {
+	for index := range described.Paths {
+		state := &described.Paths[index]
 		for _, rate := range s.table.MeasureLoad(state.Path).Rates {
-			remoteRates[state.Path.Remote] += rate
+			state.Rate += rate
 		}
+		remoteRates[state.Path.Remote] += state.Rate
 	}
 	for index := range described.Paths {
 		if path := described.Paths[index].Path; s.config.HasPath(s.prober.Site().ID, path) {
+			described.Paths[index].Capacity = min(local[path.Local].Capacity, remote[path.Remote].Capacity)
 			described.Paths[index].SpareCapacity = min(
 				local[path.Local].Capacity-s.table.UplinkRate(path.Local), remote[path.Remote].Capacity-remoteRates[path.Remote])
 		}
