@@ -287,10 +287,10 @@ func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.P
 	case !isSafeTarget(current, best, flowPolicy, cause):
 		return false
 	case cause == mesh.ReasonSLABreach:
-		return isLesserBreach(current, best, flowPolicy)
+		return isLesserBreach(current, best, flowPolicy) || avoidsFallback(current, best) && !addsLoss(current, best, flowPolicy) && best.Cost < current.Cost
 	case best.Preference != current.Preference:
 		return best.Preference < current.Preference
-	case current.MeteredCount > best.MeteredCount, current.isFallback() && !best.isFallback():
+	case avoidsFallback(current, best):
 		return best.Cost < current.Cost
 	case best.isFallback() && !current.isFallback() && (!hasOwnLoss(&current.Estimate.Lower) || flowPolicy.SLA.LossPercent < policy.NoLossLimit):
 		return false
@@ -300,11 +300,18 @@ func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.P
 	return savesShare(current, best, flowPolicy, driftShare) && flowPolicy.Cost(&slower) < current.boundCost(flowPolicy)
 }
 
+func avoidsFallback(current, best *Candidate) bool {
+	return current.MeteredCount > best.MeteredCount || current.isFallback() && !best.isFallback()
+}
+
+func addsLoss(current, best *Candidate, flowPolicy *policy.Policy) bool {
+	return best.Estimate.Upper.LossPercent > max(breachLossShare*flowPolicy.SLA.LossPercent, current.Estimate.Upper.LossPercent)
+}
+
 // isSafeTarget reports whether best shows no sign of a fault that current lacks.
 func isSafeTarget(current, best *Candidate, flowPolicy *policy.Policy, cause mesh.Reason) bool {
 	// A few losses do not change the tier of a path, but they are reason enough to defer an optional move.
-	isClean := best.Tier == TierGood &&
-		best.Estimate.Upper.LossPercent <= max(breachLossShare*flowPolicy.SLA.LossPercent, current.Estimate.Upper.LossPercent)
+	isClean := best.Tier == TierGood && !addsLoss(current, best, flowPolicy)
 	return best.Tier <= current.Tier && (isClean || cause == mesh.ReasonSLABreach) && best.Estimate.QueueDelayMs <= current.Estimate.QueueDelayMs
 }
 
