@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
@@ -38,31 +37,4 @@ func TestShortReturnOfServiceSiteIsExpectedToGoUnnoticed(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, 91, violation)
-}
-
-func TestRemoteFaultsAreExpectedToMarkWorkingUplinkDown(t *testing.T) {
-	f := newFixture(t)
-	f.openSettledFlow(toService, "voice")
-	for _, node := range f.Nodes[:5] { // The target remains reachable on mpls.
-		failUplinks(node, mpls)
-	}
-	f.RunFor(3 * time.Second)
-	var violation error
-	if wasUplinkMarkedDown(f.source, mpls) {
-		violation = errors.New("the mpls uplink was declared down, although it reaches the target")
-	}
-	knownbug.ExpectFailure(t, 79, violation)
-}
-
-func TestNATOfRestartedTargetIsExpectedToStayClosedInLargeMeshWithoutRelays(t *testing.T) {
-	inventory := configtest.NewInventory(65)
-	placeCellularUplinkBehindNAT(&inventory.Sites[toTarget.Site-1])
-	f := newFixtureWithInventory(t, inventory)
-	id := f.openFlow(toTarget, "default")
-	failUplinks(f.Nodes[0], mpls, isp, lte)
-	failUplinks(f.Nodes[1], mpls, isp, lte)
-	failUplinks(f.target, mpls, isp)
-	f.target.Restart(t)
-	f.RunFor(mesh.MaxFailoverTime)
-	knownbug.ExpectFailure(t, 79, checkUplink(f.decisions[id].Path.Remote, lte))
 }

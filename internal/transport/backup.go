@@ -129,14 +129,14 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 	}
 }
 
-// openNATsToSites pings every site from each local NAT, if neither a relay nor a public uplink could bring a signal.
+// openNATsToSites pings sites from each local NAT, if neither a relay nor a public uplink could bring a signal.
 // Any site may own flows to the local one whose bindings never arrived, and needs such a tunnel for their failover.
 func (t *Transport) openNATsToSites(now mesh.Time) {
-	if t.config.InstalledSiteCount() > maxOpenedSiteCount || now.Sub(t.firstHomeCheckTime) < homeCheckInterval ||
+	if now.Sub(t.firstHomeCheckTime) < homeCheckInterval ||
 		slices.ContainsFunc(t.config.Relays(), func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
 		return
 	}
-	for site := range t.config.InstalledSites() {
+	for _, site := range t.listSitesToOpen(now) {
 		if site.ID == t.site || t.isForeign(site.ID) {
 			continue
 		}

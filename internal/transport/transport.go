@@ -87,6 +87,7 @@ type Transport struct {
 	handler            Handler
 	firstHomeCheckTime mesh.Time
 	nextHomeCheckTime  mesh.Time
+	sweep              natSweep
 	nextExpiryTime     mesh.Time
 	nextSetupTime      mesh.Time
 	setupPeers         []*peer // those with a non-nil setup, in order of arrival

@@ -74,6 +74,7 @@ func newShard(now mesh.Time, set *Set, index int, thread Thread, source *rand.Ch
 		Site: options.Site, Config: options.Config, TickInterval: options.TickInterval, Random: rand.New(source), Sender: links,
 		IdleProbeInterval: options.IdleProbeInterval, Estimator: s.estimator, MissCount: options.Strategy.MissCount(),
 		IsCongested: func(now mesh.Time, path mesh.Path) bool { return s.rates.IsCongested(now, path) },
+		IsForeign:   func(site mesh.SiteID) bool { return set.group.Sharding.FindIndex(site) != index },
 		OnDataSample: func(now mesh.Time, path mesh.Path, sample mesh.DataSample) {
 			s.rates.HandleDataSample(now, path, sample)
 		},

@@ -143,7 +143,7 @@ func (p *Prober) UplinkStatus() wire.UplinkStatus {
 	for _, shard := range p.shards {
 		for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 			uplink := &shard.uplinks[index]
-			if uplink.state >= StateDown {
+			if uplink.isReportedDown() {
 				down = down.With(index, true)
 			} else if uplink.state == StateAlive && shard.tickTime.Sub(uplink.lastRoundTripTime) < mesh.MaxRoundTripAge {
 				alive = alive.With(index, true)

@@ -31,7 +31,7 @@ type Sender interface {
 	HasBacklog(site mesh.SiteID) bool
 }
 
-// Options configures a Shard. Every field but IdleProbeInterval, IsCongested and OnDataSample is required.
+// Options configures a Shard. Every field but IdleProbeInterval, IsCongested, IsForeign and OnDataSample is required.
 type Options struct {
 	Site         mesh.SiteID
 	Config       *config.Config
@@ -45,6 +45,8 @@ type Options struct {
 	IdleProbeInterval time.Duration
 	// IsCongested is optional. It only lowers the rate of probes, so it may remember more than a window (P4).
 	IsCongested func(now mesh.Time, path mesh.Path) bool
+	// IsForeign reports whether site belongs to another Shard. It may be nil if there is none.
+	IsForeign func(site mesh.SiteID) bool
 	// OnDataSample receives each reading of the counters of a path that carries flows. It may be nil.
 	OnDataSample func(now mesh.Time, path mesh.Path, sample mesh.DataSample)
 

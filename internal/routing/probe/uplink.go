@@ -22,7 +22,11 @@ type uplinkState struct {
 	lastArrivalTime mesh.Time
 	missCount       int           // since the latest round trip completed
 	timeout         time.Duration // the longest of the paths in the current test
+	reportTime      mesh.Time     // until when StateDown awaits the answers of testOtherSites, or 0
 }
+
+// isReportedDown reports whether the uplink is down, and not only all the paths that were probed on it.
+func (u *uplinkState) isReportedDown() bool { return u.state >= StateDown && u.reportTime == 0 }
 
 // SetUplinkDrained announces to all peers whether uplink is being drained.
 func (p *Shard) SetUplinkDrained(uplink mesh.UplinkIndex, isDrained bool) {
@@ -34,6 +38,9 @@ func (p *Shard) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresen
 	if uplink := &p.uplinks[index]; !isPresent && uplink.state < StateDown {
 		uplink.detector = detector{state: StateDown, suspicionTime: now, lastRoundTripTime: now}
 		p.handleUplinkDown(now, index)
+	}
+	if !isPresent {
+		p.reportUplinkDown(now, index)
 	}
 	for _, monitor := range p.monitors {
 		if monitor.Path.Local != index {
@@ -96,13 +103,13 @@ func (p *Shard) recordUplinkArrival(index mesh.UplinkIndex, arrivalTime mesh.Tim
 
 func (p *Shard) recordUplinkRoundTrip(now mesh.Time, index mesh.UplinkIndex, startTime, latestStartTime mesh.Time) {
 	uplink := &p.uplinks[index]
-	wasDown, wasTesting := uplink.state >= StateDown, uplink.isTesting()
+	wasDown, wasTesting := uplink.isReportedDown(), uplink.isTesting() || uplink.reportTime != 0
 	uplink.recordRoundTrip(startTime, latestStartTime)
 	uplink.missCount = 0
 	if uplink.state != StateAlive || uplink.isTesting() {
 		return
 	}
-	p.announcedStatus.Down = p.announcedStatus.Down.With(index, false)
+	p.announcedStatus.Down, uplink.reportTime = p.announcedStatus.Down.With(index, false), 0
 	if wasDown {
 		p.options.OnUplinkChange(now, index, true)
 	} else if wasTesting {
@@ -132,8 +139,11 @@ func (p *Shard) suspectUplink(now mesh.Time, index mesh.UplinkIndex, suspicionTi
 // advanceUplinkTest runs the round or makes the transition that is due, and returns the test's next deadline.
 func (p *Shard) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.Time {
 	uplink := &p.uplinks[index]
+	if uplink.reportTime != 0 && now >= uplink.reportTime {
+		p.reportUplinkDown(now, index)
+	}
 	if !uplink.isTesting() {
-		return mesh.Never
+		return cmp.Or(uplink.reportTime, mesh.Never)
 	}
 	getLimits := func() limits {
 		return limits{timeout: uplink.timeout, spikeTolerance: 2 * spikeTolerance, downCount: 2}
@@ -151,8 +161,18 @@ func (p *Shard) advanceUplinkTest(now mesh.Time, index mesh.UplinkIndex) mesh.Ti
 	deadline := min(uplink.advance(now, getLimits()), uplink.getRequestTime(getLimits()))
 	if uplink.state == StateDown {
 		p.handleUplinkDown(now, index)
+		if p.testOtherSites(now, index) {
+			uplink.reportTime = now.Add(otherSiteTimeout)
+			return uplink.reportTime
+		}
+		p.reportUplinkDown(now, index)
 	}
 	return deadline
+}
+
+func (p *Shard) reportUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
+	p.uplinks[index].reportTime = 0
+	p.options.OnUplinkChange(now, index, false)
 }
 
 // testPathsWithFlows tests the paths with flows on a suspect uplink, and asks the peers that own some to do the same.
@@ -198,7 +218,6 @@ func (p *Shard) testScheduledPaths(now mesh.Time, index mesh.UplinkIndex) bool {
 // handleUplinkDown marks the paths of a local uplink as down, and tells every peer that has one.
 func (p *Shard) handleUplinkDown(now mesh.Time, index mesh.UplinkIndex) {
 	p.announcedStatus.Down = p.announcedStatus.Down.With(index, true)
-	p.options.OnUplinkChange(now, index, false)
 	for _, peer := range p.peers {
 		urgency, isAffected := mesh.Routine, false
 		for _, monitor := range peer.monitors {

@@ -1,0 +1,46 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestRemoteFaultsMarkNoWorkingUplinkDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openSettledFlow(toService, "voice")
+	for _, node := range f.Nodes[:5] { // The target remains reachable on mpls.
+		failUplinks(node, mpls)
+	}
+	f.RunFor(30 * time.Second)
+	if wasUplinkMarkedDown(f.source, mpls) {
+		t.Error("the mpls uplink was declared down, although it reaches the target")
+	}
+}
+
+func TestUplinkThatReachesNoSiteIsMarkedDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openSettledFlow(toService, "voice")
+	failUplinks(f.source, mpls)
+	f.waitUntil(2*time.Second, "the uplink's event", func() bool { return wasUplinkMarkedDown(f.source, mpls) })
+}
+
+func TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays(t *testing.T) {
+	t.Parallel()
+	inventory := configtest.NewInventory(65)
+	placeCellularUplinkBehindNAT(&inventory.Sites[toTarget.Site-1])
+	f := newFixtureWithInventory(t, inventory)
+	id := f.openFlow(toTarget, "default")
+	failUplinks(f.Nodes[0], mpls, isp, lte)
+	failUplinks(f.Nodes[1], mpls, isp, lte)
+	failUplinks(f.target, mpls, isp)
+	f.target.Restart(t)
+	f.RunFor(mesh.MaxFailoverTime)
+	if err := checkUplink(f.decisions[id].Path.Remote, lte); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+// newNetworkWithoutRelays returns 300 sites, and a function that runs officeA, which has just started. branchB is the last in its sweep with a public uplink.
+func newNetworkWithoutRelays(t *testing.T) (network *testNetwork, runOffice func(time.Duration)) {
+	t.Helper()
+	network = newSizedTestNetwork(t, 300, 1)
+	network.getNode(relayA).Transport, network.getNode(relayB).Transport = nil, nil
+	return network, func(duration time.Duration) {
+		network.runPeriodically(duration, tickInterval, func() { network.getNode(officeA).MaintainReachability(network.now) })
+	}
+}
+
+func (n *testNetwork) checkOfficeIsKnown() error {
+	if n.getNode(branchB).GetSessionCreationTime(officeA) == 0 {
+		return fmt.Errorf("site %d has no session with site %d", branchB, officeA)
+	}
+	return nil
+}
+
+func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
+	network, runOffice := newNetworkWithoutRelays(t)
+	runOffice(10 * time.Second)
+	if err := network.checkOfficeIsKnown(); err != nil {
+		t.Fatal(err)
+	}
+	uplink := network.getNode(branchB).links[1]
+	packetCount := uplink.packetCount
+	if runOffice(30 * time.Second); uplink.packetCount != packetCount {
+		t.Errorf("%d more packets after the first answer, expected none", uplink.packetCount-packetCount)
+	}
+}
+
+func TestLastSiteOfALargeMeshIsExpectedToBeContactedLate(t *testing.T) {
+	network, runOffice := newNetworkWithoutRelays(t)
+	runOffice(mesh.MaxFailoverTime)
+	knownbug.ExpectFailure(t, 79, network.checkOfficeIsKnown())
+}
