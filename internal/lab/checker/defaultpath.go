@@ -56,7 +56,7 @@ func (c *checker) findAnsweringPeriod(source mesh.SiteID, path mesh.Path, interv
 	route := groundtruth.NewSymmetricRoute(source, path)
 	for active := range c.listDecidingPeriods(source, interval) {
 		for _, span := range groundtruth.Trace(c.model, route, active, isUsable) {
-			span.Start = max(c.findOpenTime(source, path, span.Start), c.findDeliveryStart(source, path, span.Start))
+			span.Start = c.findDeliveryStart(source, path, span.Start)
 			if span.Class && span.Length() > maxProbeInterval+c.model.FindMaxLatency(route, span.Interval)+c.getTolerance() {
 				return span.Interval, true
 			}
@@ -66,8 +66,7 @@ func (c *checker) findAnsweringPeriod(source mesh.SiteID, path mesh.Path, interv
 }
 
 // findPreferredDefaultPath returns a tunnel that default_path orders before chosen, and that P3's check must have shown alive.
-// That check probes the candidates at once, and waits one round trip. So it must see each tunnel that was usable
-// since the probes of chosen could be answered, and had time for a handshake and a probe, or is at most twice as slow.
+// That check probes the candidates at once, so it must see each tunnel that was usable since the probes of chosen could be answered.
 func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, window history.Interval) (mesh.Path, bool) {
 	policies, chosenRoute := c.listAppliedPolicies(flow, window), groundtruth.NewSymmetricRoute(flow.Source, chosen)
 	roundTrip := c.model.MeasureRoute(chosenRoute, window.End-1).Latency()
@@ -76,14 +75,6 @@ func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, wind
 	if index := slices.IndexFunc(spans, func(span groundtruth.Span[bool]) bool { return span.Class }); index > 0 {
 		period.Start = spans[index].Start - c.getTolerance()
 	}
-	maxLatency := 2 * roundTrip
-	for wait := range c.listDecidingPeriods(flow.Source, window.Intersect(period)) {
-		wait.Start = max(c.model.FindNextSiteDelivery(chosen.Site, flow.Source, wait.Start), wait.End-maxDeliveryRoundTrip)
-		if !wait.IsEmpty() {
-			maxLatency = max(maxLatency, wait.Length()/2-c.getTolerance())
-		}
-	}
-	answersInTime := func(quality underlay.Quality) bool { return isUsable(quality) && quality.Latency() <= maxLatency }
 	for path := range c.listPermittedPaths(flow, chosen.Site, window) {
 		if path.IsRelayed() {
 			break
@@ -91,12 +82,8 @@ func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, wind
 		if slices.ContainsFunc(policies, func(applied *policy.Policy) bool { return !c.isPreferred(flow.Source, path, chosen, applied) }) {
 			continue
 		}
-		route := groundtruth.NewSymmetricRoute(flow.Source, path)
-		// A NAT must have opened in time for one more probe.
-		probeTime := window.End - c.getTolerance() - maxProbeInterval - c.model.FindMaxLatency(route, window)
-		isOpen := !c.model.Topology.Uplink(scenario.UplinkID{Site: path.Site, Index: path.Remote}).NAT ||
-			c.isOpen(flow.Source, path, probeTime) && c.isOpen(path.Site, path.Reverse(flow.Source), probeTime)
-		if isOpen && c.holdsThroughout(route, period, answersInTime) {
+		if c.findDeliveryStart(flow.Source, path, period.Start) == period.Start &&
+			c.holdsThroughout(newAlternativeRoute(flow.Source, path), period, isUsable) {
 			return path, true
 		}
 	}

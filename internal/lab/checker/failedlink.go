@@ -74,7 +74,10 @@ func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (cont
 // canConfirmPath reports whether some path from site to peer delivers a round trip within maxDetectionTime, throughout epoch.
 func (c *checker) canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID, epoch history.Interval) bool {
 	for path, quality := range snapshot.Paths(site, peer, nil) {
-		if deliversInTime(quality) && c.isOpen(site, path, epoch.Start) && c.isOpen(site, path, epoch.End-1) {
+		deliversAt := func(instant time.Duration) bool {
+			return c.findDeliveryStart(site, path, instant) == instant && c.model.FindFailureOnset(newAlternativeRoute(site, path), instant) > instant
+		}
+		if deliversInTime(quality) && deliversAt(epoch.Start) && deliversAt(epoch.End-1) {
 			return true
 		}
 	}

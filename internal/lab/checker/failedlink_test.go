@@ -52,6 +52,23 @@ func TestFailedLink(t *testing.T) {
 			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch}, 0, 90, 0)
 			placeOnDefault(25)(b)
 		}, violation},
+		"only a branch behind a closed NAT is reachable": {[]string{
+			"{at: 10s, action: partition, side: {profile: branch}}",
+			"{action: fail, uplinks: {name: west-1, carrier: mpls}}", "{action: fail, uplinks: {name: west-1, carrier: isp}}",
+		}, func(b *fixture.Builder) {
+			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch, Local: fixture.ISP, Remote: fixture.LTE}, 0, 20, 0)
+			placeOnDefault(25)(b)
+		}, violation},
+		"a rebind has closed the only tunnel between two NATs": {[]string{
+			"{at: 10s, action: partition, side: {profile: branch}}", "{at: 20s, action: rebind, uplinks: {name: west-1, carrier: lte}}",
+			"{action: fail, uplinks: {profile: branch, carrier: mpls}}", "{action: fail, uplinks: {profile: branch, carrier: isp}}",
+		}, func(b *fixture.Builder) {
+			b.AddDeliveries(mesh.Path{Site: fixture.WestBranch, Local: fixture.LTE, Remote: fixture.LTE}, 0, 20, 0)
+			b.Site(fixture.WestBranch).Deliveries = []history.DeliveryPeriod{{
+				FromSite: fixture.EastBranch, FromUplink: fixture.LTE, ToUplink: fixture.LTE, Start: fixture.At(0), End: fixture.At(20),
+			}}
+			placeOnDefault(25)(b)
+		}, ""},
 		"every answer takes 20 s": {
 			[]string{failUplink, "{at: 10s, action: degrade, uplinks: {name: east-1}, delay: 10s}"}, placeOnDefault(25), "",
 		},

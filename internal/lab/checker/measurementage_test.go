@@ -72,7 +72,17 @@ func TestMeasurementAge(t *testing.T) {
 		},
 		"slower first default path": {degradeMPLS("delay: 19ms"), placeOnSecondDefault, "default_path prefers"},
 		"lossy first default path":  {degradeMPLS("loss: 5%"), placeOnSecondDefault, "default_path prefers"},
-		"over twice as slow":        {degradeMPLS("delay: 20ms"), placeOnSecondDefault, ""},
+		"over twice as slow":        {degradeMPLS("delay: 20ms"), placeOnSecondDefault, "default_path prefers"},
+		"round trip of 2.4 s":       {degradeMPLS("delay: 1190ms"), placeOnSecondDefault, "default_path prefers"},
+		"round trip of 2.6 s":       {degradeMPLS("delay: 1290ms"), placeOnSecondDefault, ""},
+		"first default path is behind a closed NAT": {[]string{
+			"{action: fail, uplinks: {name: west-1, carrier: mpls}}", "{action: fail, uplinks: {name: west-1, carrier: isp}}",
+		}, func(b *fixture.Builder) {
+			b.OpenFlowTo(mesh.Destination{Site: fixture.WestBranch}, "payment", 30, 90).AddEvent(fixture.EastBranch, 30, history.FlowEvent{
+				Kind: history.FlowPlaced, Reason: mesh.ReasonDefaultPath,
+				Path: mesh.Path{Site: fixture.WestBranch, Local: fixture.LTE, Remote: fixture.LTE},
+			})
+		}, "prefers [east-1/isp > west-1/lte]"},
 		"over twice as slow, after a wait": {degradeMPLS("delay: 100ms"), func(b *fixture.Builder) {
 			b.AddDeliveries(fixture.ISPPath, 29, 90, 0)
 			b.OpenFlow(29, 90).AddEvent(fixture.EastBranch, 30,

@@ -22,6 +22,10 @@ type Route struct {
 	OpensNAT bool
 }
 
+func (r Route) isBlockedByRebind(m *Model, tunnel underlay.Tunnel) bool {
+	return !r.OpensNAT || m.Topology.Uplink(tunnel.From).NAT
+}
+
 // NewSymmetricRoute returns the route that uses source's path in both directions.
 func NewSymmetricRoute(source mesh.SiteID, path mesh.Path) Route {
 	return Route{Source: source, Forward: path, Return: path}

@@ -93,7 +93,7 @@ func (m *Model) findSegment(route Route, instant time.Duration) routeSegment {
 		if m.undisturbed != nil {
 			segment.addDisturbances(index, tunnel, instant)
 		}
-		if !route.OpensNAT || m.Topology.Uplink(tunnel.From).NAT {
+		if route.isBlockedByRebind(m, tunnel) {
 			addCondition(m.getNATState(tunnel, instant))
 		}
 		for _, site := range [...]mesh.SiteID{tunnel.From.Site, tunnel.To.Site} {
