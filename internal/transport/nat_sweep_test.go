@@ -9,7 +9,8 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// newNetworkWithoutRelays returns 300 sites, and a function that runs officeA, which has just started. branchB is the last in its sweep with a public uplink.
+// newNetworkWithoutRelays returns 300 sites, and a function that runs officeA, which has just started.
+// branchB is the last in its sweep with a public uplink.
 func newNetworkWithoutRelays(t *testing.T) (network *testNetwork, runOffice func(time.Duration)) {
 	t.Helper()
 	network = newSizedTestNetwork(t, 300, 1)

@@ -28,7 +28,7 @@ func (p *Shard) testOtherSites(now mesh.Time, index mesh.UplinkIndex) bool {
 	return testedCount > 0
 }
 
-// findUntestedTunnel returns a tunnel from the uplink at index to a public, unmetered one of site, unless that uplink has a tunnel to site that is probed.
+// findUntestedTunnel returns a tunnel from the uplink at index to a public, unmetered one of site, unless such a tunnel is probed.
 func (p *Shard) findUntestedTunnel(site *config.Site, index mesh.UplinkIndex) (tunnel mesh.Path, ok bool) {
 	peer := p.peersByID.Get(site.ID)
 	isProbed := slices.ContainsFunc(peer.Monitors(), func(monitor *Monitor) bool {

@@ -287,7 +287,8 @@ func (p *Planner) isWorthDrifting(current, best *Candidate, flowPolicy *policy.P
 	case !isSafeTarget(current, best, flowPolicy, cause):
 		return false
 	case cause == mesh.ReasonSLABreach:
-		return isLesserBreach(current, best, flowPolicy) || avoidsFallback(current, best) && !addsLoss(current, best, flowPolicy) && best.Cost < current.Cost
+		return isLesserBreach(current, best, flowPolicy) ||
+			avoidsFallback(current, best) && !addsLoss(current, best, flowPolicy) && best.Cost < current.Cost
 	case best.Preference != current.Preference:
 		return best.Preference < current.Preference
 	case avoidsFallback(current, best):
