@@ -52,7 +52,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			bestIndex, bestRank = index, rank
 		}
 	}
-	best, isWaiting, mayBeSlow := ranked.candidates[bestIndex].PathState, false, false
+	best, isWaiting := ranked.candidates[bestIndex].PathState, false
 	chosen, hasRecovered := best, best.RecoveryTime >= firstAnswerTime
 	firstAnswerTime = max(firstAnswerTime, best.RecoveryTime)
 	for index := range ranked.paths {
@@ -60,7 +60,6 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
 			continue
 		}
-		mayBeSlow = mayBeSlow || preferred.LastRoundTripTime == 0 && !preferred.IsUplinkSilent
 		switch {
 		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
@@ -81,11 +80,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
-	deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout))
-	if mayBeSlow {
-		deadline = firstAnswerTime.Add(mesh.MaxRoundTripAge)
-	}
-	if (isWaiting || mayBeSlow) && !isOverdue && now < deadline {
+	if deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)); isWaiting && !isOverdue && now < deadline {
 		plan.RetryTime = deadline
 		return plan
 	}
