@@ -4,4 +4,10 @@ A review (a model) found it. [The strict checkers](strict-checkers.md) removed t
 
 `TestAvailability` covers a run in which no flow gets a path, and `TestEndpointsJudgeWhatTheLinksDoNotShow` drops inside gateways.
 
-Open, no time, no test: the order of `default_path` passes over a closed NAT and a much slower tunnel, and P3 counts no contact behind a closed NAT.
+**The last exemptions.** The order of `default_path` passed over a closed NAT and a much slower tunnel, P3 counted no contact behind a closed NAT, and neither did the check of a move to the default path.
+All three now use the contract's definition: a path delivers within 2.5 s, and only a tunnel with a NAT at both ends must be open. Four cases of `TestMeasurementAge` and `TestFailedLink` failed without the change.
+Random seeds 1 to 60 have no violation under the new rules. A directed test showed one fault of the product: [bug 321](bug-321-slow-default-path.md).
+
+One case of `TestFailedLink` covers an error in the other direction, which seed 500140 showed: a tunnel between two NATs counted as open for 10 s after a rebind had closed it.
+
+Two checks still need an open tunnel into any NAT, `availability` and that of an edit with a steady majority. Both are the lab's additions, and the contract states neither.

@@ -1,7 +1,33 @@
-# False uplink verdicts, closed NATs, cellular and herding
+# Bug 79: false uplink verdicts, closed NATs, cellular and herding
 
-The developers (models) documented these. All are open, no time.
+**Found by** the developers (models), who documented them as limits.
 
-- An uplink's test asks only peers that are already probed: `TestRemoteFaultsAreExpectedToMarkWorkingUplinkDown`.
-- Above 64 sites, a restarted site without a relay opens no NAT: `TestNATOfRestartedTargetIsExpectedToStayClosedInLargeMeshWithoutRelays`.
-- The slow return from cellular and the herding seeds were not reproduced, and have no test.
+## Remote faults marked a working uplink down (fixed)
+
+**Cause.** An uplink's test asked only the peers that were already probed, often just two relays and a data center.
+
+**Fix.** Before status and events report it, up to eight other sites are asked on it. The paths that went unanswered are still down at once.
+**Cost:** the report is 600 ms later, and each verdict sends up to eight handshakes. A metered uplink asks only peers with a session.
+A sample proves nothing about the other sites, so an uplink that reaches only a few of thousands can still read `down`.
+
+**Test.** `TestRemoteFaultsMarkNoWorkingUplinkDown`, formerly an expected failure.
+
+## NAT tunnels stayed closed (fixed; within 3 s only in a mesh of about 64 sites)
+
+**Cause.** A restarted site does not know who owns flows to it, and without a relay those cannot signal it. Above 64 sites it contacted nobody.
+
+**Fix.** Until it hears a relay, it contacts each site once, up to 64 a second. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` was an expected failure, and
+`TestSiteWithoutRelaysContactsEverySiteOnce` has 300 sites. **Cost:** one handshake with every site after such a start.
+
+**Given up: 3 s in a larger mesh.** Executions that differ only in which site owns the flow look the same to a process without a record of that, because its NAT drops all that the owner sends. So it must
+send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow cellular uplink cannot carry. When a region's power returns, all its sites share one cellular trunk.
+A record on disk would help a site that keeps its disk, but not with a flow whose binding never arrived, as in the test; it was not tried. `TestLastSiteOfALargeMeshIsExpectedToBeContactedLate` is the expected failure.
+
+## Flows stayed on cellular long after a repair (fixed)
+
+**Cause.** If no path met a flow's SLA, as to a distant site, every move had to save 20% of the cost. A policy with a small weight for `metered_count` then stayed on cellular for good, and likewise on a relay.
+
+**Fix.** Any saving is enough to leave those for a path that loses no more packets. In `TestFlowsLeaveCellularAboutAMinuteAfterARepair`, 100 of 100 flows stayed without the fix.
+
+The published shares of flows that are still metered were taken 10 and 20 s after a repair, of which 9 s are the wait for a clean window. In `carrier-outage` with 101 simulated gateways, before this fix,
+437 flows were on cellular at the repair, 120 after 20 s, 2 after 60 s and none after 75 s.

@@ -76,6 +76,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		// Its timeout counts from the answer to a request that is no older, so that a stalled peer is not taken for a dead path.
 		case best.LastRoundTripTime <= preferred.LastTestTime:
 			plan.Tests, isWaiting = append(plan.Tests, best), true
+		// Its timeout was a guess.
+		case preferred.LastRoundTripTime == 0 && !preferred.IsUplinkSilent:
+			isWaiting = true
 		default: // It may be slower than the path that answered.
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
