@@ -6,7 +6,7 @@ A review (a model) found it. [The strict checkers](strict-checkers.md) removed t
 
 **The last exemptions.** The order of `default_path` passed over a closed NAT and a much slower tunnel, P3 counted no contact behind a closed NAT, and neither did the check of a move to the default path.
 All three now use the contract's definition: a path delivers within 2.5 s, and only a tunnel with a NAT at both ends must be open. Four cases of `TestMeasurementAge` and `TestFailedLink` failed without the change.
-Random seeds 1 to 60 have no violation under the new rules. A directed test showed one fault of the product: [bug 321](bug-321-slow-default-path.md).
+Random seeds 1 to 60 have no violation under the new rules. Seed 85 showed [bug 322](bug-322-signal-backoff.md), and a directed test [bug 321](bug-321-slow-default-path.md).
 
 One case of `TestFailedLink` covers an error in the other direction, which seed 500140 showed: a tunnel between two NATs counted as open for 10 s after a rebind had closed it.
 

@@ -207,11 +207,7 @@ func (t *Transport) activateSession(now mesh.Time, p *peer, s *session) (hasRest
 	p.discardOtherProcesses(s)
 	p.cancelHandshake()
 	t.expediteHandshakesAfterOutage(now)
-	for _, tunnel := range p.allTunnels() {
-		if tunnel.isDynamic() {
-			tunnel.mapping.signalBackoff.attemptCount = 0 // The peer is reachable, so a signal may now succeed.
-		}
-	}
+	p.expediteSignals()
 	p.current, p.bootNonce, p.hasVersionMismatch = s, s.keys.PeerBootNonce, false
 	if isNewProcess {
 		t.resetAdvertisedRate(p)

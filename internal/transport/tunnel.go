@@ -171,6 +171,11 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 		hasOpened = !wasOpen || m.signalBackoff.attemptCount > 0
 		*m = mapping{punchTime: m.punchTime}
 	}
+	if !tunnel.isLive(now) {
+		if _, latest := p.findLatestTunnel(func(mesh.Path) bool { return true }); latest != nil && !latest.isLive(now) {
+			p.expediteSignals()
+		}
+	}
 	tunnel.receiveTime, t.uplinks[from.path.Local].receiveTime = from.time, from.time
 	if tunnel.endpoint == from.source {
 		return hasOpened
@@ -180,6 +185,15 @@ func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpe
 		t.sendDirect(p, from.path, mesh.Urgent, wire.AppendEndpointChange(nil, from.source))
 	}
 	return true
+}
+
+// expediteSignals ends the backoff of the signals to p, which has become reachable, so that one may now succeed.
+func (p *peer) expediteSignals() {
+	for _, tunnel := range p.allTunnels() {
+		if tunnel.isDynamic() {
+			tunnel.mapping.signalBackoff.attemptCount = 0
+		}
+	}
 }
 
 func (t *Transport) setEndpoint(p *peer, path mesh.Path, endpoint netip.AddrPort) {
