@@ -56,7 +56,11 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 	if flow.hasFlag(flagRestoring) {
 		// The owner now retransmits a binding or a close, unless it has since given up.
 		peer.stopRestore(flow)
-		flow.limitLifetime(now.Add(resyncGracePeriod))
+		lifetime := resyncGracePeriod
+		if flow.service != 0 { // Its restoration may wait for a quorum or a silent site, and the owner may restart again.
+			lifetime = resyncTimeout
+		}
+		flow.limitLifetime(now.Add(lifetime))
 	}
 	if flow.state == stateUnbound && sequence >= flow.sequence { // An earlier message carried its restore record.
 		delete(peer.deniedByID, flow.id)

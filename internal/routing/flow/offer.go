@@ -19,6 +19,8 @@ import (
 const (
 	// offerLifetime is how long an offer outlasts the last decision for it.
 	offerLifetime = mesh.MaxRoundTripAge
+	// tentativeOfferTimeout replaces it once the flows' paths deliver again, because a restart would carry the offer out.
+	tentativeOfferTimeout = 250 * time.Millisecond
 	// offerReviewInterval is the least time between two attempts to commit the offers that the guard has refused.
 	offerReviewInterval = 25 * time.Millisecond
 	// maxFailoverWait is how long an urgent offer waits for the remote site, before the journal stores it instead.
@@ -127,6 +129,8 @@ func (t *Table) setOffer(now mesh.Time, flow *Flow, target *Group) {
 	case cmp.Or(offer, previous).isLegacy:
 	case offer != nil:
 		t.enqueueRecord(now, peer, flow, mesh.Urgent)
+	case previous.IsTentative:
+		t.enqueueRecord(now, peer, flow, mesh.Routine)
 	default:
 		t.enqueueLazily(now, peer, flow)
 	}
@@ -160,7 +164,7 @@ func (t *Table) reviewOffers(now mesh.Time) {
 		t.commitStoredFlows(now, group)
 		switch offer := group.Offer; {
 		case group.Len() == 0:
-		case now >= offer.expiryTime:
+		case now >= offer.expiryTime, offer.IsTentative && t.hasRecovered(now, group):
 			t.WithdrawOffer(now, group)
 		case offer.IsTentative: // Its round trip must not expire just before the verdict.
 			t.requestRoundTrips(now, group.key.paths, group.key.offered, offer.Time.Add(-mesh.MaxRoundTripAge/2))
@@ -169,6 +173,19 @@ func (t *Table) reviewOffers(now mesh.Time) {
 			t.requestRoundTrips(now, group.key.paths, group.key.offered, max(offer.startTime, now.Add(-mesh.MaxRoundTripAge/2)))
 		}
 	}
+}
+
+// hasRecovered reports whether the paths of group deliver, and its offer has not been renewed for tentativeOfferTimeout.
+func (t *Table) hasRecovered(now mesh.Time, group *Group) bool {
+	if now.Sub(group.Offer.Time) < tentativeOfferTimeout {
+		return false
+	}
+	for path := range group.key.paths.listPathsNotIn(pathPair{}) {
+		if t.selector.GetEvidence(now, path).IsMissing {
+			return false
+		}
+	}
+	return true
 }
 
 // requestRoundTrips tests the paths that next adds to current, unless they have a round trip that began after minTime.

@@ -2,14 +2,19 @@ package flow
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
 // A site that has missed the close of a flow returns it after a restart. So the summary lists the unacknowledged closes.
 
-// maxSummarizedCloses bounds that list.
-const maxSummarizedCloses = 1 << 16
+const (
+	// maxSummarizedCloses bounds that list.
+	maxSummarizedCloses = 1 << 16
+	// closeSyncDelay is how long a close stays unacknowledged before it causes a write of the file. Few do.
+	closeSyncDelay = time.Second
+)
 
 type pendingClose struct {
 	flow *Flow
@@ -27,6 +32,15 @@ func (s *summaryState) pruneCloses(now mesh.Time) {
 	s.closes = slices.DeleteFunc(s.closes, func(pending pendingClose) bool {
 		return pending.flow.sequence == sequenceAcknowledged || now.Sub(pending.time) >= maxBindingLifetime
 	})
+}
+
+// reviewCloses makes the file due if it lacks a close that is overdue.
+func (s *summaryState) reviewCloses(now mesh.Time) {
+	s.pruneCloses(now)
+	index := slices.IndexFunc(s.closes, func(pending pendingClose) bool { return pending.time >= s.storedCloseTime })
+	if index >= 0 && now.Sub(s.closes[index].time) >= closeSyncDelay {
+		s.isFileStale, s.fileTime = true, now
+	}
 }
 
 func (s *summaryState) listClosedIDs(now mesh.Time) (ids []ID) {

@@ -32,7 +32,7 @@ func TestRestartDoesNotRestoreAFlowWhoseCloseWasLost(t *testing.T) {
 		},
 		"a planned reboot": (*testSite).stopAndReboot,
 		"a reboot": func(owner *testSite) {
-			owner.network.runFor(2 * maintenanceInterval)
+			owner.network.runFor(1500 * time.Millisecond)
 			owner.reboot()
 		},
 	} {

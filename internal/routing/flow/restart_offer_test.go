@@ -76,3 +76,47 @@ func TestLostDiskDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 78, violation)
 }
+
+func TestFlowOutlastsASecondRestartWhileItsRestorationWaits(t *testing.T) {
+	network, site, _, owner := newTestNetwork(t, 1)
+	request := owner.newRequest(site)
+	request.Destination = mesh.Destination{Service: testService}
+	id := owner.openFlow(request).ID
+	network.runFor(time.Second)
+	owner.restartWithEmptyDisk()
+	owner.SetCatchingUp(true)
+	network.runFor(time.Minute)
+	owner.restart(true)
+	network.runFor(5 * time.Second)
+	expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
+	network.checkSymmetry()
+}
+
+func TestBindingExpiresIfItsCloseIsDiscardedAfterARestart(t *testing.T) {
+	network, site, _, owner := newTestNetwork(t, 1)
+	request := owner.newRequest(site)
+	request.Destination = mesh.Destination{Service: testService}
+	id := owner.openFlow(request).ID
+	network.runFor(time.Second)
+	owner.restart(true)
+	_ = owner.Close(network.now, id) // It is not restored.
+	network.dropMessages(func(message testMessage) bool { return message.source == owner && !message.isAck() })
+	network.runFor(resyncTimeout + 2*maintenanceInterval)
+	network.heal()
+	network.runFor(idleRetryDelay + 2*resyncGracePeriod)
+	network.checkSymmetry()
+}
+
+func TestFlowWhoseBindingWasLostOutlastsARestart(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	network.partition()
+	id := owner.openSettledFlow(remote)
+	owner.restart(true)
+	network.heal()
+	network.runFor(RestoreWindow)
+	var violation error
+	if owner.Find(id) == nil {
+		violation = fmt.Errorf("flow %d was not restored", id)
+	}
+	knownbug.ExpectFailure(t, 303, violation)
+}

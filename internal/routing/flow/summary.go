@@ -47,7 +47,8 @@ type summaryState struct {
 
 	inboundPaths map[mesh.Path]int // with the last scanCount at which each had a binding
 
-	closes []pendingClose
+	closes          []pendingClose
+	storedCloseTime mesh.Time // the file lists the closes before this time
 
 	scanCount     int
 	scannedHashes []uint32 // replaces tupleHashes at the end of a scan
@@ -199,10 +200,6 @@ func (t *Table) pruneSummary(now mesh.Time) {
 	pathCount := len(s.inboundPaths)
 	maps.DeleteFunc(s.inboundPaths, func(_ mesh.Path, scanCount int) bool { return scanCount != s.scanCount })
 	s.scanCount++
-	s.pruneCloses(now)
-	if len(s.closes) > 0 && now.Sub(s.closes[0].time) >= time.Second { // Most closes are acknowledged before the file could be written.
-		s.isFileStale = true
-	}
 	if !t.IsRestoring(now) {
 		s.previous.sites = slices.DeleteFunc(s.previous.sites, func(site mesh.SiteID) bool { return !t.mayHoldFlows(now, site) })
 		if len(s.previous.sites) == 0 && s.previous.bootNonces != nil || t.haveBindingsExpired(now) {
@@ -231,7 +228,7 @@ func (t *Table) writeSummary(now mesh.Time) {
 	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)
 	s.isMarkerStale, s.markerTime = false, mesh.Never
 	if isFileDue {
-		s.isFileStale, s.fileTime = false, now.Add(summarySyncFactor*interval)
+		s.isFileStale, s.fileTime, s.storedCloseTime = false, now.Add(summarySyncFactor*interval), now
 	}
 	t.journal.executor.Submit(func() error {
 		slices.Sort(next.sites)

@@ -196,6 +196,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.pollPeers(now)
 		t.contactFormerOwners(now)
 		t.probeHolderSites(now)
+		t.summary.reviewCloses(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
