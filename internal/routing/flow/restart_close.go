@@ -30,7 +30,8 @@ func (s *summaryState) addClose(now mesh.Time, flow *Flow) {
 
 func (s *summaryState) pruneCloses(now mesh.Time) {
 	s.closes = slices.DeleteFunc(s.closes, func(pending pendingClose) bool {
-		return pending.flow.sequence == sequenceAcknowledged || now.Sub(pending.time) >= maxBindingLifetime
+		hasChangedSite := pending.flow.siteEpoch != 0 // The acknowledgement is only that of its last site.
+		return pending.flow.sequence == sequenceAcknowledged && !hasChangedSite || now.Sub(pending.time) >= maxBindingLifetime
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
@@ -54,4 +55,24 @@ func TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, 302, violation)
 	}
+}
+
+func TestClosedFlowDoesNotReturnFromASiteThatItHadLeft(t *testing.T) {
+	network, previous, current, owner := newTestNetwork(t, 1)
+	request := owner.newRequest(previous)
+	request.Destination = mesh.Destination{Service: testService}
+	id := owner.openFlow(request).ID
+	network.runFor(time.Second)
+	network.dropMessages(func(message testMessage) bool { return message.path.Site == previous.id })
+	owner.moveID(id, newPath(current.id, 1), mesh.ReasonPathFailed)
+	network.runFor(time.Second)
+	owner.closeID(id)
+	network.runFor(5 * time.Second)
+	owner.openFlow(owner.newRequest(current))
+	network.runFor(2 * maintenanceInterval)
+	owner.reboot()
+	network.heal()
+	network.runFor(5 * time.Second)
+	expectEqual(t, "the closed flow is restored", owner.Find(id) != nil, false)
+	network.checkSymmetry()
 }
