@@ -59,6 +59,7 @@ type entryControl struct {
 	isTracked         bool // Advance has taken the entry from newEntries
 	isDeleted         bool
 	isCutOff          bool   // the entry was allowed, and is now denied
+	isReversed        bool   // the flow is not TCP, and its responder's gateway owns it
 	wasClosedAsDenied bool   // by the last event of its flow
 	evaluatedVersion  uint64 // of the last updateDenial
 	creationTime      mesh.Time
@@ -107,12 +108,12 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if f.config.Swap(active) != active {
 		f.configureUplinks(active)
 	}
+	f.control.unbound.expireRecords(now)
 	if !isCatchingUp && !f.isLANOpen.Load() {
 		f.restoreCutOffs(now)
 		f.control.openTime = now
 	}
 	f.isLANOpen.Store(!isCatchingUp) // last, so that no packet is judged by the previous version
-	f.control.unbound.expireRecords(now)
 	changedEntries := f.control.changedEntries
 	f.control.changedEntries = nil
 	for _, e := range changedEntries {
@@ -285,6 +286,7 @@ func (f *Forwarder) setPaths(e *entry, decision mesh.Decision) {
 func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
 	f.closeReplyFlow(now, table, e)
 	f.control.cutOffs.setMember(e, false)
+	f.control.cutOffs.setReversed(e, false)
 	if e.path == (mesh.Path{}) {
 		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
@@ -347,6 +349,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current.SetActivity(latest.classify(now.Sub(e.control.activityTime)))
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
+	f.control.cutOffs.setReversed(e, !e.isTCP() && !e.isOpening && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
 	timeout := f.selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {

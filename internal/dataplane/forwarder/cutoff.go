@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/durable"
@@ -16,6 +17,7 @@ import (
 
 // Both hosts of a flow that an edit cut off may go on sending, and no packet of a UDP flow says which of them opened it.
 // A restarted gateway would admit the flow if its responder sent first, so the cut-off flows are kept in a file.
+// So are those that the responder's gateway owns, such as after a denial was deleted, because their binding suggests the wrong initiator.
 
 const (
 	// maxSavedCutOffCount bounds the file to 3 MB, and the core's work for one write to a few milliseconds.
@@ -29,7 +31,7 @@ type cutOffRecord struct {
 	Initiator mesh.SiteID
 }
 
-// cutOffSet holds the entries with isCutOff. Except for snapshots, only the core's goroutine uses it.
+// cutOffSet holds the entries with isCutOff or isReversed. Except for snapshots, only the core's goroutine uses it.
 type cutOffSet struct {
 	entries    map[*entry]struct{}
 	hasChanged bool
@@ -38,11 +40,22 @@ type cutOffSet struct {
 }
 
 func (s *cutOffSet) setMember(e *entry, isCutOff bool) {
-	if e.control.isCutOff == isCutOff {
-		return
+	if e.control.isCutOff != isCutOff {
+		e.control.isCutOff = isCutOff
+		s.updateEntry(e)
 	}
-	e.control.isCutOff, s.hasChanged = isCutOff, true
-	if !isCutOff {
+}
+
+func (s *cutOffSet) setReversed(e *entry, isReversed bool) {
+	if e.control.isReversed != isReversed {
+		e.control.isReversed = isReversed
+		s.updateEntry(e)
+	}
+}
+
+func (s *cutOffSet) updateEntry(e *entry) {
+	s.hasChanged = true
+	if !e.control.isCutOff && !e.control.isReversed {
 		delete(s.entries, e)
 	} else if len(s.entries) < maxSavedCutOffCount {
 		s.entries[e] = struct{}{}
@@ -103,7 +116,9 @@ func readCutOffs(path string) (records []cutOffRecord, err error) {
 
 func (f *Forwarder) restoreCutOffs(now mesh.Time) {
 	for _, record := range f.control.savedCutOffs {
-		f.addCutOff(now, record)
+		if f.addCutOff(now, record) == nil && policy.Protocol(record.Key.Protocol) != policy.ProtocolTCP {
+			f.control.unbound.storeRecord(record.Key, record.Initiator)
+		}
 	}
 	f.control.cutOffs.hasChanged, f.control.savedCutOffs = len(f.control.savedCutOffs) > 0, nil
 }

@@ -90,7 +90,7 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 	if isDenied := e.isDeniedBy(active, f.orientTuple(e.key, e.initiator)); isDenied != e.isDenied {
 		if e.control.isCutOff && !e.isTCP() { // The responder may send first now, and the denial may return.
 			e.confirmInitiator(e.initiator)
-			f.control.unbound.storeRecord(e)
+			f.control.unbound.storeRecord(e.key, e.initiator)
 		}
 		f.control.cutOffs.setMember(e, isDenied && e.control.isTracked)
 		e.mutex.Lock()

@@ -233,3 +233,42 @@ func TestRepeatedDenialEndsAFlowThatItsResponderResumed(t *testing.T) {
 		}
 	}
 }
+
+// restartForwarder leaves s with its flow table and the file of cut-off flows, as a restart does once the peer has returned its flows.
+func (s *testSite) restartForwarder() {
+	var saved []cutOffRecord
+	for range 2 { // The first snapshot may have waited for a writer.
+		for len(s.control.cutOffs.snapshots) > 0 {
+			saved = <-s.control.cutOffs.snapshots
+		}
+		s.mesh.advanceTime(cutOffSaveInterval)
+	}
+	for _, e := range s.control.sweepQueue {
+		if !e.control.isDeleted {
+			s.deleteEntry(s.mesh.now, s.table, e)
+		}
+	}
+	s.control.unbound, s.control.savedCutOffs = unboundInitiators{}, saved
+	s.isLANOpen.Store(false)
+	s.mesh.advanceCores()
+}
+
+func TestRepeatedDenialEndsAFlowThatItsResponderResumedBeforeARestart(t *testing.T) {
+	m, tuple := newTestMesh(t), serverTuple
+	tuple.Protocol = policy.ProtocolUDP
+	const denial = "create policy guests action=deny match.src_prefixes=10.0.3.0/24"
+	m.client.openConnection(m.server, tuple)
+	m.applyEdit(denial)
+	m.applyEdit("delete policy guests")
+	for _, restartedSites := range [][]*testSite{nil, {m.client, m.server}, {m.server}, {m.client}} {
+		for _, s := range restartedSites {
+			s.restartForwarder()
+		}
+		m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+		m.advanceTime(2 * sweepInterval)
+	}
+	m.applyEdit(denial)
+	if !m.client.hasCutOff(tuple) || !m.server.hasCutOff(tuple.Reverse()) {
+		t.Error("a gateway has not cut off the flow")
+	}
+}

@@ -21,15 +21,15 @@ func (u *unboundInitiators) expireRecords(now mesh.Time) {
 	}
 }
 
-func (u *unboundInitiators) storeRecord(e *entry) {
+func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID) {
 	if len(u.newer) < maxSavedCutOffCount {
-		u.newer[e.key] = e.initiator
+		u.newer[key] = initiator
 	}
 }
 
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
 	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedAsDenied) && now.Sub(e.control.activityTime) < idleTimeout/2 {
-		f.control.unbound.storeRecord(e)
+		f.control.unbound.storeRecord(e.key, e.initiator)
 	}
 }
 
