@@ -28,7 +28,7 @@ const (
 	RateBurst
 )
 
-const burstProbeCount = 16
+const burstProbeCount = 8
 
 // The range of Options.IdleProbeInterval. A probe cannot announce a longer interval.
 const (
