@@ -14,9 +14,10 @@ import (
 
 // pathInUse is a path with the groups of owned flows on it.
 type pathInUse struct {
-	path    mesh.Path
-	monitor *probe.Monitor // nil if the inventory no longer has the path
-	groups  []*flow.Group  // whose first path it is
+	doubtTime, lastDoubtTime mesh.Time // the first and the latest tick of sampleAlternative
+	path                     mesh.Path
+	monitor                  *probe.Monitor // nil if the inventory no longer has the path
+	groups                   []*flow.Group  // whose first path it is
 
 	secondPathGroupCount int
 
