@@ -76,7 +76,7 @@ func (s *Steering) PreviewMove(now mesh.Time, group *flow.Group, flowPolicy *pol
 	described, sites := s.describeGroup(now, u, group, flowPolicy), []mesh.SiteID{u.path.Site}
 	described.Timers, described.IsReviewDue = selector.Timers{}, true
 	s.describeAlternatives(now, u, group, &described)
-	s.comparePaths(now, &described, described.BreachTime)
+	s.comparePaths(now, &described)
 	if plan := s.planner.Review(now, &described); plan.Reason != mesh.ReasonPending && plan.Reason != mesh.ReasonCongestion {
 		return plan.Decide(now, &plan.Targets[0]), true
 	}

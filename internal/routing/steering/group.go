@@ -50,11 +50,7 @@ func (s *Steering) describeAlternatives(now mesh.Time, u *pathInUse, group *flow
 		described.MinMeteredCount = u.monitor.CountMeteredOnlyEnds(now)
 	}
 	if described.BreachTime != 0 && described.Paths[0].Liveness < selector.LivenessDown {
-		startTime := described.BreachTime
-		if startTime.Sub(u.lastDoubtTime) <= boostDuration {
-			startTime = min(startTime, u.doubtTime)
-		}
-		s.comparePaths(now, described, startTime)
+		s.comparePaths(now, described)
 	}
 	if peer := s.prober.FindPeer(site); peer != nil {
 		described.Site = selector.Site{ReturnTime: peer.ReachableTime(), LastRoundTripTime: peer.LastRoundTripTime()}
@@ -140,7 +136,7 @@ func (s *Steering) isLoadLight(uplink mesh.UplinkIndex) bool {
 const unlikelyFaultFactor = 1.5
 
 // comparePaths sets whether the path of group and each ready one has, since BreachTime, the loss or the jitter that breaks the SLA.
-func (s *Steering) comparePaths(now mesh.Time, group *selector.Group, startTime mesh.Time) {
+func (s *Steering) comparePaths(now mesh.Time, group *selector.Group) {
 	faulty, sla, fault := group.Paths[0].Estimate, group.Policy.SLA, group.LocateFault()
 	for index := range group.Paths {
 		path := &group.Paths[index]
@@ -158,7 +154,7 @@ func (s *Steering) comparePaths(now mesh.Time, group *selector.Group, startTime 
 			if fault.MayAffect(path) { // The mean of a new breach is too high more often than not, which would clear the path too soon.
 				percent = max(faulty.Mean.LossPercent/2, faulty.Lower.LossPercent)
 			}
-			path.Comparison = monitor.Samples().CompareLoss(now, startTime, percent, faulty.LossScope)
+			path.Comparison = monitor.Samples().CompareLoss(now, group.BreachTime, percent, faulty.LossScope)
 		case faulty.Mean.JitterMs > units.ToMilliseconds(sla.Jitter) && faulty.Lower.LatencyMs <= units.ToMilliseconds(sla.Latency):
 			path.Comparison = monitor.Samples().CompareJitter(now, faulty)
 		default:

@@ -14,10 +14,9 @@ import (
 
 // pathInUse is a path with the groups of owned flows on it.
 type pathInUse struct {
-	doubtTime, lastDoubtTime mesh.Time // the first and the latest tick of sampleAlternative
-	path                     mesh.Path
-	monitor                  *probe.Monitor // nil if the inventory no longer has the path
-	groups                   []*flow.Group  // whose first path it is
+	path    mesh.Path
+	monitor *probe.Monitor // nil if the inventory no longer has the path
+	groups  []*flow.Group  // whose first path it is
 
 	secondPathGroupCount int
 

@@ -16,26 +16,8 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 	switch {
 	case selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback():
 		s.prober.BoostRate(now, u.monitor, probe.RateBurst, 0)
-		s.sampleAlternative(now, u)
 	case !u.strictest.IsMetBy(&bounds):
 		s.boostPath(now, u.monitor, u.hasCritical)
-	}
-}
-
-// sampleAlternative begins the comparison that critical flows without a second path would wait for, before their path is in breach.
-func (s *Steering) sampleAlternative(now mesh.Time, u *pathInUse) {
-	if !u.hasCritical || u.secondPathGroupCount > 0 {
-		return
-	}
-	if now.Sub(u.lastDoubtTime) > boostDuration {
-		u.doubtTime = now
-	}
-	u.lastDoubtTime = now
-	for _, monitor := range u.monitor.Peer.Monitors() {
-		if !monitor.IsFallback() && monitor.State() == probe.StateAlive && monitor.Path.Local != u.path.Local && monitor.Path.Remote != u.path.Remote {
-			s.prober.BoostRate(now, monitor, probe.RateBurst, 0)
-			return
-		}
 	}
 }
 
