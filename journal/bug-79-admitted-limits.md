@@ -31,3 +31,21 @@ A record on disk would help a site that keeps its disk, but not with a flow whos
 
 The published shares of flows that are still metered were taken 10 and 20 s after a repair, of which 9 s are the wait for a clean window. In `carrier-outage` with 101 simulated gateways, before this fix,
 437 flows were on cellular at the repair, 120 after 20 s, 2 after 60 s and none after 75 s.
+
+## The herding test fails on some seeds (given up)
+
+**What fails.** Not the overload, which stayed under its 5 s in all 25 runs that were examined, but the 1.5 s in which 99% of the critical flows must recover, and only without redundancy.
+The late flows are the calls on one or two distant paths. Traces of five such paths show 0.7 to 0.9 s until 5% loss is significant, and up to 1.1 s more until an alternative has shown that it lacks the loss and is within its limits.
+In that second the other critical flows, which all leave at once, raise the small trunk's queue to 50 to 90 ms.
+
+| Variant, each a commit and its revert | Seeds of 24 over 1.5 s | Highest p99 |
+|---|--:|--:|
+| Unchanged | 2 | 1.93 s |
+| "Try bursts of 16 probes" | 5 | 2.08 s |
+| "Try comparing an alternative before a path is in breach" | 2 | 2.30 s |
+
+These runs are simulated, with 162 gateways, and end 3 s after the fault.
+
+**No fix can make every seed pass.** A call has about 110 packets a second, and 5% random loss spares all of them for a second on one path in 280. Until a packet is lost, that path looks like a healthy one, which flows must not leave.
+A run has dozens of such paths, and their risk groups help only where other traffic shares them. This bounds the tail, and does not show that 2 of 24 is the least possible.
+`TestCallIsExpectedToLeaveFivePercentLossLate` is the expected failure. It has no data plane and a fixed pattern of loss, because a seed of the simulation fails only until the next change of timing.
