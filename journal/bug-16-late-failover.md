@@ -27,6 +27,7 @@ on a faster path, which request it got last. That is a new message in wire versi
 | 2.4 s inbound, both fail | 3.75 s | 2.82 s |
 
 The tests are `TestDwellingFlowLeavesFailedSlowPathInTime` and `TestFlowOutsideDwellTimeLeavesFailedSlowPathInTime`. `TestSlowPathThatDeliversKeepsDwellingFlow` checks the other side.
+The first version left out second paths, which random seed 510195 found (`TestFailedSlowSecondPathIsDownInTime`).
 
 **Given up: a delay D of over 1.9 s in every direction that failed.** Proof, for a flow within its dwell time:
 
@@ -39,3 +40,10 @@ from D = 3 s, where A and an execution without any fault are alike. It leaves in
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 
 The proof does not cover a path whose budget refuses the requests: a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).
+That is a choice and no proof. `TestSlowPathWithoutBudgetIsExpectedToMissFailover` shows it on a metered uplink that has spent its daily bytes. Random seed 510125, which was 0.14 s late on a cellular path without the requests, appears to be such a case.
+
+## Lost first requests through a relay
+
+In random seed 500168, the only alternative led through a relay and had bursts of loss. Its first two requests got no answer, and the relay's next report omitted the leg, whose delay had just doubled.
+The verdict on the old path had lapsed too. The flow left 0.49 s late. Testing the reported path again in every round did not make the seed pass, and was reverted. No bound on the time exists under
+random loss, but this seed is not shown to need one. It has no test, because any change of timing alters a seed.

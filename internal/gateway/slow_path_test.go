@@ -5,9 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/probe"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // slowLink is an uplink whose delays grow gradually to their final values, so that the growth is no failure.
@@ -139,4 +145,45 @@ func TestRoundTripThatGrowsDuringPauseKeepsDwellingFlow(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSlowPathWithoutBudgetIsExpectedToMissFailover(t *testing.T) {
+	inventory := newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks[isp].Metered = site.Name == "site-6" })
+	genesis, err := config.NewGenesis(inventory, []policy.Spec{{
+		Name: "wired", AllowRelay: new(false), Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := startFixture(t, genesis, func(options *gateway.Options) { options.MeteredCopyBytesPerDay = 1 })
+	f.RunFor(5 * time.Second)
+	id := f.openSettledFlow(toTarget, "wired")
+	f.startDwellTime(id)
+	f.slowDownUplink(slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true})()
+	f.RunFor(mesh.MaxFailoverTime)
+	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+}
+
+// The copies on such a path can resume at any time, and only its state ends them.
+func TestFailedSlowSecondPathIsDownInTime(t *testing.T) {
+	genesis := configtest.New(t, 7, policy.Spec{Name: "wired"}, policy.Spec{
+		Name: "copied", Priority: new(1), Redundancy: new(policy.RedundancyAlways), AllowRelay: new(false),
+		Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband},
+	})
+	f := &pairFixture{startFixture(t, genesis), make(map[flow.ID]mesh.Decision)}
+	f.source.SetAcceptsCopies(true)
+	f.target.SetAcceptsCopies(true)
+	f.source.Impairments[isp] = addDelay(10 * time.Millisecond)
+	f.RunFor(5 * time.Second)
+	f.openSettledFlow(toTarget, "wired")
+	id := f.openPairedFlow("copied", callRate)
+	failLink := f.slowDownUplink(slowLink{outboundDelay: 2 * time.Second, dropsOutbound: true})
+	second := f.decisions[id].Second
+	if !second.Exists() || second.Path.Local != isp {
+		t.Fatalf("second path %+v, expected one on isp", second)
+	}
+	monitor := f.source.Prober().MonitorPath(second.Path)
+	f.waitUntil(5*time.Second, "a second path that is alive", func() bool { return monitor.State() == probe.StateAlive })
+	failLink()
+	f.waitUntil(mesh.MaxFailoverTime, "a second path that is down", func() bool { return monitor.State() >= probe.StateDown })
 }

@@ -269,6 +269,9 @@ func (p *Shard) HandleStall(now mesh.Time, duration time.Duration) {
 		monitor.inbound.discardGaps()
 		previous := monitor.state
 		monitor.discardEvidence()
+		if monitor.isInUse() && monitor.state == StateDown { // Only a new test may move its flows (P4).
+			monitor.state = StateUnknown
+		}
 		p.handleTransition(now, monitor, previous)
 		if monitor.isInUse() {
 			p.Test(now, monitor)

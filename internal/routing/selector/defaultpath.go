@@ -46,15 +46,16 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
 func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time, isOverdue bool) *Plan {
-	bestIndex, bestRank := 0, NoDefaultRank
+	bestIndex, bestRank, recoveryTime := 0, NoDefaultRank, mesh.Never
 	for index := range ranked.candidates {
+		recoveryTime = min(recoveryTime, ranked.candidates[index].RecoveryTime)
 		if rank := rankUndrainedFirst(ranked.policy, ranked.candidates[index].PathState); rank < bestRank {
 			bestIndex, bestRank = index, rank
 		}
 	}
 	best, isWaiting := ranked.candidates[bestIndex].PathState, false
 	chosen, hasRecovered := best, best.RecoveryTime >= firstAnswerTime
-	firstAnswerTime = max(firstAnswerTime, best.RecoveryTime)
+	firstAnswerTime = max(firstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {

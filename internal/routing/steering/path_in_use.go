@@ -155,7 +155,7 @@ func (u *pathInUse) summarizeGroups() {
 
 // reviewPathInUse steps the groups on the path of u if anything may have changed for them, and samples the path faster if it is marginal.
 func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
-	if u.monitor != nil && u.monitor.IsSlow() && len(u.groups) > 0 {
+	if u.monitor != nil && u.monitor.IsSlow() && !u.isEmpty() {
 		hasDwellingFlow := slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasDwellingFlow(now) })
 		s.prober.WatchSlowPath(now, u.monitor, hasDwellingFlow, s.sender.GetWireVersion(u.path.Site))
 	}
