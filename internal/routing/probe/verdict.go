@@ -22,7 +22,7 @@ const (
 // getMinFailureTime returns until when a queue could explain the running test.
 func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
 	switch {
-	case m.hasRoundTripGrown(), m.EarlierOnsetTime() == 0: // A queue may have filled between two packets.
+	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
 	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
 		return m.getVerdictDeadline(now).Add(-resumeMargin)
