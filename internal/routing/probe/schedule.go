@@ -51,7 +51,7 @@ var probeIntervals = [...]time.Duration{
 
 // inUseInterval replaces that of RateNormal on a path in use, unless its data shows a silence sooner. The next probe
 // reveals a restart of the peer within P6's second, and a one-way failure in time for a test and a move within 3 s.
-const inUseInterval = 300 * time.Millisecond
+const inUseInterval = 500 * time.Millisecond
 
 // demand records who needs a path to be probed, and how often.
 type demand struct {
