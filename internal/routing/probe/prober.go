@@ -96,11 +96,6 @@ func (p *Prober) MonitorPath(path mesh.Path) *Monitor {
 // Test calls Shard.Test.
 func (p *Prober) Test(now mesh.Time, monitor *Monitor) { monitor.shard.Test(now, monitor) }
 
-// RequestWithoutBudget sends one request on the path of monitor.
-func (p *Prober) RequestWithoutBudget(now mesh.Time, monitor *Monitor) {
-	monitor.shard.sendProbe(now, monitor, mesh.Urgent, mesh.ClassAgreed, true)
-}
-
 // Retest calls Shard.Retest.
 func (p *Prober) Retest(now mesh.Time, monitor *Monitor) { monitor.shard.Retest(now, monitor) }
 

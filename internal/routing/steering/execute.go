@@ -96,15 +96,6 @@ func (s *Steering) requestGroupSamples(now mesh.Time, plan *selector.Plan, u *pa
 	if plan.RetestsCurrent && u.monitor != nil {
 		s.prober.Retest(now, u.monitor)
 	}
-	// A return of the site between two tests would go unnoticed.
-	if group.Destination.Service != 0 && s.elapsed > 0 && u.monitor != nil && !u.monitor.Peer.IsReachable() &&
-		now.Sub(u.timers.ReachableTime) < s.config.Service(group.Destination.Service).FailoverDelay {
-		for _, monitor := range u.monitor.Peer.Monitors() {
-			if !monitor.IsFallback() {
-				s.prober.RequestWithoutBudget(now, monitor)
-			}
-		}
-	}
 	if plan.RetestsSite {
 		s.prober.RetestPeer(now, s.prober.FindPeer(u.path.Site))
 	}
