@@ -56,7 +56,6 @@ type pathSearch struct {
 	// The regions of the relays that have no leg to the site. With two, and none that has one, the site is probably unreachable.
 	failedRegions []config.RegionID
 	legTime       mesh.Time // when a relay last reported one, or 0
-	reportedPath  mesh.Path // the best that a relay's report has suggested for a blocked flow most recently
 }
 
 func newSearchKey(site mesh.SiteID, flowPolicy *policy.Policy) searchKey {
@@ -122,10 +121,6 @@ func (s *Steering) runRound(now mesh.Time, site mesh.SiteID, current *pathSearch
 	s.testTunnels(now, site, current.flowPolicy, true, current.getMinRoundTripTime())
 	if !current.flowPolicy.AllowRelay {
 		return
-	}
-	// Its first requests may have been lost, and a leg whose delay has just risen is missing from the next reports.
-	if current.isBlocked && now.Sub(current.legTime) < mesh.MaxRoundTripAge && s.config.HasPath(s.prober.Site().ID, current.reportedPath) {
-		s.testUnlessReady(now, current.reportedPath, 0)
 	}
 	urgency := mesh.Urgent
 	if now.Sub(current.startTime) > urgentSearchDuration {
@@ -236,9 +231,6 @@ func (s *Steering) HandleLegReport(now mesh.Time, relay mesh.SiteID, report wire
 			predictions = predictions[:1]
 		}
 		hasTunnel := current.isBlocked && s.hasFoundTunnel(now, report.Site, current)
-		if current.isBlocked && !hasTunnel && len(predictions) > 0 && now.Sub(current.startTime) > urgentSearchDuration {
-			current.reportedPath = predictions[0].path
-		}
 		for _, predicted := range predictions {
 			// Sites fall back to cellular together, and tests of paths that are no better than its tunnels would overload its trunk.
 			attributes, _ := s.prober.DescribePath(predicted.path)
