@@ -37,3 +37,16 @@ and P4. Both of P1 are edits that ended as unknown. None of the 83 was traced.
   If the alternatives gain delay in that time, they look down for a round trip, and the flow leaves up to 0.1 s late.
 - **A slow leader** (seed 20047, P1). With the leader's uplinks at 200 kbit/s, edits end as unknown although a majority is connected.
 - **`bufferbloat` seed 23** of the suite, at 40 gateways, still has two violations of P5.
+
+## Seeds from 500000
+
+Two builds ran 349 and 532 seeds, of which 2 and 6 violated a promise.
+
+| Seed | Promise | Cause | Result |
+|---|---|---|---|
+| 500140 | P3 | The checker took a tunnel for open after a rebind had closed it | Fixed in the checker |
+| 500168, 510125, 510195 | `failover` | Lost first requests through a relay; a slow cellular path; a slow second path | [Bug 16](bug-16-late-failover.md); the last is fixed |
+| 510130 | `availability` | Each recovery restarted a wait | [Bug 310](bug-310-restarted-default-wait.md) |
+| 510192 | P5 | A move to the default path, and then a crash with an old disk | [Bug 78](bug-78-crash-within-dwell.md) |
+| 510435 | `availability` | Both ends restarted behind NATs, with no relay | [Bug 79](bug-79-admitted-limits.md) |
+| 510513 | `failover`, by 92 ms | The checker dates the outage 0.12 s before a request that was answered, so the owner could not know that onset | Not examined further |
