@@ -13,7 +13,7 @@ A hub with over 256 such paths lists none, because its budget of handshakes is t
 
 | Case | Why no fix is possible |
 |---|---|
-| An empty or old disk, on a round trip of over 1.4 s (300127) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The alternative is to call every site of the inventory on every path twice a second, metered ones included |
+| An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The alternative is to call every site of the inventory on every path twice a second, metered ones included |
 | Two NATs, a lost mapping and no relay (301116) | Each NAT admits only endpoints that its site has sent to, and neither site can learn the other's new endpoint without a third party. This does not cover a site that both reach and that is no relay; the inventory does not permit it to forward |
 | Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. The proof does not cover the present limit, which is the window of 256 messages per round trip: about 30,000 flows at 320 ms. See the attempt below |
 

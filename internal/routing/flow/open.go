@@ -162,8 +162,11 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}
 	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
-	if key.hasTuple && decision.Path.Site != 0 && (t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key)) {
-		return mesh.Decision{Reason: mesh.ReasonPending}
+	if key.hasTuple && decision.Path.Site != 0 {
+		awaitsChosenSite := t.awaitChosenSite(now, decision.Path)
+		if t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key) || awaitsChosenSite {
+			return mesh.Decision{Reason: mesh.ReasonPending}
+		}
 	}
 	if flow.mayHaveSecondPath && decision.Path.Site != 0 {
 		return t.selector.AddSecondPath(now, decision, flowPolicy)
@@ -305,5 +308,6 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 		t.enqueueClose(now, flow.group.peer, flow)
 		t.summary.addClose(now, flow)
 	}
+	t.recordClosedTuple(now, flow)
 	t.leaveGroup(now, flow)
 }

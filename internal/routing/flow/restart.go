@@ -3,6 +3,7 @@ package flow
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -102,6 +103,22 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 	return mustWait
 }
 
+// awaitChosenSite is awaitRestore for the site of path, whose timeout starts only once it answers probes.
+func (t *Table) awaitChosenSite(now mesh.Time, path mesh.Path) (mustWait bool) {
+	if !t.mayHoldFlows(now, path.Site) || now.Sub(t.bootTime) >= dwellTime && !slices.Contains(t.summary.previous.sites, path.Site) {
+		return false
+	}
+	peer := t.getPeer(now, path.Site)
+	if peer.firstAnswerTime == 0 && t.selector.GetEvidence(now, path).RoundTripTime != 0 {
+		peer.firstAnswerTime = now
+	}
+	deadline := peer.firstAnswerTime.Add(restoreTimeout)
+	if mustWait = peer.firstAnswerTime != 0 && now < deadline; mustWait {
+		t.requestRestore(now, peer, deadline)
+	}
+	return mustWait
+}
+
 // isPlanned reports whether site has no gateway yet, so that it holds no flow and never answers.
 func (t *Table) isPlanned(id mesh.SiteID) bool {
 	site := t.config.Site(id)
@@ -132,6 +149,9 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	tuple, unverifiedTuple := t.decodeRestoredTuple(peer, record)
 	if t.restart.closingIDs[id] {
 		tuple, unverifiedTuple = TupleKey{}, TupleKey{}
+	}
+	if t.restart.closedTuples[cmp.Or(tuple, unverifiedTuple)] {
+		t.disclaimID(now, id)
 	}
 	_, isDisclaimed := t.restart.disclaimedIDs[id]
 	if !t.claimRestoredID(now, id) || isDisclaimed || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {

@@ -59,3 +59,15 @@ func (t *Table) disclaimClosedFlows(now mesh.Time) {
 	}
 	t.summary.previous.closedIDs = nil
 }
+
+// recordClosedTuple notes the end of a client's placed flow, which may have replaced one that a site has yet to return.
+func (t *Table) recordClosedTuple(now mesh.Time, flow *Flow) {
+	closedTuples, previous := t.restart.closedTuples, &t.summary.previous
+	if closedTuples == nil || len(closedTuples) >= maxSummarizedCloses || flow.tuple == nil || !flow.hasClientLease {
+		return
+	}
+	mayBeAtOtherSite := flow.service != 0 && (previous.bootNonces == nil || previous.hasTuple(flow.tuple.key))
+	if mayBeAtOtherSite || t.mayHoldFlows(now, flow.path.Site) {
+		closedTuples[flow.tuple.key] = true
+	}
+}

@@ -76,3 +76,22 @@ func TestClosedFlowDoesNotReturnFromASiteThatItHadLeft(t *testing.T) {
 	expectEqual(t, "the closed flow is restored", owner.Find(id) != nil, false)
 	network.checkSymmetry()
 }
+
+func TestFlowDoesNotReturnAfterItsReplacementWasClosed(t *testing.T) {
+	for _, destination := range []mesh.Destination{{Site: 1}, {Service: testService}} {
+		network, site, _, owner := newTestNetwork(t, 1)
+		request := owner.newTupleRequest(site, 1)
+		request.Destination = destination
+		owner.openFlow(request)
+		network.runFor(time.Second)
+		site.isPaused = true
+		owner.restart(true)
+		replacementID := owner.openFlow(request).ID
+		network.runFor(5 * time.Second)
+		owner.closeID(replacementID)
+		site.isPaused = false
+		network.runFor(5 * time.Second)
+		expectEqual(t, "flow count", owner.OwnedCount(), 0)
+		network.checkSymmetry()
+	}
+}

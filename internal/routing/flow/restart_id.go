@@ -21,8 +21,13 @@ type restartState struct {
 	catchUpTime mesh.Time // when the table was last catching up
 	// disclaimedIDs were closed, or reported to a client as not found, so their flows must not return.
 	disclaimedIDs map[ID]struct{}
-	closingIDs    map[ID]bool // see PrepareClose
-	requestTime   mesh.Time   // the earliest time at which RequestRestore asks again
+	closingIDs    map[ID]bool       // see PrepareClose
+	closedTuples  map[TupleKey]bool // see recordClosedTuple
+	requestTime   mesh.Time         // the earliest time at which RequestRestore asks again
+}
+
+func newRestartState() restartState {
+	return restartState{disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool), closedTuples: make(map[TupleKey]bool)}
 }
 
 func (t *Table) advanceRestartState(now mesh.Time) {

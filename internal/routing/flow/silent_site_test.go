@@ -111,3 +111,21 @@ func TestRestartWaitsForTheSiteOfTheNewestTuple(t *testing.T) {
 		knownbug.ExpectFailure(t, 78, violation)
 	}
 }
+
+func TestReopenedTupleWaitsForItsSiteOnceThatHasAPath(t *testing.T) {
+	for _, outageDuration := range []time.Duration{3 * time.Second, time.Minute} {
+		network, _, site, owner := newTestNetwork(t, 1)
+		id := owner.openSettledFlow(site)
+		site.isPaused = true
+		owner.restart(true)
+		request := owner.newTupleRequest(network.getSite(1), 2)
+		request.Destination.Site, request.Destination.Service = 0, testService
+		owner.openFlow(request) // It waits for site in vain.
+		network.runFor(outageDuration)
+		owner.openFlow(owner.newTupleRequest(site, 1))
+		network.runFor(restoreTimeout / 2)
+		site.isPaused = false
+		network.runFor(symmetryTimeout)
+		expectEqual(t, "ID", owner.FindByTuple(owner.newTupleRequest(site, 1).Tuple).id, id)
+	}
+}

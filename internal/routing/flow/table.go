@@ -173,7 +173,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		classifiers:       make(map[*Flow]Classifier),
 		peerBySite:        make(map[mesh.SiteID]*peer),
 		clients:           make(map[ClientID]bool),
-		restart:           restartState{disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool)},
+		restart:           newRestartState(),
 		summary:           newSummaryState(options.Storage),
 		proofKey:          computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
 		heldByID:          make(map[ID]*queuedRestore),
