@@ -6,8 +6,8 @@
 
 **Cause.** The error took the uplink's address as its source, which the filter accepted as underlay traffic.
 
-**Fix.** The filter drops an error to the site's own prefixes on an uplink, unless `cleartext_routes` permits it or it quotes a packet to an uplink's subnet.
+**Fix.** The filter drops an error to the site's own prefixes on an uplink, unless `cleartext_routes` permits it or it quotes a packet to an uplink's address.
 
 **Test.** `TestICMPErrorsToALANHostLeaveByNoUplink` (IPv4 and IPv6) failed without the fix. The script passes.
 
-A first attempt looked the quoted address up in a set, and `nft` could not load the saved ruleset. The older rules for errors under a hub's summary had the same fault, so all now compare prefixes.
+A first attempt looked the quoted address up in a set, and `nft` could not load the saved ruleset. The older rules for errors under a hub's summary had the same fault, so they compare prefixes now.

@@ -6,8 +6,9 @@
 
 **Cause.** A firewall that had passed a packet counted as selective until nftables changed, which iptables-legacy does not do. No counters spanned the other two hooks.
 
-**Fix.** Both hooks have counters. A firewall is also reported once it has dropped packets for 30 s and its hook has passed none of the mesh in either direction or IP version.
+**Fix.** Both hooks have counters. A firewall is also reported once it has dropped packets for 30 s and its hook has passed none of the mesh in either direction or IP version,
+if that hook has no other nftables chain ([bug 392](bug-392-selective-firewall.md)).
 
-**Cost.** Three more base chains on the packet path. A selective firewall that sees only packets that it drops for 30 s is reported too.
+**Cost.** Three more base chains on the packet path.
 
-**Test.** `TestFirewallThatDropsEverythingIsReported` failed without the fix.
+**Test.** `TestOnlyAFirewallThatDropsEverythingIsReported` failed without the fix, and `TestLegacyFirewallThatStartsToDropEverythingIsReported` covers the 30 s. The script passes.

@@ -125,8 +125,9 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 		for _, point := range filterPoints {
 			// A firewall that has passed any packet since it was last changed is selective, which is the operator's choice.
 			offeredName, passedName := point.getCounterNames(f)
-			if isLosing(offeredName, passedName) && (counts[passedName] == 0 || t.monitor.hasLastingLoss(now, offeredName, point.hook)) {
-				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, listForeignChains(chains, f, point.hook)...))
+			suspects := listForeignChains(chains, f, point.hook)
+			if isLosing(offeredName, passedName) && (counts[passedName] == 0 || suspects == nil && t.monitor.hasLastingLoss(now, offeredName, point.hook)) {
+				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, suspects...))
 			}
 		}
 	}

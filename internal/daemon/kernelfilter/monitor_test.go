@@ -1,6 +1,7 @@
 package kernelfilter
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -8,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
+
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
-// The loopback interface stands for the device, so that each packet passes both hooks. A firewall that changes
-// without a new installation of the table stands for iptables-legacy.
-func TestFirewallThatDropsEverythingIsReported(t *testing.T) {
+// The loopback interface stands for the device, so that each packet passes both hooks. One that has passed a packet is selective.
+func TestOnlyAFirewallThatDropsEverythingIsReported(t *testing.T) {
 	for _, hook := range []string{"prerouting", "postrouting"} {
 		for _, hasPassed := range []bool{false, true} {
 			t.Run(hook, func(t *testing.T) { checkFirewallReport(t, hook, hasPassed) })
@@ -56,8 +59,34 @@ func checkFirewallReport(t *testing.T, hook string, hasPassed bool) {
 	}
 	for round := range 3 {
 		err := sendPackets(lossMemory / 2)
-		if isReported := err != nil && strings.Contains(err.Error(), `table "host"`); isReported != (!hasPassed || round == 2) {
+		if isReported := err != nil && strings.Contains(err.Error(), `table "host"`); isReported == hasPassed {
 			t.Errorf("round %d, after passed packets: %v: unexpected result %v", round, hasPassed, err)
 		}
 	}
+}
+
+// isLossReportedAfter takes the counters of iptables-legacy, which passes one packet and then drops one each second for duration.
+func isLossReportedAfter(duration time.Duration) bool {
+	name, _ := checkpointFromMesh.getCounterNames(&families[0])
+	var detector lossDetector
+	startTime := time.Unix(1000, 0)
+	for second := range 1 + duration/time.Second {
+		detector.update(startTime.Add(second*time.Second), 1+uint64(second), 1)
+	}
+	return monitor{name: detector}.hasLastingLoss(startTime.Add(duration), name, nftables.ChainHookForward)
+}
+
+func TestLegacyFirewallThatStartsToDropEverythingIsReported(t *testing.T) {
+	if isLossReportedAfter(lossMemory/2) || !isLossReportedAfter(lossMemory+time.Second) {
+		t.Errorf("expected a report only after %v", lossMemory)
+	}
+}
+
+// One that blocks a single port has the same counters while only that port gets packets.
+func TestSelectiveLegacyFirewallAtAQuietSiteIsNotReported(t *testing.T) {
+	var violation error
+	if isLossReportedAfter(lossMemory + time.Second) {
+		violation = errors.New("the firewall is reported")
+	}
+	knownbug.ExpectFailure(t, 392, violation)
 }

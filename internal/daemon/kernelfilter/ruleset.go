@@ -106,14 +106,15 @@ type rulesetBuilder struct {
 	conn *nftables.Conn
 	spec Spec
 
-	toDevice                                          clause
-	forwardFirst, forwardLast, egress, afterNAT       *nftables.Chain
-	preroutingFirst, preroutingLast, postroutingFirst *nftables.Chain // only count
+	toDevice                                                         clause
+	forwardFirst, forwardLast, egress, afterNAT                      *nftables.Chain
+	forwardSecond, preroutingFirst, preroutingLast, postroutingFirst *nftables.Chain // only count
 }
 
 func addRuleset(conn *nftables.Conn, spec Spec) {
 	b := rulesetBuilder{conn: conn, spec: spec, toDevice: matchInterface(expr.MetaKeyOIFNAME, spec.DeviceName)}
 	b.forwardFirst = b.addChain("forward_first", nftables.ChainHookForward, priorityFirst)
+	b.forwardSecond = b.addChain("forward_second", nftables.ChainHookForward, priorityFirst+1) // follows the drops of this table
 	b.forwardLast = b.addChain("forward_last", nftables.ChainHookForward, priorityLast)
 	b.egress = b.addChain("egress", nftables.ChainHookPostrouting, priorityBeforeSourceNAT)
 	b.afterNAT = b.addChain("after_nat", nftables.ChainHookPostrouting, priorityLast)
@@ -142,7 +143,7 @@ func (b *rulesetBuilder) addFamily(f *family) {
 		return
 	}
 	b.addCheckpoint(f, checkpointToMesh, b.forwardFirst, b.forwardLast, b.toDevice)
-	b.addCheckpoint(f, checkpointFromMesh, b.forwardFirst, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
+	b.addCheckpoint(f, checkpointFromMesh, b.forwardSecond, b.forwardLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
 	b.addCheckpoint(f, checkpointPrerouting, b.preroutingFirst, b.preroutingLast, matchInterface(expr.MetaKeyIIFNAME, b.spec.DeviceName))
 	b.addCheckpoint(f, checkpointPostrouting, b.postroutingFirst, b.afterNAT, b.toDevice)
 	lanMembers := newMembers(b.spec.OwnPrefixes)
@@ -233,6 +234,11 @@ func newMembers(prefixes []netip.Prefix) map[netip.Prefix]bool {
 
 // addSet returns the set of the addresses of family f whose longest match in members is true, or nil if there is none.
 func (b *rulesetBuilder) addSet(f *family, name string, members map[netip.Prefix]bool) *nftables.Set {
+	return b.addIntervals(f, &nftables.Set{Name: name + "_" + f.name, KeyType: f.addressType}, members)
+}
+
+// addIntervals is addSet for a set whose name and type are given.
+func (b *rulesetBuilder) addIntervals(f *family, set *nftables.Set, members map[netip.Prefix]bool) *nftables.Set {
 	var elements []nftables.SetElement
 	for _, entry := range listBoundaries(members, f.addressSize) {
 		elements = append(elements, nftables.SetElement{Key: entry.address.AsSlice(), IntervalEnd: !entry.value})
@@ -240,7 +246,7 @@ func (b *rulesetBuilder) addSet(f *family, name string, members map[netip.Prefix
 	if len(elements) == 0 {
 		return nil
 	}
-	set := &nftables.Set{Table: ownTable, Name: name + "_" + f.name, KeyType: f.addressType, Interval: true}
+	set.Table, set.Interval = ownTable, true
 	_ = b.conn.AddSet(set, elements)
 	return set
 }

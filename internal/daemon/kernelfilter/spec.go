@@ -39,6 +39,8 @@ type Spec struct {
 	Exceptions      map[string][]netip.Prefix
 	OwnPrefixes     []netip.Prefix // of the site and its services
 	Uplinks         []string       // interface names
+	ExitPrefixes    []netip.Prefix // the default routes that OwnPrefixes omits
+	UplinkAddresses []netip.Prefix // each as a prefix
 	UplinkSubnets   []netip.Prefix
 	TunnelPorts     []uint16
 	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared

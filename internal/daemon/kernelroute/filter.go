@@ -28,6 +28,11 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 	for _, prefix := range slices.Concat(linkScopePrefixes, g.Inventory.listOwnPrefixes()) {
 		spec.Classes[prefix] = kernelfilter.ClassUnrestricted
 	}
+	spec.ExitPrefixes = slices.DeleteFunc(g.Inventory.listOwnPrefixes(), func(prefix netip.Prefix) bool { return !config.IsDefaultRoute(prefix) })
+	for _, address := range host.listUplinkAddresses() {
+		spec.UplinkAddresses = append(spec.UplinkAddresses, newHostPrefix(address))
+	}
+	spec.UplinkAddresses = config.SortPrefixes(spec.UplinkAddresses)
 	for table, prefixes := range g.groupRemotePrefixes() {
 		for _, prefix := range prefixes {
 			spec.Classes[prefix] = classByTable[table]

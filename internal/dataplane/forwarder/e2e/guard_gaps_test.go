@@ -173,13 +173,22 @@ func TestICMPErrorsToALANHostLeaveByNoUplink(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t)
 	m.countCleartext()
-	m.client.gateway.runScript(`nft 'add table inet host; add chain inet host output { type filter hook output priority 0; }
-		add rule inet host output oifname isp ip daddr 10.0.6.2 counter; add rule inet host output oifname isp ip6 daddr fd00:6::2 counter'`)
+	// The uplink's subnet contains the server. The gateway knows nothing of the host's second addresses.
+	m.client.gateway.runScript(`ip address add 10.0.3.200/24 dev mpls
+		nft 'add table inet host; add chain inet host output { type filter hook output priority 0; }
+		add rule inet host output oifname != lan ip daddr 10.0.6.2 counter; add rule inet host output oifname != lan ip6 daddr fd00:6::2 counter
+		add rule inet host output ip daddr 10.50.0.2 counter; add rule inet host output ip6 daddr fd50::2 counter'`)
+	waitUntil(t, "the uplink's subnet in the filter", func() bool {
+		return m.client.gateway.tryScript("nft list set inet pathmesh uplink_subnets_IPv4 | grep 10.0.3.0")
+	})
 	// Neighbor discovery on the LAN must not depend on the diverted route.
 	m.waitForPing(m.client.host, serverIPv6)
+	m.client.host.runScript("ip address add 10.50.0.2/32 dev lo; ip address add fd50::2/128 dev lo")
 	m.client.addForeignRules("-4 rule add iif lo to 10.0.6.2 table 100", "-6 rule add iif lo to fd00:6::2 table 100")
 	waitUntil(t, "errors of both families that are routed to an uplink", func() bool {
-		m.client.host.tryScript("ping -n -c 1 -W 0.1 -s 1400 -M do %s || ping -n -c 1 -W 0.1 -s 1400 -M do %s", serverIPv4, serverIPv6)
+		for source, server := range map[string]string{"10.0.6.2": serverIPv4, "10.50.0.2": serverIPv4, "fd00:6::2": serverIPv6, "fd50::2": serverIPv6} {
+			m.client.host.tryScript("ping -n -c 1 -W 0.1 -s 1400 -M do -I %s %s", source, server)
+		}
 		return !strings.Contains(m.client.gateway.runScript("nft list table inet host"), "packets 0")
 	})
 	m.checkNoCleartext("with a rule that diverts the errors")
