@@ -9,7 +9,7 @@
 **First fix.** For 130 minutes after any start without a clean stop, the allowed host could resume a connection from a port of 32768 or more to one below. That reopened a case of bug 6.
 
 **Fix.** The file is a log. The first acknowledgment of a handshake wakes the core, which records the connection, and a goroutine appends it at once, with or without a denial.
-Before, a write came after up to 10 s under a denial and 10 minutes without one. The guess from ports applies only after an upgrade, which a missing file beside a version log shows.
+Before, a write came after up to 10 s under a denial and 10 minutes without one. The guess from ports applies only after an upgrade ([bug 393](bug-393-restart-after-an-upgrade.md)).
 With real processes on a loaded machine, 10 of 10 connections from a low port continued although both gateways were killed as soon as `accept` returned.
 
 **Cost.** An append of 41 bytes when a connection opens and another when it ends, as much again for compaction, and one sync a second while a policy denies.

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -13,7 +12,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
-	"pathmesh.example/pathmesh/internal/replication/gossip"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/server/exporter"
 	"pathmesh.example/pathmesh/internal/transport"
 )
@@ -32,13 +31,12 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		return fmt.Errorf("forwarder: %w", err)
 	}
 	codec, observePeer := datapath.NewCodec(d.site), d.startRouteInstaller(device.Repair)
-	_, versionLogErr := os.Stat(filepath.Join(d.settings.DataDirectory, gossip.LogName))
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
 		CutOffFile:     filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
 		ConnectionFile: filepath.Join(d.settings.DataDirectory, "connections.bin"),
-		HasEarlierData: versionLogErr == nil,
+		IsUpgrade:      flow.HasJournalOfSecondRelease(d.storage),
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)
 		},

@@ -181,6 +181,6 @@ func (f *Forwarder) applyRecoveryAnswer(table *flow.Table, answer originAnswer) 
 // seemsOpenedBySender applies to a connection that neither gateway knows. Just after an upgrade, the allowed host may resume it if hasClientPorts.
 func (f *Forwarder) seemsOpenedBySender(now mesh.Time, e *entry) bool {
 	tuple := f.orientTuple(e.key, e.initiator)
-	return f.control.isUpgraded && now.Sub(f.control.openTime) < serviceIdleTimeout && hasClientPorts(tuple) &&
+	return now.Sub(f.control.openTime) < f.control.upgradeWindow && hasClientPorts(tuple) &&
 		f.config.Load().FindDenial(e.initiator, policy.DefaultID, tuple) == nil
 }

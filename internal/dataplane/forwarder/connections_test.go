@@ -199,7 +199,7 @@ func (m *testMesh) forgetConnection() {
 // upgradeBothEnds leaves them as the first start after the second release does.
 func (m *testMesh) upgradeBothEnds() {
 	m.forgetConnection()
-	m.client.control.isUpgraded, m.server.control.isUpgraded = true, true
+	m.client.control.upgradeWindow, m.server.control.upgradeWindow = serviceIdleTimeout, serviceIdleTimeout
 }
 
 func TestClientWithAnEphemeralPortResumesAfterAJointUpgrade(t *testing.T) {

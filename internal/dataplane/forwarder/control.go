@@ -42,8 +42,8 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
-	unbound    unboundInitiators
-	isUpgraded bool // the previous process wrote no Options.ConnectionFile
+	unbound       unboundInitiators
+	upgradeWindow time.Duration // from openTime; see seemsOpenedBySender
 
 	newOriginChecks  []*entry
 	originRetries    []*entry // in order of queryTime

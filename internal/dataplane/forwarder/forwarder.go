@@ -54,8 +54,8 @@ type Options struct {
 	CutOffFile string
 	// ConnectionFile is the same for the initiators of open TCP connections.
 	ConnectionFile string
-	// HasEarlierData is set if a gateway has run with the same data before. Without a ConnectionFile, that one recorded no connections.
-	HasEarlierData bool
+	// IsUpgrade is set if the last gateway with the same data ran a release that records no connections.
+	IsUpgrade bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
 	HasLeftService func(now mesh.Time, site mesh.SiteID, service *config.Service) bool
 	// SelectPath returns a live path to site, or has one found for a later call. Advance calls it, unless it is nil.
