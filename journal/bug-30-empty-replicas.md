@@ -12,8 +12,8 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 
 **Cost.** A site that lies about its version delays a formation from intact disks by 20 s, and blocks a mesh's first edit until `restore --allow-loss`.
 
-**A later restore** discarded the edits that such a group had taken, without naming them. Three replicas stored every signed version, so three intact logs that all lack one are of another history.
-`restore` is now refused then, names the last edits, and needs `--allow-loss`. A rollback of three whole block devices looks the same, and gets the same refusal.
+**A later restore** discarded the edits that such a group had taken, without naming them. Three replicas stored every signed version, so three intact logs that all lack one are of another history, or disk images.
+`restore` is now refused then, names the last edits, and needs `--allow-loss`. The exception is a signed version that [provably continues the log](bug-372-image-restore.md).
 
 **Given up: replicas that hear nothing.** Compare the first boot of a mesh whose branches are not yet installed with five replicas that have lost every file, start from the same genesis file, and receive no packet of another gateway.
 Their files, keys and packets are equal. Their clocks may be too, because any time may pass between `init` and a first boot. The first must take an edit as version 2 without a command, and the second must not.

@@ -6,10 +6,10 @@
 
 **Cause.** Only empty logs, or evidence of a later version, made them wait for an operator.
 
-**Fix.** They also wait if three have lost their data, the one with the best log among them. The restore then takes a new number.
+**Fix.** They also wait if three have lost their data. The restore then takes a new number.
 Counting the gateways' own verdicts failed 2 of 100 random fault schedules: a verdict lasts until a quorum read, although the log is complete once the replica has joined. A bound file, `replica.inode`, now records that.
 
-**Cost.** Moving three replicas' data directories to other filesystems while no quorum runs needs a `replica restore`. Backups of version 1, or beside an intact log that is as recent, still form a group, as in bug 30.
+**Cost.** Moving three replicas' data directories to other filesystems while no quorum runs needs a `replica restore`. Bugs [370](bug-370-backup-copied-over.md) and [371](bug-371-three-lost-two-lagging.md) were gaps in this fix.
 
 **Test.** `TestReplicasFromBackupsNeedRestore`.
 Seen to fail with the fix disabled.

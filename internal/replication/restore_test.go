@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/gossip"
+	"pathmesh.example/pathmesh/internal/replication/replica"
 	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
@@ -263,18 +266,59 @@ func TestRestoreNamesEditsOfGroupThatRestartedTheNumbers(t *testing.T) {
 }
 
 func TestReplicasFromBackupsNeedRestore(t *testing.T) {
-	c := newEditedCluster(t)
-	backups := c.cloneDisks()
-	c.branch().expectOutcome(acknowledged)
-	c.waitUntilConverged(time.Second)
-	c.acknowledged = c.acknowledged[:len(c.acknowledged)-1]
-	killNodes(c.branch())
-	for _, n := range c.replicas() {
-		n.rebootWithDisk(backups[n])
+	for name, loseData := range map[string]func(backup, current *store.Memory) *store.Memory{
+		"copies": func(backup, _ *store.Memory) *store.Memory { return backup },
+		"copied over the files": func(backup, current *store.Memory) *store.Memory {
+			for _, name := range []string{gossip.LogName, replica.LogName} {
+				data, err := backup.ReadFile(name)
+				checkError(t, errors.Join(err, current.ReplaceFile(name, data)), "")
+			}
+			checkError(t, current.WriteBoundFile(store.VersionFileName, nil), "") // only this one has changed its inode since
+			return current
+		},
+		"empty": func(_, _ *store.Memory) *store.Memory { return store.NewMemory() },
+	} {
+		for _, laggingCount := range []int{0, 2} {
+			if name == "empty" && laggingCount == 0 {
+				continue // TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber
+			}
+			t.Run(fmt.Sprintf("%s beside %d lagging", name, laggingCount), func(t *testing.T) {
+				c := newEditedCluster(t)
+				backups, lagging, lost := c.cloneDisks(), c.replicas()[:laggingCount], c.replicas()[laggingCount:]
+				killNodes(lagging...)
+				c.runFor(3 * time.Second)
+				c.branch().commitEdits(1)
+				c.waitUntilConverged(10 * time.Second)
+				c.acknowledged = c.acknowledged[:len(c.acknowledged)-1]
+				killNodes(c.branch())
+				for _, n := range lost {
+					n.rebootWithDisk(loseData(backups[n], n.disk))
+				}
+				startNodes(lagging...)
+				c.checkEditsRefused("data directories are empty, corrupt or copies")
+				checkError(t, c.nodes[0].restoreGroup(false), "")
+				c.nodes[0].commitEdits(1)
+				startNodes(c.branch())
+				c.waitUntilConverged(3 * time.Second) // checkVersionOrder fails on a number with two contents
+			})
+		}
 	}
-	c.checkEditsRefused("5 data directories are empty, corrupt or copies")
+}
+
+func TestRestoreFromDiskImagesKeepsTheHistory(t *testing.T) {
+	c := newEditedCluster(t)
+	images := map[*node]*store.Memory{}
+	for _, n := range c.replicas() {
+		images[n] = n.disk.CloneDevice()
+	}
+	c.branch().commitEdits(1)
+	c.waitUntilConverged(time.Second)
+	for n, image := range images {
+		n.disk, n.appliedVersion = image, 0
+	}
+	rebootNodes(c.replicas()...)
+	c.runFor(10 * time.Second)
 	checkError(t, c.nodes[0].restoreGroup(false), "")
-	c.nodes[0].commitEdits(1)
-	startNodes(c.branch())
-	c.waitUntilConverged(3 * time.Second) // checkVersionOrder fails on a number with two contents
+	c.checkRecovery()
+	checkResult(t, c.branch().lookUpEdit(c.acknowledged[0]), acknowledged, "")
 }

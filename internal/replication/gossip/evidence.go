@@ -51,3 +51,6 @@ func (g *Gossip) HasLostData() bool { return g.confirmation.lossReason != "" }
 
 // IsSigned reports whether the active version has its signatures. That of a genesis file has none, and cannot be passed on.
 func (g *Gossip) IsSigned() bool { return hasSignatures(&g.current.certificate) }
+
+// ListRecentEdits returns the last edits that this gateway applied to reach the active version, oldest first. The caller must not modify them.
+func (g *Gossip) ListRecentEdits() [][]byte { return g.current.recentEdits }

@@ -17,10 +17,6 @@ import (
 // LogName is the data file that holds a replica's Raft state.
 const LogName = "replica.log"
 
-// joinedFileName is an empty bound file that a replica with lost data writes when it joins a group.
-// Its log is complete from then on, although its gateway's data counts as lost until a quorum read.
-const joinedFileName = "replica.inode"
-
 // identity names one member of one incarnation of the replica group.
 type identity struct {
 	raftID  uint64
@@ -100,7 +96,7 @@ type storedLog struct {
 	finalDigest []byte // of finalState
 	// conflictingVersion is the certified version, if it had other contents on the way to finalState, or 0.
 	conflictingVersion uint64
-	// hasJoined means that joinedFileName exists and is no copy. It is set with finalState.
+	// hasJoined means that the log is complete by joinedFileName. It is set with finalState.
 	hasJoined bool
 
 	positions      *positionLog
@@ -148,8 +144,7 @@ func loadLog(storage store.Storage, genesis, certified *config.Config) (*storedL
 	if err := log.replayEntries(certified); err != nil {
 		return nil, err
 	}
-	joined, joinedError := storage.ReadBoundFile(joinedFileName)
-	log.hasJoined = joined != nil && joinedError == nil
+	log.hasJoined = isJoinRecorded(storage) && log.raftID != 0 && !log.file.IsCorrupt()
 	log.finalDigest, err = log.finalState.computeDigest()
 	return log, err
 }

@@ -195,6 +195,12 @@ func (r *Replica) advanceRestore(now mesh.Time) {
 	}
 	if err == nil && request.version == 0 && now >= request.deadline {
 		err = fmt.Errorf("the restore did not complete within %v", restoreTimeout)
+		for index, status := range r.listPeerStatuses(now) {
+			if request.participants[index] && status.Detail != "" { // such as the founder's refusal
+				err = fmt.Errorf("%w; %s: %s", err, r.versions.Config().Site(r.sites[index]).Name, status.Detail)
+				break
+			}
+		}
 	}
 	if err != nil || now >= request.deadline || request.version != 0 && r.versions.Config().Version >= request.version {
 		r.restore = nil

@@ -196,20 +196,11 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
-	case bestIndex == r.index && best.HasLostLog && best.LogVersion > 1 && group.countLostDisks() >= wire.ReplicaQuorum:
+	case bestIndex == r.index && group.hasLostQuorum():
 		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
-			group.countLostDisks(), best.LogVersion)
+			group.countLostLogs(), best.LogVersion)
 	}
 	return ""
-}
-
-func (g *groupStatus) countLostDisks() (count int) {
-	for _, status := range g {
-		if status != nil && status.HasLostLog {
-			count++
-		}
-	}
-	return count
 }
 
 func describeLostVersion(certifiedVersion, logVersion uint64) string {
@@ -300,7 +291,7 @@ func (r *Replica) joinGroup(encodeCheckpoint func() ([]byte, error), onDone func
 			return err
 		}
 		if hasLostData {
-			if err := storage.WriteBoundFile(joinedFileName, []byte{}); err != nil {
+			if err := recordJoin(storage); err != nil {
 				return err
 			}
 		}

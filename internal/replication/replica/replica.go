@@ -37,6 +37,7 @@ type Versions interface {
 	IsSigned() bool
 	HasLostData() bool
 	GetLostVersion() uint64
+	ListRecentEdits() [][]byte
 	FindLaterVersion(now mesh.Time) wire.VersionEvidence
 }
 
@@ -67,6 +68,7 @@ type Replica struct {
 	laterVersion     evidenceCache
 	waitingRestores  []waitingRestore
 	restore          *restoreRequest
+	hasVoidedJoin    bool // see voidJoin
 }
 
 // New starts the replica of options.Site, which must be one of the five.
@@ -134,6 +136,7 @@ func (r *Replica) Advance(now mesh.Time) {
 		r.retryStorage(now)
 	}
 	r.tunnels.setConfig(now, r.versions.Config())
+	r.voidJoin()
 	r.advanceEvidence(now)
 	r.advanceConfirmations(now)
 	r.advanceReads(now)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -52,10 +51,8 @@ func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wi
 	if detail := r.describeLaterVersion(now, newestVersion); detail != "" {
 		return errors.New(detail)
 	}
-	if signedVersion, logVersion := group.findDivergence(); logVersion > r.options.Genesis.Version {
-		return fmt.Errorf("a gateway holds signed version %d, which three intact logs lack, so they probably restarted from lost data: "+
-			"--allow-loss continues from the signed version, and discards the edits that they acknowledged since, up to their version %d%s",
-			signedVersion, logVersion, r.describeLastEdits())
+	if err := r.checkDivergence(group); err != nil {
+		return err
 	}
 	// A repair reads uncommitted entries too, which only a recovering replica reports.
 	if group.isQuiescent() && config.CanBeStaleRepair(newestVersion, storedVersion) {
@@ -65,52 +62,6 @@ func (r *Replica) checkRestore(now mesh.Time, group *groupStatus, parameters *wi
 			r.versions.Config().Site(r.sites[storedIndex]).Name, storedVersion, newestVersion)
 	}
 	return nil
-}
-
-// findDivergence returns the highest signed version and the highest in any log, if the logs cannot have led to that signed one, or zeros.
-// Three replicas stored every signed version, so one of any three that have lost nothing since holds it.
-func (g *groupStatus) findDivergence() (signedVersion, logVersion uint64) {
-	intactCount := 0
-	for _, status := range g {
-		if status == nil {
-			continue
-		}
-		if status.HasIntactData && !hasEmptyLog(status) {
-			intactCount++
-		}
-		if status.IsSigned {
-			signedVersion = max(signedVersion, status.CertifiedVersion)
-		}
-		logVersion = max(logVersion, status.LogVersion)
-	}
-	if intactCount < wire.ReplicaQuorum || signedVersion <= logVersion {
-		return 0, 0
-	}
-	return signedVersion, logVersion
-}
-
-// describeLastEdits names the newest edits in the local log, as a clause to append to a message.
-func (r *Replica) describeLastEdits() string {
-	const maxCount = 5
-	var state *stateMachine
-	switch {
-	case r.member != nil:
-		state = r.member.state
-	case r.recovery != nil:
-		state = r.recovery.log.finalState
-	default:
-		return ""
-	}
-	entries, _ := state.history.readPage(state.config.Version, maxCount) // the refusal is complete without them
-	var text strings.Builder
-	separator := "; the last are "
-	for _, entry := range entries {
-		if edit, err := config.DecodeEdit(entry.Edit); err == nil {
-			fmt.Fprintf(&text, "%s%.64s (version %d)", separator, edit.ID, entry.Version)
-			separator = ", "
-		}
-	}
-	return text.String()
 }
 
 func (g *groupStatus) getNewestVersion() (version uint64) {
@@ -138,8 +89,7 @@ func hasEmptyLog(status *wire.ReplicaStatus) bool { return status.LastIndex <= 1
 // formRestoredGroup is formGroup for a restore. term is the highest of any participant.
 func (r *Replica) formRestoredGroup(group *groupStatus, term uint64, parameters *wire.RestoreParameters) {
 	state := r.recovery.log.finalState.clone().stateSnapshot
-	divergedVersion, _ := group.findDivergence()
-	if certified := r.versions.Config(); r.recovery.log.conflictingVersion != 0 || divergedVersion != 0 && parameters.AllowsLoss {
+	if certified := r.versions.Config(); r.recovery.log.conflictingVersion != 0 {
 		state = stateSnapshot{config: certified} // the log's outcomes and history are those of other contents
 	} else if certified.Version >= state.config.Version {
 		state.config = certified
