@@ -6,6 +6,9 @@
 
 **Cause.** The fix of bug 354 also demanded that the best log was a lost one. Three lost logs are a quorum, so no intact log proves anything.
 
-**Fix.** Three lost logs always wait for `replica restore`, except at a first boot. **Cost:** that command is needed even if the other two are current.
+**Fix.** Three lost logs wait for `replica restore` if any replica has recorded that all five have been members. **Cost:** that command is needed even if the other two are current.
+
+Without that condition, 6 of 400 random fault schedules stopped with only two bad disks: the third replica had never joined since the first boot, and had an empty disk too.
+That equals a replica that joined while the other two were cut off and was then emptied, and edits must resume unaided in the first case. So until a replica has seen all five, this is a case of bug 30.
 
 **Test.** The cases with two lagging replicas of `TestReplicasFromBackupsNeedRestore`.

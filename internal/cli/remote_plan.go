@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -12,10 +14,14 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
 	"pathmesh.example/pathmesh/internal/query/remote"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // A gateway of the previous release knows neither the hazards that upgraded replicas demand, nor the gap that their
 // restore leaves in the version numbers. It still submits any signed edit, so an upgraded replica plans for it.
+
+// plannerSearchTimeout keeps the refusal on a minority side within 2.5 s.
+const plannerSearchTimeout = 2 * time.Second
 
 // needsUpgradedPlanner reports whether the local gateway runs the previous release, and its refusal can be due to that.
 func (e *editor) needsUpgradedPlanner(refusal *connect.Error) bool {
@@ -34,21 +40,43 @@ func (e *editor) planAtReplica(
 	if err != nil {
 		return nil, err
 	}
-	obstacle, replicaNames := "no upgraded replica answered", current.ListSiteNames(current.Replicas())
+	obstacle := "no upgraded replica answered"
 	if operator == nil {
-		obstacle, replicaNames = "no replica plans for it without --key", nil
+		obstacle = "no replica plans for it without --key"
 	} else if size := proto.Size(request); size > remote.MaxRequestSize {
-		obstacle, replicaNames = fmt.Sprintf("a replica plans at most %d bytes for it, not %d", remote.MaxRequestSize, size), nil
-	}
-	for _, name := range replicaNames {
-		service := client.NewRemote(e.options.socketPath, name, operator).Config
-		state, err := service.GetLocalState(e.command.Context(), &pathmeshv1.GetLocalStateRequest{})
-		if err == nil && state.MaxFeatureLevel > uint32(config.PreviousFeatureLevel) && state.Version >= current.Version {
-			e.command.PrintErrf("pathmesh: this gateway runs the previous release, so %s plans the edit, and lists its own flows in a dry run\n", name)
-			return e.requestPlan(service, operator, request)
-		}
+		obstacle = fmt.Sprintf("a replica plans at most %d bytes for it, not %d", remote.MaxRequestSize, size)
+	} else if name, answerCount := e.findUpgradedReplica(operator, current); name != "" {
+		e.command.PrintErrf("pathmesh: this gateway runs the previous release, so %s plans the edit, and lists its own flows in a dry run\n", name)
+		return e.requestPlan(client.NewRemote(e.options.socketPath, name, operator).Config, operator, request)
+	} else if answerCount < wire.ReplicaQuorum {
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("no quorum: %d replicas answered within %v, expected at least %d", answerCount, plannerSearchTimeout, wire.ReplicaQuorum))
 	}
 	return nil, connect.NewError(refusal.Code(), fmt.Errorf(
 		"%s; this gateway's release cannot plan across a restore or allow %s, and %s, so an upgraded gateway may accept the command",
 		refusal.Message(), config.HazardRemovedPrefixes, obstacle))
+}
+
+// findUpgradedReplica asks all replicas at once. It returns the first that is upgraded and has current, or "" and the number of answers.
+func (e *editor) findUpgradedReplica(operator *client.Operator, current *config.Config) (name string, answerCount int) {
+	ctx, cancel := context.WithTimeout(e.command.Context(), plannerSearchTimeout)
+	defer cancel()
+	names := current.ListSiteNames(current.Replicas())
+	states := make(chan *pathmeshv1.GetLocalStateResponse, len(names))
+	for _, replica := range names {
+		go func() {
+			state, _ := client.NewRemote(e.options.socketPath, replica, operator).Config.GetLocalState(ctx, &pathmeshv1.GetLocalStateRequest{})
+			states <- state // nil after any error
+		}()
+	}
+	for range names {
+		state := <-states
+		if state == nil {
+			continue
+		}
+		if answerCount++; state.MaxFeatureLevel > uint32(config.PreviousFeatureLevel) && state.Version >= current.Version {
+			return state.Site, answerCount
+		}
+	}
+	return "", answerCount
 }

@@ -132,6 +132,8 @@ type ReplicaStatus struct {
 	HasIntactData bool `cbor:"18,keyasint,omitzero"`
 	// HasLostLog means the opposite, of a recovering replica that has joined no group since. An older release never sets it either.
 	HasLostLog bool `cbor:"19,keyasint,omitzero"`
+	// HaveAllJoined means that a recovering sender knows each of the five replicas to have been a member.
+	HaveAllJoined bool `cbor:"20,keyasint,omitzero"`
 }
 
 // VersionEvidence is an unverified indication that a gateway holds, or has applied, at least Version.

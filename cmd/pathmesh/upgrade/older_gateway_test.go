@@ -29,6 +29,11 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 
 	sites[0].waitForCommand(fmt.Sprint("feature-level raise ", config.MaxFeatureLevel), 0)
 	older.waitForCommand("export-genesis --force --output export.bin", 1, "has not yet received version")
+
+	for _, replica := range sites[:config.ReplicaCount] {
+		replica.stopProcess()
+	}
+	older.waitForCommand("site set site-6 prefixes=10.99.0.0/24 --allow removed-prefixes", exitRefused, "no quorum: 0 replicas answered within 2s")
 }
 
 func TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease(t *testing.T) {

@@ -38,11 +38,28 @@ func (r *Replica) voidJoin() {
 	})
 }
 
-// hasLostQuorum reports whether a quorum of the logs is lost, in a mesh that is past its first boot. They may have held any later version.
-func (g *groupStatus) hasLostQuorum() bool {
-	return g.countLostLogs() >= wire.ReplicaQuorum && slices.ContainsFunc(g[:], func(status *wire.ReplicaStatus) bool {
-		return status != nil && (status.LogVersion > 1 || !hasEmptyLog(status) && (status.HasIntactData || status.HasLostLog))
+// allJoinedFileName is a data file that exists once this replica knows that each of the five has been a member.
+const allJoinedFileName = "replica.joined"
+
+// recordAllJoined writes allJoinedFileName once. The next member repeats a failed write.
+func (m *member) recordAllJoined() {
+	if m.haveAllJoined || slices.Contains(m.progress.byReplica[:], wire.Progress{}) {
+		return
+	}
+	m.haveAllJoined = true
+	options := &m.replica.options
+	options.Executor.Submit(func() error { return options.Storage.ReplaceFile(allJoinedFileName, []byte("5\n")) }, func(_ mesh.Time, err error) {
+		if err != nil {
+			options.Logger.Warn("cannot write "+allJoinedFileName, "error", err)
+		}
 	})
+}
+
+// hasLostQuorum reports whether a quorum of the logs is lost, so that they may have held any later version.
+// A replica that has never joined has lost nothing but looks the same, so an intact best log prevails unless all have joined.
+func (g *groupStatus) hasLostQuorum(best *wire.ReplicaStatus) bool {
+	return g.countLostLogs() >= wire.ReplicaQuorum && (best.HasLostLog && best.LogVersion > 1 ||
+		slices.ContainsFunc(g[:], func(status *wire.ReplicaStatus) bool { return status != nil && status.HaveAllJoined }))
 }
 
 func (g *groupStatus) countLostLogs() (count int) {

@@ -36,7 +36,7 @@ func (c *recovery) fillStatus(status *wire.ReplicaStatus) {
 	status.Phase, status.RaftID, status.Detail = wire.ReplicaRecovering, c.raftID, c.detail
 	status.Term, status.LogVersion = c.log.hardState.GetTerm(), c.log.finalState.config.Version
 	status.LastTerm, status.LastIndex = c.log.getLastPosition()
-	status.StateDigest = c.log.finalDigest
+	status.StateDigest, status.HaveAllJoined = c.log.finalDigest, c.log.haveAllJoined
 }
 
 // groupStatus holds the status of each participant in the formation of a group, and nil for other replicas.
@@ -196,7 +196,7 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
-	case bestIndex == r.index && group.hasLostQuorum():
+	case bestIndex == r.index && group.hasLostQuorum(best):
 		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
 			group.countLostLogs(), best.LogVersion)
 	}
