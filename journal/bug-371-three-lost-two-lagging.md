@@ -12,3 +12,4 @@ Without that condition, 6 of 400 random fault schedules stopped with only two ba
 That equals a replica that joined while the other two were cut off and was then emptied, and edits must resume unaided in the first case. So until a replica has seen all five, this is a case of bug 30.
 
 **Test.** The cases with two lagging replicas of `TestReplicasFromBackupsNeedRestore`.
+Expected failure: `TestThreeEmptyReplicasReuseNoVersionNumberBeforeAllHaveJoined`.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of bug 255 asked the replicas one after another, and each unreachable one took 4 s.
 
-**Fix.** It asks all at once for 2 s, takes the first upgraded one, and reports a missing quorum as such.
+**Fix.** It asks all at once for 1.5 s, takes the first upgraded one, and reports a missing quorum as such.
 
 **Test.** The last command of `TestCommandsThroughAGatewayOfThePreviousRelease`.

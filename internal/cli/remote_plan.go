@@ -20,8 +20,8 @@ import (
 // A gateway of the previous release knows neither the hazards that upgraded replicas demand, nor the gap that their
 // restore leaves in the version numbers. It still submits any signed edit, so an upgraded replica plans for it.
 
-// plannerSearchTimeout keeps the refusal on a minority side within 2.5 s.
-const plannerSearchTimeout = 2 * time.Second
+// plannerSearchTimeout keeps the refusal on a minority side within 2.5 s, after the second that the local plan takes there.
+const plannerSearchTimeout = 1500 * time.Millisecond
 
 // needsUpgradedPlanner reports whether the local gateway runs the previous release, and its refusal can be due to that.
 func (e *editor) needsUpgradedPlanner(refusal *connect.Error) bool {

@@ -322,3 +322,29 @@ func TestRestoreFromDiskImagesKeepsTheHistory(t *testing.T) {
 	c.checkRecovery()
 	checkResult(t, c.branch().lookUpEdit(c.acknowledged[0]), acknowledged, "")
 }
+
+// The two intact replicas have never seen all five, so one of the empty disks may be that of a replica that has not yet joined.
+func TestThreeEmptyReplicasReuseNoVersionNumberBeforeAllHaveJoined(t *testing.T) {
+	c := newEditedCluster(t)
+	lagging, lost := c.replicas()[:2], c.replicas()[2:]
+	killNodes(lagging...)
+	c.runFor(3 * time.Second)
+	lostVersion := c.branch().expectOutcome(acknowledged).Version
+	c.waitUntilConverged(10 * time.Second)
+	killNodes(c.branch())
+	clear(c.digests)
+	for _, n := range lagging {
+		checkError(t, n.disk.ReplaceFile("replica.joined", nil), "")
+	}
+	for _, n := range lost {
+		n.appliedVersion = 0
+	}
+	wipeNodes(lost...)
+	rebootNodes(lagging...)
+	c.runFor(20 * time.Second)
+	var violation error
+	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version <= lostVersion {
+		violation = fmt.Errorf("an edit was acknowledged as version %d, expected a refusal or a version above %d", result.Version, lostVersion)
+	}
+	knownbug.ExpectFailure(t, 30, violation)
+}

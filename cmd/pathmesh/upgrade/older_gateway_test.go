@@ -33,7 +33,7 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 	for _, replica := range sites[:config.ReplicaCount] {
 		replica.stopProcess()
 	}
-	older.waitForCommand("site set site-6 prefixes=10.99.0.0/24 --allow removed-prefixes", exitRefused, "no quorum: 0 replicas answered within 2s")
+	older.waitForCommand("site set site-6 prefixes=10.99.0.0/24 --allow removed-prefixes", exitRefused, "no quorum: 0 replicas answered within 1.5s")
 }
 
 func TestRestoreIsCrossedThroughAGatewayOfThePreviousRelease(t *testing.T) {
