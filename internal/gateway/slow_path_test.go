@@ -187,3 +187,13 @@ func TestFailedSlowSecondPathIsDownInTime(t *testing.T) {
 	failLink()
 	f.waitUntil(mesh.MaxFailoverTime, "a second path that is down", func() bool { return monitor.State() >= probe.StateDown })
 }
+
+func TestRestartOfPeerKeepsDwellingFlowOnSlowPath(t *testing.T) {
+	for _, delay := range []time.Duration{720 * time.Millisecond, 940 * time.Millisecond} {
+		f, _ := newDwellingFlowFixture(t, 4)
+		f.slowDownUplink(slowLink{inboundDelay: delay, outboundDelay: delay})
+		f.target.Restart(t)
+		f.RunFor(6 * time.Second)
+		f.expectMoveCount(1)
+	}
+}

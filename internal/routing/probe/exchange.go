@@ -92,7 +92,7 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	countsLoss := !monitor.isAfterLongOutage(now) && monitor.inbound.arrivalTime >= max(p.resumeTime, p.backlogTime)
 	packetCount, lostCount, isComparable := monitor.outbound.subtractCounts(probe.Echo)
 	if isComparable && probe.Echo.IsValid && packetCount > lostCount && !monitor.inbound.isNewerThan(probe) {
-		monitor.progressTime = monitor.inbound.arrivalTime
+		monitor.progressTime, monitor.progressRoundTrip = monitor.inbound.arrivalTime, monitor.roundTrip
 	}
 	gapDuration := max(0, arrivalTime.Sub(monitor.inbound.arrivalTime))
 	isNewest := monitor.inbound.recordProbe(arrivalTime, probe, countsLoss)

@@ -52,6 +52,7 @@ type Monitor struct {
 	lastEchoTime       mesh.Time     // the send time of the newest probe that the peer echoed, however late
 	echoArrivalTime    mesh.Time     // when that echo first arrived
 	progressTime       mesh.Time     // the arrival of the latest probe after whose sending the peer has counted a packet
+	progressRoundTrip  time.Duration // roundTrip at progressTime
 	lastTestTime       mesh.Time
 	lastReplyTime      mesh.Time
 	outageStartTime    mesh.Time // when the state last left StateAlive

@@ -62,7 +62,9 @@ func (p *Shard) continueSeries(now mesh.Time, monitor *Monitor) bool {
 // reviewSeries applies the finding that the probe sent at deliveryTime arrived, and that the requests of the following lossDuration timed out.
 func (p *Shard) reviewSeries(now mesh.Time, monitor *Monitor, deliveryTime mesh.Time, lossDuration time.Duration) {
 	tickInterval, suspicionTime := p.options.TickInterval, deliveryTime.Add(2*wire.TimestampResolution)
-	lossDuration = min(deliveryTime.Add(lossDuration), monitor.series.endTime).Sub(max(deliveryTime, monitor.series.startTime))
+	// A restart of the peer loses the requests and the answers that were in flight.
+	startTime := max(deliveryTime, monitor.series.startTime, monitor.Peer.restartTime)
+	lossDuration = min(deliveryTime.Add(lossDuration), monitor.series.endTime).Sub(startTime)
 	if lossDuration < lossyDownRequestCount*tickInterval || monitor.state == StateFailed {
 		return
 	}

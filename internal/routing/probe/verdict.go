@@ -73,12 +73,13 @@ func (m *Monitor) EarlierOnsetTime() mesh.Time {
 // getDeliveryTime returns until when the direction that the running test suspects is known to have delivered probes or data.
 func (m *Monitor) getDeliveryTime() mesh.Time {
 	arrivalTime := m.inbound.arrivalTime
-	// A peer that hears nothing stops probing. Its data then says nothing about the suspected direction.
-	if m.data != nil && m.data.advanceTime.Sub(arrivalTime) < MaxIdleProbeInterval {
+	// A peer that hears nothing stops probing, or never starts. Its data then says nothing about the suspected direction.
+	if m.data != nil && m.announcedInterval != 0 && m.data.advanceTime.Sub(arrivalTime) < MaxIdleProbeInterval {
 		arrivalTime = max(arrivalTime, m.data.advanceTime)
 	}
 	if m.inbound.arrivalTime >= m.test.startTime { // The probes that still arrive tell whether any packet has reached the peer.
-		arrivalTime = m.progressTime
+		// A relay that resumes from a pause has held that probe for longer than the next.
+		arrivalTime = m.progressTime.Add(min(0, m.roundTrip-m.progressRoundTrip))
 	}
 	return max(m.lastRoundTripTime, arrivalTime.Add(-m.roundTrip))
 }

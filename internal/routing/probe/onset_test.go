@@ -1,0 +1,40 @@
+package probe
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// Flows have moved to an idle path that then failed outbound. The peer sends their data on it, but was never asked for probes.
+func TestDataOfPeerThatAnnouncedNoProbeDoesNotDelayVerdict(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	monitor := &Monitor{shard: &Shard{}, roundTrip: roundTrip, data: &dataState{advanceTime: startTime.Add(2 * time.Second)}}
+	monitor.lastRoundTripTime, monitor.inbound.arrivalTime = startTime, startTime.Add(roundTrip)
+	monitor.suspicionTime, monitor.test.startTime = startTime.Add(2*roundTrip), startTime.Add(2*roundTrip)
+	if delay := monitor.getVerdictDeadline(monitor.data.advanceTime).Sub(startTime); delay != maxVerdictDelay {
+		t.Errorf("deadline %v after the last round trip, expected %v", delay, maxVerdictDelay)
+	}
+}
+
+// A relay pauses, and the path fails before it releases two probes of the peer at once.
+func TestProbesThatRelayHeldDoNotDelayVerdict(t *testing.T) {
+	f := newTunnelFixture(t, mesh.DataCounters{})
+	shard := f.receiver.prober
+	monitor := shard.Monitors()[0]
+	shard.SetDataPlane(nil)
+	pauseTime, echo, sequenceNumber := f.now, monitor.outbound.echo, monitor.inbound.sequenceNumber
+	echoTime, releaseTime := monitor.lastEchoTime, pauseTime.Add(500*time.Millisecond)
+	shard.Test(pauseTime.Add(200*time.Millisecond), monitor)
+	for index, heldDuration := range []time.Duration{450 * time.Millisecond, 200 * time.Millisecond} {
+		echo.PacketCount, echo.HoldTime = echo.PacketCount+1, releaseTime.Sub(echoTime)-heldDuration
+		shard.handleProbe(releaseTime, releaseTime, monitor, &wire.Probe{
+			SequenceNumber: sequenceNumber + uint16(index) + 1, SendTime: monitor.inbound.sendTime + 1, NextInterval: inUseInterval, Echo: echo,
+		})
+	}
+	if delay := monitor.getVerdictDeadline(releaseTime).Sub(pauseTime); delay > mesh.MaxFailoverTime {
+		t.Errorf("deadline %v after the pause began, expected at most %v", delay, mesh.MaxFailoverTime)
+	}
+}
