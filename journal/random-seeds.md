@@ -40,7 +40,7 @@ and P4. Both of P1 are edits that ended as unknown. None of the 83 was traced.
 
 ## Seeds from 500000
 
-Two builds ran 349 and 532 seeds, of which 2 and 6 violated a promise.
+Three builds ran 349, 532 and 348 seeds, of which 2, 6 and 5 violated a promise.
 
 | Seed | Promise | Cause | Result |
 |---|---|---|---|
@@ -50,3 +50,7 @@ Two builds ran 349 and 532 seeds, of which 2 and 6 violated a promise.
 | 510192 | P5 | A move to the default path, and then a crash with an old disk | [Bug 78](bug-78-crash-within-dwell.md) |
 | 510435 | `availability` | Both ends restarted behind NATs, with no relay | [Bug 79](bug-79-admitted-limits.md) |
 | 510513 | `failover`, by 92 ms | The checker dates the outage 0.12 s before a request that was answered, so the owner could not know that onset | Not examined further |
+| 520164 | `failover` | Probes that a relay had held | [Bug 311](bug-311-late-onset.md) |
+| 520254 | `failover`, by 189 ms | The destination's NAT opened 2.6 s after the failure, during a partition and a relay's pause | Open; it resembles [bug 79](bug-79-admitted-limits.md) |
+| 520283 | P4 | A preferred default path had just become slower than 1 s | Bug 321 |
+| 520186, 520246 | P6 | A destination had no binding | Not traced here |
