@@ -35,7 +35,7 @@ The published shares of flows that are still metered were taken 10 and 20 s afte
 ## The herding test fails on some seeds (given up)
 
 **What fails.** Not the overload, which stayed under its 5 s in all 25 runs that were examined, but the 1.5 s in which 99% of the critical flows must recover, and only without redundancy.
-The late flows are the calls on one or two distant paths. Traces of five such paths show 0.7 to 0.9 s until 5% loss is significant, and up to 1.1 s more until an alternative has shown that it lacks the loss and is within its limits.
+The late flows are the calls on one or two distant paths. Traces of five such paths show about 0.8 s until 5% loss is significant, and up to 1.1 s more until an alternative has shown that it lacks the loss and is within its limits.
 In that second the other critical flows, which all leave at once, raise the small trunk's queue to 50 to 90 ms.
 
 | Variant, each a commit and its revert | Seeds of 24 over 1.5 s | Highest p99 |
