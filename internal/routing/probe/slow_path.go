@@ -65,7 +65,7 @@ func (p *Shard) reviewSeries(now mesh.Time, monitor *Monitor, deliveryTime mesh.
 	// A restart of the peer loses the requests and the answers that were in flight.
 	startTime := max(deliveryTime, monitor.series.startTime, monitor.Peer.restartTime)
 	lossDuration = min(deliveryTime.Add(lossDuration), monitor.series.endTime).Sub(startTime)
-	if lossDuration < 2*tickInterval || monitor.state == StateFailed {
+	if lossDuration < lossyDownRequestCount*tickInterval || monitor.state == StateFailed {
 		return
 	}
 	p.suspectPath(now, monitor, suspicionTime, 0)
