@@ -36,7 +36,9 @@ The first version left out second paths, which random seed 510195 found (`TestFa
 3. In both, the receiver gets the earlier packets until T + D, and nothing more until after T + 3 s. No gateway has any other source of knowledge, so all behave alike until then.
 
 The fix reaches D = 1.8 s; the other 0.1 s is one tick between requests, one between evaluations, and the scheduling margin. A flow outside its dwell time may move on suspicion, so for it the proof holds only
-from D = 3 s, where A and an execution without any fault are alike. It leaves in time up to D = 2.2 s, because it waits for eight lost requests and for the next path's answer. The expected failures are
+from D = 3 s, where A and an execution without any fault are alike. It leaves in time up to D = 2.2 s, because it waits for eight lost requests and for the next path's answer.
+"Try marking a slow path down after two lost requests" gained 0.2 s: 2.4 s passed, and 2.9 s still took 3.3 s. It was reverted, because two lost requests are less evidence than any other path needs.
+The expected failures are `TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover`,
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 
 The proof does not cover a path whose budget refuses the requests: a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).
@@ -46,4 +48,4 @@ That is a choice and no proof. `TestSlowPathWithoutBudgetIsExpectedToMissFailove
 
 In random seed 500168, the only alternative led through a relay and had bursts of loss. Its first two requests got no answer, and the relay's next report omitted the leg, whose delay had just doubled.
 The verdict on the old path had lapsed too. The flow left 0.49 s late. Testing the reported path again in every round did not make the seed pass, and was reverted. No bound on the time exists under
-random loss, but this seed is not shown to need one. It has no test, because any change of timing alters a seed.
+random loss, but this seed is not shown to need one. `TestFailoverWhoseFirstRequestsAreLostIsExpectedToBeLate` has one such burst, and takes 4.2 s.

@@ -1,6 +1,6 @@
 # A queue that fills between two packets overrides the dwell time
 
-A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md), and is given up.
+A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md). It is given up where the proof holds, and open by choice below that.
 
 A queue grows by k seconds a second up to a depth Q, and the path has a packet every i seconds. The receiver then sees a gap of up to min(k × i, Q) + i. P5 calls that no failure, because a packet in between would have arrived in between.
 
@@ -18,5 +18,5 @@ Expected failure: `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellT
 | The same for critical flows, most of which can use a second path | 0.49% | 0.52% |
 | `TestOnlyFailureOverridesDwellTime`, `TestEndedDelayStepDoesNotLengthenFailover` | pass | fail |
 
-Every second failure would lose a call's packets for 1.7 s longer, and have only 0.1 s left for its commit. The fault that this prevents is one early move, off a path that has just delayed the flow by over 1.1 s.
+The attempt was not seen to break a promise, so this part is a trade-off and no impossibility. Every second failure would lose a call's packets for 1.7 s longer, and have only 0.1 s left for its commit. The fault that this prevents is one early move, off a path that has just delayed the flow by over 1.1 s.
 Expected failure: `TestQueueOfTwoSecondsIsExpectedToOverrideDwellTimeOfCriticalFlow`.

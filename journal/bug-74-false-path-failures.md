@@ -10,11 +10,11 @@
 
 **Given up:** a queue that grows by seconds between two packets ([bug 243](bug-243-deep-buffer.md) has the proof and the attempt).
 
-**Given up: a trunk that shrinks while gateways are short of CPU.** With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves.
+**Open by choice: a trunk that shrinks while gateways are short of CPU.** With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves.
 No log of those two has a `failed` verdict, so the moves followed `down`, which moves only flows outside their dwell time. No promise forbids that, but the reason is wrong and the move starts a dwell time.
 Such flows wait if the owner has evidence of a queue. Why that wait was skipped or cut short in those runs was not found; 24 runs of a build that logged it all passed.
 `TestTrunkThatShrinksIsExpectedToCauseFailover` is the certain form in virtual time: a queue of 400 ms fills at once, and no report of it arrives. Until the first late answer, that is what a failure looks like.
 "Try deferring every failover of a flow that is not critical" kept the flow in that test. But it raised the avoidable time of all flows from 0.38% to 0.80% in `hard-failure`, and from 0.46% to 1.02% in `one-way-failure`
-(simulated, 40 gateways, 3 seeds), so it was reverted.
+(simulated, 40 gateways, 3 seeds), so it was reverted. It was not seen to break a promise.
 
 **Test.** `TestRestartKeepsFlowOnCleanSlowLink` failed without the fix, and the script now passes. `TestFillingBufferDoesNotOverrideDwellTime` and `TestTransfersDoNotFailOverFromATrunkThatShrinks` were not run without theirs. The old blackhole test has no test of its own. `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime` shows that the two executions look alike, and `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` is the expected failure.

@@ -21,7 +21,7 @@ costs a request for each home relay and pair of uplinks. An urgent offer waited 
 **Given up beyond that.** P3 permits a move only after a round trip R on the new path. A path that was not being probed gets its first request once the failure shows, a time d after the onset, so the move needs d + R.
 With probes every 500 ms, d is about 0.6 s, and R cannot exceed 2.4 s. A relay without a session adds its handshake to R. That is a bound for this probe rate, and no proof for every rate.
 "Try probing paths in use every 300 ms" gained at most 0.16 s, and left 2.4 s at 3.0 to 3.2 s. At 2.46 s a round trip is valid for only 40 ms, and the flow can miss the first one, which exceeds the contract's own 4.9 s.
-Expected failure: `TestFailoverToSlowPathIsExpectedToExceedThreeSeconds`.
+Expected failures: `TestFailoverToSlowPathIsExpectedToExceedThreeSeconds` and `TestFailoverToPathOfNearlyMaximalRoundTripIsExpectedToExceedContract`.
 
 ## A short return of a service's site
 
