@@ -1,6 +1,7 @@
 package kernelroute
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -14,6 +15,7 @@ type hostOptions struct {
 	deviceName        string
 	bindings          []uplink.Binding
 	cleartextPrefixes map[string][]netip.Prefix // see Options
+	isSiteAddress     func(netip.Addr) bool     // nil without a configuration
 	// previous has the interfaces' former roles. It may be nil.
 	previous *Guard
 	// isCatchingUp is set if bindings may lack uplinks, because their configuration is outdated.
@@ -61,7 +63,7 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 			host.device = link
 		}
 	}
-	isCandidate := host.resolveBindings()
+	isCandidate := host.resolveBindings(mainRoutes)
 	for _, route := range mainRoutes {
 		host.addRoute(route, isCandidate)
 	}
@@ -69,9 +71,12 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 }
 
 // resolveBindings marks the interfaces of the bindings as uplinks. It returns, by index, those that a default route makes uplinks too.
-func (h *hostState) resolveBindings() (isCandidate map[int]bool) {
+func (h *hostState) resolveBindings(mainRoutes []rtnl.Route) (isCandidate map[int]bool) {
 	// A port with no interface of its own can use any that has a default route.
-	hasUnboundPort, isAddressMissing := len(h.bindings) == 0, false
+	unboundPortCount, isAddressMissing := 0, false
+	if len(h.bindings) == 0 {
+		unboundPortCount = 1
+	}
 	for _, binding := range h.bindings {
 		switch link, ok := binding.SelectLink(h.links); {
 		case ok && !link.IsLoopback:
@@ -80,18 +85,50 @@ func (h *hostState) resolveBindings() (isCandidate map[int]bool) {
 		case !ok && binding.DependsOnLinks() && h.previous != nil:
 			isAddressMissing = true
 		default:
-			hasUnboundPort = true
+			unboundPortCount++
 		}
 	}
 	h.retainedUplinks = h.listRetainedUplinks(!isAddressMissing && !h.isCatchingUp)
 	isCandidate = make(map[int]bool)
+	mayUseLAN := unboundPortCount > 0 && h.countUnboundUplinks(mainRoutes) < unboundPortCount
 	for _, link := range h.links {
-		isCandidate[link.Index] = hasUnboundPort || isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
+		isCandidate[link.Index] = mayUseLAN || unboundPortCount > 0 && !h.isKnownLAN(link) ||
+			isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
 		if slices.Contains(h.retainedUplinks, link.Name) {
 			h.isUplink[link.Index] = true
 		}
 	}
 	return isCandidate
+}
+
+// isKnownLAN reports whether link has an address of the site, and has not been an uplink, which a carrier could give such an address.
+func (h *hostState) isKnownLAN(link uplink.Link) bool {
+	if h.previous != nil && slices.Contains(h.previous.Underlay.Interfaces, link.Name) {
+		return false
+	}
+	return h.previous != nil && slices.Contains(h.previous.LANInterfaces, link.Name) ||
+		h.isSiteAddress != nil && slices.ContainsFunc(link.Addresses, func(address netip.Prefix) bool { return h.isSiteAddress(address.Addr()) })
+}
+
+// countUnboundUplinks returns the number of interfaces, other than a LAN, that no binding selects and that have or had a default route.
+func (h *hostState) countUnboundUplinks(mainRoutes []rtnl.Route) int {
+	names := make(map[string]bool)
+	for _, name := range h.retainedUplinks {
+		names[name] = true
+	}
+	for _, route := range mainRoutes {
+		for _, nextHop := range route.NextHops {
+			if link, exists := h.linkByIndex[nextHop.LinkIndex]; exists && config.IsDefaultRoute(route.Prefix) && !h.isKnownLAN(link) {
+				names[link.Name] = true
+			}
+		}
+	}
+	for _, binding := range h.bindings {
+		link, _ := binding.SelectLink(h.links)
+		delete(names, cmp.Or(binding.Interface, link.Name))
+	}
+	delete(names, h.deviceName)
+	return len(names)
 }
 
 // listRetainedUplinks returns the names of the former uplinks that still count. An interface that has lost its address, its default

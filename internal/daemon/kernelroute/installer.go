@@ -49,6 +49,10 @@ func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchi
 	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous, isCatchingUp: isCatchingUp}
 	if active != nil {
 		options.bindings = o.ListBindings(active)
+		options.isSiteAddress = func(address netip.Addr) bool {
+			prefix, _, _ := active.LookupRoute(newHostPrefix(address))
+			return !config.IsDefaultRoute(prefix) && active.OwnsAddress(o.Site, address)
+		}
 	}
 	return options
 }
