@@ -78,7 +78,10 @@ func (f *Forwarder) initializeControl() {
 		f.options.Logger.Warn("the responders of denied flows may resume them", "path", f.options.CutOffFile, "error", err)
 	}
 	f.control = controlState{
-		cutOffs: cutOffSet{entries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1)}, savedCutOffs: savedCutOffs,
+		cutOffs: cutOffSet{
+			entries: make(map[*entry]struct{}), lastingEntries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1),
+		},
+		savedCutOffs:     savedCutOffs,
 		entryByReplyFlow: make(map[flow.ID]*entry), queries: f.newTransmitter(nil), owners: make(map[serviceOwner]*ownerState),
 	}
 }
@@ -287,6 +290,7 @@ func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
 	f.closeReplyFlow(now, table, e)
 	f.control.cutOffs.setMember(e, false)
 	f.control.cutOffs.setReversed(e, false)
+	f.control.cutOffs.setLasting(e, false)
 	if e.path == (mesh.Path{}) {
 		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
@@ -349,7 +353,8 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current.SetActivity(latest.classify(now.Sub(e.control.activityTime)))
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
-	f.control.cutOffs.setReversed(e, !e.isTCP() && !e.isOpening && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
+	f.control.cutOffs.setLasting(e, e.lacksOpening() && e.control.activityTime.Sub(e.control.creationTime) >= lastingFlowAge)
+	f.control.cutOffs.setReversed(e, e.lacksOpening() && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
 	timeout := f.selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {

@@ -147,5 +147,6 @@ func (f *Forwarder) Close() error {
 	f.recordConnections(f.control.sweepQueue, f.newEntries.takeAll())
 	f.stopWorkers()
 	f.workers.Wait()
+	f.saveFinalCutOffs()
 	return err
 }

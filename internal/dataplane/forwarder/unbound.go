@@ -34,9 +34,10 @@ func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
 }
 
 // restoreUnboundInitiator reports whether the new entry e continues such a flow.
+// A record admits no denied sender, because the other gateway may lack it.
 func (f *Forwarder) restoreUnboundInitiator(e *entry) bool {
 	initiator := cmp.Or(f.control.unbound.newer[e.key], f.control.unbound.older[e.key])
-	if initiator == 0 || e.isOriginKnown {
+	if initiator == 0 || e.isOriginKnown || e.wasDenied && initiator != e.initiator {
 		return false
 	}
 	e.confirmInitiator(initiator)
