@@ -19,3 +19,4 @@ of wire version 2 lets the other end open or renew it. So while both hosts are s
 unless it forges segments of the hosts' connection. At the server, a longer timeout only moves the limit, because a dead connection looks like a silent one.
 
 `TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure. Two upgraded gateways pass.
+`TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours` is that for the server.

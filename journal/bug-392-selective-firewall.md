@@ -15,4 +15,5 @@ It is still reported if it drops packets for 30 s and nothing else crosses. And 
 
 **Proof, for the counters.** A firewall that blocks one port, and one that was just changed to block everything, give the same counts while only that port gets packets. iptables-legacy announces no change.
 One must be reported and the other not. Reading its rules would tell them apart, so this is no proof for every design: but its list in `/proc` is readable only by root, and its socket option loads
-the table into a kernel that had none. `TestSelectiveLegacyFirewallAtAQuietSiteIsNotReported` is the expected failure.
+the table into a kernel that had none. `TestSelectiveLegacyFirewallAtAQuietSiteIsNotReported` is the expected failure,
+and `TestOnlyAFirewallThatDropsEverythingIsReported` has that of the missed firewall.

@@ -18,6 +18,7 @@ and [bug 270](bug-270-joint-restart.md) shortened the time until it is on disk. 
 ## Given up: a connection that neither gateway has a record of
 
 Under a one-way denial it is denied, and its hosts must connect again. `TestAllowedConnectionThatBothGatewaysForgotContinues` is the expected failure; every case below leaves its state.
+`TestUpgradedGatewayRecoversTheInitiatorOfAConnectionFromALowPort` shows the first row in a rolling upgrade.
 
 **Proof.** Take the two executions of [bug 6](bug-6-denied-traffic-resumes.md). Without a record they are the same to both gateways, and one demands a drop. So that drop is chosen.
 
@@ -28,5 +29,5 @@ Under a one-way denial it is denied, and its hosts must connect again. `TestAllo
 | Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. The number itself is a choice |
 | Both processes die between the handshake and the append, or both machines lose power before the sync | A crash can precede any write that the handshake does not wait for |
 
-The last row is a trade and not an impossibility. Holding each handshake until its record is synced would close it, but a slow or full disk would then stop every new connection,
+The last row has neither a proof nor a failed attempt. It is a trade, judged by reasoning. Holding each handshake until its record is synced would close it, but a slow or full disk would then stop every new connection,
 and the forwarder must work with such a disk.

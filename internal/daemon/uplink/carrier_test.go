@@ -38,8 +38,8 @@ func TestCarrierChangeShowsWithoutDelay(t *testing.T) {
 	for range 2 {
 		netnstest.RunCommands(t, "link set dev remote up")
 		links := []Link{waitForLink(t, "virtual")}
-		if poller.PollLinks(links); poller.PollLinks(links) {
-			t.Error("the poller reports a change, expected none")
+		if !poller.PollLinks(links) || poller.PollLinks(links) {
+			t.Error("the poller must report the return of the carrier once")
 		}
 		netnstest.RunCommands(t, "link set dev remote down")
 		for _, name := range []string{"port", "lan", "virtual"} {

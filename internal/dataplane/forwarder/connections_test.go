@@ -293,3 +293,30 @@ func TestBindingOfTheSecondReleaseResumesNoDeniedConnection(t *testing.T) {
 		m.server.expectDenial(m.client, newPacket(tuple, ippacket.FlagACK))
 	}
 }
+
+func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.useSecondWireVersion(m.server)
+	m.client.openConnection(m.server, serverTuple)
+	m.now = m.now.Add(serviceIdleTimeout)
+	m.advanceTime(idleTimeout)
+	var violation error
+	if m.client.table.OwnedCount() == 0 {
+		violation = errors.New("the flow has expired, and with it that gateway's record of the initiator")
+	}
+	knownbug.ExpectFailure(t, 273, violation)
+}
+
+func TestUpgradedGatewayRecoversTheInitiatorOfAConnectionFromALowPort(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, serverTuple)
+	m.server.useSecondWireVersion(m.client)
+	info := m.server.table.FindByTuple(serverTuple.Reverse()).Info()
+	m.server.connections.deleteKey(info.Tuple)
+	m.server.HandleFlowEvent(flow.Event{Info: info, Kind: flow.EventBound, Time: m.now})
+	var violation error
+	if m.server.connections.findInitiator(info.Tuple) != 3 {
+		violation = errors.New("the initiator is unknown, so a one-way denial would cut the connection")
+	}
+	knownbug.ExpectFailure(t, 58, violation)
+}

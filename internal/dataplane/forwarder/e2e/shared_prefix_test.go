@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // sendQueries sends one datagram to the DNS port of each address.
@@ -35,6 +37,16 @@ func TestForeignRuleLeaksNoHostPacketToASharedPrefix(t *testing.T) {
 	_ = m.client.daemon.stopWithSignal(os.Kill)
 	// The rules must mean the same after an administrator has saved and loaded them.
 	m.client.gateway.runScript(`saved=$(nft list ruleset); printf 'flush ruleset\n%%s\n' "$saved" | nft --file -`)
+	var violation error
+	m.client.gateway.runInside(func() error {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP("10.222.0.2")})
+		if err != nil {
+			return err
+		}
+		_, violation = socket.WriteToUDP([]byte("query"), &net.UDPAddr{IP: net.ParseIP("10.223.0.2"), Port: 53})
+		return socket.Close()
+	})
+	knownbug.ExpectFailure(t, 216, violation) // A carrier's resolver without a host route should get the query of a bound socket.
 	m.countCleartext()
 	m.client.addForeignRules("-4 rule add table 100", "-6 rule add table 100")
 	stopStreams := m.client.gateway.startStreams("10.0.1.2", "fd00:1::2")
