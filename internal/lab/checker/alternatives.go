@@ -68,6 +68,14 @@ func (c *checker) findDoubleNATOpenTime(tunnel underlay.Tunnel, instant time.Dur
 	return c.findTunnelOpenTime(tunnel, instant)
 }
 
+// isOpenBetweenNATs reports whether each tunnel of source's path that has a NAT at both ends is open at instant.
+func (c *checker) isOpenBetweenNATs(source mesh.SiteID, path mesh.Path, instant time.Duration) bool {
+	tunnels, tunnelCount := underlay.SplitPath(source, path)
+	return !slices.ContainsFunc(tunnels[:tunnelCount], func(tunnel underlay.Tunnel) bool {
+		return c.findDoubleNATOpenTime(tunnel, instant) != instant
+	})
+}
+
 // listPermittedPaths yields the paths of flow to site that exist at some time in interval,
 // and that the flow's policy permits in every version that the source may have run then.
 func (c *checker) listPermittedPaths(flow *flowLog, site mesh.SiteID, interval history.Interval) iter.Seq[mesh.Path] {

@@ -82,8 +82,11 @@ func (c *checker) findPreferredDefaultPath(flow *flowLog, chosen mesh.Path, wind
 		if slices.ContainsFunc(policies, func(applied *policy.Policy) bool { return !c.isPreferred(flow.Source, path, chosen, applied) }) {
 			continue
 		}
-		if c.findDeliveryStart(flow.Source, path, period.Start) == period.Start &&
-			c.holdsThroughout(newAlternativeRoute(flow.Source, path), period, isUsable) {
+		route := newAlternativeRoute(flow.Source, path)
+		// A tunnel between two NATs that opens during the wait must leave time for one more probe.
+		probeTime := window.End - c.getTolerance() - maxProbeInterval - c.model.FindMaxLatency(route, window)
+		isOpen := c.isOpenBetweenNATs(flow.Source, path, period.Start) || c.isOpenBetweenNATs(flow.Source, path, probeTime)
+		if isOpen && c.holdsThroughout(route, period, isUsable) {
 			return path, true
 		}
 	}

@@ -75,7 +75,7 @@ func (c *checker) findContact(site mesh.SiteID, interval history.Interval) (cont
 func (c *checker) canConfirmPath(snapshot groundtruth.Snapshot, site, peer mesh.SiteID, epoch history.Interval) bool {
 	for path, quality := range snapshot.Paths(site, peer, nil) {
 		deliversAt := func(instant time.Duration) bool {
-			return c.findDeliveryStart(site, path, instant) == instant && c.model.FindFailureOnset(newAlternativeRoute(site, path), instant) > instant
+			return c.isOpenBetweenNATs(site, path, instant) && c.model.FindFailureOnset(newAlternativeRoute(site, path), instant) > instant
 		}
 		if deliversInTime(quality) && deliversAt(epoch.Start) && deliversAt(epoch.End-1) {
 			return true

@@ -55,7 +55,21 @@ func TestMeasurementAge(t *testing.T) {
 		return []string{"{action: degrade, trunk: {region: east, carrier: mpls}, " + fields + "}"}
 	}
 	placeOnSecondDefault := placeFlow(fixture.ISPPath, mesh.ReasonDefaultPath, 0)
+	placeAfterRestart := func(requestTime float64) func(*fixture.Builder) {
+		return func(b *fixture.Builder) {
+			b.AddDeliveries(fixture.ISPPath, 28.1, 90, 0)
+			b.AddDeliveries(fixture.MPLSPath, 28.1, 90, 0)
+			b.OpenFlow(requestTime, 90).AddEvent(fixture.EastBranch, 30,
+				history.FlowEvent{Kind: history.FlowPlaced, Path: fixture.ISPPath, Reason: mesh.ReasonDefaultPath})
+		}
+	}
 	runPromiseCases(t, func(p Promises) Verdict { return p.MeasurementAge }, map[string]promiseCase{
+		"destination restarts during the wait": {
+			[]string{"{at: 10s, for: 18s, action: kill, sites: {name: dc-west}}"}, placeAfterRestart(27), "default_path prefers",
+		},
+		"request during the source's startup": {
+			[]string{"{at: 10s, for: 18s, action: kill, sites: {name: east-1}}"}, placeAfterRestart(28.05), "default_path prefers",
+		},
 		"stated age of 10 s":          {nil, placeAfterDeliveries(20, 0, 10*time.Second), ""},
 		"stated age over 10 s":        {nil, placeAfterDeliveries(30, 0, 10*time.Second+1), "exceeds 10s"},
 		"last delivery over 10 s ago": {nil, placeAfterDeliveries(19, 0, 9*time.Second), "was sent 11s earlier"},
