@@ -90,7 +90,7 @@ func (p *Planner) watchForbiddenPath(now mesh.Time, group *Group, plan *Plan) bo
 	if group.BreachTime == 0 {
 		group.BlockedTime = 0
 	}
-	if group.BreachTime == 0 || group.getCurrent().IsPermittedBy(group.Policy) {
+	if group.Service == nil || group.BreachTime == 0 || group.getCurrent().IsPermittedBy(group.Policy) {
 		return false
 	}
 	if len(p.Rank(now, group.listAlternatives(), group.Policy)) > 0 {
@@ -101,7 +101,7 @@ func (p *Planner) watchForbiddenPath(now mesh.Time, group *Group, plan *Plan) bo
 		group.BlockedTime = now
 	}
 	plan.Search = SearchBlocked
-	return group.Service != nil && group.getProbedTime(now, group.BlockedTime) >= group.Service.FailoverDelay+mesh.MaxFailoverTime
+	return group.getProbedTime(now, group.BlockedTime) >= group.Service.FailoverDelay+mesh.MaxFailoverTime
 }
 
 // DrawMove returns the decision for one flow, or for all, of the group for which Step returned plan. The

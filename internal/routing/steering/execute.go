@@ -1,7 +1,6 @@
 package steering
 
 import (
-	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
@@ -39,12 +38,6 @@ func (s *Steering) stepGroups(now mesh.Time, u *pathInUse, isReviewDue bool, isS
 		}
 		s.moveFlows(now, plan, group, &described)
 		s.requestGroupSamples(now, plan, u, group)
-		if blockedTime := u.timers.BlockedTime; blockedTime != 0 && plan.Reason == mesh.ReasonPending &&
-			!described.Paths[0].IsPermittedBy(group.Policy) && s.prober.ProbingDuration(now, blockedTime) >= mesh.MaxMeasurementAge {
-			for _, owned := range slices.Collect(group.Movable(now)) {
-				_ = s.table.Close(now, owned.Info().ID) // The flow exists.
-			}
-		}
 	}
 }
 
