@@ -7,9 +7,9 @@
 **Fix.** The flow waits for the whole second after the first answer that the manual states, unless an uplink of that tunnel is known to be silent.
 **Cost:** across a failed trunk the first flow to a site waits longer: 1.54 s instead of 1.15 s for a relayed path. `TestFirstFlowWaitsASecondForItsDefaultPath` failed without the fix.
 
-**Given up: a round trip between about 1 s and 2.5 s.** Until its answer arrives, such a tunnel and a dead one look the same. The default order demands waiting for the first, and
-the promise that a flow waits one round trip, or about 1 s, forbids waiting for the second.
+**Given up: a round trip between about 1 s and 2.5 s.** Until its answer arrives, such a tunnel and a dead one look the same. So the order can hold only if every first flow waits 2.5 s for a dead one.
+That is possible, and the second release's manual allowed it. Giving it up is a judgement that the wait is the worse bug, and no proof.
 
-**Failed attempt** (the commit "Try waiting 2.5 s for a default path that has never answered", and its revert). The order then held at 2.2 s. But the first flow across a failed trunk waited 2.95 s instead of 1.15 s,
+**Reverted attempt** (the commit "Try waiting 2.5 s for a default path that has never answered", and its revert). The order then held at 2.2 s. But the first flow across a failed trunk waited 2.95 s instead of 1.15 s,
 as would each first flow between two symmetric NATs. That harms ordinary outages in order to prefer a path that hardly any SLA permits.
 `TestFirstFlowIsExpectedToPassOverAVerySlowDefaultPath` is the expected failure, and the lab reports such a flow as a violation.

@@ -15,5 +15,8 @@
 | Move to a permitted path | P3: that path has failed. P4's move to the default path is exempt only if none of the flow's paths answered for 10 s, and its own does |
 | End the flow | P4, as the lab checks it: a gateway never drops an existing flow because paths do not answer |
 
-The last is the weakest of the three: the promise says "for lack of measurements", so a policy could be read as another reason. That reading needs a new exemption in the checker.
+**Failed attempt** (the commit "Try ending a flow that has had no permitted path for 10 s", and its revert). The flow left the forbidden transport. But a simulation of 70 gateways, with one region's private lines down
+and a policy restricted to them, then had 41 violations of P4, against none without it.
+
+This is no proof. The last row is the weakest of the three: the promise says "for lack of measurements", so a policy could be read as another reason. That reading needs a new exemption in the checker.
 An operator who wants the flow ended can deny it. `TestFlowWithoutAnyPermittedPathIsExpectedToStayOnAForbiddenOne` is the expected failure.

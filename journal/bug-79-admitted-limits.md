@@ -19,9 +19,9 @@ A sample proves nothing about the other sites, so an uplink that reaches only a 
 **Fix.** Until it hears a relay, it contacts each site once, up to 64 a second. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` was an expected failure, and
 `TestSiteWithoutRelaysContactsEverySiteOnce` has 300 sites. **Cost:** one handshake with every site after such a start.
 
-**Given up: 3 s in a larger mesh.** Executions that differ only in which site owns the flow look the same to a process without a record of that, because its NAT drops all that the owner sends. So it must
+**Given up: 3 s in a mesh of thousands.** Executions that differ only in which site owns the flow look the same to a process without a record of that, because its NAT drops all that the owner sends. So it must
 send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow cellular uplink cannot carry. When a region's power returns, all its sites share one cellular trunk.
-A record on disk would help a site that keeps its disk, but not with a flow whose binding never arrived, as in the test; it was not tried. `TestLastSiteOfALargeMeshIsExpectedToBeContactedLate` is the expected failure.
+**Open, not attempted:** the bound does not cover a few hundred sites or a fast uplink, where a faster sweep would do. And a record on disk would help a site that keeps its disk, but not with a flow whose binding never arrived, as in the test. `TestLastSiteOfALargeMeshIsExpectedToBeContactedLate` is the expected failure.
 
 ## Flows stayed on cellular long after a repair (fixed)
 
