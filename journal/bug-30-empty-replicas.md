@@ -17,6 +17,7 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 
 **Given up: replicas that hear nothing.** Compare the first boot of a mesh whose branches are not yet installed with five replicas that have lost every file, start from the same genesis file, and receive no packet of another gateway.
 Their files, keys and packets are equal. Their clocks may be too, because any time may pass between `init` and a first boot. The first must take an edit as version 2 without a command, and the second must not.
+The first demand is that of the released deployment guide, not of the brief. A founding command would separate the two, and break every script that follows that guide; it was not tried.
 Numbering a first edit by the date would avoid the repeated number, but the empty history would then outrank the real one at every site.
 
 The proof ends with the first packet of another gateway, which is what the evidence covers ([351](bug-351-replaced-uplinks.md) closed a gap in that). If the second history has passed the real one's number by then,

@@ -17,10 +17,14 @@ Accepting gossip on vacant indexes was rejected unbuilt: the site would then rec
 |---|---|
 | A manual removal and restoration below level 4 | Offers the site's own links at the unused indexes |
 | A lost disk, and settings that name no new link | Binds the wildcard address, so the host's routes select the link |
-| A version that uses all four indexes | Takes those of absent uplinks, and in every fourth round that of one bound uplink |
+| A version that uses all four indexes | Takes those of absent uplinks, and with lost data in every fourth round that of one bound uplink |
 
 **Cost.** A gateway with lost data and no peer sends handshakes to its hubs on whatever link its routes select. A bound uplink is unusable while its index is borrowed, which can delay the end of an outage by 5 s.
-So that starts after 10 minutes, or at once with lost data and no other index. A gateway with intact data at level 4 does none of this. A link that neither the settings nor a route names cannot be found.
+So that starts after 10 minutes, or at once if there is no other index. A gateway with intact data at level 4 does none of this. A link that neither the settings nor a route names cannot be found.
+
+**Given up.** Below level 4, a site that has used all four indexes can get its restored uplink at the index of another removed one, which it still has bound.
+Borrowing that index with intact data was tried (6309ba8), and taken back because it [refused flows of healthy sites](bug-373-trial-takes-uplink.md): an idle branch whose hubs are dead has no peer either.
+Expected failure: `TestTrialOffersIndexOfRestoredUplinkAmongFourBoundOnes`.
 
 **Tests.** `TestRestoredUplinkGetsItsIndexBackFromLevel4`, `TestUnconfirmedRemovalOfAnUplinkNeedsLevel4` and `TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced` failed without the fix. Both scripts pass.
 `TestSiteReturnsAfterItsUplinkIsRestoredAtLevel3` and the three cases of `TestSiteWithLostDataFindsItsNewUplink` fail without the wider trial. `TestTrialRoundsCoverEveryCombinationAtEveryIndex` covers the order of the rounds.

@@ -29,17 +29,19 @@ In 1 they are an intact majority that must take edits, and in 2 they must not. F
 
 Outside the proof, and not covered:
 
-- D and E heard of A for under 2 s after t (3 s if both have restarted since), or only while there was no leader. The value has a resolution of one second.
+- D and E heard of A for under 2 s after t (3 s if both have restarted since), or only while there was no leader. The value has a resolution of one second, and a finer one was not tried.
 - A hypervisor can tell the guest through a generation ID. The gateway reads none: it needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack, and no virtual machine was available to test it.
 
 ## Given up: the nonces of the first packets
 
-A process that is resumed twice has the same key and counter both times, and seals its first packet before any input can tell it so. No rule on sessions prevents that.
+A process that is resumed twice has the same key and counter both times, and seals its first packet before any peer can tell it so. No rule on sessions prevents that.
 A cipher that tolerates a repeated nonce would remove the harm, so this is no proof.
 
 **Attempt** (commit "Try a synthetic IV against repeated nonces", and its revert). Neither the standard library nor `x/crypto` has such a cipher, so it composed one from four AEAD calls.
 The keystream no longer repeated. `BenchmarkTransfer` (1,380 bytes, a loaded AMD EPYC, alternately) took 5.4, 5.1 and 4.9 µs against 2.2, 2.9 and 3.1 µs.
 It was reverted because a mistake in an unreviewed cipher would expose all traffic of every mesh, while the bug exposes one round trip of a resumed machine, or more while its peer's answers are lost.
+So the attempt did not fail its test, and this case is open by that judgement.
+Not tried: a random nonce of 24 bytes in each packet, with XChaCha20-Poly1305 from `x/crypto`. It differs between two resumptions where the kernel reseeds or the processor supplies randomness, and would shrink every path's MTU.
 
 ## Tests
 

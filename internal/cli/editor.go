@@ -137,6 +137,14 @@ func (e *editor) submitChange(request *pathmeshv1.PlanEditRequest) error {
 	if err != nil {
 		return e.reportPlanError(err)
 	}
+	changesAddresses := slices.ContainsFunc(plan.Operations, func(operation *pathmeshv1.Operation) bool {
+		return operation.Kind == string(config.KindSite) || operation.Kind == string(config.KindService)
+	})
+	if e.dryRun && changesAddresses {
+		if err := e.addRemovedPrefixes(plan); err != nil {
+			return err
+		}
+	}
 	if e.dryRun || len(plan.Operations) == 0 {
 		return e.reportPreview(plan)
 	}

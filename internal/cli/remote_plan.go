@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"pathmesh.example/pathmesh/client"
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/editplan"
+	"pathmesh.example/pathmesh/internal/config/hazard"
 	"pathmesh.example/pathmesh/internal/query/remote"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -79,4 +81,39 @@ func (e *editor) findUpgradedReplica(operator *client.Operator, current *config.
 		}
 	}
 	return "", answerCount
+}
+
+// addRemovedPrefixes adds to the plan of a dry run the findings that a gateway of the previous release lacks, if a replica is upgraded.
+func (e *editor) addRemovedPrefixes(plan *pathmeshv1.PlanEditResponse) error {
+	service := e.options.newClient().Config
+	isListed := func(finding *pathmeshv1.HazardFinding) bool {
+		return finding.Hazard == string(config.HazardRemovedPrefixes)
+	}
+	state, err := service.GetLocalState(e.command.Context(), &pathmeshv1.GetLocalStateRequest{})
+	if err != nil || state.MaxFeatureLevel > uint32(config.PreviousFeatureLevel) || slices.ContainsFunc(plan.Hazards, isListed) {
+		return err
+	}
+	current, err := e.options.fetchConfig(e.command)
+	if err != nil {
+		return err
+	}
+	next, err := current.ApplyUnverified(&config.Edit{Operations: editplan.DecodeOperations(plan.Operations)})
+	if err != nil {
+		return err
+	}
+	findings := slices.DeleteFunc(hazard.Detect(current, next), func(finding hazard.Finding) bool {
+		return finding.Hazard != config.HazardRemovedPrefixes
+	})
+	if len(findings) == 0 {
+		return nil
+	}
+	status, err := service.GetReplicationStatus(e.command.Context(), &pathmeshv1.GetReplicationStatusRequest{})
+	replicaNames := current.ListSiteNames(current.Replicas())
+	if slices.ContainsFunc(status.GetFeatureLevels(), func(spread *pathmeshv1.FeatureLevelSpread) bool {
+		return spread.MaxFeatureLevel > uint32(config.PreviousFeatureLevel) &&
+			slices.ContainsFunc(spread.Sites, func(name string) bool { return slices.Contains(replicaNames, name) })
+	}) {
+		plan.Hazards = append(plan.Hazards, editplan.EncodeFindings(findings)...)
+	}
+	return err
 }

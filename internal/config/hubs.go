@@ -26,11 +26,12 @@ func (s *Site) HasSameAddressing(other *Site) bool {
 	return other != nil && (s == other || slices.Equal(s.appendAddressing(nil), other.appendAddressing(nil)))
 }
 
-// KeepsUplink reports whether the uplink at index is reached as in previous, apart from its endpoint, and no other change of s can
-// keep the gateway from binding it. A new uplink can, through the settings under its name, and so can one that takes the same endpoint.
+// KeepsUplink reports whether the uplink at index is reached as in previous, apart from its endpoint and the end of its NAT,
+// and no other change of s can keep the gateway from binding it.
+// A new uplink can, through the settings under its name, and so can one that takes the same endpoint.
 func (s *Site) KeepsUplink(previous *Site, index mesh.UplinkIndex) bool {
 	before, after := previous.Uplink(index), s.Uplink(index)
-	if before == nil || after == nil || s.PublicKey != previous.PublicKey || before.NetworkID != after.NetworkID || before.NAT != after.NAT {
+	if before == nil || after == nil || s.PublicKey != previous.PublicKey || before.NetworkID != after.NetworkID || !before.NAT && after.NAT {
 		return false
 	}
 	previousNames := previous.listLastUplinkNames()

@@ -15,8 +15,8 @@ const (
 	uplinkTrialInterval = time.Second
 	// uplinkTrialLength is the number of intervals without a peer before the first trial, and without a packet before the next.
 	uplinkTrialLength = 4
-	// Every borrowPeriod-th round also takes the index of one bound uplink, which cannot receive meanwhile.
-	// That starts after minBorrowRound rounds (10 minutes), or at once with lost data and no other index.
+	// With lost data, every borrowPeriod-th round also takes the index of one bound uplink, which cannot receive meanwhile.
+	// That starts after minBorrowRound rounds (10 minutes), or at once if there is no other index.
 	borrowPeriod   = 4
 	minBorrowRound = 150
 )
@@ -65,8 +65,8 @@ func (m *uplinkManager) advanceTrial(now mesh.Time, g *gateway.Gateway) {
 	if round < 0 || len(candidates) == 0 {
 		return
 	}
-	indexes, borrowable := m.listTrialIndexes(mayHaveMoved)
-	if round < minBorrowRound && (!hasLostData || indexes != 0) {
+	indexes, borrowable := m.listTrialIndexes(mayHaveMoved, hasLostData)
+	if round < minBorrowRound && indexes != 0 {
 		borrowable = nil
 	}
 	combination, borrowed := selectTrialRound(round, len(bindings)*len(candidates), borrowable)
@@ -120,8 +120,8 @@ func (m *uplinkManager) listTrialBindings(active *config.Config, mayHaveMoved, h
 }
 
 // listTrialIndexes returns the indexes that a trial takes from no working uplink. With mayHaveMoved,
-// those include the absent uplinks, and borrowable has all others: a later version may have reused any index.
-func (m *uplinkManager) listTrialIndexes(mayHaveMoved bool) (free mesh.UplinkSet, borrowable []mesh.UplinkIndex) {
+// those include the absent uplinks. With hasLostData, no flow needs the others, so they are borrowable: a later version may have reused any index.
+func (m *uplinkManager) listTrialIndexes(mayHaveMoved, hasLostData bool) (free mesh.UplinkSet, borrowable []mesh.UplinkIndex) {
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		switch {
 		case m.site.Uplink(index) == nil:
@@ -129,7 +129,7 @@ func (m *uplinkManager) listTrialIndexes(mayHaveMoved bool) (free mesh.UplinkSet
 		case !mayHaveMoved:
 		case m.bindErrors[index] != nil && !m.ports.CanBind(index, m.bindings[index], m.links):
 			free = free.With(index, true)
-		default:
+		case hasLostData:
 			borrowable = append(borrowable, index)
 		}
 	}

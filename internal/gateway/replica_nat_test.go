@@ -1,12 +1,16 @@
 package gateway_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 func TestReplicasBehindNATWithWorkingEndpointsCanBeEdited(t *testing.T) {
@@ -40,4 +44,38 @@ func TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven(t *testing.T) {
 		f.expectEdit("update site site-3 "+changes, replication.OutcomeRefused, "would leave 2")
 	}
 	f.expectQuorumAfterRestart()
+}
+
+// checkRevertWithTwoReplicasDown makes operations await confirmation, and then leaves only the first three replicas.
+func checkRevertWithTwoReplicasDown(t *testing.T, f *fixture, operations string) error {
+	t.Helper()
+	if result := f.submitDraft(config.Edit{ConfirmWithin: units.Duration(10 * time.Second)}, operations); result.Version == 0 {
+		t.Fatalf("%s: %+v, expected an acknowledgement", operations, result)
+	}
+	f.RunFor(3 * time.Second)
+	f.Nodes[3].IsPaused, f.Nodes[4].IsPaused = true, true
+	f.RunFor(20 * time.Second)
+	f.expectEdit("set policy probe priority=2", replication.OutcomeAcknowledged, "")
+	if len(f.Nodes[0].Config().UnconfirmedEdits()) > 0 {
+		return errors.New("the revert is postponed although edits commit")
+	}
+	return nil
+}
+
+func TestNATFlagOfNeededReplicaIsReverted(t *testing.T) {
+	f := newReplicaFixture(t, func(*config.SiteSpec) {}, func(*gateway.Options) {})
+	if err := checkRevertWithTwoReplicasDown(t, f, "update site site-3 uplinks.mpls.nat=true uplinks.isp.nat=true"); err != nil {
+		t.Fatal(err)
+	}
+	f.expectQuorumAfterRestart()
+}
+
+// Nobody has heard the endpoints to which the revert returns, so they may as well be blocked.
+func TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes(t *testing.T) {
+	f := newReplicaFixture(t, func(*config.SiteSpec) {}, func(*gateway.Options) {})
+	actual := f.Nodes[2].Site.Uplinks
+	f.expectEdit(formatEdit(mistypePorts, 3, 1), replication.OutcomeAcknowledged, "")
+	f.RunFor(3 * time.Second)
+	operations := fmt.Sprintf("update site site-3 uplinks.mpls.endpoint=%v uplinks.isp.endpoint=%v", actual[mpls].Endpoint, actual[isp].Endpoint)
+	knownbug.ExpectFailure(t, 254, checkRevertWithTwoReplicasDown(t, f, operations))
 }

@@ -55,6 +55,7 @@ func TestReplicaResumedFromMemorySnapshotDoesNotVote(t *testing.T) {
 // The two have heard nothing of the replica since its snapshot, so all three are in the same state as if it had only paused.
 func TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot(t *testing.T) {
 	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 0, 0))
+	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 500*time.Millisecond, 0)) // below the resolution of the progress
 }
 
 func TestPauseAndRestartAreNoRollback(t *testing.T) {

@@ -24,6 +24,10 @@ func TestCommandsThroughAGatewayOfThePreviousRelease(t *testing.T) {
 	older.program = current // of its commands only
 	older.waitForCommand("status --wait 1s", 0)
 
+	daemontest.WaitUntil(t, "the dry run names the hazard", func() bool {
+		output, exitCode := older.runCommand("site", "revoke", "site-7", "--dry-run")
+		return exitCode == exitRefused && strings.Contains(output, "removed-prefixes")
+	})
 	older.waitForCommand("site revoke site-7", exitRefused, "--allow removed-prefixes", "--allow all")
 	older.waitForCommand("site revoke site-7 --allow removed-prefixes", 0)
 

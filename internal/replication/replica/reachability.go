@@ -85,6 +85,10 @@ func (p *reachabilityProof) isKept(end tunnelEnd) bool {
 	if !p.next.Site(end.site).KeepsUplink(p.previous.Site(end.site), end.index) {
 		return false
 	}
+	// An end that loses its NAT flag still counts as behind one. It must be heard at its endpoint, to which its peers will send.
+	if p.getUplink(end).NAT && !p.next.Site(end.site).Uplink(end.index).NAT && !p.isHeardAtEndpoint(end) {
+		return false
+	}
 	report := p.reports[end.site]
 	return p.isCorrected(end) || p.getUplink(end).Endpoint == p.next.Site(end.site).Uplink(end.index).Endpoint &&
 		(report == nil || !report.UnstableUplinks.Contains(end.index))
