@@ -7,13 +7,14 @@
 **Cause.** The restarted site waited for a packet of the owner. That packet, the initiation and the response take one and a half round trips, and a lost packet adds to that.
 
 **Fix.** The summary (bug 78) lists the paths of the inbound bindings, and a restarted site starts those handshakes itself. It repeats them every 400 ms, for up to 320 s.
-A hub with over 256 such paths lists none, because its budget of handshakes is the limit there.
+A hub with over 256 such paths lists none, so that its budget of handshakes goes to the owners that it hears.
+That case is **open, no time**: no other choice was tried. `TestHubKnowsTheOwnersOfItsBindingsAfterARestart` is its expected failure.
 
 **Given up.** Both seeds still fail, as the first two cases.
 
-| Case | Why no fix is possible |
+| Case | Argument |
 |---|---|
-| An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The alternative is to call every site of the inventory on every path twice a second, metered ones included |
+| An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The proof does not cover a site that calls every site of the inventory on every path twice a second, metered ones included. That is affordable only in a small mesh, where the case is open, no time |
 | Two NATs, a lost mapping and no relay (301116) | Each NAT admits only endpoints that its site has sent to, and neither site can learn the other's new endpoint without a third party. This does not cover a site that both reach and that is no relay; the inventory does not permit it to forward |
 | Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. The proof does not cover the present limit, which is the window of 256 messages per round trip: about 30,000 flows at 320 ms. See the attempt below |
 

@@ -10,6 +10,6 @@
 
 **Given up.** After a lost disk, the owner and the peer are in the same state whether the flow was closed or not, so one of the two is restored wrongly.
 The same holds for a close that the summary lacks: one of the last 100 ms before a crash or 1.5 s before a power cut, or beyond 65,536. No design removes that case,
-because a close must succeed while the disk stalls. An `fsync` before each answer would narrow it on a healthy disk, and was not tried.
+because a close must succeed while the disk stalls. On a healthy disk the case is **open, no time**: an `fsync` before each answer would close it, and was not tried.
 
 **Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the fix. `TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow` is the expected failure.

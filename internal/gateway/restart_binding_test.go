@@ -96,13 +96,15 @@ func TestPeerIsBoundInTimeAfterShortRestartAndLostPackets(t *testing.T) {
 
 func TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
-	f, roundTrip := newSlowFlowFixture(t, pathPublic, 1100*time.Millisecond)
-	storage := f.target.GetStorage()
-	if err := errors.Join(storage.WriteMarker("flows", nil), storage.WriteBoundFile("flows.summary", nil)); err != nil {
-		t.Fatal(err)
+	for kind, outageDuration := range map[pathKind]time.Duration{pathPublic: 2100 * time.Millisecond, pathNAT: 45 * time.Second} {
+		f, roundTrip := newSlowFlowFixture(t, kind, 1100*time.Millisecond)
+		storage := f.target.GetStorage()
+		if err := errors.Join(storage.WriteMarker("flows", nil), storage.WriteBoundFile("flows.summary", nil)); err != nil {
+			t.Fatal(err)
+		}
+		f.restartTargetInOutage(outageDuration)
+		knownbug.ExpectFailure(t, 300, f.checkBindings(1, roundTrip))
 	}
-	f.restartTargetInOutage(2100 * time.Millisecond)
-	knownbug.ExpectFailure(t, 300, f.checkBindings(1, roundTrip))
 }
 
 func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {

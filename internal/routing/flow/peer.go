@@ -44,6 +44,7 @@ type peer struct {
 	isResyncing               bool      // the peer has restarted and may lack bindings, whose tuples it must not open as its own
 	isRestoreComplete         bool      // the peer has confirmed that it holds no more flows from before the local restart
 	restoreRequestTime        mesh.Time // the start of the first wait for the peer's restore
+	restoreRecordTime         mesh.Time // of the last restore record; no wait ends while they keep arriving
 	firstAnswerTime           mesh.Time // see awaitChosenSite
 	restoreDeadline           mesh.Time // the end of the wait for the peer's restore; 0 if no wait has started
 	flushTime                 mesh.Time // when to transmit the queues

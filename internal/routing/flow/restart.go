@@ -95,7 +95,8 @@ func (t *Table) awaitRestore(now mesh.Time, key pendingKey) (mustWait bool) {
 		if peer.restoreRequestTime == 0 {
 			peer.restoreRequestTime = now
 		}
-		if deadline := peer.restoreRequestTime.Add(timeout); now < deadline && !peer.isRestoreComplete {
+		deadline := max(peer.restoreRequestTime.Add(timeout), peer.restoreRecordTime.Add(restoreTimeout))
+		if now < deadline && !peer.isRestoreComplete {
 			t.requestRestore(now, peer, deadline)
 			mustWait = true
 		}

@@ -15,7 +15,7 @@ func checkTupleKeepsSilentSite(t *testing.T, failoverDelay time.Duration, restar
 	network, other, current, owner := newTestNetwork(t, 1)
 	network.config = configtest.ApplyText(t, network.config, fmt.Sprint("update service service-1 failover_delay=", failoverDelay))
 	request := owner.restartAfterServiceFailover(other, current)
-	network.runFor(15 * time.Second)
+	network.runFor(5 * time.Second)
 	current.isPaused = true
 	restartOwner(owner)
 	owner.openFlow(request)
@@ -128,4 +128,19 @@ func TestReopenedTupleWaitsForItsSiteOnceThatHasAPath(t *testing.T) {
 		network.runFor(symmetryTimeout)
 		expectEqual(t, "ID", owner.FindByTuple(owner.newTupleRequest(site, 1).Tuple).id, id)
 	}
+}
+
+func TestReopenedTupleWaitsWhileItsSiteReturnsFlows(t *testing.T) {
+	const flowCount = 40_000 // over two windows of restore records
+	network, site, _, owner := newTestNetwork(t, 1)
+	ids := make([]ID, flowCount)
+	for port := range ids {
+		ids[port] = owner.openFlow(owner.newTupleRequest(site, uint16(port))).ID
+	}
+	network.runFor(time.Second)
+	network.getDelays = func(testMessage) []time.Duration { return []time.Duration{400 * time.Millisecond} }
+	owner.restart(true)
+	owner.openFlow(owner.newTupleRequest(site, flowCount-1))
+	network.runFor(10 * time.Second)
+	expectEqual(t, "ID", owner.FindByTuple(owner.newTupleRequest(site, flowCount-1).Tuple).id, ids[flowCount-1])
 }

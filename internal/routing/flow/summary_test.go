@@ -2,12 +2,14 @@ package flow
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"reflect"
 	"slices"
 	"testing"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 var testSummary = summary{
@@ -36,4 +38,24 @@ func FuzzDecodeSummary(f *testing.F) {
 			t.Errorf("decoded %+v, expected %+v", actual, expected)
 		}
 	})
+}
+
+func TestHubKnowsTheOwnersOfItsBindingsAfterARestart(t *testing.T) {
+	for _, otherPathCount := range []int{0, maxInboundPaths} {
+		network, hub, _, owner := newTestNetwork(t, 1)
+		for index := range otherPathCount {
+			hub.summary.addInboundPath(mesh.Path{Site: mesh.SiteID(100 + index)})
+		}
+		owner.openSettledFlow(hub)
+		hub.restart(false)
+		var violation error
+		if !slices.Contains(hub.summary.previous.inboundPaths, newPath(hub.id, 0).Reverse(owner.id)) {
+			violation = errors.New("the restarted site does not know the path of its binding, so it cannot start that handshake")
+		}
+		if otherPathCount == 0 {
+			expectNoError(network.tb, violation)
+		} else {
+			knownbug.ExpectFailure(t, 300, violation)
+		}
+	}
 }
