@@ -12,7 +12,7 @@
 
 **Test.** `TestDenialEndsALastingFlowThatItsResponderResumedAfterAJointCrash` covers the periodic write. The script, which stops both cleanly, failed before the fix and passes.
 
-## Given up: a flow that neither file holds
+## Open: a flow that neither file holds
 
 That is one under about 10 s old at a crash of both gateways, one beyond 65,536, or one from before a joint upgrade or the loss of both disks. Without a record, a responder that sends first is the same as
-a host that opens a new flow, which must be allowed. The age and the count are trades against writes. `TestDenialEndsAFlowThatBothGatewaysForgot` is the expected failure.
+a host that opens a new flow, which must be allowed. The age and the count are trades against writes, and no fix for them was tried. `TestDenialEndsAFlowThatBothGatewaysForgot` is the expected failure.

@@ -27,7 +27,8 @@ Under a one-way denial it is denied, and its hosts must connect again. `TestAllo
 | The connection predates the upgrade, and does not go from a port of 32768 or more to one below | a5dadaf stored none |
 | Both data directories are lost | Nothing else holds it |
 | Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. The number itself is a choice |
-| Both processes die between the handshake and the append, or both machines lose power before the sync | A crash can precede any write that the handshake does not wait for |
 
-The last row has neither a proof nor a failed attempt. It is a trade, judged by reasoning. Holding each handshake until its record is synced would close it, but a slow or full disk would then stop every new connection,
+## Open: a crash before the record is written
+
+Both processes can die between the handshake and the append, or both machines can lose power before the sync. The same test shows the resulting state. No further fix was tried. Holding each handshake until its record is synced would close it, but a slow or full disk could then stop every new connection,
 and the forwarder must work with such a disk.
