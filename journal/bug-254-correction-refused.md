@@ -11,7 +11,7 @@ A first version also counted a replica that gained an uplink, or whose other upl
 
 An uplink that loses its NAT flag counts too, if it is heard at its endpoint (`TestNATFlagOfNeededReplicaIsReverted`).
 
-**Given up.** A change of every working uplink of a needed replica to an endpoint or a carrier on which nobody hears it waits for a fourth replica, also as a revert. The leader logs that; `replica status` does not show it.
+**Open.** A change of every working uplink of a needed replica to an endpoint or a carrier on which nobody hears it waits for a fourth replica, also as a revert. The leader logs that; `replica status` does not show it.
 Take two meshes with two replicas down, in one of which a firewall has closed the third's former ports. No packet uses those ports, so all gateways have the same inputs.
 The revert is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a postponed revert loses nothing.
 Probing the former endpoint first would tell them apart where the gateway can bind both; that was not tried. Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.

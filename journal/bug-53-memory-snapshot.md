@@ -27,12 +27,12 @@ Take replicas A to E, and a time t from which D and E hear nothing of the others
 A, D and E have the same memory, disks and messages in both. So have their clocks: whatever a hypervisor or NTP does to them after a snapshot, it does after a pause of the machine.
 In 1 they are an intact majority that must take edits, and in 2 they must not. Four votes would separate the two, but the brief fixes three of five.
 
-Outside the proof, and not covered:
+**Open**, because the proof does not cover them:
 
 - D and E heard of A for under 2 s after t (3 s if both have restarted since), or only while there was no leader. The value has a resolution of one second, and a finer one was not tried.
 - A hypervisor can tell the guest through a generation ID. The gateway reads none: it needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack, and no virtual machine was available to test it.
 
-## Given up: the nonces of the first packets
+## Open: the nonces of the first packets
 
 A process that is resumed twice has the same key and counter both times, and seals its first packet before any peer can tell it so. No rule on sessions prevents that.
 A cipher that tolerates a repeated nonce would remove the harm, so this is no proof.
