@@ -41,7 +41,7 @@ from D = 3 s, where A and an execution without any fault are alike. It leaves in
 The expected failures are `TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover`,
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 
-The proof does not cover a path whose budget refuses the requests: a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).
+**Open: a path whose budget refuses the requests.** The proof does not cover a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).
 That is a choice and no proof. `TestSlowPathWithoutBudgetIsExpectedToMissFailover` shows it on a metered uplink that has spent its daily bytes. Random seed 510125, which was 0.14 s late on a cellular path without the requests, appears to be such a case.
 
 ## Lost first requests through a relay

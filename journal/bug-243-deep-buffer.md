@@ -8,7 +8,7 @@ A queue grows by k seconds a second up to a depth Q, and the path has a packet e
 The packets of the other direction arrive in both, so every gateway observes the same until then. A shorter i raises the k that this needs, and never excludes it.
 Expected failure: `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime`.
 
-**An attempt, for shorter gaps.** The verdict comes 1.1 s after the last delivery on a path with critical flows or dense data, and 2.4 s after it on others. Those gaps are decidable, by waiting.
+**Open: shorter gaps.** The verdict comes 1.1 s after the last delivery on a path with critical flows or dense data, and 2.4 s after it on others. Those gaps are decidable, by waiting.
 "Try waiting until the deadline before every verdict" did that, and kept the flow in a queue of 2 s. It was reverted:
 
 | Effect | Without | With |

@@ -8,9 +8,9 @@
 
 **Fix.** The path of a restored flow has 1.7 s for its first answer. The cost is that such a flow leaves a dead path that much later. Commit 5ccd30b had addressed the others; the hub is bug 12.
 
-**Given up:** a queue that grows by seconds between two packets ([bug 243](bug-243-deep-buffer.md) has the proof and the attempt).
+**Given up from 3 s, and open below that:** a queue that grows by seconds between two packets ([bug 243](bug-243-deep-buffer.md) has the proof and the attempt).
 
-**Open by choice: a trunk that shrinks while gateways are short of CPU.** With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves.
+**Open: a trunk that shrinks while gateways are short of CPU.** With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves.
 No log of those two has a `failed` verdict, so the moves followed `down`, which moves only flows outside their dwell time. No promise forbids that, but the reason is wrong and the move starts a dwell time.
 Such flows wait if the owner has evidence of a queue. Why that wait was skipped or cut short in those runs was not found; 24 runs of a build that logged it all passed.
 `TestTrunkThatShrinksIsExpectedToCauseFailover` is the certain form in virtual time: a queue of 400 ms fills at once, and no report of it arrives. Until the first late answer, that is what a failure looks like.
