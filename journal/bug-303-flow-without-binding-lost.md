@@ -1,13 +1,17 @@
-# Bug 303: a restart loses a flow whose binding never arrived (given up)
+# Bug 303: a restart lost a flow whose binding never arrived
 
 **Found by** a tester of the routing core (a model) as a lead, and confirmed in virtual time.
 
-**How it shows.** A flow is placed, its site is cut off before the binding arrives, and the owner restarts. The flow does not return, and its client gets `not_found` once that site answers.
+**How it showed.** A flow was placed, its site was cut off before the binding arrived, and the owner restarted. The flow did not return.
 
-**Cause.** The binding is the only copy of a flow outside its owner's memory.
+**Cause.** The binding was the only copy of a flow outside its owner's memory.
 
-**Why no fix is possible.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
-and the next one starts in the same state as if it had never been opened. Storing every unbound flow would narrow that case on a healthy disk, and was not tried.
-Opening the tuple again gives a new flow.
+**Fix.** The summary in the runtime directory holds the restore records of up to 4,096 flows whose first binding is overdue. Once their site has returned its own records, the owner restores
+the others through the guard. That costs a write every 290 ms while such flows exist.
 
-**Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` is the expected failure.
+**Given up: a lost or stalled disk.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
+and the next one starts in the same state as if it had never been opened.
+
+**Open, no time:** a reboot, a restart within 0.7 s of the placement, and flows beyond that number. Opening the tuple again gives a new flow.
+
+**Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the fix. `TestFlowWhoseBindingWasLostOutlastsALostDiskOrAReboot` is the expected failure now.

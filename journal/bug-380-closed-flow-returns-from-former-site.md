@@ -6,6 +6,6 @@
 
 **Cause.** The summary forgot a close once the flow's last site had acknowledged it.
 
-**Fix.** It keeps the close of a flow that has changed sites for as long as any site can hold a binding.
+**Fix.** If the journal names a site with stale bindings, it keeps the close of a flow that has changed sites for as long as any site can hold a binding.
 
 **Test.** `TestClosedFlowDoesNotReturnFromASiteThatItHadLeft` failed without the fix.

@@ -306,7 +306,7 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	}
 	if flow.hasFlag(flagPeerMayKnow) {
 		t.enqueueClose(now, flow.group.peer, flow)
-		t.summary.addClose(now, flow)
+		t.summarizeClose(now, flow)
 	}
 	t.recordClosedTuple(now, flow)
 	t.leaveGroup(now, flow)

@@ -141,7 +141,11 @@ func (t *Table) completeRestore(now mesh.Time, peer *peer) {
 	if peer.isAwaitingRestore(now) {
 		t.hasPendingBacklog, t.deadline = true, now
 	}
+	wasComplete := peer.isRestoreComplete
 	peer.restoreDeadline, peer.isRestoreComplete = now, true
+	if !wasComplete {
+		t.restoreUnboundFlows(now)
+	}
 }
 
 // restoreFlow adopts a flow that peer returned, with decision, or makes peer remove its binding.

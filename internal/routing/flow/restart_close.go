@@ -19,19 +19,31 @@ const (
 type pendingClose struct {
 	flow *Flow
 	time mesh.Time
+	// mayBeAtFormerSite means that the acknowledgement of its last site is not enough.
+	mayBeAtFormerSite bool
 }
 
-func (s *summaryState) addClose(now mesh.Time, flow *Flow) {
+func (t *Table) summarizeClose(now mesh.Time, flow *Flow) {
+	s := &t.summary
 	if len(s.closes) < maxSummarizedCloses {
-		s.closes = append(s.closes, pendingClose{flow, now})
+		s.closes = append(s.closes, pendingClose{flow, now, flow.siteEpoch != 0 && t.journal.hasStaleSite()})
 	}
 	s.isMarkerStale = true
 }
 
+// hasStaleSite reports whether any site may hold the binding of a flow that has left it.
+func (j *journal) hasStaleSite() bool {
+	for _, entry := range j.entries {
+		if entry.hasStaleBindings {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *summaryState) pruneCloses(now mesh.Time) {
 	s.closes = slices.DeleteFunc(s.closes, func(pending pendingClose) bool {
-		hasChangedSite := pending.flow.siteEpoch != 0 // The acknowledgement is only that of its last site.
-		return pending.flow.sequence == sequenceAcknowledged && !hasChangedSite || now.Sub(pending.time) >= maxBindingLifetime
+		return pending.flow.sequence == sequenceAcknowledged && !pending.mayBeAtFormerSite || now.Sub(pending.time) >= maxBindingLifetime
 	})
 }
 

@@ -103,7 +103,7 @@ func (t *Table) haveBindingsExpired(now mesh.Time) bool {
 func (t *Table) disclaimID(now mesh.Time, id ID) {
 	if t.mayReturn(id) && len(t.restart.disclaimedIDs) < t.maxFlows {
 		t.restart.disclaimedIDs[id] = struct{}{}
-		t.summary.addClose(now, &Flow{id: id})
+		t.summarizeClose(now, &Flow{id: id})
 	}
 }
 

@@ -107,16 +107,29 @@ func TestBindingExpiresIfItsCloseIsDiscardedAfterARestart(t *testing.T) {
 	network.checkSymmetry()
 }
 
-func TestFlowWhoseBindingWasLostOutlastsARestart(t *testing.T) {
+// checkUnboundFlowIsRestored places a flow whose site is cut off, and lets restartOwner restart its owner.
+func checkUnboundFlowIsRestored(t *testing.T, restartOwner func(owner *testSite)) error {
 	network, owner, remote, _ := newTestNetwork(t, 1)
 	network.partition()
-	id := owner.openSettledFlow(remote)
-	owner.restart(true)
+	expected := owner.Find(owner.openSettledFlow(remote)).Info()
+	restartOwner(owner)
 	network.heal()
 	network.runFor(RestoreWindow)
-	var violation error
-	if owner.Find(id) == nil {
-		violation = fmt.Errorf("flow %d was not restored", id)
+	network.checkSymmetry()
+	if owner.Find(expected.ID) == nil {
+		return fmt.Errorf("flow %d was not restored", expected.ID)
 	}
-	knownbug.ExpectFailure(t, 303, violation)
+	restored := owner.Find(expected.ID).Info()
+	expected.Decision.Time = restored.Decision.Time
+	expectEqual(t, "restored flow", restored, expected)
+	return nil
+}
+
+func TestFlowWhoseBindingWasLostOutlastsARestart(t *testing.T) {
+	expectNoError(t, checkUnboundFlowIsRestored(t, func(owner *testSite) { owner.restart(true) }))
+}
+
+func TestFlowWhoseBindingWasLostOutlastsALostDiskOrAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, 303, checkUnboundFlowIsRestored(t, (*testSite).restartWithEmptyDisk))
+	knownbug.ExpectFailure(t, 303, checkUnboundFlowIsRestored(t, (*testSite).reboot))
 }

@@ -27,16 +27,18 @@ const (
 // summary tells a restarted owner what a silent site may hold. No flow waits for its writes, so it may lack the newest ones.
 //
 //	format (1) | boot count | boot nonces (4 each) | site count | sites | path count | paths
-//	| close count | flow IDs (8 each) | tuple hashes (4 each) | CRC-32 (4)
+//	| close count | flow IDs (8 each) | record count | records | tuple hashes (4 each) | CRC-32 (4)
+//	record: site | length | an update message with one record
 //	path: site | relay | four uplink indexes (1 each)
 //
 // Fields without a size are varints.
 type summary struct {
-	bootNonces   []uint32      // the boots whose flows are all at sites
-	sites        []mesh.SiteID // the remote sites of the owned flows
-	inboundPaths []mesh.Path   // of the inbound bindings
-	closedIDs    []ID          // of the closed flows that a site may still hold
-	tupleHashes  []uint32      // of the flows to services
+	bootNonces     []uint32        // the boots whose flows are all at sites
+	sites          []mesh.SiteID   // the remote sites of the owned flows
+	inboundPaths   []mesh.Path     // of the inbound bindings
+	unboundRecords []unboundRecord // see restart_unbound.go
+	closedIDs      []ID            // of the closed flows that a site may still hold
+	tupleHashes    []uint32        // of the flows to services
 }
 
 // summaryState maintains the summary of this process, which includes the previous one until its flows have returned.
@@ -49,6 +51,9 @@ type summaryState struct {
 
 	closes          []pendingClose
 	storedCloseTime mesh.Time // the file lists the closes before this time
+
+	unboundFlows      []*Flow // may contain flows that are no longer unbound
+	hasUnboundRecords bool    // the marker does
 
 	scanCount     int
 	scannedHashes []uint32 // replaces tupleHashes at the end of a scan
@@ -75,7 +80,7 @@ func loadSummary(storage Storage) (loaded summary) {
 	if loaded.bootNonces == nil {
 		if data, err := storage.ReadBoundFile(summaryFileName); err == nil {
 			loaded = decodeSummary(data)
-			loaded.bootNonces, loaded.sites = nil, nil // The file is not written for a new site.
+			loaded.bootNonces, loaded.sites, loaded.unboundRecords = nil, nil, nil // The file is not written when these change.
 		}
 	}
 	slices.Sort(loaded.tupleHashes)
@@ -100,6 +105,13 @@ func (s *summary) encode() []byte {
 	data = binary.AppendUvarint(data, uint64(len(s.closedIDs)))
 	for _, id := range s.closedIDs {
 		data = binary.BigEndian.AppendUint64(data, uint64(id))
+	}
+	data = binary.AppendUvarint(data, uint64(len(s.unboundRecords)))
+	var writer wire.FlowUpdateWriter
+	for _, unbound := range s.unboundRecords {
+		writer.Reset(wire.FlowUpdate{})
+		writer.AppendRecord(&unbound.record)
+		data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(unbound.site)), uint64(len(writer.Bytes()))), writer.Bytes()...)
 	}
 	for _, hash := range s.tupleHashes {
 		data = binary.BigEndian.AppendUint32(data, hash)
@@ -129,6 +141,14 @@ func decodeSummary(data []byte) (decoded summary) {
 	}
 	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
 		decoded.closedIDs = append(decoded.closedIDs, ID(reader.ReadUint64()))
+	}
+	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
+		site := mesh.SiteID(reader.ReadUvarint())
+		_, records, err := wire.ParseFlowUpdate(reader.ReadBytes(int(min(reader.ReadUvarint(), uint64(reader.Len())))), nil)
+		if err != nil || len(records) != 1 {
+			return summary{}
+		}
+		decoded.unboundRecords = append(decoded.unboundRecords, unboundRecord{site, records[0]})
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		decoded.tupleHashes = append(decoded.tupleHashes, reader.ReadUint32())
@@ -168,6 +188,9 @@ func (f *Flow) hasServiceTuple() bool {
 
 // addFlow records a flow that has just been placed.
 func (s *summaryState) addFlow(flow *Flow) {
+	if len(s.unboundFlows) < maxUnboundFlows {
+		s.unboundFlows = append(s.unboundFlows, flow)
+	}
 	if !flow.hasServiceTuple() {
 		return
 	}
@@ -219,10 +242,11 @@ func (t *Table) writeSummary(now mesh.Time) {
 		return
 	}
 	next := summary{
-		bootNonces:   slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
-		sites:        slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
-		inboundPaths: s.listInboundPaths(),
-		closedIDs:    s.listClosedIDs(now),
+		bootNonces:     slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
+		sites:          slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
+		inboundPaths:   s.listInboundPaths(),
+		closedIDs:      s.listClosedIDs(now),
+		unboundRecords: t.listUnboundRecords(now),
 	}
 	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
 	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)

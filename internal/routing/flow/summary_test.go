@@ -10,11 +10,13 @@ import (
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 var testSummary = summary{
 	bootNonces: []uint32{7, 1 << 31}, sites: []mesh.SiteID{1, 300}, tupleHashes: []uint32{5, 4}, closedIDs: []ID{7<<32 + 1},
-	inboundPaths: []mesh.Path{{Site: 3, Relay: 400, Local: 1, Remote: 2, RelayIn: 3}},
+	unboundRecords: []unboundRecord{{site: 2, record: wire.FlowRecord{Kind: wire.FlowRestore, ID: 9}}},
+	inboundPaths:   []mesh.Path{{Site: 3, Relay: 400, Local: 1, Remote: 2, RelayIn: 3}},
 }
 
 func TestDamagedSummaryIsEmpty(t *testing.T) {

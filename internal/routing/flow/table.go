@@ -197,6 +197,8 @@ func (t *Table) Advance(now mesh.Time) {
 		t.contactFormerOwners(now)
 		t.probeHolderSites(now)
 		t.summary.reviewCloses(now)
+		t.summary.reviewUnboundFlows(now)
+		t.restoreUnboundFlows(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
