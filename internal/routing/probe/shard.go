@@ -11,8 +11,9 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// maxTickBatchSize bounds the probes that share one clock reading. The time until the last of them leaves looks like latency.
-const maxTickBatchSize = 256
+// maxTickBatchSize bounds the paths that share one clock reading, each of which may send a burst of probes.
+// The time until the last of them leaves looks like latency, and the sockets are not read meanwhile.
+const maxTickBatchSize = 256 / burstProbeCount
 
 // DeadlineGranularity is the least time between two wake-ups for timeouts, because a hub's paths time out one by one.
 const DeadlineGranularity = 5 * time.Millisecond
