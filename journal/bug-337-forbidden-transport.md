@@ -1,4 +1,4 @@
-# Bug 337: a flow stayed on a forbidden transport while its site had no permitted path (partly given up)
+# Bug 337: a flow stayed on a forbidden transport while its site had no permitted path (partly open)
 
 **Found by** a tester of the routing core (a model), on real processes. 70 s after the edit the flow was still there, although new flows reached another site of its service.
 
@@ -7,7 +7,7 @@
 **Fix.** A flow to a service searches for a permitted path to its site. After `failover_delay` plus 3 s without one, and outside its dwell time, it takes another site.
 `TestFlowLeavesASiteWithoutAPermittedPath` failed without the fix.
 
-**Given up: no permitted path to any site delivers.** The flow stays, and leaves when one answers. The gateway has three choices, and each breaks a promise:
+**Open: no permitted path to any site delivers.** The flow stays, and leaves when one answers. The gateway has three choices, and each breaks a promise or its check:
 
 | Choice | What it breaks |
 |---|---|
