@@ -54,4 +54,4 @@ Three builds ran 349, 532 and 348 seeds, of which 2, 6 and 5 violated a promise.
 | 520254 | `failover`, by 189 ms | The destination's NAT opened 2.6 s after the failure, during a partition and a relay's pause | Open; it resembles [bug 79](bug-79-admitted-limits.md) |
 | 520283 | P4 | A preferred default path had just become slower than 1 s | Bug 321 |
 | 520186, 520246 | P6 | A destination had no binding | Not traced here |
-| 530088, of 109 on a fourth build | P5 | A flow was restored on another path 26.7 s after its last move | Not traced further |
+| 530088, of 109 on a fourth build | P5 | A move to the default path, and then a crash with an empty disk. The fix of bug 332 had made that move earlier | [Bug 78](bug-78-crash-within-dwell.md) |
