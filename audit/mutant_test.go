@@ -66,7 +66,7 @@ var mutants = []mutant{
 		[]check{checkSLAVerdict}},
 	{"reports_lower_cost_as_failure", "routing/selector/review.go", "plan.Share = mesh.ReasonLowerCost,", "plan.Share = mesh.ReasonPathFailed,",
 		[]check{checkFailureVerdict}},
-	{"dwells_on_failed_path", "routing/flow/guard.go", " && (!isFailover || !m.hasFailed):", ":",
+	{"dwells_on_failed_path", "routing/flow/guard.go", " && (!isFailover && !m.isUncheckedDefault() || !m.hasFailed):", ":",
 		[]check{checkFailover}},
 	{"has_no_failover_delay", "config/site.go", "DefaultFailoverDelay = 3", "DefaultFailoverDelay = 0",
 		[]check{checkServiceAffinity}},
