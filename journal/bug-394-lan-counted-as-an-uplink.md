@@ -10,3 +10,7 @@
 A LAN that already counts as an uplink stays one until that route is gone, or the guard file is deleted.
 
 **Test.** `TestDefaultRouteThroughTheLANMakesItNoUplinkOfAWildcardPort` failed without the fix. The script passes.
+
+## Open: the LAN's default route is the preferred one
+
+Since [bug 400](bug-400-uplink-counted-as-a-lan.md), the LAN counts as an uplink once its default route is the best, as when the carrier's is gone. The same test has the expected failure.

@@ -67,6 +67,7 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 	for _, route := range mainRoutes {
 		host.addRoute(route, isCandidate)
 	}
+	host.markPreferredUplinks()
 	return host
 }
 
@@ -99,6 +100,22 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route) (isCandidate map[in
 		}
 	}
 	return isCandidate
+}
+
+// markPreferredUplinks marks the interfaces of the default route that a wildcard port takes, whatever their addresses.
+func (h *hostState) markPreferredUplinks() {
+	for _, binding := range h.bindings {
+		if binding.DependsOnLinks() {
+			continue
+		}
+		for _, wildcard := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+			if wildcard.Is4() || !binding.Address.Addr().Is4() {
+				for _, nextHop := range h.bestRoutes[netip.PrefixFrom(wildcard, 0)].NextHops {
+					h.isUplink[nextHop.LinkIndex] = true
+				}
+			}
+		}
+	}
 }
 
 // isKnownLAN reports whether link has an address of the site, and has not been an uplink, which a carrier could give such an address.
