@@ -8,4 +8,4 @@
 
 **Fix.** The format of the move journal, which each release writes at its start, shows an upgrade. `connections.bin.upgrade` keeps its time, so the 130 minutes outlast restarts.
 
-**Test.** `TestUpgradeWindowOutlastsARestart` covers the new file. The script failed before the fix, and passes.
+**Test.** `TestUpgradeWindowOutlastsARestart` covers the new file, and fails if that is not read. The script failed before the fix, and passes.

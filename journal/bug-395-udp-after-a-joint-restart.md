@@ -10,7 +10,7 @@
 
 **Cost.** Up to 2.7 MB every 5 s while such flows come and go.
 
-**Test.** `TestDenialEndsALastingFlowThatItsResponderResumedAfterAJointCrash` covers the periodic write. The script, which stops both cleanly, failed before the fix and passes.
+**Test.** `TestDenialEndsALastingFlowThatItsResponderResumedAfterAJointCrash` covers the periodic write, and fails without it. The script, which stops both cleanly, failed before the fix and passes.
 
 ## Open: a flow that neither file holds
 
