@@ -17,3 +17,11 @@ The own share alone hid a reported loss of 100%. After those runs, a recent shar
 Path selection is unchanged.
 
 **Test.** `TestDisplayedLossIsUnbiasedWhileAnUplinkIsBlamed`, in virtual time: a true 10% reads 12.95% without the fix, and 9.69% with it.
+
+## Open: the displayed loss is too low
+
+The dilution above remains, and weighting the samples by time was not tried. `TestLossEstimateIsUnbiased` has the expected failure.
+
+`TestLossReadsItsTrueRate` failed once more at 699f6d1, with 2.93% against its limit of 3%. That is this bias plus chance. The test assumed that staggered drops give 5% in every window,
+but each loss causes extra packets, which shift the phases. With random phases, 280 samples have a standard deviation of 1.3 points even without a bias.
+It now averages four disjoint windows, with the same faults and limits.

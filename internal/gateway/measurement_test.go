@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/steering"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -65,6 +67,13 @@ func TestLossEstimateIsUnbiased(t *testing.T) {
 		}
 		if math.Abs(meanPercent-expectedPercent) > expectedPercent/4 {
 			t.Errorf("mean loss %.1f%%, expected %v%%", meanPercent, expectedPercent)
+		}
+		if expectedPercent == 5 {
+			var violation error
+			if math.Abs(meanPercent-expectedPercent) > expectedPercent/10 {
+				violation = fmt.Errorf("mean loss %.1f%%, expected within a tenth of %v%%", meanPercent, expectedPercent)
+			}
+			knownbug.ExpectFailure(t, 97, violation)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 	}})
 	m.disableSegmentationOffload()
 	m.startDaemons()
-	// Each tunnel drops every twentieth packet from its higher site. The phases differ, so that the mean is 5% at any time.
+	// Each tunnel drops every twentieth packet from its higher site. The phases differ, so that the mean starts at 5%.
 	var idlePairs [][2]*testSite
 	phase := 0
 	for _, from := range m.sites[2:] {
@@ -136,14 +136,21 @@ func TestLossReadsItsTrueRate(t *testing.T) {
 	isBusy := func(path *pathmeshv1.Path) bool { return path.LocalUplink == busyUplink }
 	busyPercent := m.client.readMeasurements(m.server.getName(), isBusy)[0].LossPercent
 	// An idle path has too few samples for one reading to be near 5%, so the test averages them.
+	// The tests that losses cause shift the phases, so one window of all paths is not enough either.
+	const windowCount = 4
 	var percentSum, pathCount float64
-	for _, pair := range idlePairs {
-		for _, measurements := range pair[0].readMeasurements(pair[1].getName(), func(*pathmeshv1.Path) bool { return true }) {
-			percentSum, pathCount = percentSum+measurements.LossPercent, pathCount+1
+	for window := range windowCount {
+		if window > 0 {
+			time.Sleep(mesh.MaxMeasurementAge)
+		}
+		for _, pair := range idlePairs {
+			for _, measurements := range pair[0].readMeasurements(pair[1].getName(), func(*pathmeshv1.Path) bool { return true }) {
+				percentSum, pathCount = percentSum+measurements.LossPercent, pathCount+1
+			}
 		}
 	}
 	idlePercent := percentSum / pathCount
-	t.Logf("a true loss of 5%% reads %.2f%% on a busy path and %.2f%% on %v idle ones", busyPercent, idlePercent, pathCount)
+	t.Logf("a true loss of 5%% reads %.2f%% on a busy path and %.2f%% on %v idle ones", busyPercent, idlePercent, pathCount/windowCount)
 	if math.Abs(busyPercent-5) > 1 || math.Abs(idlePercent-5) > 2 {
 		t.Error("expected 4% to 6% on the busy path and 3% to 7% on the idle ones")
 	}
