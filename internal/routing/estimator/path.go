@@ -141,25 +141,6 @@ func (p *Path) AddLoss(now, startTime mesh.Time, direction Direction, packetCoun
 	}
 }
 
-// AddTestRequest counts a request of either end that a miss caused.
-func (p *Path) AddTestRequest(now mesh.Time) {
-	p.series.add(now, &samples{oldestTime: now, testCount: 1})
-}
-
-// computeUndilutedLossPercent returns the loss of the worse direction, corrected for the packets that losses caused.
-// It is the estimator of Girshick, Mosteller and Savage for a sample that grows with each loss.
-func (s *samples) computeUndilutedLossPercent() (percent float64) {
-	for _, packets := range s.loss {
-		if packets.total < 1 {
-			continue
-		}
-		scheduledCount := max(packets.count-s.testCount, packets.total)
-		share := (packets.total*(scheduledCount-1) + packets.count - scheduledCount) / (scheduledCount * max(packets.count-1, 1))
-		percent = max(percent, 100*float64(share))
-	}
-	return percent
-}
-
 // Estimate returns the path's estimate, which is valid until the next call.
 func (p *Path) Estimate(now mesh.Time) *Estimate {
 	if now >= p.expiryTime {
@@ -199,7 +180,7 @@ func (p *Path) updateOwnEstimate(now mesh.Time) {
 	if e.Mean.LossPercent > 0 {
 		e.Mean.LossStddevPercent = p.series.computeLossStddev(now)
 	}
-	e.Lower, e.Upper, e.OwnLossPercent = e.Mean, e.Mean, max(e.Mean.LossPercent, window.computeUndilutedLossPercent())
+	e.Lower, e.Upper, e.OwnLossPercent = e.Mean, e.Mean, e.Mean.LossPercent
 	if p.estimator.isPooled {
 		e.addBounds(&pathRuns)
 		// A test multiplies the samples of a spike, which would stay significant after its end.

@@ -49,8 +49,6 @@ type samples struct {
 	roundTrip      sum
 	maxRoundTripMs float32
 	jitter, loss   [2]sum // by Direction
-	// testCount is the number of requests that a miss caused. Each adds about one packet in each direction.
-	testCount float32
 }
 
 func (s *samples) add(other *samples) {
@@ -58,7 +56,6 @@ func (s *samples) add(other *samples) {
 		s.oldestTime = other.oldestTime
 	}
 	s.roundTrip.add(other.roundTrip)
-	s.testCount += other.testCount
 	s.maxRoundTripMs = max(s.maxRoundTripMs, other.maxRoundTripMs)
 	for direction := range s.loss {
 		s.jitter[direction].add(other.jitter[direction])

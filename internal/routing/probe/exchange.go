@@ -58,9 +58,6 @@ func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency,
 	if !p.options.Sender.SendProbe(now, monitor.Path, urgency, class, p.buffer) {
 		return
 	}
-	if probe.IsSuspicious {
-		monitor.samples.AddTestRequest(now)
-	}
 	monitor.sequenceNumber++
 	monitor.lastSendTime = now
 	if monitor.unacknowledgedTime == 0 {
@@ -103,9 +100,6 @@ func (p *Shard) handleProbe(now, arrivalTime mesh.Time, monitor *Monitor, probe 
 	if countsLoss {
 		// A lost probe is known two intervals after the previous arrival. The same age for both keeps their ratio unbiased.
 		monitor.recordInboundLoss(now, arrivalTime.Add(-2*min(gapDuration, monitor.announcedInterval)), 1, 0)
-	}
-	if probe.IsSuspicious {
-		monitor.samples.AddTestRequest(now)
 	}
 	monitor.recordArrival()
 	p.recordUplinkArrival(monitor.Path.Local, arrivalTime)
