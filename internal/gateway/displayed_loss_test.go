@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 func TestDisplayedLossIsUnbiasedWhileAnUplinkIsBlamed(t *testing.T) {
@@ -34,4 +36,22 @@ func TestDisplayedLossIsUnbiasedWhileAnUplinkIsBlamed(t *testing.T) {
 	if meanPercent := percentSum / max(pathCount, 1); math.Abs(meanPercent-expectedPercent) > expectedPercent/10 {
 		t.Errorf("mean displayed loss %.2f%%, expected %v%%", meanPercent, expectedPercent)
 	}
+}
+
+// The worse of two directions with few samples each is too high on average.
+func TestDisplayedLossOfBothDirectionsIsExpectedToBeTooHigh(t *testing.T) {
+	const expectedPercent, readingCount = 5.0, 600
+	f := newFixture(t)
+	f.openSettledFlow(toTarget, "default")
+	f.target.Impairments[isp] = addLoss(expectedPercent / 100)
+	meanPercent := 0.0
+	for range readingCount {
+		f.RunFor(time.Second)
+		meanPercent += f.findPathStatus(mesh.Path{Site: toTarget.Site, Local: isp, Remote: isp}).Metrics.LossPercent / readingCount
+	}
+	var violation error
+	if meanPercent > 1.1*expectedPercent {
+		violation = fmt.Errorf("mean loss %.1f%%, expected at most a tenth above %v%%", meanPercent, expectedPercent)
+	}
+	knownbug.ExpectFailure(t, 97, violation)
 }

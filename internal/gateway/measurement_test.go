@@ -70,8 +70,8 @@ func TestLossEstimateIsUnbiased(t *testing.T) {
 		}
 		if expectedPercent == 5 {
 			var violation error
-			if math.Abs(meanPercent-expectedPercent) > expectedPercent/10 {
-				violation = fmt.Errorf("mean loss %.1f%%, expected within a tenth of %v%%", meanPercent, expectedPercent)
+			if meanPercent < 0.9*expectedPercent {
+				violation = fmt.Errorf("mean loss %.1f%%, expected at most a tenth below %v%%", meanPercent, expectedPercent)
 			}
 			knownbug.ExpectFailure(t, 97, violation)
 		}
