@@ -6,6 +6,7 @@
 
 **Cause.** That other interface was taken for the port's uplink.
 
-**Fix.** The interface of the preferred default route in the port's IP version is always an uplink. That reopens a case of bug 394.
+**Fix.** The interface of the preferred default route in the port's IP version is always an uplink. That reopened a case of bug 394.
 
 **Test.** `TestPreferredDefaultRouteMakesAnUplinkOfAWildcardPortWhateverItsAddress` failed without the fix.
+So does `TestNoCleartextThroughAWildcardPortsUplinkWithAnAddressOfTheSite`, with real IPv4 and IPv6 packets.

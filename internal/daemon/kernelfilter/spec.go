@@ -45,6 +45,8 @@ type Spec struct {
 	TunnelPorts     []uint16
 	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared
 	SharedResolvers []netip.Prefix // the addresses within ClassShared that may get DNS queries by an uplink
+	// AmbiguousSubnets count as UplinkSubnets for a packet's destination, but not for its source.
+	AmbiguousSubnets []netip.Prefix
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.
 	HostAddresses []netip.Prefix
 	// DivertedPrefixes are those that the main table sends to an uplink, so their discarded packets show no rule at fault.

@@ -19,6 +19,7 @@ type Delivery struct {
 	isForwarded map[netip.Prefix]bool
 	// diverted is a part of a LAN's subnet that a carrier's route takes, or invalid.
 	diverted netip.Prefix
+	roleErr  error // see checkInterfaceRoles
 	// ForwardingInterfaces lists, by family, the interfaces on which the kernel must forward. The device is the last.
 	ForwardingInterfaces map[rtnl.Family][]string
 	// UplinksWithoutIPv6Router lists the interfaces of IPv6 uplinks that have no route through a router.
@@ -42,9 +43,12 @@ func (d *Delivery) CheckPrefix(prefix netip.Prefix, faults ForwardingFaults) err
 	return nil
 }
 
-// CheckSitePrefixes returns an error if a carrier diverts the LAN's packets, or if the site has prefixes and none is routable.
-// One alone may be a reserve or a summary.
+// CheckSitePrefixes returns an error if an interface may be a LAN or an uplink, if a carrier diverts the LAN's packets,
+// or if the site has prefixes and none is routable. One alone may be a reserve or a summary.
 func (d *Delivery) CheckSitePrefixes() error {
+	if d.roleErr != nil {
+		return d.roleErr
+	}
 	if d.diverted.IsValid() {
 		return fmt.Errorf("a route through an uplink takes %v from the LAN, so its packets are discarded; filter that route", d.diverted)
 	}
@@ -62,6 +66,7 @@ func (h *hostState) describeDelivery(inventory Inventory) *Delivery {
 		isRoutable: make(map[netip.Prefix]bool), isForwarded: make(map[netip.Prefix]bool),
 	}
 	own := newPrefixSet(inventory.listOwnPrefixes())
+	delivery.roleErr = h.checkInterfaceRoles(own)
 	for _, prefix := range inventory.listOwnPrefixes() {
 		delivery.isRoutable[prefix] = false
 		if route, ok := h.findCoveringRoute(prefix, own); ok {

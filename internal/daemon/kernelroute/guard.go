@@ -47,7 +47,7 @@ type Guard struct {
 	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
 	// SharedResolvers lists the addresses within Shared that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
-	// LANInterfaces are those that have an address of the site and are no uplink.
+	// LANInterfaces are those that have an address of the site and are no uplink, and those of listRetainedLANs.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
 }
 
@@ -66,14 +66,15 @@ type Underlay struct {
 	Interfaces  []string       `json:"interfaces"`
 	Subnets     []netip.Prefix `json:"subnets"`
 	TunnelPorts []uint16       `json:"tunnel_ports"`
+	// AmbiguousSubnets may be a LAN's. Unlike Subnets, they exempt only the packets to them.
+	AmbiguousSubnets []netip.Prefix `json:"ambiguous_subnets,omitempty"`
 }
 
 // newGuard returns the Guard for inventory on host. endpoints are the underlay addresses of all sites.
 func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Guard {
 	inventory.Exposed = inventory.listExposedPrefixes(host.cleartextPrefixes)
-	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay()}
 	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
-	guard.LANInterfaces = host.listLANInterfaces(own)
+	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay(own), LANInterfaces: host.listLANInterfaces(own)}
 	for _, address := range slices.Concat(endpoints, host.listUplinkAddresses()) {
 		for prefix := range remote.iterateCovering(newHostPrefix(address)) {
 			if !config.IsDefaultRoute(prefix) {
@@ -134,7 +135,7 @@ func parseGuard(data []byte) (*Guard, error) {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
 	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
-		guard.Inventory.Exposed, guard.Underlay.Subnets)
+		guard.Inventory.Exposed, guard.Underlay.Subnets, guard.Underlay.AmbiguousSubnets)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

@@ -118,12 +118,12 @@ func (h *hostState) markPreferredUplinks() {
 	}
 }
 
-// isKnownLAN reports whether link has an address of the site, and has not been an uplink, which a carrier could give such an address.
+// isKnownLAN reports whether link was a LAN, or has an address of the site and has not been an uplink, which a carrier could give one.
 func (h *hostState) isKnownLAN(link uplink.Link) bool {
-	if h.previous != nil && slices.Contains(h.previous.Underlay.Interfaces, link.Name) {
-		return false
+	if h.previous != nil && slices.Contains(h.previous.LANInterfaces, link.Name) {
+		return true
 	}
-	return h.previous != nil && slices.Contains(h.previous.LANInterfaces, link.Name) ||
+	return (h.previous == nil || !slices.Contains(h.previous.Underlay.Interfaces, link.Name)) &&
 		h.isSiteAddress != nil && slices.ContainsFunc(link.Addresses, func(address netip.Prefix) bool { return h.isSiteAddress(address.Addr()) })
 }
 
@@ -219,13 +219,15 @@ func (h *hostState) listRouteInterfaces(prefix netip.Prefix) []string {
 	return slices.Compact(names)
 }
 
-func (h *hostState) listLANInterfaces(own prefixSet) (names []string) {
+func (h *hostState) listLANInterfaces(own prefixSet) []string {
+	names := h.listRetainedLANs(own)
 	for _, link := range h.links {
 		if !h.isUplink[link.Index] && h.hasSiteAddress(link.Index, own) {
 			names = append(names, link.Name)
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (h *hostState) hasSiteAddress(linkIndex int, own prefixSet) bool {
@@ -247,7 +249,7 @@ func (h *hostState) selectNextHop(route rtnl.Route) rtnl.NextHop {
 	return route.NextHops[max(slices.IndexFunc(route.NextHops, h.hasCarrier), 0)]
 }
 
-func (h *hostState) describeUnderlay() Underlay {
+func (h *hostState) describeUnderlay(own prefixSet) Underlay {
 	underlay := Underlay{Interfaces: slices.Clone(h.retainedUplinks)}
 	for _, binding := range h.bindings {
 		if binding.Interface != "" {
@@ -261,7 +263,11 @@ func (h *hostState) describeUnderlay() Underlay {
 		link := h.linkByIndex[index]
 		underlay.Interfaces = append(underlay.Interfaces, link.Name)
 		for _, address := range link.Addresses {
-			if !address.Addr().IsLinkLocalUnicast() && address.Bits() > 0 {
+			switch {
+			case address.Addr().IsLinkLocalUnicast() || address.Bits() == 0:
+			case h.isAmbiguousAddress(link, address.Addr(), own):
+				underlay.AmbiguousSubnets = append(underlay.AmbiguousSubnets, address.Masked())
+			default:
 				underlay.Subnets = append(underlay.Subnets, address.Masked())
 			}
 		}
@@ -269,7 +275,7 @@ func (h *hostState) describeUnderlay() Underlay {
 	slices.Sort(underlay.Interfaces)
 	slices.Sort(underlay.TunnelPorts)
 	underlay.Interfaces, underlay.TunnelPorts = slices.Compact(underlay.Interfaces), slices.Compact(underlay.TunnelPorts)
-	underlay.Subnets = config.SortPrefixes(underlay.Subnets)
+	underlay.Subnets, underlay.AmbiguousSubnets = config.SortPrefixes(underlay.Subnets), config.SortPrefixes(underlay.AmbiguousSubnets)
 	return underlay
 }
 

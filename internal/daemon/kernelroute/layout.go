@@ -96,6 +96,11 @@ func (g *Guard) listExemptions() (rules []rtnl.Rule) {
 		}
 		rules = append(rules, fromRule, rtnl.Rule{Priority: priorityToUplink, To: subnet})
 	}
+	for _, subnet := range g.Underlay.AmbiguousSubnets {
+		if !slices.Contains(g.Underlay.Subnets, subnet) {
+			rules = append(rules, rtnl.Rule{Priority: priorityToUplink, To: subnet})
+		}
+	}
 	for index := range rules {
 		rules[index].InputInterface, rules[index].Goto = hostInterface, priorityEnd
 	}

@@ -31,7 +31,8 @@ func TestNoCleartextWhateverRulesAreAdded(t *testing.T) {
 		"source": {
 			[]string{"-4 rule add from 10.0.6.0/24 table 100", "-6 rule add from fd00:6::/64 table 100"}, "69: from 10.0.6.0/24 lookup 100"},
 		"everything, first": {[]string{"-4 rule add priority 0 table 100", "-6 rule add priority 0 table 100"}, "0: from all lookup 100"},
-		"port":              {[]string{"-4 rule add ipproto udp dport 9 table 100"}, "69: from all lookup 100"},
+		"port": {
+			[]string{"-4 rule add ipproto udp dport 9 table 100", "-6 rule add ipproto udp dport 9 table 100"}, "69: from all lookup 100"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

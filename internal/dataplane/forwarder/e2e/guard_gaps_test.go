@@ -174,12 +174,13 @@ func TestICMPErrorsToALANHostLeaveByNoUplink(t *testing.T) {
 	m := startMesh(t)
 	m.countCleartext()
 	// The uplink's subnet contains the server. The gateway knows nothing of the host's second addresses.
-	m.client.gateway.runScript(`ip address add 10.0.3.200/24 dev mpls
+	m.client.gateway.runScript(`ip address add 10.0.3.200/24 dev mpls; ip address add fd00:3::200/64 dev mpls nodad
 		nft 'add table inet host; add chain inet host output { type filter hook output priority 0; }
 		add rule inet host output oifname != lan ip daddr 10.0.6.2 counter; add rule inet host output oifname != lan ip6 daddr fd00:6::2 counter
 		add rule inet host output ip daddr 10.50.0.2 counter; add rule inet host output ip6 daddr fd50::2 counter'`)
 	waitUntil(t, "the uplink's subnet in the filter", func() bool {
-		return m.client.gateway.tryScript("nft list set inet pathmesh uplink_subnets_IPv4 | grep 10.0.3.0")
+		return m.client.gateway.tryScript(`nft list set inet pathmesh uplink_subnets_IPv4 | grep 10.0.3.0
+			nft list set inet pathmesh uplink_subnets_IPv6 | grep fd00:3::`)
 	})
 	// Neighbor discovery on the LAN must not depend on the diverted route.
 	m.waitForPing(m.client.host, serverIPv6)

@@ -1,0 +1,57 @@
+package kernelroute
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/daemon/uplink"
+)
+
+// A wildcard port without an interface takes any default route. If that route's interface has an address of the site, it is either
+// a LAN or a carrier that leased such an address, and nothing on the host tells which. It then gets the restrictions of both:
+// no decrypted packet leaves by it, and that address exempts no packet of the host from the mesh.
+
+func isWildcardPort(binding uplink.Binding) bool {
+	return binding.Interface == "" && binding.Address.Addr().IsUnspecified()
+}
+
+// isInferredUplink reports whether link counts as an uplink of a wildcard port, although the settings do not show it to be one.
+func (h *hostState) isInferredUplink(link uplink.Link) bool {
+	isSelecting := func(binding uplink.Binding) bool {
+		_, isSelected := binding.SelectLink([]uplink.Link{link})
+		return isSelected
+	}
+	return h.isUplink[link.Index] && slices.ContainsFunc(h.bindings, isWildcardPort) &&
+		!slices.ContainsFunc(h.bindings, isSelecting) && h.cleartextPrefixes[link.Name] == nil
+}
+
+func (h *hostState) isAmbiguousAddress(link uplink.Link, address netip.Addr, own prefixSet) bool {
+	return own.hasSpecificCover(newHostPrefix(address)) && h.isInferredUplink(link)
+}
+
+// listRetainedLANs returns the names of the former LANs that a wildcard port has not shown to be anything else: those that
+// are ambiguous, and those without an address, as at boot. So one becomes a LAN again once the port takes another route.
+func (h *hostState) listRetainedLANs(own prefixSet) []string {
+	if h.previous == nil || !slices.ContainsFunc(h.bindings, isWildcardPort) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(h.previous.LANInterfaces), func(name string) bool {
+		link, _ := uplink.Binding{Interface: name}.SelectLink(h.links)
+		if h.hasSiteAddress(link.Index, own) {
+			return !h.isInferredUplink(link)
+		}
+		return slices.ContainsFunc(link.Addresses, func(address netip.Prefix) bool { return address.Addr().IsGlobalUnicast() })
+	})
+}
+
+// checkInterfaceRoles returns an error for the first ambiguous interface.
+func (h *hostState) checkInterfaceRoles(own prefixSet) error {
+	for _, link := range h.links {
+		if h.isInferredUplink(link) && h.hasSiteAddress(link.Index, own) {
+			return fmt.Errorf("interface %s has an address of the site and may carry the uplink with listen %v, so no decrypted packet leaves by it; "+
+				"set that uplink's interface in the settings", link.Name, h.bindings[slices.IndexFunc(h.bindings, isWildcardPort)].Address)
+		}
+	}
+	return nil
+}
