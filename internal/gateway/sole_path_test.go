@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
@@ -66,5 +67,49 @@ func TestSecondFailureLosesNothingIfCopiesMayAlwaysBeMetered(t *testing.T) {
 	failUplinks(f.source, mpls, isp)
 	if outage := f.measureOutage(id, mesh.MaxFailoverTime); outage > 0 {
 		t.Errorf("the flow had no working path for %v, expected copies on lte", outage)
+	}
+}
+
+// The third uplink is down too when the failed first path is dropped, so it cannot replace that path at once.
+func TestFlowWithinDwellTimeGetsCopiesAgainBeforeASecondFailure(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		oneWayDelay    time.Duration
+		hasMovableFlow bool
+	}{
+		"alone":                 {},
+		"beside a movable flow": {hasMovableFlow: true},
+		"slow paths":            {oneWayDelay: 400 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inventory := newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks[lte].Metered = false })
+			f := &pairFixture{fixture: newFixtureWithInventory(t, inventory)}
+			for uplink := range lte + 1 {
+				f.source.Impairments[uplink] = addDelay(testCase.oneWayDelay + time.Duration(uplink)*3*time.Millisecond)
+			}
+			f.source.SetAcceptsCopies(true)
+			f.openSettledFlow(toTarget, "default")
+			ids := []flow.ID{f.openPairedFlow("voice", callRate)}
+			f.RunFor(time.Second)
+			f.target.SetAcceptsCopies(true) // The added second path starts a dwell time.
+			f.RunFor(5 * time.Second)
+			if testCase.hasMovableFlow {
+				ids = append(ids, f.openPairedFlow("voice", callRate))
+			}
+			decision, dwellEnd := f.decisions[ids[0]], f.source.Flows().Find(ids[0]).DwellEnd()
+			if dwellEnd <= f.Now || decision.Path.Local != mpls || decision.Second.Path.Local != isp {
+				t.Fatalf("decision %+v, expected mpls and isp within a dwell time", decision)
+			}
+			failUplinks(f.source, mpls, lte)
+			f.RunFor(mesh.MaxFailoverTime)
+			if id := ids[len(ids)-1]; testCase.hasMovableFlow && f.source.Flows().Find(id).DwellEnd() != 0 {
+				t.Errorf("flow %d has a dwell time, expected none after a dropped path", id)
+			}
+			failUplinks(f.source, mpls)
+			f.RunFor(15 * time.Second)
+			failUplinks(f.source, mpls, isp)
+			if outage := f.measureOutage(ids[0], mesh.MaxFailoverTime); outage > 0 {
+				t.Errorf("the flow had no working path for %v, expected copies on the third uplink", outage)
+			}
+		})
 	}
 }

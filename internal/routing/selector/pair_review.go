@@ -71,6 +71,8 @@ func (p *Planner) planDrop(now mesh.Time, group *Group, plan *Plan, dropped, kep
 			choice.attach(now, &decision)
 		case group.HasDwellingFlow && pair.mayKeep(dropped) && (isSecond || dropped.HasFailed && !group.HasMovableFlow):
 			decision.Second = mesh.SecondPath{Path: dropped.Path, IsPaused: true}
+		case group.HasDwellingFlow && pair.mayKeep(dropped) && dropped.HasFailed:
+			plan.SparesDwellingFlows = !plan.IsUrgent // Keeping the path would start a dwell time for the others, so they leave first.
 		}
 	}
 	isNew := decision.Path != group.getCurrent().Path || decision.Second != group.Second

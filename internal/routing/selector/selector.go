@@ -121,6 +121,8 @@ type Plan struct {
 	IsForced bool
 	// OverridesDwell also moves the flows within their dwell time.
 	OverridesDwell bool
+	// SparesDwellingFlows restricts a plan that is no path change to the flows outside their dwell time.
+	SparesDwellingFlows bool
 	// IsTentative only offers the move to the remote site, so that it takes no round trip once it is due.
 	IsTentative bool
 	// IsUrgent is true if the 3 s of a failover are nearly over.

@@ -60,7 +60,7 @@ func (s *Steering) moveFlows(now mesh.Time, plan *selector.Plan, group *flow.Gro
 		}
 	case plan.IsUrgent:
 		moveGroup(flow.OfferUrgent)
-	case plan.Share == 1 && (group.Len() >= minBulkMoveCount && plan.Reason != mesh.ReasonWithinSLA || group.Offer != nil):
+	case plan.Share == 1 && !plan.SparesDwellingFlows && (group.Len() >= minBulkMoveCount && plan.Reason != mesh.ReasonWithinSLA || group.Offer != nil):
 		moveGroup(flow.OfferNormal)
 	default:
 		s.moveEachFlow(now, plan, group, described)
@@ -69,7 +69,7 @@ func (s *Steering) moveFlows(now mesh.Time, plan *selector.Plan, group *flow.Gro
 
 func (s *Steering) moveEachFlow(now mesh.Time, plan *selector.Plan, group *flow.Group, described *selector.Group) {
 	flows := group.Movable(now)
-	if plan.OverridesDwell {
+	if plan.OverridesDwell && !plan.SparesDwellingFlows {
 		flows = group.Flows()
 	}
 	for owned := range flows {
