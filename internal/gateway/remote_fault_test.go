@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 func TestRemoteFaultsMarkNoWorkingUplinkDown(t *testing.T) {
@@ -31,16 +32,32 @@ func TestUplinkThatReachesNoSiteIsMarkedDown(t *testing.T) {
 
 func TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays(t *testing.T) {
 	t.Parallel()
-	inventory := configtest.NewInventory(65)
-	placeCellularUplinkBehindNAT(&inventory.Sites[toTarget.Site-1])
-	f := newFixtureWithInventory(t, inventory)
-	id := f.openFlow(toTarget, "default")
-	failUplinks(f.Nodes[0], mpls, isp, lte)
-	failUplinks(f.Nodes[1], mpls, isp, lte)
-	failUplinks(f.target, mpls, isp)
-	f.target.Restart(t)
-	f.RunFor(mesh.MaxFailoverTime)
-	if err := checkUplink(f.decisions[id].Path.Remote, lte); err != nil {
-		t.Error(err)
+	for name, testCase := range map[string]struct {
+		siteCount int
+		capacity  units.Rate
+		isBound   bool // so that the summary of target lists the owner
+	}{
+		"65 sites":                    {siteCount: 65, capacity: 100 * units.Mbit},
+		"fast uplink":                 {siteCount: 200, capacity: 10 * units.Mbit},
+		"slow uplink, recorded owner": {siteCount: 200, capacity: 500 * units.Kbit, isBound: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inventory := configtest.NewInventory(testCase.siteCount)
+			placeCellularUplinkBehindNAT(&inventory.Sites[toTarget.Site-1])
+			inventory.Sites[toTarget.Site-1].Uplinks[lte].Capacity = testCase.capacity
+			f := newFixtureWithInventory(t, inventory)
+			id := f.openFlow(toTarget, "default")
+			if testCase.isBound {
+				f.RunFor(time.Second)
+			}
+			failUplinks(f.Nodes[0], mpls, isp, lte)
+			failUplinks(f.Nodes[1], mpls, isp, lte)
+			failUplinks(f.target, mpls, isp)
+			f.target.Restart(t)
+			f.RunFor(mesh.MaxFailoverTime)
+			if err := checkUplink(f.decisions[id].Path.Remote, lte); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

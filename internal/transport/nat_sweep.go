@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/units"
 )
 
 // A process that has never heard a relay knows none of the owners of its flows, and they cannot signal it.
@@ -15,12 +16,16 @@ const (
 	sweepDuration = 5 * time.Minute
 	// firstSweepPairCount bounds the pings of the first round if all sites start together, while the relays may only be busy.
 	firstSweepPairCount = maxOpenedSiteCount * maxOpenedSiteCount
+	// maxSweepBatchSize bounds one round, which delays the site's other handshakes by maxSweepBatchSize / handshakesPerSecond.
+	maxSweepBatchSize = 512
+	// sweepRatePerSite covers four attempts of an initiation to each of two public uplinks.
+	sweepRatePerSite = 12 * units.Kbit
 )
 
 // natSweep is the progress through the inventory.
 type natSweep struct {
 	visitedCount int
-	batchSize    int // of the latest round; it doubles up to maxOpenedSiteCount
+	batchSize    int // of the latest round; it doubles up to computeMaxBatchSize
 }
 
 // listSitesToOpen returns the sites of one round of openNATsToSites.
@@ -38,13 +43,34 @@ func (t *Transport) listSitesToOpen(now mesh.Time) []*config.Site {
 	sites := slices.Collect(t.config.InstalledSites())
 	// Each site begins after itself, which spreads the load, and an inventory tends to list a region together.
 	firstIndex := slices.IndexFunc(sites, func(site *config.Site) bool { return site.ID == t.site }) + 1 + t.sweep.visitedCount
-	t.sweep.batchSize = min(max(2*t.sweep.batchSize, (firstSweepPairCount+len(sites)-1)/len(sites)), maxOpenedSiteCount)
+	maxBatchSize := t.computeMaxBatchSize(now)
+	t.sweep.batchSize = min(max(2*t.sweep.batchSize, (firstSweepPairCount+len(sites)-1)/len(sites)), maxBatchSize)
+	if len(sites) <= maxBatchSize {
+		t.sweep.batchSize = len(sites)
+	}
 	t.sweep.visitedCount += t.sweep.batchSize
+	// The local site already sends to the owners of its former bindings, but perhaps only on uplinks that have failed.
 	var batch []*config.Site
+	for _, p := range t.setupPeers {
+		if p.setup != nil && p.setup.handshake.backoff.servesFlows(now) && !hasAnswered(p.site.ID) {
+			batch = append(batch, p.site)
+		}
+	}
 	for offset := range t.sweep.batchSize {
 		if site := sites[(firstIndex+offset)%len(sites)]; !hasAnswered(site.ID) {
 			batch = append(batch, site)
 		}
 	}
 	return batch
+}
+
+// computeMaxBatchSize returns the number of sites that each uplink of the sweep can contact in one round.
+func (t *Transport) computeMaxBatchSize(now mesh.Time) int {
+	siteCount := units.Rate(maxSweepBatchSize)
+	for index := range t.local.Uplinks {
+		if uplink := &t.local.Uplinks[index]; !uplink.IsVacant() && t.needsSignal(now, mesh.UplinkIndex(index)) {
+			siteCount = min(siteCount, uplink.Capacity/sweepRatePerSite)
+		}
+	}
+	return max(int(siteCount), maxOpenedSiteCount)
 }

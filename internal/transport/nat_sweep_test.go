@@ -9,11 +9,11 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-// newNetworkWithoutRelays returns 300 sites, and a function that runs officeA, which has just started.
+// newNetworkWithoutRelays returns siteCount sites, and a function that runs officeA, which has just started.
 // branchB is the last in its sweep with a public uplink.
-func newNetworkWithoutRelays(t *testing.T) (network *testNetwork, runOffice func(time.Duration)) {
+func newNetworkWithoutRelays(t *testing.T, siteCount int) (network *testNetwork, runOffice func(time.Duration)) {
 	t.Helper()
-	network = newSizedTestNetwork(t, 300, 1)
+	network = newSizedTestNetwork(t, siteCount, 1)
 	network.getNode(relayA).Transport, network.getNode(relayB).Transport = nil, nil
 	return network, func(duration time.Duration) {
 		network.runPeriodically(duration, tickInterval, func() { network.getNode(officeA).MaintainReachability(network.now) })
@@ -28,20 +28,30 @@ func (n *testNetwork) checkOfficeIsKnown() error {
 }
 
 func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
-	network, runOffice := newNetworkWithoutRelays(t)
-	runOffice(10 * time.Second)
-	if err := network.checkOfficeIsKnown(); err != nil {
-		t.Fatal(err)
+	for _, siteCount := range []int{300, 1000} {
+		network, runOffice := newNetworkWithoutRelays(t, siteCount)
+		runOffice(10 * time.Second)
+		if err := network.checkOfficeIsKnown(); err != nil {
+			t.Fatal(err)
+		}
+		uplink := network.getNode(branchB).links[1]
+		packetCount := uplink.packetCount
+		if runOffice(30 * time.Second); uplink.packetCount != packetCount {
+			t.Errorf("%d sites: %d more packets after the first answer, expected none", siteCount, uplink.packetCount-packetCount)
+		}
 	}
-	uplink := network.getNode(branchB).links[1]
-	packetCount := uplink.packetCount
-	if runOffice(30 * time.Second); uplink.packetCount != packetCount {
-		t.Errorf("%d more packets after the first answer, expected none", uplink.packetCount-packetCount)
+}
+
+func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
+	network, runOffice := newNetworkWithoutRelays(t, maxSweepBatchSize)
+	runOffice(mesh.MaxFailoverTime - time.Second)
+	if err := network.checkOfficeIsKnown(); err != nil {
+		t.Error(err)
 	}
 }
 
 func TestLastSiteOfALargeMeshIsExpectedToBeContactedLate(t *testing.T) {
-	network, runOffice := newNetworkWithoutRelays(t)
+	network, runOffice := newNetworkWithoutRelays(t, 3000)
 	runOffice(mesh.MaxFailoverTime)
 	knownbug.ExpectFailure(t, 79, network.checkOfficeIsKnown())
 }
