@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -23,6 +24,10 @@ const (
 	rateGrowth = 0.05
 	// initialCapacity is the number of messages per second that one thread is assumed to have time for beside the key exchanges of a start.
 	initialCapacity = 10_000
+	// P6's second runs from a restarted hub's first packet to a peer, and a binding may cross the hub's backlog twice. So the hub
+	// contacts no further peer while its backlog exceeds maxRecoveryBacklog. After maxRecoveryDeferral, that second runs anyway.
+	maxRecoveryBacklog  = 100 * time.Millisecond
+	maxRecoveryDeferral = 1800 * time.Millisecond
 )
 
 // capacityMeter sets the rate of messages that a Transport advertises to each of its peers.
@@ -33,9 +38,11 @@ type capacityMeter struct {
 	rate, equalShare float64 // in messages per second
 	advertised       wire.MessageRate
 	interval         loadInterval
-	isOverloaded     bool      // in the previous interval
-	readTime         mesh.Time // of the latest datagram
-	resumeTime       mesh.Time // the end of the latest pause
+	isOverloaded     bool          // in the previous interval
+	firstReadTime    mesh.Time     // of the process's first datagram
+	readTime         mesh.Time     // of the latest datagram
+	urgentWaitTime   time.Duration // of the latest urgent datagram
+	resumeTime       mesh.Time     // the end of the latest pause
 }
 
 // loadInterval describes the datagrams that were read since startTime.
@@ -72,6 +79,13 @@ func (m *capacityMeter) isExpired(now, arrivalTime mesh.Time) bool {
 	return m.isOverloaded && (now.Sub(arrivalTime) > maxQueueTime || m.resumeTime.Sub(arrivalTime) > minSilence)
 }
 
+// defersRecoveries reports whether the local site is a hub that has just started, and is behind with the peers that it has contacted.
+func (t *Transport) defersRecoveries(now mesh.Time) bool {
+	m := &t.capacity
+	return m.urgentWaitTime > maxRecoveryBacklog && isRecent(now, m.readTime, capacityInterval) &&
+		isRecent(now, m.firstReadTime, maxRecoveryDeferral) && t.config.MayHaveManyPeers(t.site)
+}
+
 // recordDatagram counts a datagram that arrived at arrivalTime.
 func (t *Transport) recordDatagram(now, arrivalTime mesh.Time, urgency mesh.Urgency) {
 	interval, waitTime := &t.capacity.interval, max(0, now.Sub(arrivalTime))
@@ -84,9 +98,10 @@ func (t *Transport) recordDatagram(now, arrivalTime mesh.Time, urgency mesh.Urge
 	if min(waitTime, now.Sub(t.capacity.readTime)) > minSilence {
 		t.capacity.resumeTime = now
 	}
-	t.capacity.readTime = now
+	t.capacity.firstReadTime, t.capacity.readTime = cmp.Or(t.capacity.firstReadTime, now), now
 	interval.datagramCount++
 	if urgency == mesh.Urgent {
+		t.capacity.urgentWaitTime = waitTime
 		interval.urgentCount++
 		interval.urgentWaitTime += waitTime
 		interval.hasCaughtUp = interval.hasCaughtUp || waitTime < minBacklog

@@ -11,7 +11,7 @@ import (
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
-// With a quarter of the cores that it needs, a hub binds some flows late. Only the budgets of its peers let it recover.
+// A hub has a quarter of the cores that it needs. Only the budgets of its peers, and the pace of its own handshakes, let it keep the promises.
 func TestBusyHubWithOneCoreDrainsItsBacklog(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -30,6 +30,9 @@ func TestBusyHubWithOneCoreDrainsItsBacklog(t *testing.T) {
 	result, err := report.Build(record)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if err := result.Err(); err != nil {
+		t.Errorf("%v\n%+v", err, result.Promises)
 	}
 	if paused := result.HubLoads[0]; paused.PeakBacklogMs < 10*maxFinalBacklogMs {
 		t.Errorf("%s had a peak backlog of %.0f ms, expected its pause to cause one", paused.Site, paused.PeakBacklogMs)
