@@ -4,6 +4,7 @@ package policy
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -99,18 +100,31 @@ func (s SLA) IsMetBy(metrics *Metrics) bool {
 		metrics.LossPercent <= s.LossPercent
 }
 
-// GetPreference ranks transports by the position in Prefer of the least preferred, and then of the most preferred.
-// One that Prefer omits comes last. The best rank is 0.
-func (p *Policy) GetPreference(transports TransportSet) int {
+// GetPreference ranks a path by the position in Prefer of its least preferred transport. One that Prefer omits comes last.
+// A preferred transport on only a part of the path breaks ties, but justifies no relay, and a metered uplink only if Prefer
+// lists cellular. The best rank is 0.
+func (p *Policy) GetPreference(transports TransportSet, meteredCount int, isRelayed bool) int {
+	const fallbackRankCount = 10 // a path has at most four metered uplinks
 	count := len(p.Prefer)
-	bestIndex := count
+	bestIndex, worstIndex := count, count
 	for index, transport := range p.Prefer {
 		if transports.Contains(transport) {
 			bestIndex = min(bestIndex, index)
 		}
 		if transports &^= NewTransportSet(transport); transports == 0 {
-			return index*(count+1) + min(bestIndex, index)
+			bestIndex, worstIndex = min(bestIndex, index), index
+			break
 		}
 	}
-	return count*(count+1) + bestIndex
+	if worstIndex == 0 {
+		return 0
+	}
+	fallbackRank := 0
+	if isRelayed {
+		fallbackRank++
+	}
+	if !slices.Contains(p.Prefer, TransportCellular) {
+		fallbackRank += 2 * meteredCount
+	}
+	return (worstIndex*fallbackRankCount+fallbackRank)*(count+1) + bestIndex
 }

@@ -52,7 +52,7 @@ func (p *Planner) planWiderPath(now mesh.Time, group *Group, plan *Plan) {
 		path := &group.listAlternatives()[index]
 		candidate := p.Evaluate(path, group.Policy)
 		if path.SpareCapacity > minRate && path.Liveness <= LivenessUp && !path.isFallback() && path.IsPermittedBy(group.Policy) &&
-			candidate.Tier == TierGood && candidate.Preference <= group.Policy.GetPreference(current.Transports) {
+			candidate.Tier == TierGood && candidate.Preference <= current.getPreference(group.Policy) {
 			widest, minRate = path, path.SpareCapacity
 		}
 	}

@@ -64,9 +64,13 @@ func (p *Planner) Evaluate(path *PathState, flowPolicy *policy.Policy) Candidate
 		result.Tier = TierMarginal
 	}
 	if result.Tier < TierBad {
-		result.Preference = flowPolicy.GetPreference(path.Transports)
+		result.Preference = path.getPreference(flowPolicy)
 	}
 	return result
+}
+
+func (p *PathState) getPreference(flowPolicy *policy.Policy) int {
+	return flowPolicy.GetPreference(p.Transports, int(p.MeteredCount), p.Path.IsRelayed())
 }
 
 func meetsDelayLimits(sla *policy.SLA, metrics *policy.Metrics) bool {
