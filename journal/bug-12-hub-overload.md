@@ -7,6 +7,6 @@
 **Fix** (5ccd30b). A budget for each receiver, and shards. [Overloaded hubs](hub-overload.md) has the failed attempts and the costs.
 
 **Tests.** `TestBusyHubDrainsItsBacklog` and `make scale-check`. With the budget switched off (`hasToken` always true), the first still passes: four shards alone carry its load.
-So `TestBusyHubWithOneCoreDrainsItsBacklog` gives each hub one core. Without the budget, three hubs end that run with a backlog of about 800 ms, after 2,989 violations. With it they drain,
-after 48 late bindings (P6), which is why that test judges only the backlog. `make scale-check` was not run without the fix. At dee478c the tester's script, which gives real hubs twice their steady CPU time
+So `TestBusyHubWithOneCoreDrainsItsBacklog` gives each hub one core. Without the budget, three hubs end that run with a backlog of about 800 ms, after 2,989 violations. With it they drain.
+It also judges the promises, since the fix of [bug 461](bug-461-restarted-hub-backlog.md). `make scale-check` was not run without the fix. At dee478c the tester's script, which gives real hubs twice their steady CPU time
 and restarts one, showed no violation and no collapse in five seeds. Two of those runs were invalid, because a flow event reached its client 1.1 and 3.4 s late.
