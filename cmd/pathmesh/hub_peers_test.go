@@ -153,13 +153,14 @@ func (s *peerSet) findBusiestUplink() mesh.UplinkIndex {
 type branchShard struct {
 	port uint16
 
-	mutex        sync.Mutex // guards the fields below, and the branches
-	reader       *udp.Reader
-	writer       *udp.Writer
-	buffer       [wire.MaxPacketSize]byte
-	branches     []*branch
-	branchesByID map[mesh.SiteID]*branch
-	samples      map[int64]*sample // by getSampleIndex
+	mutex         sync.Mutex // guards the fields below, and the branches
+	reader        *udp.Reader
+	writer        *udp.Writer
+	buffer        [wire.MaxPacketSize]byte
+	cipherScratch transport.CipherScratch
+	branches      []*branch
+	branchesByID  map[mesh.SiteID]*branch
+	samples       map[int64]*sample // by getSampleIndex
 
 	load          requestLoad
 	requestCredit float64 // the requests that were due at creditTime

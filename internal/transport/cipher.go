@@ -13,13 +13,17 @@ import (
 // A session uses ChaCha20-Poly1305 unless both ends have them.
 var hasAESInstructions = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ || cpu.ARM64.HasAES && cpu.ARM64.HasPMULL
 
-// newAESGCM returns AES-256-GCM. Unlike a noise.Cipher, it takes whole nonces and does not allocate.
-func newAESGCM(key [32]byte) cipher.AEAD {
+func newAES(key [32]byte) cipher.Block {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(fmt.Sprintf("AES rejected a %d-byte key: %v", len(key), err))
 	}
-	aead, err := cipher.NewGCM(block)
+	return block
+}
+
+// newAESGCM returns AES-256-GCM. Unlike a noise.Cipher, it takes whole nonces and does not allocate.
+func newAESGCM(key [32]byte) cipher.AEAD {
+	aead, err := cipher.NewGCM(newAES(key))
 	if err != nil {
 		panic(fmt.Sprintf("GCM rejected AES: %v", err))
 	}

@@ -43,12 +43,16 @@ func TestResumedSnapshotGetsNewSession(t *testing.T) {
 	}
 }
 
-// The first packets leave before any peer can answer.
-func TestResumedSnapshotRepeatsNoKeystream(t *testing.T) {
+// checkResumedKeystreams compares the first packets of two resumptions, which leave before any peer can answer.
+func checkResumedKeystreams(t *testing.T, peerWireVersion uint8, hasAESInstructions bool) error {
+	t.Helper()
 	const size = 32
 	path := mesh.Path{Site: 2}
-	n := newConnectedTestNetwork(t, 1, path)
+	n := newTestNetwork(t)
 	node := n.getNode(1)
+	node.hasAESInstructions, n.getNode(path.Site).versions.Highest = hasAESInstructions, peerWireVersion
+	n.measureEcho(node.site, path)
+	n.runFor(time.Second)
 	resume, packets := node.takeMemorySnapshot(path.Site), n.recordPackets()
 	var keystreams [2][]byte
 	for index := range keystreams {
@@ -62,9 +66,21 @@ func TestResumedSnapshotRepeatsNoKeystream(t *testing.T) {
 			keystreams[index] = append(keystreams[index], value^ciphertext[offset])
 		}
 	}
-	var violation error
 	if bytes.Equal(keystreams[0], keystreams[1]) {
-		violation = fmt.Errorf("two different messages were encrypted with the keystream %x", keystreams[0])
+		return fmt.Errorf("two different messages were encrypted with the keystream %x", keystreams[0])
 	}
-	knownbug.ExpectFailure(t, 53, violation)
+	return nil
+}
+
+func TestResumedSnapshotRepeatsNoKeystream(t *testing.T) {
+	for _, hasAESInstructions := range []bool{true, false} {
+		if err := checkResumedKeystreams(t, wire.MaxVersion, hasAESInstructions); err != nil {
+			t.Errorf("hasAESInstructions %t: %v", hasAESInstructions, err)
+		}
+	}
+}
+
+// The second release decrypts only with a keystream that the session and the packet's header determine.
+func TestResumedSnapshotRepeatsNoKeystreamToSecondRelease(t *testing.T) {
+	knownbug.ExpectFailure(t, 53, checkResumedKeystreams(t, 2, true))
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/cipher"
 	"math"
 	"slices"
 	"time"
@@ -30,16 +29,17 @@ const (
 
 // SessionKeys is the immutable part of a session. It is safe for concurrent use.
 type SessionKeys struct {
-	SendCipher, ReceiveCipher cipher.AEAD
+	SendCipher, ReceiveCipher *PacketCipher
 	SendKeyID, ReceiveKeyID   uint8
 	WireVersion               uint8               // the highest that both ends speak
 	PeerFeatureLevel          config.FeatureLevel // the highest that the peer supports
 	PeerBootNonce             uint64              // identifies the peer's process
 }
 
-// NewSessionKeys returns the AES-GCM ciphers for the keys of the two directions.
+// NewSessionKeys returns the ciphers of the highest wire version, on AES-GCM, for the keys of the two directions.
 func NewSessionKeys(sendKey, receiveKey [32]byte, sendKeyID, receiveKeyID uint8) SessionKeys {
-	return SessionKeys{SendCipher: newAESGCM(sendKey), ReceiveCipher: newAESGCM(receiveKey), SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
+	sendCipher, receiveCipher := newPacketCiphers(newAESGCM, wire.MaxVersion, sendKey, receiveKey)
+	return SessionKeys{SendCipher: sendCipher, ReceiveCipher: receiveCipher, SendKeyID: sendKeyID, ReceiveKeyID: receiveKeyID}
 }
 
 // session is the result of one handshake. The fields that every packet reads come first.
@@ -70,11 +70,11 @@ func (t *Transport) newSession(
 		newAEAD = newAESGCM
 	}
 	keys := SessionKeys{
-		SendCipher: newAEAD(sendState.UnsafeKey()), ReceiveCipher: newAEAD(receiveState.UnsafeKey()),
 		SendKeyID: remote.KeyID, ReceiveKeyID: keyID,
 		PeerBootNonce: remote.BootNonce, WireVersion: min(t.versions.Highest, remote.MaxVersion),
 		PeerFeatureLevel: config.FeatureLevel(remote.MaxFeatureLevel),
 	}
+	keys.SendCipher, keys.ReceiveCipher = newPacketCiphers(newAEAD, keys.WireVersion, sendState.UnsafeKey(), receiveState.UnsafeKey())
 	return &session{
 		keys:         keys,
 		handshakeID:  id,
@@ -122,19 +122,19 @@ func (t *Transport) sealMessage(buffer []byte, s *session, path mesh.Path, urgen
 		KeyID:        s.keys.SendKeyID,
 		Counter:      stream.sendCounter,
 	})
-	t.nonce = wire.NewNonce(wire.PacketControl, path, stream.sendCounter)
+	nonce := wire.NewNonce(wire.PacketControl, path, stream.sendCounter)
 	stream.sendCounter++
 	if len(message) > 0 && s.carriesRate(wire.MessageType(message[0])) {
 		message = append(append(header[len(header):], message...), byte(t.capacity.advertised)) // encrypted in place
 	}
-	return s.keys.SendCipher.Seal(header, t.nonce[:], message, header)
+	return s.keys.SendCipher.Seal(&t.cipherScratch, header, nonce, message, header)
 }
 
 // openMessage decrypts a control packet in place. isNewest is false if a later packet of path overtook it.
 func (t *Transport) openMessage(s *session, path mesh.Path, counter uint32, packet []byte) (message []byte, isNewest, ok bool) {
-	t.nonce = wire.NewNonce(wire.PacketControl, path.Reverse(t.site), counter)
+	nonce := wire.NewNonce(wire.PacketControl, path.Reverse(t.site), counter)
 	header, ciphertext := packet[:wire.SessionHeaderSize], packet[wire.SessionHeaderSize:]
-	message, err := s.keys.ReceiveCipher.Open(ciphertext[:0], t.nonce[:], ciphertext, header)
+	message, err := s.keys.ReceiveCipher.Open(&t.cipherScratch, ciphertext[:0], nonce, ciphertext, header)
 	if err != nil {
 		t.counters.Rejected[RejectUnauthenticated]++
 		return nil, false, false

@@ -79,7 +79,7 @@ type Options struct {
 type Transport struct {
 	// The fields that every packet or tick reads come first, so that they share cache lines.
 	site               mesh.SiteID // local.ID
-	nonce              wire.Nonce  // scratch space
+	cipherScratch      CipherScratch
 	peers              mesh.SiteMap[peer]
 	group              *Group
 	shardIndex         int

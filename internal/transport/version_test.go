@@ -66,7 +66,7 @@ func TestSessionAvoidsAESUnlessBothEndsHaveInstructions(t *testing.T) {
 		initiator := network.getNode(branchA)
 		initiator.hasAESInstructions, network.getNode(branchB).hasAESInstructions = hasInstructions[0], hasInstructions[1]
 		network.measureEcho(branchA, pathToBranchB)
-		isAES := reflect.TypeOf(initiator.peers.Get(branchB).current.keys.SendCipher) == reflect.TypeOf(newAESGCM([32]byte{}))
+		isAES := reflect.TypeOf(initiator.peers.Get(branchB).current.keys.SendCipher.inner) == reflect.TypeOf(newAESGCM([32]byte{}))
 		if isAES != (hasInstructions[0] && hasInstructions[1]) {
 			t.Errorf("AES instructions %v: use of AES is %t, expected %t", hasInstructions, isAES, !isAES)
 		}

@@ -7,13 +7,14 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/duplicate"
 	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // Opener authenticates and decapsulates datagrams. It is not safe for concurrent use.
 type Opener struct {
 	codec      *Codec
-	nonce      wire.Nonce
+	scratch    transport.CipherScratch
 	receipt    Receipt // of the last plaintext
 	leg        *stream // of the last datagram that crossed a relay
 	generation uint64  // of the codec, when lastFound was found
@@ -129,8 +130,8 @@ func (o *Opener) openPacket(
 	if session == nil {
 		return nil, nil
 	}
-	o.nonce = newNonce(header, path.Reverse(o.codec.site))
-	plaintext, err := session.keys.ReceiveCipher.Open(buffer, o.nonce[:], packet[ciphertextOffset:], packet[:ciphertextOffset])
+	nonce := newNonce(header, path.Reverse(o.codec.site))
+	plaintext, err := session.keys.ReceiveCipher.Open(&o.scratch, buffer, nonce, packet[ciphertextOffset:], packet[:ciphertextOffset])
 	if err != nil {
 		return nil, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/marking"
 	"pathmesh.example/pathmesh/internal/dataplane/pmtu"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/transport"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -67,7 +68,7 @@ type Sealer struct {
 	legClass uint8 // see encodeLegClass
 	dscp     policy.DSCP
 	sendTime timestamp
-	nonce    wire.Nonce
+	scratch  transport.CipherScratch
 }
 
 // NewSealer returns a Sealer with no route.
@@ -163,8 +164,7 @@ func (s *Sealer) Seal(buffer, payload []byte) []byte {
 			return buffer
 		}
 	}
-	s.nonce = nonce
-	return s.leg.session.keys.SendCipher.Seal(packet, s.nonce[:], nil, packet[len(buffer):])
+	return s.leg.session.keys.SendCipher.Seal(&s.scratch, packet, nonce, nil, packet[len(buffer):])
 }
 
 func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
@@ -173,8 +173,7 @@ func (s *Sealer) appendEncrypted(buffer, payload []byte) []byte {
 		return buffer
 	}
 	packet = binary.BigEndian.AppendUint32(packet, uint32(s.sendTime))
-	s.nonce = nonce
-	return s.endToEnd.session.keys.SendCipher.Seal(packet, s.nonce[:], payload, packet[len(buffer):])
+	return s.endToEnd.session.keys.SendCipher.Seal(&s.scratch, packet, nonce, payload, packet[len(buffer):])
 }
 
 func (s *Sealer) appendHeader(buffer []byte, stream *stream, packetSize int) (packet []byte, nonce wire.Nonce, ok bool) {
