@@ -55,7 +55,7 @@ func EncodeConfigMessage(message ConfigMessage) []byte {
 	return buffer.Bytes()
 }
 
-// ParseConfigMessage decodes data. The result does not alias data.
+// ParseConfigMessage decodes a received message. The result does not alias data.
 func ParseConfigMessage(data []byte) (_ ConfigMessage, err error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%w: empty message", ErrMalformed)
@@ -64,6 +64,17 @@ func ParseConfigMessage(data []byte) (_ ConfigMessage, err error) {
 		if data, err = decompressMessage(data); err != nil {
 			return nil, err
 		}
+	}
+	if err := checkItemCount(data[1:]); err != nil {
+		return nil, err
+	}
+	return ParseStoredConfigMessage(data)
+}
+
+// ParseStoredConfigMessage decodes an uncompressed message that the local gateway wrote, with any number of items.
+func ParseStoredConfigMessage(data []byte) (ConfigMessage, error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: empty stored message", ErrMalformed)
 	}
 	newMessage, ok := configMessageFactories[MessageType(data[0])]
 	if !ok {

@@ -67,13 +67,13 @@ func HasSignedVersion(records [][]byte, minVersion uint64) bool {
 	if len(records) == 0 {
 		return false
 	}
-	message, _ := wire.ParseConfigMessage(records[len(records)-1])
+	message, _ := wire.ParseStoredConfigMessage(records[len(records)-1])
 	update, isUpdate := message.(*wire.Update)
 	return isUpdate && update.Certificate.Version >= minVersion && hasSignatures(&update.Certificate)
 }
 
 func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*certifiedVersion, error) {
-	message, err := wire.ParseConfigMessage(record)
+	message, err := wire.ParseStoredConfigMessage(record)
 	if err != nil {
 		return nil, err
 	}
