@@ -323,28 +323,49 @@ func TestRestoreFromDiskImagesKeepsTheHistory(t *testing.T) {
 	checkResult(t, c.branch().lookUpEdit(c.acknowledged[0]), acknowledged, "")
 }
 
-// The two intact replicas have never seen all five, so one of the empty disks may be that of a replica that has not yet joined.
+// The two intact replicas stop at each stage of the first formation, before they can know that all five have joined.
 func TestThreeEmptyReplicasReuseNoVersionNumberBeforeAllHaveJoined(t *testing.T) {
-	c := newEditedCluster(t)
-	lagging, lost := c.replicas()[:2], c.replicas()[2:]
-	killNodes(lagging...)
-	c.runFor(3 * time.Second)
-	lostVersion := c.branch().expectOutcome(acknowledged).Version
-	c.waitUntilConverged(10 * time.Second)
-	killNodes(c.branch())
-	clear(c.digests)
-	for _, n := range lagging {
-		checkError(t, n.disk.ReplaceFile("replica.joined", nil), "")
+	for _, delay := range []time.Duration{0, 50 * time.Millisecond, 200 * time.Millisecond, time.Second} {
+		c := newStoppedCluster(t, configtest.NewInventory(6), 1)
+		startNodes(c.nodes...)
+		lagging, lost := c.replicas()[3:], c.replicas()[:3]
+		c.waitForLeader()
+		c.runFor(delay)
+		killNodes(lagging...)
+		c.runFor(3 * time.Second)
+		c.branch().expectOutcome(acknowledged)
+		c.runFor(3 * time.Second)
+		killNodes(c.branch())
+		for _, n := range lost {
+			n.appliedVersion = 0
+		}
+		wipeNodes(lost...)
+		rebootNodes(lagging...)
+		c.checkEditsRefused("data directories are empty, corrupt or copies")
 	}
-	for _, n := range lost {
+}
+
+// A replica that has never joined has an empty log too, but has lost nothing.
+func TestEditsResumeWithTwoEmptyDisksBesideReplicaThatNeverJoined(t *testing.T) {
+	c := newStoppedCluster(t, configtest.NewInventory(6), 1)
+	startNodes(c.nodes...)
+	absent := c.replicas()[4]
+	hasRecord := func() bool { data, _ := absent.disk.ReadBoundFile("replica.inode"); return data != nil }
+	hasFounder := func() bool { data, _ := c.nodes[0].disk.ReadFile(replica.LogName); return len(data) > 0 }
+	if !c.runUntil(10*time.Second, hasFounder) || !hasRecord() {
+		t.Fatal("expected a group, and before it a record on each replica")
+	}
+	killNodes(absent)
+	if data, _ := absent.disk.ReadFile(replica.LogName); len(data) > 0 {
+		t.Fatalf("the log has %d bytes, expected a replica that has not joined", len(data))
+	}
+	c.runFor(3 * time.Second)
+	c.branch().commitEdits(1)
+	c.runFor(time.Second)
+	for _, n := range c.replicas()[:2] {
 		n.appliedVersion = 0
 	}
-	wipeNodes(lost...)
-	rebootNodes(lagging...)
-	c.runFor(20 * time.Second)
-	var violation error
-	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version <= lostVersion {
-		violation = fmt.Errorf("an edit was acknowledged as version %d, expected a refusal or a version above %d", result.Version, lostVersion)
-	}
-	knownbug.ExpectFailure(t, 30, violation)
+	wipeNodes(c.replicas()[:2]...)
+	rebootNodes(absent)
+	c.checkRecovery()
 }

@@ -130,10 +130,9 @@ type ReplicaStatus struct {
 	Restore RestoreParameters `cbor:"17,keyasint,omitzero"`
 	// HasIntactData means that nothing shows the sender's data directory to be empty, corrupt or a copy. An older release never sets it.
 	HasIntactData bool `cbor:"18,keyasint,omitzero"`
-	// HasLostLog means the opposite, of a recovering replica that has joined no group since. An older release never sets it either.
+	// HasLostLog means the opposite, of a recovering replica that has neither joined a group since nor predates the first.
+	// An older release never sets it either.
 	HasLostLog bool `cbor:"19,keyasint,omitzero"`
-	// HaveAllJoined means that a recovering sender knows each of the five replicas to have been a member.
-	HaveAllJoined bool `cbor:"20,keyasint,omitzero"`
 }
 
 // VersionEvidence is an unverified indication that a gateway holds, or has applied, at least Version.

@@ -98,8 +98,6 @@ type storedLog struct {
 	conflictingVersion uint64
 	// hasJoined means that the log is complete by joinedFileName. It is set with finalState.
 	hasJoined bool
-	// haveAllJoined means that allJoinedFileName exists.
-	haveAllJoined bool
 
 	positions      *positionLog
 	syncedPosition logPosition // the last record of positions
@@ -140,18 +138,14 @@ func loadLog(storage store.Storage, genesis, certified *config.Config) (*storedL
 	if err != nil {
 		return nil, err
 	}
-	allJoined, err := storage.ReadFile(allJoinedFileName)
-	if err != nil {
-		return nil, err
-	}
-	log.haveAllJoined = len(allJoined) > 0
 	if log.positions, log.syncedPosition, err = openPositionLog(storage); err != nil || log.file.IsMarked() {
 		return log, err
 	}
 	if err := log.replayEntries(certified); err != nil {
 		return nil, err
 	}
-	log.hasJoined = isJoinRecorded(storage) && log.raftID != 0 && !log.file.IsCorrupt()
+	hasJoined, predatesGroups := readJoinRecord(storage)
+	log.hasJoined = (predatesGroups || hasJoined && log.raftID != 0) && !log.file.IsCorrupt()
 	log.finalDigest, err = log.finalState.computeDigest()
 	return log, err
 }

@@ -1,22 +1,25 @@
 package replica
 
 import (
-	"slices"
-
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication/store"
-	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // joinedFileName is a bound file that is empty from when a replica with lost data joins a group, which completes its log,
 // until the quorum read after which its gateway's data no longer counts as lost.
+// Before the first group of a mesh, it holds firstGroupRecord instead.
 const joinedFileName = "replica.inode"
+
+// firstGroupRecord means that this data directory predates the first group, so its log is complete even if it is empty.
+// A replica that misses its first bootstrap thus differs from one that has lost its disk.
+const firstGroupRecord = "first group"
 
 func recordJoin(storage store.Storage) error { return storage.WriteBoundFile(joinedFileName, []byte{}) }
 
-func isJoinRecorded(storage store.Storage) bool {
+// readJoinRecord returns which of the two records joinedFileName holds, if any.
+func readJoinRecord(storage store.Storage) (hasJoined, predatesGroups bool) {
 	data, err := storage.ReadBoundFile(joinedFileName)
-	return err == nil && data != nil && len(data) == 0
+	return err == nil && data != nil && len(data) == 0, err == nil && string(data) == firstGroupRecord
 }
 
 // voidJoin replaces joinedFileName once the data is not lost, so that it hides no later loss. The next process repeats a failed write.
@@ -27,7 +30,7 @@ func (r *Replica) voidJoin() {
 	r.hasVoidedJoin = true
 	storage := r.options.Storage
 	r.options.Executor.Submit(func() error {
-		if !isJoinRecorded(storage) {
+		if hasJoined, predatesGroups := readJoinRecord(storage); !hasJoined && !predatesGroups {
 			return nil
 		}
 		return storage.WriteBoundFile(joinedFileName, []byte("void"))
@@ -38,28 +41,29 @@ func (r *Replica) voidJoin() {
 	})
 }
 
-// allJoinedFileName is a data file that exists once this replica knows that each of the five has been a member.
-const allJoinedFileName = "replica.joined"
-
-// recordAllJoined writes allJoinedFileName once. The next member repeats a failed write.
-func (m *member) recordAllJoined() {
-	if m.haveAllJoined || slices.Contains(m.progress.byReplica[:], wire.Progress{}) {
-		return
+// prepareFirstGroup records firstGroupRecord if no replica of group has been a member.
+// It reports whether the formation must wait until each of them has done so.
+func (r *Replica) prepareFirstGroup(group *groupStatus) (mustWait bool) {
+	if group.hasFormerMember() {
+		return false
 	}
-	m.haveAllJoined = true
-	options := &m.replica.options
-	options.Executor.Submit(func() error { return options.Storage.ReplaceFile(allJoinedFileName, []byte("5\n")) }, func(_ mesh.Time, err error) {
-		if err != nil {
-			options.Logger.Warn("cannot write "+allJoinedFileName, "error", err)
-		}
-	})
+	if current, storage := r.recovery, r.options.Storage; group[r.index].HasLostLog && !current.isRecordingFirstGroup {
+		current.isRecordingFirstGroup = true
+		r.options.Executor.Submit(func() error {
+			return storage.WriteBoundFile(joinedFileName, []byte(firstGroupRecord))
+		}, func(now mesh.Time, err error) {
+			if current.log.hasJoined = err == nil; err != nil && r.recovery == current {
+				r.failStorage(now, err)
+			}
+		})
+	}
+	return group.countLostLogs() > 0
 }
 
-// hasLostQuorum reports whether a quorum of the logs is lost, so that they may have held any later version.
-// A replica that has never joined has lost nothing but looks the same, so an intact best log prevails unless all have joined.
-func (g *groupStatus) hasLostQuorum(best *wire.ReplicaStatus) bool {
-	return g.countLostLogs() >= wire.ReplicaQuorum && (best.HasLostLog && best.LogVersion > 1 ||
-		slices.ContainsFunc(g[:], func(status *wire.ReplicaStatus) bool { return status != nil && status.HaveAllJoined }))
+// hasFormerMember reports whether any log belongs to a group, even without entries. An empty disk has term 1.
+func (g *groupStatus) hasFormerMember() bool {
+	_, term, _ := g.summarize()
+	return term > 1
 }
 
 func (g *groupStatus) countLostLogs() (count int) {

@@ -61,7 +61,6 @@ type member struct {
 	lastRead            *readBatch        // the last read that a quorum confirmed
 	lastReadEndTime     mesh.Time
 	lostVersionDetail   string // set once the log is known to lack a certified version
-	haveAllJoined       bool   // see recordAllJoined
 }
 
 // raftStorage offers the applied state as the snapshot. sendSnapshot adds its data.
@@ -77,7 +76,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 func newMember(now mesh.Time, replica *Replica, log *storedLog) (*member, error) {
 	m := &member{
 		identity: log.identity, replica: replica, storage: raft.NewMemoryStorage(), file: log.file, positions: log.positions,
-		state: log.state, applied: log.snapshot.GetMetadata(), leaderContactTime: now, haveAllJoined: log.haveAllJoined,
+		state: log.state, applied: log.snapshot.GetMetadata(), leaderContactTime: now,
 	}
 	m.writer.hardState = log.hardState
 	m.progress.startTime, m.progress.byReplica = now, log.progress
@@ -111,7 +110,6 @@ func (m *member) getTerm() uint64 { return m.node.BasicStatus().GetTerm() }
 
 func (m *member) advance(now mesh.Time) {
 	m.detectConflict()
-	m.recordAllJoined()
 	m.processReady(now)
 	if !m.isActive() {
 		return

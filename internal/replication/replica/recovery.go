@@ -26,17 +26,18 @@ const (
 // recovery is the state of a replica whose log is not proven current. It runs no Raft node, so its
 // log does not change, and raftID has never voted. raftID accepts at most one bootstrap.
 type recovery struct {
-	log       *storedLog
-	raftID    uint64
-	startTime mesh.Time
-	detail    string
+	log                   *storedLog
+	raftID                uint64
+	startTime             mesh.Time
+	detail                string
+	isRecordingFirstGroup bool // see prepareFirstGroup
 }
 
 func (c *recovery) fillStatus(status *wire.ReplicaStatus) {
 	status.Phase, status.RaftID, status.Detail = wire.ReplicaRecovering, c.raftID, c.detail
 	status.Term, status.LogVersion = c.log.hardState.GetTerm(), c.log.finalState.config.Version
 	status.LastTerm, status.LastIndex = c.log.getLastPosition()
-	status.StateDigest, status.HaveAllJoined = c.log.finalDigest, c.log.haveAllJoined
+	status.StateDigest = c.log.finalDigest
 }
 
 // groupStatus holds the status of each participant in the formation of a group, and nil for other replicas.
@@ -168,6 +169,9 @@ func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, rest
 	}
 	if restore == nil {
 		r.recovery.detail = r.describeUnsafeFormation(now, group)
+		if r.recovery.detail == "" && r.prepareFirstGroup(group) {
+			return
+		}
 	} else if err := r.checkRestore(now, group, restore); err != nil {
 		r.recovery.detail = formatError(err)
 	}
@@ -196,7 +200,7 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
-	case bestIndex == r.index && group.hasLostQuorum(best):
+	case bestIndex == r.index && group.hasFormerMember() && group.countLostLogs() >= wire.ReplicaQuorum: // they may have held any version
 		return fmt.Sprintf("%d data directories are empty, corrupt or copies, and later versions than %d may exist: run `pathmesh replica restore`",
 			group.countLostLogs(), best.LogVersion)
 	}
