@@ -45,7 +45,7 @@ func checkResumedReplica(t *testing.T, isLeader bool, snapshotAge, isolationTime
 func TestReplicaResumedFromMemorySnapshotDoesNotVote(t *testing.T) {
 	for _, isLeader := range []bool{false, true} {
 		for _, isolationTime := range []time.Duration{0, time.Minute} {
-			if err := checkResumedReplica(t, isLeader, 3*time.Second, isolationTime); err != nil {
+			if err := checkResumedReplica(t, isLeader, 400*time.Millisecond, isolationTime); err != nil {
 				t.Errorf("isLeader %t, isolationTime %v: %v", isLeader, isolationTime, err)
 			}
 		}
@@ -55,7 +55,7 @@ func TestReplicaResumedFromMemorySnapshotDoesNotVote(t *testing.T) {
 // The two have heard nothing of the replica since its snapshot, so all three are in the same state as if it had only paused.
 func TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot(t *testing.T) {
 	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 0, 0))
-	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 500*time.Millisecond, 0)) // below the resolution of the progress
+	knownbug.ExpectFailure(t, 53, checkResumedReplica(t, false, 100*time.Millisecond, 0)) // too early for its next heartbeat response to reach them
 }
 
 func TestPauseAndRestartAreNoRollback(t *testing.T) {

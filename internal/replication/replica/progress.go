@@ -10,7 +10,7 @@ import (
 )
 
 // A snapshot that includes a machine's memory restores the marker together with the disk, so only the other replicas can
-// expose it. Each member announces the last second in which it was in contact with a leader, and every Raft message carries
+// expose it. Each member announces the last heartbeat at which it was in contact with a leader, and every Raft message carries
 // the highest such value of each replica. A member that is told of a later one than its own has been rolled back.
 // It learns that from the very message that it would otherwise count or answer. Its value advances only with a leader,
 // so neither time nor isolation lets it catch up, and a pause never looks like a rollback.
@@ -18,6 +18,9 @@ import (
 // progressMarkerName is the runtime marker of the progress of all replicas, each as two big-endian integers.
 // It is written before the member's own is announced, so a restart of the process resumes no lower value.
 const progressMarkerName = "replica.progress"
+
+// progressResolution gives each heartbeat a value of its own. No other message advances the progress.
+const progressResolution = heartbeatInterval
 
 // progressTracker holds the highest announced progress of each replica.
 type progressTracker struct {
@@ -37,7 +40,7 @@ func loadProgress(storage store.Storage, log *store.Log) (byReplica [wire.Replic
 	}
 	reader := wire.NewReader(marker)
 	for index := range byReplica {
-		byReplica[index] = wire.Progress{Term: reader.ReadUint64(), Seconds: reader.ReadUint64()}
+		byReplica[index] = wire.Progress{Term: reader.ReadUint64(), Interval: reader.ReadUint64()}
 	}
 	return byReplica, nil
 }
@@ -59,7 +62,7 @@ func (m *member) mergeProgress(message *wire.RaftMessage) {
 // advanceProgress records that the leader of term had a quorum at leaderTime, which is after the start of the member.
 func (m *member) advanceProgress(term uint64, leaderTime mesh.Time) {
 	tracker, storage := &m.progress, m.replica.options.Storage
-	own, next := &tracker.byReplica[m.replica.index], wire.Progress{Term: term, Seconds: uint64(time.Duration(leaderTime) / time.Second)}
+	own, next := &tracker.byReplica[m.replica.index], wire.Progress{Term: term, Interval: uint64(time.Duration(leaderTime) / progressResolution)}
 	if tracker.isWriting || !own.IsBehind(next) {
 		return
 	}
@@ -68,7 +71,7 @@ func (m *member) advanceProgress(term uint64, leaderTime mesh.Time) {
 		if index == m.replica.index {
 			progress = next
 		}
-		marker = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(marker, progress.Term), progress.Seconds)
+		marker = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(marker, progress.Term), progress.Interval)
 	}
 	tracker.isWriting = true
 	m.replica.options.Executor.Submit(func() error { return storage.WriteMarker(progressMarkerName, marker) }, func(_ mesh.Time, err error) {
