@@ -136,6 +136,19 @@ func (h *history) readPage(lastVersion uint64, limit int) ([]wire.HistoryEntry, 
 	return page, nil
 }
 
+// measureWork estimates the bytes that readPage processed for page: its entries, and the whole block that holds lastVersion.
+func (h *history) measureWork(lastVersion uint64, page []wire.HistoryEntry) (byteCount int) {
+	for _, block := range h.blocks {
+		if block.FirstVersion <= lastVersion {
+			byteCount = block.Size.ByteCount
+		}
+	}
+	for index := range page {
+		byteCount += measureEntry(&page[index]).ByteCount
+	}
+	return byteCount
+}
+
 // listEdits returns the edits that lead from baseVersion to a later version, or nil unless one page holds them all.
 func (h *history) listEdits(baseVersion, version uint64) [][]byte {
 	editCount := int(version - baseVersion)

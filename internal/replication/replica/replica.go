@@ -63,6 +63,7 @@ type Replica struct {
 	firstLedTerm     uint64 // the first term that this process led, or 0
 	reads            []*readBatch
 	signatures       signatureCollector
+	historyBudget    historyBudget
 	confirmations    confirmationTimers
 	tunnels          tunnelWatcher
 	laterVersion     evidenceCache

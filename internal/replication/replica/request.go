@@ -253,8 +253,14 @@ func (r *Replica) handleHistoryRequest(now mesh.Time, from requester, request *w
 		r.sendUnavailable(now, from, "the replica is recovering")
 		return
 	}
+	if r.historyBudget.isExhausted(now, from.site) {
+		r.sendUnavailable(now, from, "the replicas receive too many requests for the history")
+		return
+	}
 	state := r.member.state
-	page, err := state.history.readPage(cmp.Or(request.LastVersion, state.config.Version), request.Limit)
+	lastVersion := cmp.Or(request.LastVersion, state.config.Version)
+	page, err := state.history.readPage(lastVersion, request.Limit)
+	r.historyBudget.chargeBytes(now, from.site, state.history.measureWork(lastVersion, page))
 	if err != nil {
 		r.sendUnavailable(now, from, formatError(err))
 		return
