@@ -3,11 +3,13 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/gateway"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
@@ -78,4 +80,19 @@ func TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	operations := fmt.Sprintf("update site site-3 uplinks.mpls.endpoint=%v uplinks.isp.endpoint=%v", actual[mpls].Endpoint, actual[isp].Endpoint)
 	knownbug.ExpectFailure(t, 254, checkRevertWithTwoReplicasDown(t, f, operations))
+	isShown := func() bool {
+		var statuses []replication.ReplicaStatus
+		f.Nodes[0].ConfigPlane().QueryReplicas(f.Now, func(_ mesh.Time, result []replication.ReplicaStatus) { statuses = result })
+		f.RunFor(2 * time.Second)
+		return strings.Contains(fmt.Sprint(statuses), "revert of version 3, which was not confirmed in time, is postponed: changing")
+	}
+	if !isShown() {
+		t.Error("no replica's status shows the postponed revert")
+	}
+	if result := f.submitDraft(config.Edit{}, "confirm edit 3"); result.Version == 0 {
+		t.Fatalf("confirmation: %+v, expected an acknowledgement", result)
+	}
+	if f.RunFor(4 * time.Second); isShown() {
+		t.Error("a replica's status shows the revert of a confirmed edit")
+	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 
 	"pathmesh.example/pathmesh/internal/mesh"
@@ -28,7 +29,7 @@ type ReplicaStatus struct {
 	IsLeader bool
 	Term     uint64
 	Version  uint64 // the last committed version; while recovering, the last version in the log
-	Detail   string // why the replica cannot take edits, or ""
+	Detail   string // why the replica cannot take edits or postpones a revert, or ""
 }
 
 // QueryReplicas reports the status of all five replicas, in inventory order. onResult is called as for SubmitEdit.
@@ -46,7 +47,7 @@ func (c *client) listStatuses(finished *call) []ReplicaStatus {
 		status.Site, status.Name = site, active.Site(site).Name
 		if reported := finished.statuses[index]; reported != nil {
 			status.Phase, status.IsLeader, status.Term = reported.Phase, reported.Leader == site, reported.Term
-			status.Version, status.Detail = reported.LogVersion, reported.Detail
+			status.Version, status.Detail = reported.LogVersion, cmp.Or(reported.Detail, reported.PostponedRevert)
 		}
 	}
 	return statuses

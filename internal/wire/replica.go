@@ -133,6 +133,8 @@ type ReplicaStatus struct {
 	// HasLostLog means the opposite, of a recovering replica that has neither joined a group since nor predates the first.
 	// An older release never sets it either.
 	HasLostLog bool `cbor:"19,keyasint,omitzero"`
+	// PostponedRevert names an automatic revert that a leader without a Detail has just postponed, and the reason.
+	PostponedRevert string `cbor:"21,keyasint,omitzero"`
 }
 
 // VersionEvidence is an unverified indication that a gateway holds, or has applied, at least Version.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -36,6 +37,20 @@ type elapsedTimes map[uint64]time.Duration
 type confirmationTimers struct {
 	startTimes       map[uint64]mesh.Time // by version
 	lastProposalTime mesh.Time
+}
+
+// postponedRevert is the last expiry that the leader did not propose, for lack of a proven quorum after it.
+type postponedRevert struct {
+	time        mesh.Time
+	description string
+}
+
+// describe returns "" once the leader has stopped repeating the attempt. The result keeps a status within one packet.
+func (p postponedRevert) describe(now mesh.Time) string {
+	if now.Sub(p.time) >= 3*minTimerProposalInterval {
+		return ""
+	}
+	return strings.ToValidUTF8(p.description[:min(len(p.description), 2*maxDetailLength)], "")
 }
 
 // applyElapsedTimes applies entry if it holds elapsed times.

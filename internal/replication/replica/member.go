@@ -60,6 +60,7 @@ type member struct {
 	reviews             []*editSubmission // the executor is reviewing the first
 	lastRead            *readBatch        // the last read that a quorum confirmed
 	lastReadEndTime     mesh.Time
+	postponedRevert     postponedRevert
 	lostVersionDetail   string // set once the log is known to lack a certified version
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -117,6 +118,7 @@ func (s *editSubmission) finishReview(now mesh.Time, m *member, job *review) {
 	case s.edit.IsExpiry() && job.err != nil: // a confirmation precedes it
 	case s.edit.IsExpiry() && unproven != nil:
 		m.replica.options.Logger.Warn("an automatic revert is postponed", "edit", s.edit.ID, "reason", unproven)
+		m.postponedRevert = postponedRevert{time: now, description: fmt.Sprintf("the %s, is postponed: %v", s.edit.Source, unproven)}
 	case unproven != nil:
 		m.replica.sendUnavailable(now, s.requester, formatError(unproven))
 	default:

@@ -100,6 +100,9 @@ func (m *member) fillStatus(now mesh.Time, status *wire.ReplicaStatus) {
 	}
 	status.RaftID, status.GroupID, status.Term = m.raftID, m.groupID, m.getTerm()
 	status.LastIndex, status.LogVersion, status.Detail = m.getLastIndex(), m.state.config.Version, m.describeFault(now)
+	if status.Detail == "" {
+		status.PostponedRevert = m.postponedRevert.describe(now)
+	}
 	if leader := m.node.BasicStatus().Lead; leader != raft.None && !m.isLeaderSilent(now, leaderHintTimeout) && !m.isLeaderSlow(now) {
 		status.Leader = m.replica.sites[getReplicaIndex(leader)]
 	}
