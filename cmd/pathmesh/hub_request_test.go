@@ -124,7 +124,8 @@ func (p *branch) openAnswer(packet []byte) (requestTime wire.Timestamp, isAnswer
 		return 0, false
 	}
 	nonce, ciphertext := wire.NewNonce(header.Type, requestPath.Reverse(p.site.ID), header.Counter), packet[wire.SessionHeaderSize:]
-	message, err := p.session.Sessions[index].ReceiveCipher.Open(&p.shard.cipherScratch, ciphertext[:0], nonce, ciphertext, packet[:wire.SessionHeaderSize])
+	message, err := p.session.Sessions[index].ReceiveCipher.Open(
+		&p.shard.cipherScratch, ciphertext[:0], nonce, ciphertext, packet[:wire.SessionHeaderSize])
 	if err != nil || len(message) == 0 || wire.MessageType(message[0]).Protocol() != wire.ProtocolProbe {
 		return 0, false
 	}

@@ -46,6 +46,9 @@ type uplinkManager struct {
 	sourceTrialTime mesh.Time
 
 	trial uplinkTrial
+
+	revertProbes    [mesh.MaxUplinks]*revertProbe
+	revertProbeTime mesh.Time
 }
 
 func (d *daemon) bindUplinks() error {
@@ -55,6 +58,7 @@ func (d *daemon) bindUplinks() error {
 	}
 	m := &uplinkManager{drainFile: drains, settings: d.settings, logger: d.logger, ports: d.ports, siteID: d.site}
 	d.uplinks = m
+	d.addCleanup(m.closeRevertProbes)
 
 	// A gateway whose uplinks are all on loopback never watches links. Otherwise
 	// any interface change on a lab host would wake thousands of processes.
@@ -80,6 +84,9 @@ func (d *daemon) bindUplinks() error {
 		}
 		if now >= m.trial.nextTime {
 			m.advanceTrial(now, g)
+		}
+		if now >= m.revertProbeTime {
+			m.advanceRevertProbes(now, g)
 		}
 	})
 	m.Reconcile(clock.Read(), d.gateway)
@@ -155,6 +162,9 @@ func (m *uplinkManager) checkInitialBindings() error {
 
 // Reconcile implements apiserver.Uplinks.
 func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
+	if g.Config().Site(m.siteID) != m.site || slices.ContainsFunc(m.bindErrors[:], isPortRefused) {
+		m.closeRevertProbes() // An uplink may need one of their ports.
+	}
 	m.site, m.retryTime = g.Config().Site(m.siteID), mesh.Never
 	var unstable mesh.UplinkSet // the uplinks that may not be bound after a restart
 	for _, index := range m.listBindOrder() {

@@ -106,6 +106,13 @@ func (p *Plane) SetUnstableUplinks(uplinks mesh.UplinkSet) {
 	}
 }
 
+// SetProvenEndpoints calls replica.Replica.SetProvenEndpoints on a replica.
+func (p *Plane) SetProvenEndpoints(endpoints [mesh.MaxUplinks]netip.AddrPort) {
+	if p.replica != nil {
+		p.replica.SetProvenEndpoints(endpoints)
+	}
+}
+
 // CheckUpgrade calls gossip.Gossip.CheckUpgrade.
 func (p *Plane) CheckUpgrade() error { return p.gossip.CheckUpgrade() }
 
