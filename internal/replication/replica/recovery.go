@@ -197,8 +197,6 @@ func (r *Replica) describeUnsafeFormation(now mesh.Time, group *groupStatus) str
 		return describeConflict(r.recovery.log.conflictingVersion)
 	case best.LogVersion < certifiedVersion:
 		return describeLostVersion(certifiedVersion, best.LogVersion)
-	case !group.hasFormerMember() && best.LogVersion == 1:
-		return "all five logs are empty: if this mesh is new, found it with `pathmesh replica restore`"
 	case hasEmptyLog(best) && best.LogVersion > 1:
 		return fmt.Sprintf("all five logs are empty, and later versions than the genesis file's %d may exist: run `pathmesh replica restore`",
 			best.LogVersion)
