@@ -16,13 +16,18 @@ import (
 // startEditableMesh returns five replicas and a branch, and gives the commands an operator's key.
 func startEditableMesh(t *testing.T) []*daemontest.Gateway {
 	t.Helper()
+	setOperatorKey(t)
+	return daemontest.StartMesh(t, 6)
+}
+
+func setOperatorKey(t *testing.T) {
+	t.Helper()
 	keyPath := filepath.Join(t.TempDir(), "operator.key")
 	if err := config.WriteKeyFile(keyPath, configtest.OperatorKey()); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv(operatorKeyVariable, keyPath)
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	return daemontest.StartMesh(t, 6)
 }
 
 func writeInputFile(t *testing.T, content string) string {

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
@@ -24,6 +27,11 @@ type modelState struct {
 	capacityMbit                int    // of site-6's uplink isp
 	failoverSeconds             int    // of service-1
 	carrierCount, operatorCount int
+	replicaCapacityMbit         int // of site-5's uplink isp
+	featureLevel                config.FeatureLevel
+	// Each round begins with a site, a service and an operator named "old", a removed prefix and an unconfirmed edit.
+	hasOldSite, hasOldService, hasOldOperator, isOperatorReadOnly   bool
+	hasNewSite, hasNewService, hasRemovedPrefix, hasUnconfirmedEdit bool
 }
 
 func readModelState(version *config.Config) modelState {
@@ -31,6 +39,15 @@ func readModelState(version *config.Config) modelState {
 		priority: version.Policies.ByName("a").Priority, capacityMbit: int(version.Site(6).Uplinks[1].Capacity / units.Mbit),
 		failoverSeconds: int(version.Service(1).FailoverDelay.Seconds()),
 		carrierCount:    len(version.Carriers()), operatorCount: len(version.Operators()),
+		replicaCapacityMbit: int(version.Site(5).Uplinks[1].Capacity / units.Mbit), featureLevel: version.FeatureLevel,
+		hasOldSite: version.SiteByName("old") != nil, hasOldService: version.ServiceByName("old") != nil,
+		hasNewSite: version.SiteByName("new") != nil, hasNewService: version.ServiceByName("new") != nil,
+		hasRemovedPrefix: len(version.RemovedPrefixes()) > 0, hasUnconfirmedEdit: len(version.UnconfirmedEdits()) > 0,
+	}
+	for _, operator := range version.Operators() {
+		if operator.Name == "old" {
+			state.hasOldOperator, state.isOperatorReadOnly = true, operator.ReadOnly
+		}
 	}
 	for _, spec := range version.Policies.Specs() {
 		state.order += strings.TrimPrefix(spec.Name, "default")
@@ -88,6 +105,7 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 		newUnconditionalCommand("policy apply --force --prune -f "+forcedFile, func(state *modelState) { state.order, state.priority = "abcd", 5 }),
 		newUnconditionalCommand(fmt.Sprint("policy rollback ", base.Version-1), func(state *modelState) {
 			state.order, state.priority, state.capacityMbit, state.failoverSeconds = "abcd", 1, initial.capacityMbit, initial.failoverSeconds
+			state.replicaCapacityMbit, state.hasOldService, state.hasNewSite, state.hasNewService = initial.replicaCapacityMbit, true, false, false
 		}),
 		newUnconditionalCommand("site import --update "+siteFile, func(state *modelState) { state.capacityMbit = 1000 + unique }),
 		newUnconditionalCommand(fmt.Sprintf("site set site-6 uplinks.isp.capacity=%dMbit", unique),
@@ -98,7 +116,92 @@ func listModelCommands(t *testing.T, base *config.Config) []modelCommand {
 			func(state *modelState) { state.carrierCount++ }),
 		newUnconditionalCommand(fmt.Sprintf("operator add o%d public_key=%v", unique, configtest.SiteKey(mesh.SiteID(100+unique)).Public()),
 			func(state *modelState) { state.operatorCount++ }),
+		{"operator set old read_only=true", func(state *modelState) bool {
+			state.isOperatorReadOnly = true
+			return state.hasOldOperator
+		}},
+		newUnconditionalCommand("operator revoke old", func(state *modelState) {
+			state.operatorCount, state.hasOldOperator, state.isOperatorReadOnly = state.operatorCount-1, false, false
+		}),
+		newUnconditionalCommand("site add new "+formatSiteFields(2*unique), func(state *modelState) { state.hasNewSite = true }),
+		newUnconditionalCommand("site revoke old", func(state *modelState) { state.hasOldSite = false }),
+		newUnconditionalCommand("service add new sites=site-1", func(state *modelState) { state.hasNewService = true }),
+		newUnconditionalCommand("service delete old", func(state *modelState) { state.hasOldService = false }),
+		newUnconditionalCommand(fmt.Sprintf("replica replace site-5 public_key=%v uplinks.isp.capacity=%dMbit", base.Site(5).PublicKey, 2000+unique),
+			func(state *modelState) { state.replicaCapacityMbit = 2000 + unique }),
+		newUnconditionalCommand("feature-level raise 4", func(state *modelState) {
+			state.featureLevel, state.hasRemovedPrefix = 4, state.hasRemovedPrefix || state.featureLevel < 4 // It lists the earlier removals.
+		}),
+		{"prefix release " + removedPrefix, func(state *modelState) bool {
+			state.hasRemovedPrefix = false
+			return state.featureLevel == 4
+		}},
+		newUnconditionalCommand(fmt.Sprint("edit confirm ", base.UnconfirmedEdits()[0].Version),
+			func(state *modelState) { state.hasUnconfirmedEdit = false }),
 	}
+}
+
+func startMeshAtLevel3(t *testing.T) []*daemontest.Gateway {
+	setOperatorKey(t)
+	gateways := daemontest.NewMesh(t, 6)
+	for _, gateway := range gateways {
+		path := filepath.Join(t.TempDir(), "genesis")
+		if err := config.WriteGenesisFile(path, configtest.WithFeatureLevel(t, gateway.Genesis, 3)); err != nil {
+			t.Fatal(err)
+		}
+		gateway.Settings.GenesisFile = path
+		gateway.Start()
+	}
+	for _, gateway := range gateways {
+		gateway.WaitUntilReady()
+	}
+	return gateways
+}
+
+const removedPrefix = "10.99.0.0/24"
+
+func formatSiteFields(number int) string {
+	key := configtest.SiteKey(mesh.SiteID(10000 + number)).Public()
+	return fmt.Sprintf("region=east public_key=%v uplinks.isp.capacity=1Mbit uplinks.isp.nat=true", key)
+}
+
+// prepareRound creates the entries that the commands change, and returns their base.
+func prepareRound(t *testing.T, gateway *daemontest.Gateway) *config.Config {
+	resetFile := writeInputFile(t, "policies: [{name: a, priority: 1}, {name: b}, {name: c}, {name: d}]")
+	expectOutputWithQuorum(t, gateway, "policy apply --force --prune -f "+resetFile, 0, "version")
+	current := exportNewestConfig(t, gateway)
+	state, unique := readModelState(current), int(current.Version)
+	for _, step := range []struct {
+		isNeeded bool
+		line     string
+	}{
+		{state.hasNewSite, "site revoke new"},
+		{state.hasNewService, "service delete new"},
+		{!state.hasOldSite, "site add old " + formatSiteFields(2*unique+1)},
+		{!state.hasOldService, "service add old sites=site-1"},
+		{!state.hasOldOperator, fmt.Sprint("operator add old public_key=", configtest.SiteKey(mesh.SiteID(5000+unique)).Public())},
+		{state.isOperatorReadOnly, "operator set old read_only=false"},
+		{!state.hasRemovedPrefix, "service add removed sites=site-1 prefixes=" + removedPrefix},
+		{!state.hasRemovedPrefix, "service delete removed --allow all"},
+		{!state.hasUnconfirmedEdit, fmt.Sprintf("site set site-4 uplinks.isp.capacity=%dMbit --confirm-within 1h", 3000+unique)},
+		{true, "policy set a priority=2"},
+	} {
+		if step.isNeeded {
+			expectOutputWithQuorum(t, gateway, step.line, 0, "version")
+		}
+	}
+	return exportNewestConfig(t, gateway)
+}
+
+// listEditingCommands returns the path of each command below parent that submits an edit.
+func listEditingCommands(parent *cobra.Command) (paths []string) {
+	if parent.Flags().Lookup("confirm-within") != nil {
+		paths = append(paths, strings.TrimPrefix(parent.CommandPath(), "pathmesh "))
+	}
+	for _, child := range parent.Commands() {
+		paths = append(paths, listEditingCommands(child)...)
+	}
+	return paths
 }
 
 func hasSerialOrder(state, final modelState, commands []modelCommand) bool {
@@ -122,21 +225,27 @@ func executeConcurrently(t *testing.T, gateways []*daemontest.Gateway, commandLi
 }
 
 func TestConcurrentCommandsGiveTheResultOfASerialOrder(t *testing.T) {
-	const roundCount, commandCount = 12, 5
-	gateways, random := startEditableMesh(t), rand.New(rand.NewPCG(1, 2))
-	resetFile := writeInputFile(t, "policies: [{name: a, priority: 1}, {name: b}, {name: c}, {name: d}]")
-	acknowledgedCount := 0
-	for round := range roundCount {
+	const minRoundCount, maxRoundCount, commandCount = 12, 60, 5
+	gateways, random := startMeshAtLevel3(t), rand.New(rand.NewPCG(1, 2))
+	uncovered, acknowledgedCount, round := listEditingCommands(newRootCommand()), 0, 0
+	isUncovered := func(command modelCommand) bool {
+		return slices.ContainsFunc(uncovered, func(path string) bool { return strings.HasPrefix(command.line, path+" ") })
+	}
+	for ; round < minRoundCount || len(uncovered) > 0; round++ {
+		if round == maxRoundCount {
+			t.Fatalf("%q were never acknowledged in %d rounds, expected a model of every editing command", uncovered, round)
+		}
 		random.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
 		observer, lagging, hasSplit := gateways[commandCount], gateways[0], round%4 == 3
 		if hasSplit {
 			lagging.Stop()
 		}
-		expectOutputWithQuorum(t, observer, "policy apply --force --prune -f "+resetFile, 0, "version")
-		expectOutputWithQuorum(t, observer, "policy set a priority=2", 0, "version")
-		base := exportNewestConfig(t, observer)
+		base := prepareRound(t, observer)
 		commands := listModelCommands(t, base)
 		random.Shuffle(len(commands), func(i, j int) { commands[i], commands[j] = commands[j], commands[i] })
+		if index := slices.IndexFunc(commands, isUncovered); index >= commandCount {
+			commands[1], commands[index] = commands[index], commands[1]
+		}
 		var commandLines []string
 		for _, command := range commands[:commandCount] {
 			commandLines = append(commandLines, command.line)
@@ -152,12 +261,13 @@ func TestConcurrentCommandsGiveTheResultOfASerialOrder(t *testing.T) {
 			}
 			if codes[index] == 0 {
 				acknowledged = append(acknowledged, commands[index])
+				uncovered = slices.DeleteFunc(uncovered, func(path string) bool { return strings.HasPrefix(commandLines[index], path+" ") })
 			}
 		}
 		var final *config.Config
 		daemontest.WaitUntil(t, "the automatic reverts have committed", func() bool {
 			final = exportNewestConfig(t, observer)
-			return len(final.UnconfirmedEdits()) == 0
+			return !slices.ContainsFunc(final.UnconfirmedEdits(), func(edit *config.UnconfirmedEdit) bool { return edit.Timeout.Duration() < time.Hour })
 		})
 		if !hasSerialOrder(readModelState(base), readModelState(final), acknowledged) {
 			t.Errorf("round %d: no serial order leads from %+v to %+v\ncommands: %q\nexit codes: %v\noutputs: %q",
@@ -165,8 +275,8 @@ func TestConcurrentCommandsGiveTheResultOfASerialOrder(t *testing.T) {
 		}
 		acknowledgedCount += len(acknowledged)
 	}
-	if t.Logf("%d of %d commands were acknowledged", acknowledgedCount, roundCount*commandCount); acknowledgedCount <= roundCount {
-		t.Errorf("expected more than one acknowledged command in each of %d rounds", roundCount)
+	if t.Logf("%d of %d commands were acknowledged", acknowledgedCount, round*commandCount); acknowledgedCount <= round {
+		t.Errorf("expected more than one acknowledged command in each of %d rounds", round)
 	}
 }
 
