@@ -22,6 +22,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/query"
 	"pathmesh.example/pathmesh/internal/replication"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/routing/budget"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
@@ -47,6 +48,8 @@ type Options struct {
 	DisableRateControl bool
 	// DisableRedundancy keeps every flow on one path, as the baseline strategies do.
 	DisableRedundancy bool
+	// DisableFlowLog places flows without waiting for the disk, for tests that expect Open to return a decision.
+	DisableFlowLog bool
 	// MeteredCopyBytesPerDay caps the copies and control packets on each metered uplink.
 	// 0 selects DefaultMeteredCopyBytesPerDay, and a negative value permits none.
 	MeteredCopyBytesPerDay int64
@@ -147,8 +150,12 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Prober: g.prober, Sender: g.transport,
 		Budget: g.budget,
 	})
+	var logStorage flow.LogStorage
+	if !options.DisableFlowLog {
+		logStorage = store.NewRecordFile(options.Storage, flow.LogFileName)
+	}
 	g.flows = flow.NewTable(now, flow.Options{
-		Storage: options.Storage, Executor: options.Executor,
+		Storage: options.Storage, LogStorage: logStorage, Executor: options.Executor,
 		Site: options.Site, Key: options.Key, Config: active, Random: source,
 		Selector: (*lockingSelector)(g), Sender: g.transport, Router: g.shards, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})

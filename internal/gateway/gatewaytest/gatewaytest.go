@@ -69,7 +69,7 @@ func NewMesh(tb testing.TB, genesis *config.Config, modifiers ...func(*gateway.O
 	for site := range genesis.InstalledSites() {
 		node := &Node{Site: site, OnFlowEvent: func(flow.Event) {}, OnWakeup: func(time.Duration) {}, mesh: m}
 		options := gateway.Options{
-			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID),
+			Site: site.ID, Key: configtest.SiteKey(site.ID), Genesis: genesis, Seed: configtest.SiteKey(site.ID), DisableFlowLog: true,
 			Storage: store.NewMemory(), Executor: node, Sender: node, OnFlowEvent: func(event flow.Event) { node.OnFlowEvent(event) },
 			OnEvent: func(event gateway.Event) { node.Events = append(node.Events, event) },
 		}

@@ -58,7 +58,7 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		peer.stopRestore(flow)
 		lifetime := resyncGracePeriod
 		if flow.service != 0 { // Its restoration may wait for a quorum or a silent site, and the owner may restart again.
-			lifetime = resyncTimeout
+			lifetime, peer.receiveTime = restoreRepeatInterval, now
 		}
 		flow.limitLifetime(now.Add(lifetime))
 	}
@@ -73,6 +73,7 @@ func (t *Table) acknowledgeFlow(now mesh.Time, peer *peer, flow *Flow, sequence 
 		return
 	}
 	flow.flags |= flagPeerHasTuple | flagPeerHasPath
+	t.deleteUnboundRecord(now, flow)
 	offer := flow.group.Offer
 	if offer != nil && !offer.isLegacy {
 		flow.flags |= flagPeerHasOffer

@@ -32,6 +32,8 @@ const (
 	flagRateChanged               // the rate changed after an unacknowledged record was sent
 	flagRestoring                 // inbound only: the restarted owner has not acknowledged the restore record
 	flagMoveUnconfirmed           // inbound only: the last move may not have taken effect at the owner
+	flagLogHasRecord              // the log has its logUnbound entry
+	flagLogHasTuple               // the log has its logForeignTuple entry
 )
 
 // Values of an owned flow's sequence field, besides a message's sequence number.

@@ -92,7 +92,9 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 			return true
 		}
 		if flow.state == stateInbound {
-			t.unbindFlow(now, t.peerBySite[flow.path.Site], flow, CauseExpired)
+			if peer := t.peerBySite[flow.path.Site]; !t.repeatRestore(now, peer, flow) {
+				t.unbindFlow(now, peer, flow, CauseExpired)
+			}
 		} else {
 			t.closeFlow(now, flow, CauseExpired)
 		}

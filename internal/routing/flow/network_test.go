@@ -66,6 +66,7 @@ type testSite struct {
 	events            []Event
 	storage           *store.Memory
 	isDiskFull        bool
+	hasLog            bool                  // from the next start
 	jobs              []func(now mesh.Time) // submitted to the executor
 	isDiskStalled     bool
 	hasNoBudget       bool // Send refuses every message
@@ -108,9 +109,13 @@ func (n *testNetwork) getSite(id mesh.SiteID) *testSite {
 
 func (s *testSite) createTable(bootTime mesh.Time) {
 	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
+	var logStorage LogStorage
+	if s.hasLog {
+		logStorage = store.NewRecordFile(testStorage{s.storage, s}, LogFileName)
+	}
 	s.Table = NewTable(bootTime, Options{
 		Site: s.id, Key: s.key, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
-		Storage: testStorage{s.storage, s}, Executor: s,
+		Storage: testStorage{s.storage, s}, LogStorage: logStorage, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})
 }

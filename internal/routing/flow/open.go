@@ -79,10 +79,13 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	t.setLease(now, flow, request.Lease)
 	t.addPendingFlow(flow, tuple)
 	decision := t.selectPlacement(now, flow, key, request.Policy)
-	if decision.Reason == mesh.ReasonPending {
+	switch {
+	case decision.Reason == mesh.ReasonPending:
 		t.enqueuePendingFlow(flow, key)
 		t.classifiers[flow] = request.Classify
-	} else {
+	case t.logPlacement(now, flow, key, decision, nil):
+		t.classifiers[flow], decision = request.Classify, mesh.Decision{}
+	default:
 		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventOpened})
 	}
 	info := flow.Info()
@@ -188,6 +191,9 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 		t.pendingCount--
 		delete(t.classifiers, flow)
 		t.summary.addFlow(flow)
+		if flow.hasFlag(flagLogHasRecord) && flow.hasServiceTuple() {
+			t.log.serviceTupleIDs = append(t.log.serviceTupleIDs, flow.id)
+		}
 		group := t.getGroup(now, flow.newGroupKey(getPathPair(&decision.Decision)))
 		t.joinGroup(now, flow, group)
 		t.enqueueDecision(now, group.peer, flow, urgency)
@@ -203,7 +209,7 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 	budget := workLimit
 	t.pendingQueues = slices.DeleteFunc(t.pendingQueues, func(queue *pendingQueue) bool {
-		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key); budget-- {
+		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key, nil); budget-- {
 			popFront(&queue.flows)
 		}
 		if len(queue.flows) == 0 {
@@ -217,8 +223,8 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 }
 
-// retryFlow reports whether flow leaves its pending queue.
-func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
+// retryFlow reports whether flow leaves its pending queue. See logPlacement for logged.
+func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey, logged *loggedPlacement) bool {
 	if flow.state != statePending || t.attachToRestore(flow, key) {
 		return true
 	}
@@ -229,7 +235,9 @@ func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
 	if decision.Reason == mesh.ReasonPending {
 		return false
 	}
-	t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventDecided})
+	if !t.logPlacement(now, flow, key, decision, logged) {
+		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventDecided})
+	}
 	return true
 }
 
@@ -298,6 +306,7 @@ func (t *Table) removeOwnedFlow(now mesh.Time, flow *Flow) {
 	delete(t.owned, flow.id)
 	t.slots.remove(flow)
 	t.tuples.remove(flow)
+	t.deleteLogEntries(now, flow)
 	flow.state = stateClosed
 	if flow.group == nil {
 		t.pendingCount--

@@ -200,7 +200,7 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 	}
 	for _, group := range peer.groups {
 		for _, flow := range group.flows {
-			flow.flags &= flagProvisional | flagPeerMayKnow
+			flow.flags &= flagProvisional | flagPeerMayKnow | flagLogHasRecord | flagLogHasTuple
 			t.enqueueDecision(now, peer, flow, mesh.Urgent)
 		}
 	}

@@ -11,8 +11,12 @@ import (
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
-// restoreTimeout bounds the wait for a peer's restore.
-const restoreTimeout = time.Second
+const (
+	// restoreTimeout bounds the wait for a peer's restore.
+	restoreTimeout = time.Second
+	// restoreRepeatInterval is the time from the acknowledgement of a restore record to repeatRestore.
+	restoreRepeatInterval = 30 * time.Second
+)
 
 // HandlePeerRestart transmits the owned flows of site again, and returns those that site owned.
 func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
@@ -63,6 +67,19 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 			yield(t.writer.Bytes())
 		}
 	}
+}
+
+// repeatRestore returns an expired binding to its owner again, if that may still be waiting to restore its flow. It reports whether it did.
+// The owner answers any other record with a close.
+func (t *Table) repeatRestore(now mesh.Time, peer *peer, flow *Flow) bool {
+	if flow.service == 0 || flow.sequence != 0 || flow.hasFlag(flagRestoring) || now.Sub(peer.receiveTime) >= bindingTimeout {
+		return false
+	}
+	flow.expirySecond, flow.flags = 0, flow.flags|flagRestoring
+	peer.restoreCount++
+	peer.enqueueFlow(flow, mesh.Routine)
+	t.scheduleFlushByUrgency(now, peer, mesh.Routine)
+	return true
 }
 
 func (p *peer) stopRestore(flow *Flow) {
@@ -141,11 +158,8 @@ func (t *Table) completeRestore(now mesh.Time, peer *peer) {
 	if peer.isAwaitingRestore(now) {
 		t.hasPendingBacklog, t.deadline = true, now
 	}
-	wasComplete := peer.isRestoreComplete
 	peer.restoreDeadline, peer.isRestoreComplete = now, true
-	if !wasComplete {
-		t.restoreUnboundFlows(now)
-	}
+	t.restoreUnboundFlowsOfSite(now, peer.site)
 }
 
 // restoreFlow adopts a flow that peer returned, with decision, or makes peer remove its binding.
@@ -155,12 +169,12 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	if t.restart.closingIDs[id] {
 		tuple, unverifiedTuple = TupleKey{}, TupleKey{}
 	}
-	if t.restart.closedTuples[cmp.Or(tuple, unverifiedTuple)] {
+	if t.wasReplacedAndClosed(id, cmp.Or(tuple, unverifiedTuple)) {
 		t.disclaimID(now, id)
 	}
-	_, isDisclaimed := t.restart.disclaimedIDs[id]
-	if !t.claimRestoredID(now, id) || isDisclaimed || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
+	if !t.claimRestoredID(now, id) || t.IsDisclaimed(id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
+		t.deletePreviousRecord(now, id)
 		return
 	}
 	t.startDenialScan(now)
@@ -191,6 +205,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		reopened.setDwellEnd(max(reopened.dwellEnd, now.Add(dwellTime)))
 		t.enqueueRate(now, t.getRecordPeer(now, reopened), reopened)
 		t.enqueueCloseOfID(now, peer, id)
+		t.deletePreviousRecord(now, id)
 		return
 	}
 	flow := &Flow{
@@ -204,6 +219,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	}
 	t.setLease(now, flow, lease)
 	t.addPendingFlow(flow, tuple)
+	t.adoptLogEntries(flow)
 	if !unverifiedTuple.IsZero() {
 		t.tuples.add(flow, unverifiedTuple)
 		flow.tuple.isUnverified = true
@@ -233,10 +249,12 @@ func (t *Table) claimRestoredID(now mesh.Time, id ID) bool {
 func (t *Table) restorePendingFlow(now mesh.Time, flow *Flow, record *wire.FlowRecord, decision Decision, dwellEnd mesh.Time) {
 	event := Event{Kind: EventDecided, PendingID: flow.id}
 	delete(t.owned, flow.id)
+	t.deleteLogEntries(now, flow)
 	flow.id, flow.policy, flow.service = ID(record.ID), policy.ID(record.Policy), record.Service
 	flow.dwellEnd, flow.siteEpoch, flow.rate = dwellEnd, record.Decision.SiteEpoch, cmp.Or(flow.rate, decodeRate(record))
 	flow.flags |= flagPeerMayKnow
 	flow.updateEligibility()
+	t.adoptLogEntries(flow)
 	t.owned[flow.id] = flow
 	t.completeOpen(now, flow, decision, mesh.Urgent, event)
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 // A site that has missed the close of a flow returns it after a restart. So the summary lists the unacknowledged closes.
 
 const (
-	// maxSummarizedCloses bounds that list.
+	// maxSummarizedCloses bounds that list. The log has the others too.
 	maxSummarizedCloses = 1 << 16
 	// closeSyncDelay is how long a close stays unacknowledged before it causes a write of the file. Few do.
 	closeSyncDelay = time.Second
@@ -25,7 +26,8 @@ type pendingClose struct {
 
 func (t *Table) summarizeClose(now mesh.Time, flow *Flow) {
 	s := &t.summary
-	if len(s.closes) < maxSummarizedCloses {
+	if len(s.closes) < t.maxFlows {
+		t.log.putEntry(now, logClose, flow.id, nil)
 		s.closes = append(s.closes, pendingClose{flow, now, flow.siteEpoch != 0 && t.journal.hasStaleSite()})
 	}
 	s.isMarkerStale = true
@@ -41,24 +43,29 @@ func (j *journal) hasStaleSite() bool {
 	return false
 }
 
-func (s *summaryState) pruneCloses(now mesh.Time) {
-	s.closes = slices.DeleteFunc(s.closes, func(pending pendingClose) bool {
-		return pending.flow.sequence == sequenceAcknowledged && !pending.mayBeAtFormerSite || now.Sub(pending.time) >= maxBindingLifetime
+func (t *Table) pruneCloses(now mesh.Time) {
+	t.summary.closes = slices.DeleteFunc(t.summary.closes, func(pending pendingClose) bool {
+		isObsolete := pending.flow.sequence == sequenceAcknowledged && !pending.mayBeAtFormerSite || now.Sub(pending.time) >= maxBindingLifetime
+		if isObsolete {
+			t.log.deleteEntry(now, logClose, pending.flow.id)
+		}
+		return isObsolete
 	})
 }
 
 // reviewCloses makes the file due if it lacks a close that is overdue.
-func (s *summaryState) reviewCloses(now mesh.Time) {
-	s.pruneCloses(now)
+func (t *Table) reviewCloses(now mesh.Time) {
+	s := &t.summary
+	t.pruneCloses(now)
 	index := slices.IndexFunc(s.closes, func(pending pendingClose) bool { return pending.time >= s.storedCloseTime })
 	if index >= 0 && now.Sub(s.closes[index].time) >= closeSyncDelay {
 		s.isFileStale, s.fileTime = true, now
 	}
 }
 
-func (s *summaryState) listClosedIDs(now mesh.Time) (ids []ID) {
-	s.pruneCloses(now)
-	for _, pending := range s.closes {
+func (t *Table) listClosedIDs(now mesh.Time) (ids []ID) {
+	t.pruneCloses(now)
+	for _, pending := range t.summary.closes[:min(len(t.summary.closes), maxSummarizedCloses)] {
 		ids = append(ids, pending.flow.id)
 	}
 	return ids
@@ -75,11 +82,22 @@ func (t *Table) disclaimClosedFlows(now mesh.Time) {
 // recordClosedTuple notes the end of a client's placed flow, which may have replaced one that a site has yet to return.
 func (t *Table) recordClosedTuple(now mesh.Time, flow *Flow) {
 	closedTuples, previous := t.restart.closedTuples, &t.summary.previous
-	if closedTuples == nil || len(closedTuples) >= maxSummarizedCloses || flow.tuple == nil || !flow.hasClientLease {
+	if closedTuples == nil || len(closedTuples) >= t.maxFlows || flow.tuple == nil || !flow.hasClientLease {
 		return
 	}
 	mayBeAtOtherSite := flow.service != 0 && (previous.bootNonces == nil || previous.hasTuple(flow.tuple.key))
 	if mayBeAtOtherSite || t.mayHoldFlows(now, flow.path.Site) {
-		closedTuples[flow.tuple.key] = true
+		digest := flow.tuple.key.computeDigest()
+		closedTuples[digest] = t.bootNonce
+		t.log.putEntry(now, logClosedTuple, ID(digest), binary.BigEndian.AppendUint32(nil, t.bootNonce))
 	}
+}
+
+// wasReplacedAndClosed reports whether a later process than the one that opened the flow with id has closed a flow with its tuple.
+func (t *Table) wasReplacedAndClosed(id ID, tuple TupleKey) bool {
+	if len(t.restart.closedTuples) == 0 {
+		return false
+	}
+	bootNonce, isClosed := t.restart.closedTuples[tuple.computeDigest()]
+	return isClosed && t.journal.isEarlierBoot(id, bootNonce)
 }

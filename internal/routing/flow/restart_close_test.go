@@ -1,7 +1,7 @@
 package flow
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -41,20 +41,15 @@ func TestRestartDoesNotRestoreAFlowWhoseCloseWasLost(t *testing.T) {
 	}
 }
 
-func TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow(t *testing.T) {
-	for name, restartOwner := range map[string]func(owner *testSite){
-		"a crash at the close": func(owner *testSite) { owner.restart(true) },
-		"a lost disk": func(owner *testSite) {
-			owner.network.runFor(time.Minute)
-			owner.restartWithEmptyDisk()
-		},
-	} {
-		var violation error
-		if countRestoredClosedFlows(t, restartOwner) > 0 {
-			violation = fmt.Errorf("a closed flow was restored after %s", name)
-		}
-		knownbug.ExpectFailure(t, 302, violation)
+func TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost(t *testing.T) {
+	var violation error
+	if countRestoredClosedFlows(t, func(owner *testSite) {
+		owner.network.runFor(time.Minute)
+		owner.restartWithEmptyDisk()
+	}) > 0 {
+		violation = errors.New("a closed flow was restored after a lost disk")
 	}
+	knownbug.ExpectFailure(t, 302, violation)
 }
 
 func TestClosedFlowDoesNotReturnFromASiteThatItHadLeft(t *testing.T) {

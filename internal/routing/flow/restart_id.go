@@ -22,18 +22,27 @@ type restartState struct {
 	// disclaimedIDs were closed, or reported to a client as not found, so their flows must not return.
 	disclaimedIDs map[ID]struct{}
 	closingIDs    map[ID]bool       // see PrepareClose
-	closedTuples  map[TupleKey]bool // see recordClosedTuple
-	requestTime   mesh.Time         // the earliest time at which RequestRestore asks again
+	closedTuples  map[uint64]uint32 // the boot nonce by TupleKey.computeDigest; see recordClosedTuple
+	foreignTuples map[ID]TupleKey   // see logForeignTuple
+	// unboundRecords holds those of the summary and the log, until their flows are bound or cannot return.
+	unboundRecords map[ID]*unboundRecord
+	// unboundQueues holds those that await their site's own restore records.
+	unboundQueues map[mesh.SiteID][]*unboundRecord
+	requestTime   mesh.Time // the earliest time at which RequestRestore asks again
 }
 
 func newRestartState() restartState {
-	return restartState{disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool), closedTuples: make(map[TupleKey]bool)}
+	return restartState{
+		disclaimedIDs: make(map[ID]struct{}), closingIDs: make(map[ID]bool), closedTuples: make(map[uint64]uint32),
+		foreignTuples: make(map[ID]TupleKey), unboundRecords: make(map[ID]*unboundRecord), unboundQueues: make(map[mesh.SiteID][]*unboundRecord),
+	}
 }
 
 func (t *Table) advanceRestartState(now mesh.Time) {
 	if t.isCatchingUp {
 		t.restart.catchUpTime = now
-	} else if now.Sub(max(t.bootTime, t.restart.catchUpTime)) >= maxRestoreDelay {
+	} else if now.Sub(max(t.bootTime, t.restart.catchUpTime)) >= maxRestoreDelay && t.restart.disclaimedIDs != nil {
+		t.deleteRestartEntries(now)
 		t.restart = restartState{}
 	}
 }
@@ -44,8 +53,13 @@ func (t *Table) mayReturn(id ID) bool {
 		return false
 	}
 	_, isRestored := t.restoredIDs[id]
+	return !isRestored && !t.IsDisclaimed(id)
+}
+
+// IsDisclaimed reports whether the restoration of the flow with id would be refused, because it was closed or reported as not found.
+func (t *Table) IsDisclaimed(id ID) bool {
 	_, isDisclaimed := t.restart.disclaimedIDs[id]
-	return !isRestored && !isDisclaimed
+	return isDisclaimed
 }
 
 // IsRestoring reports whether flows of a previous process are still expected back.
@@ -84,7 +98,7 @@ func (t *Table) PrepareClose(id ID) {
 // mayBeHeld reports whether a site may still return the flow with id, which is of a previous process.
 func (t *Table) mayBeHeld(now mesh.Time, id ID) bool {
 	previous := &t.summary.previous
-	if !slices.Contains(previous.bootNonces, uint32(id>>32)) {
+	if t.restart.unboundRecords[id] != nil || !slices.Contains(previous.bootNonces, uint32(id>>32)) {
 		return !t.haveBindingsExpired(now)
 	}
 	return slices.ContainsFunc(previous.sites, func(site mesh.SiteID) bool { return t.mayHoldFlows(now, site) })
@@ -103,6 +117,7 @@ func (t *Table) haveBindingsExpired(now mesh.Time) bool {
 func (t *Table) disclaimID(now mesh.Time, id ID) {
 	if t.mayReturn(id) && len(t.restart.disclaimedIDs) < t.maxFlows {
 		t.restart.disclaimedIDs[id] = struct{}{}
+		t.deletePreviousRecord(now, id)
 		t.summarizeClose(now, &Flow{id: id})
 	}
 }

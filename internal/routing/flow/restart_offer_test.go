@@ -78,18 +78,20 @@ func TestLostDiskDoesNotUndoUnacknowledgedMoveToDefaultPath(t *testing.T) {
 }
 
 func TestFlowOutlastsASecondRestartWhileItsRestorationWaits(t *testing.T) {
-	network, site, _, owner := newTestNetwork(t, 1)
-	request := owner.newRequest(site)
-	request.Destination = mesh.Destination{Service: testService}
-	id := owner.openFlow(request).ID
-	network.runFor(time.Second)
-	owner.restartWithEmptyDisk()
-	owner.SetCatchingUp(true)
-	network.runFor(time.Minute)
-	owner.restart(true)
-	network.runFor(5 * time.Second)
-	expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
-	network.checkSymmetry()
+	for _, waitDuration := range []time.Duration{time.Minute, 3 * bindingTimeout} {
+		network, site, _, owner := newTestNetwork(t, 1)
+		request := owner.newRequest(site)
+		request.Destination = mesh.Destination{Service: testService}
+		id := owner.openFlow(request).ID
+		network.runFor(time.Second)
+		owner.restartWithEmptyDisk()
+		owner.SetCatchingUp(true)
+		network.runFor(waitDuration)
+		owner.restart(true)
+		network.runFor(5 * time.Second)
+		expectEqual(t, "restored flow", owner.getOnlyEvent(EventRestored).ID, id)
+		network.checkSymmetry()
+	}
 }
 
 func TestBindingExpiresIfItsCloseIsDiscardedAfterARestart(t *testing.T) {
@@ -129,7 +131,6 @@ func TestFlowWhoseBindingWasLostOutlastsARestart(t *testing.T) {
 	expectNoError(t, checkUnboundFlowIsRestored(t, func(owner *testSite) { owner.restart(true) }))
 }
 
-func TestFlowWhoseBindingWasLostOutlastsALostDiskOrAReboot(t *testing.T) {
+func TestFlowWhoseBindingWasLostOutlastsALostDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, 303, checkUnboundFlowIsRestored(t, (*testSite).restartWithEmptyDisk))
-	knownbug.ExpectFailure(t, 303, checkUnboundFlowIsRestored(t, (*testSite).reboot))
 }

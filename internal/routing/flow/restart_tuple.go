@@ -55,7 +55,7 @@ func (t *Table) decodeRestoredTuple(peer *peer, record *wire.FlowRecord) (verifi
 		return verified, TupleKey{}
 	}
 	tuple := NewTupleKey(TupleKey(record.Tuple).FiveTuple().Reverse())
-	if record.TupleProof == t.computeTupleProof(peer.site, ID(record.ID), tuple) {
+	if record.TupleProof == t.computeTupleProof(peer.site, ID(record.ID), tuple) || t.restart.foreignTuples[ID(record.ID)] == tuple {
 		return tuple, TupleKey{}
 	}
 	if reopened := t.tuples.find(tuple); reopened != nil && reopened.state != stateInbound {
@@ -86,6 +86,7 @@ func (t *Table) verifyTuple(now mesh.Time, tuple TupleKey, destination mesh.Dest
 	})
 	if flow != nil && t.tuples.find(tuple) == nil {
 		flow.tuple.isUnverified = false
+		t.logForeignTuple(now, flow, flow.path.Site)
 		flow.flags &^= flagPeerHasTuple // The next record carries the proof.
 		t.enqueueRecord(now, t.getRecordPeer(now, flow), flow, mesh.Routine)
 	}

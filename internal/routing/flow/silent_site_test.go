@@ -96,22 +96,6 @@ func TestSummaryFollowsTheOpenTuples(t *testing.T) {
 	}), false)
 }
 
-func TestRestartWaitsForTheSiteOfTheNewestTuple(t *testing.T) {
-	for name, restartOwner := range map[string]func(*testSite, ID){
-		"crash": func(owner *testSite, _ ID) { owner.restart(true) },
-		"reboot": func(owner *testSite, _ ID) {
-			owner.network.runFor(5 * time.Second)
-			owner.reboot()
-		},
-	} {
-		var violation error
-		if !isAwaitedAfterRestart(t, restartOwner) {
-			violation = fmt.Errorf("after a %s, a tuple that the summary lacked did not wait for its silent site", name)
-		}
-		knownbug.ExpectFailure(t, 78, violation)
-	}
-}
-
 func TestReopenedTupleWaitsForItsSiteOnceThatHasAPath(t *testing.T) {
 	for _, outageDuration := range []time.Duration{3 * time.Second, time.Minute} {
 		network, _, site, owner := newTestNetwork(t, 1)

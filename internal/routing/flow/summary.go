@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -24,7 +25,7 @@ const (
 	summarySyncFactor = 100
 )
 
-// summary tells a restarted owner what a silent site may hold. No flow waits for its writes, so it may lack the newest ones.
+// summary tells a restarted owner what a silent site may hold. No flow waits for its writes: the log has the newest changes.
 //
 //	format (1) | boot count | boot nonces (4 each) | site count | sites | path count | paths
 //	| close count | flow IDs (8 each) | record count | records | tuple hashes (4 each) | CRC-32 (4)
@@ -83,9 +84,13 @@ func loadSummary(storage Storage) (loaded summary) {
 			loaded.bootNonces, loaded.sites, loaded.unboundRecords = nil, nil, nil // The file is not written when these change.
 		}
 	}
-	slices.Sort(loaded.tupleHashes)
-	loaded.tupleHashes = slices.Compact(loaded.tupleHashes)
+	loaded.sortTupleHashes()
 	return loaded
+}
+
+func (s *summary) sortTupleHashes() {
+	slices.Sort(s.tupleHashes)
+	s.tupleHashes = slices.Compact(s.tupleHashes)
 }
 
 func (s *summary) encode() []byte {
@@ -107,11 +112,8 @@ func (s *summary) encode() []byte {
 		data = binary.BigEndian.AppendUint64(data, uint64(id))
 	}
 	data = binary.AppendUvarint(data, uint64(len(s.unboundRecords)))
-	var writer wire.FlowUpdateWriter
 	for _, unbound := range s.unboundRecords {
-		writer.Reset(wire.FlowUpdate{})
-		writer.AppendRecord(&unbound.record)
-		data = append(binary.AppendUvarint(binary.AppendUvarint(data, uint64(unbound.site)), uint64(len(writer.Bytes()))), writer.Bytes()...)
+		data = unbound.appendBytes(data)
 	}
 	for _, hash := range s.tupleHashes {
 		data = binary.BigEndian.AppendUint32(data, hash)
@@ -143,12 +145,11 @@ func decodeSummary(data []byte) (decoded summary) {
 		decoded.closedIDs = append(decoded.closedIDs, ID(reader.ReadUint64()))
 	}
 	for count := reader.ReadUvarint(); count > 0 && reader.Err() == nil; count-- {
-		site := mesh.SiteID(reader.ReadUvarint())
-		_, records, err := wire.ParseFlowUpdate(reader.ReadBytes(int(min(reader.ReadUvarint(), uint64(reader.Len())))), nil)
-		if err != nil || len(records) != 1 {
+		unbound, isValid := readUnboundRecord(&reader)
+		if !isValid {
 			return summary{}
 		}
-		decoded.unboundRecords = append(decoded.unboundRecords, unboundRecord{site, records[0]})
+		decoded.unboundRecords = append(decoded.unboundRecords, unbound)
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		decoded.tupleHashes = append(decoded.tupleHashes, reader.ReadUint32())
@@ -162,8 +163,26 @@ func decodeSummary(data []byte) (decoded summary) {
 // computeHash returns a value that is equal in every process.
 func (k TupleKey) computeHash() uint32 { return crc32.ChecksumIEEE(k.appendBytes(nil)) }
 
+// computeDigest is computeHash for uses that tolerate no collision.
+func (k TupleKey) computeDigest() uint64 {
+	digest := sha256.Sum256(k.appendBytes(nil))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// tupleKeySize is the number of bytes that appendBytes adds.
+const tupleKeySize = 2*len(TupleKey{}.Source) + 5
+
+// decodeTupleKey is the inverse of appendBytes.
+func decodeTupleKey(data []byte) (k TupleKey) {
+	reader := wire.NewReader(data)
+	copy(k.Source[:], reader.ReadBytes(len(k.Source)))
+	copy(k.Destination[:], reader.ReadBytes(len(k.Destination)))
+	k.Protocol, k.SourcePort, k.DestinationPort = reader.ReadUint8(), reader.ReadUint16(), reader.ReadUint16()
+	return k
+}
+
 func (k TupleKey) appendBytes(data []byte) []byte {
-	data = append(append(slices.Grow(data, 2*len(k.Source)+5), k.Source[:]...), k.Destination[:]...)
+	data = append(append(slices.Grow(data, tupleKeySize), k.Source[:]...), k.Destination[:]...)
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(append(data, k.Protocol), k.SourcePort), k.DestinationPort)
 }
 
@@ -245,13 +264,15 @@ func (t *Table) writeSummary(now mesh.Time) {
 		bootNonces:     slices.Concat(s.previous.bootNonces[max(len(s.previous.bootNonces)+1-maxJournalBoots, 0):], []uint32{t.bootNonce}),
 		sites:          slices.AppendSeq(slices.Clone(s.previous.sites), maps.Keys(s.sites)),
 		inboundPaths:   s.listInboundPaths(),
-		closedIDs:      s.listClosedIDs(now),
+		closedIDs:      t.listClosedIDs(now),
 		unboundRecords: t.listUnboundRecords(now),
 	}
 	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
 	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)
 	s.isMarkerStale, s.markerTime = false, mesh.Never
+	var storedIDs []ID // of the log's tuple hashes that this write replaces
 	if isFileDue {
+		storedIDs, t.log.serviceTupleIDs = t.log.serviceTupleIDs, nil
 		s.isFileStale, s.fileTime, s.storedCloseTime = false, now.Add(summarySyncFactor*interval), now
 	}
 	t.journal.executor.Submit(func() error {
@@ -263,18 +284,25 @@ func (t *Table) writeSummary(now mesh.Time) {
 			err = errors.Join(err, storage.WriteBoundFile(summaryFileName, data))
 		}
 		return err
-	}, func(_ mesh.Time, err error) {
+	}, func(completionTime mesh.Time, err error) {
 		s.markerTime = now.Add(interval)
 		if err != nil {
-			s.isFileStale = true
+			if s.isFileStale = true; t.log.isWritable() {
+				t.log.serviceTupleIDs = append(t.log.serviceTupleIDs, storedIDs...)
+			}
+			return
+		}
+		for _, id := range storedIDs {
+			t.log.deleteEntry(completionTime, logServiceTuple, id)
 		}
 	})
 }
 
-// FlushSummary submits a write of all that the summary lacks, so that a planned reboot loses nothing. The table must not be used afterwards.
+// FlushSummary submits a write of all that the summary and the log lack, so that a planned reboot loses nothing. The table must not be used afterwards.
 func (t *Table) FlushSummary(now mesh.Time) {
 	s := &t.summary
-	s.pruneCloses(now)
+	t.pruneCloses(now)
+	t.flushLog(now)
 	s.markerTime, s.fileTime, s.isFileStale = now, now, s.isFileStale || len(s.closes) > 0
 	t.writeSummary(now)
 }

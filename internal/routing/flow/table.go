@@ -80,6 +80,8 @@ type Options struct {
 	// Storage holds the journal and the summary, which Executor writes. Without them, every start counts as one with a lost disk.
 	Storage  Storage
 	Executor mesh.Executor
+	// LogStorage holds the log, which Executor writes too. Without it, no placement waits for the disk, and a crash loses the newest changes.
+	LogStorage LogStorage
 	// OnEvent is optional. It must not call the table's mutating methods.
 	OnEvent func(Event)
 	// MaxFlows limits the owned flows and, separately, the inbound bindings. 0 selects DefaultMaxFlows.
@@ -136,6 +138,7 @@ type Table struct {
 	journal         journal
 	restart         restartState
 	summary         summaryState
+	log             flowLog
 	proofKey        []byte
 
 	denialScan denialScan
@@ -181,6 +184,8 @@ func NewTable(now mesh.Time, options Options) *Table {
 		journal:           loadJournal(options, bootNonce),
 		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
+	t.loadLog(now, options.LogStorage)
+	t.loadUnboundRecords()
 	t.disclaimClosedFlows(now)
 	return t
 }
@@ -196,7 +201,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.pollPeers(now)
 		t.contactFormerOwners(now)
 		t.probeHolderSites(now)
-		t.summary.reviewCloses(now)
+		t.reviewCloses(now)
 		t.summary.reviewUnboundFlows(now)
 		t.restoreUnboundFlows(now)
 	}
@@ -215,6 +220,8 @@ func (t *Table) Advance(now mesh.Time) {
 		t.RetryPending(now)
 	}
 	t.continueGroupMoves(now)
+	hasLogBacklog := t.endLogWaits(now)
+	t.writeLog(now) // The log must name this boot before the journal does.
 	t.writeJournal(now)
 	if now >= t.summary.scanTime {
 		t.pruneSummary(now)
@@ -224,7 +231,7 @@ func (t *Table) Advance(now mesh.Time) {
 		t.servicePeers(now)
 	}
 	t.deadline = mesh.Never
-	if hasRestoreBacklog || t.denialScan.isActive || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 ||
+	if hasRestoreBacklog || hasLogBacklog || t.denialScan.isActive || t.hasPendingBacklog || len(t.criticalMoves)+len(t.otherMoves) > 0 ||
 		min(t.sendTime, t.offerReviewTime) <= now {
 		t.deadline = now
 	}

@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -84,13 +83,21 @@ func (d *deferredCalls) runTasks(now mesh.Time, g *gateway.Gateway, id flow.ID) 
 }
 
 // callForFlow returns the result of task, which runs on the loop once it is known whether the flow with id exists.
+// An answer that the flow has ended waits until no restart can undo it.
 func callForFlow[Response any](
 	ctx context.Context, s *flowService, id flow.ID, isClose bool, task func(now mesh.Time, g *gateway.Gateway) (Response, error),
 ) (Response, error) {
 	return awaitResult(ctx, s.loop, func(now mesh.Time, g *gateway.Gateway, complete func(Response, error)) {
+		runTask := func(now mesh.Time, g *gateway.Gateway) {
+			if response, err := task(now, g); isClose || connect.CodeOf(err) == connect.CodeNotFound {
+				g.Flows().AwaitLog(now, func() { complete(response, err) })
+			} else {
+				complete(response, err)
+			}
+		}
 		if !s.deferred.mustDefer(now, g.Flows(), id) {
-			complete(task(now, g))
-		} else if err := s.deferred.addTask(g.Flows(), id, isClose, func(now mesh.Time, g *gateway.Gateway) { complete(task(now, g)) }); err != nil {
+			runTask(now, g)
+		} else if err := s.deferred.addTask(g.Flows(), id, isClose, runTask); err != nil {
 			var none Response
 			complete(none, err)
 		}
@@ -101,16 +108,16 @@ func callForFlow[Response any](
 func (s *flowService) deferCommand(
 	now mesh.Time, table *flow.Table, subscriber *flowSubscriber, command *pathmeshv1.FlowCommand,
 ) (mustWait bool, err error) {
-	id := flow.ID(cmp.Or(command.GetSetRate().GetId(), command.GetClose().GetId()))
+	id := getCommandFlowID(command)
 	if !s.deferred.mustDefer(now, table, id) {
 		return false, nil
 	}
 	discardUnknownFields(command, command.GetSetRate(), command.GetClose())
 	return true, s.deferred.addTask(table, id, command.GetClose() != nil, func(now mesh.Time, g *gateway.Gateway) {
 		if command.GetClose() != nil { // The stream has seen the restoration, so it gets the event of this close.
-			subscriber.addError(command, convertTableError(g.Flows().Close(now, id)))
+			subscriber.finishCommand(now, g.Flows(), command, convertTableError(g.Flows().Close(now, id)))
 		} else if s.findHolder(subscriber.client) != nil {
-			subscriber.addError(command, s.claimFlow(now, g.Flows(), subscriber, command.GetSetRate()))
+			subscriber.finishCommand(now, g.Flows(), command, s.claimFlow(now, g.Flows(), subscriber, command.GetSetRate()))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,7 +156,7 @@ func (s *flowService) prepareCommands(subscriber *flowSubscriber, commands []*pa
 			if command.GetReportCounters() == nil {
 				err = s.executeCommand(now, g, subscriber, command, &tuples[index])
 			}
-			subscriber.addError(command, err)
+			subscriber.finishCommand(now, g.Flows(), command, err)
 		}
 	}
 }
@@ -211,12 +212,27 @@ func (s *flowService) executeCommand(
 	return newInvalidArgumentf("the command is empty, expected open, set_rate, close, report_counters or report_copies")
 }
 
-// addError reports the failure of command, unless err is nil.
-func (s *flowSubscriber) addError(command *pathmeshv1.FlowCommand, err error) {
-	if err != nil {
-		batch := s.getOpenBatch()
-		batch.errors = append(batch.errors, encodeCommandError(command, err))
+// finishCommand reports err, if any, once no restart can contradict it. A close that succeeds has no answer, so nothing waits for its write.
+func (s *flowSubscriber) finishCommand(now mesh.Time, table *flow.Table, command *pathmeshv1.FlowCommand, err error) {
+	switch {
+	case err != nil && table.IsDisclaimed(getCommandFlowID(command)):
+		table.AwaitLog(now, func() { s.addError(command, err) })
+	case err != nil:
+		s.addError(command, err)
+	case command.GetClose() != nil:
+		table.SyncLog(now)
 	}
+}
+
+// getCommandFlowID returns 0 unless command is a rate report or a close.
+func getCommandFlowID(command *pathmeshv1.FlowCommand) flow.ID {
+	return flow.ID(cmp.Or(command.GetSetRate().GetId(), command.GetClose().GetId()))
+}
+
+// addError reports the failure of command.
+func (s *flowSubscriber) addError(command *pathmeshv1.FlowCommand, err error) {
+	batch := s.getOpenBatch()
+	batch.errors = append(batch.errors, encodeCommandError(command, err))
 }
 
 func encodeCommandError(command *pathmeshv1.FlowCommand, err error) *pathmeshv1.FlowCommandError {

@@ -1,0 +1,292 @@
+package flow
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/wire"
+)
+
+// The summary lags, and a site may not have received the last message. So what a restart must know about a flow
+// is appended to the log before the flow is placed, and before its close is answered.
+
+const (
+	// logTimeout is how long a placement or an answer waits for a stalled disk.
+	logTimeout = 250 * time.Millisecond
+	// maxLogBufferSize is the size of the unwritten changes at which the log counts as failed.
+	maxLogBufferSize = 256 << 20
+)
+
+// flowLog buffers the changes of the log. One write takes all that were made during the previous one.
+type flowLog struct {
+	file *logFile // nil if there is no log
+
+	changes     []byte    // not submitted yet
+	replacesAll bool      // changes is the whole content
+	writeTime   mesh.Time // when changes is due; mesh.Never if it is empty
+	retryTime   mesh.Time // 0 unless a write has failed, in which case changes are discarded until then
+
+	// A position is a number of changes.
+	position, durablePosition uint64
+	writeDeadline             mesh.Time // logTimeout after the start of the running write; mesh.Never if none runs
+
+	placements []*loggedPlacement // oldest first
+	callbacks  []*logCallback     // likewise
+
+	serviceTupleIDs []ID // of the logServiceTuple entries of placed flows
+}
+
+// logWait ends when position is durable, or at deadline.
+type logWait struct {
+	position uint64
+	deadline mesh.Time
+}
+
+// loggedPlacement is a pending flow whose placement on path has been logged.
+type loggedPlacement struct {
+	logWait
+	flow    *Flow
+	key     pendingKey
+	path    mesh.Path
+	version uint64
+}
+
+type logCallback struct {
+	logWait
+	onDone func()
+}
+
+// loadLog adds the log's entries to the previous summary. A log that the journal's last boot did not keep is obsolete.
+func (t *Table) loadLog(now mesh.Time, storage LogStorage) {
+	t.log = flowLog{writeTime: mesh.Never, writeDeadline: mesh.Never}
+	if storage == nil {
+		return
+	}
+	t.log.file, t.log.replacesAll, t.log.writeTime = &logFile{storage: storage}, true, now
+	t.log.putEntry(now, logBoot, ID(t.bootNonce), nil)
+	bootNonces := t.journal.bootNonces
+	if len(bootNonces) < 2 {
+		return
+	}
+	previousBoot := ID(bootNonces[len(bootNonces)-2])
+	entries, _ := t.log.file.readEntries() // An unreadable log is a lost one.
+	if _, isCurrent := entries[logKey{logBoot, previousBoot}]; !isCurrent {
+		return
+	}
+	t.log.putEntry(now, logBoot, previousBoot, nil) // The journal may never record this boot.
+	for _, key := range entries.listKeys() {
+		if t.loadLogEntry(key, entries[key]) {
+			t.log.putEntry(now, key.kind, key.id, entries[key])
+		}
+	}
+	t.summary.previous.sortTupleHashes()
+}
+
+// loadLogEntry reports whether the entry stays in the log.
+func (t *Table) loadLogEntry(key logKey, value []byte) bool {
+	previous := &t.summary.previous
+	switch {
+	case key.kind == logUnbound:
+		unbound, isValid := readUnboundRecord(new(wire.NewReader(value)))
+		if isValid {
+			t.restart.unboundRecords[ID(unbound.record.ID)] = &unbound
+		}
+		return isValid
+	case key.kind == logClose:
+		previous.closedIDs = append(previous.closedIDs, key.id)
+		return false // disclaimClosedFlows adds it again.
+	case key.kind == logServiceTuple && len(value) == 4:
+		previous.tupleHashes = append(previous.tupleHashes, binary.BigEndian.Uint32(value))
+		t.log.serviceTupleIDs, t.summary.isFileStale = append(t.log.serviceTupleIDs, key.id), true
+	case key.kind == logClosedTuple && len(value) == 4:
+		t.restart.closedTuples[uint64(key.id)] = binary.BigEndian.Uint32(value)
+	case key.kind == logForeignTuple && len(value) == tupleKeySize:
+		t.restart.foreignTuples[key.id] = decodeTupleKey(value)
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *flowLog) isWritable() bool { return l.file != nil && l.retryTime == 0 }
+
+// putEntry sets an entry. Unless something waits for it, it is written within pollInterval.
+func (l *flowLog) putEntry(now mesh.Time, kind logKind, id ID, value []byte) {
+	if !l.isWritable() {
+		return
+	}
+	l.changes, l.writeTime = appendLogChange(l.changes, kind, id, value), min(l.writeTime, now.Add(pollInterval))
+	if l.position++; len(l.changes) > maxLogBufferSize {
+		l.discardChanges(now)
+	}
+}
+
+func (l *flowLog) deleteEntry(now mesh.Time, kind logKind, id ID) {
+	l.putEntry(now, kind|logDeletionFlag, id, nil)
+}
+
+// discardChanges ends every wait, and starts an empty log after maintenanceInterval. A failing disk must not stop routing.
+func (l *flowLog) discardChanges(now mesh.Time) {
+	l.changes, l.durablePosition, l.writeTime, l.retryTime = nil, l.position, mesh.Never, now.Add(maintenanceInterval)
+}
+
+// startLogWait makes the present changes due.
+func (t *Table) startLogWait(now mesh.Time) logWait {
+	if len(t.log.changes) > 0 {
+		t.log.writeTime, t.deadline = now, now
+	}
+	return logWait{t.log.position, now.Add(logTimeout)}
+}
+
+func (l *flowLog) hasEnded(now mesh.Time, wait logWait) bool {
+	return wait.position <= l.durablePosition || now >= min(wait.deadline, l.writeDeadline)
+}
+
+// AwaitLog calls onDone once no restart can undo the closes and the results of ErrNotFound so far, or once the disk has failed or stalled.
+// That is either at once or from Advance. onDone must not call the table.
+func (t *Table) AwaitLog(now mesh.Time, onDone func()) {
+	if wait := t.startLogWait(now); t.log.hasEnded(now, wait) && len(t.log.callbacks) == 0 {
+		onDone()
+	} else {
+		t.log.callbacks = append(t.log.callbacks, &logCallback{wait, onDone})
+	}
+}
+
+// SyncLog starts the write that AwaitLog would wait for.
+func (t *Table) SyncLog(now mesh.Time) { t.startLogWait(now) }
+
+// logPlacement records that a pending flow is about to take decision. It reports whether the flow must wait for that write.
+// logged is the wait that the flow has just ended, or nil. A flow waits again only for another site, and not beyond logTimeout in all.
+func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision mesh.Decision, logged *loggedPlacement) (mustWait bool) {
+	if !t.log.isWritable() || decision.Path.Site == 0 || logged != nil && logged.path == decision.Path && logged.key == key {
+		return false
+	}
+	unbound := t.newUnboundRecord(now, flow, t.stampDecision(now, decision))
+	unbound.record.Dwell.IsUnconfirmed = true // The flow may take another path after the wait.
+	t.log.putEntry(now, logUnbound, flow.id, unbound.appendBytes(nil))
+	flow.flags |= flagLogHasRecord
+	if flow.tuple != nil && flow.service != 0 {
+		t.log.putEntry(now, logServiceTuple, flow.id, binary.BigEndian.AppendUint32(nil, flow.tuple.key.computeHash()))
+	}
+	t.logForeignTuple(now, flow, decision.Path.Site)
+	wait := t.startLogWait(now)
+	if logged != nil {
+		wait.deadline = logged.deadline
+	}
+	if logged != nil && logged.path.Site == decision.Path.Site || t.log.hasEnded(now, wait) && (logged != nil || len(t.log.placements) == 0) {
+		return false
+	}
+	t.log.placements = append(t.log.placements, &loggedPlacement{wait, flow, key, decision.Path, t.config.Version})
+	return true
+}
+
+// logForeignTuple records the tuple of flow if site does not own its address. A site of wire version 2 stores no proof.
+func (t *Table) logForeignTuple(now mesh.Time, flow *Flow, site mesh.SiteID) {
+	if t.log.isWritable() && flow.tuple != nil && t.isForeignAddress(site, flow.tuple.key.FiveTuple().Destination.Addr()) {
+		t.log.putEntry(now, logForeignTuple, flow.id, flow.tuple.key.appendBytes(nil))
+		flow.flags |= flagLogHasTuple
+	}
+}
+
+// deleteUnboundRecord is called when a site has the binding of flow, or none needs it.
+func (t *Table) deleteUnboundRecord(now mesh.Time, flow *Flow) {
+	if flow.hasFlag(flagLogHasRecord) {
+		flow.flags &^= flagLogHasRecord
+		t.log.deleteEntry(now, logUnbound, flow.id)
+	}
+}
+
+// deleteLogEntries is called when the ID of an owned flow goes out of use.
+func (t *Table) deleteLogEntries(now mesh.Time, flow *Flow) {
+	if flow.hasFlag(flagLogHasRecord) && flow.group == nil {
+		t.log.deleteEntry(now, logServiceTuple, flow.id)
+	}
+	if flow.hasFlag(flagLogHasTuple) {
+		flow.flags &^= flagLogHasTuple
+		t.log.deleteEntry(now, logForeignTuple, flow.id)
+	}
+	t.deleteUnboundRecord(now, flow)
+}
+
+// adoptLogEntries makes a flow that is being restored responsible for the entries that a previous process made for it.
+func (t *Table) adoptLogEntries(flow *Flow) {
+	if _, exists := t.restart.foreignTuples[flow.id]; exists {
+		flow.flags |= flagLogHasTuple
+	}
+	if t.restart.unboundRecords[flow.id] != nil {
+		flow.flags |= flagLogHasRecord
+	}
+	delete(t.restart.foreignTuples, flow.id)
+	delete(t.restart.unboundRecords, flow.id)
+}
+
+// deleteRestartEntries is called once no flow of a previous process can return.
+func (t *Table) deleteRestartEntries(now mesh.Time) {
+	for id := range t.restart.unboundRecords {
+		t.deletePreviousRecord(now, id)
+	}
+	for id := range t.restart.foreignTuples {
+		t.log.deleteEntry(now, logForeignTuple, id)
+	}
+	for digest := range t.restart.closedTuples {
+		t.log.deleteEntry(now, logClosedTuple, ID(digest))
+	}
+}
+
+// endLogWaits makes the placements and calls the callbacks that are due. It reports whether it stopped at workLimit.
+// Each placement is a new decision, so that it keeps P3 and P4 when it takes effect.
+func (t *Table) endLogWaits(now mesh.Time) (hasBacklog bool) {
+	l, budget := &t.log, workLimit
+	for len(l.callbacks) > 0 && l.hasEnded(now, l.callbacks[0].logWait) {
+		popFront(&l.callbacks).onDone()
+	}
+	for ; budget > 0 && len(l.placements) > 0 && l.hasEnded(now, l.placements[0].logWait); budget-- {
+		logged := popFront(&l.placements)
+		key := logged.key
+		if logged.flow.state == statePending && logged.version != t.config.Version {
+			key = t.reclassifyFlow(now, logged.flow, key)
+		}
+		if !t.retryFlow(now, logged.flow, key, logged) {
+			t.enqueuePendingFlow(logged.flow, key)
+		}
+	}
+	return budget == 0
+}
+
+// writeLog starts a write that is due.
+func (t *Table) writeLog(now mesh.Time) {
+	l := &t.log
+	if l.writeDeadline != mesh.Never {
+		return
+	}
+	if l.retryTime != 0 && now >= l.retryTime {
+		l.retryTime, l.replacesAll = 0, true
+		l.putEntry(now, logBoot, ID(t.bootNonce), nil)
+	}
+	if now < l.writeTime {
+		return
+	}
+	file, changes, replacesAll, position := l.file, l.changes, l.replacesAll, l.position
+	l.changes, l.replacesAll, l.writeTime, l.writeDeadline = nil, false, mesh.Never, now.Add(logTimeout)
+	t.journal.executor.Submit(func() error { return file.writeChanges(changes, replacesAll) }, func(now mesh.Time, err error) {
+		l.durablePosition, l.writeDeadline, t.deadline = max(l.durablePosition, position), mesh.Never, now
+		if err != nil {
+			l.discardChanges(now)
+		}
+	})
+}
+
+// flushLog submits the remaining changes, even behind a running write.
+func (t *Table) flushLog(now mesh.Time) {
+	if l := &t.log; len(l.changes) > 0 {
+		l.writeTime, l.writeDeadline = now, mesh.Never
+		t.writeLog(now)
+	}
+}
+
+// isEarlierBoot reports whether the flow with id was opened before the boot with nonce.
+func (j *journal) isEarlierBoot(id ID, nonce uint32) bool {
+	return slices.Index(j.bootNonces, uint32(id>>32)) < slices.Index(j.bootNonces, nonce)
+}

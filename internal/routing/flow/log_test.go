@@ -1,0 +1,291 @@
+package flow
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+func (s testStorage) AppendFile(name string, offset int, data []byte) error {
+	if s.site.isDiskFull && len(data) > 0 {
+		return syscall.ENOSPC
+	}
+	return s.Memory.AppendFile(name, offset, data)
+}
+
+func (s testStorage) ReplaceFile(name string, data []byte) error {
+	if s.site.isDiskFull {
+		return syscall.ENOSPC
+	}
+	return s.Memory.ReplaceFile(name, data)
+}
+
+// newLoggingNetwork returns a network in which owner has a log. The service is at site and at one other.
+func newLoggingNetwork(t *testing.T) (network *testNetwork, site, owner *testSite) {
+	network, site, _, owner = newTestNetwork(t, 1)
+	owner.hasLog = true
+	owner.createTable(network.now.Add(-time.Minute))
+	network.runFor(time.Second)
+	return network, site, owner
+}
+
+// stepUntil completes one disk job per wake-up of s, and none once isDone returns true. A restart then loses the others.
+func (s *testSite) stepUntil(isDone func() bool) {
+	for deadline := s.network.now.Add(logTimeout + time.Millisecond); ; s.network.now = s.network.now.Add(time.Millisecond) {
+		if s.Advance(s.network.now); isDone() {
+			return
+		}
+		if s.network.now >= deadline {
+			s.network.tb.Fatalf("the wait exceeds logTimeout (%v)", logTimeout)
+		}
+		if len(s.jobs) > 0 && !s.isDiskStalled {
+			s.jobs[0](s.network.now)
+			s.jobs = s.jobs[1:]
+		}
+	}
+}
+
+// placeFlow returns at the instant of the flow's placement.
+func (s *testSite) placeFlow(request Request) Info {
+	id := s.openFlow(request).ID
+	s.stepUntil(func() bool { return s.PendingCount() == 0 })
+	return s.Find(id).Info()
+}
+
+// awaitAnswer returns at the instant at which the Flow API would answer a close.
+func (s *testSite) awaitAnswer() {
+	isAnswered := false
+	s.AwaitLog(s.network.now, func() { isAnswered = true })
+	s.stepUntil(func() bool { return isAnswered })
+}
+
+func (s *testSite) newServiceRequest(port uint16) Request {
+	request := s.newTupleRequest(s, port)
+	request.Destination, request.Tuple.Destination = mesh.Destination{Service: testService}, netip.MustParseAddrPort("192.0.2.1:443")
+	return request
+}
+
+// runForEachRestart runs test for each sequence of restarts that keeps the disk.
+func runForEachRestart(t *testing.T, test func(t *testing.T, restartOwner func(*testSite))) {
+	for name, restartOwner := range map[string]func(*testSite){
+		"crash": func(owner *testSite) { owner.restart(true) }, "power cut": (*testSite).reboot,
+		"four power cuts": func(owner *testSite) {
+			for jobCount := range 3 {
+				owner.reboot()
+				owner.Advance(owner.network.now)
+				owner.jobs = owner.jobs[:min(jobCount, len(owner.jobs))]
+				owner.runJobs()
+			}
+			owner.reboot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) { test(t, restartOwner) })
+	}
+}
+
+func TestAnsweredCloseOutlastsARestart(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		expectNoError(t, checkAnsweredClose(t, false, restartOwner))
+	})
+}
+
+func TestCloseOnAStalledDiskOutlastsACrash(t *testing.T) {
+	knownbug.ExpectFailure(t, 302, checkAnsweredClose(t, true, func(owner *testSite) { owner.restart(true) }))
+}
+
+func checkAnsweredClose(t *testing.T, isDiskStalled bool, restartOwner func(*testSite)) error {
+	network, site, owner := newLoggingNetwork(t)
+	keptID, closedID := owner.placeFlow(owner.newRequest(site)).ID, owner.openSettledFlow(site)
+	network.partition()
+	owner.isDiskStalled = isDiskStalled
+	owner.closeID(closedID)
+	owner.awaitAnswer()
+	restartOwner(owner)
+	owner.isDiskStalled = false
+	network.heal()
+	network.runFor(2 * time.Second)
+	network.checkSymmetry()
+	if owner.Find(keptID) == nil || owner.Find(closedID) != nil {
+		return fmt.Errorf("the flows are %+v, expected only %d", owner.listFlows(), keptID)
+	}
+	return nil
+}
+
+func TestEveryPlacedFlowOutlastsARestart(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		network, site, owner := newLoggingNetwork(t)
+		network.partition()
+		for port := range uint16(maxUnboundFlows + 100) {
+			owner.openFlow(owner.newTupleRequest(site, 2+port))
+		}
+		owner.placeFlow(owner.newServiceRequest(1))
+		expectedFlows := owner.listFlows()
+		restartOwner(owner)
+		network.heal()
+		network.runFor(RestoreWindow)
+		network.checkSymmetry()
+		expectEqual(t, "flow count", owner.OwnedCount(), len(expectedFlows))
+		for _, expected := range expectedFlows {
+			restored := owner.Find(expected.ID).Info()
+			expected.Decision.Time = restored.Decision.Time
+			expectEqual(t, "restored flow", restored, expected)
+		}
+	})
+}
+
+func TestRestartWaitsForTheSiteOfTheNewestTuple(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		for _, age := range []time.Duration{0, 5 * time.Second, 15 * time.Second} {
+			network, site, owner := newLoggingNetwork(t)
+			owner.placeFlow(owner.newServiceRequest(1))
+			network.runFor(tickInterval)
+			owner.placeFlow(owner.newServiceRequest(2))
+			if age > 0 {
+				network.runFor(age)
+			}
+			site.isPaused = true
+			restartOwner(owner)
+			id := owner.openFlow(owner.newServiceRequest(2)).ID
+			network.runFor(restoreTimeout + logTimeout)
+			expectEqual(t, fmt.Sprint("state of a tuple of age ", age), owner.Find(id).state, statePending)
+		}
+	})
+}
+
+func TestReplacedFlowDoesNotReturnAfterASecondRestart(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		network, site, owner := newLoggingNetwork(t)
+		owner.openSettledFlow(site)
+		site.isPaused = true
+		owner.restart(true)
+		replacementID := owner.openSettledFlow(site)
+		network.runFor(5 * time.Second)
+		owner.closeID(replacementID)
+		owner.awaitAnswer()
+		restartOwner(owner)
+		site.isPaused = false
+		network.runFor(5 * time.Second)
+		expectEqual(t, "flow count", owner.OwnedCount(), 0)
+
+		laterID := owner.openSettledFlow(site)
+		restartOwner(owner)
+		network.runFor(time.Second)
+		expectEqual(t, "restored later flow with that tuple", owner.getOnlyEvent(EventRestored).ID, laterID)
+		network.checkSymmetry()
+	})
+}
+
+func checkForeignTupleAtLegacySite(t *testing.T, restartOwner func(*testSite)) error {
+	network, site, owner := newLoggingNetwork(t)
+	network.isLegacy = true
+	request := owner.newTupleRequest(network.getSite(2), 1)
+	request.Destination.Site = site.id
+	expected := owner.placeFlow(request)
+	for range 2 {
+		network.runFor(time.Second)
+		restartOwner(owner)
+	}
+	network.runFor(time.Second)
+	if tuple := owner.Find(expected.ID).Info().Tuple; tuple != expected.Tuple {
+		return fmt.Errorf("the restored tuple is %v, expected %v", tuple.FiveTuple(), request.Tuple)
+	}
+	return nil
+}
+
+func TestLegacySiteReturnsATupleWithAnotherDestination(t *testing.T) {
+	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
+		expectNoError(t, checkForeignTupleAtLegacySite(t, restartOwner))
+	})
+	knownbug.ExpectFailure(t, 85, checkForeignTupleAtLegacySite(t, (*testSite).restartWithEmptyDisk))
+}
+
+func TestFailingDiskDelaysOnlyTheFirstPlacement(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		_, site, owner := newLoggingNetwork(t)
+		owner.isDiskFull, owner.isDiskStalled = isFull, !isFull
+		owner.placeFlow(owner.newRequest(site))
+		expectEqual(t, "reason of the next open", owner.openFlow(owner.newRequest(site)).Decision.Reason, mesh.ReasonWithinSLA)
+	}
+}
+
+func TestLogThatMissedADeletionRestoresNoFlow(t *testing.T) {
+	network, site, owner := newLoggingNetwork(t)
+	id := owner.placeFlow(owner.newRequest(site)).ID
+	owner.isDiskFull = true
+	network.runFor(time.Second)
+	owner.closeID(id)
+	network.runFor(time.Second)
+	owner.reboot()
+	network.runFor(RestoreWindow)
+	expectEqual(t, "flow count", owner.OwnedCount(), 0)
+
+	owner.isDiskFull = false
+	network.runFor(maintenanceInterval)
+	network.partition()
+	id = owner.placeFlow(owner.newRequest(site)).ID
+	owner.reboot()
+	network.heal()
+	network.runFor(RestoreWindow)
+	expectEqual(t, "restored flow once the disk has space", owner.getOnlyEvent(EventRestored).ID, id)
+}
+
+func TestLogKeepsNoEntryOfAFlowThatHasEnded(t *testing.T) {
+	network, site, owner := newLoggingNetwork(t)
+	for round := range 24 {
+		if round%8 == 3 {
+			owner.reboot()
+		}
+		for port := range uint16(1000) {
+			request := owner.newServiceRequest(port)
+			if port%2 == 0 {
+				request = owner.newTupleRequest(network.getSite(2), port)
+				request.Destination.Site = site.id
+			}
+			request.Lease.Duration = time.Second
+			if info := owner.openFlow(request); port%10 < 2 {
+				owner.closeID(info.ID)
+			}
+		}
+		network.runFor(time.Duration(round%4) * time.Second)
+	}
+	network.runFor(maxRestoreDelay + maintenanceInterval)
+	entries, err := owner.log.file.readEntries()
+	expectNoError(t, err)
+	maps.DeleteFunc(entries, func(key logKey, _ []byte) bool { return key.kind == logBoot })
+	expectEqual(t, "entry count", len(entries), 0)
+}
+
+func TestCompactionKeepsTheEntriesOfTheLog(t *testing.T) {
+	_, _, owner := newLoggingNetwork(t)
+	file, value := owner.log.file, make([]byte, minLogCompactionSize/8)
+	for id := range ID(100) {
+		expectNoError(t, file.writeChanges(appendLogChange(appendLogChange(nil, logClose, id+1, value), logClose|logDeletionFlag, id, nil), false))
+	}
+	entries, _ := file.readEntries()
+	data, _ := owner.storage.ReadFile(LogFileName)
+	if keys := entries.listKeys(); len(keys) != 2 || keys[1] != (logKey{logClose, 100}) || len(data) > 2*minLogCompactionSize {
+		t.Errorf("the log has the keys %v in %d bytes, expected the boot and the last close in at most %d", keys, len(data), 2*minLogCompactionSize)
+	}
+}
+
+func FuzzLoadLogEntries(f *testing.F) {
+	f.Add(appendLogChange(appendLogChange(nil, logUnbound, 9, testSummary.unboundRecords[0].appendBytes(nil)), logServiceTuple, 9, []byte{1, 2, 3, 4}))
+	f.Fuzz(func(t *testing.T, changes []byte) {
+		expected, actual, table := make(logEntries), make(logEntries), Table{restart: newRestartState()}
+		expected.applyChanges(changes)
+		actual.applyChanges(expected.encode())
+		if !maps.EqualFunc(actual, expected, slices.Equal) {
+			t.Errorf("decoded %v, expected %v", actual, expected)
+		}
+		for key, value := range actual {
+			table.loadLogEntry(key, value)
+		}
+	})
+}
