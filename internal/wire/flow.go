@@ -227,6 +227,7 @@ func appendFlowPath(message []byte, path mesh.Path) []byte {
 func readFlowPath(reader *Reader) mesh.Path {
 	relay := mesh.SiteID(readBoundedUvarint(reader, math.MaxUint32))
 	uplinks := mesh.UplinkIndex(reader.ReadUint8())
+	reader.failed = reader.failed || relay == 0 && uplinks&15 != 0 // A direct path has no uplinks of a relay.
 	return mesh.Path{Relay: relay, Local: uplinks >> 6, Remote: uplinks >> 4 & 3, RelayIn: uplinks >> 2 & 3, RelayOut: uplinks & 3}
 }
 

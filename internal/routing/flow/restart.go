@@ -188,7 +188,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 		t.journal.recordSiteChange(now, peer.site)
 		t.enqueueCloseOfID(now, peer, id)
 	}
-	if !t.hasPath(decision.Second.Path) {
+	if !t.hasPath(decision.Second.Path) || decision.Second.Path == decision.Path {
 		decision.Second = mesh.SecondPath{}
 	}
 	reopened := t.tuples.find(tuple)
