@@ -122,6 +122,7 @@ func (t *Table) setOffer(now mesh.Time, flow *Flow, target *Group) {
 			flow.flags |= flagPeerMayKnow
 		}
 		flow.siteEpoch++
+		t.logForeignTuple(now, flow, peer.site)
 	}
 	switch offer := target.Offer; {
 	case previous != nil && previous.isSiteChange, offer != nil && offer.isSiteChange:

@@ -30,14 +30,27 @@ func (r *serviceRestore) findHolder(site mesh.SiteID) int {
 	return slices.IndexFunc(r.holders, func(holder holderSite) bool { return holder.site == site })
 }
 
-// probeHolderSites updates the liveTime of each site whose records are queued.
+// probeHolderSites updates the liveTime of each site whose records are queued, or are held for their own path.
+// After that wait, a permitted path that answers restores the flow.
 func (t *Table) probeHolderSites(now mesh.Time) {
+	isLiveBySite := make(map[mesh.SiteID]bool)
+	updateLiveTime := func(site mesh.SiteID, liveTime *mesh.Time) {
+		if _, isProbed := isLiveBySite[site]; !isProbed {
+			t.probeSite(now, site)
+			_, _, isLiveBySite[site] = t.router.SelectControlPath(now, site, 0)
+		}
+		if isLiveBySite[site] {
+			*liveTime = now
+		}
+	}
 	for _, collection := range t.serviceRestores {
 		for index, holder := range collection.holders {
-			t.probeSite(now, holder.site)
-			if _, _, isLive := t.router.SelectControlPath(now, holder.site, 0); isLive {
-				collection.holders[index].liveTime = now
-			}
+			updateLiveTime(holder.site, &collection.holders[index].liveTime)
+		}
+	}
+	for _, held := range t.heldRestores {
+		if held.liveTime != 0 && now < held.deadline.Add(pollInterval) {
+			updateLiveTime(held.site, &held.liveTime)
 		}
 	}
 }
