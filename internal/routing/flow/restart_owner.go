@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 )
@@ -11,22 +12,27 @@ import (
 // A restarted site that waits for a packet of an owner gets its bindings after one and a half round trips: that packet, the
 // initiation, and the response. P6 allows one, so the site starts the handshakes itself, on the paths of its former bindings.
 
-// maxInboundPaths is the number of paths above which a hub lists none. Its budget of handshakes goes to the owners that it hears.
-const maxInboundPaths = 256
+// A hub with over maxImmediateContacts such paths waits for hubContactDelay, so that its budget of handshakes goes first to the owners
+// that it hears. P6's second starts at most 2 s after the restart, which leaves time for that.
+const (
+	maxImmediateContacts = 256
+	hubContactDelay      = 2300 * time.Millisecond
+)
 
 func (s *summaryState) addInboundPath(path mesh.Path) {
-	if _, exists := s.inboundPaths[path]; !exists && len(s.inboundPaths) <= maxInboundPaths {
+	if _, exists := s.inboundPaths[path]; !exists {
 		s.isMarkerStale, s.isFileStale = true, true
 	}
 	s.inboundPaths[path] = s.scanCount
 }
 
-// listInboundPaths returns the paths for the next summary, in a deterministic order.
+// listInboundPaths returns the paths for the next summary.
 func (s *summaryState) listInboundPaths() []mesh.Path {
-	if len(s.previous.inboundPaths)+len(s.inboundPaths) > maxInboundPaths {
-		return nil
-	}
-	paths := slices.AppendSeq(slices.Clone(s.previous.inboundPaths), maps.Keys(s.inboundPaths))
+	return slices.AppendSeq(slices.Clone(s.previous.inboundPaths), maps.Keys(s.inboundPaths))
+}
+
+// sortPaths returns the distinct paths in a deterministic order.
+func sortPaths(paths []mesh.Path) []mesh.Path {
 	slices.SortFunc(paths, func(a, b mesh.Path) int {
 		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Relay, b.Relay), slices.Compare(listUplinks(a), listUplinks(b)))
 	})
@@ -43,6 +49,9 @@ func (t *Table) contactFormerOwners(now mesh.Time) {
 	previous.inboundPaths = slices.DeleteFunc(previous.inboundPaths, func(path mesh.Path) bool {
 		return t.haveBindingsExpired(now) || t.sender.GetWireVersion(path.Site) != 0
 	})
+	if len(previous.inboundPaths) > maxImmediateContacts && now.Sub(t.bootTime) < hubContactDelay {
+		return
+	}
 	for _, path := range previous.inboundPaths {
 		if t.hasPath(path) {
 			t.writer.Reset(t.newUntrackedHeader(now, t.getPeer(now, path.Site)))

@@ -21,6 +21,8 @@ const (
 	// The marker is written at most once per minSummaryInterval, or per summaryIntervalPerTuple times its tuple count if that is longer.
 	minSummaryInterval      = 100 * time.Millisecond
 	summaryIntervalPerTuple = 2 * time.Microsecond
+	// summaryTuplesPerPath is the number of tuples that an inbound path counts as, because the paths are sorted.
+	summaryTuplesPerPath = 25
 	// summarySyncFactor is the ratio of the file's interval to the marker's.
 	summarySyncFactor = 100
 )
@@ -268,7 +270,7 @@ func (t *Table) writeSummary(now mesh.Time) {
 		unboundRecords: t.listUnboundRecords(now),
 	}
 	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
-	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes))*summaryIntervalPerTuple)
+	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes)+summaryTuplesPerPath*len(next.inboundPaths))*summaryIntervalPerTuple)
 	s.isMarkerStale, s.markerTime = false, mesh.Never
 	var storedIDs []ID // of the log's tuple hashes that this write replaces
 	if isFileDue {
@@ -278,6 +280,7 @@ func (t *Table) writeSummary(now mesh.Time) {
 	t.journal.executor.Submit(func() error {
 		slices.Sort(next.sites)
 		next.sites, next.tupleHashes = slices.Compact(next.sites), slices.Concat(previousHashes, hashes)
+		next.inboundPaths = sortPaths(next.inboundPaths)
 		data := next.encode()
 		err := storage.WriteMarker(summaryMarkerName, data)
 		if isFileDue {

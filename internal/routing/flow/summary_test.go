@@ -2,14 +2,14 @@ package flow
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"hash/crc32"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
 
@@ -42,22 +42,26 @@ func FuzzDecodeSummary(f *testing.F) {
 	})
 }
 
-func TestHubKnowsTheOwnersOfItsBindingsAfterARestart(t *testing.T) {
-	for _, otherPathCount := range []int{0, maxInboundPaths} {
+func TestRestartedHubContactsEachOwnerThatItHasNotHeard(t *testing.T) {
+	for otherPathCount, timeout := range map[int]time.Duration{0: 0, 3 * maxImmediateContacts: 3 * time.Second} {
 		network, hub, _, owner := newTestNetwork(t, 1)
 		for index := range otherPathCount {
 			hub.summary.addInboundPath(mesh.Path{Site: mesh.SiteID(100 + index)})
 		}
 		owner.openSettledFlow(hub)
 		hub.restart(false)
-		var violation error
-		if !slices.Contains(hub.summary.previous.inboundPaths, newPath(hub.id, 0).Reverse(owner.id)) {
-			violation = errors.New("the restarted site does not know the path of its binding, so it cannot start that handshake")
-		}
-		if otherPathCount == 0 {
-			expectNoError(network.tb, violation)
-		} else {
-			knownbug.ExpectFailure(t, 300, violation)
-		}
+		hub.sender = sessionlessSender{hub}
+		isContacted := false
+		network.dropMessages(func(message testMessage) bool {
+			isContacted = isContacted || message.source == hub && message.path == newPath(hub.id, 0).Reverse(owner.id)
+			return true
+		})
+		network.runFor(timeout)
+		expectEqual(t, fmt.Sprintf("contact within %v beside %d other paths", timeout, otherPathCount), isContacted, true)
 	}
 }
+
+// sessionlessSender has no session with any site.
+type sessionlessSender struct{ Sender }
+
+func (sessionlessSender) GetWireVersion(mesh.SiteID) uint8 { return 0 }
