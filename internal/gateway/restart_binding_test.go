@@ -11,6 +11,8 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/units"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // newSlowFlowFixture has one flow from source to target, whose path has the returned round trip.
@@ -128,10 +130,22 @@ func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {
 	f.waitUntil(5*time.Second, "the binding, once a relay runs", func() bool { return f.target.Flows().InboundCount() == 1 })
 }
 
-func TestRestartedPeerGetsAnyNumberOfBindingsWithinSecondAndRoundTrip(t *testing.T) {
+func TestRestartedPeerGetsManyBindingsWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
-	const flowCount = 100_000
-	f, roundTrip := newSlowFlowFixture(t, pathPublic, 150*time.Millisecond)
+	if err := checkManyBindings(t, 200*units.Mbit); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestartedPeerGetsManyBindingsInTimeOnASlowLine(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 300, checkManyBindings(t, 50*units.Mbit))
+}
+
+// checkManyBindings restarts the site of 100,000 flows, whose owner has a line of capacity with a buffer of 100 ms.
+func checkManyBindings(t *testing.T, capacity units.Rate) error {
+	const flowCount, delay, bufferDuration = 100_000, 150 * time.Millisecond, 100 * time.Millisecond
+	f, roundTrip := newSlowFlowFixture(t, pathPublic, delay)
 	for index := range flowCount - 1 {
 		tuple := policy.FiveTuple{
 			Protocol:    policy.ProtocolTCP,
@@ -144,8 +158,16 @@ func TestRestartedPeerGetsAnyNumberOfBindingsWithinSecondAndRoundTrip(t *testing
 		}
 	}
 	f.RunFor(5 * time.Second)
+	idleTime := f.Now
+	f.source.Impairments[0] = func(isOutbound bool) (time.Duration, bool) {
+		if idleTime = max(idleTime, f.Now); !isOutbound || idleTime.Sub(f.Now) > bufferDuration {
+			return delay, isOutbound
+		}
+		idleTime = idleTime.Add(8 * wire.MaxMessageSize * time.Second / time.Duration(capacity))
+		return delay + idleTime.Sub(f.Now), false
+	}
 	f.target.Restart(t)
-	knownbug.ExpectFailure(t, 300, f.checkBindings(flowCount, roundTrip))
+	return f.checkBindings(flowCount, roundTrip)
 }
 
 // One site of the service is down, the owner loses its journal, and the flow's site dies after it has returned the flow.

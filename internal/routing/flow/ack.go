@@ -18,6 +18,7 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	peer.sentMessages = slices.Delete(peer.sentMessages, index, index+1)
 	if message.deadline != mesh.Never {
 		peer.inFlightCount--
+		peer.growWindow(index == 0)
 	}
 	peer.attempt, peer.contactTime, peer.needsKeepalive, peer.isPolled = 0, max(peer.contactTime, message.sendTime), false, false
 	t.closeRefusedFlows(now, peer, &message, ack.RefusedRecords, CausePeerTableFull)

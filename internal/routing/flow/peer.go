@@ -50,6 +50,8 @@ type peer struct {
 	flushTime                 mesh.Time // when to transmit the queues
 	sentMessages              []sentMessage
 	inFlightCount             int       // the sentMessages that have not timed out
+	extraWindow               int       // added to sendWindow
+	hasTimedOut               bool      // since the queues were last empty
 	attempt                   int       // timeouts since the last acknowledgement or decision
 	contactTime               mesh.Time // the send time of the newest acknowledged message, or the time of the last resync
 	ackPath                   mesh.Path // of the last acknowledgement
@@ -212,6 +214,7 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 
 func (p *peer) discardMessages() {
 	p.urgentQueue, p.routineQueue, p.sentMessages = nil, nil, nil
+	p.extraWindow, p.hasTimedOut = 0, false
 	p.inFlightCount, p.attempt, p.needsKeepalive, p.flushTime = 0, 0, false, mesh.Never
 }
 

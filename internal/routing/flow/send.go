@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// sendWindow limits the messages in flight to one peer. After
+	// sendWindow is the initial limit of the messages in flight to one peer. After
 	// two consecutive timeouts the limit is lossWindow.
 	sendWindow = 256
 	lossWindow = 4
+	// While flows wait for the window, each acknowledgement adds windowIncrement messages to it, until a message is lost or late.
+	windowIncrement = 7
 	// maxRoutineInFlight keeps a burst from overflowing the peer's socket buffer before its next tick: further messages are urgent.
 	maxRoutineInFlight = 16
 	// maxSentMessages also counts the messages that timed out, whose late acknowledgements are still accepted.
@@ -81,11 +83,23 @@ func (t *Table) servicePeers(now mesh.Time) {
 func (p *peer) isWindowOpen() bool {
 	switch {
 	case p.attempt < 2:
-		return p.inFlightCount < sendWindow
+		return p.inFlightCount < sendWindow+p.extraWindow
 	case p.isPolled:
 		return p.inFlightCount == 0
 	}
 	return p.inFlightCount < lossWindow
+}
+
+// growWindow handles the acknowledgement of a message that has not timed out. isOldest is false if an earlier one may be lost.
+func (p *peer) growWindow(isOldest bool) {
+	switch {
+	case !p.hasQueuedFlows():
+		if p.inFlightCount == 0 {
+			p.extraWindow, p.hasTimedOut = 0, false
+		}
+	case isOldest && !p.hasTimedOut:
+		p.extraWindow += windowIncrement
+	}
 }
 
 // getServiceTime returns the time of the next timeout or transmission.
@@ -119,6 +133,7 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 	}
 	if peer.inFlightCount < previousInFlightCount {
 		peer.attempt++
+		peer.extraWindow, peer.hasTimedOut = 0, true
 		t.scheduleFlush(peer, now.Add(peer.getRetryDelay(now)))
 	}
 	return flowCount
@@ -284,7 +299,7 @@ func (t *Table) sendOnUnboundPaths(now mesh.Time, flows []*Flow, sentPath mesh.P
 
 // newUpdateHeader forgets old messages, which raises the floor, and returns the header of the next message.
 func (t *Table) newUpdateHeader(now mesh.Time, peer *peer) wire.FlowUpdate {
-	excessCount := len(peer.sentMessages) - maxSentMessages
+	excessCount := len(peer.sentMessages) - maxSentMessages - 2*peer.extraWindow
 	peer.sentMessages = slices.DeleteFunc(peer.sentMessages, func(message sentMessage) bool {
 		excessCount--
 		return message.deadline == mesh.Never && (excessCount >= 0 || now.Sub(message.sendTime) > maxAckDelay)
