@@ -16,9 +16,6 @@ func (t *Table) handleAck(now mesh.Time, peer *peer, ack *wire.FlowAck) {
 	}
 	message := peer.sentMessages[index]
 	peer.sentMessages = slices.Delete(peer.sentMessages, index, index+1)
-	if index > 0 {
-		peer.extraWindow = 0
-	}
 	if message.deadline != mesh.Never {
 		peer.inFlightCount--
 		peer.growWindow(index == 0)

@@ -133,7 +133,7 @@ func (t *Table) handleTimeouts(now mesh.Time, peer *peer) (flowCount int) {
 	}
 	if peer.inFlightCount < previousInFlightCount {
 		peer.attempt++
-		peer.hasTimedOut = true
+		peer.extraWindow, peer.hasTimedOut = 0, true
 		t.scheduleFlush(peer, now.Add(peer.getRetryDelay(now)))
 	}
 	return flowCount
