@@ -130,7 +130,7 @@ func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {
 	f.waitUntil(5*time.Second, "the binding, once a relay runs", func() bool { return f.target.Flows().InboundCount() == 1 })
 }
 
-func TestRestartedPeerGetsManyBindingsWithinSecondAndRoundTrip(t *testing.T) {
+func TestRestartedPeerGetsManyBindingsInTimeOnAFastLine(t *testing.T) {
 	t.Parallel()
 	if err := checkManyBindings(t, 200*units.Mbit); err != nil {
 		t.Error(err)
