@@ -141,6 +141,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 		if !group.peer.isDestination {
 			group.peer.isDestination, t.destinationPeers = true, append(t.destinationPeers, group.peer)
 			t.summary.addSite(group.peer.site)
+			t.log.putSite(now, group.peer.site)
 		}
 		if group.Offer != nil {
 			t.offeringGroups = append(t.offeringGroups, group)

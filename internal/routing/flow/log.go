@@ -35,7 +35,8 @@ type flowLog struct {
 	placements []*loggedPlacement // oldest first
 	callbacks  []*logCallback     // likewise
 
-	serviceTupleIDs []ID // of the logServiceTuple entries of placed flows
+	sites           map[mesh.SiteID]bool // of the logSite entries
+	serviceTupleIDs []ID                 // of the logServiceTuple entries of placed flows
 }
 
 // logWait ends when position is durable, or at deadline.
@@ -60,7 +61,7 @@ type logCallback struct {
 
 // loadLog adds the log's entries to the previous summary. A log that the journal's last boot did not keep is obsolete.
 func (t *Table) loadLog(now mesh.Time, storage LogStorage) {
-	t.log = flowLog{writeTime: mesh.Never, writeDeadline: mesh.Never}
+	t.log = flowLog{sites: make(map[mesh.SiteID]bool), writeTime: mesh.Never, writeDeadline: mesh.Never}
 	if storage == nil {
 		return
 	}
@@ -94,6 +95,10 @@ func (t *Table) loadLogEntry(key logKey, value []byte) bool {
 			t.restart.unboundRecords[ID(unbound.record.ID)] = &unbound
 		}
 		return isValid
+	case key.kind == logSite:
+		if t.log.sites[mesh.SiteID(key.id)] = true; !slices.Contains(previous.sites, mesh.SiteID(key.id)) {
+			previous.sites = append(previous.sites, mesh.SiteID(key.id))
+		}
 	case key.kind == logClose:
 		previous.closedIDs = append(previous.closedIDs, key.id)
 		return false // disclaimClosedFlows adds it again.
@@ -127,9 +132,27 @@ func (l *flowLog) deleteEntry(now mesh.Time, kind logKind, id ID) {
 	l.putEntry(now, kind|logDeletionFlag, id, nil)
 }
 
+func (l *flowLog) putSite(now mesh.Time, site mesh.SiteID) {
+	if l.isWritable() && !l.sites[site] {
+		l.sites[site] = true
+		l.putEntry(now, logSite, ID(site), nil)
+	}
+}
+
+// pruneLoggedSites deletes the entries of the sites that the summary no longer lists.
+func (t *Table) pruneLoggedSites(now mesh.Time) {
+	for site := range t.log.sites {
+		if !t.summary.sites[site] && !slices.Contains(t.summary.previous.sites, site) {
+			delete(t.log.sites, site)
+			t.log.deleteEntry(now, logSite, ID(site))
+		}
+	}
+}
+
 // discardChanges ends every wait, and starts an empty log after maintenanceInterval. A failing disk must not stop routing.
 func (l *flowLog) discardChanges(now mesh.Time) {
 	l.changes, l.durablePosition, l.writeTime, l.retryTime = nil, l.position, mesh.Never, now.Add(maintenanceInterval)
+	clear(l.sites)
 }
 
 // startLogWait makes the present changes due.
@@ -171,6 +194,7 @@ func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision
 		t.log.putEntry(now, logServiceTuple, flow.id, binary.BigEndian.AppendUint32(nil, flow.tuple.key.computeHash()))
 	}
 	t.logForeignTuple(now, flow, decision.Path.Site)
+	t.log.putSite(now, decision.Path.Site)
 	wait := t.startLogWait(now)
 	if logged != nil {
 		wait.deadline = logged.deadline

@@ -27,6 +27,7 @@ const (
 	logClose                       // a flow that a site may hold after its close; no value
 	logClosedTuple                 // a tuple's digest; the nonce of the boot that closed it
 	logForeignTuple                // a flow whose site does not own its address; its tuple
+	logSite                        // a remote site of owned flows; no value
 	logDeletionFlag logKind = 1 << 7
 )
 

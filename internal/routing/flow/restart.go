@@ -147,6 +147,7 @@ func (t *Table) isPlanned(id mesh.SiteID) bool {
 func (t *Table) requestRestore(now mesh.Time, peer *peer, deadline mesh.Time) {
 	if !peer.isAwaitingRestore(now) {
 		t.enqueueKeepalive(now, peer, mesh.Urgent)
+		t.addSearchedSite(peer.site)
 	}
 	peer.restoreDeadline = max(peer.restoreDeadline, deadline)
 }

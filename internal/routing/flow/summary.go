@@ -250,6 +250,7 @@ func (t *Table) pruneSummary(now mesh.Time) {
 			s.previous.tupleHashes = nil
 		}
 	}
+	t.pruneLoggedSites(now)
 	hasShrunk := len(s.tupleHashes)+len(s.previous.tupleHashes) < tupleCount || len(s.inboundPaths) < pathCount
 	s.isFileStale = s.isFileStale || hasShrunk
 	s.isMarkerStale = s.isMarkerStale || hasShrunk || len(s.sites)+len(s.previous.sites) < siteCount
@@ -270,7 +271,8 @@ func (t *Table) writeSummary(now mesh.Time) {
 		unboundRecords: t.listUnboundRecords(now),
 	}
 	previousHashes, hashes := s.previous.tupleHashes, s.tupleHashes
-	interval := max(minSummaryInterval, time.Duration(len(previousHashes)+len(hashes)+summaryTuplesPerPath*len(next.inboundPaths))*summaryIntervalPerTuple)
+	tupleCount := len(previousHashes) + len(hashes) + summaryTuplesPerPath*len(next.inboundPaths)
+	interval := max(minSummaryInterval, time.Duration(tupleCount)*summaryIntervalPerTuple)
 	s.isMarkerStale, s.markerTime = false, mesh.Never
 	var storedIDs []ID // of the log's tuple hashes that this write replaces
 	if isFileDue {
@@ -301,7 +303,8 @@ func (t *Table) writeSummary(now mesh.Time) {
 	})
 }
 
-// FlushSummary submits a write of all that the summary and the log lack, so that a planned reboot loses nothing. The table must not be used afterwards.
+// FlushSummary submits a write of all that the summary and the log lack, so that a planned reboot loses nothing.
+// The table must not be used afterwards.
 func (t *Table) FlushSummary(now mesh.Time) {
 	s := &t.summary
 	t.pruneCloses(now)

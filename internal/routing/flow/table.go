@@ -139,6 +139,8 @@ type Table struct {
 	restart         restartState
 	summary         summaryState
 	log             flowLog
+	search          siteSearch
+	random          *rand.Rand
 	proofKey        []byte
 
 	denialScan denialScan
@@ -164,11 +166,12 @@ func NewTable(now mesh.Time, options Options) *Table {
 		options.MaxFlows = DefaultMaxFlows
 	}
 	// The range excludes 0, which means "unknown", and leaves room for IDs to count up without wrapping.
-	bootNonce := 1 + rand.New(options.Random).Uint32N(1<<32-1<<16)
+	random := rand.New(options.Random)
+	bootNonce := 1 + random.Uint32N(1<<32-1<<16)
 	t := &Table{
 		site: options.Site, config: options.Config, maxFlows: options.MaxFlows,
 		selector: options.Selector, sender: options.Sender, router: options.Router, onEvent: options.OnEvent,
-		bootNonce: bootNonce, bootTime: now, lastID: ID(bootNonce) << 32,
+		random: random, bootNonce: bootNonce, bootTime: now, lastID: ID(bootNonce) << 32,
 		owned:             make(map[ID]*Flow),
 		tuples:            newTupleIndex(),
 		groups:            make(map[groupKey]*Group),
@@ -204,6 +207,9 @@ func (t *Table) Advance(now mesh.Time) {
 		t.reviewCloses(now)
 		t.summary.reviewUnboundFlows(now)
 		t.restoreUnboundFlows(now)
+	}
+	if now >= t.search.stepTime {
+		t.searchSilentSites(now)
 	}
 	if now >= t.sweepTime {
 		t.sweepExpiredFlows(now)
