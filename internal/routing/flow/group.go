@@ -110,8 +110,8 @@ func (t *Table) getGroup(now mesh.Time, key groupKey) *Group {
 }
 
 func (t *Table) resolveGroupKey(key groupKey) (mesh.Destination, *policy.Policy) {
-	if key.service != 0 && t.config.Service(key.service) != nil {
-		return mesh.Destination{Service: key.service}, t.resolvePolicy(key.policy)
+	if service := t.resolveService(key.service); service != nil {
+		return mesh.Destination{Service: service.ID}, t.resolvePolicy(key.policy)
 	}
 	return mesh.Destination{Site: key.paths.first.Site}, t.resolvePolicy(key.policy)
 }

@@ -99,6 +99,8 @@ func (t *Table) loadLogEntry(key logKey, value []byte) bool {
 		if t.log.sites[mesh.SiteID(key.id)] = true; !slices.Contains(previous.sites, mesh.SiteID(key.id)) {
 			previous.sites = append(previous.sites, mesh.SiteID(key.id))
 		}
+	case key.kind == logServiceName:
+		t.deletedServiceNames[mesh.ServiceID(key.id)] = string(value)
 	case key.kind == logClose:
 		previous.closedIDs = append(previous.closedIDs, key.id)
 		return false // disclaimClosedFlows adds it again.

@@ -28,6 +28,7 @@ const (
 	logClosedTuple                 // a tuple's digest; the nonce of the boot that closed it
 	logForeignTuple                // a flow whose site does not own its address; its tuple
 	logSite                        // a remote site of owned flows; no value
+	logServiceName                 // a deleted service; its name
 	logDeletionFlag logKind = 1 << 7
 )
 

@@ -278,7 +278,8 @@ func TestCompactionKeepsTheEntriesOfTheLog(t *testing.T) {
 func FuzzLoadLogEntries(f *testing.F) {
 	f.Add(appendLogChange(appendLogChange(nil, logUnbound, 9, testSummary.unboundRecords[0].appendBytes(nil)), logServiceTuple, 9, []byte{1, 2, 3, 4}))
 	f.Fuzz(func(t *testing.T, changes []byte) {
-		expected, actual, table := make(logEntries), make(logEntries), Table{restart: newRestartState()}
+		expected, actual := make(logEntries), make(logEntries)
+		table := Table{restart: newRestartState(), deletedServiceNames: make(map[mesh.ServiceID]string)}
 		table.loadLog(0, nil)
 		expected.applyChanges(changes)
 		actual.applyChanges(expected.encode())

@@ -141,7 +141,7 @@ func (t *Table) guardSiteChange(now mesh.Time, held *queuedRestore, restored Dec
 
 // selectOtherSite places a held flow at any site of its service, once its own has been silent for the failover delay.
 func (t *Table) selectOtherSite(now mesh.Time, held *queuedRestore, flowPolicy *policy.Policy) mesh.Decision {
-	service := t.config.Service(held.record.Service)
+	service := t.resolveService(held.record.Service)
 	if service == nil {
 		return mesh.Decision{Reason: mesh.ReasonUnreachable}
 	}
@@ -155,7 +155,7 @@ func (t *Table) selectOtherSite(now mesh.Time, held *queuedRestore, flowPolicy *
 // getFailoverTime returns when a held flow may leave its site, if that stays silent. It is not before the start of the hold.
 func (t *Table) getFailoverTime(held *queuedRestore) mesh.Time {
 	failoverTime := held.deadline.Add(-mesh.MaxRoundTripAge)
-	if service := t.config.Service(held.record.Service); service != nil {
+	if service := t.resolveService(held.record.Service); service != nil {
 		return max(failoverTime, held.liveTime.Add(service.FailoverDelay))
 	}
 	return failoverTime

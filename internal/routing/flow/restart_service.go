@@ -76,7 +76,7 @@ type queuedRestore struct {
 // collectServiceRestore queues record for restoreServiceFlows. Of two sites' bindings of one flow,
 // it closes the one with the earlier site epoch. If it returns false, the caller must restore the flow.
 func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.FlowRecord) bool {
-	id, service := ID(record.ID), t.config.Service(record.Service)
+	id, service := ID(record.ID), t.resolveService(record.Service)
 	if _, isRestored := t.restoredIDs[id]; isRestored || record.Service == 0 {
 		return false
 	}
@@ -86,6 +86,7 @@ func (t *Table) collectServiceRestore(now mesh.Time, peer *peer, record *wire.Fl
 		}
 		service = &config.Service{ID: record.Service, FailoverDelay: config.DefaultFailoverDelay}
 	}
+	record.Service = service.ID
 	if t.journal.covers(id) && !t.journal.mayHaveStaleBindings(peer.site) {
 		return false
 	}

@@ -82,7 +82,7 @@ func (t *Table) isSiteOf(destination mesh.Destination, site mesh.SiteID) bool {
 // verifyTuple gives tuple to the flow that was restored with it for destination, unless another flow has it.
 func (t *Table) verifyTuple(now mesh.Time, tuple TupleKey, destination mesh.Destination) {
 	flow := t.tuples.findUnverified(tuple, func(flow *Flow) bool {
-		return flow.service == destination.Service && t.isSiteOf(destination, flow.path.Site)
+		return flow.Info().Service == destination.Service && t.isSiteOf(destination, flow.path.Site)
 	})
 	if flow != nil && t.tuples.find(tuple) == nil {
 		flow.tuple.isUnverified = false

@@ -143,7 +143,8 @@ type Table struct {
 	random          *rand.Rand
 	proofKey        []byte
 
-	denialScan denialScan
+	denialScan          denialScan
+	deletedServiceNames map[mesh.ServiceID]string
 
 	clients           map[ClientID]bool
 	lastClient        ClientID
@@ -172,20 +173,21 @@ func NewTable(now mesh.Time, options Options) *Table {
 		site: options.Site, config: options.Config, maxFlows: options.MaxFlows,
 		selector: options.Selector, sender: options.Sender, router: options.Router, onEvent: options.OnEvent,
 		random: random, bootNonce: bootNonce, bootTime: now, lastID: ID(bootNonce) << 32,
-		owned:             make(map[ID]*Flow),
-		tuples:            newTupleIndex(),
-		groups:            make(map[groupKey]*Group),
-		pendingQueueByKey: make(map[pendingKey]*pendingQueue),
-		classifiers:       make(map[*Flow]Classifier),
-		peerBySite:        make(map[mesh.SiteID]*peer),
-		clients:           make(map[ClientID]bool),
-		restart:           newRestartState(),
-		summary:           newSummaryState(options.Storage),
-		proofKey:          computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
-		heldByID:          make(map[ID]*queuedRestore),
-		restoreByTuple:    make(map[TupleKey]*queuedRestore),
-		journal:           loadJournal(options, bootNonce),
-		moveBudget:        workLimit, sendTime: mesh.Never, deadline: mesh.Never,
+		owned:               make(map[ID]*Flow),
+		tuples:              newTupleIndex(),
+		groups:              make(map[groupKey]*Group),
+		pendingQueueByKey:   make(map[pendingKey]*pendingQueue),
+		classifiers:         make(map[*Flow]Classifier),
+		peerBySite:          make(map[mesh.SiteID]*peer),
+		clients:             make(map[ClientID]bool),
+		restart:             newRestartState(),
+		deletedServiceNames: make(map[mesh.ServiceID]string),
+		summary:             newSummaryState(options.Storage),
+		proofKey:            computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
+		heldByID:            make(map[ID]*queuedRestore),
+		restoreByTuple:      make(map[TupleKey]*queuedRestore),
+		journal:             loadJournal(options, bootNonce),
+		moveBudget:          workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
 	t.loadLog(now, options.LogStorage)
 	t.loadUnboundRecords()
@@ -258,9 +260,10 @@ func (t *Table) SetCatchingUp(isCatchingUp bool) {
 }
 
 // SetConfig activates next. It moves no flow. Flows of a deleted policy continue under the
-// default policy, flows to a deleted service stay at their site, and flows to or from a revoked site end.
+// default policy, flows to a deleted service stay at their site until it is created again, and flows to or from a revoked site end.
 // Flows that next denies end in the following calls of Advance.
 func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
+	t.recordDeletedServices(now, next)
 	t.config = next
 	t.startDenialScan(now)
 	for _, peer := range t.peers {
