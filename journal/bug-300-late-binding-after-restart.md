@@ -7,8 +7,8 @@
 **Cause.** The restarted site waited for a packet of the owner. That packet, the initiation and the response take one and a half round trips, and a lost packet adds to that.
 
 **Fix.** The summary (bug 78) lists the paths of the inbound bindings, and a restarted site starts those handshakes itself. It repeats them every 400 ms, for up to 320 s.
-A hub with over 256 such paths lists none, so that its budget of handshakes goes to the owners that it hears.
-That case is **open, no time**: no other choice was tried. `TestHubKnowsTheOwnersOfItsBindingsAfterARestart` is its expected failure.
+A hub with over 256 such paths waits 2.3 s, so that its budget of handshakes goes first to the owners that it hears. P6's second can start as late as 2 s after the restart.
+`TestRestartedHubContactsEachOwnerThatItHasNotHeard` fails without that.
 
 **Given up.** Both seeds still fail, as the first two cases.
 
@@ -16,7 +16,7 @@ That case is **open, no time**: no other choice was tried. `TestHubKnowsTheOwner
 |---|---|
 | An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The proof does not cover a site that calls every site of the inventory on every path twice a second, metered ones included. That is affordable only in a small mesh, where the case is open, no time |
 | Two NATs, a lost mapping and no relay (301116) | Each NAT admits only endpoints that its site has sent to, and neither site can learn the other's new endpoint without a third party. This does not cover a site that both reach and that is no relay; the inventory does not permit it to forward |
-| Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. The proof does not cover the present limit, which is the window of 256 messages per round trip: about 30,000 flows at 320 ms. See the attempt below |
+| Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. On a line that could carry them in time, the owner must first learn its rate, which takes round trips. See the attempts below |
 
 **Failed attempt.** A window of 2,048 messages, in the commit "Try a window of 2,048 binding messages". Simulated, for 100,000 flows, a round trip of 320 ms and a buffer of 100 ms:
 
@@ -28,6 +28,18 @@ That case is **open, no time**: no other choice was tried. `TestHubKnowsTheOwner
 
 It harms the lines that branches have, so it was reverted.
 
+**Second fix.** The window starts at 256 and grows by 7 with each acknowledgement, until a message is late or lost. A second attempt, "Try keeping the grown window when a message is only late", still missed the limit on the slower lines, and dropped more:
+
+| Line | Fixed window | Growing window | Kept when late |
+|---|---|---|---|
+| 200 Mbit/s | 2.32 s | 1.05 s | 1.05 s |
+| 100 Mbit/s | 2.33 s | 1.71 s, 25 dropped | 1.43 s, 25 dropped |
+| 50 Mbit/s | 2.02 s | 2.38 s, 255 dropped | 1.72 s, 1,186 dropped |
+| 20 Mbit/s | 3.00 s, 529 dropped | 2.35 s, 349 dropped | 2.71 s, 1,769 dropped |
+| 10 Mbit/s | 4.39 s, 2,824 dropped | 3.38 s, 1,559 dropped | 3.72 s, 2,380 dropped |
+
+A million flows at 10 Gbit/s take 1.34 s instead of 19 s, in virtual time. `TestRestartedPeerGetsManyBindingsInTimeOnAFastLine` was an expected failure.
+
 **Test.** `TestPeerThatRestartedInAnOutageIsBoundWithinSecondAndRoundTrip` and `TestPeerIsBoundInTimeAfterShortRestartAndLostPackets` fail without the handshakes, and
 `TestPeerThatRestartedInAnOutageOfTheOwnerIsBoundWithinSecondAndRoundTrip` without their fast repetition. The expected failures are `TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip`,
-`TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay` and `TestRestartedPeerGetsAnyNumberOfBindingsWithinSecondAndRoundTrip`.
+`TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay` and `TestRestartedPeerGetsManyBindingsInTimeOnASlowLine`.

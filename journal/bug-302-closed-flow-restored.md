@@ -8,8 +8,12 @@
 
 **Fix.** The summary (bug 78) lists such closes, and the IDs that were reported as not found. The next process refuses their restoration.
 
-**Given up.** After a lost disk, the owner and the peer are in the same state whether the flow was closed or not, so one of the two is restored wrongly.
-The same holds for a close that the summary lacks: one of the last 100 ms before a crash or 1.5 s before a power cut, or beyond 65,536. No design removes that case,
-because a close must succeed while the disk stalls. On a healthy disk the case is **open, no time**: an `fsync` before each answer would close it, and was not tried.
+**Second fix.** The summary lacked the closes of the last 100 ms before a crash or 1.5 s before a power cut, and those beyond 65,536. They are now appended to the log (bug 303),
+and `CloseFlow` and a final `not_found` wait for that write. A stream's close has no answer, so one that a crash overtakes equals one that was never read. Its write starts at once.
+**Cost:** one synced write before the answer.
 
-**Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the fix. `TestRestartWithoutARecordOfTheCloseDoesNotRestoreItsFlow` is the expected failure.
+**Given up: a lost, failed or stalled disk.** Take a flow whose site is cut off. In one execution it is closed, and in the other it is not. If the disk takes no write or is then lost, the site
+and the next process are in the same state in both, so one of the two is restored wrongly. The close cannot be refused instead: a lost disk comes after the answer, and a flow must be able to end while a disk fails.
+
+**Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the first fix, and `TestAnsweredCloseOutlastsARestart` without the second.
+`TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost` and `TestCloseOnAStalledDiskOutlastsACrash` are the expected failures.

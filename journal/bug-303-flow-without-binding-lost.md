@@ -9,9 +9,16 @@
 **Fix.** The summary in the runtime directory holds the restore records of up to 4,096 flows whose first binding is overdue. Once their site has returned its own records, the owner restores
 the others through the guard. That costs a write every 290 ms while such flows exist.
 
-**Given up: a lost or stalled disk.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
+**Second fix.** That left a reboot, a restart within 0.7 s of the placement, and flows beyond that number. A flow now stays pending until its record is synced to `flows.log`, an append-only file,
+and is then decided again, so that P3 and P4 hold when it starts. If that decision names another site, it waits again. If it only names another path, a crash during the next write restores the flow on the logged one,
+as its first change, with a full dwell time.
+
+Two designs were rejected on paper. Syncing the summary would rewrite 4 bytes for every open tuple at each placement. Holding only the API's answers would delay the moves behind them, and miss the forwarder's flows.
+
+**Cost.** Each placement, and so the first packet of a forwarded flow, waits for one synced write, at most 250 ms. Writes are shared, so a gateway makes at most one per new flow and three more a second. That wears flash storage.
+
+**Given up: a lost, failed or stalled disk.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
 and the next one starts in the same state as if it had never been opened.
 
-**Open, no time:** a reboot, a restart within 0.7 s of the placement, and flows beyond that number. Opening the tuple again gives a new flow.
-
-**Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the fix. `TestFlowWhoseBindingWasLostOutlastsALostDiskOrAReboot` is the expected failure now.
+**Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the first fix, and `TestEveryPlacedFlowOutlastsARestart` fails without the second.
+`TestFlowWhoseBindingWasLostOutlastsALostDisk` and `TestFlowPlacedOnAStalledDiskOutlastsACrash` are the expected failures.

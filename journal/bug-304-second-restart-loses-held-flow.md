@@ -6,6 +6,7 @@
 
 **Cause.** A site dropped a binding 10 s after the owner had acknowledged its restore record, although the owner only held that record in memory.
 
-**Fix.** The binding of a flow to a service stays for 3 minutes, or until 10 s after a resync. A restoration that waits longer still depends on the owner's process.
+**Fix.** The site returns the binding of a flow to a service again every 30 s, until the owner restores or closes it, or is silent for 5 minutes.
+A first fix only kept it for 3 minutes, which a wait for a quorum can exceed.
 
-**Test.** `TestFlowOutlastsASecondRestartWhileItsRestorationWaits` failed without the fix. `TestBindingExpiresIfItsCloseIsDiscardedAfterARestart` checks that no binding stays for ever.
+**Test.** `TestFlowOutlastsASecondRestartWhileItsRestorationWaits` waits for 1 and for 15 minutes. Each case failed without its fix. `TestBindingExpiresIfItsCloseIsDiscardedAfterARestart` checks that no binding stays for ever.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a live replacement made the owner refuse the old flow.
 
-**Fix.** After a start, the owner remembers up to 65,536 tuples of clients' flows that ended while a site could still hold them, and refuses their restoration.
-They are in memory only, so a second restart before that site returns is a case of bug 302.
+**Fix.** After a start, the owner remembers the tuples of clients' flows that ended while a site could still hold them, and refuses their restoration.
+They are in the log (bug 303), each with the boot that closed it, so that they outlast a second restart and refuse no later flow. A lost or failed disk is a case of bug 302.
 
-**Test.** `TestFlowDoesNotReturnAfterItsReplacementWasClosed` failed without the fix.
+**Test.** `TestFlowDoesNotReturnAfterItsReplacementWasClosed` failed without the fix, and `TestReplacedFlowDoesNotReturnAfterASecondRestart` fails without the log.

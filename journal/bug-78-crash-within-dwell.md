@@ -18,8 +18,9 @@ Moving the flow back when the old binding arrives was rejected on paper: it chan
 In one execution T was at A, and must not go to B before `failover_delay`. In the other T is new, and must go to B within 3 s plus 4 round trips (`availability`), which can be earlier.
 The owner's state and every packet are equal in both. So no rule is right after a lost disk, and e0ba213 measured the other choice.
 
-The proof does not cover a tuple from the last 100 ms before a crash, or the last 10 s before a power cut. Closing that gap needs a write, for a power cut an `fsync`, before every
-placement of a service flow, behind the replica's writes. That was not built. e0ba213 is the attempt that covered these tuples too.
+A disk that takes no write leaves the same state.
+
+**Third fix.** The summary lacked the tuples of the last 100 ms before a crash, or the last 10 s before a power cut. A placement now waits until its tuple's hash is in the log (bug 303).
 
 **Given up: a move to the default path, followed by a lost disk.** In one execution the owner is cut off, moves the flow, and loses its disk; P5 then demands the default path.
 In the other it is merely down for as long, and loses its disk; the flow must then return on its own path. The remote site heard nothing in both, and the disk is empty in both.
@@ -37,4 +38,4 @@ The second release presumed the move, which was bug 68. `TestLostDiskDoesNotUndo
 | The guard of a restoration | `TestCrashBetweenJournalAndCommitKeepsDwellTime`, and three others |
 
 `TestRestartKeepsUDPTupleAtItsSilentSite` and `TestSummaryFollowsTheOpenTuples` fail without the fix.
-`TestLostDiskKeepsUDPTupleAtItsSilentSite` and `TestRestartWaitsForTheSiteOfTheNewestTuple` are the expected failures.
+`TestRestartWaitsForTheSiteOfTheNewestTuple` was an expected failure before the third. `TestLostDiskKeepsUDPTupleAtItsSilentSite` is the expected failure.

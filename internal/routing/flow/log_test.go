@@ -140,6 +140,22 @@ func TestEveryPlacedFlowOutlastsARestart(t *testing.T) {
 	})
 }
 
+func TestFlowPlacedOnAStalledDiskOutlastsACrash(t *testing.T) {
+	network, site, owner := newLoggingNetwork(t)
+	network.partition()
+	owner.isDiskStalled = true
+	id := owner.placeFlow(owner.newRequest(site)).ID
+	owner.restart(true)
+	owner.isDiskStalled = false
+	network.heal()
+	network.runFor(RestoreWindow)
+	var violation error
+	if owner.Find(id) == nil {
+		violation = fmt.Errorf("flow %d was not restored", id)
+	}
+	knownbug.ExpectFailure(t, 303, violation)
+}
+
 func TestRestartWaitsForTheSiteOfTheNewestTuple(t *testing.T) {
 	runForEachRestart(t, func(t *testing.T, restartOwner func(*testSite)) {
 		for _, age := range []time.Duration{0, 5 * time.Second, 15 * time.Second} {

@@ -1,0 +1,12 @@
+# Bug 410: flows never failed over after their service's deletion was undone
+
+**Found by** a tester of the routing core (a model), on real processes.
+
+**How it showed.** A service was deleted, and restored by a revert, a rollback or a new entry. Its flows then stayed at a dead site, or at one that no longer served it.
+
+**Cause.** The new service has another ID, and a flow kept the old one.
+
+**Fix.** The owner remembers the name of each deleted service, also in its log (bug 303), and resolves the old ID by that name. IDs in the configuration are unchanged.
+After a lost disk it knows only the names in its genesis file. Nothing else in the mesh relates the old ID to a name, so such a flow stays at its site, like one whose service is still deleted.
+
+**Test.** `TestFlowFollowsItsServiceOnceThatIsCreatedAgain` and `TestFlowLeavesItsSiteOnceItsServiceIsCreatedAtAnother` fail without the fix.
