@@ -1,4 +1,4 @@
-# Bug 337: a flow stayed on a forbidden transport while its site had no permitted path (partly open)
+# Bug 337: a flow stayed on a forbidden transport while its site had no permitted path
 
 **Found by** a tester of the routing core (a model), on real processes. 70 s after the edit the flow was still there, although new flows reached another site of its service.
 
@@ -7,7 +7,7 @@
 **Fix.** A flow to a service searches for a permitted path to its site. After `failover_delay` plus 3 s without one, and outside its dwell time, it takes another site.
 `TestFlowLeavesASiteWithoutAPermittedPath` failed without the fix.
 
-**Open: no permitted path to any site delivers.** The flow stays, and leaves when one answers. The gateway has three choices, and each breaks a promise or its check:
+**No permitted path to any site delivers.** Each of the obvious choices breaks a promise or its check:
 
 | Choice | What it breaks |
 |---|---|
@@ -18,5 +18,12 @@
 **Failed attempt** (the commit "Try ending a flow that has had no permitted path for 10 s", and its revert). The flow left the forbidden transport. But a simulation of 70 gateways, with one region's private lines down
 and a policy restricted to them, then had 41 violations of P4, against none without it.
 
-This is no proof. The last row is the weakest of the three: the promise says "for lack of measurements", so a policy could be read as another reason. That reading needs a new exemption in the checker.
-An operator who wants the flow ended can deny it. `TestFlowWithoutAnyPermittedPathIsExpectedToStayOnAForbiddenOne` is the expected failure.
+**Second fix.** The flow is suspended 30 s after the edit, which is the dwell time that the promise excepts. It is neither moved nor dropped, but its binding has a flag, and the forwarders of both ends drop its packets.
+It resumes with its ID when it moves, or when an edit permits its path. Flow API clients get `suspended` in the decision.
+
+**Cost.** The flow loses its packets where it used to work. A data plane of the Flow API must obey the new field. The lab's modelled data plane ignores it.
+
+**Given up: a site of the second release.** It has no such flag, and sends on the path of any binding that it holds. Without the binding, it would open a flow of its own under its own classification.
+The owner's direction stops in any case.
+
+**Test.** `TestFlowWithoutAnyPermittedPathIsSuspended` replaces the expected failure, and `TestSuspendedFlowCarriesNoPacketInEitherDirection` checks the forwarder.

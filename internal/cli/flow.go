@@ -141,7 +141,7 @@ func writeFlowDetails(output *textOutput, flow *pathmeshv1.Flow) {
 	output.writeRow("id:", formatFlowID(flow))
 	output.writeRow("policy:", formatFlowPolicy(flow))
 	output.writeRow("path:", flow.GetDecision().GetPath().Format())
-	output.writeRow("reason:", flow.GetDecision().GetReason())
+	output.writeRow("reason:", formatDecisionReason(flow.GetDecision()))
 	output.writeRow("version:", formatDecisionVersion(flow.GetDecision()))
 	output.writeRow("rate:", units.Rate(flow.GetRateBps()).String())
 }
@@ -150,6 +150,13 @@ func formatFlowID(flow *pathmeshv1.Flow) string { return strconv.FormatUint(flow
 
 func formatFlowPolicy(flow *pathmeshv1.Flow) string {
 	return cmp.Or(flow.GetPolicy(), fmt.Sprint("#", flow.GetPolicyId()))
+}
+
+func formatDecisionReason(decision *pathmeshv1.Decision) string {
+	if decision.GetSuspended() {
+		return "suspended"
+	}
+	return decision.GetReason()
 }
 
 func formatDecisionVersion(decision *pathmeshv1.Decision) string {

@@ -39,7 +39,7 @@ func newFlowWatchCommand(options *globalOptions) *cobra.Command {
 
 func writeFlowEvent(output *textOutput, event *pathmeshv1.FlowEvent) {
 	flow, decision := event.GetFlow(), event.GetFlow().GetDecision()
-	details := fmt.Sprintf("reason=%s version=%s", decision.GetReason(), formatDecisionVersion(decision))
+	details := fmt.Sprintf("reason=%s version=%s", formatDecisionReason(decision), formatDecisionVersion(decision))
 	if event.GetCloseCause() != "" {
 		details = "cause=" + event.GetCloseCause()
 	}

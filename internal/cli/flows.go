@@ -71,7 +71,7 @@ func writeFlowTable(output *textOutput, response *pathmeshv1.ListFlowsResponse) 
 			timeOnPath = time.Duration(response.GetBoottimeNs() - decision.GetBoottimeNs()).Round(time.Second).String()
 		}
 		cells := []string{
-			formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, decision.GetReason(),
+			formatFlowID(flow), owner, formatFlowPolicy(flow), decision.GetPath().Format(), timeOnPath, formatDecisionReason(decision),
 			formatDecisionVersion(decision), units.Rate(flow.GetRateBps()).String(), flow.GetService(), flow.GetTuple().Format(),
 			formatSecondPath(decision), formatCopyCounters(flow.GetCopies()),
 		}

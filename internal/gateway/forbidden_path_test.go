@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 )
 
 func TestFlowAtAWithdrawnSiteLeavesItsPathWhileNoOtherSiteAnswers(t *testing.T) {
@@ -40,17 +41,47 @@ func TestFlowLeavesASiteWithoutAPermittedPath(t *testing.T) {
 	f.expectFlowSite(id, 2)
 }
 
-func TestFlowWithoutAnyPermittedPathIsExpectedToStayOnAForbiddenOne(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	id := f.openSettledFlow(toTarget, "voice")
-	failUplinks(f.target, isp, lte)
-	f.RunFor(5 * time.Second)
-	f.applyEdit("update policy voice transports=[broadband]")
-	f.RunFor(time.Minute)
-	var violation error
-	if path := f.decisions[id].Path; f.source.Flows().Find(id) != nil && path.Local == mpls {
-		violation = fmt.Errorf("the flow is on %+v a minute after the edit, expected no private line", path)
+// expectSuspension requires that both ends have the only flow, on uplink of source.
+func (f *fixture) expectSuspension(uplink mesh.UplinkIndex, isSuspended bool) {
+	f.tb.Helper()
+	var flows []flow.Info
+	for _, table := range []*flow.Table{f.source.Flows(), f.target.Flows()} {
+		table.Scan(0, func(entry *flow.Flow) bool {
+			flows = append(flows, entry.Info())
+			return true
+		})
 	}
-	knownbug.ExpectFailure(t, 337, violation)
+	if len(flows) != 2 || flows[0].Decision.Path.Local != uplink || flows[0].IsSuspended != isSuspended || flows[1].IsSuspended != isSuspended {
+		f.tb.Fatalf("the ends have %+v, expected a flow on uplink %d with IsSuspended %t at both", flows, uplink, isSuspended)
+	}
+}
+
+func TestFlowWithoutAnyPermittedPathIsSuspended(t *testing.T) {
+	for uplink, repair := range map[mesh.UplinkIndex]func(f *fixture){
+		isp:  func(f *fixture) { failUplinks(f.target) },
+		mpls: func(f *fixture) { f.applyEdit("update policy voice transports=[private,broadband]") },
+	} {
+		t.Run(fmt.Sprint(uplink), func(t *testing.T) {
+			t.Parallel()
+			f := newLoggingFixture(t)
+			id := f.openSettledFlow(toTarget, "voice")
+			failUplinks(f.target, isp, lte)
+			f.RunFor(5 * time.Second)
+			f.applyEdit("update policy voice transports=[broadband]")
+			f.RunFor(mesh.MinDwellTime / 2)
+			f.applyEdit("update policy wired priority=3") // It must not restart the count.
+			f.expectSuspension(mpls, false)
+			f.RunFor(mesh.MinDwellTime/2 + 1500*time.Millisecond)
+			f.expectSuspension(mpls, true)
+			for _, node := range []*gatewaytest.Node{f.target, f.source} {
+				node.Restart(t)
+				f.RunFor(3 * time.Second)
+				f.expectSuspension(mpls, true)
+			}
+			repair(f)
+			f.waitUntil(mesh.MaxFailoverTime, "the resumption", func() bool { return !f.source.Flows().Find(id).Info().IsSuspended })
+			f.RunFor(100 * time.Millisecond)
+			f.expectSuspension(uplink, false)
+		})
+	}
 }

@@ -91,6 +91,7 @@ type FlowDwell struct {
 	RemainingTime time.Duration // a multiple of FlowDwellUnit
 	IsUnconfirmed bool          // the last move may not have taken effect at the owner
 	IsLongLived   bool          // the flow is a connection that must outlast a long silence after its restoration
+	IsSuspended   bool          // no packet of the flow may be sent
 	// The owner may commit Offer once the record is acknowledged. A restore record returns it unchanged. It needs OfferVersion.
 	HasOffer bool
 	Offer    FlowDecision
@@ -120,6 +121,8 @@ const (
 	flowIsUnconfirmed = 0x20
 	flowHasOffer      = 0x40
 	flowIsLongLived   = 0x80 // wire version 2 ignores it
+	flowIsSuspended   = 0x01 // likewise. With flowHasLegacyPath, the bit is part of an uplink index.
+	flowHasLegacyPath = 0x10
 
 	flowReasonMask    = 0x0f
 	flowHasSecondPath = 0x10
@@ -239,6 +242,9 @@ func appendFlowDwell(message []byte, dwell FlowDwell) []byte {
 	if dwell.HasOffer {
 		flags |= flowHasOffer
 	}
+	if dwell.IsSuspended {
+		flags |= flowIsSuspended
+	}
 	if dwell.IsLongLived {
 		flags |= flowIsLongLived
 	}
@@ -322,6 +328,7 @@ func readFlowDwell(reader *Reader) FlowDwell {
 	dwell := FlowDwell{
 		RemainingTime: time.Duration(readBoundedUvarint(reader, math.MaxUint16)) * FlowDwellUnit,
 		IsUnconfirmed: flags&flowIsUnconfirmed != 0, IsLongLived: flags&flowIsLongLived != 0,
+		IsSuspended: flags&(flowIsSuspended|flowHasLegacyPath) == flowIsSuspended,
 	}
 	if flags&flowHasOffer != 0 {
 		dwell.HasOffer, dwell.Offer = true, readFlowDecision(reader)

@@ -40,7 +40,7 @@ const (
 	FlowEventKind_FLOW_EVENT_KIND_REBOUND FlowEventKind = 6
 	// An inbound binding ended.
 	FlowEventKind_FLOW_EVENT_KIND_UNBOUND FlowEventKind = 7
-	// The current state of a flow, sent for include_existing.
+	// The current state of a flow, sent for include_existing, and when its priority or suspended changes.
 	FlowEventKind_FLOW_EVENT_KIND_EXISTING FlowEventKind = 8
 	// Only the second path of an owned flow or an inbound binding was added, replaced, dropped, paused
 	// or resumed. MOVED and REBOUND may change it too. Sent only to streams that asked for second paths.
@@ -637,8 +637,10 @@ type Decision struct {
 	SecondPath *Path `protobuf:"bytes,7,opt,name=second_path,json=secondPath,proto3" json:"second_path,omitempty"`
 	// The flow keeps second_path but sends no copies on it.
 	SecondPathPaused bool `protobuf:"varint,8,opt,name=second_path_paused,json=secondPathPaused,proto3" json:"second_path_paused,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Send no packet of the flow: its policy forbids path, and no permitted path delivers. EXISTING reports a change of only this field.
+	Suspended     bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -723,6 +725,13 @@ func (x *Decision) GetSecondPath() *Path {
 func (x *Decision) GetSecondPathPaused() bool {
 	if x != nil {
 		return x.SecondPathPaused
+	}
+	return false
+}
+
+func (x *Decision) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
 	}
 	return false
 }
@@ -1931,7 +1940,7 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"\bdecision\x18\b \x01(\v2\x15.pathmesh.v1.DecisionR\bdecision\x12\x1a\n" +
 	"\bpriority\x18\t \x01(\rR\bpriority\x121\n" +
 	"\x06copies\x18\n" +
-	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\xb6\x02\n" +
+	" \x01(\v2\x19.pathmesh.v1.CopyCountersR\x06copies\"\xd4\x02\n" +
 	"\bDecision\x12%\n" +
 	"\x04path\x18\x01 \x01(\v2\x11.pathmesh.v1.PathR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1942,7 +1951,8 @@ const file_pathmesh_v1_flow_proto_rawDesc = "" +
 	"boottimeNs\x122\n" +
 	"\vsecond_path\x18\a \x01(\v2\x11.pathmesh.v1.PathR\n" +
 	"secondPath\x12,\n" +
-	"\x12second_path_paused\x18\b \x01(\bR\x10secondPathPaused\"\xa2\x03\n" +
+	"\x12second_path_paused\x18\b \x01(\bR\x10secondPathPaused\x12\x1c\n" +
+	"\tsuspended\x18\t \x01(\bR\tsuspended\"\xa2\x03\n" +
 	"\tFlowEvent\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.pathmesh.v1.FlowEventKindR\x04kind\x12\x1f\n" +
 	"\vboottime_ns\x18\x02 \x01(\x03R\n" +

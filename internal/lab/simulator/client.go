@@ -69,7 +69,7 @@ func (c apiClient) SubmitEdit(edit *config.Edit) {
 func (n *node) handleFlowEvent(event flow.Event) {
 	n.process.charge(flowEventCost)
 	id, isLabFlow := player.DecodeTuple(event.Tuple.FiveTuple())
-	if !isLabFlow {
+	if !isLabFlow || event.Kind == flow.EventSuspensionChanged { // The history records decisions, and a suspension is none.
 		return
 	}
 	decision := event.Decision

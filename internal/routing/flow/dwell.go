@@ -21,7 +21,7 @@ func (f *Flow) encodeDwell(now mesh.Time) wire.FlowDwell {
 	remainingTime := max(min(f.dwellEnd, now.Add(dwellTime)).Sub(now), 0)
 	return wire.FlowDwell{
 		RemainingTime: (remainingTime + wire.FlowDwellUnit - 1).Truncate(wire.FlowDwellUnit),
-		IsUnconfirmed: f.hasFlag(flagMoveUnconfirmed), IsLongLived: f.isLongLived,
+		IsUnconfirmed: f.hasFlag(flagMoveUnconfirmed), IsLongLived: f.isLongLived, IsSuspended: f.hasFlag(flagSuspended),
 	}
 }
 

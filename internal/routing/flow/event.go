@@ -27,6 +27,8 @@ type Info struct {
 	Client   ClientID       // the client that holds the flow, or 0
 	Rate     units.Rate
 	Decision Decision // the latest placement or move
+	// IsSuspended means that no packet may be sent, because the policy forbids Decision.Path.
+	IsSuspended bool
 }
 
 // EventKind is the type of an Event.
@@ -53,6 +55,8 @@ const (
 	// EventSecondPathChanged reports that only the second path of an owned flow or an inbound binding
 	// was added, replaced, dropped, paused or resumed. EventMoved and EventRebound may change it too.
 	EventSecondPathChanged
+	// EventSuspensionChanged reports that only Info.IsSuspended of an owned flow or an inbound binding changed.
+	EventSuspensionChanged
 )
 
 // CloseCause states why a flow or an inbound binding ended.

@@ -34,6 +34,10 @@ const (
 	flagMoveUnconfirmed           // inbound only: the last move may not have taken effect at the owner
 	flagLogHasRecord              // the log has its logUnbound entry
 	flagLogHasTuple               // the log has its logForeignTuple entry
+	flagSuspended                 // see suspension.go
+
+	// ownerFlags do not describe what a peer knows.
+	ownerFlags = flagProvisional | flagLogHasRecord | flagLogHasTuple | flagSuspended
 )
 
 // Values of an owned flow's sequence field, besides a message's sequence number.
@@ -99,7 +103,7 @@ func (f *Flow) Info() (info Info) {
 // fillInfo sets the fields of info, which must be zero but for its measurement age.
 func (f *Flow) fillInfo(info *Info) {
 	info.ID, info.Inbound, info.Client, info.Rate = f.id, f.state >= stateInbound, f.client, f.rate
-	info.Policy, info.Service = f.policy, f.service
+	info.Policy, info.Service, info.IsSuspended = f.policy, f.service, f.hasFlag(flagSuspended)
 	if f.group != nil {
 		info.Policy, info.Service = f.group.Policy.ID, f.group.Destination.Service
 	}
@@ -122,6 +126,9 @@ func (f *Flow) getDecision() Decision {
 func (f *Flow) hasFlag(flags flowFlags) bool { return f.flags&flags != 0 }
 
 func (f *Flow) setDecision(decision *Decision) {
+	if f.state == statePlaced && decision.Path != f.path {
+		f.flags &^= flagSuspended
+	}
 	f.path, f.reason, f.version, f.decisionTime = decision.Path, decision.Reason, decision.Version, decision.Time
 	f.secondPath, f.isCopyingPaused = decision.Second.Path, decision.Second.IsPaused
 	f.flags &^= flagProvisional

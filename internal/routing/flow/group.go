@@ -27,6 +27,7 @@ type Group struct {
 	earliestDwellEnd mesh.Time // a lower bound over flows
 	latestDwellEnd   mesh.Time // an upper bound over flows
 	bindingSendTime  mesh.Time // when an unacknowledged binding of its flows last took Path
+	suspensionTime   mesh.Time // mesh.Never unless Policy forbids Path
 	move             *move     // nil unless a MoveGroup is unfinished
 }
 
@@ -136,6 +137,7 @@ func (t *Table) joinGroup(now mesh.Time, flow *Flow, group *Group) {
 	t.uplinks.add(flow)
 	if group.Len() == 1 {
 		t.groups[group.key] = group
+		t.updateSuspensionTime(now, group, t.suspensionTimes)
 		group.peerIndex = int32(len(group.peer.groups))
 		group.peer.groups = append(group.peer.groups, group)
 		if !group.peer.isDestination {

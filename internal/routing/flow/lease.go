@@ -88,6 +88,9 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 			flow.client = 0
 			flow.limitLifetime(now.Add(OrphanTimeout))
 		}
+		if flow.state == statePlaced {
+			t.reviewSuspension(now, flow)
+		}
 		if flow.expirySecond == 0 || currentSecond < max(flow.expirySecond, flow.leaseSecond) {
 			return true
 		}

@@ -117,7 +117,7 @@ func (t *Table) setOffer(now mesh.Time, flow *Flow, target *Group) {
 		if previousPeer != target.peer && flow.hasFlag(flagPeerMayKnow) {
 			t.enqueueCloseOfID(now, previousPeer, flow.id)
 		}
-		flow.flags &= flagProvisional | flagLogHasRecord | flagLogHasTuple
+		flow.flags &= ownerFlags
 		if peer == target.peer {
 			flow.flags |= flagPeerMayKnow
 		}

@@ -202,7 +202,7 @@ func (t *Table) resyncPeer(now mesh.Time, peer *peer) {
 	}
 	for _, group := range peer.groups {
 		for _, flow := range group.flows {
-			flow.flags &= flagProvisional | flagPeerMayKnow | flagLogHasRecord | flagLogHasTuple
+			flow.flags &= ownerFlags | flagPeerMayKnow
 			t.enqueueDecision(now, peer, flow, mesh.Urgent)
 		}
 	}

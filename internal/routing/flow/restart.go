@@ -221,6 +221,7 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	t.setLease(now, flow, lease)
 	t.addPendingFlow(flow, tuple)
 	t.adoptLogEntries(flow)
+	flow.setSuspended(isReturnedSuspended(record, decision.Path))
 	if !unverifiedTuple.IsZero() {
 		t.tuples.add(flow, unverifiedTuple)
 		flow.tuple.isUnverified = true
@@ -256,6 +257,7 @@ func (t *Table) restorePendingFlow(now mesh.Time, flow *Flow, record *wire.FlowR
 	flow.flags |= flagPeerMayKnow
 	flow.updateEligibility()
 	t.adoptLogEntries(flow)
+	flow.setSuspended(isReturnedSuspended(record, decision.Path))
 	t.owned[flow.id] = flow
 	t.completeOpen(now, flow, decision, mesh.Urgent, event)
 }

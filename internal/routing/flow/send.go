@@ -351,7 +351,7 @@ func (t *Table) appendRecord(now mesh.Time, peer *peer, flow *Flow, sequence uin
 	record := newBindingRecord(now, flow)
 	if offer := flow.getOffer(); offer != nil && offer.isSiteChange {
 		record.Decision = encodeDecision(offer.Decision, flow.siteEpoch)
-		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed = dwellTime, true
+		record.Dwell.RemainingTime, record.Dwell.IsUnconfirmed, record.Dwell.IsSuspended = dwellTime, true, false
 	} else if offer != nil && !offer.isLegacy {
 		record.Dwell.Offer, record.Dwell.HasOffer = encodeDecision(offer.Decision, flow.siteEpoch), true
 	}

@@ -144,6 +144,7 @@ type Table struct {
 	proofKey        []byte
 
 	denialScan          denialScan
+	suspensionTimes     map[forbiddenKey]mesh.Time // outlasts the groups, which offers replace
 	deletedServiceNames map[mesh.ServiceID]string
 
 	clients           map[ClientID]bool
@@ -181,6 +182,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		peerBySite:          make(map[mesh.SiteID]*peer),
 		clients:             make(map[ClientID]bool),
 		restart:             newRestartState(),
+		suspensionTimes:     make(map[forbiddenKey]mesh.Time),
 		deletedServiceNames: make(map[mesh.ServiceID]string),
 		summary:             newSummaryState(options.Storage),
 		proofKey:            computeMAC(options.Key[:], []byte("pathmesh tuple proof")),
@@ -266,6 +268,8 @@ func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 	t.recordDeletedServices(now, next)
 	t.config = next
 	t.startDenialScan(now)
+	previousTimes := t.suspensionTimes
+	t.suspensionTimes = make(map[forbiddenKey]mesh.Time)
 	for _, peer := range t.peers {
 		if next.Site(peer.site) == nil || next.Site(t.site) == nil {
 			t.revokePeer(now, peer)
@@ -274,11 +278,12 @@ func (t *Table) SetConfig(now mesh.Time, next *config.Config) {
 			destination, flowPolicy := t.resolveGroupKey(group.key)
 			if destination == group.Destination && flowPolicy.ID == group.Policy.ID {
 				group.Policy = flowPolicy
-				continue
+			} else {
+				t.selector.RemoveGroup(now, group)
+				group.Destination, group.Policy = destination, flowPolicy
+				t.selector.AddGroup(now, group)
 			}
-			t.selector.RemoveGroup(now, group)
-			group.Destination, group.Policy = destination, flowPolicy
-			t.selector.AddGroup(now, group)
+			t.updateSuspensionTime(now, group, previousTimes)
 		}
 	}
 }

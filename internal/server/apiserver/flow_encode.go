@@ -71,6 +71,7 @@ func (e encoder) encodeFlowInto(storage *flowStorage, info *flow.Info) *pathmesh
 	storage.decision = pathmeshv1.Decision{
 		Path: e.encodePathInto(&storage.path, decision.Path), Version: decision.Version, Reason: decision.Reason.String(),
 		MeasurementAgeNs: int64(decision.MeasurementAge), Provisional: decision.Provisional, BoottimeNs: int64(decision.Time),
+		Suspended: info.IsSuspended,
 	}
 	storage.decision.SecondPath, storage.decision.SecondPathPaused = e.encodeSecondPath(decision.Second)
 	*message = pathmeshv1.Flow{
@@ -105,6 +106,7 @@ var flowEventKinds = [...]pathmeshv1.FlowEventKind{
 	flow.EventUnbound:  pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_UNBOUND,
 
 	flow.EventSecondPathChanged: pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_SECOND_PATH_CHANGED,
+	flow.EventSuspensionChanged: pathmeshv1.FlowEventKind_FLOW_EVENT_KIND_EXISTING,
 }
 
 // flowNotification is a flow event addressed to one subscriber.
