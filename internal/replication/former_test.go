@@ -17,6 +17,7 @@ func TestFormerEndpointsSurviveRestartWhenTheirEditReplacesTheLog(t *testing.T) 
 		precedingCount int
 		isLagging      bool
 	}{
+		"no compaction":      {},
 		"compaction":         {precedingCount: 255},
 		"earlier compaction": {precedingCount: 300},
 		"snapshot":           {precedingCount: 4, isLagging: true},
@@ -52,6 +53,11 @@ func TestFormerEndpointsSurviveRestartWhenTheirEditReplacesTheLog(t *testing.T) 
 			rebootNodes(observer)
 			if former := observer.plane.ListFormerEndpoints(1, 0); !slices.Equal(former, endpoints[1:]) {
 				t.Errorf("former endpoints %v, expected %v", former, endpoints[1:])
+			}
+			observer.genesis = observer.plane.Config() // Like a repair, an export hides the log's versions.
+			rebootNodes(observer)
+			if former := observer.plane.ListFormerEndpoints(1, 0); !slices.Equal(former, endpoints[1:]) {
+				t.Errorf("former endpoints %v with a newer genesis file, expected %v", former, endpoints[1:])
 			}
 		})
 	}

@@ -91,15 +91,16 @@ func (l *versionLog) replayRecord(current *certifiedVersion, record []byte) (*ce
 		l.deltaBytes += len(record)
 	}
 	next, err := current.applyUpdate(update)
-	if err == nil && update.FormerEndpoints != nil {
-		next.formerEndpoints = decodeEndpointHistory(update.FormerEndpoints)
+	if err == nil {
+		next.formerEndpoints = next.formerEndpoints.merge(update.FormerEndpoints)
 	}
 	return next, err
 }
 
-// keepCertificates returns current with the certificates of an update that it includes, which a genesis file lacks.
+// keepCertificates returns current with the certificates and former endpoints of an update that it includes, which a genesis file lacks.
 func (l *versionLog) keepCertificates(current *certifiedVersion, update *wire.Update) *certifiedVersion {
 	kept := *current
+	kept.formerEndpoints = current.formerEndpoints.merge(update.FormerEndpoints)
 	kept.keyChanges = appendKeyChanges(current.keyChanges, &l.lastSkipped, update)
 	if update.Certificate.Version == current.config.Version {
 		kept.certificate = update.Certificate
@@ -121,7 +122,15 @@ func (l *versionLog) saveVersion(current, next *certifiedVersion) error {
 }
 
 func (l *versionLog) writeVersion(current, next *certifiedVersion) error {
-	delta := next.encodeDelta(current.config.Version)
+	update := next.newDeltaUpdate(current.config.Version)
+	var changedEndpoints []wire.FormerEndpoints // A newer genesis file hides the versions from which they would follow.
+	if !next.config.SharesInventory(current.config) {
+		changedEndpoints = next.formerEndpoints.encodeChanges(current.formerEndpoints)
+	}
+	var delta []byte
+	if update != nil {
+		delta = encodeRecord(update, changedEndpoints)
+	}
 	isWithinLimits := delta != nil && next.config.Version-l.baseVersion <= maxLoggedEditCount && l.deltaBytes+len(delta) <= maxLoggedBytes
 	if !isWithinLimits || !l.canAppend() {
 		// The log keeps the version before a change of the inventory, whose endpoints may be the ones that work.
@@ -134,7 +143,7 @@ func (l *versionLog) writeVersion(current, next *certifiedVersion) error {
 	}
 	if delta == nil {
 		l.baseVersion = next.config.Version
-		return l.log.Append(next.encodeSnapshot())
+		return l.log.Append(encodeRecord(next.newSnapshotUpdate(), changedEndpoints))
 	}
 	l.deltaBytes += len(delta)
 	return l.log.Append(delta)
@@ -148,11 +157,14 @@ func (l *versionLog) canAppend() bool {
 func (l *versionLog) rewrite(current *certifiedVersion) error {
 	l.baseVersion, l.deltaBytes = current.config.Version, 0
 	if !hasSignatures(&current.certificate) {
-		return l.log.Rewrite(current.encodeDelta(current.config.Version))
+		return l.log.Rewrite(encodeRecord(current.newDeltaUpdate(current.config.Version), current.formerEndpoints.encode()))
 	}
-	update := current.newSnapshotUpdate()
-	update.FormerEndpoints = current.formerEndpoints.encode()
-	return l.log.Rewrite(wire.EncodeConfigMessage(update))
+	return l.log.Rewrite(encodeRecord(current.newSnapshotUpdate(), current.formerEndpoints.encode()))
+}
+
+func encodeRecord(update *wire.Update, formerEndpoints []wire.FormerEndpoints) []byte {
+	update.FormerEndpoints = formerEndpoints
+	return wire.EncodeConfigMessage(update)
 }
 
 // saveConfirmation records that the data is no longer lost and, with mustMark, that a restart of the process may route at once.

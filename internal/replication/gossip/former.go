@@ -23,7 +23,7 @@ type uplinkKey struct {
 }
 
 // endpointHistory holds the endpoints that the uplinks had in this gateway's earlier versions, newest first. It is
-// immutable. A compaction stores it, and a start extends that by the later versions in the log.
+// immutable. A compaction stores it whole, and each later record of the log what its version changed.
 type endpointHistory map[uplinkKey][]netip.AddrPort
 
 // extend returns the history after the step from previous to next.
@@ -58,12 +58,31 @@ func (h endpointHistory) encode() (entries []wire.FormerEndpoints) {
 	return entries[:min(len(entries), maxStoredUplinks)]
 }
 
-func decodeEndpointHistory(entries []wire.FormerEndpoints) endpointHistory {
-	history := endpointHistory{}
-	for _, entry := range entries {
-		history[uplinkKey{entry.Site, entry.Uplink}] = entry.Endpoints
+// encodeChanges returns the entries in which h differs from previous. A deleted one has no endpoints.
+func (h endpointHistory) encodeChanges(previous endpointHistory) []wire.FormerEndpoints {
+	changes := endpointHistory{}
+	for _, history := range []endpointHistory{previous, h} {
+		for key := range history {
+			if !slices.Equal(h[key], previous[key]) {
+				changes[key] = h[key]
+			}
+		}
 	}
-	return history
+	return changes.encode()
+}
+
+// merge returns h with the result of encode or encodeChanges applied.
+func (h endpointHistory) merge(entries []wire.FormerEndpoints) endpointHistory {
+	if len(entries) == 0 {
+		return h
+	}
+	merged := endpointHistory{}
+	maps.Copy(merged, h)
+	for _, entry := range entries {
+		merged[uplinkKey{entry.Site, entry.Uplink}] = entry.Endpoints
+	}
+	maps.DeleteFunc(merged, func(_ uplinkKey, endpoints []netip.AddrPort) bool { return len(endpoints) == 0 })
+	return merged
 }
 
 func (h endpointHistory) listEndpoints(site mesh.SiteID, uplink mesh.UplinkIndex) []netip.AddrPort {

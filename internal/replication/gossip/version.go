@@ -104,6 +104,13 @@ func (v *certifiedVersion) appendRecentEdits(newEdits [][]byte) (edits [][]byte,
 
 // encodeDelta returns the update from an earlier baseVersion, or nil if the edits are no longer kept.
 func (v *certifiedVersion) encodeDelta(baseVersion uint64) []byte {
+	if update := v.newDeltaUpdate(baseVersion); update != nil {
+		return wire.EncodeConfigMessage(update)
+	}
+	return nil
+}
+
+func (v *certifiedVersion) newDeltaUpdate(baseVersion uint64) *wire.Update {
 	editCount := v.config.Version - baseVersion
 	if editCount > uint64(len(v.recentEdits)) {
 		return nil
@@ -111,9 +118,7 @@ func (v *certifiedVersion) encodeDelta(baseVersion uint64) []byte {
 	keyChanges := slices.DeleteFunc(slices.Clone(v.keyChanges), func(change wire.Certificate) bool {
 		return change.Version <= baseVersion || change.Version == v.config.Version
 	})
-	return wire.EncodeConfigMessage(&wire.Update{
-		Certificate: v.certificate, KeyChanges: keyChanges, Edits: getLastEdits(v.recentEdits, editCount),
-	})
+	return &wire.Update{Certificate: v.certificate, KeyChanges: keyChanges, Edits: getLastEdits(v.recentEdits, editCount)}
 }
 
 // encodeSnapshot returns the update from any earlier version. Its cost grows with the inventory.
