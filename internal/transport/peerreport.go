@@ -26,9 +26,14 @@ var duplicateKeyMessage = []byte{byte(wire.MessageDuplicateKey)}
 // peerReports holds what peers report about the local site.
 type peerReports struct {
 	// endpoints holds, by local uplink, the latest report of each peer that sees another endpoint than the inventory's.
-	endpoints         [mesh.MaxUplinks]map[mesh.SiteID]endpointReport
-	duplicateReporter mesh.SiteID
-	duplicateTime     mesh.Time
+	endpoints [mesh.MaxUplinks]map[mesh.SiteID]endpointReport
+	// duplicates holds the latest reports of a duplicate key by two different peers, newest first.
+	duplicates [2]duplicateReport
+}
+
+type duplicateReport struct {
+	site mesh.SiteID
+	time mesh.Time
 }
 
 type endpointReport struct {
@@ -106,7 +111,15 @@ func (t *Transport) FindEndpointMismatch(now mesh.Time, uplink mesh.UplinkIndex)
 }
 
 // FindDuplicateKeyReporter returns a peer that has recently seen two processes use the local site's key.
+// A second peer must agree, or any site could make this one give up its virtual address.
 func (t *Transport) FindDuplicateKeyReporter(now mesh.Time) (*config.Site, bool) {
-	reporter := t.config.Site(t.reports.duplicateReporter)
-	return reporter, reporter != nil && isRecent(now, t.reports.duplicateTime, reportLifetime)
+	reporter, older := t.config.Site(t.reports.duplicates[0].site), t.reports.duplicates[1]
+	return reporter, reporter != nil && older.site != 0 && isRecent(now, older.time, reportLifetime)
+}
+
+func (r *peerReports) recordDuplicateKey(now mesh.Time, site mesh.SiteID) {
+	if r.duplicates[0].site != site {
+		r.duplicates[1] = r.duplicates[0]
+	}
+	r.duplicates[0] = duplicateReport{site, now}
 }

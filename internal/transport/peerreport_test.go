@@ -9,16 +9,18 @@ import (
 )
 
 func TestDuplicateKeyIsReportedOnlyWhileThePredecessorRuns(t *testing.T) {
-	path := mesh.Path{Site: relayA}
+	path, otherPath := mesh.Path{Site: relayA}, mesh.Path{Site: relayB}
 	n := newConnectedTestNetwork(t, branchA, path)
 	node, packets := n.getNode(branchA), n.recordPackets()
 	n.measureEcho(branchA, path)
+	n.measureEcho(branchA, otherPath)
 	previous, oldPacket := node.Transport, (*packets)[0]
 	node.startProcess()
 	checkReport := func(situation string, isExpected bool, action func()) {
 		t.Helper()
 		n.runPeriodically(20*time.Second, time.Second, func() {
 			node.requestEcho(path)
+			node.requestEcho(otherPath)
 			action()
 		})
 		if _, isReported := node.FindDuplicateKeyReporter(n.now); isReported != isExpected {
@@ -26,8 +28,12 @@ func TestDuplicateKeyIsReportedOnlyWhileThePredecessorRuns(t *testing.T) {
 		}
 	}
 	checkReport("with replayed packets of the predecessor", false, func() { n.deliverPacket(oldPacket) })
-	checkReport("with a running predecessor", true, func() { previous.Send(n.now, path, mesh.Routine, []byte{oneWay}) })
+	checkReport("with a running predecessor", true, func() {
+		previous.Send(n.now, path, mesh.Routine, []byte{oneWay})
+		previous.Send(n.now, otherPath, mesh.Routine, []byte{oneWay})
+	})
 	checkReport("after the predecessor has stopped", false, func() {})
+	checkReport("with the false reports of one peer", false, func() { n.getNode(relayA).SendToSite(n.now, branchA, mesh.Routine, duplicateKeyMessage) })
 }
 
 func TestEndpointMismatchNeedsAMajorityOfPeers(t *testing.T) {
