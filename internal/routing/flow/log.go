@@ -32,8 +32,10 @@ type flowLog struct {
 	position, durablePosition uint64
 	writeDeadline             mesh.Time // logTimeout after the start of the running write; mesh.Never if none runs
 
-	placements []*loggedPlacement // oldest first
-	callbacks  []*logCallback     // likewise
+	// placementByFlow also holds those whose wait has ended, and that wait for the selector again.
+	placementByFlow map[*Flow]*loggedPlacement
+	placements      []*loggedPlacement // oldest first
+	callbacks       []*logCallback     // likewise
 
 	sites           map[mesh.SiteID]bool // of the logSite entries
 	serviceTupleIDs []ID                 // of the logServiceTuple entries of placed flows
@@ -61,7 +63,9 @@ type logCallback struct {
 
 // loadLog adds the log's entries to the previous summary. A log that the journal's last boot did not keep is obsolete.
 func (t *Table) loadLog(now mesh.Time, storage LogStorage) {
-	t.log = flowLog{sites: make(map[mesh.SiteID]bool), writeTime: mesh.Never, writeDeadline: mesh.Never}
+	t.log = flowLog{
+		sites: make(map[mesh.SiteID]bool), placementByFlow: make(map[*Flow]*loggedPlacement), writeTime: mesh.Never, writeDeadline: mesh.Never,
+	}
 	if storage == nil {
 		return
 	}
@@ -183,8 +187,9 @@ func (t *Table) AwaitLog(now mesh.Time, onDone func()) {
 func (t *Table) SyncLog(now mesh.Time) { t.startLogWait(now) }
 
 // logPlacement records that a pending flow is about to take decision. It reports whether the flow must wait for that write.
-// logged is the wait that the flow has just ended, or nil. A flow waits again only for another site, and not beyond logTimeout in all.
-func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision mesh.Decision, logged *loggedPlacement) (mustWait bool) {
+// A flow waits again only for another site, and not beyond logTimeout in all.
+func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision mesh.Decision) (mustWait bool) {
+	logged := t.log.placementByFlow[flow]
 	if !t.log.isWritable() || decision.Path.Site == 0 || logged != nil && logged.path == decision.Path && logged.key == key {
 		return false
 	}
@@ -204,7 +209,8 @@ func (t *Table) logPlacement(now mesh.Time, flow *Flow, key pendingKey, decision
 	if logged != nil && logged.path.Site == decision.Path.Site || t.log.hasEnded(now, wait) && (logged != nil || len(t.log.placements) == 0) {
 		return false
 	}
-	t.log.placements = append(t.log.placements, &loggedPlacement{wait, flow, key, decision.Path, t.config.Version})
+	logged = &loggedPlacement{wait, flow, key, decision.Path, t.config.Version}
+	t.log.placements, t.log.placementByFlow[flow] = append(t.log.placements, logged), logged
 	return true
 }
 
@@ -226,6 +232,7 @@ func (t *Table) deleteUnboundRecord(now mesh.Time, flow *Flow) {
 
 // deleteLogEntries is called when the ID of an owned flow goes out of use.
 func (t *Table) deleteLogEntries(now mesh.Time, flow *Flow) {
+	delete(t.log.placementByFlow, flow)
 	if flow.hasFlag(flagLogHasRecord) && flow.group == nil {
 		t.log.deleteEntry(now, logServiceTuple, flow.id)
 	}
@@ -274,7 +281,7 @@ func (t *Table) endLogWaits(now mesh.Time) (hasBacklog bool) {
 		if logged.flow.state == statePending && logged.version != t.config.Version {
 			key = t.reclassifyFlow(now, logged.flow, key)
 		}
-		if !t.retryFlow(now, logged.flow, key, logged) {
+		if !t.retryFlow(now, logged.flow, key) {
 			t.enqueuePendingFlow(logged.flow, key)
 		}
 	}

@@ -231,6 +231,17 @@ func TestFailingDiskDelaysOnlyTheFirstPlacement(t *testing.T) {
 	}
 }
 
+// A decision may start the tests that make the next one wait, so a flow that was logged for each would never be placed.
+func TestLoggedFlowTakesItsNextDecisionAtOnce(t *testing.T) {
+	network, site, owner := newLoggingNetwork(t)
+	id := owner.openFlow(owner.newRequest(site)).ID
+	owner.placementReason = mesh.ReasonPending
+	network.runFor(time.Second)
+	owner.placementReason, owner.placementUplink = mesh.ReasonWithinSLA, 1
+	owner.RetryPending(network.now)
+	expectEqual(t, "path", owner.Find(id).path, newPath(site.id, 1))
+}
+
 func TestLogThatMissedADeletionRestoresNoFlow(t *testing.T) {
 	network, site, owner := newLoggingNetwork(t)
 	id := owner.placeFlow(owner.newRequest(site)).ID

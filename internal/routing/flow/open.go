@@ -83,7 +83,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 	case decision.Reason == mesh.ReasonPending:
 		t.enqueuePendingFlow(flow, key)
 		t.classifiers[flow] = request.Classify
-	case t.logPlacement(now, flow, key, decision, nil):
+	case t.logPlacement(now, flow, key, decision):
 		t.classifiers[flow], decision = request.Classify, mesh.Decision{}
 	default:
 		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventOpened})
@@ -190,6 +190,7 @@ func (t *Table) completeOpen(now mesh.Time, flow *Flow, decision Decision, urgen
 		flow.state = statePlaced
 		t.pendingCount--
 		delete(t.classifiers, flow)
+		delete(t.log.placementByFlow, flow)
 		t.summary.addFlow(flow)
 		if flow.hasFlag(flagLogHasRecord) && flow.hasServiceTuple() {
 			t.log.serviceTupleIDs = append(t.log.serviceTupleIDs, flow.id)
@@ -209,7 +210,7 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 	budget := workLimit
 	t.pendingQueues = slices.DeleteFunc(t.pendingQueues, func(queue *pendingQueue) bool {
-		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key, nil); budget-- {
+		for ; budget > 0 && len(queue.flows) > 0 && t.retryFlow(now, queue.flows[0], queue.key); budget-- {
 			popFront(&queue.flows)
 		}
 		if len(queue.flows) == 0 {
@@ -223,8 +224,8 @@ func (t *Table) RetryPending(now mesh.Time) {
 	}
 }
 
-// retryFlow reports whether flow leaves its pending queue. See logPlacement for logged.
-func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey, logged *loggedPlacement) bool {
+// retryFlow reports whether flow leaves its pending queue.
+func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
 	if flow.state != statePending || t.attachToRestore(flow, key) {
 		return true
 	}
@@ -235,7 +236,7 @@ func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey, logged *log
 	if decision.Reason == mesh.ReasonPending {
 		return false
 	}
-	if !t.logPlacement(now, flow, key, decision, logged) {
+	if !t.logPlacement(now, flow, key, decision) {
 		t.completeOpen(now, flow, t.stampDecision(now, decision), key.urgency, Event{Kind: EventDecided})
 	}
 	return true
