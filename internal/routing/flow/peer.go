@@ -69,6 +69,8 @@ type peer struct {
 	receiveTime  mesh.Time
 	receiveFloor uint64
 	receiveBase  uint64
+
+	restartScanTime, baseScanTime mesh.Time // see tryStartScan
 }
 
 func (t *Table) getPeer(now mesh.Time, site mesh.SiteID) *peer {

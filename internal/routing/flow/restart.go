@@ -173,7 +173,8 @@ func (t *Table) restoreFlow(now mesh.Time, peer *peer, record *wire.FlowRecord, 
 	if t.wasReplacedAndClosed(id, cmp.Or(tuple, unverifiedTuple)) {
 		t.disclaimID(now, id)
 	}
-	if !t.claimRestoredID(now, id) || t.IsDisclaimed(id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) {
+	if !t.claimRestoredID(now, id) || t.IsDisclaimed(id) || !t.hasPath(decision.Path) || !t.hasRestoreCapacity(peer) ||
+		!t.hasGroupCapacity(peer, record, &decision) {
 		t.enqueueCloseOfID(now, peer, id) // Not transmitted while the flow is live at peer.
 		t.deletePreviousRecord(now, id)
 		return
