@@ -6,6 +6,7 @@ package hugepage
 import (
 	"cmp"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"unsafe"
 
@@ -29,10 +30,13 @@ func (r *HeapRange) Extend(size uint64) {
 		return
 	}
 	// Advice needs a mapping, and the runtime keeps this one after the collection.
-	reservation := make([]byte, min(size, system.Totalram/2))
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(reservation)))
+	// Unlike make, a Builder does not clear addresses that the heap has used before, which would make all of them resident.
+	var reservation strings.Builder
+	reservation.Grow(int(min(size, system.Totalram/2)))
+	reservation.WriteByte(0) // An empty string has no address.
+	address := uintptr(unsafe.Pointer(unsafe.StringData(reservation.String())))
 	r.mutex.Lock()
-	r.start, r.end = min(cmp.Or(r.start, address), address), max(r.end, address+uintptr(len(reservation)))
+	r.start, r.end = min(cmp.Or(r.start, address), address), max(r.end, address+uintptr(reservation.Cap()))
 	adviseRange(r.start, r.end, unix.MADV_HUGEPAGE)
 	r.mutex.Unlock()
 	debug.FreeOSMemory()

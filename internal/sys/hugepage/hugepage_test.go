@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -47,5 +49,35 @@ func TestHugePagesEndAtTheLimit(t *testing.T) {
 		if size, expected := uint64(measureAdvisedSize(t, &r)), min(limit, fullSize); size < expected || size >= expected+hugePageSize {
 			t.Errorf("limit %d: %d bytes allow huge pages, expected %d rounded up to a huge page", limit, size, expected)
 		}
+	}
+}
+
+func readPeakResidentSize(t *testing.T) int64 {
+	t.Helper()
+	text, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var kibibytes int64
+	_, field, _ := strings.Cut(string(text), "VmHWM:")
+	if _, err := fmt.Sscan(field, &kibibytes); err != nil {
+		t.Fatal(err)
+	}
+	return kibibytes << 10
+}
+
+// The range begins on freed pages that the runtime has not released, so the allocator would clear all of it.
+func TestExtendOverUsedAddressesMakesNoMemoryResident(t *testing.T) {
+	const size = 512 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // also stops the release of free pages
+	previousSize := readPeakResidentSize(t)
+	var garbage strings.Builder
+	garbage.Grow(2 * size)
+	garbage.Reset()
+	runtime.GC()
+	var r HeapRange
+	r.Extend(size)
+	if growth := readPeakResidentSize(t) - previousSize; growth > size/2 {
+		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, size/2)
 	}
 }
