@@ -36,6 +36,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
 		CutOffFile:     filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
 		ConnectionFile: filepath.Join(d.settings.DataDirectory, "connections.bin"),
+		InitiatorFile:  filepath.Join(d.settings.DataDirectory, "initiators.bin"),
 		IsUpgrade:      flow.HasJournalOfSecondRelease(d.storage),
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)

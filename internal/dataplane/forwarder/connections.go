@@ -65,6 +65,16 @@ func (s *connectionSet) storeRecord(record cutOffRecord) {
 	s.addChangeLocked(record)
 }
 
+// recoverRecord adds a connection whose handshake may not have completed as the least recently active, if the set lacks it and has room.
+func (s *connectionSet) recoverRecord(record cutOffRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.elementByKey[record.Key] == nil && s.records.Len() < maxConnectionCount {
+		s.elementByKey[record.Key] = s.records.PushFront(record)
+		s.addChangeLocked(record)
+	}
+}
+
 func (s *connectionSet) deleteKey(key flow.TupleKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -117,6 +127,9 @@ func (f *Forwarder) recordConnection(e *entry, latest activity) {
 	case !e.isTCP() || e.isDenied:
 	case latest.hasEnded() || e.isOpening && min(latest.sentBytes, latest.receivedBytes) == 0:
 		f.connections.deleteKey(e.key)
+		if file := f.control.initiators.file; file != nil && latest.hasEnded() {
+			file.deleteKey(e.key)
+		}
 	case e.isOriginKnown:
 		f.connections.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
 	}

@@ -42,6 +42,7 @@ type controlState struct {
 	cutOffs      cutOffSet
 	savedCutOffs []cutOffRecord // until openTime
 
+	initiators    initiatorState
 	unbound       unboundInitiators
 	upgradeWindow time.Duration // from openTime; see seemsOpenedBySender
 
@@ -61,6 +62,7 @@ type entryControl struct {
 	isCutOff          bool   // the entry was allowed, and is now denied
 	isReversed        bool   // the flow is not TCP, and its responder's gateway owns it
 	wasClosedAsDenied bool   // by the last event of its flow
+	recordWaitCount   int    // of the recordWaitQueues that hold the entry
 	evaluatedVersion  uint64 // of the last updateDenial
 	creationTime      mesh.Time
 	visitTime         mesh.Time
@@ -78,9 +80,7 @@ func (f *Forwarder) initializeControl() {
 		f.options.Logger.Warn("the responders of denied flows may resume them", "path", f.options.CutOffFile, "error", err)
 	}
 	f.control = controlState{
-		cutOffs: cutOffSet{
-			entries: make(map[*entry]struct{}), lastingEntries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1),
-		},
+		cutOffs:          cutOffSet{entries: make(map[*entry]struct{}), snapshots: make(chan []cutOffRecord, 1)},
 		savedCutOffs:     savedCutOffs,
 		entryByReplyFlow: make(map[flow.ID]*entry), queries: f.newTransmitter(nil), owners: make(map[serviceOwner]*ownerState),
 	}
@@ -111,7 +111,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if f.config.Swap(active) != active {
 		f.configureUplinks(active)
 	}
-	f.control.unbound.expireRecords(now)
+	f.expireInitiators(now)
 	if !isCatchingUp && !f.isLANOpen.Load() {
 		f.restoreCutOffs(now)
 		f.control.openTime = now
@@ -138,6 +138,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	if hasMore {
 		f.options.Wake()
 	}
+	f.releaseRecordedEntries(now, table)
 	if now >= f.control.nextSweepTime {
 		f.control.nextSweepTime = now.Add(sweepStepInterval)
 		f.sweepEntries(now, table)
@@ -166,6 +167,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	wasUnbound := f.restoreUnboundInitiator(e)
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
+	f.recordNewEntry(now, e)
 	switch {
 	case current != nil || e.isDenied:
 		f.copyDecision(now, table, e)
@@ -258,7 +260,9 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case current.Info().Decision.Reason != mesh.ReasonPending:
 		f.adoptFlow(now, table, e, current)
 		f.copyPriority(e, current.Info().Policy)
-		f.setPaths(e, current.Info().Decision.Decision)
+		if e.control.recordWaitCount == 0 {
+			f.setPaths(e, current.Info().Decision.Decision)
+		}
 	}
 }
 
@@ -290,12 +294,12 @@ func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
 	f.closeReplyFlow(now, table, e)
 	f.control.cutOffs.setMember(e, false)
 	f.control.cutOffs.setReversed(e, false)
-	f.control.cutOffs.setLasting(e, false)
 	if e.path == (mesh.Path{}) {
 		f.setPaths(e, mesh.Decision{}) // releases the packets that still wait
 	}
 	e.control.isDeleted = true
 	f.cache.deleteEntry(e)
+	f.forgetInitiator(e.key)
 }
 
 func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
@@ -353,7 +357,6 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current.SetActivity(latest.classify(now.Sub(e.control.activityTime)))
 	info := current.Info()
 	f.copyPriority(e, info.Policy)
-	f.control.cutOffs.setLasting(e, e.lacksOpening() && e.control.activityTime.Sub(e.control.creationTime) >= lastingFlowAge)
 	f.control.cutOffs.setReversed(e, e.lacksOpening() && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
 	timeout := f.selectIdleTimeout(active, info, latest)
 	requiredPressure := pressureHigh

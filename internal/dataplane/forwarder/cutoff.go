@@ -18,17 +18,14 @@ import (
 // Both hosts of a flow that an edit cut off may go on sending, and no packet of a UDP flow says which of them opened it.
 // A restarted gateway would admit the flow if its responder sent first, so the cut-off flows are kept in a file.
 // So are those that the responder's gateway owns, such as after a denial was deleted, because their binding suggests the wrong initiator.
-// Other lasting flows follow less promptly, for a denial that comes after both gateways have restarted.
 
 const (
 	// maxSavedCutOffCount bounds the file to 3 MB, and the core's work for one write to a few milliseconds.
 	maxSavedCutOffCount = 1 << 16
 	cutOffSaveInterval  = 100 * time.Millisecond
-	// lastingFlowAge keeps short flows, such as DNS queries, from causing writes.
-	lastingFlowAge = 5 * time.Second
 )
 
-// cutOffRecord is an element of Options.CutOffFile and Options.ConnectionFile, in big-endian order.
+// cutOffRecord is an element of Options.CutOffFile, Options.ConnectionFile and Options.InitiatorFile, in big-endian order.
 type cutOffRecord struct {
 	Key       flow.TupleKey
 	Initiator mesh.SiteID
@@ -40,9 +37,6 @@ type cutOffSet struct {
 	hasChanged bool
 	saveTime   mesh.Time
 	snapshots  chan []cutOffRecord // to runCutOffWriter
-
-	lastingEntries    map[*entry]struct{}
-	hasLastingChanged bool
 }
 
 func (s *cutOffSet) setMember(e *entry, isCutOff bool) {
@@ -68,34 +62,18 @@ func (s *cutOffSet) updateEntry(e *entry) {
 	}
 }
 
-// setLasting adds or removes a flow that is saved only every lastingFlowAge, and only while there is room.
-func (s *cutOffSet) setLasting(e *entry, isLasting bool) {
-	if _, isMember := s.lastingEntries[e]; isMember && !isLasting {
-		delete(s.lastingEntries, e)
-		s.hasLastingChanged = true
-	} else if !isMember && isLasting && len(s.lastingEntries) < maxSavedCutOffCount {
-		s.lastingEntries[e], s.hasLastingChanged = struct{}{}, true
-	}
-}
-
 // saveChanges does nothing while a snapshot waits for the disk.
 func (s *cutOffSet) saveChanges(now mesh.Time) {
-	age := now.Sub(s.saveTime)
-	if (s.hasChanged && age >= cutOffSaveInterval || s.hasLastingChanged && age >= lastingFlowAge) && len(s.snapshots) < cap(s.snapshots) {
-		s.hasChanged, s.hasLastingChanged, s.saveTime = false, false, now
+	if s.hasChanged && now.Sub(s.saveTime) >= cutOffSaveInterval && len(s.snapshots) < cap(s.snapshots) {
+		s.hasChanged, s.saveTime = false, now
 		s.snapshots <- s.listRecords()
 	}
 }
 
 func (s *cutOffSet) listRecords() []cutOffRecord {
-	records := make([]cutOffRecord, 0, min(len(s.entries)+len(s.lastingEntries), maxSavedCutOffCount))
+	records := make([]cutOffRecord, 0, len(s.entries))
 	for e := range s.entries {
 		records = append(records, cutOffRecord{Key: e.key, Initiator: e.initiator})
-	}
-	for e := range s.lastingEntries {
-		if _, isListed := s.entries[e]; !isListed && len(records) < maxSavedCutOffCount {
-			records = append(records, cutOffRecord{Key: e.key, Initiator: e.initiator})
-		}
 	}
 	return records
 }
@@ -103,13 +81,10 @@ func (s *cutOffSet) listRecords() []cutOffRecord {
 // lacksOpening reports whether no packet of the flow of e shows which host opened it.
 func (e *entry) lacksOpening() bool { return !e.isTCP() && !e.isOpening }
 
-// saveFinalCutOffs writes the file with the flows of any age. No worker may run.
+// saveFinalCutOffs writes the changes since the last snapshot. No worker may run.
 func (f *Forwarder) saveFinalCutOffs() {
 	if f.options.CutOffFile == "" || !f.isLANOpen.Load() {
 		return
-	}
-	for _, e := range f.control.sweepQueue {
-		f.control.cutOffs.setLasting(e, e.lacksOpening() && !e.isDenied && !f.cache.isReplaced(e))
 	}
 	f.writeCutOffs(f.control.cutOffs.listRecords())
 }
@@ -161,6 +136,7 @@ func (f *Forwarder) restoreCutOffs(now mesh.Time) {
 	for _, record := range f.control.savedCutOffs {
 		if f.addCutOff(now, record) == nil && policy.Protocol(record.Key.Protocol) != policy.ProtocolTCP {
 			f.control.unbound.storeRecord(record.Key, record.Initiator)
+			f.forgetInitiator(record.Key) // if that had no room
 		}
 	}
 	f.control.cutOffs.hasChanged, f.control.savedCutOffs = len(f.control.savedCutOffs) > 0, nil

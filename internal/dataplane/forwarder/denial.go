@@ -97,6 +97,9 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 		e.isDenied = isDenied
 		e.mutex.Unlock()
 	}
+	if e.lacksOpening() { // An answer, a binding or an edit may have changed the entry.
+		f.recordInitiator(e)
+	}
 }
 
 func (e *entry) confirmInitiator(initiator mesh.SiteID) {

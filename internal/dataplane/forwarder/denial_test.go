@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket/ippackettest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // denyClient activates, at sites alone, a version that denies the flows from the client's site to the server's.
@@ -273,35 +271,4 @@ func TestRepeatedDenialEndsAFlowThatItsResponderResumedBeforeARestart(t *testing
 	if !m.client.hasCutOff(tuple) || !m.server.hasCutOff(tuple.Reverse()) {
 		t.Error("a gateway has not cut off the flow")
 	}
-}
-
-// checkDenialAfterJointCrash returns an error if a denial misses a UDP flow of age that its responder resumed after the crash.
-func checkDenialAfterJointCrash(t *testing.T, age time.Duration) error {
-	m, tuple := newTestMesh(t), serverTuple
-	tuple.Protocol = policy.ProtocolUDP
-	m.client.openConnection(m.server, tuple)
-	for range age / sweepInterval {
-		m.client.transferPackets(m.server, newPacket(tuple, 0))
-		m.advanceTime(sweepInterval)
-	}
-	m.client.restartForwarder()
-	m.server.restartForwarder()
-	_ = m.client.table.Close(m.now, m.client.table.FindByTuple(tuple).Info().ID)
-	m.advanceTime(sweepInterval)
-	m.server.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
-	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
-	if !m.client.hasCutOff(tuple) || !m.server.hasCutOff(tuple.Reverse()) {
-		return errors.New("a gateway has not cut off the flow")
-	}
-	return nil
-}
-
-func TestDenialEndsALastingFlowThatItsResponderResumedAfterAJointCrash(t *testing.T) {
-	if err := checkDenialAfterJointCrash(t, 2*lastingFlowAge); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestDenialEndsAFlowThatBothGatewaysForgot(t *testing.T) {
-	knownbug.ExpectFailure(t, 395, checkDenialAfterJointCrash(t, 0))
 }

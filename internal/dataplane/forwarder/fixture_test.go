@@ -27,6 +27,8 @@ import (
 const (
 	testMaxFlows = 16
 	paymentPort  = 8583
+	// restorationTime exceeds the time for which a flow table that has just started waits for its peers to return flows.
+	restorationTime = 2 * time.Minute
 )
 
 // memoryDevice is a Device whose packets pass through channels.
@@ -79,6 +81,7 @@ type testMesh struct {
 	sites               map[mesh.SiteID]*testSite
 	bindings            []func() // in flight
 	areBindingsDelayed  bool
+	directory           string // of the sites' InitiatorFile, or empty
 }
 
 type testSite struct {
@@ -94,14 +97,18 @@ type testSite struct {
 }
 
 func newTestMesh(t *testing.T) *testMesh {
-	m := &testMesh{t: t, now: mesh.Time(time.Hour), sites: map[mesh.SiteID]*testSite{}}
+	m := startTestMesh(t, "")
+	m.advanceTime(restorationTime)
+	return m
+}
+
+func startTestMesh(t *testing.T, directory string) *testMesh {
+	m := &testMesh{t: t, directory: directory, now: mesh.Time(time.Hour), sites: map[mesh.SiteID]*testSite{}}
 	m.config = configtest.Apply(t, configtest.New(t, 5),
 		configtest.NewOperation(t, config.ActionCreate, config.KindPolicy, "payment", "priority=0", "match.dst_ports=[8583]"))
 	m.hub, m.client, m.server = m.addSite(1), m.addSite(3), m.addSite(4)
 	m.client.decision = mesh.Decision{Path: mesh.Path{Site: 4}, Reason: mesh.ReasonWithinSLA}
 	m.server.decision = mesh.Decision{Path: mesh.Path{Site: 3}, Reason: mesh.ReasonWithinSLA}
-	// A flow table that has just started waits for its peers to return flows.
-	m.advanceTime(2 * time.Minute)
 	return m
 }
 
@@ -113,6 +120,7 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 	})
 	s.Forwarder = Start(Options{
 		Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {},
+		InitiatorFile: m.getInitiatorPath(id),
 	})
 	m.t.Cleanup(func() { _ = s.Close() })
 	for uplink := range mesh.UplinkIndex(2) {

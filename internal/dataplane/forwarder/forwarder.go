@@ -54,6 +54,8 @@ type Options struct {
 	CutOffFile string
 	// ConnectionFile is the same for the initiators of open TCP connections.
 	ConnectionFile string
+	// InitiatorFile is the same for the initiators of current flows.
+	InitiatorFile string
 	// IsUpgrade is set if the last gateway with the same data ran a release that records no connections.
 	IsUpgrade bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
@@ -107,6 +109,7 @@ func Start(options Options) *Forwarder {
 	f.validation.signal, f.validation.log.Interval = make(chan struct{}, 1), validationLogInterval
 	f.initializeControl()
 	f.loadConnections()
+	f.loadInitiators()
 	f.config.Store(options.Config)
 	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
 		f.uplinks[index].scheduler, f.uplinks[index].signal = scheduler.New(f.getPathCapacity), make(chan struct{}, 1)
@@ -119,6 +122,7 @@ func Start(options Options) *Forwarder {
 	}
 	for _, run := range []func(context.Context){
 		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter, f.runConnectionSync,
+		f.runInitiatorWriter, f.runInitiatorSync,
 	} {
 		f.workers.Go(func() { run(ctx) })
 	}
@@ -148,5 +152,6 @@ func (f *Forwarder) Close() error {
 	f.stopWorkers()
 	f.workers.Wait()
 	f.saveFinalCutOffs()
+	f.closeInitiatorFile()
 	return err
 }

@@ -9,20 +9,21 @@ import (
 
 // unboundInitiators holds the initiators of the flows, other than TCP, that the remote site closed or denied while they were active.
 // That site may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
-// It also holds those of the cut-off flows that an edit has allowed again.
+// It also holds those of the cut-off flows that an edit has allowed again, and those from before a restart.
 type unboundInitiators struct {
 	newer, older map[flow.TupleKey]mesh.SiteID
 	rotationTime mesh.Time
 }
 
-func (u *unboundInitiators) expireRecords(now mesh.Time) {
+func (u *unboundInitiators) expireRecords(now mesh.Time) (expired map[flow.TupleKey]mesh.SiteID) {
 	if u.newer == nil || now.Sub(u.rotationTime) >= idleTimeout/2 {
-		u.newer, u.older, u.rotationTime = make(map[flow.TupleKey]mesh.SiteID), u.newer, now
+		expired, u.older, u.newer, u.rotationTime = u.older, u.newer, make(map[flow.TupleKey]mesh.SiteID), now
 	}
+	return expired
 }
 
 func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID) {
-	if len(u.newer) < maxSavedCutOffCount {
+	if len(u.newer) < maxInitiatorCount {
 		u.newer[key] = initiator
 	}
 }

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/binary"
 	"net"
 	"os"
 	"path/filepath"
@@ -9,8 +11,6 @@ import (
 	"testing"
 	"time"
 )
-
-const connectionRecordSize = 41
 
 // connectFromLowPort returns both ends of a TCP connection whose client has the lower port, and which sends no keepalives.
 func (m *testMesh) connectFromLowPort(address string, clientPort int) (client, server net.Conn) {
@@ -53,7 +53,7 @@ func TestNoGatewayResumesADeniedConnectionThatItHasForgotten(t *testing.T) {
 	m.denySource("10.0.6.0/24,fd00:6::/64", m.client, m.server)
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
-		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin", site.directory)
+		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin initiators.bin", site.directory)
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
@@ -101,12 +101,14 @@ func TestNewConnectionSurvivesTheCrashOfBothGateways(t *testing.T) {
 	m := startMesh(t)
 	client, server := m.connectFromLowPort(serverIPv4, lowClientPort)
 	ipv6Client, ipv6Server := m.connectFromLowPort(serverIPv6, lowClientPort+1)
-	waitUntil(t, "both connections in the file", func() bool {
-		info, err := os.Stat(filepath.Join(m.client.directory, "data", "connections.bin"))
-		return err == nil && info.Size() >= 2*connectionRecordSize
+	waitUntil(t, "both connections in the file", func() bool { // A slow disk may have ended the wait of a SYN.
+		data, _ := os.ReadFile(filepath.Join(m.client.directory, "data", "initiators.bin"))
+		return bytes.Contains(data, binary.BigEndian.AppendUint16(nil, lowClientPort)) &&
+			bytes.Contains(data, binary.BigEndian.AppendUint16(nil, lowClientPort+1))
 	})
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
+		site.gateway.runScript("rm %q/data/connections.bin", site.directory) // as if the crash had preceded each append
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)

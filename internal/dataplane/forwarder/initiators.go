@@ -1,0 +1,177 @@
+package forwarder
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+)
+
+// Only a flow's first packet shows which host opened it, and both gateways can crash right after that packet.
+// So each records the initiator of every current flow in Options.InitiatorFile, and the initiator's gateway does so before it sends the packet.
+// A TCP connection needs that record only until it is in the connectionSet, where a SYN without an answer must evict nothing.
+
+// maxRecordDelay bounds the wait of a first packet for the disk. After a timeout no packet waits until the disk has caught up.
+const maxRecordDelay = 100 * time.Millisecond
+
+// initiatorState belongs to the core's goroutine, except for file, hasWaitingEntries and errorLog.
+type initiatorState struct {
+	file              *initiatorFile // nil without Options.InitiatorFile
+	writes, syncs     recordWaitQueue
+	hasWaitingEntries atomic.Bool
+	timeoutTimer      *time.Timer
+	errorLog          rate.Sometimes
+	// recoveredKeys are those of the previous process's TCP connections, until idleTimeout after openTime.
+	recoveredKeys []flow.TupleKey
+}
+
+// recordWaitQueue holds the entries that wait for a count of the initiatorFile.
+type recordWaitQueue struct {
+	waits         []recordWait // in order of deadline
+	stalledNumber uint64       // of the last change whose wait timed out
+}
+
+type recordWait struct {
+	entry        *entry
+	changeNumber uint64
+	deadline     mesh.Time
+}
+
+func (f *Forwarder) loadInitiators() {
+	if f.options.InitiatorFile == "" {
+		return
+	}
+	state := &f.control.initiators
+	var err error
+	if state.file, err = readInitiatorFile(f.options.InitiatorFile); err != nil {
+		f.options.Logger.Warn("the initiators of flows may be lost", "path", f.options.InitiatorFile, "error", err)
+	}
+	state.errorLog.Interval, state.timeoutTimer = connectionRetryInterval, time.AfterFunc(maxRecordDelay, f.options.Wake)
+	var flowRecords []cutOffRecord
+	for key, slot := range state.file.slotByKey {
+		if record := state.file.records[slot]; policy.Protocol(key.Protocol) == policy.ProtocolTCP {
+			f.connections.recoverRecord(record)
+			state.recoveredKeys = append(state.recoveredKeys, key)
+		} else {
+			flowRecords = append(flowRecords, record)
+		}
+	}
+	f.control.savedCutOffs = append(f.control.savedCutOffs, flowRecords...)
+}
+
+// recordInitiator stores the initiator of e if a restart would need it, and returns the number of that change, or 0.
+func (f *Forwarder) recordInitiator(e *entry) (changeNumber uint64) {
+	file := f.control.initiators.file
+	if file == nil || e.isTCP() != e.isOpening || e.isDenied && !e.control.isCutOff {
+		return 0
+	}
+	return file.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
+}
+
+// recordNewEntry makes the first packet of a local host wait until its record outlasts a crash. If the flow is allowed
+// only in that direction, the packet also waits until the record outlasts a power loss.
+func (f *Forwarder) recordNewEntry(now mesh.Time, e *entry) {
+	state, changeNumber := &f.control.initiators, f.recordInitiator(e)
+	if changeNumber == 0 || e.initiator != f.options.Site || e.path != (mesh.Path{}) {
+		return
+	}
+	wait := recordWait{entry: e, changeNumber: changeNumber, deadline: now.Add(maxRecordDelay)}
+	state.hasWaitingEntries.Store(true) // before the counts are read, so that no wake-up is missed
+	state.writes.addWait(wait, state.file.writtenCount.Load())
+	if isReverseDenied(f.config.Load(), e.key.FiveTuple()) {
+		state.file.requestSync(changeNumber)
+		state.syncs.addWait(wait, state.file.syncedCount.Load())
+	}
+}
+
+func (q *recordWaitQueue) addWait(wait recordWait, completedCount uint64) {
+	if completedCount < wait.changeNumber && completedCount >= q.stalledNumber {
+		wait.entry.control.recordWaitCount++
+		q.waits = append(q.waits, wait)
+	}
+}
+
+// takeEntry returns an entry whose wait has ended, or nil.
+func (q *recordWaitQueue) takeEntry(now mesh.Time, completedCount uint64) *entry {
+	if len(q.waits) == 0 {
+		return nil
+	}
+	wait := q.waits[0]
+	if completedCount < wait.changeNumber {
+		if now < wait.deadline {
+			return nil
+		}
+		q.stalledNumber = wait.changeNumber
+	}
+	q.waits[0], q.waits = recordWait{}, q.waits[1:]
+	wait.entry.control.recordWaitCount--
+	return wait.entry
+}
+
+func (q *recordWaitQueue) getDeadline() mesh.Time {
+	if len(q.waits) == 0 {
+		return mesh.Never
+	}
+	return q.waits[0].deadline
+}
+
+// releaseRecordedEntries decides the entries that wait no longer.
+func (f *Forwarder) releaseRecordedEntries(now mesh.Time, table *flow.Table) {
+	state := &f.control.initiators
+	if !state.hasWaitingEntries.Load() {
+		return
+	}
+	for range maxOpensPerStep {
+		e := state.writes.takeEntry(now, state.file.writtenCount.Load())
+		if e == nil {
+			e = state.syncs.takeEntry(now, state.file.syncedCount.Load())
+		}
+		if e == nil {
+			deadline := min(state.writes.getDeadline(), state.syncs.getDeadline())
+			if state.hasWaitingEntries.Store(deadline != mesh.Never); deadline != mesh.Never {
+				state.timeoutTimer.Reset(deadline.Sub(now))
+			}
+			return
+		}
+		if !f.cache.isReplaced(e) {
+			f.copyDecision(now, table, e)
+		}
+	}
+	f.options.Wake()
+}
+
+// forgetInitiator deletes the record of key, unless a flow or unboundInitiators still has it.
+func (f *Forwarder) forgetInitiator(key flow.TupleKey) {
+	file, unbound := f.control.initiators.file, &f.control.unbound
+	if file != nil && f.cache.findKey(key) == nil && cmp.Or(unbound.newer[key], unbound.older[key]) == 0 {
+		file.deleteKey(key)
+	}
+}
+
+// expireInitiators ends the records that no flow has used again.
+func (f *Forwarder) expireInitiators(now mesh.Time) {
+	for key := range f.control.unbound.expireRecords(now) {
+		f.forgetInitiator(key)
+	}
+	if state := &f.control.initiators; f.control.openTime != 0 && now.Sub(f.control.openTime) >= idleTimeout {
+		for _, key := range state.recoveredKeys {
+			f.forgetInitiator(key)
+		}
+		state.recoveredKeys = nil
+	}
+}
+
+// closeInitiatorFile saves the remaining changes. No worker may run.
+func (f *Forwarder) closeInitiatorFile() {
+	if state := &f.control.initiators; state.file != nil {
+		state.timeoutTimer.Stop()
+		state.hasWaitingEntries.Store(false)
+		f.reportInitiatorProgress(state.file.writeChanges())
+		f.reportInitiatorProgress(state.file.syncChanges())
+	}
+}

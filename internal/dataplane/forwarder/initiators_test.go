@@ -1,0 +1,158 @@
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
+)
+
+var udpTuple = policy.FiveTuple{Source: serverTuple.Source, Destination: serverTuple.Destination, Protocol: policy.ProtocolUDP}
+
+func (m *testMesh) getInitiatorPath(site mesh.SiteID) string {
+	if m.directory == "" {
+		return ""
+	}
+	return filepath.Join(m.directory, fmt.Sprint("initiators-", site))
+}
+
+// newRecordingMesh returns a mesh whose gateways have just opened their LANs, with the files in directory.
+func newRecordingMesh(t *testing.T, directory string) *testMesh {
+	m := startTestMesh(t, directory)
+	m.client.isCatchingUp, m.server.isCatchingUp = true, true
+	m.advanceTime(restorationTime)
+	m.client.isCatchingUp, m.server.isCatchingUp = false, false
+	m.advanceCores()
+	return m
+}
+
+// crashAndRestart returns a new mesh that has only the present content of the file of survivor.
+func (m *testMesh) crashAndRestart(survivor *testSite) *testMesh {
+	directory := m.t.TempDir()
+	data, err := os.ReadFile(survivor.options.InitiatorFile)
+	if err := errors.Join(err, os.WriteFile(filepath.Join(directory, filepath.Base(survivor.options.InitiatorFile)), data, 0o600)); err != nil {
+		m.t.Fatal(err)
+	}
+	return newRecordingMesh(m.t, directory)
+}
+
+// checkLaterDenial returns an error if a denial of the client misses the flow with udpTuple after its responder has sent first.
+func (m *testMesh) checkLaterDenial() error {
+	m.server.transferPackets(m.client, newPacket(udpTuple.Reverse(), 0))
+	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
+	if !m.client.hasCutOff(udpTuple) {
+		return errors.New("the initiator's gateway has not cut off the flow")
+	}
+	return nil
+}
+
+func TestDenialEndsAFlowWhoseGatewaysCrashedAfterItsFirstPacket(t *testing.T) {
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+	m = m.crashAndRestart(m.client)
+	m = m.crashAndRestart(m.client) // No packet came in between.
+	if err := m.checkLaterDenial(); err != nil {
+		t.Error(err)
+	}
+	m.server.expectDenial(m.client, newPacket(udpTuple.Reverse(), 0))
+}
+
+// The gateways have the same state and see the same packets as when the server's host opens a new flow, which is allowed.
+func TestDenialEndsAFlowThatBothGatewaysForgot(t *testing.T) {
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+	knownbug.ExpectFailure(t, 395, newRecordingMesh(t, t.TempDir()).checkLaterDenial())
+}
+
+func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {
+	m := &testMesh{directory: t.TempDir()}
+	file, _ := readInitiatorFile(m.getInitiatorPath(3))
+	keys := make([]flow.TupleKey, DefaultMaxFlows)
+	for number := range keys {
+		keys[number] = flow.NewTupleKey(udpTuple)
+		keys[number].SourcePort, keys[number].DestinationPort = uint16(number), uint16(number>>16)
+		file.storeRecord(cutOffRecord{Key: keys[number], Initiator: 3})
+	}
+	if err := writeRecords(file.path, file.records); err != nil {
+		t.Fatal(err)
+	}
+	m = newRecordingMesh(t, m.directory)
+	for _, key := range keys {
+		if e := (&entry{key: key}); !m.client.restoreUnboundInitiator(e) || e.initiator != 3 {
+			t.Fatalf("the flow %v has the initiator %d, expected 3", key, e.initiator)
+		}
+	}
+}
+
+func TestAllowedConnectionSurvivesACrashOfBothGatewaysAfterItsSYN(t *testing.T) {
+	for _, isServerFirst := range []bool{false, true} {
+		m := newRecordingMesh(t, t.TempDir())
+		m.denyClient(m.client, m.server)
+		m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagSYN))
+		if file := m.server.control.initiators.file; file.syncedCount.Load() == 0 {
+			t.Error("the SYN left before its record was synced")
+		}
+		m = m.crashAndRestart(m.server)
+		m.denyClient(m.client, m.server)
+		m.advanceTime(2 * idleTimeout)
+		sender, receiver, tuple := m.client, m.server, serverTuple
+		if isServerFirst {
+			sender, receiver, tuple = m.server, m.client, serverTuple.Reverse()
+			sender.injectPackets(newPacket(tuple, ippacket.FlagACK)) // The receiving end asks.
+			m.waitUntil("the answer", func() bool { e := receiver.cache.findEntry(serverTuple); return e != nil && !e.isDenied })
+		}
+		sender.transferPackets(receiver, newPacket(tuple, ippacket.FlagACK))
+	}
+}
+
+func TestFirstPacketWaitsOnceForAHungDisk(t *testing.T) {
+	m := newRecordingMesh(t, t.TempDir())
+	path := m.client.options.InitiatorFile
+	if err := syscall.Mkfifo(path, 0o600); err != nil { // Opening it blocks.
+		t.Fatal(err)
+	}
+	defer func() {
+		if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			_ = os.Remove(path)
+			t.Cleanup(func() { _ = pipe.Close() })
+		}
+	}()
+	m.client.injectPackets(newPacket(udpTuple, 0))
+	m.advanceCores()
+	if e := m.client.cache.findEntry(udpTuple); e.path != (mesh.Path{}) {
+		t.Error("the flow has a path before its record is written")
+	}
+	m.advanceTime(maxRecordDelay)
+	m.server.expectPackets(newPacket(udpTuple, 0))
+	m.client.transferPackets(m.server, newPacket(replacePort(udpTuple, 81), 0)) // No time passes.
+}
+
+func TestFailingDiskDelaysNoFirstPacket(t *testing.T) {
+	m := newRecordingMesh(t, filepath.Join(t.TempDir(), "missing"))
+	m.denyClient(m.client, m.server)
+	for port := range uint16(3) {
+		m.server.transferPackets(m.client, newPacket(replacePort(udpTuple, 81+port).Reverse(), 0)) // No time passes.
+	}
+}
+
+func TestRecordsOfEndedFlowsAreDeleted(t *testing.T) {
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0), newPacket(serverTuple, ippacket.FlagSYN))
+	for _, current := range []*testMesh{m.crashAndRestart(m.client), m} {
+		current.advanceTime(3 * idleTimeout)
+		for _, s := range []*testSite{current.client, current.server} {
+			current.waitUntil("a file without records", func() bool {
+				file, err := readInitiatorFile(s.options.InitiatorFile)
+				return err == nil && len(file.slotByKey) == 0
+			})
+		}
+	}
+}
