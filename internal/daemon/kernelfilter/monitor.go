@@ -3,6 +3,7 @@ package kernelfilter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,13 +28,18 @@ const (
 	checkpointPostrouting checkpoint = "postrouting" // of those to it
 )
 
-// filterPoints lists the checkpoints at which a firewall can drop packets, with their hooks.
-var filterPoints = []struct {
+// filterPoint is a checkpoint at which a firewall can drop packets.
+type filterPoint struct {
 	checkpoint
-	hook *nftables.ChainHook
-}{
-	{checkpointToMesh, nftables.ChainHookForward}, {checkpointFromMesh, nftables.ChainHookForward},
-	{checkpointPrerouting, nftables.ChainHookPrerouting}, {checkpointPostrouting, nftables.ChainHookPostrouting},
+	hook       *nftables.ChainHook
+	deviceSide int // inputSide or outputSide
+}
+
+const inputSide, outputSide = 0, 1
+
+var filterPoints = []filterPoint{
+	{checkpointToMesh, nftables.ChainHookForward, outputSide}, {checkpointFromMesh, nftables.ChainHookForward, inputSide},
+	{checkpointPrerouting, nftables.ChainHookPrerouting, inputSide}, {checkpointPostrouting, nftables.ChainHookPostrouting, outputSide},
 }
 
 func (c checkpoint) getCounterNames(f *family) (offered, passed string) {
@@ -46,18 +52,13 @@ type lossDetector struct {
 	offeredCount, passedCount uint64
 	lostCount                 uint64 // since a packet last passed
 	lossTime                  time.Time
-	firstLossTime             time.Time // since a packet last passed, and since the last pause of lossMemory
-	passTime                  time.Time
 }
 
 // update takes the counters' values at time now, and reports whether packets were lost recently and none has passed since.
 func (d *lossDetector) update(now time.Time, offeredCount, passedCount uint64) bool {
 	if passedCount != d.passedCount {
-		d.lostCount, d.passTime = 0, now
+		d.lostCount = 0
 	} else if offeredCount > d.offeredCount {
-		if d.lostCount == 0 || now.Sub(d.lossTime) >= lossMemory {
-			d.firstLossTime = now
-		}
 		d.lostCount, d.lossTime = d.lostCount+offeredCount-d.offeredCount, now
 	}
 	d.offeredCount, d.passedCount = offeredCount, passedCount
@@ -66,19 +67,6 @@ func (d *lossDetector) update(now time.Time, offeredCount, passedCount uint64) b
 
 // monitor holds the detectors of one installation of the table, by the name of their first counter.
 type monitor map[string]lossDetector
-
-// hasLastingLoss reports whether the losses at the counter called name have lasted for lossMemory, in which its hook has passed nothing.
-// That shows a change of iptables-legacy, which does not reset the counters.
-func (m monitor) hasLastingLoss(now time.Time, name string, hook *nftables.ChainHook) bool {
-	for _, point := range filterPoints {
-		for index := range families {
-			if other, _ := point.getCounterNames(&families[index]); *point.hook == *hook && now.Sub(m[other].passTime) < lossMemory {
-				return false
-			}
-		}
-	}
-	return m[name].lossTime.Sub(m[name].firstLossTime) >= lossMemory
-}
 
 // Status is what the table's counters show.
 type Status struct {
@@ -123,10 +111,14 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 				f.name, t.spec.DeviceName, formatChains(listForeignChains(chains, f, nftables.ChainHookPostrouting))))
 		}
 		for _, point := range filterPoints {
-			// A firewall that has passed any packet since it was last changed is selective, which is the operator's choice.
 			offeredName, passedName := point.getCounterNames(f)
-			suspects := listForeignChains(chains, f, point.hook)
-			if isLosing(offeredName, passedName) && (counts[passedName] == 0 || suspects == nil && t.monitor.hasLastingLoss(now, offeredName, point.hook)) {
+			if !isLosing(offeredName, passedName) {
+				continue
+			}
+			suspects := slices.DeleteFunc(listForeignChains(chains, f, point.hook), func(chain *nftables.Chain) bool {
+				return !dropsByDefault(chain) && isEmptyChain(conn, chain)
+			})
+			if t.seemsToDropEverything(conn, f, point, suspects, counts[passedName] > 0) {
 				status.FirewallErr = cmp.Or(status.FirewallErr, t.newForwardError(f, suspects...))
 			}
 		}
@@ -134,13 +126,20 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 	return status
 }
 
+// seemsToDropEverything judges a firewall that is dropping packets at point. One that has passed any since it was last changed is
+// selective, which is the operator's choice. A change of iptables-legacy does not reset the counters, so its rules decide that.
+func (t *Table) seemsToDropEverything(conn *nftables.Conn, f *family, point filterPoint, suspects []*nftables.Chain, hasPassed bool) bool {
+	if len(suspects) > 0 {
+		return !hasPassed && !blocksOnlyPorts(conn, suspects)
+	}
+	kind := classifyLegacyFirewall(f, point, t.spec.DeviceName)
+	return kind == firewallDropsEverything || kind == firewallDropsByDefault && !hasPassed
+}
+
 // checkEmptyChains finds the one firewall that is known to drop everything before any packet has arrived.
 func (t *Table) checkEmptyChains(conn *nftables.Conn, f *family, chains []*nftables.Chain) error {
 	for _, chain := range listForeignChains(chains, f, nftables.ChainHookForward) {
-		if chain.Policy == nil || *chain.Policy != nftables.ChainPolicyDrop {
-			continue
-		}
-		if rules, err := conn.GetRules(chain.Table, chain); err == nil && len(rules) == 0 {
+		if dropsByDefault(chain) && isEmptyChain(conn, chain) {
 			return t.newForwardError(f, chain)
 		}
 	}

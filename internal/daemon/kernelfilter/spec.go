@@ -7,6 +7,8 @@
 //	ruleset.go  a Spec as sets, chains and rules
 //	table.go    installs and removes the table
 //	monitor.go  reads its counters, which show what the host's own firewall does to the mesh's packets
+//
+// firewall_rules.go and legacy_table.go read that firewall's rules where the counters do not suffice.
 package kernelfilter
 
 import (
