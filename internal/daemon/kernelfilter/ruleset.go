@@ -173,7 +173,7 @@ func (b *rulesetBuilder) addFamily(f *family) {
 	}
 	b.addRule(egress, f.matchAddress(f.destinationOffset, subnets), acceptPacket)
 	b.addRule(egress, f.matchAddress(f.destinationOffset, b.addSet(f, "ambiguous_subnets", newMembers(b.spec.AmbiguousSubnets))), acceptPacket)
-	b.addSharedRules(f, egress, toShared, fromOwn)
+	b.addSharedRules(f, egress, toShared, toLocal, fromOwn, f.matchAddress(f.sourceOffset, subnets))
 	b.addRule(egress, f.matchAddress(f.sourceOffset, subnets), acceptPacket)
 	b.addRule(egress, toDefault, fromOwn, discardPacket)
 	b.addRule(egress, matchOwnSource, acceptPacket)

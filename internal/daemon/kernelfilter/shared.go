@@ -24,28 +24,56 @@ var matchTCPContinuation = append(matchMeta(expr.MetaKeyL4PROTO, unix.IPPROTO_TC
 	&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 1, Mask: []byte{tcpFlagSYN | tcpFlagACK}, Xor: []byte{0}},
 	&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: []byte{tcpFlagSYN}})
 
-// addSharedRules drops the host's packets to a shared prefix, other than those to an endpoint, DHCP, DNS to a carrier's resolver, and replies.
+// addSharedRules drops the host's packets to a shared prefix, and those to a local one by an uplink. Where the prefix contains underlay
+// addresses, it passes those to an endpoint, DHCP, DNS to a carrier's resolver, and replies.
 // An uplink's address as the source shows nothing here: a rule that diverts a packet of the mesh also selects that address.
-func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, toShared, fromOwn clause) {
-	if toShared == nil {
-		return
-	}
-	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "to_shared_" + f.name})
+func (b *rulesetBuilder) addSharedRules(f *family, egress *nftables.Chain, toShared, toLocal, fromOwn, fromUplink clause) {
+	toSharedLocal := f.matchAddress(f.destinationOffset, b.addSet(f, "shared_local", newMembers(b.spec.SharedLocalPrefixes)))
+	requests, replies := b.listUnderlayRequests(f), f.listReplies()
 	resumeEgress := clause{&expr.Verdict{Kind: expr.VerdictReturn}}
-	b.addRule(egress, toShared, clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
-	b.addRule(chain, f.matchAddress(f.destinationOffset, b.addSet(f, "endpoints", newMembers(b.spec.SharedEndpoints))), resumeEgress)
-	for _, port := range []uint16{dhcpClientPort, dhcpv6ClientPort} {
-		b.addRule(chain, matchUDPSourcePort(port), resumeEgress)
+	if toShared != nil {
+		chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "to_shared_" + f.name})
+		b.addRule(egress, toShared, clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
+		for _, request := range requests {
+			b.addRule(chain, request, resumeEgress)
+		}
+		b.addRule(chain, fromOwn, discardPacket) // Such a reply answers a packet from the mesh.
+		for _, reply := range replies {
+			b.addRule(chain, reply, resumeEgress)
+		}
+		b.addRule(chain, discardPacket)
 	}
-	toResolver := f.matchAddress(f.destinationOffset, b.addSet(f, "resolvers", newMembers(b.spec.SharedResolvers)))
-	for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
-		b.addRule(chain, toResolver, matchPort(protocol, destinationPortOffset, dnsPort), resumeEgress)
+	chain := b.conn.AddChain(&nftables.Chain{Table: ownTable, Name: "to_local_" + f.name})
+	for _, name := range b.spec.Uplinks {
+		b.addRule(egress, matchInterface(expr.MetaKeyOIFNAME, name), toLocal, clause{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}})
 	}
-	b.addRule(chain, fromOwn, discardPacket) // Such a reply answers a packet from the mesh.
-	b.addRule(chain, matchTCPContinuation, resumeEgress)
-	b.addRule(chain, matchUDPSourcePort(snmpAgentPort), resumeEgress)
-	for _, messageType := range slices.Concat(f.icmpErrorTypes, []byte{f.echoReplyType}) {
-		b.addRule(chain, f.matchICMPType(messageType), resumeEgress)
+	for _, request := range requests {
+		b.addRule(chain, toSharedLocal, request, resumeEgress)
+	}
+	for _, reply := range replies {
+		b.addRule(chain, toSharedLocal, fromUplink, reply, resumeEgress)
 	}
 	b.addRule(chain, discardPacket)
+}
+
+// listUnderlayRequests may return nil clauses.
+func (b *rulesetBuilder) listUnderlayRequests(f *family) []clause {
+	requests := []clause{
+		f.matchAddress(f.destinationOffset, b.addSet(f, "endpoints", newMembers(b.spec.SharedEndpoints))),
+		matchUDPSourcePort(dhcpClientPort), matchUDPSourcePort(dhcpv6ClientPort),
+	}
+	if toResolver := f.matchAddress(f.destinationOffset, b.addSet(f, "resolvers", newMembers(b.spec.SharedResolvers))); toResolver != nil {
+		for _, protocol := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
+			requests = append(requests, slices.Concat(toResolver, matchPort(protocol, destinationPortOffset, dnsPort)))
+		}
+	}
+	return requests
+}
+
+func (f *family) listReplies() []clause {
+	replies := []clause{matchTCPContinuation, matchUDPSourcePort(snmpAgentPort)}
+	for _, messageType := range slices.Concat(f.icmpErrorTypes, []byte{f.echoReplyType}) {
+		replies = append(replies, f.matchICMPType(messageType))
+	}
+	return replies
 }

@@ -25,7 +25,7 @@ type Class uint8
 // The classes. Underlay traffic is the host's own, if it comes from a tunnel port or an uplink's subnet, or goes to such a subnet.
 const (
 	ClassUnrestricted Class = iota // any
-	ClassLocal                     // any but an uplink, except for underlay traffic
+	ClassLocal                     // any but an uplink, except for the underlay traffic of addSharedRules
 	ClassExclusive                 // only the device
 	ClassShared                    // only the device, except for the underlay traffic of addSharedRules
 	ClassDefault                   // only the device, except for underlay traffic and the host's packets whose source is not in Spec.OwnPrefixes
@@ -45,8 +45,10 @@ type Spec struct {
 	UplinkAddresses []netip.Prefix // each as a prefix
 	UplinkSubnets   []netip.Prefix
 	TunnelPorts     []uint16
-	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared
-	SharedResolvers []netip.Prefix // the addresses within ClassShared that may get DNS queries by an uplink
+	SharedEndpoints []netip.Prefix // the tunnels' addresses within ClassShared or SharedLocalPrefixes
+	SharedResolvers []netip.Prefix // the addresses within those that may get DNS queries by an uplink
+	// SharedLocalPrefixes are those of ClassLocal that contain underlay addresses.
+	SharedLocalPrefixes []netip.Prefix
 	// AmbiguousSubnets count as UplinkSubnets for a packet's destination, but not for its source.
 	AmbiguousSubnets []netip.Prefix
 	// HostAddresses are the host's own within OwnPrefixes, each as a prefix. Masquerading would give packets such a source.

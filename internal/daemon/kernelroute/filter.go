@@ -23,7 +23,7 @@ func (g *Guard) newFilterSpec(host *hostState) kernelfilter.Spec {
 		DeviceName: host.deviceName, Classes: make(map[netip.Prefix]kernelfilter.Class), Exceptions: make(map[string][]netip.Prefix),
 		OwnPrefixes: slices.DeleteFunc(g.Inventory.listOwnPrefixes(), config.IsDefaultRoute),
 		Uplinks:     g.Underlay.Interfaces, UplinkSubnets: g.Underlay.Subnets, TunnelPorts: g.Underlay.TunnelPorts, SharedEndpoints: g.SharedEndpoints,
-		SharedResolvers: g.SharedResolvers, AmbiguousSubnets: g.Underlay.AmbiguousSubnets,
+		SharedResolvers: g.SharedResolvers, AmbiguousSubnets: g.Underlay.AmbiguousSubnets, SharedLocalPrefixes: g.SharedLocal,
 	}
 	for _, prefix := range slices.Concat(linkScopePrefixes, g.Inventory.listOwnPrefixes()) {
 		spec.Classes[prefix] = kernelfilter.ClassUnrestricted

@@ -43,9 +43,11 @@ type Guard struct {
 	Shared   []netip.Prefix `json:"shared"`
 	Local    []LocalPrefix  `json:"local"`
 	Underlay Underlay       `json:"underlay"`
-	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared.
+	// SharedLocal lists the prefixes of the site and its services that contain addresses of the underlay.
+	SharedLocal []netip.Prefix `json:"shared_local,omitempty"`
+	// SharedEndpoints lists the addresses of uplinks, of any site, within Shared or SharedLocal.
 	SharedEndpoints []netip.Prefix `json:"shared_endpoints,omitempty"`
-	// SharedResolvers lists the addresses within Shared that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
+	// SharedResolvers lists the addresses within those that have a host route through an uplink, as DHCP clients give a carrier's resolvers.
 	SharedResolvers []netip.Prefix `json:"shared_resolvers,omitempty"`
 	// LANInterfaces are those that have an address of the site and are no uplink, and those of listRetainedLANs.
 	LANInterfaces []string `json:"lan_interfaces,omitempty"`
@@ -76,6 +78,9 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 	remote, own := newPrefixSet(inventory.listDiscardedPrefixes()), newPrefixSet(inventory.listOwnPrefixes())
 	guard := &Guard{Format: guardFileFormat, Inventory: inventory, Underlay: host.describeUnderlay(own), LANInterfaces: host.listLANInterfaces(own)}
 	for _, address := range slices.Concat(endpoints, host.listUplinkAddresses()) {
+		if prefix := newHostPrefix(address); own.hasSpecificCover(prefix) {
+			guard.SharedLocal, guard.SharedEndpoints = append(guard.SharedLocal, own.findCovering(prefix)), append(guard.SharedEndpoints, prefix)
+		}
 		for prefix := range remote.iterateCovering(newHostPrefix(address)) {
 			if !config.IsDefaultRoute(prefix) {
 				guard.Shared = append(guard.Shared, prefix)
@@ -83,8 +88,9 @@ func newGuard(inventory Inventory, endpoints []netip.Addr, host *hostState) *Gua
 			}
 		}
 	}
+	guard.SharedLocal = config.SortPrefixes(guard.SharedLocal)
 	guard.Shared, guard.SharedEndpoints = config.SortPrefixes(guard.Shared), config.SortPrefixes(guard.SharedEndpoints)
-	guard.SharedResolvers = host.listUplinkHostRoutes(newPrefixSet(guard.Shared))
+	guard.SharedResolvers = host.listUplinkHostRoutes(newPrefixSet(slices.Concat(guard.Shared, guard.SharedLocal)))
 
 	for _, prefix := range inventory.listOwnPrefixes() {
 		if config.IsDefaultRoute(prefix) {
@@ -135,7 +141,7 @@ func parseGuard(data []byte) (*Guard, error) {
 		return nil, fmt.Errorf("format %d, expected %d", guard.Format, guardFileFormat)
 	}
 	prefixes := slices.Concat(guard.Inventory.listAllPrefixes(), guard.Shared, guard.SharedEndpoints, guard.SharedResolvers,
-		guard.Inventory.Exposed, guard.Underlay.Subnets, guard.Underlay.AmbiguousSubnets)
+		guard.SharedLocal, guard.Inventory.Exposed, guard.Underlay.Subnets, guard.Underlay.AmbiguousSubnets)
 	for _, local := range guard.Local {
 		prefixes = append(prefixes, local.Prefix)
 	}

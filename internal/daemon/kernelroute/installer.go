@@ -72,7 +72,7 @@ type Installer struct {
 	signal    chan struct{}
 	input     atomic.Pointer[installerInput]
 	installed atomic.Pointer[config.Config] // that of the last pass that reached the kernel, or nil
-	// exclusive holds the prefixes of exclusiveTable.
+	// exclusive holds the prefixes of exclusiveTable and the site's own, in which a new peer address changes the guard.
 	exclusive   atomic.Pointer[prefixSet]
 	filter      kernelfilter.Table
 	ruleChecker atomic.Pointer[ruleChecker] // nil before the first pass
@@ -227,7 +227,8 @@ func (i *Installer) Reconcile() bool {
 	err = cmp.Or(deviceErr, kernel.applyGuard(guard, &i.filter))
 	i.installed.Store(input.config)
 	i.ruleChecker.Store(&ruleChecker{guard, kernel.host})
-	i.exclusive.Store(new(newPrefixSet(guard.groupRemotePrefixes()[exclusiveTable])))
+	ownPrefixes := slices.DeleteFunc(guard.Inventory.listOwnPrefixes(), config.IsDefaultRoute)
+	i.exclusive.Store(new(newPrefixSet(append(ownPrefixes, guard.groupRemotePrefixes()[exclusiveTable]...))))
 	i.handlers.SetDelivery(kernel.host.describeDelivery(guard.Inventory))
 	i.handlers.SetProblem(readiness.CauseRouteInstallation, err)
 	return err == nil && isSaved
