@@ -130,7 +130,7 @@ func (t *Table) ReadStatus(now time.Time, forwardsIPv4, forwardsIPv6 bool) (stat
 // selective, which is the operator's choice. A change of iptables-legacy does not reset the counters, so its rules decide that.
 func (t *Table) seemsToDropEverything(conn *nftables.Conn, f *family, point filterPoint, suspects []*nftables.Chain, hasPassed bool) bool {
 	if len(suspects) > 0 {
-		return !hasPassed && !blocksOnlyPorts(conn, suspects) || classifyLegacyFirewall(f, point, t.spec.DeviceName) == firewallDropsEverything
+		return !hasPassed && !blocksOnlyPorts(conn, suspects)
 	}
 	kind := classifyLegacyFirewall(f, point, t.spec.DeviceName)
 	return kind == firewallDropsEverything || kind == firewallDropsByDefault && !hasPassed
