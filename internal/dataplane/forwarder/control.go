@@ -16,7 +16,7 @@ import (
 const (
 	// idleTimeout ends a flow without packets. Its next packet opens a new flow.
 	idleTimeout = time.Minute
-	// serviceIdleTimeout applies to an established TCP connection to a service, where a new flow could select
+	// serviceIdleTimeout applies to an established TCP connection to or from a service, where a new flow could select
 	// another site, to one that its server is denied to resume, and to one whose remote gateway knows the initiator only from the binding.
 	serviceIdleTimeout = flow.LongIdleTimeout
 	// pressureIdleTimeout replaces those timeouts while the cache is short of room. See pressure.
@@ -71,6 +71,7 @@ type entryControl struct {
 	origin            originCheck
 	openedFlowID      flow.ID     // of the last openFlow
 	adoptedFlowID     flow.ID     // see adoptFlow
+	pinnedSite        mesh.SiteID // see pinToInitiator
 	abandonedSite     mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
 }
 
@@ -172,7 +173,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	case current != nil || e.isDenied:
 		f.copyDecision(now, table, e)
 	case e.path != mesh.Path{}:
-	case f.mayOpenLocally(e):
+	case !f.pinToInitiator(e) && f.mayOpenLocally(e):
 		f.openFlow(now, table, e)
 		f.copyDecision(now, table, e)
 	default:
@@ -226,7 +227,7 @@ func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 	}
 	_, request.Policy = request.Classify(active)
 	request.Tuple, request.IsEstablished = tuple, e.isMidstream
-	request.Lease.IsLongLived = e.isTCP() && (request.Destination.Service != 0 || isReverseDenied(active, tuple))
+	request.Lease.IsLongLived = e.isTCP() && (request.Destination.Service != 0 || isSharedAddress(active, tuple) || isReverseDenied(active, tuple))
 	return request
 }
 
@@ -406,8 +407,9 @@ func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry
 }
 
 func (f *Forwarder) selectIdleTimeout(active *config.Config, info flow.Info, latest activity) time.Duration {
-	isEstablished := policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP && latest.isEstablished()
-	if isEstablished && (info.Service != 0 || f.options.Codec.IsLegacy(info.Decision.Path.Site) || isReverseDenied(active, info.Tuple.FiveTuple())) {
+	tuple := info.Tuple.FiveTuple()
+	if tuple.Protocol == policy.ProtocolTCP && latest.isEstablished() &&
+		(info.Service != 0 || isSharedAddress(active, tuple) || f.options.Codec.IsLegacy(info.Decision.Path.Site) || isReverseDenied(active, tuple)) {
 		return serviceIdleTimeout
 	}
 	return idleTimeout

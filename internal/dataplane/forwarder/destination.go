@@ -3,6 +3,7 @@ package forwarder
 import (
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 )
@@ -58,8 +59,38 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	return !state.hasLeft
 }
 
-// reviewBinding updates the abandonedSite of e, and reports whether it has changed.
+// pinToInitiator reports whether one of a service's sites has opened the TCP connection of e, which has no flow.
+// Another site would reset it, so its reply flow then leads to that site.
+func (f *Forwarder) pinToInitiator(e *entry) bool {
+	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
+	if e.isMidstream && e.isOriginKnown && e.initiator != f.options.Site &&
+		isSharedAddress(active, reverse) && active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
+		e.control.pinnedSite = e.initiator
+	}
+	return e.control.pinnedSite != 0
+}
+
+// reviewPinnedSite gives e a flow to any site of the service if the pinned one is unreachable or has left it, and reports whether it did.
+func (f *Forwarder) reviewPinnedSite(now mesh.Time, table *flow.Table, e *entry) bool {
+	site := e.control.pinnedSite
+	if site == 0 || e.isDenied || table.FindByTuple(e.key.FiveTuple()) != nil {
+		e.control.pinnedSite = 0
+		return false
+	}
+	// A site that is not probed yet counts as silent, so it is judged only once the flow has a path.
+	if e.path.Site == 0 && findFlow(table, e) != nil || e.path.Site != 0 && f.canDeliverReplies(now, site, e) {
+		return false
+	}
+	e.control.pinnedSite = 0
+	f.openReplyFlow(now, table, e, policy.DefaultID)
+	return true
+}
+
+// reviewBinding updates the pinnedSite and the abandonedSite of e, and reports whether its flow may have changed.
 func (f *Forwarder) reviewBinding(now mesh.Time, table *flow.Table, e *entry) bool {
+	if f.reviewPinnedSite(now, table, e) {
+		return true
+	}
 	var abandoned flow.Info
 	if bound := table.FindByTuple(e.key.FiveTuple()); bound != nil {
 		if info := bound.Info(); info.Inbound && !f.canDeliverReplies(now, info.Decision.Path.Site, e) {

@@ -86,3 +86,40 @@ func TestPacketsLeaveASiteThatAnEditRemovesFromTheirService(t *testing.T) {
 	m.applyEdit("update service service-1 sites=site-2")
 	m.client.transferPackets(backup, newPacket(serviceTuple, ippacket.FlagACK))
 }
+
+// openFromService lets the hub open a connection to the client, which prefers the service's other site.
+func (m *testMesh) openFromService() (preferred *testSite) {
+	preferred = m.addSite(2)
+	m.advanceTime(time.Minute)
+	m.hub.decision, m.client.decision.Path = m.server.decision, mesh.Path{Site: 2}
+	m.hub.openConnection(m.client, serviceTuple.Reverse())
+	return preferred
+}
+
+func TestIdleConnectionFromAServiceKeepsItsFlow(t *testing.T) {
+	m := newTestMesh(t)
+	m.openFromService()
+	m.advanceTime(3 * idleTimeout)
+	if count := m.hub.table.OwnedCount(); count != 1 {
+		t.Fatalf("the hub owns %d flows, expected 1", count)
+	}
+	m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+}
+
+func TestConnectionFromAServiceReturnsToItsSiteWithoutAFlow(t *testing.T) {
+	for _, isReachable := range []bool{true, false} {
+		m, hasLeft := newTestMesh(t), false
+		m.client.options.HasLeftService = func(mesh.Time, mesh.SiteID, *config.Service) bool { return hasLeft }
+		preferred := m.openFromService()
+		_ = m.hub.table.Close(m.now, m.hub.table.FindByTuple(serviceTuple.Reverse()).Info().ID)
+		m.advanceTime(2 * idleTimeout)
+		m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Reason: mesh.ReasonUnreachable}}
+		if isReachable {
+			m.client.decisionBySite[1] = mesh.Decision{Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}
+			m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
+			hasLeft = true
+			m.advanceTime(2 * sweepInterval)
+		}
+		m.client.transferPackets(preferred, newPacket(serviceTuple, ippacket.FlagACK))
+	}
+}

@@ -93,7 +93,8 @@ type testSite struct {
 	decision  mesh.Decision  // for every new flow
 	version   *config.Config // nil for that of the mesh
 
-	isCatchingUp bool
+	decisionBySite map[mesh.SiteID]mesh.Decision // replaces decision for the flows to a site
+	isCatchingUp   bool
 }
 
 func newTestMesh(t *testing.T) *testMesh {
@@ -205,7 +206,10 @@ func (s *testSite) expectDrops(cause DropCause, count uint64) {
 	s.mesh.waitUntil("drops with cause "+cause.String(), func() bool { return s.ReadStatistics().Drops[cause] == count })
 }
 
-func (s *testSite) PlaceFlow(mesh.Time, mesh.Destination, *policy.Policy, mesh.Time) mesh.Decision {
+func (s *testSite) PlaceFlow(_ mesh.Time, destination mesh.Destination, _ *policy.Policy, _ mesh.Time) mesh.Decision {
+	if decision, exists := s.decisionBySite[destination.Site]; exists {
+		return decision
+	}
 	return s.decision
 }
 

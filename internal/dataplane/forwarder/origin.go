@@ -207,6 +207,9 @@ func (f *Forwarder) openReplyFlow(now mesh.Time, table *flow.Table, e *entry, po
 	f.closeReplyFlow(now, table, e)
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
+	if site := e.control.pinnedSite; site != 0 {
+		request.Destination = mesh.Destination{Site: site}
+	}
 	if policyID == policy.DefaultID {
 		policyID = active.Classify(cmp.Or(request.Destination.Site, e.initiator), tuple.Reverse(), e.dscp).ID
 	}
