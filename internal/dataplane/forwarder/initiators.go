@@ -83,8 +83,10 @@ func (f *Forwarder) recordNewEntry(now mesh.Time, e *entry) {
 	wait := recordWait{entry: e, changeNumber: changeNumber, deadline: now.Add(maxRecordDelay)}
 	state.hasWaitingEntries.Store(true) // before the counts are read, so that no wake-up is missed
 	state.writes.addWait(wait, state.file.writtenCount.Load())
-	state.file.requestSync(changeNumber)
-	state.syncs.addWait(wait, state.file.syncedCount.Load())
+	if isReverseDenied(f.config.Load(), e.key.FiveTuple()) {
+		state.file.requestSync(changeNumber)
+		state.syncs.addWait(wait, state.file.syncedCount.Load())
+	}
 }
 
 func (q *recordWaitQueue) addWait(wait recordWait, completedCount uint64) {
