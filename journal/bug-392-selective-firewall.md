@@ -24,6 +24,9 @@ The gateway stays ready if those rules block only ports, or have passed a packet
 
 **Proof.** One host has only a selective chain of nftables, and gets only packets for the blocked port. Another has that chain and a legacy rule that drops everything. Their counters and their nftables are the same,
 and only the second may be reported. The list of legacy tables in `/proc` is readable only by root, and the list of hooks needs `CONFIG_NETFILTER_NETLINK_HOOK`, which the supported kernels need not have.
-That leaves the socket option, which creates the table on the first host for good, so that `guard remove` no longer leaves the kernel as it was. See the attempt below.
+That leaves the socket option, which creates the table on the first host for good, so that `guard remove` no longer leaves the kernel as it was.
+
+**Failed attempt** ("Read iptables-legacy beside rules of nftables too", and its revert). It reported the second host. But the first, which never used iptables-legacy, was left with the tables `raw` and `mangle`,
+after which iptables-nft warns "iptables-legacy tables present" at every listing. A gateway must not change the host's firewall.
 
 `TestLegacyFirewallBesideASelectiveChainIsReported` is the expected failure.

@@ -25,10 +25,13 @@ Under a one-way denial it is denied, and its hosts must connect again. `TestAllo
 | Both lack the record because | Why no gateway can have it |
 |---|---|
 | The connection predates the upgrade, and does not go from a port of 32768 or more to one below | a5dadaf stored none |
-| Both data directories are lost | Nothing else holds it |
-| Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. The number itself is a choice |
+| Both data directories are lost, full or stalled | Nothing else holds it. Refusing new connections without a disk would break the promise that routing needs none |
+| Both machines lost power within 5 s of its SYN, and the denial came later | The attempt in [bug 395](bug-395-udp-after-a-joint-restart.md) failed |
+| Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. Any other number has the same two executions |
 
-## Open: a crash before the record is written
+## A crash just after the handshake
 
-Both processes can die between the handshake and the append, or both machines can lose power before the sync. The same test shows the resulting state. No further fix was tried. Holding each handshake until its record is synced would close it, but a slow or full disk could then stop every new connection,
-and the forwarder must work with such a disk.
+Both processes could die before the append. The SYN now waits for its record in `initiators.bin` ([bug 395](bug-395-udp-after-a-joint-restart.md)), and for its sync under a one-way denial.
+That file is apart from the table of connections, so that unanswered SYNs evict nothing. A restart copies its records into the free room of that table.
+
+`TestAllowedConnectionSurvivesACrashOfBothGatewaysAfterItsSYN` covers it, and `TestNewConnectionSurvivesTheCrashOfBothGateways` with real IPv4 and IPv6 packets.
