@@ -256,7 +256,7 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case current == nil && e.path != mesh.Path{}:
 		f.recordUnboundInitiator(now, e)
 		f.deleteEntry(now, table, e)
-	case current == nil:
+	case current == nil, current.Info().IsSuspended:
 		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
 		f.adoptFlow(now, table, e, current)

@@ -1,0 +1,32 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
+	"pathmesh.example/pathmesh/internal/mesh"
+)
+
+func TestSuspendedFlowCarriesNoPacketInEitherDirection(t *testing.T) {
+	m := newTestMesh(t)
+	request, reply := newPacket(serverTuple, 0), newPacket(serverTuple.Reverse(), 0)
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagSYN))
+	info := m.client.table.FindByTuple(serverTuple).Info()
+	edit := "update policy " + m.config.Policies.ByID(info.Policy).Name + " transports="
+	m.activateVersion(configtest.ApplyText(t, m.config, edit+"[cellular]"), m.client)
+	m.advanceTime(mesh.MinDwellTime + 2*time.Second)
+	m.client.injectPackets(request)
+	m.client.expectDrops(DropUnreachable, 1)
+	m.server.injectPackets(reply)
+	m.server.expectDrops(DropUnreachable, 1)
+
+	m.activateVersion(configtest.ApplyText(t, m.client.version, edit+"[private,broadband]"), m.client)
+	m.advanceTime(2 * time.Second)
+	m.client.transferPackets(m.server, request)
+	m.server.transferPackets(m.client, reply)
+	if id := m.client.table.FindByTuple(serverTuple).Info().ID; id != info.ID {
+		t.Errorf("the tuple has flow %d, expected %d", id, info.ID)
+	}
+}
