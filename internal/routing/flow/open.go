@@ -232,6 +232,8 @@ func (t *Table) retryFlow(now mesh.Time, flow *Flow, key pendingKey) bool {
 	decision := mesh.Decision{Reason: mesh.ReasonUnreachable}
 	if t.hasDestination(key.destination) {
 		decision = t.selectPlacement(now, flow, key, t.resolvePolicy(key.policy))
+	} else if t.isCatchingUp { // The current version may have that destination under another ID.
+		return false
 	}
 	if decision.Reason == mesh.ReasonPending {
 		return false
