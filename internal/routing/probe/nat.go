@@ -9,9 +9,13 @@ import (
 // maxOwnerSilence is how long a silent peer may still own flows to the local site. The bindings expire then.
 const maxOwnerSilence = 5 * time.Minute
 
+// ownerTestTimeout is the time in which an owner whose path has failed tests its other tunnels, and so completes a round trip on any that delivers.
+const ownerTestTimeout = 700 * time.Millisecond
+
 // isOwnerUnreachable reports whether the peer owns flows on the path, and no path to it answers. An idle one may only seem alive.
 func (m *Monitor) isOwnerUnreachable(now mesh.Time) bool {
-	isSilent := !m.Peer.IsReachable() || now.Sub(m.Peer.lastRoundTripTime) > 2*MaxIdleProbeInterval
+	isSilent := !m.Peer.IsReachable() || now.Sub(m.Peer.lastRoundTripTime) > 2*MaxIdleProbeInterval ||
+		m.Peer.lastRoundTripTime < m.suspicionTime && now.Sub(m.suspicionTime) > ownerTestTimeout
 	return m.demand.isInUseByPeer && isSilent && m.state >= StateDown && now.Sub(m.inbound.arrivalTime) < maxOwnerSilence
 }
 
