@@ -36,6 +36,13 @@ func (b *backoff) servesFlows(now mesh.Time) bool {
 	return isRecent(now, b.flowRequestTime, pathRequestLifetime)
 }
 
+// expedite makes the next attempt due at once, if the attempts have backed off.
+func (b *backoff) expedite() {
+	if b.attemptCount >= maxRetryDoublings {
+		b.attemptTime = 0
+	}
+}
+
 // getUrgency returns mesh.Routine once the attempts are spaced so widely that waking a relay or the peer gains nothing.
 func (b *backoff) getUrgency(now mesh.Time) mesh.Urgency {
 	if b.attemptCount >= maxBusyAttempts && !b.servesFlows(now) {

@@ -116,6 +116,9 @@ func (t *Transport) resumePeer(now mesh.Time, site mesh.SiteID) {
 	if t.isForeign(site) {
 		t.handOff(now, site, func(now mesh.Time, owner *Transport) { owner.resumePeer(now, site) })
 	} else if p := t.peers.Get(site); p != nil {
+		if p.current == nil && p.setup != nil { // Its initiation has waited for a relay.
+			p.setup.handshake.backoff.expedite()
+		}
 		t.releaseMessages(now, p)
 		t.resumeTransfers(now, p)
 		t.handler.HandlePeerReady(now, site)
