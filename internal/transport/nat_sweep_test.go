@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // newNetworkWithoutRelays returns siteCount sites, and a function that runs officeA, which has just started.
@@ -43,7 +42,7 @@ func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
 }
 
 func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
-	network, runOffice := newNetworkWithoutRelays(t, maxSweepBatchSize)
+	network, runOffice := newNetworkWithoutRelays(t, 512)
 	runOffice(mesh.MaxFailoverTime - time.Second)
 	if err := network.checkOfficeIsKnown(); err != nil {
 		t.Error(err)
@@ -53,5 +52,7 @@ func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
 func TestLastSiteOfALargeMeshIsExpectedToBeContactedLate(t *testing.T) {
 	network, runOffice := newNetworkWithoutRelays(t, 3000)
 	runOffice(mesh.MaxFailoverTime)
-	knownbug.ExpectFailure(t, 79, network.checkOfficeIsKnown())
+	if err := network.checkOfficeIsKnown(); err != nil {
+		t.Error(err)
+	}
 }
