@@ -132,8 +132,7 @@ func (t *Transport) MaintainReachability(now mesh.Time) {
 // openNATsToSites pings sites from each local NAT, if neither a relay nor a public uplink could bring a signal.
 // Any site may own flows to the local one whose bindings never arrived, and needs such a tunnel for their failover.
 func (t *Transport) openNATsToSites(now mesh.Time) {
-	needsEarlyStart := t.config.InstalledSiteCount() > handshakesPerSecond/3
-	if now.Sub(t.firstHomeCheckTime) < homeCheckInterval && !needsEarlyStart ||
+	if now.Sub(t.firstHomeCheckTime) < homeCheckInterval ||
 		slices.ContainsFunc(t.config.Relays(), func(relay mesh.SiteID) bool { return t.isRelayAnswering(now, relay) }) {
 		return
 	}

@@ -17,9 +17,9 @@ const (
 	// firstSweepPairCount bounds the pings of the first round if all sites start together, while the relays may only be busy.
 	firstSweepPairCount = maxOpenedSiteCount * maxOpenedSiteCount
 	// maxSweepBatchSize bounds one round, which delays the site's other handshakes by maxSweepBatchSize / handshakesPerSecond.
-	maxSweepBatchSize = 4096
-	// sweepRatePerSite covers three attempts of an initiation to each of two public uplinks.
-	sweepRatePerSite = 9 * units.Kbit
+	maxSweepBatchSize = 512
+	// sweepRatePerSite covers four attempts of an initiation to each of two public uplinks.
+	sweepRatePerSite = 12 * units.Kbit
 )
 
 // natSweep is the progress through the inventory.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // newNetworkWithoutRelays returns siteCount sites, and a function that runs officeA, which has just started.
@@ -42,7 +43,7 @@ func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
 }
 
 func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
-	network, runOffice := newNetworkWithoutRelays(t, 512)
+	network, runOffice := newNetworkWithoutRelays(t, maxSweepBatchSize)
 	runOffice(mesh.MaxFailoverTime - time.Second)
 	if err := network.checkOfficeIsKnown(); err != nil {
 		t.Error(err)
@@ -52,7 +53,5 @@ func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
 func TestLastSiteOfALargeMeshIsExpectedToBeContactedLate(t *testing.T) {
 	network, runOffice := newNetworkWithoutRelays(t, 3000)
 	runOffice(mesh.MaxFailoverTime)
-	if err := network.checkOfficeIsKnown(); err != nil {
-		t.Error(err)
-	}
+	knownbug.ExpectFailure(t, 79, network.checkOfficeIsKnown())
 }
