@@ -12,16 +12,30 @@ A sample proves nothing about the other sites, so an uplink that reaches only a 
 
 **Test.** `TestRemoteFaultsMarkNoWorkingUplinkDown`, formerly an expected failure.
 
-## NAT tunnels stayed closed (fixed; within 3 s only in a mesh of about 64 sites)
+## NAT tunnels stayed closed (fixed, but for an unrecorded owner in a large mesh)
 
-**Cause.** A restarted site does not know who owns flows to it, and without a relay those cannot signal it. Above 64 sites it contacted nobody.
+**Cause.** A restarted site did not know who owns flows to it, and without a relay those cannot signal it. Above 64 sites it contacted nobody.
 
-**Fix.** Until it hears a relay, it contacts each site once, up to 64 a second. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` was an expected failure, and
-`TestSiteWithoutRelaysContactsEverySiteOnce` has 300 sites. **Cost:** one handshake with every site after such a start.
+**Fix.** Until it hears a relay, it contacts the owners that its summary lists, and each other site once. A mesh of up to 750 sites is contacted at once, if the uplink has 12 kbit/s for each.
+**Cost:** one handshake with every site after such a start. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` fails without each part; `TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover` checks the limit.
 
-**Given up: 3 s in a mesh of thousands.** Executions that differ only in which site owns the flow look the same to a process without a record of that, because its NAT drops all that the owner sends. So it must
-send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow cellular uplink cannot carry. When a region's power returns, all its sites share one cellular trunk.
-**Open, not attempted:** the bound does not cover a few hundred sites or a fast uplink, where a faster sweep would do. And a record on disk would help a site that keeps its disk, but not with a flow whose binding never arrived, as in the test. `TestLastSiteOfALargeMeshIsExpectedToBeContactedLate` is the expected failure.
+**Given up: 3 s for an owner that is not on disk,** because the disk is lost or the binding never arrived, in a larger mesh or on a slower uplink. Executions that differ only in which site owns the flow look the same to that process,
+because its NAT drops all that the owner sends. So it must send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow uplink cannot carry.
+That bound is 0.9 kbit/s for each site, with no retry, answer or data. Between it and 12 kbit/s nothing was tried.
+
+**Failed attempt, for a fast uplink** (the commit "Try contacting a mesh of thousands at once after a restart", and its revert). It reached the last of 3,000 sites in time. But a site cannot tell that it restarted alone.
+In these simulated runs of `veltora`, one each, all sites restart together, and the relays a second later:
+
+| Gateways | Whole mesh at once | Violations | Mean branch's busiest second (kbit/s) | Mean branch's CPU (%) |
+|--:|---|---|--:|--:|
+| 760 | No | None | 575 | 1.05 |
+| 760 | Yes | None | 1,426 | |
+| 1,506 | Yes | P4, 1 | 1,646 | 2.9 |
+| 3,000 | No | None | 544 | 1.4 |
+| 3,000 | Yes | P4, 1 | 3,115 | 5.8 |
+
+Both violations are new flows that missed their default path. They were not traced; the likely cause is that the sweep takes the budget of handshakes for one to two seconds. The limit of 750 is about the largest size that did no harm.
+`TestLastSiteOfALargeMeshIsExpectedToBeContactedLate` is the expected failure.
 
 ## Flows stayed on cellular long after a repair (fixed)
 

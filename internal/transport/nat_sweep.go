@@ -16,8 +16,8 @@ const (
 	sweepDuration = 5 * time.Minute
 	// firstSweepPairCount bounds the pings of the first round if all sites start together, while the relays may only be busy.
 	firstSweepPairCount = maxOpenedSiteCount * maxOpenedSiteCount
-	// maxSweepBatchSize bounds one round, which delays the site's other handshakes by maxSweepBatchSize / handshakesPerSecond.
-	maxSweepBatchSize = 512
+	// maxSweepBatchSize bounds one round, which delays the site's other handshakes by up to half a second.
+	maxSweepBatchSize = handshakesPerSecond / 2
 	// sweepRatePerSite covers four attempts of an initiation to each of two public uplinks.
 	sweepRatePerSite = 12 * units.Kbit
 )

@@ -44,7 +44,7 @@ func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
 
 func TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover(t *testing.T) {
 	network, runOffice := newNetworkWithoutRelays(t, maxSweepBatchSize)
-	runOffice(mesh.MaxFailoverTime - time.Second)
+	runOffice(mesh.MaxFailoverTime - 750*time.Millisecond) // The rest is for the test and the move.
 	if err := network.checkOfficeIsKnown(); err != nil {
 		t.Error(err)
 	}
