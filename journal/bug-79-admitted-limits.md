@@ -17,7 +17,7 @@ A sample proves nothing about the other sites, so an uplink that reaches only a 
 **Cause.** A restarted site did not know who owns flows to it, and without a relay those cannot signal it. Above 64 sites it contacted nobody.
 
 **Fix.** Until it hears a relay, it contacts the owners that its summary lists, and each other site once. A mesh of up to 750 sites is contacted at once, if the uplink has 12 kbit/s for each.
-**Cost:** one handshake with every site after such a start. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` fails without each part; `TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover` checks the limit.
+**Cost:** one handshake with every site after such a start. `TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays` failed without it on a fast and on a slow uplink; `TestLastOfSeveralHundredSitesIsContactedInTimeForAFailover` checks the limit.
 
 **Given up: 3 s for an owner that is not on disk,** because the disk is lost or the binding never arrived, in a larger mesh or on a slower uplink. Executions that differ only in which site owns the flow look the same to that process,
 because its NAT drops all that the owner sends. So it must send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow uplink cannot carry.
