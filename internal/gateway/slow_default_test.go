@@ -6,7 +6,6 @@ import (
 
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // placeBesideSlowDefaultPath returns the uplink of the first flow to a site whose mpls uplink adds delay in each direction.
@@ -25,18 +24,33 @@ func TestFirstFlowWaitsASecondForItsDefaultPath(t *testing.T) {
 	}
 }
 
-func TestFirstFlowIsExpectedToPassOverAVerySlowDefaultPath(t *testing.T) {
+func TestFirstFlowWaitsForAVerySlowDefaultPath(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 321, checkUplink(placeBesideSlowDefaultPath(t, 1100*time.Millisecond), mpls))
+	for _, delay := range []time.Duration{700 * time.Millisecond, 1100 * time.Millisecond, 1220 * time.Millisecond} {
+		if err := checkUplink(placeBesideSlowDefaultPath(t, delay), mpls); err != nil {
+			t.Errorf("delay %v: %v", delay, err)
+		}
+	}
 }
 
-func TestFirstFlowTakesARelayAboutASecondAfterItsAnswer(t *testing.T) {
+func TestFirstFlowWaitsForADefaultPathThatBecameSlowDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openSettledFlow(toTarget, "default")
+	failUplinks(f.target, mpls, isp, lte)
+	f.RunFor(mesh.MaxMeasurementAge + time.Second)
+	failUplinks(f.target)
+	f.target.Impairments[mpls] = addDelay(time.Second)
+	f.expectDecision(f.openFlow(toTarget, "default"), mpls, mesh.ReasonDefaultPath)
+}
+
+func TestFirstFlowTakesARelayOnceNoTunnelCanAnswer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
 	requestTime := f.Now
 	id := f.openFlow(toTarget, "default")
-	if waitTime := f.Now.Sub(requestTime); !f.decisions[id].Path.IsRelayed() || waitTime > 2500*time.Millisecond {
-		t.Errorf("decision %+v after %v, expected a relayed path within 2.5 s", f.decisions[id], waitTime)
+	if waitTime := f.Now.Sub(requestTime); !f.decisions[id].Path.IsRelayed() || waitTime > mesh.MaxRoundTripAge+500*time.Millisecond {
+		t.Errorf("decision %+v after %v, expected a relayed path within 3 s", f.decisions[id], waitTime)
 	}
 }

@@ -53,7 +53,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			bestIndex, bestRank = index, rank
 		}
 	}
-	best, isWaiting := ranked.candidates[bestIndex].PathState, false
+	best, isWaiting, mayBeSlow := ranked.candidates[bestIndex].PathState, false, false
 	chosen, hasRecovered := best, best.RecoveryTime >= firstAnswerTime
 	firstAnswerTime = max(firstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
 	for index := range ranked.paths {
@@ -61,8 +61,12 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
 			continue
 		}
+		hasAnswered := now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge
+		// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
+		// A slow uplink is silent for that long after an outage.
+		mayBeSlow = mayBeSlow || !hasAnswered && (!preferred.IsUplinkSilent || hasRecovered)
 		switch {
-		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
+		case hasAnswered:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
 			// P3's check has shown it alive, and one late answer does not refute that.
 			if preferred.Liveness < LivenessDown && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
@@ -77,14 +81,15 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		// Its timeout counts from the answer to a request that is no older, so that a stalled peer is not taken for a dead path.
 		case best.LastRoundTripTime <= preferred.LastTestTime:
 			plan.Tests, isWaiting = append(plan.Tests, best), true
-		// Its timeout was a guess.
-		case preferred.LastRoundTripTime == 0 && !preferred.IsUplinkSilent:
-			isWaiting = true
 		default: // It may be slower than the path that answered.
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
-	if deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout)); isWaiting && !isOverdue && now < deadline {
+	deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout))
+	if mayBeSlow {
+		deadline, isWaiting = firstAnswerTime.Add(mesh.MaxRoundTripAge), true
+	}
+	if isWaiting && !isOverdue && now < deadline {
 		plan.RetryTime = deadline
 		return plan
 	}

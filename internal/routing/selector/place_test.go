@@ -92,8 +92,11 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 		"first choice is drained": {
 			0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls},
 		},
+		"first choice may be slow": {
+			2400 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(time.Second/2))}, outcome{},
+		},
 		"first choice never answers": {
-			1500 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
+			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls, tests: []mesh.Path{isp}},
 		},
 		"first choice answered, and is late since": {
@@ -103,8 +106,11 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 		"first choice was down before the first answer": {
 			time.Second, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(2*time.Second))}, outcome{tests: []mesh.Path{isp}},
 		},
-		"first choice timed out after a later request was answered": {
-			time.Second, paths{newPath(mpls, 10, withRoundTripAge(400*time.Millisecond)), newPath(isp, 0, withDown, withTestAge(time.Second/2))},
+		"first choice is on a silent uplink, and timed out after a later request was answered": {
+			time.Second, paths{
+				newPath(mpls, 10, withRoundTripAge(400*time.Millisecond)),
+				newPath(isp, 0, withDown, withTestAge(time.Second/2), func(s *selector.PathState) { s.IsUplinkSilent = true }),
+			},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls},
 		},
 		"first choice was down, and may be twice as slow": {
