@@ -77,6 +77,9 @@ func delayOneWay(outbound bool, delay time.Duration) gatewaytest.Impairment {
 	}
 }
 
+// maxQueuedSilence is for how long a dwelling flow stays on a silent path, because a queue may have filled between two packets.
+const maxQueuedSilence = 2600 * time.Millisecond
+
 func TestOnlyFailureOverridesDwellTime(t *testing.T) {
 	for name, impairment := range map[string]gatewaytest.Impairment{
 		"20% loss":                addLoss(0.2),
@@ -95,8 +98,7 @@ func TestOnlyFailureOverridesDwellTime(t *testing.T) {
 	t.Run("failure", func(t *testing.T) {
 		f := newDwellFixture(t)
 		failUplinks(f.source, isp)
-		// Until 1.1 s after the next probe was due, the silence may be a spike in delay.
-		f.RunFor(1100 * time.Millisecond)
+		f.RunFor(maxQueuedSilence)
 		f.expectMoveCount(1)
 		f.waitForUplink(f.moves[0].ID, mpls, mesh.ReasonPathFailed, 250*time.Millisecond)
 	})

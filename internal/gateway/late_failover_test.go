@@ -23,7 +23,7 @@ func TestEndedDelayStepDoesNotLengthenFailover(t *testing.T) {
 	f.RunFor(300 * time.Millisecond)
 	f.expectMoveCount(1)
 	failUplinks(f.source, isp)
-	f.waitForUplink(f.moves[0].ID, mpls, mesh.ReasonPathFailed, 2*time.Second)
+	f.waitForUplink(f.moves[0].ID, mpls, mesh.ReasonPathFailed, maxQueuedSilence+250*time.Millisecond)
 }
 
 // expectFailover expects the flow to leave its present path within the promised 3 s.
@@ -88,7 +88,7 @@ func TestRestoredFlowLeavesPathThatIsDeadOutbound(t *testing.T) {
 func TestFailureStaysConfirmedWhileFlowsWait(t *testing.T) {
 	f := newDwellFixture(t)
 	failUplinks(f.source, mpls, isp, lte)
-	f.RunFor(2 * time.Second)
+	f.RunFor(maxQueuedSilence + 250*time.Millisecond)
 	monitor := f.source.Prober().MonitorPath(f.moves[0].Decision.Path)
 	for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += gatewaytest.StepDuration {
 		if monitor.State() != probe.StateFailed {

@@ -8,28 +8,25 @@ import (
 
 // This file bounds the time of StateFailed on a path in use: P5 sets the earliest, and the 3 s of a failover the latest.
 const (
-	// sparseFailureSilence replaces failureSilence on a path without critical flows. A deep buffer can fill between two of its
-	// packets, which is no failure (P5), so the verdict waits for as long as a failover within 3 s allows.
-	sparseFailureSilence = 2400 * time.Millisecond
 	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
 	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
 	// minVerdictPause is the shortest pause of the gateway that delays a verdict. A shorter one resembles the gap between two probes.
 	minVerdictPause = 250 * time.Millisecond
-	// resumeMargin is by how much a verdict after a pause or a start precedes its deadline, because the gateway is busy then.
-	resumeMargin = 100 * time.Millisecond
+	// verdictMargin is by how much a verdict precedes its deadline unless a queue has shown, because a failure makes the gateway busy.
+	verdictMargin = 100 * time.Millisecond
 )
 
-// getMinFailureTime returns until when a queue could explain the running test.
+// getMinFailureTime returns until when a queue could explain the running test. A deep buffer can fill between
+// any two packets, which is no failure (P5), so the verdict waits for as long as a failover within 3 s allows.
 func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
+	hasResumed := m.lastRoundTripTime <= m.shard.resumeTime || m.measureRecentPause() > 0
 	switch {
 	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
-	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
-		return m.getVerdictDeadline(now).Add(-resumeMargin)
-	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime), m.EarlierOnsetTime() != 0:
+	case m.EarlierOnsetTime() != 0 && !hasResumed: // That outage ended without a longer round trip, so it lost packets.
 		return m.getDeliveryTime().Add(failureSilence)
 	}
-	return m.getOnsetTime().Add(sparseFailureSilence)
+	return m.getVerdictDeadline(now).Add(-verdictMargin)
 }
 
 // measureRecentPause returns the part of the gateway's latest short pause that followed the onset. A failover's count excludes it.
