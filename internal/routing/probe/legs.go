@@ -44,7 +44,12 @@ func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessa
 			}
 			metrics, isUsable := p.EstimateLeg(now, monitor)
 			isPending := monitor.state == StateUnknown && !monitor.IsOverdue(now)
-			if isUsable {
+			// A line that has just returned may lose a burst of packets, or gain delay. Flows cannot wait until it is usable again.
+			hasReturned := monitor.hasJustReturned(now)
+			if !isUsable && hasReturned {
+				metrics.LossPercent = max(metrics.LossPercent, OutageLossPercent)
+			}
+			if isUsable || hasReturned {
 				report.Legs = append(report.Legs, wire.Leg{
 					RelayOut: path.Local, Remote: path.Remote, LatencyMs: uint16(min(metrics.LatencyMs, math.MaxUint16)),
 					JitterMs: float32(metrics.JitterMs), LossPercent: float32(metrics.LossPercent),
@@ -57,6 +62,11 @@ func (p *Shard) ReportLegs(now mesh.Time, site *config.Site, query wire.LegMessa
 		}
 	}
 	return report, len(report.Legs) > 0 || !isWaiting
+}
+
+// hasJustReturned reports whether an outage of the path, and of all others to its peer, ended within the time of a failover.
+func (m *Monitor) hasJustReturned(now mesh.Time) bool {
+	return m.outageEndTime != 0 && now.Sub(min(m.outageEndTime, m.Peer.reachableTime)) < mesh.MaxFailoverTime
 }
 
 // isReturningHub reports whether site has many peers, and has just ended an outage of all its paths.

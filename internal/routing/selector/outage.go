@@ -53,8 +53,9 @@ func (p *Planner) planOutage(now mesh.Time, group *Group, plan *Plan) {
 	if plan.Search >= SearchBlocked && group.SearchTime == 0 {
 		group.SearchTime = now
 	}
-	// Flows within their dwell time need a recent verdict. A slow path has no time for one after another path has answered.
-	if group.HasDwellingFlow && (len(plan.Targets) > 0 || current.Timeout > searchTimeout) {
+	// Flows within their dwell time need a recent verdict. A slow path has no time for one after another path has answered,
+	// nor has a search that needed several rounds.
+	if group.HasDwellingFlow && (len(plan.Targets) > 0 || current.Timeout > searchTimeout || group.awaitsRelayedAnswer(now)) {
 		plan.Confirmation = current
 		if second := group.findPath(group.Second.Path); second != nil && second.Liveness > current.Liveness {
 			plan.Confirmation = second
