@@ -6,18 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-func TestFailoverToSlowPathIsExpectedToExceedThreeSeconds(t *testing.T) {
+// The first request on that path leaves once the failure shows, and its answer takes 2.44 s.
+func TestFailoverThroughVerySlowRelayIsExpectedToExceedThreeSeconds(t *testing.T) {
 	var violation error
-	for offset := time.Duration(0); offset < time.Second; offset += 170 * time.Millisecond {
-		f, id := newTwoPathFixture(t, 4, 1200*time.Millisecond)
+	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 170 * time.Millisecond {
+		f, delay := newFixture(t), addDelay(600*time.Millisecond)
+		for _, relay := range f.Nodes[:2] {
+			relay.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+		}
+		id := f.openSettledFlow(toTarget, "wired")
 		f.RunFor(offset)
-		failUplinks(f.source, mpls)
+		f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
 		f.RunFor(mesh.MaxFailoverTime)
-		violation = errors.Join(violation, checkUplink(f.decisions[id].Path.Local, isp))
+		if !f.decisions[id].Path.IsRelayed() {
+			violation = errors.New("the flow is on its failed path after 3 s")
+		}
 	}
 	knownbug.ExpectFailure(t, 91, violation)
 }

@@ -21,43 +21,60 @@ func TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover(t *testing.
 	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
 }
 
-// The site returns through a relay. One burst of loss takes the first requests, and the delay doubles with it.
-func TestFailoverWhoseFirstRequestsAreLostIsExpectedToBeLate(t *testing.T) {
-	const burstStart, burstEnd = 600 * time.Millisecond, 1300 * time.Millisecond
+// isFailoverThroughRelayInTime ends an outage of target, whose uplinks then have impairment and are reachable only through a relay.
+func isFailoverThroughRelayInTime(t *testing.T, outageDuration time.Duration, impairment func(elapsedTime time.Duration) (time.Duration, bool)) bool {
+	t.Helper()
 	f := newFixture(t)
 	id := f.openSettledFlow(toTarget, "wired")
 	f.startDwellTime(id)
 	failedPath := f.decisions[id].Path
 	failUplinks(f.target, mpls, isp, lte)
 	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
-	f.RunFor(4 * time.Second)
+	f.RunFor(outageDuration)
 	returnTime := f.Now
-	impairment := func(bool) (time.Duration, bool) {
-		if elapsedTime := f.Now.Sub(returnTime); elapsedTime > burstStart {
-			return 310 * time.Millisecond, elapsedTime < burstEnd
-		}
-		return 150 * time.Millisecond, false
-	}
+	impair := func(bool) (time.Duration, bool) { return impairment(f.Now.Sub(returnTime)) }
 	failUplinks(f.target)
-	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{impairment, impairment, impairment}
+	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{impair, impair, impair}
 	f.RunFor(mesh.MaxFailoverTime)
+	return f.decisions[id].Path != failedPath
+}
+
+// One burst of loss takes the first requests, and the delay doubles with it.
+func TestFailoverWhoseFirstRequestsAreLostIsInTime(t *testing.T) {
+	const burstStart, burstEnd = 600 * time.Millisecond, 1300 * time.Millisecond
+	for outageDuration := 4 * time.Second; outageDuration < 5*time.Second; outageDuration += 170 * time.Millisecond {
+		if !isFailoverThroughRelayInTime(t, outageDuration, func(elapsedTime time.Duration) (time.Duration, bool) {
+			if elapsedTime > burstStart {
+				return 310 * time.Millisecond, elapsedTime < burstEnd
+			}
+			return 150 * time.Millisecond, false
+		}) {
+			t.Errorf("outage of %v: the flow is on its failed path 3 s after a relayed one began to deliver", outageDuration)
+		}
+	}
+}
+
+// More than half of the round trips complete, so the path delivers. But the losses can take every request that is sent in time.
+func TestFailoverWhoseRequestsAreAllLostIsExpectedToBeLate(t *testing.T) {
+	const period, lossDuration = 500 * time.Millisecond, 240 * time.Millisecond
 	var violation error
-	if f.decisions[id].Path == failedPath {
-		violation = errors.New("the flow is on its failed path 3 s after a relayed one began to deliver")
+	for phase := time.Duration(0); phase < period && violation == nil; phase += 50 * time.Millisecond {
+		if !isFailoverThroughRelayInTime(t, 4*time.Second, func(elapsedTime time.Duration) (time.Duration, bool) {
+			return period - gatewaytest.StepDuration, (elapsedTime+phase)%period < lossDuration // A reply meets the phase of its request.
+		}) {
+			violation = errors.New("the flow is on its failed path 3 s after a relayed one began to deliver")
+		}
 	}
 	knownbug.ExpectFailure(t, 16, violation)
 }
 
 // A round trip of that path is recent enough for a move for only 40 ms.
-func TestFailoverToPathOfNearlyMaximalRoundTripIsExpectedToExceedContract(t *testing.T) {
+func TestFailoverToPathOfNearlyMaximalRoundTripIsInTime(t *testing.T) {
 	const roundTrip = 2460 * time.Millisecond
-	var violation error
-	for offset := time.Duration(0); offset < time.Second; offset += 340 * time.Millisecond {
+	for offset := time.Duration(0); offset < time.Second; offset += 170 * time.Millisecond {
 		f, id := newTwoPathFixture(t, 4, roundTrip/2-gatewaytest.StepDuration)
 		f.RunFor(8*time.Second + offset)
 		failUplinks(f.source, mpls)
-		f.RunFor(1200*time.Millisecond + 3*roundTrip/2)
-		violation = errors.Join(violation, checkUplink(f.decisions[id].Path.Local, isp))
+		f.expectFailover(id)
 	}
-	knownbug.ExpectFailure(t, 91, violation)
 }

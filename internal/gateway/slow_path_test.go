@@ -13,7 +13,6 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // slowLink is an uplink whose delays grow gradually to their final values, so that the growth is no failure.
@@ -147,7 +146,7 @@ func TestRoundTripThatGrowsDuringPauseKeepsDwellingFlow(t *testing.T) {
 	}
 }
 
-func TestSlowPathWithoutBudgetIsExpectedToMissFailover(t *testing.T) {
+func TestFlowLeavesSlowPathWithoutDailyBudgetInTime(t *testing.T) {
 	inventory := newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks[isp].Metered = site.Name == "site-6" })
 	genesis, err := config.NewGenesis(inventory, []policy.Spec{{
 		Name: "wired", AllowRelay: new(false), Transports: []policy.Transport{policy.TransportPrivate, policy.TransportBroadband},
@@ -160,8 +159,7 @@ func TestSlowPathWithoutBudgetIsExpectedToMissFailover(t *testing.T) {
 	id := f.openSettledFlow(toTarget, "wired")
 	f.startDwellTime(id)
 	f.slowDownUplink(slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true})()
-	f.RunFor(mesh.MaxFailoverTime)
-	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+	f.expectFailover(id)
 }
 
 // The copies on such a path can resume at any time, and only its state ends them.

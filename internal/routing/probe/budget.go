@@ -24,7 +24,6 @@ const (
 
 // budget is a token bucket. The zero value is full. Extra samples leave half of it to
 // tests, and the tests of idle paths, which a failover needs too, leave a quarter to those of paths with flows.
-// The requests of WatchSlowPath take only the first quarter.
 type budget struct {
 	spentCount, capacity float64
 }
@@ -38,7 +37,6 @@ func (b *budget) refill(elapsed time.Duration, pathCount int) {
 func (b *budget) hasTokens() bool         { return b.spentCount < b.capacity }
 func (b *budget) hasIdleTestTokens() bool { return b.spentCount < b.capacity*3/4 }
 func (b *budget) hasSpareTokens() bool    { return b.spentCount < b.capacity/2 }
-func (b *budget) hasSeriesTokens() bool   { return b.spentCount < b.capacity/4 }
 
 // lateness is the allowance for a host that has recently run late. It falls linearly. The zero value allows nothing.
 type lateness struct {

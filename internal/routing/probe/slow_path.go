@@ -25,8 +25,11 @@ func (m *Monitor) IsSlow() bool {
 }
 
 // WatchSlowPath must be called in every tick in which the path of monitor is slow and has flows. wireVersion is that of its site.
-func (p *Prober) WatchSlowPath(now mesh.Time, monitor *Monitor, hasDwellingFlow bool, wireVersion uint8) {
+func (p *Prober) WatchSlowPath(now mesh.Time, monitor *Monitor, isFirstPath, hasDwellingFlow bool, wireVersion uint8) {
 	shard, needsQuery := monitor.shard, monitor.roundTrip >= minQueriedRoundTrip
+	if !isFirstPath && shard.isOverDailyBudget(monitor) {
+		return // No copies can use it.
+	}
 	if !hasDwellingFlow && !needsQuery || !shard.continueSeries(now, monitor) {
 		return
 	}
@@ -36,9 +39,24 @@ func (p *Prober) WatchSlowPath(now mesh.Time, monitor *Monitor, hasDwellingFlow 
 	}
 }
 
-// mayContinueSeries reports whether the budgets allow a request or a query on the path of monitor.
+// RenewRoundTrip must be called in every tick in which flows wait for the path of monitor. If its round
+// trips may expire (P3) before a move could take effect, it sends a request, so that one completes in every tick.
+func (p *Prober) RenewRoundTrip(now mesh.Time, monitor *Monitor) {
+	shard, validDuration := monitor.shard, mesh.MaxRoundTripAge-monitor.roundTrip
+	mayExpire := validDuration > 0 && validDuration < 4*shard.options.TickInterval
+	if monitor.roundTripCount == 0 && monitor.Path.IsRelayed() {
+		_, legRoundTrip, _ := p.SelectControlPath(now, monitor.Path.Relay, 0)
+		mayExpire = legRoundTrip >= minSlowRoundTrip
+	}
+	if mayExpire && monitor.lastSendTime < now {
+		shard.sendProbe(now, monitor, mesh.Urgent, mesh.ClassSample, true)
+	}
+}
+
+// mayContinueSeries reports whether a request or a query may leave on the path of monitor. A failover depends
+// on them, so only the rates that the two gateways can process limit them.
 func (p *Shard) mayContinueSeries(now mesh.Time, monitor *Monitor) bool {
-	return p.budget.hasSeriesTokens() && !p.isOverDailyBudget(monitor) && p.mayProbeOptionally(now, monitor)
+	return p.options.Sender.HasBudget(now, monitor.Path, mesh.ClassSample)
 }
 
 // continueSeries sends the request of this tick, and reports whether it could.
@@ -51,7 +69,6 @@ func (p *Shard) continueSeries(now mesh.Time, monitor *Monitor) bool {
 		*series = requestSeries{}
 		return false
 	}
-	p.budget.spentCount++
 	if now.Sub(series.endTime) > 2*p.options.TickInterval {
 		series.startTime = now
 	}
@@ -92,7 +109,6 @@ func (p *Shard) sendEchoQuery(now mesh.Time, monitor *Monitor) {
 		}
 	}
 	if fastest != nil {
-		p.budget.spentCount++
 		p.buffer = wire.EchoMessage{Type: wire.MessageEchoQuery, QueryTime: wire.NewTimestamp(now), Path: monitor.Path}.Append(p.buffer[:0])
 		p.options.Sender.SendProbe(now, fastest.Path, mesh.Urgent, mesh.ClassSample, p.buffer)
 	}

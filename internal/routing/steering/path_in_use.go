@@ -157,7 +157,7 @@ func (u *pathInUse) summarizeGroups() {
 func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	if u.monitor != nil && u.monitor.IsSlow() && !u.isEmpty() {
 		hasDwellingFlow := slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasDwellingFlow(now) })
-		s.prober.WatchSlowPath(now, u.monitor, hasDwellingFlow, s.sender.GetWireVersion(u.path.Site))
+		s.prober.WatchSlowPath(now, u.monitor, len(u.groups) > 0, hasDwellingFlow, s.sender.GetWireVersion(u.path.Site))
 	}
 	current := s.describePathInUse(now, u)
 	if current.Liveness == selector.LivenessDown && u.secondPathGroupCount > 0 {
@@ -173,11 +173,21 @@ func (s *Steering) reviewPathInUse(now mesh.Time, u *pathInUse) {
 	}
 	if current.Liveness != selector.LivenessUp {
 		s.markFailing(u)
+		s.renewSlowAlternatives(now, u)
 		return
 	}
 	isReviewDue := s.drawReview()
 	if isReviewDue || u.needsEveryTick || u.timers.BreachTime != 0 || selector.MayCongest(&current) || u.monitor.Peer.WithdrawalTime() != 0 {
 		s.stepGroups(now, u, isReviewDue, func(*flow.Group) bool { return true })
+	}
+}
+
+// renewSlowAlternatives calls RenewRoundTrip for the paths to the site of u that its failover is testing.
+func (s *Steering) renewSlowAlternatives(now mesh.Time, u *pathInUse) {
+	for _, monitor := range s.prober.FindPeer(u.path.Site).Monitors() {
+		if monitor != u.monitor && monitor.IsTesting() && monitor.State() < probe.StateDown {
+			s.prober.RenewRoundTrip(now, monitor)
+		}
 	}
 }
 
