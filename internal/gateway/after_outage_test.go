@@ -38,7 +38,7 @@ func TestEachRecoveryDoesNotRestartWaitForPreferredDefaultPath(t *testing.T) {
 	f := newFixture(t)
 	failUplinks(f.target, mpls, isp, lte)
 	id := f.requestFlow(toTarget, 0)
-	f.RunFor(time.Second)
+	f.RunFor(2 * time.Second) // The wait for a slow path then ends before that for a recovering one.
 	failUplinks(f.target, mpls, isp)
 	f.waitUntil(2*time.Second, "an answer", f.source.Prober().FindPeer(toTarget.Site).IsReachable)
 	f.RunFor(600 * time.Millisecond)

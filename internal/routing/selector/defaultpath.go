@@ -15,6 +15,8 @@ const (
 	defaultOrderTimeout = time.Second
 	// maxDefaultOrderTimeout bounds that.
 	maxDefaultOrderTimeout = 2 * time.Second
+	// maxSlowPathWait bounds a longer wait, from the flow's request. Any path may have delivered since then, and 3 s later the flow must have one.
+	maxSlowPathWait = 2900 * time.Millisecond
 )
 
 // ComputeDefaultRank returns the position of path in the default_path order of flowPolicy: direct paths before
@@ -45,7 +47,7 @@ func rankUndrainedFirst(flowPolicy *policy.Policy, path *PathState) int {
 
 // placeByDefaultOrder plans for a destination that had no fresh measurement when the flow
 // arrived (P4): it takes the first path in default order that its test shows alive.
-func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, firstAnswerTime mesh.Time, isOverdue bool) *Plan {
+func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking, request *Request) *Plan {
 	bestIndex, bestRank, recoveryTime := 0, NoDefaultRank, mesh.Never
 	for index := range ranked.candidates {
 		recoveryTime = min(recoveryTime, ranked.candidates[index].RecoveryTime)
@@ -54,24 +56,25 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		}
 	}
 	best, isWaiting, mayBeSlow := ranked.candidates[bestIndex].PathState, false, false
-	chosen, hasRecovered := best, best.RecoveryTime >= firstAnswerTime
-	firstAnswerTime = max(firstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
+	chosen, hasRecovered := best, best.RecoveryTime >= request.FirstAnswerTime
+	firstAnswerTime := max(request.FirstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
+	// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
+	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), now.Add(maxSlowPathWait-request.WaitTime))
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
 			continue
 		}
-		hasAnswered := now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge
-		// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
-		// A slow uplink is silent for that long after an outage.
-		mayBeSlow = mayBeSlow || !hasAnswered && (!preferred.IsUplinkSilent || hasRecovered)
 		switch {
-		case hasAnswered:
+		case now.Sub(preferred.LastRoundTripTime) < mesh.MaxRoundTripAge:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
 			// P3's check has shown it alive, and one late answer does not refute that.
 			if preferred.Liveness < LivenessDown && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
 				chosen = preferred
 			}
+		// A slow uplink is still silent when an outage of the others has ended.
+		case now < slowPathDeadline && (!preferred.IsUplinkSilent || hasRecovered):
+			plan.Tests, isWaiting, mayBeSlow = append(plan.Tests, preferred), true, true
 		// A path that is down gets one more request, because whatever let the other path answer may have repaired it too.
 		case preferred.Liveness < LivenessDown || preferred.LastTestTime < firstAnswerTime:
 			plan.Tests, isWaiting = append(plan.Tests, preferred), true
@@ -81,15 +84,18 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		// Its timeout counts from the answer to a request that is no older, so that a stalled peer is not taken for a dead path.
 		case best.LastRoundTripTime <= preferred.LastTestTime:
 			plan.Tests, isWaiting = append(plan.Tests, best), true
+		// Its timeout was a guess.
+		case preferred.LastRoundTripTime == 0 && !preferred.IsUplinkSilent:
+			isWaiting = true
 		default: // It may be slower than the path that answered.
 			isWaiting = isWaiting || now.Sub(best.AnswerTime) < best.Timeout || now.Sub(firstAnswerTime) < max(2*best.Timeout, betterPathTimeout)
 		}
 	}
 	deadline := firstAnswerTime.Add(min(defaultOrderTimeout+best.Timeout, maxDefaultOrderTimeout))
 	if mayBeSlow {
-		deadline, isWaiting = firstAnswerTime.Add(mesh.MaxRoundTripAge), true
+		deadline = max(deadline, slowPathDeadline)
 	}
-	if isWaiting && !isOverdue && now < deadline {
+	if isWaiting && !request.IsOverdue && now < deadline {
 		plan.RetryTime = deadline
 		return plan
 	}

@@ -44,7 +44,7 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		}
 		return plan
 	case !isMeasured:
-		return p.placeByDefaultOrder(now, plan, &ranked, request.FirstAnswerTime, request.IsOverdue)
+		return p.placeByDefaultOrder(now, plan, &ranked, &request)
 	// A search tests its paths together, however long the flow has waited for it.
 	case isWaiting && !request.IsOverdue && (request.WaitTime < betterPathTimeout ||
 		ranked.candidates[0].isFallback() && now.Sub(ranked.candidates[0].LastTestTime) < betterPathTimeout):

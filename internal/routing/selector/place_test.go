@@ -77,6 +77,8 @@ func TestOnlyAPlacementWithoutADrawIsRepeatable(t *testing.T) {
 	}
 }
 
+func withSilentUplink(s *selector.PathState) { s.IsUplinkSilent = true }
+
 func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 	withTestAge := func(age time.Duration) option {
 		return func(s *selector.PathState) { s.LastTestTime = subtractAge(age) }
@@ -93,7 +95,7 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 			0, paths{newPath(mpls, 10), newPath(isp, 10, withDrain)}, outcome{reason: mesh.ReasonDefaultPath, target: mpls},
 		},
 		"first choice may be slow": {
-			2400 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(time.Second/2))}, outcome{},
+			2400 * time.Millisecond, paths{newPath(mpls, 10), newPath(isp, 0, withDown, withTestAge(time.Second/2))}, outcome{tests: []mesh.Path{isp}},
 		},
 		"first choice never answers": {
 			mesh.MaxRoundTripAge, paths{newPath(mpls, 10), newPath(isp, 0, unknown)},
@@ -109,14 +111,14 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 		"first choice is on a silent uplink, and timed out after a later request was answered": {
 			time.Second, paths{
 				newPath(mpls, 10, withRoundTripAge(400*time.Millisecond)),
-				newPath(isp, 0, withDown, withTestAge(time.Second/2), func(s *selector.PathState) { s.IsUplinkSilent = true }),
+				newPath(isp, 0, withDown, withTestAge(time.Second/2), withSilentUplink),
 			},
 			outcome{reason: mesh.ReasonDefaultPath, target: mpls},
 		},
 		"first choice was down, and may be twice as slow": {
 			120 * time.Millisecond, paths{
 				newPath(mpls, 10, withRoundTripAge(60*time.Millisecond), func(s *selector.PathState) { s.Timeout = 30 * time.Millisecond }),
-				newPath(isp, 0, withDown, withTestAge(100*time.Millisecond)),
+				newPath(isp, 0, withDown, withTestAge(100*time.Millisecond), withSilentUplink),
 			},
 			outcome{},
 		},
@@ -128,7 +130,7 @@ func TestUnmeasuredDestinationIsPlacedByDefaultOrder(t *testing.T) {
 			outcome{tests: []mesh.Path{isp}},
 		},
 		"peer may have stalled since its answer": {
-			time.Second, paths{newPath(mpls, 10, withRoundTripAge(time.Second)), newPath(isp, 0, withDown, withTestAge(time.Second/2))},
+			time.Second, paths{newPath(mpls, 10, withRoundTripAge(time.Second)), newPath(isp, 0, withDown, withTestAge(time.Second/2), withSilentUplink)},
 			outcome{tests: []mesh.Path{mpls}},
 		},
 	} {
