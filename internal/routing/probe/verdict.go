@@ -8,6 +8,8 @@ import (
 
 // This file bounds the time of StateFailed on a path in use: P5 sets the earliest, and the 3 s of a failover the latest.
 const (
+	// sparseFailureSilence replaces failureSilence on a path without critical flows, whose packets are far enough apart for a deep buffer to fill.
+	sparseFailureSilence = 2400 * time.Millisecond
 	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
 	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
 	// minVerdictPause is the shortest pause of the gateway that delays a verdict. A shorter one resembles the gap between two probes.
@@ -19,14 +21,20 @@ const (
 // getMinFailureTime returns until when a queue could explain the running test. A deep buffer can fill between
 // any two packets, which is no failure (P5), so the verdict waits for as long as a failover within 3 s allows.
 func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
-	hasResumed := m.lastRoundTripTime <= m.shard.resumeTime || m.measureRecentPause() > 0
+	silenceEndTime := m.getOnsetTime().Add(sparseFailureSilence)
 	switch {
 	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
-	case m.EarlierOnsetTime() != 0 && !hasResumed: // That outage ended without a longer round trip, so it lost packets.
+	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
+		return m.getVerdictDeadline(now).Add(-verdictMargin)
+	case m.EarlierOnsetTime() != 0: // That outage ended without a longer round trip, so it lost packets.
 		return m.getDeliveryTime().Add(failureSilence)
+	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime):
+		silenceEndTime = m.getDeliveryTime().Add(failureSilence)
 	}
-	return m.getVerdictDeadline(now).Add(-verdictMargin)
+	// Packets that arrive after the miss may have been queued since before a failure.
+	onsetTime := max(min(m.getDeliveryTime(), m.suspicionTime.Add(-m.Timeout(now))), m.demand.firstUseTime)
+	return max(silenceEndTime, onsetTime.Add(maxVerdictDelay-verdictMargin))
 }
 
 // measureRecentPause returns the part of the gateway's latest short pause that followed the onset. A failover's count excludes it.
