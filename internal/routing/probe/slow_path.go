@@ -56,14 +56,14 @@ func (p *Prober) RenewRoundTrip(now mesh.Time, monitor *Monitor) {
 // mayContinueSeries reports whether a request or a query may leave on the path of monitor. A failover depends
 // on them, so only the rates that the two gateways can process limit them.
 func (p *Shard) mayContinueSeries(now mesh.Time, monitor *Monitor) bool {
-	return true
+	return p.options.Sender.HasBudget(now, monitor.Path, mesh.ClassSample)
 }
 
 // continueSeries sends the request of this tick, and reports whether it could.
 func (p *Shard) continueSeries(now mesh.Time, monitor *Monitor) bool {
 	series, sequenceNumber := &monitor.series, monitor.sequenceNumber
 	if (monitor.state != StateFailed || monitor.HasFailed(now)) && p.mayContinueSeries(now, monitor) {
-		p.sendProbe(now, monitor, mesh.Urgent, mesh.ClassAgreed, true)
+		p.sendProbe(now, monitor, mesh.Urgent, mesh.ClassSample, true)
 	}
 	if monitor.sequenceNumber == sequenceNumber {
 		*series = requestSeries{}
@@ -110,7 +110,7 @@ func (p *Shard) sendEchoQuery(now mesh.Time, monitor *Monitor) {
 	}
 	if fastest != nil {
 		p.buffer = wire.EchoMessage{Type: wire.MessageEchoQuery, QueryTime: wire.NewTimestamp(now), Path: monitor.Path}.Append(p.buffer[:0])
-		p.options.Sender.SendProbe(now, fastest.Path, mesh.Urgent, mesh.ClassAgreed, p.buffer)
+		p.options.Sender.SendProbe(now, fastest.Path, mesh.Urgent, mesh.ClassSample, p.buffer)
 	}
 }
 
