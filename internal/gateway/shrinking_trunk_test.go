@@ -17,7 +17,7 @@ func (f *fixture) fillQueue(index mesh.UplinkIndex, factor, depth time.Duration)
 
 // A trunk falls to an eighth of its rate, so its queue fills at once. No report of that queue reaches the owner in time.
 func TestTrunkThatShrinksCausesNoFailover(t *testing.T) {
-	for _, depth := range []time.Duration{400 * time.Millisecond, time.Second} {
+	for _, depth := range []time.Duration{400 * time.Millisecond, 1400 * time.Millisecond} {
 		for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 170 * time.Millisecond {
 			f, _ := newTwoPathFixture(t, 4, 10*time.Millisecond)
 			f.RunFor(offset)

@@ -12,8 +12,6 @@ const (
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
-	// maxUnreportedDelay is the silence that P5 calls a failure. Flows that are not critical take a shorter one for a queue.
-	maxUnreportedDelay = 1100 * time.Millisecond
 	// urgentDuration is the last part of mesh.MaxFailoverTime, in which flows wait for nothing that no promise demands.
 	urgentDuration = 300 * time.Millisecond
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
@@ -106,8 +104,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 // flows have time to find out. The wait leaves time for a search, in case target fails during their move.
 func mayHaveUnreportedQueue(now mesh.Time, group *Group, target *Candidate) bool {
 	isSiteChange := target.Path.Site != group.getCurrent().Path.Site // One queue does not silence every path to a site.
-	return group.HasMovableFlow && !isSiteChange && now.Sub(group.StartTime) < maxUnreportedDelay &&
-		hasTimeFor(now, group, searchTimeout+4*target.Timeout)
+	return group.HasMovableFlow && !isSiteChange && hasTimeFor(now, group, searchTimeout+4*target.Timeout)
 }
 
 // hasReplacement reports whether the best candidate meets the SLA, or lacks nothing but the packets that it lost in an outage.

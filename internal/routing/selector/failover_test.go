@@ -74,7 +74,7 @@ func TestFailOver(t *testing.T) {
 		},
 		"flow that is not critical waits for a queue": {group: newFailingGroup(bulk, down, time.Second, good)},
 		"greedy flow may have delayed its own path": {
-			group: newFailingGroup(bulk, down, 1500*time.Millisecond, good), modify: func(g *selector.Group) { g.IsGreedy = true },
+			group: newFailingGroup(bulk, down, time.Second, good), modify: func(g *selector.Group) { g.IsGreedy = true },
 		},
 		"greedy flow leaves within 3 s": {
 			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) { g.IsGreedy = true }, expected: moved,
@@ -100,7 +100,7 @@ func TestFlowWaitsForACongestedAlternativeOnlyWhileThreeSecondsAllow(t *testing.
 func TestFailureOfALightlyLoadedLocalUplinkIsNotPaced(t *testing.T) {
 	for _, isLocal := range []bool{false, true} {
 		for _, isLight := range []bool{false, true} {
-			group := newFailingGroup(bulk, selector.LivenessDown, 1200*time.Millisecond, newPath(isp, 40))
+			group := newFailingGroup(bulk, selector.LivenessFailed, 200*time.Millisecond, newPath(isp, 40))
 			group.IsLocalUplinkSilent, group.IsLocalLoadLight = isLocal, isLight
 			if share := newPlanner().FailOver(now, group).Share; share <= 0 || (share == 1) != (isLocal && isLight) {
 				t.Errorf("IsLocalUplinkSilent %t, IsLocalLoadLight %t: share %v, expected 1 only for both", isLocal, isLight, share)
