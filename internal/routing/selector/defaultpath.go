@@ -96,6 +96,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 		deadline = max(deadline, slowPathDeadline)
 	}
 	if isWaiting && !request.IsOverdue && now < deadline {
+		if now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge/2 { // It must still be ready at the deadline.
+			plan.Tests = append(plan.Tests, best)
+		}
 		plan.RetryTime = deadline
 		return plan
 	}
