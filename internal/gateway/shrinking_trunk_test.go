@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // fillQueue raises the inbound delay of the uplink at index of source by factor times the elapsed time, up to depth.
@@ -42,4 +45,28 @@ func TestQueueThatFillsAtOnceKeepsDwellingFlow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime(t *testing.T) {
+	f := &pairFixture{fixture: newFixtureWithInventory(t, newModifiedInventory(func(site *config.SiteSpec) { site.Uplinks[lte].Metered = false }))}
+	for uplink := range lte + 1 {
+		f.source.Impairments[uplink] = addDelay(time.Duration(uplink) * 3 * time.Millisecond)
+	}
+	f.source.SetAcceptsCopies(true)
+	f.openSettledFlow(toTarget, "default")
+	id := f.openPairedFlow("voice", callRate)
+	f.RunFor(time.Second)
+	f.target.SetAcceptsCopies(true) // The added second path starts a dwell time.
+	f.RunFor(5 * time.Second)
+	dwellEnd := f.source.Flows().Find(id).DwellEnd()
+	if dwellEnd <= f.Now || f.decisions[id].Path.Local != mpls {
+		t.Fatalf("decision %+v, expected mpls within a dwell time", f.decisions[id])
+	}
+	f.fillQueue(mpls, 50, 2*time.Second)
+	f.RunFor(mesh.MaxFailoverTime)
+	var violation error
+	if f.source.Flows().Find(id).DwellEnd() != dwellEnd {
+		violation = fmt.Errorf("decision %+v is a change within the dwell time, although no path loses a packet", f.decisions[id])
+	}
+	knownbug.ExpectFailure(t, 243, violation)
 }

@@ -11,14 +11,18 @@ import (
 )
 
 func TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover(t *testing.T) {
-	f, id := newDwellingFlowFixture(t, 4)
-	failUplinks(f.source, mpls)
-	f.RunFor(mesh.MinDwellTime)
-	failLink := f.slowDownUplink(slowLink{inboundDelay: 2900 * time.Millisecond, dropsInbound: true})
-	failUplinks(f.source)
-	failLink()
-	f.RunFor(mesh.MaxFailoverTime)
-	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
+	var violation error
+	for offset := time.Duration(0); offset < time.Second && violation == nil; offset += 130 * time.Millisecond {
+		f, id := newDwellingFlowFixture(t, 4)
+		failUplinks(f.source, mpls)
+		f.RunFor(mesh.MinDwellTime + offset)
+		failLink := f.slowDownUplink(slowLink{inboundDelay: 2900 * time.Millisecond, dropsInbound: true})
+		failUplinks(f.source)
+		failLink()
+		f.RunFor(mesh.MaxFailoverTime)
+		violation = checkUplink(f.decisions[id].Path.Local, mpls)
+	}
+	knownbug.ExpectFailure(t, 16, violation)
 }
 
 // isFailoverThroughRelayInTime ends an outage of target, whose uplinks then have impairment and are reachable only through a relay.

@@ -15,6 +15,7 @@ type Evidence struct {
 	EarlierRoundTripTime mesh.Time
 	IsMissing            bool // a packet of the path is missing
 	HasFailed            bool // in P5's sense, by a verdict that is still valid
+	MayBeQueued          bool // a queue that filled between two packets would explain that verdict too
 }
 
 // transition is all that decides whether flows may exchange their paths for others.
@@ -79,7 +80,9 @@ func (t *Table) describeTransition(now mesh.Time, current pathPair, decision *De
 	if decision.Reason == mesh.ReasonPathFailed || decision.Reason == mesh.ReasonDefaultPath {
 		for path := range current.listPathsNotIn(pathPair{}) {
 			evidence := t.selector.GetEvidence(now, path)
-			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed
+			// A pair must act in time for an offer, and one queue does not silence a whole site.
+			mayWait := evidence.MayBeQueued && !current.second.Exists() && decision.Path.Site == path.Site
+			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed && !mayWait
 		}
 	}
 	if decision.Reason == mesh.ReasonDefaultPath {

@@ -59,6 +59,7 @@ type Monitor struct {
 	outageOnsetTime    mesh.Time // getOnsetTime at that time
 	outageEndTime      mesh.Time
 	recoveryTime       mesh.Time // see RecoveryTime
+	queueEndTime       mesh.Time // see QueueEndTime
 
 	sequenceNumber uint16 // of the latest probe sent
 	replyCount     uint8  // see claimReply

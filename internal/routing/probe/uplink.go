@@ -48,7 +48,7 @@ func (p *Shard) SetUplinkPresent(now mesh.Time, index mesh.UplinkIndex, isPresen
 		}
 		if previous := monitor.state; !isPresent {
 			monitor.state, monitor.suspicionTime, monitor.failureTime, monitor.test = StateFailed, now, now, test{}
-			monitor.lastTestTime = now
+			monitor.lastTestTime, monitor.queueEndTime = now, 0
 			p.handleTransition(now, monitor, previous)
 		} else if monitor.getRate(now) != RateNone {
 			p.sendRequest(now, monitor)

@@ -8,33 +8,43 @@ import (
 
 // This file bounds the time of StateFailed on a path in use: P5 sets the earliest, and the 3 s of a failover the latest.
 const (
-	// sparseFailureSilence replaces failureSilence on a path without critical flows, whose packets are far enough apart for a deep buffer to fill.
+	// sparseFailureSilence replaces failureSilence on a path without critical flows. A deep buffer can fill between two of its
+	// packets, which is no failure (P5).
 	sparseFailureSilence = 2400 * time.Millisecond
 	// maxVerdictDelay is the time from the earliest possible onset of a failure to its verdict. It leaves time for the commit.
 	maxVerdictDelay = mesh.MaxFailoverTime - 100*time.Millisecond
 	// minVerdictPause is the shortest pause of the gateway that delays a verdict. A shorter one resembles the gap between two probes.
 	minVerdictPause = 250 * time.Millisecond
-	// verdictMargin is by how much a verdict precedes its deadline unless a queue has shown, because a failure makes the gateway busy.
-	verdictMargin = 100 * time.Millisecond
+	// resumeMargin is by how much a verdict after a pause or a start precedes its deadline, because the gateway is busy then.
+	resumeMargin = 100 * time.Millisecond
+	// maxQueuedSilence is the time from the earliest possible onset of a failure to QueueEndTime. A failure makes the gateway busy too.
+	maxQueuedSilence = maxVerdictDelay - resumeMargin
 )
 
-// getMinFailureTime returns until when a queue could explain the running test. A deep buffer can fill between
-// any two packets, which is no failure (P5), so the verdict waits for as long as a failover within 3 s allows.
+// getMinFailureTime returns until when a queue could explain the running test.
 func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
-	silenceEndTime := m.getOnsetTime().Add(sparseFailureSilence)
 	switch {
 	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
 	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
-		return m.getVerdictDeadline(now).Add(-verdictMargin)
-	case m.EarlierOnsetTime() != 0: // That outage ended without a longer round trip, so it lost packets.
+		return m.getVerdictDeadline(now).Add(-resumeMargin)
+	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime), m.EarlierOnsetTime() != 0:
 		return m.getDeliveryTime().Add(failureSilence)
-	case m.isCritical(), m.test.silenceTime != 0 && m.data.wasDense(m.test.silenceTime):
-		silenceEndTime = m.getDeliveryTime().Add(failureSilence)
+	}
+	return m.getOnsetTime().Add(sparseFailureSilence)
+}
+
+// QueueEndTime returns until when a queue that filled between two packets may explain StateFailed, or 0.
+// Such a queue is no failure (P5), so flows that can still leave in time afterwards keep their dwell time until then.
+func (m *Monitor) QueueEndTime() mesh.Time { return m.queueEndTime }
+
+// computeQueueEndTime returns QueueEndTime for the running test.
+func (m *Monitor) computeQueueEndTime(now mesh.Time) mesh.Time {
+	if m.EarlierOnsetTime() != 0 { // That outage ended without a longer round trip, so it lost packets.
+		return 0
 	}
 	// Packets that arrive after the miss may have been queued since before a failure.
-	onsetTime := max(min(m.getDeliveryTime(), m.suspicionTime.Add(-m.Timeout(now))), m.demand.firstUseTime)
-	return max(silenceEndTime, onsetTime.Add(maxVerdictDelay-verdictMargin))
+	return max(min(m.getDeliveryTime(), m.suspicionTime.Add(-m.Timeout(now))), m.demand.firstUseTime).Add(maxQueuedSilence)
 }
 
 // measureRecentPause returns the part of the gateway's latest short pause that followed the onset. A failover's count excludes it.

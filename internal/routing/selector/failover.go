@@ -94,6 +94,9 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	}
 	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
+	if plan.OverridesDwell && now < current.QueueEndTime && second == nil && ranked.candidates[0].Path.Site == current.Path.Site {
+		plan.OverridesDwell, plan.RetryTime = false, current.QueueEndTime
+	}
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
 	if mayDefer {
 		plan.Share = p.computeExitShare(now, group, min(current.LastArrivalTime, group.StartTime), group.IsLocalUplinkSilent)

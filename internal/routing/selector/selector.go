@@ -67,8 +67,10 @@ type PathState struct {
 	RecoveryTime      mesh.Time     // the end of its latest outage, or 0
 	StallDuration     time.Duration // the total for which local stalls have suspended probing
 	EarlierOnsetTime  mesh.Time     // of an outage that only seemed to end, or 0
-	Timeout           time.Duration
-	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
+	// QueueEndTime is until when a queue may explain LivenessFailed. It does not override the dwell time of a flow with one path before then.
+	QueueEndTime mesh.Time
+	Timeout      time.Duration
+	DownTimeout  time.Duration // after which a missing answer supports LivenessDown
 
 	Estimate *estimator.Estimate
 	// Comparison tells whether an alternative has the loss or the jitter that puts a group's path in breach.

@@ -22,6 +22,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		RecoveryTime:     monitor.RecoveryTime(),
 		StallDuration:    monitor.StallDuration(),
 		EarlierOnsetTime: monitor.EarlierOnsetTime(),
+		QueueEndTime:     monitor.QueueEndTime(),
 		Timeout:          monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
 		NoisePercent: monitor.Samples().NoisePercent(),
 		CopyState:    s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
@@ -55,7 +56,10 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 		return flow.Evidence{IsMissing: true, HasFailed: true}
 	}
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
-		return flow.Evidence{IsMissing: true, HasFailed: monitor.HasFailed(now), EarlierRoundTripTime: monitor.LastRoundTripTime()}
+		return flow.Evidence{
+			IsMissing: true, HasFailed: monitor.HasFailed(now), MayBeQueued: now < monitor.QueueEndTime(),
+			EarlierRoundTripTime: monitor.LastRoundTripTime(),
+		}
 	}
 	return flow.Evidence{RoundTripTime: monitor.LastRoundTripTime()}
 }
