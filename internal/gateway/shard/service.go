@@ -25,6 +25,7 @@ func (s *Set) HasLeftService(now mesh.Time, site mesh.SiteID, service *config.Se
 	s.readShard(site, func(shard *Shard) {
 		peer := shard.probes.FindPeer(site)
 		hasLeft = peer.ServiceState(now, service.ID) == mesh.ServiceUnroutable
+		arrivalTime = max(peer.RestartTime(), peer.HandshakeTime()) // A new process has sent no probe yet.
 		for _, monitor := range peer.Monitors() {
 			isInUse = isInUse || monitor.State() == probe.StateAlive && monitor.CarriesFlows()
 			arrivalTime = max(arrivalTime, monitor.LastArrivalTime())
