@@ -41,11 +41,29 @@ from D = 3 s, where A and an execution without any fault are alike. It leaves in
 The expected failures are `TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover`,
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 
-**Open: a path whose budget refuses the requests.** The proof does not cover a congested cellular trunk, an overloaded hub, or more than about five slow paths at one branch for long. There the extra packets would deepen the overload of [bug 12](bug-12-hub-overload.md).
-That is a choice and no proof. `TestSlowPathWithoutBudgetIsExpectedToMissFailover` shows it on a metered uplink that has spent its daily bytes. Random seed 510125, which was 0.14 s late on a cellular path without the requests, appears to be such a case.
+## Budgets
+
+**Fixed.** The requests used to stop on a metered uplink that was congested or had spent its daily bytes, towards a late peer, and beyond about five slow paths. Now only the rates that the two gateways advertise limit them.
+The cost is 20 or 40 requests a second and as many answers on each such path with flows, beyond `metered_copies_per_day`. `TestFlowLeavesSlowPathWithoutDailyBudgetInTime` was an expected failure before.
+
+**Given up: a hub that advertises a lower rate.** "Try sending a slow path's requests beyond the receiver's rate" made things worse. The runs were `two-datacenters` at `--scale 0.03 --hub-load 9000`,
+with 750 ms added in each direction at one data center before its `mpls` line failed inbound (simulated, three seeds):
+
+| | Within the rate | Beyond it |
+|---|--:|--:|
+| Peak backlog of the hub | 335, 354, 374 ms | 512, 688, 614 ms |
+| Violations of `failover` | 34, 15, 22 | 32, 26, 24 |
+| Violations of P5 and P6 | 2, 50, 6 | 18, 71, 31 |
+
+At `--hub-load 3000` neither had a violation in one seed. `TestSlowPathToBusyGatewayIsExpectedToMissFailover` is the expected failure.
 
 ## Lost first requests through a relay
 
-In random seed 500168, the only alternative led through a relay and had bursts of loss. Its first two requests got no answer, and the relay's next report omitted the leg, whose delay had just doubled.
-The verdict on the old path had lapsed too. The flow left 0.49 s late. Testing the reported path again in every round did not make the seed pass, and was reverted. No bound on the time exists under
-random loss, but this seed is not shown to need one. `TestFailoverWhoseFirstRequestsAreLostIsExpectedToBeLate` has one such burst, and takes 4.2 s.
+In random seed 500168, the only alternative led through a relay and had bursts of loss. Its first requests got no answer, and the relay's next report omitted the leg, whose delay had just doubled.
+The verdict on the old path had lapsed too. The flow left 0.49 s late. "Try testing a reported relayed path again in every round" did not make the seed pass.
+
+**Fix.** For 3 s after a site returns, a relay reports its legs even while they miss packets, as lossy ones. The owner renews its verdict as soon as a leg is reported. That costs a few requests.
+`TestFailoverWhoseFirstRequestsAreLostIsInTime` took 4.2 s before, and now at most 2.83 s.
+
+**Given up: loss that takes every request.** A path delivers if half of its round trips complete. A gateway sends finitely many requests in 3 s, so there is such a path that loses just those,
+and P3 forbids a move without an answer. `TestFailoverWhoseRequestsAreAllLostIsExpectedToBeLate` shows one. With 28% of independent loss in each direction, 100 seeds of the same test were in time.

@@ -1,6 +1,6 @@
 # A queue that fills between two packets overrides the dwell time
 
-A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md). It is given up where the proof holds, and open by choice below that.
+A developer (a model) found it. It is the remainder of [bug 74](bug-74-false-path-failures.md).
 
 A queue grows by k seconds a second up to a depth Q, and the path has a packet every i seconds. The receiver then sees a gap of up to min(k × i, Q) + i. P5 calls that no failure, because a packet in between would have arrived in between.
 
@@ -8,15 +8,18 @@ A queue grows by k seconds a second up to a depth Q, and the path has a packet e
 The packets of the other direction arrive in both, so every gateway observes the same until then. A shorter i raises the k that this needs, and never excludes it.
 Expected failure: `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime`.
 
-**Open: shorter gaps.** The verdict comes 1.1 s after the last delivery on a path with critical flows or dense data, and 2.4 s after it on others. Those gaps are decidable, by waiting.
-"Try waiting until the deadline before every verdict" did that, and kept the flow in a queue of 2 s. It was reverted:
+**Fixed for a flow with one path.** The verdict still comes 1.1 to 2.4 s after the last delivery. But it overrides the dwell time only from `QueueEndTime`, 2.8 s after the earliest possible onset.
+The peer stores the offer meanwhile. The other 0.2 s are for a late wake-up and the commit, and the onset is uncertain by one interval between packets.
+The kernel's report of a link that is down ends the wait. Nothing else proves a failure: a silent uplink, and the peer's report of one, follow from a queue on that uplink too.
+A change of a service's site does not wait, because one queue does not silence all paths to it.
 
-| Effect | Without | With |
-|---|--:|--:|
-| Verdict on a critical flow's dead path, within its dwell time | about 1.2 s | 2.9 s |
-| Avoidable time of all flows in `second-fault` (simulated, 40 gateways, 3 seeds) | 1.72% | 2.11% |
-| The same for critical flows, most of which can use a second path | 0.49% | 0.52% |
-| `TestOnlyFailureOverridesDwellTime`, `TestEndedDelayStepDoesNotLengthenFailover` | pass | fail |
+**Cost.** A flow within its dwell time that has no second path leaves a dead path after up to 2.8 s. It was 1.2 s for a critical one, and 2.4 s for others.
 
-The attempt was not seen to break a promise, so this part is a trade-off and no impossibility. Every second failure would lose a call's packets for 1.7 s longer, and have only 0.1 s left for its commit. The fault that this prevents is one early move, off a path that has just delayed the flow by over 1.1 s.
-Expected failure: `TestQueueOfTwoSecondsIsExpectedToOverrideDwellTimeOfCriticalFlow`.
+`TestQueueThatFillsAtOnceKeepsDwellingFlow` is the test, and its critical case was an expected failure before. `TestOnlyFailureOverridesDwellTime` and `TestEndedDelayStepDoesNotLengthenFailover` demanded a move
+by 1.35 s and 2 s, at which such a queue looks the same and P5 forbids it. They now demand it by 2.85 s, and the first forbids it before 2.6 s.
+The first version counted from the last packet, which had been queued for 0.7 s in random seed 745074, and left after 3.15 s.
+
+**Given up for a flow with a second path.** "Wait until 2.8 s before every verdict" covered it, and "Revert the late verdict" undid that. A pair must give up its silent path within the same 3 s, by an offer that takes a round trip.
+Without a verdict it can only drop that path, and may not add another within the dwell time. So a second failure lost its packets for 2.78 s, and `TestFlowWithinDwellTimeGetsCopiesAgainBeforeASecondFailure` failed.
+Keeping the silent path until 2.85 s failed one case of that test too. The fault that remains replaces the queued path early, while the other carries the flow.
+Expected failure: `TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime`.

@@ -1,15 +1,17 @@
-# Bug 321: a first flow passes over a slow default path (partly open)
+# Bug 321: a first flow passes over a slow default path
 
 **Found by** a developer (a model), when [the lab's checker](bug-28-checker-exemptions.md) lost its exemption for it. In virtual time, a first flow took broadband after 750 ms although the private line answered in 920 ms.
 
 **Cause.** A tunnel that has never answered is down after two guessed timeouts of 300 ms, and the flow then stopped waiting for it.
 
-**Fix.** The flow waits for the whole second after the first answer that the manual states, unless an uplink of that tunnel is known to be silent.
-**Cost:** across a failed trunk the first flow to a site waits longer: 1.54 s instead of 1.15 s for a relayed path. `TestFirstFlowWaitsASecondForItsDefaultPath` failed without the fix.
+**Fix.** Until its answer arrives, a slow tunnel and a dead one look the same. So the flow waits for 2.5 s after the first answer, the longest round trip that P3 accepts, and keeps testing the preferred tunnels.
+It waits only about 1 s for an uplink that is known to be silent, unless the whole site has just returned.
 
-**Open: a round trip between about 1 s and 2.5 s.** Until its answer arrives, such a tunnel and a dead one look the same. So the order can hold only if every first flow waits 2.5 s for a dead one.
-That is possible, and the second release's manual allowed it. Leaving it open is a judgement that the wait is the worse bug. It breaks no other promise that a test showed.
+**Cost.** The first flow to a site across a failed trunk, or between two symmetric NATs, waits up to 2.9 s. It was 1.15 s in the second release. Flows that arrive after the first answer do not wait.
 
-**Reverted attempt** (the commit "Try waiting 2.5 s for a default path that has never answered", and its revert). The order then held at 2.2 s. But the first flow across a failed trunk waited 2.95 s instead of 1.15 s,
-as would each first flow between two symmetric NATs. That harms ordinary outages in order to prefer a path that hardly any SLA permits.
-`TestFirstFlowIsExpectedToPassOverAVerySlowDefaultPath` is the expected failure, and the lab reports such a flow as a violation.
+**Tests.** `TestFirstFlowWaitsASecondForItsDefaultPath` and `TestFirstFlowWaitsForAVerySlowDefaultPath` failed without the fix. `TestFirstFlowWaitsForADefaultPathThatBecameSlowDuringAnOutage` failed without its last condition.
+
+**Given up: a preferred tunnel that cannot answer within 2.9 s of the request,** as when a slow one waits for a handshake through a relay. If that tunnel is dead, `availability` demands a path 3 s and four round trips
+after the request, on an alternative whose round trip may be near 0. If it is slow, the default order demands a longer wait. Both look the same until it answers.
+The commit "Wait 2.5 s for a preferred default path" had no such limit, and broke `availability` in 3 of 102 random seeds (745054, 745058 and 745075).
+`TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate` is the expected failure.

@@ -8,13 +8,25 @@
 
 **Fix.** The path of a restored flow has 1.7 s for its first answer. The cost is that such a flow leaves a dead path that much later. Commit 5ccd30b had addressed the others; the hub is bug 12.
 
-**Given up from 3 s, and open below that:** a queue that grows by seconds between two packets ([bug 243](bug-243-deep-buffer.md) has the proof and the attempt).
+A queue that grows by seconds between two packets, within the dwell time, is [bug 243](bug-243-deep-buffer.md).
 
-**Open: a trunk that shrinks while gateways are short of CPU.** With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves.
-No log of those two has a `failed` verdict, so the moves followed `down`, which moves only flows outside their dwell time. No promise forbids that, but the reason is wrong and the move starts a dwell time.
-Such flows wait if the owner has evidence of a queue. Why that wait was skipped or cut short in those runs was not found; 24 runs of a build that logged it all passed.
-`TestTrunkThatShrinksIsExpectedToCauseFailover` is the certain form in virtual time: a queue of 400 ms fills at once, and no report of it arrives. Until the first late answer, that is what a failure looks like.
-"Try deferring every failover of a flow that is not critical" kept the flow in that test. But it raised the avoidable time of all flows from 0.38% to 0.80% in `hard-failure`, and from 0.46% to 1.02% in `one-way-failure`
-(simulated, 40 gateways, 3 seeds), so it was reverted. It was not seen to break a promise.
+## A trunk that shrinks
 
-**Test.** `TestRestartKeepsFlowOnCleanSlowLink` failed without the fix, and the script now passes. `TestFillingBufferDoesNotOverrideDwellTime` and `TestTransfersDoNotFailOverFromATrunkThatShrinks` were not run without theirs. The old blackhole test has no test of its own. `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime` shows that the two executions look alike, and `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` is the expected failure.
+With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves. They followed `down`, which moves only flows outside their dwell time.
+No promise forbids that, but the reason is wrong and the move starts a dwell time. Such flows waited only if the owner had evidence of a queue.
+
+**Fix.** A flow that is not critical now waits without such evidence, up to 2.1 s after the last delivery, unless the kernel reports the link down or it leaves a service's site.
+`TestTrunkThatShrinksCausesNoFailover` was an expected failure before.
+
+**Cost.** Such a flow leaves a silently failed path after about 1.9 s instead of 0.6 s (median in `busy-trunk-failure`, simulated, 162 gateways). Hardly any time is left to pace its exit.
+The trunk that took the flows in that run was overloaded for 5.2 s instead of 9.5 s. SUITECOST
+
+**Given up: a gap that outlasts the wait.** The wait ends 0.7 s and four timeouts of the next path before the 3 s. Without that reserve ("Try deferring every failover of a flow that is not critical"),
+a target that failed during the move kept the flow on its dead path for over 3 s, and `TestTargetThatDiesDuringFailoverNeedsNoVerdict` failed.
+
+**Given up: critical flows.** `TestCriticalFlowLeavesFailedUplink` demands a move within 300 ms, which no promise contradicts, and a queue of 400 ms looks the same until then. "Try deferring the failover of critical flows" failed that test
+and eight others. The queue has delayed the flow beyond a spike by then. `TestQueueBeyondTheWaitIsExpectedToCauseFailover` is the expected failure of both cases.
+
+## Other tests
+
+`TestRestartKeepsFlowOnCleanSlowLink` failed without the fix, and the script now passes. `TestFillingBufferDoesNotOverrideDwellTime` and `TestTransfersDoNotFailOverFromATrunkThatShrinks` were not run without theirs. The old blackhole test has no test of its own. `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellTime` shows that the two executions look alike, and `TestFlowDwellsOnAPathWhoseBufferFillsAtOnce` is the expected failure.

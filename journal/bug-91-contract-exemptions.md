@@ -9,19 +9,22 @@ The contract allows 1.2 s plus 1.5 round trips for a failover to a path slower t
 | Round trip of the only alternative | Before | After |
 |---|--:|--:|
 | Direct, 2.3 s | 2.95 s | 2.80 s |
-| Direct, 2.4 s | 5.04 s | 3.10 s |
+| Direct, 2.4 s | 5.04 s | 2.80 s |
+| Direct, 2.48 s | over 15 s | 2.98 s |
 | Through a relay, 1.4 s | 3.56 s | 2.69 s |
-| Through a relay, 2.2 s | 5.00 s | 2.90 s |
-| Any, 2.46 s | over 15 s | 5.65 s |
+| Through a relay, 2.2 s | 5.00 s | 2.96 s |
+| Through a relay, 2.48 s | over 15 s | 3.69 s |
 
-**Fixed up to 2.3 s, and 2.2 s through a home relay.** A search asked a slow relay for its legs before it tested a path, and did not use a tunnel whose uplink was under test. It now tests those paths at once, which
+**Fixed for tunnels, and up to 2.2 s through a home relay.** A search asked a slow relay for its legs before it tested a path, and did not use a tunnel whose uplink was under test. It now tests those paths at once, which
 costs a request for each home relay and pair of uplinks. An urgent offer waited 150 ms for an acknowledgement that could not come, while its round trip expired. It now goes to the journal at once.
 `TestFailoverToSlowTunnelIsInTime` and `TestFailoverThroughSlowRelayIsInTime` failed without that.
+At 2.46 s a round trip is valid for only 40 ms, and expired before the commit. A failover now sends a request in every tick on such a path, so that the next answer follows at once.
+`TestFailoverToPathOfNearlyMaximalRoundTripIsInTime` took 5.3 s without that. Every case of the table is now within the contract's limit.
 
 **Given up beyond that.** P3 permits a move only after a round trip R on the new path. A path that was not being probed gets its first request once the failure shows, a time d after the onset, so the move needs d + R.
 With probes every 500 ms, d is about 0.6 s, and R cannot exceed 2.4 s. A relay without a session adds its handshake to R. That is a bound for this probe rate, and no proof for every rate.
-"Try probing paths in use every 300 ms" gained at most 0.16 s, and left 2.4 s at 3.0 to 3.2 s. At 2.46 s a round trip is valid for only 40 ms, and the flow can miss the first one, which exceeds the contract's own 4.9 s.
-Expected failures: `TestFailoverToSlowPathIsExpectedToExceedThreeSeconds` and `TestFailoverToPathOfNearlyMaximalRoundTripIsExpectedToExceedContract`.
+"Try probing paths in use every 300 ms" gained at most 0.16 s, and left 2.4 s at 3.0 to 3.2 s.
+Expected failure: `TestFailoverThroughVerySlowRelayIsExpectedToExceedThreeSeconds`.
 
 ## A short return of a service's site
 

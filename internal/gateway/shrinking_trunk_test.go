@@ -70,3 +70,16 @@ func TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, 243, violation)
 }
+
+func TestQueueBeyondTheWaitIsExpectedToCauseFailover(t *testing.T) {
+	for priority, depth := range map[int]time.Duration{1: 400 * time.Millisecond, 4: 2600 * time.Millisecond} {
+		f, _ := newTwoPathFixture(t, priority, 10*time.Millisecond)
+		f.fillQueue(mpls, 1000, depth)
+		f.RunFor(3 * time.Second)
+		var violation error
+		if len(f.moves) > 0 && f.moves[0].Decision.Reason == mesh.ReasonPathFailed {
+			violation = fmt.Errorf("priority %d: move %+v from a path that loses no packet", priority, f.moves[0])
+		}
+		knownbug.ExpectFailure(t, 74, violation)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
 // placeBesideSlowDefaultPath returns the uplink of the first flow to a site whose mpls uplink adds delay in each direction.
@@ -53,4 +54,18 @@ func TestFirstFlowTakesARelayOnceNoTunnelCanAnswer(t *testing.T) {
 	if waitTime := f.Now.Sub(requestTime); !f.decisions[id].Path.IsRelayed() || waitTime > mesh.MaxRoundTripAge+500*time.Millisecond {
 		t.Errorf("decision %+v after %v, expected a relayed path within 3 s", f.decisions[id], waitTime)
 	}
+}
+
+// The tunnels begin to deliver 1 s after the request, which is too late for a round trip on the preferred one.
+func TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.target.Impairments[mpls] = addDelay(1220 * time.Millisecond)
+	f.RunFor(20 * time.Second)
+	f.source.IsCutOffFrom = map[*gatewaytest.Node]bool{f.target: true}
+	id := f.requestFlow(toTarget, 0)
+	f.RunFor(time.Second)
+	f.source.IsCutOffFrom = nil
+	f.waitUntil(5*time.Second, "a decision", func() bool { return f.decisions[id].Reason != mesh.ReasonPending })
+	knownbug.ExpectFailure(t, 321, checkUplink(f.decisions[id].Path.Remote, mpls))
 }

@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 func TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover(t *testing.T) {
@@ -81,4 +82,25 @@ func TestFailoverToPathOfNearlyMaximalRoundTripIsInTime(t *testing.T) {
 		failUplinks(f.source, mpls)
 		f.expectFailover(id)
 	}
+}
+
+func TestSlowPathToBusyGatewayIsExpectedToMissFailover(t *testing.T) {
+	f, id := newDwellingFlowFixture(t, 4)
+	failLink := f.slowDownUplink(slowLink{outboundDelay: 1750 * time.Millisecond, dropsOutbound: true})
+	delay := addDelay(gatewaytest.StepDuration / 2) // No datagram is then read as it arrives.
+	f.target.Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{delay, delay, delay}
+	runWithBacklog := func(duration time.Duration) {
+		for range duration / gatewaytest.StepDuration {
+			for range 30 {
+				payload := append([]byte{wire.UrgentFlag}, make([]byte, 63)...)
+				f.target.Receive(f.Now, mesh.Datagram{Payload: payload, ArrivalTime: f.Now.Add(-30 * time.Millisecond)})
+			}
+			f.RunFor(gatewaytest.StepDuration)
+		}
+	}
+	runWithBacklog(3 * time.Second)
+	f.expectMoveCount(1)
+	failLink()
+	runWithBacklog(mesh.MaxFailoverTime)
+	knownbug.ExpectFailure(t, 16, checkUplink(f.decisions[id].Path.Local, mpls))
 }
