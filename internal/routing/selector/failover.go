@@ -78,7 +78,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	current, second := group.getCurrent(), group.findPath(group.Second.Path)
 	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
 	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
-	mayBeQueued := group.IsGreedy || current.IsQueueing && !group.Policy.IsCritical() || mayHaveUnreportedQueue(now, group, &ranked.candidates[0])
+	mayBeQueued := group.IsGreedy || (current.IsQueueing || mayHaveUnreportedQueue(now, group, &ranked.candidates[0])) && !group.Policy.IsCritical()
 	if current.Liveness == LivenessDown && mayBeQueued && mayDefer {
 		return // A queue can delay a path by more than a second.
 	}
