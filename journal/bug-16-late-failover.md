@@ -55,7 +55,7 @@ with 750 ms added in each direction at one data center before its `mpls` line fa
 | Violations of `failover` | 34, 15, 22 | 32, 26, 24 |
 | Violations of P5 and P6 | 2, 50, 6 | 18, 71, 31 |
 
-At `--hub-load 3000` neither had a violation in one seed. `TestSlowPathToBusyGatewayIsExpectedToMissFailover` is the expected failure.
+At `--hub-load 3000` neither had a violation in one seed. `TestSlowPathToBusyGatewayIsExpectedToMissFailover` is the expected failure, and the attempt did not make it pass either.
 
 ## Lost first requests through a relay
 

@@ -63,6 +63,8 @@ type GroupStatus struct {
 	// IsLocalSilent is true if that is the local uplink.
 	IsLocalSilent bool
 	IsDrained     bool
+	// SilenceTime is since when IsSuspect has been true, or mesh.Never.
+	SilenceTime mesh.Time
 }
 
 // getGroupStatus returns the state of the uplinks on the path of monitor. relay is nil if the path has none, or it is not probed.
@@ -71,10 +73,15 @@ func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 	status := GroupStatus{
 		IsLocalSilent: local.isTesting() || local.state >= StateDown, IsDrained: p.isDrained(path, monitor.Peer, relay),
 	}
-	status.IsSuspect = status.IsLocalSilent
+	status.IsSuspect, status.SilenceTime = status.IsLocalSilent, mesh.Never
+	if status.IsLocalSilent {
+		status.SilenceTime = local.suspicionTime
+	}
 	addUplink := func(peer *Peer, uplink mesh.UplinkIndex) {
 		reported := peer.getUplinkStatus(p.tickTime)
-		status.IsSuspect = status.IsSuspect || reported.Down.Contains(uplink) && monitor.LastRoundTripTime() <= peer.downTimes[uplink]
+		if reported.Down.Contains(uplink) && monitor.LastRoundTripTime() <= peer.downTimes[uplink] {
+			status.IsSuspect, status.SilenceTime = true, min(status.SilenceTime, peer.downTimes[uplink])
+		}
 	}
 	addUplink(monitor.Peer, path.Remote)
 	if relay != nil {

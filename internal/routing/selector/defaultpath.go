@@ -59,7 +59,7 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	chosen, hasRecovered := best, best.RecoveryTime >= request.FirstAnswerTime
 	firstAnswerTime := max(request.FirstAnswerTime, recoveryTime) // Each further path that recovers must not restart the wait.
 	// No timeout tells a slow tunnel from a dead one before the longest round trip that P3 accepts.
-	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), now.Add(maxSlowPathWait-request.WaitTime))
+	slowPathDeadline := min(firstAnswerTime.Add(mesh.MaxRoundTripAge), now.Add(maxSlowPathWait-request.Age))
 	for index := range ranked.paths {
 		preferred := &ranked.paths[index]
 		if rankUndrainedFirst(ranked.policy, preferred) >= bestRank {
@@ -72,8 +72,8 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 			if preferred.Liveness < LivenessDown && rankUndrainedFirst(ranked.policy, preferred) < rankUndrainedFirst(ranked.policy, chosen) {
 				chosen = preferred
 			}
-		// A slow uplink is still silent when an outage of the others has ended.
-		case now < slowPathDeadline && (!preferred.IsUplinkSilent || hasRecovered):
+		// An uplink that has just become slow is silent for a round trip, and so is a slow one after an outage of all.
+		case now < slowPathDeadline && (!preferred.IsUplinkSilent || hasRecovered || now.Sub(preferred.UplinkSilenceTime) < mesh.MaxRoundTripAge):
 			plan.Tests, isWaiting, mayBeSlow = append(plan.Tests, preferred), true, true
 		// A path that is down gets one more request, because whatever let the other path answer may have repaired it too.
 		case preferred.Liveness < LivenessDown || preferred.LastTestTime < firstAnswerTime:

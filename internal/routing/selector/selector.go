@@ -69,8 +69,10 @@ type PathState struct {
 	EarlierOnsetTime  mesh.Time     // of an outage that only seemed to end, or 0
 	// QueueEndTime is until when a queue may explain LivenessFailed. It does not override the dwell time of a flow with one path before then.
 	QueueEndTime mesh.Time
-	Timeout      time.Duration
-	DownTimeout  time.Duration // after which a missing answer supports LivenessDown
+	// UplinkSilenceTime is since when IsUplinkSilent has been true.
+	UplinkSilenceTime mesh.Time
+	Timeout           time.Duration
+	DownTimeout       time.Duration // after which a missing answer supports LivenessDown
 
 	Estimate *estimator.Estimate
 	// Comparison tells whether an alternative has the loss or the jitter that puts a group's path in breach.
