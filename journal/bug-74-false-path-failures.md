@@ -19,7 +19,8 @@ No promise forbids that, but the reason is wrong and the move starts a dwell tim
 `TestTrunkThatShrinksCausesNoFailover` was an expected failure before.
 
 **Cost.** Such a flow leaves a silently failed path after about 1.9 s instead of 0.6 s (median in `busy-trunk-failure`, simulated, 162 gateways). Hardly any time is left to pace its exit.
-The trunk that took the flows in that run was overloaded for 5.2 s instead of 9.5 s. SUITECOST
+The trunk that took the flows in that run was overloaded for 5.2 s instead of 9.5 s. With the fixes of bugs 243 and 321, the avoidable time of all flows rose from 0.40% to 0.82% in `hard-failure`, from 0.50% to 1.09% in `one-way-failure`, from 0.25% to 0.47% in `flapping`
+and from 0.45% to 0.79% in `cellular-failover`, and false failovers fell from 78 to 26 (simulated, 40 gateways, 3 seeds).
 
 **Given up: a gap that outlasts the wait.** The wait ends 0.7 s and four timeouts of the next path before the 3 s. Without that reserve ("Try deferring every failover of a flow that is not critical"),
 a target that failed during the move kept the flow on its dead path for over 3 s, and `TestTargetThatDiesDuringFailoverNeedsNoVerdict` failed.
