@@ -16,6 +16,8 @@ type hostOptions struct {
 	bindings          []uplink.Binding
 	cleartextPrefixes map[string][]netip.Prefix // see Options
 	isSiteAddress     func(netip.Addr) bool     // nil without a configuration
+	// listPeerEndpoints returns those that the uplink with a binding's index can reach. It is nil without a configuration.
+	listPeerEndpoints func(bindingIndex int) []netip.Addr
 	// previous has the interfaces' former roles. It may be nil.
 	previous *Guard
 	// isCatchingUp is set if bindings may lack uplinks, because their configuration is outdated.
@@ -68,6 +70,7 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 		host.addRoute(route, isCandidate)
 	}
 	host.markPreferredUplinks()
+	host.markEndpointRoutes()
 	return host
 }
 
@@ -116,6 +119,34 @@ func (h *hostState) markPreferredUplinks() {
 			}
 		}
 	}
+}
+
+// markEndpointRoutes marks the interfaces, other than a LAN, by which a port on a loopback address reaches its peers.
+func (h *hostState) markEndpointRoutes() {
+	for index, binding := range h.bindings {
+		link, _ := binding.SelectLink(h.links)
+		isLoopback := link.IsLoopback || slices.Contains(link.Addresses, newHostPrefix(binding.Address.Addr()))
+		if binding.Interface != "" || !binding.DependsOnLinks() || !isLoopback {
+			continue
+		}
+		for _, endpoint := range h.listPeerEndpoints(index) {
+			for _, nextHop := range h.lookupRoute(endpoint).NextHops {
+				if !h.isUplink[nextHop.LinkIndex] && !h.isKnownLAN(h.linkByIndex[nextHop.LinkIndex]) {
+					h.isUplink[nextHop.LinkIndex] = true
+				}
+			}
+		}
+	}
+}
+
+// lookupRoute returns the longest route that contains address, or the zero value.
+func (h *hostState) lookupRoute(address netip.Addr) rtnl.Route {
+	for length := address.BitLen(); length >= 0; length-- {
+		if route, exists := h.bestRoutes[netip.PrefixFrom(address, length).Masked()]; exists {
+			return route
+		}
+	}
+	return rtnl.Route{}
 }
 
 // isKnownLAN reports whether link was a LAN, or has an address of the site and has not been an uplink, which a carrier could give one.

@@ -38,7 +38,8 @@ type Options struct {
 	Site       mesh.SiteID
 	DeviceName string
 	GuardFile  string
-	// ListBindings returns the ports of the site's uplinks under a configuration. It must be safe for concurrent use.
+	// ListBindings returns the ports of the site's uplinks under a configuration, first those of the inventory in its order.
+	// It must be safe for concurrent use.
 	ListBindings func(active *config.Config) []uplink.Binding
 	// CleartextPrefixes lists, by the name of an uplink's interface, the site's addresses whose decrypted packets may leave by it.
 	CleartextPrefixes map[string][]netip.Prefix
@@ -49,12 +50,33 @@ func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchi
 	options := hostOptions{deviceName: o.DeviceName, cleartextPrefixes: o.CleartextPrefixes, previous: previous, isCatchingUp: isCatchingUp}
 	if active != nil {
 		options.bindings = o.ListBindings(active)
+		options.listPeerEndpoints = func(bindingIndex int) []netip.Addr { return listPeerEndpoints(active, o.Site, bindingIndex) }
 		options.isSiteAddress = func(address netip.Addr) bool {
 			prefix, _, _ := active.LookupRoute(newHostPrefix(address))
 			return !config.IsDefaultRoute(prefix) && active.OwnsAddress(o.Site, address)
 		}
 	}
 	return options
+}
+
+// listPeerEndpoints returns the other sites' endpoints that the uplink of site with a binding's index can reach.
+func listPeerEndpoints(active *config.Config, site mesh.SiteID, bindingIndex int) (endpoints []netip.Addr) {
+	local := active.Site(site)
+	if local == nil {
+		return nil
+	}
+	uplinks := slices.DeleteFunc(slices.Clone(local.Uplinks), func(entry config.Uplink) bool { return entry.IsVacant() })
+	if bindingIndex >= len(uplinks) {
+		return nil
+	}
+	for peer := range active.Sites() {
+		for index := range peer.Uplinks {
+			if remote := &peer.Uplinks[index]; peer.ID != site && remote.Endpoint.IsValid() && uplinks[bindingIndex].CanReach(remote) {
+				endpoints = append(endpoints, remote.Endpoint.Addr().Unmap())
+			}
+		}
+	}
+	return endpoints
 }
 
 // Handlers connects an Installer to the rest of the daemon. They are called from Reconcile, and SetProblem from CheckHost too.
