@@ -223,6 +223,9 @@ func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 	request := newFlowRequest(active, tuple)
 	request.Classify = func(version *config.Config) (mesh.Destination, *policy.Policy) {
 		destination, _ := version.LookupDestination(tuple.Destination.Addr())
+		if id := e.control.origin.policy; e.control.origin.isForTakeover && id != policy.DefaultID {
+			return destination, version.ResolvePolicy(f.options.Site, id)
+		}
 		return destination, e.selectPolicy(version, f.orientTuple(e.key, e.initiator))
 	}
 	_, request.Policy = request.Classify(active)
@@ -394,11 +397,18 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 }
 
 // visitUnboundEntry ends the wait for a binding. On a shared LAN, a local host may have opened the flow through a gateway that is lost.
+// The remote site then knows its initiator and its policy.
 func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry) {
 	switch {
 	case !e.isRefused && now.Sub(e.control.creationTime) < bindingTimeout:
+	case e.control.origin.isForTakeover && e.control.origin.state == originPending:
 	case !e.isRefused && !e.isOpening && e.control.visitedActivity.sentBytes > 0 &&
 		isSharedAddress(f.config.Load(), e.key.FiveTuple()) && f.mayOpenLocally(e):
+		if check := &e.control.origin; check.state == originGuessed && !e.isOriginKnown {
+			check.isForTakeover, check.isForPolicy = true, true
+			f.startOriginQueries(now, e)
+			return
+		}
 		f.openFlow(now, table, e)
 		f.copyDecision(now, table, e)
 	default:

@@ -59,26 +59,33 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 	return !state.hasLeft
 }
 
-// pinToInitiator reports whether one of a service's sites has opened the TCP connection of e, which has no flow.
-// Another site would reset it, so its reply flow then leads to that site.
+// pinToInitiator reports whether one of a service's sites has opened the flow of e, which has no binding.
+// The hosts of another site would not know it, so its reply flow then leads to that site.
 func (f *Forwarder) pinToInitiator(e *entry) bool {
 	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
-	if e.isMidstream && e.isOriginKnown && e.initiator != f.options.Site &&
+	if e.isOriginKnown && e.initiator != f.options.Site &&
 		isSharedAddress(active, reverse) && active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
 		e.control.pinnedSite = e.initiator
 	}
 	return e.control.pinnedSite != 0
 }
 
-// reviewPinnedSite gives e a flow to any site of the service if the pinned one is unreachable or has left it, and reports whether it did.
+// hasLeftService is false while the local site is cut off, unless the service of the remote host of e fails over at once.
+func (f *Forwarder) hasLeftService(now mesh.Time, site mesh.SiteID, e *entry) bool {
+	active := f.config.Load()
+	destination, _ := active.LookupDestination(e.key.FiveTuple().Destination.Addr())
+	return destination.Service == 0 || f.options.HasLeftService == nil || f.options.HasLeftService(now, site, active.Service(destination.Service))
+}
+
+// reviewPinnedSite gives e a flow to any site of the service if the pinned one has left it, and reports whether it did.
 func (f *Forwarder) reviewPinnedSite(now mesh.Time, table *flow.Table, e *entry) bool {
 	site := e.control.pinnedSite
 	if site == 0 || e.isDenied || table.FindByTuple(e.key.FiveTuple()) != nil {
 		e.control.pinnedSite = 0
 		return false
 	}
-	// A site that is not probed yet counts as silent, so it is judged only once the flow has a path.
-	if e.path.Site == 0 && findFlow(table, e) != nil || e.path.Site != 0 && f.canDeliverReplies(now, site, e) {
+	// A site that is not probed yet counts as silent, so it is judged only once the flow is placed or refused.
+	if e.path.Site != 0 && f.canDeliverReplies(now, site, e) || e.path.Site == 0 && (findFlow(table, e) != nil || !f.hasLeftService(now, site, e)) {
 		return false
 	}
 	e.control.pinnedSite = 0

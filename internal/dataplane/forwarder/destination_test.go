@@ -117,9 +117,43 @@ func TestConnectionFromAServiceReturnsToItsSiteWithoutAFlow(t *testing.T) {
 		if isReachable {
 			m.client.decisionBySite[1] = mesh.Decision{Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}
 			m.client.transferPackets(m.hub, newPacket(serviceTuple, ippacket.FlagACK))
-			hasLeft = true
-			m.advanceTime(2 * sweepInterval)
+		} else { // The client itself may be cut off.
+			packet := newPacket(serviceTuple, ippacket.FlagACK)
+			m.client.injectPackets(packet)
+			m.client.expectPackets(ippacket.NewUnreachableError(packet))
 		}
+		hasLeft = true
+		m.advanceTime(2 * sweepInterval)
 		m.client.transferPackets(preferred, newPacket(serviceTuple, ippacket.FlagACK))
 	}
+}
+
+func TestGatewayThatTakesOverAFlowKeepsItsPolicyAndInitiator(t *testing.T) {
+	m, hasLeft := newTestMesh(t), false
+	m.client.options.HasLeftService = func(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool { return hasLeft && site == 1 }
+	backup, tuple := m.addSite(2), ippackettest.NewTuple(policy.ProtocolUDP, "172.16.0.2:1000", "10.0.3.2:8583")
+	m.advanceTime(time.Minute)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	m.hub.openConnection(m.client, tuple)
+	hasLeft = true
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(backup, newPacket(tuple.Reverse(), 0))
+	backup.transferPackets(m.client, newPacket(tuple, 0))
+	m.advanceTime(bindingTimeout + sweepInterval/2)
+	m.waitUntil("the backup's flow", func() bool { return backup.table.FindByTuple(tuple) != nil })
+	name, initiator := backup.table.FindByTuple(tuple).Group().Policy.Name, backup.cache.findEntry(tuple).initiator
+	if name != "payment" || initiator != 2 {
+		t.Errorf("the flow has the policy %s and the initiator %d, expected payment and 2", name, initiator)
+	}
+}
+
+func TestRestartedGatewaySendsTheRepliesOfAServiceToItsRecordedSite(t *testing.T) {
+	m, tuple := newRecordingMesh(t, t.TempDir()), serviceTuple
+	tuple.Protocol, m.hub.decision = policy.ProtocolUDP, m.server.decision
+	m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	m.waitUntil("the record", func() bool { return m.client.control.initiators.file.writtenCount.Load() > 0 })
+	m = m.crashAndRestart(m.client)
+	m.client.decision.Path = mesh.Path{Site: 2}
+	m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}}
+	m.client.transferPackets(m.hub, newPacket(tuple, 0))
 }

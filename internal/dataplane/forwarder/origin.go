@@ -45,9 +45,11 @@ type originCheck struct {
 	state               originState
 	replyFlowID         flow.ID // of the flow without a tuple, or 0
 	queryTime, deadline mesh.Time
-	isForPolicy         bool // the entry was not denied when the queries began
-	isUnanswerable      bool // the remote site has wire version 2
-	hasOpenedFlow       bool // for the queries' path
+	isForPolicy         bool      // the entry was not denied when the queries began
+	isForTakeover       bool      // see visitUnboundEntry
+	policy              policy.ID // of the answer to such a query
+	isUnanswerable      bool      // the remote site has wire version 2
+	hasOpenedFlow       bool      // for the queries' path
 }
 
 type originAnswer struct {
@@ -101,10 +103,15 @@ func (f *Forwarder) awaitOrigin(now mesh.Time, e *entry) bool {
 	}
 	if check.state == originGuessed && (e.isDenied && f.needsOriginQuery(now, e) || !e.isDenied && f.mayBeSharedReply(e)) {
 		check.isForPolicy = !e.isDenied
-		check.state, check.queryTime, check.deadline = originPending, now, now.Add(originTimeout)
-		f.control.newOriginChecks = append(f.control.newOriginChecks, e)
+		f.startOriginQueries(now, e)
 	}
 	return check.state == originPending
+}
+
+func (f *Forwarder) startOriginQueries(now mesh.Time, e *entry) {
+	check := &e.control.origin
+	check.state, check.queryTime, check.deadline = originPending, now, now.Add(originTimeout)
+	f.control.newOriginChecks = append(f.control.newOriginChecks, e)
 }
 
 func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
@@ -125,7 +132,8 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 	for _, e := range dueEntries {
 		switch check := &e.control.origin; {
 		case check.state != originPending || f.cache.isReplaced(e):
-		case !e.isDenied && (!check.isForPolicy || e.initiator != f.options.Site), now >= check.deadline, !f.sendOriginQuery(now, table, e):
+		case !e.isDenied && !check.isForTakeover && (!check.isForPolicy || e.initiator != f.options.Site),
+			now >= check.deadline, !f.sendOriginQuery(now, table, e):
 			f.applyOrigin(now, table, originAnswer{entry: e, policy: policy.DefaultID})
 		default:
 			check.queryTime, *retries = now.Add(originQueryInterval), append(*retries, e)
@@ -185,6 +193,9 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 	}
 	switch {
 	case e.isDenied || findFlow(table, e) != nil:
+	case e.control.origin.isForTakeover:
+		e.control.origin.policy = answer.policy
+		f.openFlow(now, table, e)
 	case e.initiator == f.options.Site:
 		f.openFlow(now, table, e)
 	default:
