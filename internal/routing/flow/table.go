@@ -193,6 +193,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 	}
 	t.loadLog(now, options.LogStorage)
 	t.loadUnboundRecords()
+	t.assumeAllOwners()
 	t.disclaimClosedFlows(now)
 	return t
 }
