@@ -19,25 +19,6 @@ const (
 	hubContactDelay      = 2300 * time.Millisecond
 )
 
-// maxSweptSites is the size of the largest mesh in which a site without a summary contacts every other.
-const maxSweptSites = 64
-
-// assumeAllOwners makes every site a former owner, on every tunnel, if no summary lists them and the mesh is small.
-func (t *Table) assumeAllOwners() {
-	previous, local := &t.summary.previous, t.config.Site(t.site)
-	if previous.isLoaded || local == nil || t.journal.storage == nil || t.config.SiteCount() > maxSweptSites {
-		return
-	}
-	for site := range t.config.InstalledSites() {
-		for index := range len(local.Uplinks) * len(site.Uplinks) {
-			path := mesh.Path{Site: site.ID, Local: mesh.UplinkIndex(index / len(site.Uplinks)), Remote: mesh.UplinkIndex(index % len(site.Uplinks))}
-			if site.ID != t.site && t.config.HasPath(t.site, path) {
-				previous.inboundPaths = append(previous.inboundPaths, path)
-			}
-		}
-	}
-}
-
 func (s *summaryState) addInboundPath(path mesh.Path) {
 	if _, exists := s.inboundPaths[path]; !exists {
 		s.isMarkerStale, s.isFileStale = true, true

@@ -42,7 +42,6 @@ type summary struct {
 	unboundRecords []unboundRecord // see restart_unbound.go
 	closedIDs      []ID            // of the closed flows that a site may still hold
 	tupleHashes    []uint32        // of the flows to services
-	isLoaded       bool
 }
 
 // summaryState maintains the summary of this process, which includes the previous one until its flows have returned.
@@ -81,10 +80,9 @@ func loadSummary(storage Storage) (loaded summary) {
 	if marker, err := storage.ReadMarker(summaryMarkerName); err == nil {
 		loaded = decodeSummary(marker)
 	}
-	if loaded.isLoaded = loaded.bootNonces != nil; !loaded.isLoaded {
+	if loaded.bootNonces == nil {
 		if data, err := storage.ReadBoundFile(summaryFileName); err == nil {
 			loaded = decodeSummary(data)
-			loaded.isLoaded = loaded.bootNonces != nil
 			loaded.bootNonces, loaded.sites, loaded.unboundRecords = nil, nil, nil // The file is not written when these change.
 		}
 	}

@@ -193,7 +193,6 @@ func NewTable(now mesh.Time, options Options) *Table {
 	}
 	t.loadLog(now, options.LogStorage)
 	t.loadUnboundRecords()
-	t.assumeAllOwners()
 	t.disclaimClosedFlows(now)
 	return t
 }
