@@ -14,9 +14,16 @@ A hub with over 256 such paths waits 2.3 s, so that its budget of handshakes goe
 
 | Case | Argument |
 |---|---|
-| An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The proof does not cover a site that calls every site of the inventory on every path twice a second, metered ones included. That is affordable only in a small mesh, where the case is open, no time |
+| An empty or old disk, on a round trip of over 1.4 s (300127), or about 0.9 s if a NAT must be opened first (520186) | The site must not accept a replayed binding, so a value of its new process has to reach the owner and return: one round trip. It learns whom to send that only from the owner's packet: half a round trip more. The proof does not cover a site that calls every site of the inventory on every path twice a second, metered ones included. That is affordable only in a small mesh: see below |
 | Two NATs, a lost mapping and no relay (301116) | Each NAT admits only endpoints that its site has sent to, and neither site can learn the other's new endpoint without a third party. This does not cover a site that both reach and that is no relay; the inventory does not permit it to forward |
 | Very many flows of one owner | A binding with a tuple takes about 15 bytes, so a full table needs 240 Mbit/s to arrive in a second. On a line that could carry them in time, the owner must first learn its rate, which takes round trips. See the attempts below |
+
+**A lost disk in a small mesh.** "Try contacting every site of a small mesh after a start without a summary" met the limit on a direct path. But a first boot looks the same, so every site of a new mesh called every other,
+on metered uplinks too. Six tests of the gateway then failed, among them a catch-up at 64 kbit/s that took over 90 s and a flow that had not returned to its preferred transport after a minute. Their causes were not traced, and some may be
+effects of timing alone. It was reverted.
+
+A narrower form is kept: in a mesh of up to 64 sites, a site without a summary that has no session 1.7 s after its start contacts every other. That covers its own outage
+(`TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip`), and not the owner's. **Cost:** those handshakes, for up to 320 s.
 
 **Failed attempt.** A window of 2,048 messages, in the commit "Try a window of 2,048 binding messages". Simulated, for 100,000 flows, a round trip of 320 ms and a buffer of 100 ms:
 

@@ -96,17 +96,36 @@ func TestPeerIsBoundInTimeAfterShortRestartAndLostPackets(t *testing.T) {
 	}
 }
 
+// checkBindingWithoutSummary restarts the site of a slow flow without its summary, during an outage of that site or of the owner.
+func checkBindingWithoutSummary(t *testing.T, kind pathKind, isOwnerCutOff bool, outageDuration time.Duration) error {
+	f, roundTrip := newSlowFlowFixture(t, kind, 1100*time.Millisecond)
+	storage, cutOff := f.target.GetStorage(), f.target
+	if err := errors.Join(storage.WriteMarker("flows", nil), storage.WriteBoundFile("flows.summary", nil)); err != nil {
+		t.Fatal(err)
+	}
+	if isOwnerCutOff {
+		cutOff = f.source
+	}
+	failUplinks(cutOff, 0)
+	f.target.Restart(t)
+	f.RunFor(outageDuration)
+	failUplinks(cutOff)
+	return f.checkBindings(1, roundTrip)
+}
+
+func TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip(t *testing.T) {
+	t.Parallel()
+	for _, outageDuration := range []time.Duration{2100 * time.Millisecond, 12700 * time.Millisecond} {
+		if err := checkBindingWithoutSummary(t, pathPublic, false, outageDuration); err != nil {
+			t.Errorf("after an outage of %v: %v", outageDuration, err)
+		}
+	}
+}
+
 func TestPeerThatLostItsSummaryIsBoundWithinSecondAndRoundTrip(t *testing.T) {
 	t.Parallel()
-	for kind, outageDuration := range map[pathKind]time.Duration{pathPublic: 2100 * time.Millisecond, pathNAT: 45 * time.Second} {
-		f, roundTrip := newSlowFlowFixture(t, kind, 1100*time.Millisecond)
-		storage := f.target.GetStorage()
-		if err := errors.Join(storage.WriteMarker("flows", nil), storage.WriteBoundFile("flows.summary", nil)); err != nil {
-			t.Fatal(err)
-		}
-		f.restartTargetInOutage(outageDuration)
-		knownbug.ExpectFailure(t, 300, f.checkBindings(1, roundTrip))
-	}
+	knownbug.ExpectFailure(t, 300, checkBindingWithoutSummary(t, pathPublic, true, 12*time.Second))
+	knownbug.ExpectFailure(t, 300, checkBindingWithoutSummary(t, pathNAT, false, 45*time.Second))
 }
 
 func TestPeerThatRestartedBehindAReboundNATIsBoundWithoutARelay(t *testing.T) {

@@ -19,6 +19,34 @@ const (
 	hubContactDelay      = 2300 * time.Millisecond
 )
 
+const (
+	// maxSweptSites is the size of the largest mesh in which a site without a summary contacts every other, if it is cut off.
+	maxSweptSites = 64
+	// sweepDelay is the time after the start at which that is decided. After a shorter outage, the owners' packets come in time.
+	sweepDelay = 2*time.Second - pollInterval
+)
+
+// assumeAllOwners makes every site a former owner, on every tunnel, if the mesh is small and no site has answered since the start.
+func (t *Table) assumeAllOwners() {
+	previous, local := &t.summary.previous, t.config.Site(t.site)
+	if local == nil || t.config.SiteCount() > maxSweptSites {
+		return
+	}
+	for site := range t.config.InstalledSites() {
+		if site.ID != t.site && t.sender.GetWireVersion(site.ID) != 0 {
+			return
+		}
+	}
+	for site := range t.config.InstalledSites() {
+		for index := range len(local.Uplinks) * len(site.Uplinks) {
+			path := mesh.Path{Site: site.ID, Local: mesh.UplinkIndex(index / len(site.Uplinks)), Remote: mesh.UplinkIndex(index % len(site.Uplinks))}
+			if site.ID != t.site && t.config.HasPath(t.site, path) {
+				previous.inboundPaths = append(previous.inboundPaths, path)
+			}
+		}
+	}
+}
+
 func (s *summaryState) addInboundPath(path mesh.Path) {
 	if _, exists := s.inboundPaths[path]; !exists {
 		s.isMarkerStale, s.isFileStale = true, true
@@ -46,6 +74,10 @@ func listUplinks(path mesh.Path) []mesh.UplinkIndex {
 // contactFormerOwners sends an empty update on each path of a former binding, until its site has a session.
 func (t *Table) contactFormerOwners(now mesh.Time) {
 	previous := &t.summary.previous
+	if !previous.hasInboundPaths && now.Sub(t.bootTime) >= sweepDelay {
+		previous.hasInboundPaths = true
+		t.assumeAllOwners()
+	}
 	previous.inboundPaths = slices.DeleteFunc(previous.inboundPaths, func(path mesh.Path) bool {
 		return t.haveBindingsExpired(now) || t.sender.GetWireVersion(path.Site) != 0
 	})

@@ -36,12 +36,13 @@ const (
 //
 // Fields without a size are varints.
 type summary struct {
-	bootNonces     []uint32        // the boots whose flows are all at sites
-	sites          []mesh.SiteID   // the remote sites of the owned flows
-	inboundPaths   []mesh.Path     // of the inbound bindings
-	unboundRecords []unboundRecord // see restart_unbound.go
-	closedIDs      []ID            // of the closed flows that a site may still hold
-	tupleHashes    []uint32        // of the flows to services
+	bootNonces      []uint32        // the boots whose flows are all at sites
+	sites           []mesh.SiteID   // the remote sites of the owned flows
+	inboundPaths    []mesh.Path     // of the inbound bindings
+	unboundRecords  []unboundRecord // see restart_unbound.go
+	closedIDs       []ID            // of the closed flows that a site may still hold
+	tupleHashes     []uint32        // of the flows to services
+	hasInboundPaths bool            // false if the summary was lost; not stored
 }
 
 // summaryState maintains the summary of this process, which includes the previous one until its flows have returned.
@@ -80,9 +81,10 @@ func loadSummary(storage Storage) (loaded summary) {
 	if marker, err := storage.ReadMarker(summaryMarkerName); err == nil {
 		loaded = decodeSummary(marker)
 	}
-	if loaded.bootNonces == nil {
+	if loaded.hasInboundPaths = loaded.bootNonces != nil; !loaded.hasInboundPaths {
 		if data, err := storage.ReadBoundFile(summaryFileName); err == nil {
 			loaded = decodeSummary(data)
+			loaded.hasInboundPaths = loaded.bootNonces != nil
 			loaded.bootNonces, loaded.sites, loaded.unboundRecords = nil, nil, nil // The file is not written when these change.
 		}
 	}
