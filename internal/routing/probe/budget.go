@@ -90,7 +90,8 @@ func (p *Shard) mayStartTest(now mesh.Time, monitor *Monitor) bool {
 	return monitor.CarriesFlows() || p.budget.hasIdleTestTokens() && !p.isOverloaded(now, monitor)
 }
 
-// mayContinueTest reports whether both budgets allow the next request. The local one never refuses the first to a flow that waits for a path.
+// mayContinueTest reports whether both budgets allow the next request. The local one never refuses the first to a flow that waits for a path,
+// nor those that a failover needs.
 func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 	switch {
 	case !p.options.Sender.HasBudget(now, monitor.Path, monitor.getTestClass(now)):
@@ -98,7 +99,8 @@ func (p *Shard) mayContinueTest(now mesh.Time, monitor *Monitor) bool {
 	case monitor.test.requestCount == 0 && monitor.test.isDemanded:
 		return true
 	case monitor.isInUse():
-		return p.budget.hasTokens()
+		// The tests of paths that deliver must not starve the verdict on one that does not.
+		return p.budget.hasTokens() || monitor.isOnlySilentPath() && monitor.getVerdictDeadline(now).Sub(now) < maxDownTimeout
 	}
 	return p.budget.hasIdleTestTokens()
 }
