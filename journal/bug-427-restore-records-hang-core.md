@@ -6,7 +6,6 @@
 
 **Cause.** Each became a group of its own, and the selector's work for one path is quadratic in its groups.
 
-**Fix.** Beyond 256 groups to one site, a restored flow with an unknown policy or service gets the default policy or none. Beyond 2,048, a restoration creates no group.
-**Cost:** an owner with more combinations of policy, service and paths to one site does not get those flows back.
+**Fix.** Beyond 256 groups to one site, a restored flow with an unknown policy or service gets the default policy or none. Beyond the limit that bug 491 describes, a restoration creates no group.
 
 **Test.** `TestRestoreRecordsCreateABoundedNumberOfGroups` fails without the fix.

@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"slices"
+
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -9,8 +11,9 @@ import (
 const (
 	// maxUnresolvedGroups is the number of groups to one site beyond which a restored flow loses a policy or service that no longer exists.
 	maxUnresolvedGroups = 256
-	// maxRestoredGroups is the number beyond which a restoration creates none.
+	// A restoration creates no group beyond maxRestoredGroups, or maxGroupsPerClass for each pair of a policy and a destination at the site.
 	maxRestoredGroups = 2048
+	maxGroupsPerClass = 4
 )
 
 // hasGroupCapacity reports whether the flow of record may be restored with decision. It may reset the policy and service of record.
@@ -27,5 +30,14 @@ func (t *Table) hasGroupCapacity(peer *peer, record *wire.FlowRecord, decision *
 	key := groupKey{
 		paths: getPathPair(&decision.Decision), policy: policy.ID(record.Policy), service: record.Service, mayHaveSecondPath: decision.Second.Exists(),
 	}
-	return len(peer.groups) < maxRestoredGroups || t.groups[key] != nil
+	if len(peer.groups) < maxRestoredGroups || t.groups[key] != nil {
+		return true
+	}
+	destinationCount := 1
+	for service := range t.config.Services() {
+		if slices.Contains(service.Sites, peer.site) {
+			destinationCount++
+		}
+	}
+	return len(peer.groups) < maxGroupsPerClass*destinationCount*len(t.config.Policies.All())
 }
