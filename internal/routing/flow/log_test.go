@@ -263,6 +263,30 @@ func TestLogThatMissedADeletionRestoresNoFlow(t *testing.T) {
 	expectEqual(t, "restored flow once the disk has space", owner.getOnlyEvent(EventRestored).ID, id)
 }
 
+// checkObsoleteLog puts back the log of a flow's placement after both ends have closed that flow, as a read-only disk or a copy would.
+func checkObsoleteLog(t *testing.T, restartOwner func(*testSite)) error {
+	network, site, owner := newLoggingNetwork(t)
+	id := owner.placeFlow(owner.newRequest(site)).ID
+	obsolete, _ := owner.storage.ReadFile(LogFileName)
+	owner.isDiskFull = true
+	network.runFor(time.Second)
+	owner.closeID(id)
+	network.runFor(2 * maintenanceInterval)
+	expectNoError(t, owner.storage.ReplaceFile(LogFileName, obsolete))
+	owner.isDiskFull = false
+	restartOwner(owner)
+	network.runFor(RestoreWindow)
+	if owner.Find(id) != nil {
+		return fmt.Errorf("flow %d was restored after its close", id)
+	}
+	return nil
+}
+
+func TestObsoleteLogRestoresNoFlow(t *testing.T) {
+	expectNoError(t, checkObsoleteLog(t, func(owner *testSite) { owner.restart(true) }))
+	knownbug.ExpectFailure(t, 490, checkObsoleteLog(t, (*testSite).reboot))
+}
+
 func TestLogKeepsNoEntryOfAFlowThatHasEnded(t *testing.T) {
 	network, site, owner := newLoggingNetwork(t)
 	for round := range 24 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
@@ -30,7 +31,7 @@ func checkTupleKeepsSilentSite(t *testing.T, failoverDelay time.Duration, restar
 
 // reboot is a restart that loses the markers.
 func (s *testSite) reboot() {
-	for _, name := range []string{journalMarkerName, summaryMarkerName} {
+	for _, name := range []string{journalMarkerName, summaryMarkerName, LogFileName + store.SequenceMarkerSuffix} {
 		expectNoError(s.network.tb, s.storage.WriteMarker(name, nil))
 	}
 	s.restart(true)
