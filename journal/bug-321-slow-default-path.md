@@ -15,3 +15,6 @@ It waits only about 1 s for an uplink that is known to have been silent for 2.5 
 after the request, on an alternative whose round trip may be near 0. If it is slow, the default order demands a longer wait. Both look the same until it answers.
 The commit "Wait 2.5 s for a preferred default path" had no such limit, and broke `availability` in 3 of 102 random seeds (745054, 745058 and 745075).
 `TestFirstFlowIsExpectedToPassOverADefaultPathThatAnswersTooLate` is the expected failure.
+
+**A regression.** For 30 s after a start, a flow with a tuple also waits 1 s for a silent site of its service, and that began only after the new wait (random seed 745216). The two now run together.
+`TestFirstTupleAfterRestartIsPlacedInTimeBesideASilentSite` failed without that.

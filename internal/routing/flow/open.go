@@ -165,6 +165,9 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}
 	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
+	if key.hasTuple && decision.Reason == mesh.ReasonPending && !t.isCatchingUp && t.hasLiveSite(now, key.destination) {
+		t.awaitRestore(now, key) // Its timeout must not follow the selector's wait for a preferred path.
+	}
 	if key.hasTuple && decision.Path.Site != 0 {
 		awaitsChosenSite := t.awaitChosenSite(now, decision.Path)
 		if t.restoreByTuple[flow.tuple.key] != nil || t.awaitRestore(now, key) || awaitsChosenSite {
@@ -175,6 +178,18 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return t.selector.AddSecondPath(now, decision, flowPolicy)
 	}
 	return decision
+}
+
+// hasLiveSite reports whether a path to a site of destination, which must exist, is live.
+func (t *Table) hasLiveSite(now mesh.Time, destination mesh.Destination) bool {
+	sites := []mesh.SiteID{destination.Site}
+	if destination.Service != 0 {
+		sites = t.config.Service(destination.Service).Sites
+	}
+	return slices.ContainsFunc(sites, func(site mesh.SiteID) bool {
+		_, _, isLive := t.router.SelectControlPath(now, site, 0)
+		return isLive
+	})
 }
 
 func (t *Table) stampDecision(now mesh.Time, decision mesh.Decision) Decision {
