@@ -17,6 +17,7 @@ func TestSuspendedFlowCarriesNoPacketInEitherDirection(t *testing.T) {
 	edit := "update policy " + m.config.Policies.ByID(info.Policy).Name + " transports="
 	m.activateVersion(configtest.ApplyText(t, m.config, edit+"[cellular]"), m.client)
 	m.advanceTime(mesh.MinDwellTime + 2*time.Second)
+	m.advanceTime(2 * idleTimeout) // The owner cannot see whether the server sends.
 	m.client.injectPackets(request)
 	m.client.expectDrops(DropUnreachable, 1)
 	m.server.injectPackets(reply)
