@@ -87,7 +87,7 @@ func TestSiteWithLostDataFindsItsNewUplink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			gateways := daemontest.NewMesh(t, 6)
+			gateways := daemontest.NewMesh(t, 7)
 			branch := gateways[5]
 			last := branch.Site.Uplinks[2].Endpoint
 			fourth, endpoint := netip.AddrPortFrom(last.Addr().Next(), last.Port()), netip.AddrPortFrom(last.Addr().Next().Next(), last.Port())
@@ -106,8 +106,10 @@ func TestSiteWithLostDataFindsItsNewUplink(t *testing.T) {
 					branch.Settings.Uplinks = append(branch.Settings.Uplinks, settings.Uplink{Name: entry.Name, Interface: "no-" + entry.Name})
 				}
 			}
-			for _, replica := range gateways[:5] {
-				replica.Start()
+			for _, other := range gateways {
+				if other != branch {
+					other.Start()
+				}
 			}
 			commitOperations(t, gateways[0], 2, "update site site-6 !uplinks"+formatNewUplink("cable", "mpls", endpoint))
 			branch.Start()

@@ -11,14 +11,16 @@ import (
 )
 
 func TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced(t *testing.T) {
-	gateways := daemontest.NewMesh(t, 6)
+	gateways := daemontest.NewMesh(t, 7)
 	branch := gateways[5]
 	former := branch.Site.Uplinks[2].Endpoint
 	endpoint := netip.AddrPortFrom(former.Addr().Next(), former.Port())
 	edit := configtest.SignEdit(t, branch.Genesis, "replacement", configtest.ParseOperations(t, "update site site-6 !uplinks "+
 		"uplinks.cable.carrier=isp uplinks.cable.capacity=1Gbit uplinks.cable.endpoint="+endpoint.String())...)
-	for _, replica := range gateways[:5] {
-		replica.Start()
+	for _, other := range gateways {
+		if other != branch {
+			other.Start()
+		}
 	}
 	daemontest.WaitUntil(t, "the edit is acknowledged", func() bool {
 		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature(), Retry: true}

@@ -8,6 +8,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/replication"
 	"pathmesh.example/pathmesh/internal/replication/gossip"
 	"pathmesh.example/pathmesh/internal/replication/replica"
@@ -81,9 +82,9 @@ func TestEmptyReplicasOnExportedGenesisNeedRestore(t *testing.T) {
 	c.nodes[0].commitEdits(1)
 }
 
-// wipeReplicasAlone leaves five replicas that nothing tells from those of a new mesh.
+// wipeReplicasAlone leaves five empty replicas that hear no other gateway.
 func (c *cluster) wipeReplicasAlone() {
-	killNodes(c.branch())
+	killNodes(c.branches()...)
 	for _, n := range c.replicas() {
 		n.appliedVersion = 0
 	}
@@ -92,14 +93,48 @@ func (c *cluster) wipeReplicasAlone() {
 	c.runFor(10 * time.Second)
 }
 
+// stateFirstVersion gives one replica the probe of a branch that has missed every edit.
+func (c *cluster) stateFirstVersion() {
+	receiver := c.nodes[3]
+	receiver.wake(func(now mesh.Time) { receiver.plane.ObservePeerVersion(now, c.branch().site, 1) })
+	c.runFor(5 * time.Second)
+}
+
 func TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber(t *testing.T) {
 	c := newEditedCluster(t)
 	c.wipeReplicasAlone()
-	var violation error
-	if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version <= 4 {
-		violation = fmt.Errorf("an edit was acknowledged as version %d, expected a refusal or a version above 4", result.Version)
+	checkResult(t, c.nodes[0].submitEdit(c.newEdit(0)), refused, "no other gateway has confirmed that the mesh is new")
+	startNodes(c.branch())
+	c.runFor(10 * time.Second)
+	checkError(t, c.nodes[0].restoreGroup(false), "")
+	c.checkRecovery()
+}
+
+func TestRestoreFoundsMeshWithoutItsBranches(t *testing.T) {
+	c := newStoppedCluster(t, configtest.NewInventory(6), 1)
+	startNodes(c.replicas()...)
+	c.runFor(5 * time.Second)
+	checkError(t, c.nodes[0].restoreGroup(false), "")
+	c.nodes[0].commitEdits(1)
+	startNodes(c.branch())
+	c.waitUntilConverged(5 * time.Second)
+}
+
+// All that the replicas hold and hear equals a first boot, if the genesis file has no other gateway or one of them still runs it.
+func TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber(t *testing.T) {
+	for _, siteCount := range []int{5, 6} {
+		c := newCluster(t, siteCount)
+		c.nodes[0].commitEdits(1)
+		c.wipeReplicasAlone()
+		if siteCount > 5 {
+			c.stateFirstVersion()
+		}
+		var violation error
+		if result := c.nodes[0].submitEdit(c.newEdit(0)); result.Outcome == acknowledged && result.Version == 2 {
+			violation = errors.New("a second edit was acknowledged as version 2, expected a refusal or a higher version")
+		}
+		knownbug.ExpectFailure(t, 30, violation)
 	}
-	knownbug.ExpectFailure(t, 30, violation)
 }
 
 func TestRestoreReusesNoNumberOfLostEdit(t *testing.T) {
@@ -252,6 +287,7 @@ func TestRestoreNamesEditsOfGroupThatRestartedTheNumbers(t *testing.T) {
 	for _, restart := range []func(...*node){func(...*node) {}, startNodes, rebootNodes} {
 		c := newEditedCluster(t)
 		c.wipeReplicasAlone()
+		c.stateFirstVersion()
 		edit := c.newEdit(0)
 		checkResult(t, c.nodes[0].submitEdit(edit), acknowledged, "")
 		c.runFor(time.Second)

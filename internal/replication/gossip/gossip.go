@@ -82,15 +82,16 @@ type Gossip struct {
 	isInstalling  bool
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
-	lostVersion  uint64
-	announcement announcement
-	pull         pullState
-	failures     pullFailures
-	served       servedUpdates
-	snapshot     snapshotCache
-	neighbors    neighborState
-	confirmation confirmationState
-	reader       quorumReader
+	lostVersion     uint64
+	announcement    announcement
+	hasHeardNewSite bool // a site other than the replicas has stated version 1
+	pull            pullState
+	failures        pullFailures
+	served          servedUpdates
+	snapshot        snapshotCache
+	neighbors       neighborState
+	confirmation    confirmationState
+	reader          quorumReader
 }
 
 // New loads the stored version. It blocks on options.Storage.

@@ -36,6 +36,7 @@ type Versions interface {
 	SetCertificate(certificate wire.Certificate)
 	IsSigned() bool
 	HasLostData() bool
+	MayBeIsolated() bool
 	GetLostVersion() uint64
 	ListRecentEdits() [][]byte
 	FindLaterVersion(now mesh.Time) wire.VersionEvidence
