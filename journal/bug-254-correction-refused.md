@@ -11,11 +11,17 @@ A first version also counted a replica that gained an uplink, or whose other upl
 
 An uplink that loses its NAT flag counts too, if it is heard at its endpoint (`TestNATFlagOfNeededReplicaIsReverted`).
 
-**Open.** A change of every working uplink of a needed replica to an endpoint or a carrier on which nobody hears it waits for a fourth replica, also as a revert. The leader logs that; `replica status` does not show it.
-Take two meshes with two replicas down, in one of which a firewall has closed the third's former ports. No packet uses those ports, so all gateways have the same inputs.
-The revert is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a postponed revert loses nothing.
-Probing the former endpoint first would tell them apart where the gateway can bind both; that was not tried. Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.
+**Probing.** While a change of its site awaits confirmation, a replica also binds each uplink's former endpoint, and sends endpoint probes from there, which move no tunnel (`daemon/revert_probe.go`).
+The endpoint counts as heard while all tunnels of that uplink answer. On real processes with two replicas down, the revert then committed.
+With the former ports blocked in either direction it waited, and edits still committed after a restart of all three. `replica status` shows a postponed revert in the leader's row.
 
-**Cost.** A heartbeat response grows by 5 to 21 bytes for each site that it lists.
+**Given up.** A change of every working uplink of a needed replica waits for a fourth replica if no packet can test it first: the endpoint cannot be bound beside the present one,
+the carrier changes, or a peer runs the second release, which has no such probe. So does a manual edit to an endpoint that is not heard, since no gateway knows that endpoint before the edit.
+Take two meshes with two replicas down, in one of which a firewall blocks the new endpoint or network. No packet uses it, so all gateways have the same inputs.
+The change is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a refusal or a postponed revert loses nothing.
+The proof does not exclude a protocol that announces an edit to its replica and probes before committing. That is not built; with two working uplinks, changing one at a time has the same effect.
+Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.
 
-**Tests.** `TestWrongEndpointIsCorrectedWithTwoOtherReplicasDown`, and `TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven`, which was an expected failure.
+**Cost.** A heartbeat response grows by 5 to 21 bytes for each site that it lists. While such a change is unconfirmed, the replica holds the former ports, and sends four probes a second on each tunnel to a replica or its home relay.
+
+**Tests.** `TestWrongEndpointIsCorrectedWithTwoOtherReplicasDown`, `TestOneUplinkOfNeededReplicaChangesWhileItsOtherIsProven`, `TestEndpointsOfNeededReplicaAreRevertedToProbedOnes` and `TestEndpointProbeIsEchoedAndMovesNoTunnel`.

@@ -6,10 +6,12 @@
 
 **Cause.** The fix of bug 354 also demanded that the best log was a lost one. Three lost logs are a quorum, so no intact log proves anything.
 
-**Fix.** Three lost logs wait for `replica restore` if any replica has recorded that all five have been members. **Cost:** that command is needed even if the other two are current.
+**Fix.** Three lost logs wait for `replica restore` if any log belongs to a group. **Cost:** that command is needed even if the other two are current.
 
-Without that condition, 6 of 400 random fault schedules stopped with only two bad disks: the third replica had never joined since the first boot, and had an empty disk too.
-That equals a replica that joined while the other two were cut off and was then emptied, and edits must resume unaided in the first case. So until a replica has seen all five, this is a case of bug 30.
+That alone stopped 6 of 400 random fault schedules with only two bad disks: the third replica had never joined since the first boot, and had an empty disk too.
+A first version therefore waited only once a replica had seen all five join, which left the bug open until then.
+Now each replica records that its data directory predates the first group, and that group forms only after all five have. One that never joins is then not lost. **Cost:** one write and up to 0.2 s at a first boot.
+If the two others never joined either, all five logs are empty, which is bug 30.
 
-**Test.** The cases with two lagging replicas of `TestReplicasFromBackupsNeedRestore`.
-Expected failure: `TestThreeEmptyReplicasReuseNoVersionNumberBeforeAllHaveJoined`.
+**Tests.** The cases with two lagging replicas of `TestReplicasFromBackupsNeedRestore`. `TestThreeEmptyReplicasReuseNoVersionNumberBeforeAllHaveJoined` fails with the first version.
+`TestEditsResumeWithTwoEmptyDisksBesideReplicaThatNeverJoined` is its control.

@@ -9,3 +9,4 @@
 **Fix.** Only a gateway with lost data borrows an index. It carries no flow. That reopens a narrow case of bug 38.
 
 **Test.** `TestTrialTakesNoBoundUplinkOfGatewayThatRoutes`.
+The tester's script passes its three checks on real processes with the final fix: after 630 s without replicas, all 36 flows opened within 0.1 s.

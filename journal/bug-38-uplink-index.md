@@ -24,6 +24,8 @@ So that starts after 10 minutes, or at once if there is no other index. A gatewa
 
 **Given up.** Below level 4, a site that has used all four indexes can get its restored uplink at the index of another removed one, which it still has bound.
 Borrowing that index with intact data was tried (6309ba8), and taken back because it [refused flows of healthy sites](bug-373-trial-takes-uplink.md): an idle branch whose hubs are dead has no peer either.
+That is inherent: such a branch and the cut-off site both hear nobody on any uplink, and only an index that one of its bound uplinks has can reach the hubs.
+In the first the uplink must receive a peer's first packet at any moment, and in the second it must give up its index.
 Expected failure: `TestTrialOffersIndexOfRestoredUplinkAmongFourBoundOnes`.
 
 **Tests.** `TestRestoredUplinkGetsItsIndexBackFromLevel4`, `TestUnconfirmedRemovalOfAnUplinkNeedsLevel4` and `TestSiteCatchesUpAlthoughEveryUplinkOfItsGenesisFileWasReplaced` failed without the fix. Both scripts pass.

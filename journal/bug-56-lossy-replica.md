@@ -29,7 +29,10 @@ A reboot must route within 2 s, and a restored copy must not route. Both have th
 On a filesystem that renumbers inodes and has no birth times, the name, size, mode, owner and modification time remain, and `cp -a` reproduces them all. The change time is no such attribute where the filesystem does not store it, and elsewhere a `chown` or a backup's hard link alters it.
 
 **Attempt**, for those that have birth times (commit "Try accepting a bound file by its birth time alone", and its revert). `TestBoundFileExposesEveryKindOfRestore` then took a restored copy for the original in 89 of 100 runs on ext4, and in all on tmpfs,
-because files of one clock tick share a birth time. A delay after each write would close that, but the filesystems in question are network and FUSE mounts, whose server decides the birth time, and FAT, whose tools can copy it.
+because files of one clock tick share a birth time.
+A delay after each write would close that, so the attempt alone is no proof. But the filesystems that renumber inodes are FAT, whose birth time is a field of the directory entry
+that any tool for its images writes, and network and FUSE mounts, whose server reports what it likes. Take a reboot on one of them, and a restore by a tool that preserves the birth time.
+The gateway reads the same bytes and attributes, and a new inode number, in both. The first must route and the second must not, and the gateway cannot know which tools its operator has.
 A copy that passes for a reboot breaks the order of versions, while this bug only waits for a quorum.
 
 ## Tests
