@@ -36,6 +36,7 @@ func (m *uplinkManager) selectBinding(
 		if m.ports.CanBind(index, binding, m.links) {
 			return binding, binding != preferred
 		}
+		m.closeRevertProbe(index) // It holds a former endpoint.
 	}
 	return preferred, false
 }

@@ -69,11 +69,15 @@ func (m *uplinkManager) openRevertProbes(g *gateway.Gateway) {
 }
 
 func (m *uplinkManager) closeRevertProbes() {
-	for index, probe := range m.revertProbes {
-		if probe != nil {
-			_ = probe.socket.Close()
-			m.revertProbes[index] = nil
-		}
+	for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+		m.closeRevertProbe(index)
+	}
+}
+
+func (m *uplinkManager) closeRevertProbe(index mesh.UplinkIndex) {
+	if probe := m.revertProbes[index]; probe != nil {
+		_ = probe.socket.Close()
+		m.revertProbes[index] = nil
 	}
 }
 
