@@ -80,6 +80,7 @@ type Gossip struct {
 
 	queuedUpdates []*wire.Update
 	isInstalling  bool
+	errorLog      updateErrorLog
 	upgradeError  error // why this release cannot apply the replicas' versions any more, or nil
 
 	lostVersion     uint64
@@ -226,7 +227,7 @@ func (g *Gossip) installUpdate(update *wire.Update) {
 			g.pull, g.queuedUpdates = pullState{}, nil
 		}
 		if err != nil {
-			g.options.Logger.Error("version not applied", "version", update.Certificate.Version, "error", err)
+			g.logUpdateError(now, update.Certificate.Version, err)
 		} else {
 			g.activateVersion(now, next)
 		}
