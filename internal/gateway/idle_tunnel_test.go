@@ -25,6 +25,19 @@ func newSlowlyProbingFixture(t *testing.T, inventory config.InventorySpec, polic
 	return f
 }
 
+func TestNewFlowWaitsForAnIdleTunnelThatItsPolicyPrefers(t *testing.T) {
+	inventory := configtest.NewInventory(7)
+	inventory.Sites[5].Uplinks[lte].Metered = false
+	f := newSlowlyProbingFixture(t, inventory, policy.Spec{Name: "backup", Prefer: []policy.Transport{policy.TransportCellular}})
+	f.source.Impairments[mpls], f.source.Impairments[lte] = addDelay(20*time.Millisecond), addDelay(100*time.Millisecond)
+	f.openSettledFlow(toTarget, "default")
+	preferred := f.source.Prober().MonitorPath(mesh.Path{Site: toTarget.Site, Local: lte, Remote: isp})
+	f.waitUntil(5*time.Second, "an expired round trip", func() bool { return f.Now.Sub(preferred.LastRoundTripTime()) > mesh.MaxRoundTripAge })
+	if path := f.decisions[f.openFlow(toTarget, "backup")].Path; path != preferred.Path {
+		t.Errorf("path %+v, expected %+v", path, preferred.Path)
+	}
+}
+
 // The source loses both of its private lines, and so the relays. The target still hears another site on its own, so it tests no idle tunnel.
 func TestTargetOpensItsNATBeforeItsIdleTunnelsTimeOut(t *testing.T) {
 	const secondPrivate = lte

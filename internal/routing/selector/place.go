@@ -33,7 +33,9 @@ func (p *Planner) Place(now mesh.Time, request Request) *Plan {
 		return plan
 	}
 	if isMeasured && ranked.isWithinSLA() && ranked.candidates[0].Tier == TierGood && !ranked.candidates[0].isFallback() {
-		p.testCheaperPaths(now, plan, &ranked)
+		if timeout := p.testCheaperPaths(now, plan, &ranked); !request.IsOverdue && max(request.WaitTime, 0) < timeout {
+			return plan
+		}
 		plan.IsRepeatable = len(plan.Tests) == 0 && ranked.candidates[0].Estimate.QueueDelayMs == 0
 		return p.choosePlacement(plan, &ranked)
 	}
@@ -68,16 +70,25 @@ func testRecentFallbacks(plan *Plan, ranked *ranking) {
 }
 
 // testCheaperPaths adds a test of each idle tunnel that would have ranked first, so that it is ready for the next flow.
-func (p *Planner) testCheaperPaths(now mesh.Time, plan *Plan, ranked *ranking) {
+// It returns how long this flow should wait for one that its policy prefers, or to which it would otherwise move later.
+func (p *Planner) testCheaperPaths(now mesh.Time, plan *Plan, ranked *ranking) (timeout time.Duration) {
+	best := &ranked.candidates[0]
 	for index := range ranked.paths {
 		path := &ranked.paths[index]
 		if path.Liveness > LivenessUp || path.IsReady(now) || path.isFallback() || !path.IsPermittedBy(ranked.policy) {
 			continue
 		}
-		if candidate := p.Evaluate(path, ranked.policy); candidate.isBetterThan(&ranked.candidates[0]) {
-			plan.Tests = append(plan.Tests, path)
+		candidate := p.Evaluate(path, ranked.policy)
+		if !candidate.isBetterThan(best) {
+			continue
+		}
+		plan.Tests = append(plan.Tests, path)
+		isWorthwhile := candidate.Preference < best.Preference || p.isWorthDrifting(best, &candidate, ranked.policy, noCause)
+		if isWorthwhile && path.Liveness == LivenessUp && path.Estimate.SampleCount > 0 && path.Timeout < searchTimeout {
+			timeout = max(timeout, path.Timeout+betterPathTimeout)
 		}
 	}
+	return timeout
 }
 
 func (p *Planner) choosePlacement(plan *Plan, ranked *ranking) *Plan {

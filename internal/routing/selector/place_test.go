@@ -19,6 +19,16 @@ func TestPlace(t *testing.T) {
 		"lowest cost within the SLA": {
 			voice, 0, paths{newPath(mpls, 50), newPath(isp, 30)}, outcome{reason: mesh.ReasonWithinSLA, target: isp},
 		},
+		"request after the latest tick": {
+			voice, -time.Millisecond, paths{newPath(mpls, 50)}, outcome{reason: mesh.ReasonWithinSLA, target: mpls},
+		},
+		"much cheaper idle tunnel is awaited": {
+			voice, 0, paths{newPath(mpls, 120), newPath(isp, 30, withExpiredRoundTrip)}, outcome{tests: []mesh.Path{isp}},
+		},
+		"much cheaper idle tunnel does not answer": {
+			voice, time.Second, paths{newPath(mpls, 120), newPath(isp, 30, withExpiredRoundTrip)},
+			outcome{reason: mesh.ReasonWithinSLA, target: mpls, tests: []mesh.Path{isp}},
+		},
 		"cheaper idle tunnel is tested for the next flow": {
 			voice, 0, paths{newPath(mpls, 50), newPath(isp, 30, withExpiredRoundTrip), newPath(isp2, 70, withExpiredRoundTrip)},
 			outcome{reason: mesh.ReasonWithinSLA, target: mpls, tests: []mesh.Path{isp}},
