@@ -11,7 +11,7 @@ Expected failure: `TestQueueThatFillsBetweenTwoPacketsIsExpectedToOverrideDwellT
 **Fixed for a flow with one path.** The verdict still comes 1.1 to 2.4 s after the last delivery. But it overrides the dwell time only from `QueueEndTime`, 2.8 s after the earliest possible onset.
 The peer stores the offer meanwhile. The other 0.2 s are for a late wake-up and the commit, and the onset is uncertain by one interval between packets.
 The kernel's report of a link that is down ends the wait. Nothing else proves a failure: a silent uplink, and the peer's report of one, follow from a queue on that uplink too.
-A change of a service's site does not wait, because one queue does not silence all paths to it.
+A change of a service's site waits too (`TestQueueAtServiceSiteKeepsDwellingFlow`), which matters only under a short `failover_delay`.
 
 **Cost.** A flow within its dwell time that has no second path leaves a dead path after up to 2.8 s. It was 1.2 s for a critical one, and 2.4 s for others.
 

@@ -15,7 +15,7 @@ A queue that grows by seconds between two packets, within the dwell time, is [bu
 With eight copies of `TestTransfersDoNotFailOverFromATrunkThatShrinks` on four busy cores, 2 of 40 runs had `path_failed` moves. They followed `down`, which moves only flows outside their dwell time.
 No promise forbids that, but the reason is wrong and the move starts a dwell time. Such flows waited only if the owner had evidence of a queue.
 
-**Fix.** A flow that is not critical now waits without such evidence, up to 2.1 s after the last delivery, unless the kernel reports the link down or it leaves a service's site.
+**Fix.** A flow that is not critical now waits without such evidence, up to 2.1 s after the last delivery, unless the kernel reports the link down or it leaves a service's site, for which `failover_delay` and the 330 ms of a redundant data center apply.
 `TestTrunkThatShrinksCausesNoFailover` was an expected failure before.
 
 **Cost.** Such a flow leaves a silently failed path after about 1.9 s instead of 0.6 s (median in `busy-trunk-failure`, simulated, 162 gateways). Hardly any time is left to pace its exit.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
+	"pathmesh.example/pathmesh/internal/gateway/gatewaytest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
@@ -81,5 +82,24 @@ func TestQueueBeyondTheWaitIsExpectedToCauseFailover(t *testing.T) {
 			violation = fmt.Errorf("priority %d: move %+v from a path that loses no packet", priority, f.moves[0])
 		}
 		knownbug.ExpectFailure(t, 74, violation)
+	}
+}
+
+func TestQueueAtServiceSiteKeepsDwellingFlow(t *testing.T) {
+	for _, hasFailed := range []bool{false, true} {
+		f, id := newServiceFixture(t)
+		f.applyEdit("update service service-1 failover_delay=100ms")
+		f.startDwellTime(id)
+		f.RunFor(3 * time.Second)
+		site, startTime := f.decisions[id].Path.Site, f.Now
+		queue := func(isOutbound bool) (time.Duration, bool) {
+			delay, _ := delayOneWay(true, min(50*f.Now.Sub(startTime), 2*time.Second))(isOutbound)
+			return delay, hasFailed
+		}
+		f.Nodes[site-1].Impairments = [mesh.MaxUplinks]gatewaytest.Impairment{queue, queue, queue}
+		f.RunFor(mesh.MaxFailoverTime)
+		if hasLeft := f.decisions[id].Path.Site != site; hasLeft != hasFailed {
+			t.Errorf("site failed: %t; the flow left it: %t, expected the same", hasFailed, hasLeft)
+		}
 	}
 }

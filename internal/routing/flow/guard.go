@@ -80,8 +80,7 @@ func (t *Table) describeTransition(now mesh.Time, current pathPair, decision *De
 	if decision.Reason == mesh.ReasonPathFailed || decision.Reason == mesh.ReasonDefaultPath {
 		for path := range current.listPathsNotIn(pathPair{}) {
 			evidence := t.selector.GetEvidence(now, path)
-			// A pair must act in time for an offer, and one queue does not silence a whole site.
-			mayWait := evidence.MayBeQueued && !current.second.Exists() && decision.Path.Site == path.Site
+			mayWait := evidence.MayBeQueued && !current.second.Exists() // A pair must act before it drops the path.
 			m.isMissing, m.hasFailed = m.isMissing || evidence.IsMissing, m.hasFailed || evidence.HasFailed && !mayWait
 		}
 	}

@@ -94,7 +94,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	}
 	plan.Reason, plan.Share, plan.IsForced = mesh.ReasonPathFailed, 1, !mayDefer || group.PathRate < minMoveRate
 	plan.OverridesDwell = current.Liveness == LivenessFailed || second != nil && second.Liveness == LivenessFailed
-	if plan.OverridesDwell && now < current.QueueEndTime && second == nil && ranked.candidates[0].Path.Site == current.Path.Site {
+	if plan.OverridesDwell && now < current.QueueEndTime && second == nil {
 		plan.OverridesDwell, plan.RetryTime = false, current.QueueEndTime
 	}
 	plan.IsUrgent = !hasTimeFor(now, group, urgentDuration)
@@ -106,7 +106,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 // mayHaveUnreportedQueue reports whether a queue that filled between two packets explains the outage of group, and its
 // flows have time to find out. The wait leaves time for a search, in case target fails during their move.
 func mayHaveUnreportedQueue(now mesh.Time, group *Group, target *Candidate) bool {
-	isSiteChange := target.Path.Site != group.getCurrent().Path.Site // One queue does not silence every path to a site.
+	isSiteChange := target.Path.Site != group.getCurrent().Path.Site // The failover delay of the service sets that wait.
 	return group.HasMovableFlow && !isSiteChange && hasTimeFor(now, group, searchTimeout+4*target.Timeout)
 }
 
