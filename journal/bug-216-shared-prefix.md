@@ -23,6 +23,7 @@ If it is within such a prefix and outside the uplink's subnet, the host's querie
 
 **Proof.** In one execution a socket that is bound to the uplink queries the carrier's resolver at 10.223.0.2. In the other, that address is on the hub's LAN, and another program's rule sends
 the query of an unbound socket to the uplink, with the uplink's address as its source. The filter sees the same packet on the same interface, and must pass the first and drop the second. The drop is chosen.
-This covers a filter that judges packets. A running gateway could watch the rules instead, but would leak until it has seen a new one, and always while it is stopped.
+Nor does the socket help: one that is bound to the uplink's address equals a connected one whose source the rule selected, and only BPF could read a bound interface, which needs more than `CAP_NET_ADMIN`.
+A running gateway could watch the rules instead, but would leak until it has seen a new one, and always while it is stopped.
 
 The same test has the expected failure.

@@ -6,17 +6,17 @@
 
 **Cause.** a5dadaf knows the initiator only from the flow, which expires after 60 s. It then takes the server for the initiator, and denies the connection by itself.
 
-**Fix, for a5dadaf at the server.** An upgraded owner gives an established connection to such a gateway the idle timeout of 130 minutes, so the binding stays.
-The cost is that those flows stay longer in both tables. `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` failed without it, and that case of the script passes.
+**Fix, for a5dadaf at the server.** An upgraded owner renews the flow of an open connection to such a gateway however long it is silent, also after its own restart, so the binding stays.
+A first fix ended it after 130 minutes; `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours` was that case's expected failure.
+The cost is that the flows of dead connections stay in both tables until the peer is upgraded, or a full table evicts them. `TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondRelease` failed without it, and that case of the script passes.
 
 ## Given up: a5dadaf has lost the flow
 
-That is when it runs at the client, where it owns the flow and expires it, or after 130 minutes of silence.
+That is when it runs at the client, where it owns the flow and expires it, or when a full flow table has evicted it.
 
 **Proof.** a5dadaf judges a segment without a flow by `FindDenial(sender, tuple)` (`isDeniedBy` in its `denial.go`), and drops it if the server is denied. Only a flow that
 the client's gateway owns changes that verdict. At the client, that gateway opens one only for a packet from its own LAN, and renews it only for packets of that tuple. No message
 of wire version 2 lets the other end open or renew it. So while both hosts are silent for 60 s, and the server then sends first, no upgraded gateway can prevent the drop,
-unless it forges segments of the hosts' connection. At the server, a longer timeout only moves the limit, because a dead connection looks like a silent one.
+unless it forges segments of the hosts' connection. Hosts can open more connections than any table holds, and a dead one looks like a silent one. An eviction leaves a5dadaf in the same state.
 
 `TestSecondReleaseAtTheClientKeepsAConnectionThatItsServerResumed` runs the program of a5dadaf and is the expected failure. Two upgraded gateways pass.
-`TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours` is that for the server.

@@ -36,6 +36,7 @@ In both, the connection is silent from before the denial until its flow has expi
 the segment are the same, because only a SYN shows who connected. The promises demand delivery in 1 (upgrades under traffic) and a drop in 2.
 
 So one of the two must fail. Dropping was built first, and it cut every open connection under a one-way denial at each upgrade (bug 270). Delivery is therefore kept for exactly the ports
-that clients use by default, and every other pair of ports is dropped. The proof covers gateways that only forward; it does not exclude one that probes the hosts with forged SYNs.
+that clients use by default, and every other pair of ports is dropped. Probing the hosts would not tell either: TCP keeps no trace of who connected, and both ports may listen, or neither, once the server has accepted.
 
 `TestServerWithAnEphemeralPortResumesNothingAfterAJointUpgrade` is the expected failure, and `TestClientWithAnEphemeralPortResumesAfterAJointUpgrade` its twin.
+`TestServerWithAnEphemeralPortResumesNothingThroughTheSecondRelease` is that beside a5dadaf.

@@ -180,6 +180,25 @@ func (f *Forwarder) recoverConnection(event *flow.Event) {
 	}
 }
 
+// needsLastingBinding reports whether the owned flow with info is an open connection of a local host to a gateway of wire version 2.
+// That gateway knows the initiator only from the binding, so no silence ends the flow.
+func (f *Forwarder) needsLastingBinding(info flow.Info) bool {
+	return !info.Inbound && policy.Protocol(info.Tuple.Protocol) == policy.ProtocolTCP &&
+		f.options.Codec.IsLegacy(info.Decision.Path.Site) && f.connections.findInitiator(info.Tuple) == f.options.Site
+}
+
+// trackRestoredConnection creates the entry whose visits renew such a flow after a restart.
+func (f *Forwarder) trackRestoredConnection(event *flow.Event) {
+	if event.Kind != flow.EventRestored || !f.isLANOpen.Load() || !f.needsLastingBinding(event.Info) {
+		return
+	}
+	first := firstPacket{initiator: f.options.Site, isOriginKnown: true, isMidstream: true}
+	e, isNew, _ := f.cache.addEntry(event.Tuple, event.Tuple.FiveTuple().Source.Addr(), first, forwardingPaths{}, nil)
+	if isNew && f.newEntries.pushHostItem(e, e.owner, false) {
+		f.options.Wake()
+	}
+}
+
 // applyRecoveryAnswer accepts only that the owner of a flow is its initiator.
 func (f *Forwarder) applyRecoveryAnswer(table *flow.Table, answer originAnswer) {
 	current := table.FindByTuple(answer.key.FiveTuple())

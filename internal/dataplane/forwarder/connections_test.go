@@ -295,16 +295,46 @@ func TestBindingOfTheSecondReleaseResumesNoDeniedConnection(t *testing.T) {
 }
 
 func TestIdleConnectionKeepsItsBindingAtAGatewayOfTheSecondReleaseForHours(t *testing.T) {
-	m := newTestMesh(t)
-	m.client.useSecondWireVersion(m.server)
-	m.client.openConnection(m.server, serverTuple)
-	m.now = m.now.Add(serviceIdleTimeout)
-	m.advanceTime(idleTimeout)
-	var violation error
-	if m.client.table.OwnedCount() == 0 {
-		violation = errors.New("the flow has expired, and with it that gateway's record of the initiator")
+	for _, isRestored := range []bool{false, true} {
+		m := newTestMesh(t)
+		m.client.useSecondWireVersion(m.server)
+		m.client.openConnection(m.server, serverTuple)
+		if isRestored {
+			m.client.restartForwarder()
+			m.client.HandleFlowEvent(flow.Event{Info: m.client.table.FindByTuple(serverTuple).Info(), Kind: flow.EventRestored, Time: m.now})
+		}
+		for range 4 {
+			m.advanceTime(2 * sweepInterval)
+			m.now = m.now.Add(serviceIdleTimeout / 2)
+		}
+		m.advanceTime(idleTimeout)
+		if m.client.table.OwnedCount() == 0 {
+			t.Errorf("restored: %v: the flow has expired, and with it that gateway's record of the initiator", isRestored)
+		}
+		m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagFIN|ippacket.FlagACK))
+		m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagFIN|ippacket.FlagACK))
+		m.advanceTime(2 * idleTimeout)
+		if count := m.client.table.OwnedCount(); count != 0 {
+			t.Errorf("restored: %v: %d flows after the connection's end, expected 0", isRestored, count)
+		}
 	}
-	knownbug.ExpectFailure(t, 273, violation)
+}
+
+// The server's gateway stands for one of the second release. An allowed connection of the server's host has the same packets.
+func TestServerWithAnEphemeralPortResumesNothingThroughTheSecondRelease(t *testing.T) {
+	m := newTestMesh(t)
+	m.client.openConnection(m.server, highPortTuple)
+	m.forgetConnection()
+	m.client.useSecondWireVersion(m.server)
+	m.denyClient(m.client)
+	m.server.injectPackets(newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
+	m.waitUntil("the flow", func() bool { return m.client.cache.findEntry(highPortTuple) != nil && m.client.table.InboundCount() == 1 })
+	m.advanceTime(2 * sweepInterval)
+	var violation error
+	if e := m.client.cache.findEntry(highPortTuple); e != nil && !e.isDenied {
+		violation = errors.New("the upgraded gateway admits a denied connection")
+	}
+	knownbug.ExpectFailure(t, 6, violation)
 }
 
 func TestUpgradedGatewayRecoversTheInitiatorOfAConnectionFromALowPort(t *testing.T) {

@@ -90,6 +90,7 @@ func (f *Forwarder) initializeControl() {
 // HandleFlowEvent notes a change of the flow table for the next Advance. It must be called on the core's goroutine.
 func (f *Forwarder) HandleFlowEvent(event flow.Event) {
 	f.recoverConnection(&event)
+	f.trackRestoredConnection(&event)
 	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
 		e.control.wasClosedAsDenied = event.Kind == flow.EventClosed && event.Cause == flow.CauseDenied
 		f.control.changedEntries = append(f.control.changedEntries, e)
@@ -363,6 +364,10 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	f.copyPriority(e, info.Policy)
 	f.control.cutOffs.setReversed(e, e.lacksOpening() && !info.Tuple.IsZero() && info.Inbound == (e.initiator == f.options.Site))
 	timeout := f.selectIdleTimeout(active, info, latest)
+	isLasting := f.needsLastingBinding(info)
+	if isLasting {
+		timeout = serviceIdleTimeout
+	}
 	requiredPressure := pressureHigh
 	if timeout == serviceIdleTimeout && !info.Inbound {
 		requiredPressure = pressureSevere
@@ -390,7 +395,7 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	default:
 		byteCount := max(latest.sentBytes-previous.sentBytes, latest.receivedBytes-previous.receivedBytes)
 		_ = table.SetRate(now, info.ID, min(units.Rate(8*float64(byteCount)/now.Sub(e.control.visitTime).Seconds()), flow.MaxRate))
-		if byteCount > 0 {
+		if byteCount > 0 || isLasting {
 			_ = table.Renew(now, info.ID, newLease(timeout))
 		}
 	}
