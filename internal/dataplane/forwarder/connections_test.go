@@ -328,7 +328,9 @@ func TestServerWithAnEphemeralPortResumesNothingThroughTheSecondRelease(t *testi
 	m.client.useSecondWireVersion(m.server)
 	m.denyClient(m.client)
 	m.server.injectPackets(newPacket(highPortTuple.Reverse(), ippacket.FlagACK))
-	m.waitUntil("the flow", func() bool { return m.client.cache.findEntry(highPortTuple) != nil && m.client.table.InboundCount() == 1 })
+	m.waitUntil("the flow", func() bool {
+		return m.client.cache.findEntry(highPortTuple) != nil && m.client.table.InboundCount() == 1
+	})
 	m.advanceTime(2 * sweepInterval)
 	var violation error
 	if e := m.client.cache.findEntry(highPortTuple); e != nil && !e.isDenied {
@@ -349,4 +351,17 @@ func TestUpgradedGatewayRecoversTheInitiatorOfAConnectionFromALowPort(t *testing
 		violation = errors.New("the initiator is unknown, so a one-way denial would cut the connection")
 	}
 	knownbug.ExpectFailure(t, 58, violation)
+}
+
+func TestConnectionThatItsDeniedServerResumesGetsABinding(t *testing.T) {
+	m := newTestMesh(t)
+	m.denyClient(m.client, m.server)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	_ = m.server.table.Close(m.now, m.server.table.FindByTuple(serverTuple.Reverse()).Info().ID)
+	m.advanceTime(2 * idleTimeout)
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
+	m.advanceTime(sweepInterval / 2)
+	if bound := m.client.table.FindByTuple(serverTuple); bound == nil || !bound.Info().Inbound {
+		t.Error("the server's gateway has no binding of the connection")
+	}
 }

@@ -46,6 +46,7 @@ type controlState struct {
 	unbound       unboundInitiators
 	upgradeWindow time.Duration // from openTime; see seemsOpenedBySender
 
+	addedPrefixes    []addedPrefix
 	newOriginChecks  []*entry
 	originRetries    []*entry // in order of queryTime
 	entryByReplyFlow map[flow.ID]*entry
@@ -61,7 +62,8 @@ type entryControl struct {
 	isDeleted         bool
 	isCutOff          bool   // the entry was allowed, and is now denied
 	isReversed        bool   // the flow is not TCP, and its responder's gateway owns it
-	wasClosedAsDenied bool   // by the last event of its flow
+	isRerouted        bool   // see rerouteEntry
+	wasClosedRemotely bool   // or as denied, by the last event of its flow
 	recordWaitCount   int    // of the recordWaitQueues that hold the entry
 	evaluatedVersion  uint64 // of the last updateDenial
 	creationTime      mesh.Time
@@ -92,7 +94,8 @@ func (f *Forwarder) HandleFlowEvent(event flow.Event) {
 	f.recoverConnection(&event)
 	f.trackRestoredConnection(&event)
 	if e := f.findEventEntry(&event); e != nil && e.control.isTracked {
-		e.control.wasClosedAsDenied = event.Kind == flow.EventClosed && event.Cause == flow.CauseDenied
+		e.control.wasClosedRemotely = event.Kind == flow.EventUnbound ||
+			event.Kind == flow.EventClosed && (event.Cause == flow.CauseDenied || event.Cause == flow.CauseSuperseded)
 		f.control.changedEntries = append(f.control.changedEntries, e)
 	}
 }
@@ -110,9 +113,11 @@ func (f *Forwarder) findEventEntry(event *flow.Event) *entry {
 // While isCatchingUp, active may lack a denial or a revocation that the gateway once applied,
 // so no packet passes to or from the LAN (P2). It must not become true again.
 func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Config, isCatchingUp bool) {
-	if f.config.Swap(active) != active {
+	previous := f.config.Swap(active)
+	if previous != active {
 		f.configureUplinks(active)
 	}
+	f.updateAddedPrefixes(now, previous, active)
 	f.expireInitiators(now)
 	if !isCatchingUp && !f.isLANOpen.Load() {
 		f.restoreCutOffs(now)
@@ -174,6 +179,9 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	case current != nil || e.isDenied:
 		f.copyDecision(now, table, e)
 	case e.path != mesh.Path{}:
+		if f.isOwnConnection(e) && isReverseDenied(f.config.Load(), e.key.FiveTuple()) { // The remote site cannot bind it.
+			f.openFlow(now, table, e)
+		}
 	case !f.pinToInitiator(e) && f.mayOpenLocally(e):
 		f.openFlow(now, table, e)
 		f.copyDecision(now, table, e)
@@ -258,8 +266,10 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case e.isDenied:
 		f.setPaths(e, mesh.Decision{})
 	case current == nil && e.path != mesh.Path{}:
-		f.recordUnboundInitiator(now, e)
-		f.deleteEntry(now, table, e)
+		if !f.rerouteEntry(now, table, e) {
+			f.recordUnboundInitiator(now, e)
+			f.deleteEntry(now, table, e)
+		}
 	case current == nil, current.Info().IsSuspended:
 		f.setPaths(e, mesh.Decision{})
 	case current.Info().Decision.Reason != mesh.ReasonPending:
@@ -380,7 +390,9 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	switch {
 	case !info.Inbound && f.isMisrouted(e, current):
 		_ = table.Close(now, info.ID)
-		f.deleteEntry(now, table, e)
+		if !f.rerouteEntry(now, table, e) {
+			f.deleteEntry(now, table, e)
+		}
 	case info.Inbound || current.HasClientLease():
 		// The remote site or a client of the Flow API controls the flow.
 		if !info.Inbound && latest != previous {
@@ -401,14 +413,24 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 }
 
+// isOwnConnection reports whether the local host is known to have opened the flow of e, whose packets come from the only site of its destination.
+func (f *Forwarder) isOwnConnection(e *entry) bool {
+	return e.isOriginKnown && e.initiator == f.options.Site && !isSharedAddress(f.config.Load(), e.key.FiveTuple().Reverse())
+}
+
 // visitUnboundEntry ends the wait for a binding. On a shared LAN, a local host may have opened the flow through a gateway that is lost.
 // The remote site then knows its initiator and its policy.
 func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry) {
 	switch {
 	case !e.isRefused && now.Sub(e.control.creationTime) < bindingTimeout:
+	case e.control.isRerouted && now.Sub(e.control.activityTime) < idleTimeout && f.cache.quotas.getPressure(e.owner) < pressureHigh:
+		f.reopenEntry(now, table, e)
 	case e.control.origin.isForTakeover && e.control.origin.state == originPending:
+	case !e.isRefused && f.isOwnConnection(e):
+		f.openFlow(now, table, e)
+		f.copyDecision(now, table, e)
 	case !e.isRefused && !e.isOpening && e.control.visitedActivity.sentBytes > 0 &&
-		isSharedAddress(f.config.Load(), e.key.FiveTuple()) && f.mayOpenLocally(e):
+		f.mayHaveOtherGateway(e) && f.mayOpenLocally(e):
 		if check := &e.control.origin; check.state == originGuessed && !e.isOriginKnown {
 			check.isForTakeover, check.isForPolicy = true, true
 			f.startOriginQueries(now, e)

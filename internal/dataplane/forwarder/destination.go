@@ -38,6 +38,32 @@ func (f *Forwarder) isMisrouted(e *entry, owned *flow.Flow) bool {
 	return !owned.HasClientLease() || info.Service == 0 || info.Service != destination.Service
 }
 
+// rerouteEntry keeps e, whose flow has ended, if an edit took its destination from that flow's site and only e knows
+// that the local host is its initiator. It reports whether it did.
+func (f *Forwarder) rerouteEntry(now mesh.Time, table *flow.Table, e *entry) bool {
+	if !e.lacksOpening() || e.initiator != f.options.Site || f.config.Load().OwnsAddress(e.path.Site, e.key.FiveTuple().Destination.Addr()) {
+		return false
+	}
+	e.control.isRerouted = true
+	e.confirmInitiator(e.initiator)
+	f.setPaths(e, mesh.Decision{})
+	f.reopenEntry(now, table, e)
+	return true
+}
+
+// reopenEntry gives the rerouted entry e a flow, if its destination has a site.
+func (f *Forwarder) reopenEntry(now mesh.Time, table *flow.Table, e *entry) {
+	if _, exists := f.config.Load().LookupDestination(e.key.FiveTuple().Destination.Addr()); !exists {
+		return
+	}
+	e.control.isRerouted = false
+	e.mutex.Lock()
+	e.isRefused = false // Its packets wait for the decision.
+	e.mutex.Unlock()
+	f.openFlow(now, table, e)
+	f.copyDecision(now, table, e)
+}
+
 // canDeliverReplies reports whether site, which has bound the tuple of e, reaches the remote host.
 func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry) bool {
 	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()

@@ -157,3 +157,25 @@ func TestRestartedGatewaySendsTheRepliesOfAServiceToItsRecordedSite(t *testing.T
 	m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}}
 	m.client.transferPackets(m.hub, newPacket(tuple, 0))
 }
+
+func TestFlowKeepsItsInitiatorAndPolicyWhenAnEditMovesItsDestination(t *testing.T) {
+	m, tuple := newTestMesh(t), replacePort(udpTuple, paymentPort)
+	m.client.openConnection(m.server, tuple)
+	m.hub.decision, m.client.decision.Path = m.server.decision, mesh.Path{Site: 1}
+	m.applyEdit("update site site-4 prefixes=10.0.44.0/24")
+	m.advanceTime(2 * sweepInterval)
+	m.areBindingsDelayed = true // The responder's packet precedes the binding.
+	m.applyEdit("update site site-1 prefixes=10.0.1.0/24,10.0.4.0/24")
+	m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	if name := findFlow(m.hub.table, m.hub.cache.findEntry(tuple.Reverse())).Group().Policy.Name; name != "payment" {
+		t.Errorf("the replies have the policy %s, expected payment", name)
+	}
+	m.areBindingsDelayed = false
+	m.applyEdit("update policy payment match.dst_ports=[1]")
+	m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), 0))
+	m.applyEdit("create policy guests action=deny match.src_prefixes=10.0.3.0/24")
+	if !m.client.hasCutOff(tuple) {
+		t.Error("the initiator's gateway has not cut off the flow")
+	}
+	m.hub.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
+}

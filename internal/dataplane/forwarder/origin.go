@@ -2,6 +2,8 @@ package forwarder
 
 import (
 	"cmp"
+	"net/netip"
+	"slices"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config"
@@ -66,6 +68,35 @@ func isSharedAddress(active *config.Config, tuple policy.FiveTuple) bool {
 	return destination.Service != 0 && len(active.Service(destination.Service).Sites) > 1
 }
 
+// mayHaveOtherGateway reports whether another gateway may carry, or have just carried, the packets of the local host of e.
+func (f *Forwarder) mayHaveOtherGateway(e *entry) bool {
+	tuple := e.key.FiveTuple()
+	return isSharedAddress(f.config.Load(), tuple) || slices.ContainsFunc(f.control.addedPrefixes, func(added addedPrefix) bool {
+		return added.prefix.Contains(tuple.Source.Addr())
+	})
+}
+
+// addedPrefix is one that an edit gave the local site at time.
+type addedPrefix struct {
+	prefix netip.Prefix
+	time   mesh.Time
+}
+
+// updateAddedPrefixes keeps those of the last idleTimeout. It takes the configurations before and after an Advance.
+func (f *Forwarder) updateAddedPrefixes(now mesh.Time, previous, active *config.Config) {
+	added := &f.control.addedPrefixes
+	*added = slices.DeleteFunc(*added, func(other addedPrefix) bool { return now.Sub(other.time) >= idleTimeout })
+	local := active.Site(f.options.Site)
+	if previous == active || local == nil || !f.isLANOpen.Load() {
+		return
+	}
+	for _, prefix := range local.Prefixes {
+		if !previous.OwnsAddress(local.ID, prefix.Addr()) && active.OwnsAddress(local.ID, prefix.Addr()) {
+			*added = append(*added, addedPrefix{prefix, now})
+		}
+	}
+}
+
 // needsOriginQuery reports whether an answer could admit the denied entry e. None admits what a remote site seems to have opened
 // against a denial, because that site is not trusted to enforce it, except for mayHaveOpenedElsewhere.
 func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
@@ -79,7 +110,7 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 	if _, isReverseAllowed := judgeReverse(active, tuple); !isReverseAllowed && !f.mayOpenLocally(e) {
 		return false
 	}
-	mayLackBinding := isSharedAddress(active, tuple) || now.Sub(f.control.openTime) < bindingTimeout
+	mayLackBinding := f.mayHaveOtherGateway(e) || now.Sub(f.control.openTime) < bindingTimeout
 	return e.isMidstream || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
 }
 
@@ -87,12 +118,12 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 // A false answer opens nothing: it admits no SYN, and other protocols only if the local host, which may open the flow, has sent a packet.
 func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
 	return (e.isMidstream || !e.control.isCutOff && e.control.visitedActivity.sentBytes > 0) &&
-		isSharedAddress(f.config.Load(), e.key.FiveTuple()) && f.mayOpenLocally(e)
+		f.mayHaveOtherGateway(e) && f.mayOpenLocally(e)
 }
 
 // mayBeSharedReply reports whether the new entry e may belong to a flow whose binding is at another gateway of the LAN.
 func (f *Forwarder) mayBeSharedReply(e *entry) bool {
-	return !e.control.isTracked && !e.isOriginKnown && e.control.openedFlowID != 0 && isSharedAddress(f.config.Load(), e.key.FiveTuple())
+	return !e.control.isTracked && !e.isOriginKnown && e.control.openedFlowID != 0 && f.mayHaveOtherGateway(e)
 }
 
 // awaitOrigin reports whether the packets of e must wait for an answer, and starts the queries if so.
@@ -145,7 +176,7 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 // sendOriginQuery does nothing while e has no path. It returns false if the remote site cannot answer.
 func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) bool {
 	path := e.path
-	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || isSharedAddress(f.config.Load(), e.key.FiveTuple())) {
+	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || f.mayHaveOtherGateway(e)) {
 		switch {
 		case e.control.origin.hasOpenedFlow: // It was refused. A denied entry still waits for a binding.
 			return e.isDenied

@@ -29,7 +29,7 @@ func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID
 }
 
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
-	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedAsDenied) && now.Sub(e.control.activityTime) < idleTimeout/2 {
+	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedRemotely) && now.Sub(e.control.activityTime) < idleTimeout/2 {
 		f.control.unbound.storeRecord(e.key, e.initiator)
 	}
 }
