@@ -9,3 +9,6 @@
 **Fix.** A suspended flow with a tuple does not expire, unless a client's lease ends. **Cost:** one that is really idle stays until 30 s after it resumes, or until the forwarder needs its entry.
 
 **Test.** `TestSuspendedFlowCarriesNoPacketInEitherDirection` fails without the fix.
+
+**After a restart of both gateways,** the server's packets were refused under the recorded initiator's policy, but that record expired after a minute. A refused packet now renews it.
+`TestResponderOfARefusedFlowNeverBecomesItsInitiator` failed without that.

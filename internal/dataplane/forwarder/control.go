@@ -60,8 +60,9 @@ type controlState struct {
 type entryControl struct {
 	isTracked         bool // Advance has taken the entry from newEntries
 	isDeleted         bool
-	isCutOff          bool   // the entry was allowed, and is now denied
-	isReversed        bool   // the flow is not TCP, and its responder's gateway owns it
+	isCutOff          bool // the entry was allowed, and is now denied
+	isReversed        bool // the flow is not TCP, and its responder's gateway owns it
+	hasHadFlow        bool
 	isRerouted        bool   // see rerouteEntry
 	wasClosedRemotely bool   // or as denied, by the last event of its flow
 	recordWaitCount   int    // of the recordWaitQueues that hold the entry
@@ -439,6 +440,9 @@ func (f *Forwarder) visitUnboundEntry(now mesh.Time, table *flow.Table, e *entry
 		f.openFlow(now, table, e)
 		f.copyDecision(now, table, e)
 	default:
+		if e.isRefused && e.lacksOpening() { // The responder's next packet would otherwise get another policy, and perhaps a path.
+			f.recordUnboundInitiator(now, e)
+		}
 		f.deleteEntry(now, table, e)
 	}
 }

@@ -97,6 +97,7 @@ func (f *Forwarder) updateDenial(e *entry, current *flow.Flow) {
 		e.isDenied = isDenied
 		e.mutex.Unlock()
 	}
+	e.control.hasHadFlow = e.control.hasHadFlow || current != nil
 	if e.lacksOpening() { // An answer, a binding or an edit may have changed the entry.
 		f.recordInitiator(e)
 	}

@@ -70,6 +70,9 @@ func (f *Forwarder) recordInitiator(e *entry) (changeNumber uint64) {
 	if file == nil || e.isTCP() != e.isOpening || e.isDenied && !e.control.isCutOff {
 		return 0
 	}
+	if e.initiator != f.options.Site && !e.isOriginKnown && !e.control.hasHadFlow && f.mayHaveOtherGateway(e) {
+		return 0 // Its first packet may be a reply to a flow of the other gateway.
+	}
 	return file.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
 }
 

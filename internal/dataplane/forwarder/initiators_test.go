@@ -156,3 +156,17 @@ func TestRecordsOfEndedFlowsAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestGuessOnASharedLANIsNotRecorded(t *testing.T) {
+	m, tuple := newRecordingMesh(t, t.TempDir()), serviceTuple
+	tuple.Protocol, m.client.decision.Path = policy.ProtocolUDP, mesh.Path{Site: 1}
+	m.areBindingsDelayed = true // The packet may be a reply to a flow of the other gateway.
+	m.client.transferPackets(m.hub, newPacket(tuple, 0))
+	for _, expectedCount := range []int{0, 1} {
+		m.advanceTime(sweepInterval)
+		if count := len(m.hub.control.initiators.file.slotByKey); count != expectedCount {
+			t.Errorf("%d records, expected %d", count, expectedCount)
+		}
+		m.areBindingsDelayed = false
+	}
+}

@@ -31,3 +31,19 @@ func TestSuspendedFlowCarriesNoPacketInEitherDirection(t *testing.T) {
 		t.Errorf("the tuple has flow %d, expected %d", id, info.ID)
 	}
 }
+
+func TestResponderOfARefusedFlowNeverBecomesItsInitiator(t *testing.T) {
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+	m.waitUntil("the record", func() bool { return m.server.control.initiators.file.writtenCount.Load() > 0 })
+	m = m.crashAndRestart(m.server)
+	m.server.decision = mesh.Decision{Reason: mesh.ReasonUnreachable}
+	for round := range 3 * idleTimeout / bindingTimeout {
+		m.server.injectPackets(newPacket(udpTuple.Reverse(), 0))
+		m.advanceCores()
+		if initiator := m.server.cache.findEntry(udpTuple.Reverse()).initiator; initiator != 3 {
+			t.Fatalf("after %v the initiator is %d, expected 3", round*bindingTimeout, initiator)
+		}
+		m.advanceTime(bindingTimeout)
+	}
+}

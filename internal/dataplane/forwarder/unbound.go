@@ -9,7 +9,7 @@ import (
 
 // unboundInitiators holds the initiators of the flows, other than TCP, that the remote site closed or denied while they were active.
 // That site may have a denial that the local site gets later, so the responder's next packet must not make it the initiator.
-// It also holds those of the cut-off flows that an edit has allowed again, and those from before a restart.
+// It also holds those of the cut-off flows that an edit has allowed again, of refused flows, and those from before a restart.
 type unboundInitiators struct {
 	newer, older map[flow.TupleKey]mesh.SiteID
 	rotationTime mesh.Time
@@ -29,7 +29,8 @@ func (u *unboundInitiators) storeRecord(key flow.TupleKey, initiator mesh.SiteID
 }
 
 func (f *Forwarder) recordUnboundInitiator(now mesh.Time, e *entry) {
-	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedRemotely) && now.Sub(e.control.activityTime) < idleTimeout/2 {
+	if !e.isTCP() && (e.initiator != f.options.Site || e.control.wasClosedRemotely || e.isRefused && e.isOriginKnown) &&
+		now.Sub(e.control.activityTime) < idleTimeout/2 {
 		f.control.unbound.storeRecord(e.key, e.initiator)
 	}
 }
