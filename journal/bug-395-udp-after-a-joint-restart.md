@@ -6,11 +6,12 @@
 
 **Cause.** Only flows that were cut off, or owned by their responder's gateway, were saved.
 
-**Fix.** `initiators.bin` has a slot for every current flow, so no count limits it before the flow table does. The initiator's gateway sends the first packet only once its record is written,
-and synced too if the flow is allowed only in that direction. Other records are synced within 5 s. A record never admits a sender that is denied by itself.
+**Fix.** `initiators.bin` has a slot for every current flow, so no count limits it before the flow table does. The initiator's gateway sends the first packet only once its record is synced.
+The other gateway's is synced within 5 s. A record never admits a sender that is denied by itself.
 An earlier fix saved only 65,536 flows, and only those that had lasted 5 s. A log was not used, because its compaction would delay first packets.
 
-**Cost.** Up to 21 MB, and 98 bytes written per flow at 40 new flows a second. A first packet waits for a write or a sync, for at most 100 ms.
+**Cost.** Up to 21 MB, and up to one synced write of 4 KiB per flow, which wears flash storage. A first packet waits for it for at most 100 ms, beside the wait of [bug 303](bug-303-flow-without-binding-lost.md).
+With both, at 40 new flows a second, a first packet's median delay rose from 0.8 to 2.0 ms, and the gateway wrote 22,200 bytes per flow instead of 8.
 
 **Tests.** `TestDenialEndsAFlowWhoseGatewaysCrashedAfterItsFirstPacket` was the expected failure. `TestRestartKeepsTheInitiatorsOfAFullTable` covers the count,
 and `TestFirstPacketWaitsOnceForAHungDisk` the wait. The script passes.
@@ -24,15 +25,14 @@ and a later denial of A must end only the first. `TestDenialEndsAFlowThatBothGat
 |---|---|
 | The flow predates a joint upgrade | a5dadaf stored none |
 | Both data directories are lost, full or stalled | Nothing else holds it. Refusing new flows without a disk would break the promise that routing needs none |
-| Both machines lost power within 5 s of the flow's start, while its reverse was allowed too | The attempt below failed |
 
-**Failed attempt** ("Make every first packet wait for the sync of its record", and its revert). It closes the last case, but loses packets in plain use, because a flow holds only so many while it waits.
-Of 100 new flows of 400 datagrams at 20,000 a second, on real processes and 4 busy cores, three alternating runs lost:
+## The wait for the sync was reverted once
 
-| The first packet waits for | Datagrams lost |
-|---|---|
-| No record | 177, 708, 1,019 |
-| The write | 192, 413, 495 |
-| The sync | 1,402, 2,282, 2,460 |
+It lost packets in plain use, because a flow held only 64 while it waited. It now holds 1,024. These are the datagrams lost by 100 new flows of 400 each, at 20,000 a second, on real processes and 4 busy cores:
 
-It also wrote 4,104 bytes per flow instead of 98, which is 14 GB a day at that test's 40 flows a second.
+| The first packet waits for | Packets held | Lost in each run |
+|---|---|---|
+| No record | 64 | 177, 708, 1,019 |
+| The write | 64 | 192, 413, 495 |
+| The sync | 64 | 1,402, 2,282, 2,460 |
+| The sync, and that of bug 303 | 1,024 | 0, 0 |

@@ -76,8 +76,8 @@ func (f *Forwarder) recordInitiator(e *entry) (changeNumber uint64) {
 	return file.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
 }
 
-// recordNewEntry makes the first packet of a local host wait until its record outlasts a crash. If the flow is allowed
-// only in that direction, the packet also waits until the record outlasts a power loss.
+// recordNewEntry makes the first packet of a local host wait until its record is synced. While syncs stall, it still waits
+// for the write, which outlasts a crash of the process.
 func (f *Forwarder) recordNewEntry(now mesh.Time, e *entry) {
 	state, changeNumber := &f.control.initiators, f.recordInitiator(e)
 	if changeNumber == 0 || e.initiator != f.options.Site || e.path != (mesh.Path{}) {
@@ -86,10 +86,8 @@ func (f *Forwarder) recordNewEntry(now mesh.Time, e *entry) {
 	wait := recordWait{entry: e, changeNumber: changeNumber, deadline: now.Add(maxRecordDelay)}
 	state.hasWaitingEntries.Store(true) // before the counts are read, so that no wake-up is missed
 	state.writes.addWait(wait, state.file.writtenCount.Load())
-	if isReverseDenied(f.config.Load(), e.key.FiveTuple()) {
-		state.file.requestSync(changeNumber)
-		state.syncs.addWait(wait, state.file.syncedCount.Load())
-	}
+	state.file.requestSync(changeNumber)
+	state.syncs.addWait(wait, state.file.syncedCount.Load())
 }
 
 func (q *recordWaitQueue) addWait(wait recordWait, completedCount uint64) {

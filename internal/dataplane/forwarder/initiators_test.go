@@ -95,7 +95,6 @@ func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {
 func TestAllowedConnectionSurvivesACrashOfBothGatewaysAfterItsSYN(t *testing.T) {
 	for _, isServerFirst := range []bool{false, true} {
 		m := newRecordingMesh(t, t.TempDir())
-		m.denyClient(m.client, m.server)
 		m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagSYN))
 		if file := m.server.control.initiators.file; file.syncedCount.Load() == 0 {
 			t.Error("the SYN left before its record was synced")

@@ -12,7 +12,8 @@ import (
 
 const (
 	// maxHeldPacketCount limits the packets of one flow that wait for its decision. See also maxHeldSize.
-	maxHeldPacketCount = 64
+	// It covers a sync of 50 ms at 20,000 packets per second.
+	maxHeldPacketCount = 1024
 	// releaseBatchSize is the number of flows behind which a critical one can wait.
 	releaseBatchSize = 32
 
