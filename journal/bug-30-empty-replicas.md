@@ -15,14 +15,28 @@ Any packet can delay a formation, but only a handshake that decrypts with the me
 **A later restore** discarded the edits that such a group had taken, without naming them. Three replicas stored every signed version, so three intact logs that all lack one are of another history, or disk images.
 `restore` is now refused then, names the last edits, and needs `--allow-loss`. The exception is a signed version that [provably continues the log](bug-372-image-restore.md).
 
-**Given up: replicas that hear nothing.** Compare the first boot of a mesh whose branches are not yet installed with five replicas that have lost every file, start from the same genesis file, and receive no packet of another gateway.
-Their files, keys and packets are equal. Their clocks may be too, because any time may pass between `init` and a first boot. The first must take an edit as version 2 without a command, and the second must not.
-The first demand is that of the released deployment guide, not of the brief. A founding command would separate the two, and break every script that follows that guide; it was not tried.
+**Replicas that hear nothing.** Five that have lost every file and receive no packet have the files and keys of a first boot.
+
+| Attempt | Result with the released deployment guide |
+|---|---|
+| A founding command (commit "Try a founding command for a new mesh", and its revert) | Fails in step 4: no site is ready after 30 s. That breaks the promise that the guide runs as written |
+| **Kept:** the first group waits until a site other than the replicas states version 1 | All nine steps pass |
+
+**Cost.** A new mesh whose genesis file has other sites with keys needs one of them running, or `replica restore`. The released documents demand only the five replicas, so a script that waits for those first must change.
+
+**Three empty replicas beside two that lag** are [bug 371](bug-371-three-lost-two-lagging.md).
+
+**Given up: the inputs of a first boot.** Take a genesis file with no other site that has a key, or one whose only reachable other sites run version 1, because they missed every edit or lost their disks too.
+Compare its first boot with five replicas that have lost every file and start from it. Their files, keys and packets are equal, and their clocks may be, because any time may pass between `init` and a first boot.
+The second setting is exactly steps 4 and 6 of the deployment guide, which must take an edit as version 2 without a command. After the loss it must not.
+In the first, only a command could separate the two, and every mesh that starts with five sites would need it, against the released documents.
+The edit may come from any workstation, so a client's memory of later versions is no input on which the replicas can rely; the commands keep none.
 Numbering a first edit by the date would avoid the repeated number, but the empty history would then outrank the real one at every site.
 
-The proof ends with the first packet of another gateway, which is what the evidence covers ([351](bug-351-replaced-uplinks.md) closed a gap in that). If the second history has passed the real one's number by then,
+The proof ends with the first packet of a newer gateway, which is what the evidence covers ([351](bug-351-replaced-uplinks.md) closed a gap in that). If the second history has passed the real one's number by then,
 the gateway's version is no evidence, and it takes the second history as it would after any split.
 
 **Tests.** `TestEmptyReplicasWaitForVersionInTransfer`, `TestVersionFileKeepsEmptyReplicasFromRestartingTheNumbers`, `TestEmptyReplicasOnExportedGenesisNeedRestore`, `TestEmptyReplicasTakeNoEditWhileSiteOfLaterVersionSends`. Seen to fail with the fix disabled. Both reproductions pass, one also with the `version_file` deleted.
 `TestRestoreNamesEditsOfGroupThatRestartedTheNumbers` covers the restore, and fails likewise.
-Expected failure: `TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber`.
+`TestEmptyReplicasThatHearNoGatewayReuseNoVersionNumber` was an expected failure, and `TestRestoreFoundsMeshWithoutItsBranches` covers its override.
+Expected failure: `TestEmptyReplicasWithInputsOfFirstBootReuseNoVersionNumber`.

@@ -9,12 +9,14 @@ The test of that found a third fault: a peer rejected the resumed process's hand
 
 ## Fixed
 
-- **Votes.** Each replica announces the last second in which it had a leader (`replica/progress.go`), and every Raft message carries the latest value of all five.
+- **Votes.** Each replica announces the last heartbeat at which it had a leader (`replica/progress.go`), and every Raft message carries the latest value of all five.
   A replica that is told of a later value than its own stops voting before it handles that message. The value advances only with a leader, so a resumed replica cannot catch up in isolation.
   All five values are written to the runtime directory before the own is announced, so they survive a restart of the process.
 - **Sessions.** A peer whose session has been silent for 2 s answers an initiation with an old sequence number. In the test, the new session exists within 1 s.
 
-**Cost.** About 30 bytes in each Raft message, and one write to the runtime directory each second on a replica. An older release neither sends nor passes on the values.
+- **Nonces.** From wire version 3, an outer layer encrypts the AEAD's output under an IV that depends on the packet (`transport/packet_cipher.go`). See below.
+
+**Cost.** About 30 bytes in each Raft message, and ten writes to the runtime directory each second on a replica. An older release neither sends nor passes on the values.
 The replay of an initiation to an idle peer costs one key exchange a minute, as that of an earlier process did already.
 
 ## Given up: votes among replicas that have not heard of it since the snapshot
@@ -27,23 +29,44 @@ Take replicas A to E, and a time t from which D and E hear nothing of the others
 A, D and E have the same memory, disks and messages in both. So have their clocks: whatever a hypervisor or NTP does to them after a snapshot, it does after a pause of the machine.
 In 1 they are an intact majority that must take edits, and in 2 they must not. Four votes would separate the two, but the brief fixes three of five.
 
-**Open**, because the proof does not cover them:
+**The bound of the detection.** The value first had a resolution of one second, which left a window of 3 s. Now every heartbeat has its own.
+It must still travel: to A with a heartbeat, back with the next response, and to D and E with the next heartbeat. With 10 ms of delay, in steps of 50 ms, a follower's snapshot was exposed from 0.3 s and a leader's from 0.2 s.
+Within that window, and without a leader, Raft sends D and E nothing that A recorded after t. Other packets of A, such as probes and pre-votes, are not used as evidence. A rule on them could only shorten the window:
+the network may drop them all, which is execution 2 again.
 
-- D and E heard of A for under 2 s after t (3 s if both have restarted since), or only while there was no leader. The value has a resolution of one second, and a finer one was not tried.
-- A hypervisor can tell the guest through a generation ID. The gateway reads none: it needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack, and no virtual machine was available to test it.
+A hypervisor's generation ID would separate the two executions where it exists. The gateway reads none: that needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack.
+No virtual machine was available to test it, so that was not tried.
 
-## Open: the nonces of the first packets
+## The nonces of the first packets
 
-A process that is resumed twice has the same key and counter both times, and seals its first packet before any peer can tell it so. No rule on sessions prevents that.
-A cipher that tolerates a repeated nonce would remove the harm, so this is no proof.
+A process that is resumed twice has the same key and counter both times, and seals its first packet before any peer can tell it so. Only the cipher can remove the harm.
 
-**Attempt** (commit "Try a synthetic IV against repeated nonces", and its revert). Neither the standard library nor `x/crypto` has such a cipher, so it composed one from four AEAD calls.
-The keystream no longer repeated. `BenchmarkTransfer` (1,380 bytes, a loaded AMD EPYC, alternately) took 5.4, 5.1 and 4.9 µs against 2.2, 2.9 and 3.1 µs.
-It was reverted because a mistake in an unreviewed cipher would expose all traffic of every mesh, while the bug exposes one round trip of a resumed machine, or more while its peer's answers are lost.
-So the attempt did not fail its test, and this case is open by that judgement.
-Not tried: a random nonce of 24 bytes in each packet, with XChaCha20-Poly1305 from `x/crypto`. It differs between two resumptions where the kernel reseeds or the processor supplies randomness, and would shrink every path's MTU.
+| Option | Result |
+|---|---|
+| A synthetic IV composed of four AEAD calls (commit "Try a synthetic IV against repeated nonces", and its revert) | Works, but replaces the standard cipher, so a mistake would expose all traffic |
+| Random bytes in each packet, as with XChaCha20-Poly1305 | Not built. They repeat unless the kernel knows of the snapshot. A full control packet of the second release would also exceed 1,232 bytes on a relay's second leg |
+| AES-SIV (RFC 5297) from Tink 2.9 | 7.5 µs and 14 allocations to seal and open 1,380 bytes, against 1.3 µs and none. It needs AES instructions |
+| AES-GCM-SIV (RFC 8452) | Neither the standard library nor `x/crypto` has it, and the assembly module that was requested could not be obtained |
+| **Chosen:** the standard AEAD, then AES on its tag, then a stream cipher with that block as IV | 2.6 µs, no allocation, no added byte, and no need for randomness |
+
+The chosen layer is this project's own composition and is unreviewed. It is a bijection under independent keys, so a mistake in it can at worst leave the protection that existed before.
+
+**Cost.** The cipher's time doubles, and a session holds two more key schedules. Measured alternately on three cores of a loaded AMD EPYC:
+
+| | Without the outer layer | With it |
+|---|---|---|
+| Sealing and opening 40 bytes (ns) | 234, 243, 227 | 544, 483, 751 |
+| `BenchmarkThroughput`, one TCP stream (Gbit/s) | 2.8, 2.6, 3.2 | 2.4, 2.2, 2.2 |
+| wireguard-go in the same runs (Gbit/s) | 2.8, 2.7, 3.0 | 2.4, 2.1, 2.1 |
+
+The unchanged wireguard-go fell alike, so the host's load hides the effect on throughput. By the cipher's time, each end pays about 0.7 µs more for a full packet.
+A control packet costs about 0.15 µs more at each end, against the 9 and 4 µs that the simulator charges for sending and receiving it, so that model is unchanged. The hub benchmarks were not repeated.
+
+**Given up: sessions with the second release.** That program decrypts with a keystream that only the session key, the path and the counter determine, and both resumptions start with the same ones.
+A sender could only skip counters at random, which needs a kernel that knows of the snapshot, and which the peer counts as lost packets.
 
 ## Tests
 
-`TestReplicaResumedFromMemorySnapshotDoesNotVote` and `TestResumedSnapshotGetsNewSession` fail without the fixes. `TestPauseAndRestartAreNoRollback` is the control.
-Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot` and `TestResumedSnapshotRepeatsNoKeystream`.
+`TestReplicaResumedFromMemorySnapshotDoesNotVote`, `TestResumedSnapshotGetsNewSession` and `TestResumedSnapshotRepeatsNoKeystream` fail without the fixes. `TestPauseAndRestartAreNoRollback` is the control.
+`TestPacketCipherMatchesTestVectors` compares with an independent implementation, and `TestRepeatedNonceRevealsNoRelationOfTags` covers a relay's legs.
+Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot` and `TestResumedSnapshotRepeatsNoKeystreamToSecondRelease`.
