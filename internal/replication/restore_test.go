@@ -405,3 +405,23 @@ func TestEditsResumeWithTwoEmptyDisksBesideReplicaThatNeverJoined(t *testing.T) 
 	rebootNodes(absent)
 	c.checkRecovery()
 }
+
+// The five pass for a new mesh until a branch reports version 4. A backup must then not count beside four complete logs.
+func TestEvidenceOfEarlierGroupVoidsFirstGroupRecord(t *testing.T) {
+	c := newEditedCluster(t)
+	first, backup := c.nodes[0], c.nodes[0].disk.Clone()
+	c.wipeReplicasAlone()
+	startNodes(c.replicas()...)
+	c.runFor(300 * time.Millisecond)
+	first.wake(func(now mesh.Time) { first.plane.ObservePeerVersion(now, c.branch().site, 1) })
+	c.runFor(500 * time.Millisecond)
+	if record, _ := c.nodes[1].disk.ReadBoundFile("replica.inode"); len(record) == 0 {
+		t.Fatal("site-2 has no record of a first group, expected one")
+	}
+	startNodes(c.branch())
+	first.wake(func(now mesh.Time) { first.plane.ObservePeerVersion(now, c.branch().site, 4) })
+	c.runFor(5 * time.Second)
+	first.disk = backup
+	rebootNodes(first)
+	c.checkEditsRefused("data directories are empty, corrupt or copies")
+}

@@ -14,6 +14,8 @@ const joinedFileName = "replica.inode"
 // A replica that misses its first bootstrap thus differs from one that has lost its disk.
 const firstGroupRecord = "first group"
 
+const voidRecord = "void"
+
 func recordJoin(storage store.Storage) error { return storage.WriteBoundFile(joinedFileName, []byte{}) }
 
 // readJoinRecord returns which of the two records joinedFileName holds, if any.
@@ -33,7 +35,7 @@ func (r *Replica) voidJoin() {
 		if hasJoined, predatesGroups := readJoinRecord(storage); !hasJoined && !predatesGroups {
 			return nil
 		}
-		return storage.WriteBoundFile(joinedFileName, []byte("void"))
+		return storage.WriteBoundFile(joinedFileName, []byte(voidRecord))
 	}, func(_ mesh.Time, err error) {
 		if err != nil {
 			r.options.Logger.Warn("cannot replace "+joinedFileName, "error", err)
@@ -41,23 +43,27 @@ func (r *Replica) voidJoin() {
 	})
 }
 
-// prepareFirstGroup records firstGroupRecord if no replica of group has been a member.
-// It reports whether the formation must wait until each of them has done so.
-func (r *Replica) prepareFirstGroup(group *groupStatus) (mustWait bool) {
+// prepareFirstGroup records firstGroupRecord if no replica of group has been a member and they may form a group.
+// If they may not, an earlier group has probably existed, and it voids the record. It reports whether the formation must wait.
+func (r *Replica) prepareFirstGroup(group *groupStatus, mayForm bool) (mustWait bool) {
 	if group.hasFormerMember() {
 		return false
 	}
-	if current, storage := r.recovery, r.options.Storage; group[r.index].HasLostLog && !current.isRecordingFirstGroup {
-		current.isRecordingFirstGroup = true
-		r.options.Executor.Submit(func() error {
-			return storage.WriteBoundFile(joinedFileName, []byte(firstGroupRecord))
-		}, func(now mesh.Time, err error) {
-			if current.log.hasJoined = err == nil; err != nil && r.recovery == current {
+	current, storage := r.recovery, r.options.Storage
+	if !current.isRecordingFirstGroup && r.versions.HasLostData() && current.log.hasJoined != mayForm {
+		record := voidRecord
+		if mayForm {
+			record = firstGroupRecord
+		}
+		current.isRecordingFirstGroup, current.log.hasJoined = true, false
+		r.options.Executor.Submit(func() error { return storage.WriteBoundFile(joinedFileName, []byte(record)) }, func(now mesh.Time, err error) {
+			current.isRecordingFirstGroup, current.log.hasJoined = false, mayForm && err == nil
+			if err != nil && r.recovery == current {
 				r.failStorage(now, err)
 			}
 		})
 	}
-	return group.countLostLogs() > 0
+	return !mayForm || group.countLostLogs() > 0
 }
 
 // hasFormerMember reports whether any log belongs to a group, even without entries. An empty disk has term 1.

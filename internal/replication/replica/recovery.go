@@ -169,7 +169,7 @@ func (r *Replica) tryFormGroup(now mesh.Time, participants wire.ReplicaSet, rest
 	}
 	if restore == nil {
 		r.recovery.detail = r.describeUnsafeFormation(now, group)
-		if r.recovery.detail == "" && r.prepareFirstGroup(group) {
+		if r.prepareFirstGroup(group, r.recovery.detail == "") {
 			return
 		}
 	} else if err := r.checkRestore(now, group, restore); err != nil {
