@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"maps"
+	"slices"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
@@ -66,6 +67,13 @@ func (s *flowService) recordClaim(claimant *flowSubscriber, id flow.ID, previous
 	}
 	claimant.forgetFlow(id)
 	return mayBeOutdated
+}
+
+// removeSharedLease keeps the lease_seconds of claimant, which has just claimed the flow with id, from ending it while another stream holds it.
+func (s *flowService) removeSharedLease(now mesh.Time, table *flow.Table, claimant *flowSubscriber, id flow.ID, leaseSeconds uint32) {
+	if leaseSeconds > 0 && slices.ContainsFunc(s.subscribers, func(other *flowSubscriber) bool { return other.sharedFlows[id] }) {
+		_ = table.Renew(now, id, flow.Lease{Client: claimant.client}) // The flow exists.
+	}
 }
 
 func (h *holderState) forgetFlow(id flow.ID) {
@@ -159,6 +167,7 @@ func (s *flowService) claimFlow(now mesh.Time, table *flow.Table, claimant *flow
 	if s.recordClaim(claimant, id, previousClient) && entry.Group() != nil {
 		claimant.addNotification(flowNotification{Event: flow.Event{Time: now, Info: entry.Info()}, isExisting: true})
 	}
+	s.removeSharedLease(now, table, claimant, id, request.GetLeaseSeconds())
 	table.SetSecondPathSupport(now, id, claimant.seesSecondPaths)
 	return nil
 }

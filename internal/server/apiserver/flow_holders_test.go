@@ -226,3 +226,26 @@ func TestFlowThatWasClosedJustBeforeARebootIsNotRestored(t *testing.T) {
 		t.Errorf("error %v of a rate report, expected not_found", err)
 	}
 }
+
+func TestLeaseOfOneStreamDoesNotEndAFlowThatAnotherHolds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	owner := daemontest.StartMesh(t, 5)[2]
+	request := &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple("10.0.3.5:40000", "10.0.1.9:80")}
+	first, second := openRecordedStream(t, owner), openRecordedStream(t, owner)
+	first.sendCommands(client.NewOpenCommand(1, request))
+	shared := first.receiveEvent(kindDecided).Flow
+	request.LeaseSeconds = 1
+	renewal := client.NewSetRateCommand(2, shared.Id, 5000)
+	renewal.GetSetRate().LeaseSeconds = 1
+	second.sendCommands(client.NewOpenCommand(1, request), renewal,
+		client.NewOpenCommand(3, &pathmeshv1.OpenFlowRequest{Site: "site-1", LeaseSeconds: 3}))
+	for {
+		if event := second.receiveEvent(kindDecided, kindClosed); event.Kind == kindClosed {
+			if event.Flow.Id == shared.Id {
+				t.Errorf("event %v, expected the shared flow to stay", event)
+			}
+			return
+		}
+	}
+}
