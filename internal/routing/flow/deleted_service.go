@@ -5,7 +5,7 @@ import (
 	"pathmesh.example/pathmesh/internal/mesh"
 )
 
-// A service that is created again, as by a revert, gets a new ID. Its flows and their bindings keep the old one, so the table follows the name.
+// A service that is created again, as by a revert, gets a new ID. Its flows and their bindings have the old one, so the table follows the name.
 
 // recordDeletedServices stores the name of each service of the active version that next lacks.
 func (t *Table) recordDeletedServices(now mesh.Time, next *config.Config) {
@@ -15,6 +15,15 @@ func (t *Table) recordDeletedServices(now mesh.Time, next *config.Config) {
 			t.log.putEntry(now, logServiceName, ID(service.ID), []byte(service.Name))
 			t.SyncLog(now)
 		}
+	}
+}
+
+// updateServiceID gives a placed flow and its binding the ID of its service, if that was created again. They then need the name no longer.
+func (t *Table) updateServiceID(now mesh.Time, flow *Flow) {
+	if id := flow.group.Destination.Service; id != 0 && id != flow.service && flow.group.Offer == nil {
+		flow.service = id
+		t.regroupFlow(now, flow, flow.group.key.paths)
+		t.enqueueRate(now, flow.group.peer, flow)
 	}
 }
 

@@ -90,6 +90,7 @@ func (t *Table) sweepExpiredFlows(now mesh.Time) {
 		}
 		if flow.state == statePlaced {
 			t.reviewSuspension(now, flow)
+			t.updateServiceID(now, flow)
 		}
 		if flow.expirySecond == 0 || currentSecond < max(flow.expirySecond, flow.leaseSecond) {
 			return true

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -297,6 +298,7 @@ func (t *Table) writeLog(now mesh.Time) {
 	if l.retryTime != 0 && now >= l.retryTime {
 		l.retryTime, l.replacesAll = 0, true
 		l.putEntry(now, logBoot, ID(t.bootNonce), nil)
+		t.relogEntries(now)
 	}
 	if now < l.writeTime {
 		return
@@ -309,6 +311,19 @@ func (t *Table) writeLog(now mesh.Time) {
 			l.discardChanges(now)
 		}
 	})
+}
+
+// relogEntries adds the lasting entries to a log that starts empty after a failure.
+func (t *Table) relogEntries(now mesh.Time) {
+	for id, name := range t.deletedServiceNames {
+		t.log.putEntry(now, logServiceName, ID(id), []byte(name))
+	}
+	for _, site := range slices.AppendSeq(slices.Clone(t.summary.previous.sites), maps.Keys(t.summary.sites)) {
+		t.log.putSite(now, site)
+	}
+	for _, pending := range t.summary.closes {
+		t.log.putEntry(now, logClose, pending.flow.id, nil)
+	}
 }
 
 // flushLog submits the remaining changes, even behind a running write.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
@@ -341,4 +342,45 @@ func FuzzLoadLogEntries(f *testing.F) {
 			table.loadLogEntry(key, value)
 		}
 	})
+}
+
+func TestFlowFollowsARecreatedServiceWithoutTheFirstLog(t *testing.T) {
+	for name, isRecreatedFirst := range map[string]bool{"lost disk after the creation": true, "failed write before it": false} {
+		network, _, owner := newLoggingNetwork(t)
+		applyEdit := func(edit string) {
+			network.config = configtest.ApplyText(t, network.config, edit)
+			owner.SetConfig(network.now, network.config)
+			network.runFor(3 * time.Second)
+		}
+		const creation = "create service service-1 sites=site-1 prefixes=172.16.0.0/24"
+		id := owner.placeFlow(owner.newServiceRequest(1)).ID
+		owner.isDiskFull = !isRecreatedFirst
+		applyEdit("delete service service-1")
+		if owner.isDiskFull = false; isRecreatedFirst {
+			applyEdit(creation)
+			owner.restartWithEmptyDisk()
+		} else {
+			network.runFor(maintenanceInterval)
+			owner.restart(true)
+			applyEdit(creation)
+		}
+		network.runFor(RestoreWindow)
+		expectEqual(t, "service after a "+name, owner.Find(id).Info().Service, network.config.ServiceByName("service-1").ID)
+	}
+}
+
+func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
+	network, _, owner := newLoggingNetwork(t)
+	id := owner.placeFlow(owner.newServiceRequest(1)).ID
+	network.config = configtest.ApplyText(t, network.config, "delete service service-1")
+	owner.SetConfig(network.now, network.config)
+	network.runFor(time.Second)
+	owner.restartWithEmptyDisk()
+	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "create service service-1 sites=site-1 prefixes=172.16.0.0/24"))
+	network.runFor(RestoreWindow)
+	var violation error
+	if owner.Find(id).Info().Service == 0 {
+		violation = fmt.Errorf("flow %d has no service, expected service-1", id)
+	}
+	knownbug.ExpectFailure(t, 410, violation)
 }
