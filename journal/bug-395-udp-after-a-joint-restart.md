@@ -10,7 +10,7 @@
 The other gateway's is synced within 5 s. A record never admits a sender that is denied by itself.
 An earlier fix saved only 65,536 flows, and only those that had lasted 5 s. A log was not used, because its compaction would delay first packets.
 
-**Cost.** Up to 21 MB, and up to one synced write of 4 KiB per flow, which wears flash storage. A first packet waits for it for at most 100 ms, beside the wait of [bug 303](bug-303-flow-without-binding-lost.md).
+**Cost.** Up to 24 MB, and up to one synced write of 4 KiB per flow, which wears flash storage. A first packet waits for it for at most 100 ms, beside the wait of [bug 303](bug-303-flow-without-binding-lost.md).
 With both, at 40 new flows a second, a first packet's median delay rose from 0.8 to 2.0 ms, and the gateway wrote 22,200 bytes per flow instead of 8.
 
 **Tests.** `TestDenialEndsAFlowWhoseGatewaysCrashedAfterItsFirstPacket` was the expected failure. `TestRestartKeepsTheInitiatorsOfAFullTable` covers the count,

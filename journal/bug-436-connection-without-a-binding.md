@@ -7,6 +7,6 @@
 **Cause.** The server's gateway may not open that tuple, and the client's waited for its binding, again and again.
 
 **Fix.** A gateway that knows its own host to be the initiator opens the flow: at once if the other end may not, and otherwise after the wait.
-It does not for a service with several sites, where a new flow could select another site, and the restoration returns the old one.
+For a service with several sites, that flow starts at the sender ([bug 501](bug-501-service-site-after-a-joint-restart.md)).
 
 **Test.** `TestConnectionThatItsDeniedServerResumesGetsABinding` failed without the fix. The script passes.

@@ -74,6 +74,7 @@ type entryControl struct {
 	origin            originCheck
 	openedFlowID      flow.ID     // of the last openFlow
 	adoptedFlowID     flow.ID     // see adoptFlow
+	serviceSite       mesh.SiteID // see initiatorRecord
 	pinnedSite        mesh.SiteID // see pinToInitiator
 	abandonedSite     mesh.SiteID // has bound the tuple and cannot deliver its packets, or 0
 }
@@ -173,6 +174,7 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	// Only this goroutine changes the path of an entry in the cache, so it reads it without the lock.
 	f.closePreviousConnection(now, table, e)
 	wasUnbound := f.restoreUnboundInitiator(e)
+	f.restoreServiceSite(e)
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	f.recordNewEntry(now, e)
@@ -239,7 +241,7 @@ func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 		return destination, e.selectPolicy(version, f.orientTuple(e.key, e.initiator))
 	}
 	_, request.Policy = request.Classify(active)
-	request.Tuple, request.IsEstablished = tuple, e.isMidstream
+	request.Tuple, request.IsEstablished, request.FormerSite = tuple, e.isMidstream, e.control.serviceSite
 	request.Lease.IsLongLived = e.isTCP() && (request.Destination.Service != 0 || isSharedAddress(active, tuple) || isReverseDenied(active, tuple))
 	return request
 }
@@ -276,6 +278,7 @@ func (f *Forwarder) copyDecision(now mesh.Time, table *flow.Table, e *entry) {
 	case current.Info().Decision.Reason != mesh.ReasonPending:
 		f.adoptFlow(now, table, e, current)
 		f.copyPriority(e, current.Info().Policy)
+		f.recordServiceSite(e, current.Info().Decision.Path.Site)
 		if e.control.recordWaitCount == 0 {
 			f.setPaths(e, current.Info().Decision.Decision)
 		}
@@ -315,7 +318,7 @@ func (f *Forwarder) deleteEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 	e.control.isDeleted = true
 	f.cache.deleteEntry(e)
-	f.forgetInitiator(e.key)
+	f.releaseInitiator(now, e.key)
 }
 
 func (f *Forwarder) sweepEntries(now mesh.Time, table *flow.Table) {
@@ -414,9 +417,9 @@ func (f *Forwarder) visitEntry(now mesh.Time, table *flow.Table, e *entry) {
 	}
 }
 
-// isOwnConnection reports whether the local host is known to have opened the flow of e, whose packets come from the only site of its destination.
+// isOwnConnection reports whether the local host is known to have opened the flow of e.
 func (f *Forwarder) isOwnConnection(e *entry) bool {
-	return e.isOriginKnown && e.initiator == f.options.Site && !isSharedAddress(f.config.Load(), e.key.FiveTuple().Reverse())
+	return e.isOriginKnown && e.initiator == f.options.Site
 }
 
 // visitUnboundEntry ends the wait for a binding. On a shared LAN, a local host may have opened the flow through a gateway that is lost.

@@ -25,7 +25,7 @@ const (
 	cutOffSaveInterval  = 100 * time.Millisecond
 )
 
-// cutOffRecord is an element of Options.CutOffFile, Options.ConnectionFile and Options.InitiatorFile, in big-endian order.
+// cutOffRecord is an element of Options.CutOffFile and Options.ConnectionFile, in big-endian order.
 type cutOffRecord struct {
 	Key       flow.TupleKey
 	Initiator mesh.SiteID
@@ -106,13 +106,15 @@ func (f *Forwarder) runCutOffWriter(ctx context.Context) {
 	}
 }
 
-func writeRecords(path string, records []cutOffRecord) error {
+func writeRecords[Record any](path string, records []Record) error {
 	data, _ := binary.Append(nil, binary.BigEndian, records) // fails only for a type without a fixed size
 	return durable.ReplaceFile(path, data, 0o600)
 }
 
-// readCutOffs returns the records before any error, and none if there is no file at path.
-func readCutOffs(path string) (records []cutOffRecord, err error) {
+func readCutOffs(path string) ([]cutOffRecord, error) { return readRecords[cutOffRecord](path) }
+
+// readRecords returns the records before any error, and none if there is no file at path.
+func readRecords[Record any](path string) (records []Record, err error) {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -121,7 +123,7 @@ func readCutOffs(path string) (records []cutOffRecord, err error) {
 	}
 	defer file.Close()
 	for reader := bufio.NewReader(file); len(records) < max(maxSavedCutOffCount, 2*maxConnectionCount); {
-		var record cutOffRecord
+		var record Record
 		if err := binary.Read(reader, binary.BigEndian, &record); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

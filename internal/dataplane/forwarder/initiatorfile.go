@@ -10,12 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/sys/durable"
 	"pathmesh.example/pathmesh/internal/sys/wakeup"
 )
 
-// Options.InitiatorFile is an array of cutOffRecord, in which a free slot has no Initiator.
+// Options.InitiatorFile is an array of initiatorRecord, in which a free slot has no Initiator.
 // Slots are overwritten in place, so no compaction delays a write, and a new flow can wait for its record.
 
 const (
@@ -25,16 +26,24 @@ const (
 	initiatorSyncInterval = 5 * time.Second
 )
 
+// initiatorRecord is stored in big-endian order.
+type initiatorRecord struct {
+	Key       flow.TupleKey
+	Initiator mesh.SiteID
+	// ServiceSite is the last site of a flow that a local host has opened to a service with several, or 0.
+	ServiceSite mesh.SiteID
+}
+
 // initiatorFile numbers its changes, and writes them in the background. Only the core's goroutine may change it.
 type initiatorFile struct {
 	path      string
 	slotByKey map[flow.TupleKey]int
-	records   []cutOffRecord
+	records   []initiatorRecord
 	freeSlots []int
 
 	mutex           sync.Mutex
 	changeCount     uint64
-	unwrittenBySlot map[int]cutOffRecord
+	unwrittenBySlot map[int]initiatorRecord
 
 	// These count the changes whose write or sync has ended, with an error or not.
 	writtenCount, syncedCount atomic.Uint64
@@ -44,9 +53,9 @@ type initiatorFile struct {
 
 // readInitiatorFile returns the file at path, also with the records before an error.
 func readInitiatorFile(path string) (*initiatorFile, error) {
-	records, err := readCutOffs(path)
+	records, err := readRecords[initiatorRecord](path)
 	file := &initiatorFile{
-		path: path, records: records, slotByKey: make(map[flow.TupleKey]int), unwrittenBySlot: make(map[int]cutOffRecord),
+		path: path, records: records, slotByKey: make(map[flow.TupleKey]int), unwrittenBySlot: make(map[int]initiatorRecord),
 		writeSignal: make(chan struct{}, 1), syncSignal: make(chan struct{}, 1),
 	}
 	for slot := len(records) - 1; slot >= 0; slot-- {
@@ -60,20 +69,28 @@ func readInitiatorFile(path string) (*initiatorFile, error) {
 }
 
 // storeRecord returns the number of a change that includes record. It drops a record beyond maxInitiatorCount.
-func (f *initiatorFile) storeRecord(record cutOffRecord) (changeNumber uint64) {
+func (f *initiatorFile) storeRecord(record initiatorRecord) (changeNumber uint64) {
 	slot, exists := f.slotByKey[record.Key]
 	switch lastIndex := len(f.freeSlots) - 1; {
 	case exists:
 	case lastIndex >= 0:
 		slot, f.freeSlots = f.freeSlots[lastIndex], f.freeSlots[:lastIndex]
 	case len(f.records) < maxInitiatorCount:
-		slot, f.records = len(f.records), append(f.records, cutOffRecord{})
+		slot, f.records = len(f.records), append(f.records, initiatorRecord{})
 	default:
 		return 0
 	}
 	f.slotByKey[record.Key] = slot
 	f.setSlot(slot, record)
 	return f.changeCount
+}
+
+// findServiceSite returns 0 without a record.
+func (f *initiatorFile) findServiceSite(key flow.TupleKey) mesh.SiteID {
+	if slot, exists := f.slotByKey[key]; exists {
+		return f.records[slot].ServiceSite
+	}
+	return 0
 }
 
 func (f *initiatorFile) deleteKey(key flow.TupleKey) {
@@ -85,10 +102,10 @@ func (f *initiatorFile) deleteKey(key flow.TupleKey) {
 
 func (f *initiatorFile) freeSlot(slot int) {
 	f.freeSlots = append(f.freeSlots, slot)
-	f.setSlot(slot, cutOffRecord{})
+	f.setSlot(slot, initiatorRecord{})
 }
 
-func (f *initiatorFile) setSlot(slot int, record cutOffRecord) {
+func (f *initiatorFile) setSlot(slot int, record initiatorRecord) {
 	if f.records[slot] == record {
 		return
 	}
@@ -112,7 +129,7 @@ func (f *initiatorFile) requestSync(changeNumber uint64) {
 func (f *initiatorFile) writeChanges() error {
 	f.mutex.Lock()
 	recordBySlot, changeCount := f.unwrittenBySlot, f.changeCount
-	f.unwrittenBySlot = make(map[int]cutOffRecord)
+	f.unwrittenBySlot = make(map[int]initiatorRecord)
 	f.mutex.Unlock()
 	err := writeSlots(f.path, recordBySlot)
 	f.writtenCount.Store(changeCount)
@@ -129,7 +146,7 @@ func (f *initiatorFile) writeChanges() error {
 }
 
 // writeSlots deletes from recordBySlot what it has written.
-func writeSlots(path string, recordBySlot map[int]cutOffRecord) error {
+func writeSlots(path string, recordBySlot map[int]initiatorRecord) error {
 	if len(recordBySlot) == 0 {
 		return nil
 	}

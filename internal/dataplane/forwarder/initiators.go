@@ -28,6 +28,13 @@ type initiatorState struct {
 	errorLog          rate.Sometimes
 	// recoveredKeys are those of the previous process's TCP connections, until idleTimeout after openTime.
 	recoveredKeys []flow.TupleKey
+	// retainedKeys are those of open connections to a service that have no entry, in order of expiryTime.
+	retainedKeys []retainedKey
+}
+
+type retainedKey struct {
+	key        flow.TupleKey
+	expiryTime mesh.Time
 }
 
 // recordWaitQueue holds the entries that wait for a count of the initiatorFile.
@@ -54,7 +61,7 @@ func (f *Forwarder) loadInitiators() {
 	state.errorLog.Interval, state.timeoutTimer = connectionRetryInterval, time.AfterFunc(maxRecordDelay, f.options.Wake)
 	var flowRecords []cutOffRecord
 	for key, slot := range state.file.slotByKey {
-		if record := state.file.records[slot]; policy.Protocol(key.Protocol) == policy.ProtocolTCP {
+		if record := (cutOffRecord{Key: key, Initiator: state.file.records[slot].Initiator}); policy.Protocol(key.Protocol) == policy.ProtocolTCP {
 			f.connections.recoverRecord(record)
 			state.recoveredKeys = append(state.recoveredKeys, key)
 		} else {
@@ -67,13 +74,32 @@ func (f *Forwarder) loadInitiators() {
 // recordInitiator stores the initiator of e if a restart would need it, and returns the number of that change, or 0.
 func (f *Forwarder) recordInitiator(e *entry) (changeNumber uint64) {
 	file := f.control.initiators.file
-	if file == nil || e.isTCP() != e.isOpening || e.isDenied && !e.control.isCutOff {
+	isNeeded := e.isTCP() == e.isOpening || e.isTCP() && e.isOriginKnown && e.control.serviceSite != 0
+	if file == nil || !isNeeded || e.isDenied && !e.control.isCutOff {
 		return 0
 	}
 	if e.initiator != f.options.Site && !e.isOriginKnown && !e.control.hasHadFlow && f.mayHaveOtherGateway(e) {
 		return 0 // Its first packet may be a reply to a flow of the other gateway.
 	}
-	return file.storeRecord(cutOffRecord{Key: e.key, Initiator: e.initiator})
+	return file.storeRecord(initiatorRecord{Key: e.key, Initiator: e.initiator, ServiceSite: e.control.serviceSite})
+}
+
+// restoreServiceSite gives the new entry e the site from which its first packet came, or else that of its record.
+func (f *Forwarder) restoreServiceSite(e *entry) {
+	if file := f.control.initiators.file; file != nil && !e.isOpening {
+		e.control.serviceSite = file.findServiceSite(e.key)
+	}
+	if e.isOriginKnown {
+		f.recordServiceSite(e, e.path.Site)
+	}
+}
+
+// recordServiceSite takes the remote site of e, or 0. If both gateways lose the flow, only that record keeps it at its site.
+func (f *Forwarder) recordServiceSite(e *entry, site mesh.SiteID) {
+	if site != 0 && site != e.control.serviceSite && e.initiator == f.options.Site && isSharedAddress(f.config.Load(), e.key.FiveTuple().Reverse()) {
+		e.control.serviceSite = site
+		f.recordInitiator(e)
+	}
 }
 
 // recordNewEntry makes the first packet of a local host wait until its record is synced. While syncs stall, it still waits
@@ -146,6 +172,15 @@ func (f *Forwarder) releaseRecordedEntries(now mesh.Time, table *flow.Table) {
 	f.options.Wake()
 }
 
+// releaseInitiator is forgetInitiator, but keeps the site of an open connection for serviceIdleTimeout.
+func (f *Forwarder) releaseInitiator(now mesh.Time, key flow.TupleKey) {
+	if state := &f.control.initiators; state.file != nil && state.file.findServiceSite(key) != 0 && f.connections.findInitiator(key) != 0 {
+		state.retainedKeys = append(state.retainedKeys, retainedKey{key, now.Add(serviceIdleTimeout)})
+	} else {
+		f.forgetInitiator(key)
+	}
+}
+
 // forgetInitiator deletes the record of key, unless a flow or unboundInitiators still has it.
 func (f *Forwarder) forgetInitiator(key flow.TupleKey) {
 	file, unbound := f.control.initiators.file, &f.control.unbound
@@ -159,11 +194,15 @@ func (f *Forwarder) expireInitiators(now mesh.Time) {
 	for key := range f.control.unbound.expireRecords(now) {
 		f.forgetInitiator(key)
 	}
-	if state := &f.control.initiators; f.control.openTime != 0 && now.Sub(f.control.openTime) >= idleTimeout {
+	state := &f.control.initiators
+	if f.control.openTime != 0 && now.Sub(f.control.openTime) >= idleTimeout {
 		for _, key := range state.recoveredKeys {
-			f.forgetInitiator(key)
+			f.releaseInitiator(now, key)
 		}
 		state.recoveredKeys = nil
+	}
+	for keys := &state.retainedKeys; len(*keys) > maxConnectionCount || len(*keys) > 0 && now >= (*keys)[0].expiryTime; *keys = (*keys)[1:] {
+		f.forgetInitiator((*keys)[0].key)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/dataplane/ippacket"
@@ -79,7 +80,7 @@ func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {
 	for number := range keys {
 		keys[number] = flow.NewTupleKey(udpTuple)
 		keys[number].SourcePort, keys[number].DestinationPort = uint16(number), uint16(number>>16)
-		file.storeRecord(cutOffRecord{Key: keys[number], Initiator: 3})
+		file.storeRecord(initiatorRecord{Key: keys[number], Initiator: 3})
 	}
 	if err := writeRecords(file.path, file.records); err != nil {
 		t.Fatal(err)
@@ -167,5 +168,60 @@ func TestGuessOnASharedLANIsNotRecorded(t *testing.T) {
 			t.Errorf("%d records, expected %d", count, expectedCount)
 		}
 		m.areBindingsDelayed = false
+	}
+}
+
+// restartUnderServiceFlow returns the mesh after a joint crash under a flow to the hub. New flows now take the site preferred.
+func restartUnderServiceFlow(t *testing.T, tuple policy.FiveTuple) (m *testMesh, preferred *testSite) {
+	m = newRecordingMesh(t, t.TempDir())
+	m.client.decision.Path = mesh.Path{Site: 1}
+	m.client.openConnection(m.hub, tuple)
+	file := m.client.control.initiators.file
+	m.waitUntil("the record", func() bool { return file.writtenCount.Load() == file.changeCount })
+	m = m.crashAndRestart(m.client)
+	m.client.decision.Path, m.hub.decision = mesh.Path{Site: 2}, m.server.decision
+	m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Path: mesh.Path{Site: 1}, Reason: mesh.ReasonWithinSLA}}
+	return m, m.addSite(2)
+}
+
+func TestFlowToAServiceKeepsItsSiteAfterAJointCrash(t *testing.T) {
+	for protocol, silence := range map[policy.Protocol]time.Duration{policy.ProtocolUDP: 0, policy.ProtocolTCP: 3 * idleTimeout} {
+		for _, isServiceFirst := range []bool{false, true} {
+			tuple := serviceTuple
+			tuple.Protocol = protocol
+			m, _ := restartUnderServiceFlow(t, tuple)
+			m.advanceTime(silence)
+			if isServiceFirst { // Its gateway then owns the flow, and closes it at the denial.
+				m.hub.transferPackets(m.client, newPacket(tuple.Reverse(), ippacket.FlagACK))
+				m.applyEdit("create policy outbound action=deny match.src_prefixes=172.16.0.0/24")
+			}
+			m.client.injectPackets(newPacket(tuple, ippacket.FlagACK))
+			m.waitUntil("the flow", func() bool { e := m.client.cache.findEntry(tuple); return e != nil && e.path.Site != 0 })
+			if site := m.client.cache.findEntry(tuple).path.Site; site != 1 {
+				t.Errorf("protocol %v, the service sent first: %v: site %d, expected 1", protocol, isServiceFirst, site)
+			}
+		}
+	}
+}
+
+func TestFlowLeavesItsRecordedSiteAfterTheFailoverDelay(t *testing.T) {
+	m, preferred := restartUnderServiceFlow(t, serviceTuple)
+	m.client.decisionBySite[1] = mesh.Decision{Reason: mesh.ReasonUnreachable}
+	packet := newPacket(serviceTuple, ippacket.FlagACK)
+	m.client.injectPackets(packet)
+	m.advanceTime(m.config.Service(1).FailoverDelay)
+	if path := m.client.cache.findEntry(serviceTuple).path; path.Site != 0 {
+		t.Errorf("the flow has the path %+v within the failover delay, expected none", path)
+	}
+	m.advanceTime(sweepInterval)
+	preferred.expectPackets(packet)
+}
+
+func TestNewFlowLosesNoPacketWhileItWaitsForASlowDisk(t *testing.T) {
+	const packetCount = 500 // 50 ms at 10,000 per second
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.injectPackets(newPackets(udpTuple, packetCount)...)
+	if count := m.client.ReadStatistics().Drops[DropQueueFull]; count != 0 {
+		t.Errorf("%d packets were dropped, expected 0", count)
 	}
 }

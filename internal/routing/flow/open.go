@@ -30,6 +30,8 @@ type Request struct {
 	Urgency mesh.Urgency
 	// IsEstablished means that the connection of Tuple is older than the request, as a TCP segment without SYN shows.
 	IsEstablished bool
+	// FormerSite is the site of the service at which the connection of Tuple was, or 0. See placeAtFormerSite.
+	FormerSite mesh.SiteID
 	// SupportsSecondPath means that the flow's data plane can send and receive copies.
 	SupportsSecondPath bool
 	// Classify is optional. It replaces Destination and Policy if another version applies while the flow is pending.
@@ -43,6 +45,7 @@ type pendingKey struct {
 	hasTuple      bool
 	isEstablished bool
 	urgency       mesh.Urgency
+	formerSite    mesh.SiteID
 }
 
 type pendingQueue struct {
@@ -58,7 +61,7 @@ func (t *Table) Open(now mesh.Time, request Request) (Info, error) {
 		return Info{}, err
 	}
 	tuple := NewTupleKey(request.Tuple)
-	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency}
+	key := pendingKey{request.Destination, request.Policy.ID, !tuple.IsZero(), request.IsEstablished, request.Urgency, request.FormerSite}
 	if key.hasTuple {
 		if t.restoreTime != 0 {
 			t.verifyTuple(now, tuple, request.Destination)
@@ -164,7 +167,7 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		flow.policy = denial.ID
 		return mesh.Decision{Reason: mesh.ReasonDenied}
 	}
-	decision := t.selector.PlaceFlow(now, key.destination, flowPolicy, flow.decisionTime)
+	decision := t.placeAtFormerSite(now, key, flowPolicy, flow.decisionTime)
 	if key.hasTuple && decision.Reason == mesh.ReasonPending && !t.isCatchingUp && t.hasLiveSite(now, key.destination) {
 		t.awaitRestore(now, key) // Its timeout must not follow the selector's wait for a preferred path.
 	}
@@ -178,6 +181,21 @@ func (t *Table) selectPlacement(now mesh.Time, flow *Flow, key pendingKey, flowP
 		return t.selector.AddSecondPath(now, decision, flowPolicy)
 	}
 	return decision
+}
+
+// placeAtFormerSite selects any site of the destination if key has no former site that still serves it,
+// or if that one has no path for the failover delay after requestTime.
+func (t *Table) placeAtFormerSite(now mesh.Time, key pendingKey, flowPolicy *policy.Policy, requestTime mesh.Time) mesh.Decision {
+	if service := t.config.Service(key.destination.Service); service != nil && slices.Contains(service.Sites, key.formerSite) {
+		decision := t.selector.PlaceFlow(now, mesh.Destination{Site: key.formerSite}, flowPolicy, requestTime)
+		if decision.Path.Site != 0 {
+			return decision
+		}
+		if requestTime = requestTime.Add(service.FailoverDelay); now < requestTime {
+			return mesh.Decision{Reason: mesh.ReasonPending}
+		}
+	}
+	return t.selector.PlaceFlow(now, key.destination, flowPolicy, requestTime)
 }
 
 // hasLiveSite reports whether a path to a site of destination, which must exist, is live.
