@@ -20,18 +20,23 @@ func TestCallFindsRelayToCellularUplinkBehindSlowLine(t *testing.T) {
 	f.waitUntil(3*time.Second, "a path to the cellular uplink", func() bool { return f.decisions[id].Path.Remote == lte })
 }
 
-// Each flow leaves with a probability of 0.1 in each review, so one flow says little about the time of the move.
 func TestFlowWithoutSLALeavesLossyLineForCellular(t *testing.T) {
-	const flowCount = 40
 	f := newFixture(t)
 	failUplinks(f.source, mpls)
-	for range flowCount {
-		f.openFlow(toTarget, "default")
-	}
-	f.RunFor(mesh.MaxMeasurementAge)
+	id := f.openSettledFlow(toTarget, "default")
 	f.source.Impairments[isp] = addLoss(0.15)
-	f.waitUntil(15*time.Second, "a move to cellular", func() bool { return f.source.Flows().UplinkFlowCount(lte) > 0 })
-	f.waitUntil(15*time.Second, "most flows on cellular", func() bool { return f.source.Flows().UplinkFlowCount(lte) > flowCount/2 })
+	f.waitUntil(10*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+}
+
+func TestFlowWithoutSLALeavesLossyLineAtAnyStartTime(t *testing.T) {
+	for offset := 250 * time.Millisecond; offset < 2*time.Second; offset += 500 * time.Millisecond {
+		f := newFixture(t)
+		failUplinks(f.source, mpls)
+		id := f.openSettledFlow(toTarget, "default")
+		f.RunFor(offset)
+		f.source.Impairments[isp] = addLoss(0.15)
+		f.waitUntil(10*time.Second, "a move to cellular", func() bool { return f.decisions[id].Path.Local == lte })
+	}
 }
 
 func TestTransferLeavesNarrowLineForIdleWideOne(t *testing.T) {

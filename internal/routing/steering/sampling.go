@@ -1,8 +1,12 @@
 package steering
 
 import (
+	"slices"
+
+	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/routing/flow"
 	"pathmesh.example/pathmesh/internal/routing/probe"
 	"pathmesh.example/pathmesh/internal/routing/selector"
 )
@@ -14,11 +18,21 @@ func (s *Steering) sampleMarginalPath(now mesh.Time, u *pathInUse, path *selecto
 		bounds.LossPercent = 0 // Only a burst adds much to a stream's samples.
 	}
 	switch {
-	case selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback():
+	case selector.MayExceedLoss(path, u.strictest.LossPercent) && !u.monitor.IsFallback(), u.hasUncertainHeavyLoss(now, path):
 		s.prober.BoostRate(now, u.monitor, probe.RateBurst, 0)
 	case !u.strictest.IsMetBy(&bounds):
 		s.boostPath(now, u.monitor, u.hasCritical)
 	}
+}
+
+// hasUncertainHeavyLoss reports whether flows without a loss limit may leave the path of u
+// for its cost once more samples have raised the lower bound of its loss.
+func (u *pathInUse) hasUncertainHeavyLoss(now mesh.Time, path *selector.PathState) bool {
+	const heavyLossPercent, certainShare = 8, 0.8
+	mean, lower := path.Estimate.Mean.LossPercent, path.Estimate.Lower.LossPercent
+	return u.strictest.LossPercent >= policy.NoLossLimit && mean > heavyLossPercent && lower < certainShare*mean &&
+		!u.monitor.IsFallback() && !u.monitor.IsStreaming(now) &&
+		slices.ContainsFunc(u.groups, func(group *flow.Group) bool { return group.HasMovableFlow(now) })
 }
 
 // watchPath keeps sampling a lossy path that flows have left. Its samples would otherwise expire, and the flows return.
