@@ -6,6 +6,6 @@
 
 **Cause.** One peer's word was enough.
 
-**Fix.** Two peers must report it. A gateway keeps sessions with its home relays, so both see a real duplicate. **Cost:** a duplicate that only one peer hears is not reported.
+**Fix.** Two peers must report it. A gateway keeps sessions with its home relays, so both see a real duplicate. **Cost:** a duplicate that only one of several peers hears is not reported. Bug 480 is the exception.
 
 **Test.** The last case of `TestDuplicateKeyIsReportedOnlyWhileThePredecessorRuns` fails without the fix.

@@ -111,10 +111,20 @@ func (t *Transport) FindEndpointMismatch(now mesh.Time, uplink mesh.UplinkIndex)
 }
 
 // FindDuplicateKeyReporter returns a peer that has recently seen two processes use the local site's key.
-// A second peer must agree, or any site could make this one give up its virtual address.
+// A second peer must agree, or any site could make this one give up its virtual address. A relay or a replica
+// is believed alone if no other one is heard.
 func (t *Transport) FindDuplicateKeyReporter(now mesh.Time) (*config.Site, bool) {
 	reporter, older := t.config.Site(t.reports.duplicates[0].site), t.reports.duplicates[1]
-	return reporter, reporter != nil && older.site != 0 && isRecent(now, older.time, reportLifetime)
+	if reporter == nil || !isRecent(now, t.reports.duplicates[0].time, reportLifetime) {
+		return nil, false
+	}
+	if older.site != 0 && isRecent(now, older.time, reportLifetime) {
+		return reporter, true
+	}
+	isHub := func(site *config.Site) bool { return site.Relay || t.config.IsReplica(site.ID) }
+	return reporter, isHub(reporter) && !slices.ContainsFunc(t.peers.ListValues(), func(p *peer) bool {
+		return p.site.ID != reporter.ID && isHub(p.site) && p.isSessionLive(now)
+	})
 }
 
 func (r *peerReports) recordDuplicateKey(now mesh.Time, site mesh.SiteID) {

@@ -36,6 +36,23 @@ func TestDuplicateKeyIsReportedOnlyWhileThePredecessorRuns(t *testing.T) {
 	checkReport("with the false reports of one peer", false, func() { n.getNode(relayA).SendToSite(n.now, branchA, mesh.Routine, duplicateKeyMessage) })
 }
 
+func TestOnlyRelayIsBelievedAloneAboutADuplicateKey(t *testing.T) {
+	for reporter, isExpected := range map[mesh.SiteID]bool{relayA: true, officeA: false} {
+		path := mesh.Path{Site: branchA}
+		if reporter == officeA {
+			path.Remote = 1
+		}
+		n := newConnectedTestNetwork(t, reporter, path)
+		n.runPeriodically(5*time.Second, time.Second, func() {
+			n.getNode(reporter).requestEcho(path)
+			n.getNode(reporter).SendToSite(n.now, branchA, mesh.Routine, duplicateKeyMessage)
+		})
+		if _, isReported := n.getNode(branchA).FindDuplicateKeyReporter(n.now); isReported != isExpected {
+			t.Errorf("with site %d as the only peer: duplicate reported: %v, expected %v", reporter, isReported, isExpected)
+		}
+	}
+}
+
 func TestEndpointMismatchNeedsAMajorityOfPeers(t *testing.T) {
 	n := newTestNetwork(t)
 	node, translated := n.getNode(branchA), netip.MustParseAddrPort("127.250.0.1:1000")
