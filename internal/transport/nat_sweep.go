@@ -25,7 +25,7 @@ const (
 // natSweep is the progress through the inventory.
 type natSweep struct {
 	visitedCount int
-	batchSize    int // of the latest round; it doubles up to computeMaxBatchSize
+	batchSize    int // of the latest round; it doubles up to maxOpenedSiteCount
 }
 
 // listSitesToOpen returns the sites of one round of openNATsToSites.
@@ -43,9 +43,9 @@ func (t *Transport) listSitesToOpen(now mesh.Time) []*config.Site {
 	sites := slices.Collect(t.config.InstalledSites())
 	// Each site begins after itself, which spreads the load, and an inventory tends to list a region together.
 	firstIndex := slices.IndexFunc(sites, func(site *config.Site) bool { return site.ID == t.site }) + 1 + t.sweep.visitedCount
-	maxBatchSize := t.computeMaxBatchSize(now)
-	t.sweep.batchSize = min(max(2*t.sweep.batchSize, (firstSweepPairCount+len(sites)-1)/len(sites)), maxBatchSize)
-	if len(sites) <= maxBatchSize {
+	t.sweep.batchSize = min(max(2*t.sweep.batchSize, (firstSweepPairCount+len(sites)-1)/len(sites)), maxOpenedSiteCount)
+	// Only the first round may fill the uplink, and only if that reaches every site in time for a failover.
+	if t.sweep.visitedCount == 0 && len(sites) <= t.computeMaxBatchSize(now) {
 		t.sweep.batchSize = len(sites)
 	}
 	t.sweep.visitedCount += t.sweep.batchSize

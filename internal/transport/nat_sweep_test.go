@@ -55,3 +55,16 @@ func TestLastSiteOfALargeMeshIsExpectedToBeContactedLate(t *testing.T) {
 	runOffice(mesh.MaxFailoverTime)
 	knownbug.ExpectFailure(t, 79, network.checkOfficeIsKnown())
 }
+
+func TestOnlyTheFirstRoundOfASweepIsLarge(t *testing.T) {
+	const roundCount = 10
+	network, runOffice := newNetworkWithoutRelays(t, maxSweepBatchSize)
+	office := network.getNode(officeA)
+	network.filter = func(*testPacket) bool { return false }
+	runOffice(mesh.MaxFailoverTime)
+	for range roundCount {
+		if siteCount := len(office.listSitesToOpen(network.now)); siteCount > maxOpenedSiteCount {
+			t.Fatalf("%d sites in a later round, expected at most %d", siteCount, maxOpenedSiteCount)
+		}
+	}
+}
