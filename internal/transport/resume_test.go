@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,5 +27,21 @@ func TestHandshakeThroughARelayIsRepeatedWhenThatRelayAnswers(t *testing.T) {
 	n.getNode(relayA).Send(n.now, mesh.Path{Site: branchA}, mesh.Urgent, []byte{oneWay})
 	if n.runPeriodically(500*time.Millisecond, tickInterval, sendRequests); branch.GetWireVersion(branchB) == 0 {
 		t.Error("no session 500ms after the relay became reachable, expected one")
+	}
+}
+
+func TestClosedTunnelIsSignalledAtOnceWhenItsPeerReturnsThroughARelay(t *testing.T) {
+	relayedPath, closedPath := mesh.Path{Site: branchB, Relay: relayA}, mesh.Path{Site: branchB, Local: 1, Remote: 2}
+	for outage := 5 * time.Second; outage < 7*time.Second; outage += 400 * time.Millisecond {
+		network := newConnectedTestNetwork(t, branchA, relayedPath)
+		node := network.getNode(branchA)
+		network.filter = func(*testPacket) bool { return false }
+		network.runPeriodically(outage, 100*time.Millisecond, func() { node.requestEcho(closedPath) })
+		network.filter = nil
+		network.measureEcho(branchA, relayedPath)
+		network.runPeriodically(400*time.Millisecond, 100*time.Millisecond, func() { node.requestEcho(closedPath) })
+		if !slices.ContainsFunc(node.received, func(received receivedMessage) bool { return received.path == closedPath }) {
+			t.Errorf("after an outage of %v, no reply on %+v within 400 ms of the peer's return", outage, closedPath)
+		}
 	}
 }

@@ -147,6 +147,9 @@ func (p *peer) findLatestTunnel(matches func(mesh.Path) bool) (latestPath mesh.P
 // It reports whether a Send on the tunnel that failed or was filtered may now succeed.
 func (t *Transport) recordArrival(now mesh.Time, p *peer, from *arrival) (hasOpened bool) {
 	if from.path.IsRelayed() {
+		if !isRecent(now, p.route.receiveTime, livenessWindow) {
+			p.expediteSignals()
+		}
 		return false
 	}
 	tunnel := p.getTunnel(from.path)
