@@ -30,7 +30,7 @@ func (n *testNetwork) checkOfficeIsKnown() error {
 func TestSiteWithoutRelaysContactsEverySiteOnce(t *testing.T) {
 	for _, siteCount := range []int{300, 1000} {
 		network, runOffice := newNetworkWithoutRelays(t, siteCount)
-		runOffice(10 * time.Second)
+		runOffice(time.Duration(siteCount) * time.Second / 30)
 		if err := network.checkOfficeIsKnown(); err != nil {
 			t.Fatal(err)
 		}
