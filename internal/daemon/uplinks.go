@@ -180,10 +180,10 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 		}
 		wasAbsent := m.bindErrors[index] != nil
 		binding, isFormer := m.selectBinding(index, entry, g.ConfigPlane().ListFormerEndpoints(m.siteID, index))
-		if isFormer && binding != m.bindings[index] {
+		if isFormer && binding.Address != m.bindings[index].Address {
 			m.logger.Warn("the inventory's endpoint cannot be bound, so a former one stays in use", "uplink", entry.Name, "endpoint", entry.Endpoint)
 		}
-		err := m.bindUplink(index, entry, binding)
+		err := m.bindUplink(index, entry, m.avoidPortConflict(binding))
 		if err != nil || isFormer {
 			m.retryTime = now.Add(bindRetryInterval)
 		}
@@ -197,6 +197,24 @@ func (m *uplinkManager) Reconcile(now mesh.Time, g *gateway.Gateway) {
 		unstable = mesh.AllUplinks
 	}
 	g.ConfigPlane().SetUnstableUplinks(unstable)
+}
+
+// avoidPortConflict binds a fixed address to its interface if another uplink has the same port on every address of another
+// interface. The kernel permits both sockets only then.
+func (m *uplinkManager) avoidPortConflict(binding uplink.Binding) uplink.Binding {
+	link, isFound := binding.SelectLink(m.links)
+	if binding.Interface != "" || !isFound || link.IsLoopback {
+		return binding
+	}
+	for _, entry := range m.site.Uplinks {
+		other := resolveBinding(m.settings.FindUplink(entry.Name), entry.Endpoint)
+		isConflict := other.Address.Addr().IsUnspecified() && other.Address.Port() == binding.Address.Port() &&
+			(other.Address.Addr().Is6() || binding.Address.Addr().Is4())
+		if !entry.IsVacant() && isConflict && other.Interface != "" && other.Interface != link.Name {
+			binding.Interface = link.Name
+		}
+	}
+	return binding
 }
 
 func (m *uplinkManager) bindUplink(index mesh.UplinkIndex, entry *config.Uplink, binding uplink.Binding) error {

@@ -16,6 +16,7 @@ type hostOptions struct {
 	bindings          []uplink.Binding
 	cleartextPrefixes map[string][]netip.Prefix // see Options
 	isSiteAddress     func(netip.Addr) bool     // nil without a configuration
+	isSitePrefix      func(netip.Prefix) bool   // likewise
 	// listPeerEndpoints returns those that the uplink with a binding's index can reach. It is nil without a configuration.
 	listPeerEndpoints func(bindingIndex int) []netip.Addr
 	// previous has the interfaces' former roles. It may be nil.
@@ -27,9 +28,11 @@ type hostOptions struct {
 // hostState is one reading of the host's interfaces and main routing table.
 type hostState struct {
 	hostOptions
-	links         []uplink.Link
-	linkByIndex   map[int]uplink.Link
-	isUplink      map[int]bool // by interface index
+	links       []uplink.Link
+	linkByIndex map[int]uplink.Link
+	isUplink    map[int]bool // by interface index
+	// mayBeUplink holds the indexes of further interfaces whose routes override no remote prefix. Unlike an uplink, they are not retained.
+	mayBeUplink   map[int]bool
 	hasIPv6Router map[int]bool // by interface index
 	device        uplink.Link  // the TUN device; zero if it does not exist
 	// retainedUplinks names the uplinks of previous that still count, including interfaces that do not exist now.
@@ -57,6 +60,7 @@ func readHostState(conn *rtnl.Conn, options hostOptions) (*hostState, error) {
 func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOptions) *hostState {
 	host := &hostState{
 		hostOptions: options, links: links, hasIPv6Router: make(map[int]bool), backupNextHops: make(map[netip.Prefix][]rtnl.NextHop),
+		mayBeUplink: make(map[int]bool),
 		linkByIndex: make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(map[netip.Prefix]rtnl.Route),
 	}
 	for _, link := range links {
@@ -65,19 +69,20 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 			host.device = link
 		}
 	}
-	isCandidate := host.resolveBindings(mainRoutes)
+	isLAN := host.findLANs(mainRoutes)
+	isCandidate := host.resolveBindings(mainRoutes, isLAN)
 	for _, route := range mainRoutes {
 		host.addRoute(route, isCandidate)
 	}
 	host.markPreferredUplinks()
-	host.markEndpointRoutes()
+	host.markEndpointRoutes(isLAN)
 	return host
 }
 
 // resolveBindings marks the interfaces of the bindings as uplinks. It returns, by index, those that a default route makes uplinks too.
-func (h *hostState) resolveBindings(mainRoutes []rtnl.Route) (isCandidate map[int]bool) {
+func (h *hostState) resolveBindings(mainRoutes []rtnl.Route, isLAN map[int]bool) (isCandidate map[int]bool) {
 	// A port with no interface of its own can use any that has a default route.
-	unboundPortCount, isAddressMissing := 0, false
+	unboundPortCount, isAddressMissing, hasLoopbackPort := 0, false, false
 	if len(h.bindings) == 0 {
 		unboundPortCount = 1
 	}
@@ -86,6 +91,8 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route) (isCandidate map[in
 		case ok && !link.IsLoopback:
 			h.isUplink[link.Index] = true
 		case binding.Interface != "":
+		case ok && binding.DependsOnLinks():
+			hasLoopbackPort = true
 		case !ok && binding.DependsOnLinks() && h.previous != nil:
 			isAddressMissing = true
 		default:
@@ -96,7 +103,7 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route) (isCandidate map[in
 	isCandidate = make(map[int]bool)
 	mayUseLAN := unboundPortCount > 0 && h.countUnboundUplinks(mainRoutes) < unboundPortCount
 	for _, link := range h.links {
-		isCandidate[link.Index] = mayUseLAN || unboundPortCount > 0 && !h.isKnownLAN(link) ||
+		isCandidate[link.Index] = mayUseLAN || unboundPortCount > 0 && !h.isKnownLAN(link) || hasLoopbackPort && !isLAN[link.Index] ||
 			isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
 		if slices.Contains(h.retainedUplinks, link.Name) {
 			h.isUplink[link.Index] = true
@@ -122,7 +129,8 @@ func (h *hostState) markPreferredUplinks() {
 }
 
 // markEndpointRoutes marks the interfaces, other than a LAN, by which a port on a loopback address reaches its peers.
-func (h *hostState) markEndpointRoutes() {
+// A default route may lead to the site's own router while the carrier's routes are missing, so it makes no uplink.
+func (h *hostState) markEndpointRoutes(isLAN map[int]bool) {
 	for index, binding := range h.bindings {
 		link, _ := binding.SelectLink(h.links)
 		isLoopback := link.IsLoopback || slices.Contains(link.Addresses, newHostPrefix(binding.Address.Addr()))
@@ -130,13 +138,32 @@ func (h *hostState) markEndpointRoutes() {
 			continue
 		}
 		for _, endpoint := range h.listPeerEndpoints(index) {
-			for _, nextHop := range h.lookupRoute(endpoint).NextHops {
-				if !h.isUplink[nextHop.LinkIndex] && !h.isKnownLAN(h.linkByIndex[nextHop.LinkIndex]) {
+			route := h.lookupRoute(endpoint)
+			for _, nextHop := range route.NextHops {
+				switch {
+				case isLAN[nextHop.LinkIndex]:
+				case config.IsDefaultRoute(route.Prefix):
+					h.mayBeUplink[nextHop.LinkIndex] = true
+				default:
 					h.isUplink[nextHop.LinkIndex] = true
 				}
 			}
 		}
 	}
+}
+
+// findLANs returns, by index, the known LANs and the interfaces with a route into the site's prefixes, such as a transit link to its router.
+func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
+	isLAN = make(map[int]bool)
+	for _, link := range h.links {
+		isLAN[link.Index] = h.isKnownLAN(link)
+	}
+	for _, route := range mainRoutes {
+		for _, nextHop := range route.NextHops {
+			isLAN[nextHop.LinkIndex] = isLAN[nextHop.LinkIndex] || h.isSitePrefix != nil && h.isSitePrefix(route.Prefix)
+		}
+	}
+	return isLAN
 }
 
 // lookupRoute returns the longest route that contains address, or the zero value.
@@ -353,7 +380,8 @@ func (h *hostState) findCoveringRoute(prefix netip.Prefix, own prefixSet) (rtnl.
 // subnet within a hub's summary. A route through an uplink never does: a carrier or its DHCP server can install one.
 func (h *hostState) listOverrides(remote, own prefixSet) (overrides []netip.Prefix) {
 	for prefix, route := range h.bestRoutes {
-		if h.usesUplink(route) || config.IsDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
+		mayUseUplink := slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.mayBeUplink[nextHop.LinkIndex] })
+		if mayUseUplink || h.usesUplink(route) || config.IsDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
 			continue
 		}
 		covering := remote.findCovering(prefix)

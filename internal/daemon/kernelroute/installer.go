@@ -51,10 +51,11 @@ func (o Options) getHostOptions(active *config.Config, previous *Guard, isCatchi
 	if active != nil {
 		options.bindings = o.ListBindings(active)
 		options.listPeerEndpoints = func(bindingIndex int) []netip.Addr { return listPeerEndpoints(active, o.Site, bindingIndex) }
-		options.isSiteAddress = func(address netip.Addr) bool {
-			prefix, _, _ := active.LookupRoute(newHostPrefix(address))
-			return !config.IsDefaultRoute(prefix) && active.OwnsAddress(o.Site, address)
+		options.isSitePrefix = func(part netip.Prefix) bool {
+			prefix, _, _ := active.LookupRoute(newHostPrefix(part.Addr()))
+			return !config.IsDefaultRoute(prefix) && prefix.Bits() <= part.Bits() && active.OwnsAddress(o.Site, part.Addr())
 		}
+		options.isSiteAddress = func(address netip.Addr) bool { return options.isSitePrefix(newHostPrefix(address)) }
 	}
 	return options
 }

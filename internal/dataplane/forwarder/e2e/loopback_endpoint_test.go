@@ -16,3 +16,11 @@ func TestNoCleartextThroughTheCarrierOfAPortOnALoopbackAddress(t *testing.T) {
 	m.client.host.startStreams(serverIPv4, serverIPv6)
 	m.checkNoCleartext("with the carrier's routes for another site")
 }
+
+func TestUplinksWithAndWithoutAnInterfaceShareAPort(t *testing.T) {
+	t.Parallel()
+	m := newMeshWithClientUplinks(t, "[{name: mpls, interface: mpls}]")
+	m.startDaemons()
+	m.failUplink(clientSite, "mpls", "meta l4proto udp")
+	m.waitForPing(m.client.host, serverIPv4)
+}
