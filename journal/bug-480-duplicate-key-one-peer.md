@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 424 required two reporters.
 
-**Fix.** A relay or a replica is believed alone if no other one has a live session. Believing any relay alone would let one of them take a data center's virtual address again.
+**Fix.** A relay is believed alone if no other relay has a live session, and a replica if no other relay or replica has. Believing any relay alone would let one of them take a data center's virtual address again.
 Each shard of a hub judges by its own peers. Sites below ID 128 are all in the first.
 
 **Test.** `TestOnlyRelayIsBelievedAloneAboutADuplicateKey` fails without the fix.

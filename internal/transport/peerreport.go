@@ -112,7 +112,7 @@ func (t *Transport) FindEndpointMismatch(now mesh.Time, uplink mesh.UplinkIndex)
 
 // FindDuplicateKeyReporter returns a peer that has recently seen two processes use the local site's key.
 // A second peer must agree, or any site could make this one give up its virtual address. A relay or a replica
-// is believed alone if no other one is heard.
+// is believed alone if no other one of its kind, and no relay, is heard.
 func (t *Transport) FindDuplicateKeyReporter(now mesh.Time) (*config.Site, bool) {
 	reporter, older := t.config.Site(t.reports.duplicates[0].site), t.reports.duplicates[1]
 	if reporter == nil || !isRecent(now, t.reports.duplicates[0].time, reportLifetime) {
@@ -121,9 +121,9 @@ func (t *Transport) FindDuplicateKeyReporter(now mesh.Time) (*config.Site, bool)
 	if older.site != 0 && isRecent(now, older.time, reportLifetime) {
 		return reporter, true
 	}
-	isHub := func(site *config.Site) bool { return site.Relay || t.config.IsReplica(site.ID) }
-	return reporter, isHub(reporter) && !slices.ContainsFunc(t.peers.ListValues(), func(p *peer) bool {
-		return p.site.ID != reporter.ID && isHub(p.site) && p.isSessionLive(now)
+	// A site that has lost its relay asks other sites, which never hear the second process. So only a relay can contradict a relay.
+	return reporter, (reporter.Relay || t.config.IsReplica(reporter.ID)) && !slices.ContainsFunc(t.peers.ListValues(), func(p *peer) bool {
+		return p.site.ID != reporter.ID && (p.site.Relay || !reporter.Relay && t.config.IsReplica(p.site.ID)) && p.isSessionLive(now)
 	})
 }
 
