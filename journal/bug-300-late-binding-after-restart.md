@@ -23,7 +23,7 @@ on metered uplinks too. Six tests of the gateway then failed, among them a catch
 effects of timing alone. It was reverted.
 
 A narrower form is kept: in a mesh of up to 64 sites, a site without a summary that has no session 1.7 s after its start contacts every other. That covers its own outage
-(`TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip`), and not the owner's. **Cost:** those handshakes, for up to 320 s.
+(`TestPeerThatLostItsSummaryInAnOutageIsBoundWithinSecondAndRoundTrip`), and not the owner's, which is **open, no time**: the attempt has not been shown to break a promise. **Cost:** those handshakes, for up to 320 s.
 
 **Failed attempt.** A window of 2,048 messages, in the commit "Try a window of 2,048 binding messages". Simulated, for 100,000 flows, a round trip of 320 ms and a buffer of 100 ms:
 

@@ -12,8 +12,11 @@
 and `CloseFlow` and a final `not_found` wait for that write. A stream's close has no answer, so one that a crash overtakes equals one that was never read. Its write starts at once.
 **Cost:** one synced write before the answer.
 
-**Given up: a lost, failed or stalled disk.** Take a flow whose site is cut off. In one execution it is closed, and in the other it is not. If the disk takes no write or is then lost, the site
+**Given up: a lost disk, or a reboot after a failed or stalled one.** Take a flow whose site is cut off. In one execution it is closed, and in the other it is not. If the disk takes no write or is then lost, the site
 and the next process are in the same state in both, so one of the two is restored wrongly. The close cannot be refused instead: a lost disk comes after the answer, and a flow must be able to end while a disk fails.
+
+**Open, no time: a crash, without a reboot, while the disk stalls or within 100 ms of a failed write.** The proof does not cover it, because the runtime directory outlasts a crash.
+Its copy of the summary is written by the same queue as the disk, and after the answer. A separate writer would close that gap, and was not tried.
 
 **Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the first fix, and `TestAnsweredCloseOutlastsARestart` without the second.
 `TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost` and `TestCloseOnAStalledDiskOutlastsACrash` are the expected failures.

@@ -17,8 +17,13 @@ Two designs were rejected on paper. Syncing the summary would rewrite 4 bytes fo
 
 **Cost.** Each placement, and so the first packet of a forwarded flow, waits for one synced write, at most 250 ms. Writes are shared, so a gateway makes at most one per new flow and three more a second. That wears flash storage.
 
-**Given up: a lost, failed or stalled disk.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
+**Given up: an isolated gateway that loses its disk, or reboots after it failed or stalled.** An isolated gateway must place flows on the default path (P4), and a failing disk must not stop routing. Such a flow then exists nowhere but in the process,
 and the next one starts in the same state as if it had never been opened.
+
+**Open, no time: the same for a gateway that is not isolated.** Its placement could wait for the acknowledgement of its binding, at the cost of a round trip. That was not tried.
+
+**Open, no time: a crash, without a reboot, while the disk stalls or within 100 ms of a failed write.** The proof does not cover it, because the runtime directory outlasts a crash.
+Its copy of the summary is written by the same queue as the disk, and after the answer. A separate writer would close that gap, and was not tried.
 
 **Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the first fix, and `TestEveryPlacedFlowOutlastsARestart` fails without the second.
 `TestFlowWhoseBindingWasLostOutlastsALostDisk` and `TestFlowPlacedOnAStalledDiskOutlastsACrash` are the expected failures.

@@ -23,7 +23,8 @@ It resumes with its ID when it moves, or when an edit permits its path. Flow API
 
 **Cost.** The flow loses its packets where it used to work. A data plane of the Flow API must obey the new field. The lab's modelled data plane ignores it.
 
-**Given up: a site of the second release.** It has no such flag, and sends on the path of any binding that it holds. Without the binding, it would open a flow of its own under its own classification.
+**Open, no time: a site of the second release.** It has no such flag, and sends on the path of any binding that it holds. Withdrawing the binding was not tried; that site would then open a flow of its own, under the policy that it matches.
 The owner's direction stops in any case.
 
 **Test.** `TestFlowWithoutAnyPermittedPathIsSuspended` replaces the expected failure, and `TestSuspendedFlowCarriesNoPacketInEitherDirection` checks the forwarder.
+`TestSiteOfTheSecondReleaseSendsNoPacketOfASuspendedFlow` is the expected failure.
