@@ -6,6 +6,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
+	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
 // A flow's packets renew it, so it would outlive the reason for its remote site. The forwarder closes an owned flow whose address
@@ -86,14 +87,19 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 }
 
 // pinToInitiator reports whether one of a service's sites has opened the flow of e, which has no binding.
-// The hosts of another site would not know it, so its reply flow then leads to that site.
+// The hosts of another site would not know it, so its reply flow then leads to that site. For a fast failover, that site is only preferred.
 func (f *Forwarder) pinToInitiator(e *entry) bool {
 	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
-	if e.isOriginKnown && e.initiator != f.options.Site &&
-		isSharedAddress(active, reverse) && active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
-		e.control.pinnedSite = e.initiator
+	if !e.isOriginKnown || e.initiator == f.options.Site || !isSharedAddress(active, reverse) || !active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
+		return false
 	}
-	return e.control.pinnedSite != 0
+	destination, _ := active.LookupDestination(reverse.Source.Addr())
+	if selector.NeedsFastFailover(active.Service(destination.Service).FailoverDelay) { // A dead site is refused only after seconds.
+		e.control.serviceSite = e.initiator
+		return false
+	}
+	e.control.pinnedSite = e.initiator
+	return true
 }
 
 // hasLeftService is false while the local site is cut off, unless the service of the remote host of e fails over at once.

@@ -179,3 +179,16 @@ func TestFlowKeepsItsInitiatorAndPolicyWhenAnEditMovesItsDestination(t *testing.
 	}
 	m.hub.expectDenial(m.client, newPacket(tuple.Reverse(), 0))
 }
+
+func TestConnectionFromAPairWaitsOnlyTheFailoverDelayForItsLostSite(t *testing.T) {
+	m := newTestMesh(t)
+	m.applyEdit("update service service-1 failover_delay=100ms")
+	backup := m.openFromService()
+	_ = m.hub.table.Close(m.now, m.hub.table.FindByTuple(serviceTuple.Reverse()).Info().ID)
+	m.advanceTime(2 * idleTimeout)
+	m.client.decisionBySite = map[mesh.SiteID]mesh.Decision{1: {Reason: mesh.ReasonPending}}
+	packet := newPacket(serviceTuple, ippacket.FlagACK)
+	m.client.injectPackets(packet)
+	m.advanceTime(300 * time.Millisecond)
+	backup.expectPackets(packet)
+}

@@ -249,6 +249,9 @@ func (f *Forwarder) openReplyFlow(now mesh.Time, table *flow.Table, e *entry, po
 	f.closeReplyFlow(now, table, e)
 	active, tuple := f.config.Load(), e.key.FiveTuple()
 	request := newFlowRequest(active, tuple)
+	if e.control.abandonedSite == 0 {
+		request.FormerSite = e.control.serviceSite
+	}
 	if site := e.control.pinnedSite; site != 0 {
 		request.Destination = mesh.Destination{Site: site}
 	}
