@@ -27,6 +27,6 @@ and only the second may be reported. The list of legacy tables in `/proc` is rea
 That leaves the socket option, which creates the table on the first host for good, so that `guard remove` no longer leaves the kernel as it was.
 
 **Failed attempt** ("Read iptables-legacy beside rules of nftables too", and its revert). It reported the second host. But the first, which never used iptables-legacy, was left with the tables `raw` and `mangle`,
-after which iptables-nft warns "iptables-legacy tables present" at every listing. A gateway must not change the host's firewall.
+after which iptables-nft warns "iptables-legacy tables present" at every listing. The kept fix adds such tables only where iptables-legacy is already dropping packets, so that warning is there anyway.
 
 `TestLegacyFirewallBesideASelectiveChainIsReported` is the expected failure.

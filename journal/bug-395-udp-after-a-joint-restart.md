@@ -7,7 +7,7 @@
 **Cause.** Only flows that were cut off, or owned by their responder's gateway, were saved.
 
 **Fix.** `initiators.bin` has a slot for every current flow, so no count limits it before the flow table does. The initiator's gateway sends the first packet only once its record is synced.
-The other gateway's is synced within 5 s. A record never admits a sender that is denied by itself.
+The other gateway's is synced within 5 s. A copy in the runtime directory outlasts a restart beside a full or stalled disk (`TestRestartBesideAFailingDiskKeepsTheInitiators`). A record never admits a sender that is denied by itself.
 An earlier fix saved only 65,536 flows, and only those that had lasted 5 s. A log was not used, because its compaction would delay first packets.
 
 **Cost.** Up to 24 MB, and up to one synced write of 4 KiB per flow, which wears flash storage. A first packet waits for it for at most 100 ms, beside the wait of [bug 303](bug-303-flow-without-binding-lost.md).
@@ -24,7 +24,7 @@ and a later denial of A must end only the first. `TestDenialEndsAFlowThatBothGat
 | Both lack the record because | Why |
 |---|---|
 | The flow predates a joint upgrade | a5dadaf stored none |
-| Both data directories are lost, full or stalled | Nothing else holds it. Refusing new flows without a disk would break the promise that routing needs none |
+| Both machines rebooted, and both data directories are lost, or were full or stalled | Nothing else holds it. Refusing new flows without a disk would break the promise that routing needs none |
 
 ## The wait for the sync was reverted once
 

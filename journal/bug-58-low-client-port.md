@@ -25,12 +25,13 @@ Under a one-way denial it is denied, and its hosts must connect again. `TestAllo
 | Both lack the record because | Why no gateway can have it |
 |---|---|
 | The connection predates the upgrade, and does not go from a port of 32768 or more to one below | a5dadaf stored none |
-| Both data directories are lost, full or stalled | Nothing else holds it. Refusing new connections without a disk would break the promise that routing needs none |
+| Both machines rebooted, and both data directories are lost, or were full or stalled; or both were deleted after the connection's flow had expired | Nothing else holds it. Refusing new connections without a disk would break the promise that routing needs none |
 | Each has 262,144 open connections that were active more recently | Hosts can open more connections than any finite table holds, and a dead one looks like a silent one. Any other number has the same two executions |
 
 ## A crash just after the handshake
 
 Both processes could die before the append. The SYN now waits until its record in `initiators.bin` is synced ([bug 395](bug-395-udp-after-a-joint-restart.md)), which covers a power loss too.
 That file is apart from the table of connections, so that unanswered SYNs evict nothing. A restart copies its records into the free room of that table.
+While `connections.bin` cannot be written, an open connection keeps its record, which the copy in the runtime directory holds too.
 
 `TestAllowedConnectionSurvivesACrashOfBothGatewaysAfterItsSYN` covers it, and `TestNewConnectionSurvivesTheCrashOfBothGateways` with real IPv4 and IPv6 packets.

@@ -34,10 +34,11 @@ func (d *daemon) startForwarder(settingsPath string) error {
 	dataPlane := forwarder.Start(forwarder.Options{
 		Site: d.site, Config: d.genesis, Codec: codec, Device: device, MTU: mtu, DeviceName: settings.Device, Logger: d.logger,
 		DSCPRules: convertDSCPRules(settings.DSCP), Wake: d.loop.Wake,
-		CutOffFile:     filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
-		ConnectionFile: filepath.Join(d.settings.DataDirectory, "connections.bin"),
-		InitiatorFile:  filepath.Join(d.settings.DataDirectory, "initiators.bin"),
-		IsUpgrade:      flow.HasJournalOfSecondRelease(d.storage),
+		CutOffFile:        filepath.Join(d.settings.DataDirectory, "denied-flows.bin"),
+		ConnectionFile:    filepath.Join(d.settings.DataDirectory, "connections.bin"),
+		InitiatorFile:     filepath.Join(d.settings.DataDirectory, "initiators.bin"),
+		InitiatorCopyFile: filepath.Join(d.settings.RuntimeDirectory, "initiators.bin"),
+		IsUpgrade:         flow.HasJournalOfSecondRelease(d.storage),
 		HasLeftService: func(now mesh.Time, site mesh.SiteID, service *config.Service) bool {
 			return d.gateway.Shards().HasLeftService(now, site, service)
 		},

@@ -93,7 +93,9 @@ func (f *Forwarder) runConnectionWriter(ctx context.Context) {
 	}
 	log := connectionLog{path: f.options.ConnectionFile, set: f.connections}
 	for isRunning := true; isRunning; isRunning = waitForRound(ctx, !log.isCurrent, connectionRetryInterval, f.connections.changeSignal) {
+		f.connections.isLogBehind.Store(true)
 		f.reportConnectionError(log.saveChanges())
+		f.connections.isLogBehind.Store(!log.isCurrent)
 	}
 	f.reportConnectionError(log.rewriteFile()) // stores the order of activity too
 }

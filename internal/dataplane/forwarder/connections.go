@@ -26,6 +26,7 @@ const (
 // connectionSet maps open TCP connections to their initiators. It is safe for concurrent use.
 type connectionSet struct {
 	queryCount   atomic.Int32  // of recoverConnection, without an answer
+	isLogBehind  atomic.Bool   // a write of Options.ConnectionFile is running, or has failed
 	changeSignal chan struct{} // to runConnectionWriter
 
 	mutex        sync.Mutex

@@ -6,7 +6,6 @@ import (
 	"pathmesh.example/pathmesh/internal/config/policy"
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/flow"
-	"pathmesh.example/pathmesh/internal/routing/selector"
 )
 
 // A flow's packets renew it, so it would outlive the reason for its remote site. The forwarder closes an owned flow whose address
@@ -16,6 +15,8 @@ const (
 	ownerCheckInterval = 30 * time.Millisecond
 	// ownerIdleTimeout exceeds the interval between the visits of an entry.
 	ownerIdleTimeout = 5 * sweepInterval
+	// minPinnedFailoverDelay excludes the services that cannot wait the seconds after which a flow to a dead site is refused.
+	minPinnedFailoverDelay = time.Second
 )
 
 // serviceOwner is a remote site that owns flows from the addresses of a service with several sites.
@@ -90,11 +91,12 @@ func (f *Forwarder) canDeliverReplies(now mesh.Time, site mesh.SiteID, e *entry)
 // The hosts of another site would not know it, so its reply flow then leads to that site. For a fast failover, that site is only preferred.
 func (f *Forwarder) pinToInitiator(e *entry) bool {
 	active, reverse := f.config.Load(), e.key.FiveTuple().Reverse()
-	if !e.isOriginKnown || e.initiator == f.options.Site || !isSharedAddress(active, reverse) || !active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
+	if !e.isOriginKnown || e.initiator == f.options.Site ||
+		!isSharedAddress(active, reverse) || !active.OwnsAddress(e.initiator, reverse.Source.Addr()) {
 		return false
 	}
 	destination, _ := active.LookupDestination(reverse.Source.Addr())
-	if selector.NeedsFastFailover(active.Service(destination.Service).FailoverDelay) { // A dead site is refused only after seconds.
+	if active.Service(destination.Service).FailoverDelay < minPinnedFailoverDelay {
 		e.control.serviceSite = e.initiator
 		return false
 	}

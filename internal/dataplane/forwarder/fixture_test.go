@@ -81,6 +81,7 @@ type testMesh struct {
 	sites               map[mesh.SiteID]*testSite
 	bindings            []func() // in flight
 	areBindingsDelayed  bool
+	copyDirectory       string // of the sites' InitiatorCopyFile, or empty
 	directory           string // of the sites' InitiatorFile, or empty
 }
 
@@ -98,13 +99,13 @@ type testSite struct {
 }
 
 func newTestMesh(t *testing.T) *testMesh {
-	m := startTestMesh(t, "")
+	m := startTestMesh(t, "", "")
 	m.advanceTime(restorationTime)
 	return m
 }
 
-func startTestMesh(t *testing.T, directory string) *testMesh {
-	m := &testMesh{t: t, directory: directory, now: mesh.Time(time.Hour), sites: map[mesh.SiteID]*testSite{}}
+func startTestMesh(t *testing.T, directory, copyDirectory string) *testMesh {
+	m := &testMesh{t: t, directory: directory, copyDirectory: copyDirectory, now: mesh.Time(time.Hour), sites: map[mesh.SiteID]*testSite{}}
 	m.config = configtest.Apply(t, configtest.New(t, 5),
 		configtest.NewOperation(t, config.ActionCreate, config.KindPolicy, "payment", "priority=0", "match.dst_ports=[8583]"))
 	m.hub, m.client, m.server = m.addSite(1), m.addSite(3), m.addSite(4)
@@ -121,7 +122,7 @@ func (m *testMesh) addSite(id mesh.SiteID) *testSite {
 	})
 	s.Forwarder = Start(Options{
 		Site: id, Config: m.config, Codec: datapath.NewCodec(id), Device: s.device, MTU: DefaultMTU, MaxFlows: testMaxFlows, Wake: func() {},
-		InitiatorFile: m.getInitiatorPath(id),
+		InitiatorFile: m.getInitiatorPath(id), InitiatorCopyFile: m.getCopyPath(id),
 	})
 	m.t.Cleanup(func() { _ = s.Close() })
 	for uplink := range mesh.UplinkIndex(2) {

@@ -56,6 +56,8 @@ type Options struct {
 	ConnectionFile string
 	// InitiatorFile is the same for the initiators of current flows.
 	InitiatorFile string
+	// InitiatorCopyFile is a copy of it on a tmpfs, for a restart beside a full or stalled disk. It may be empty.
+	InitiatorCopyFile string
 	// IsUpgrade is set if the last gateway with the same data ran a release that records no connections.
 	IsUpgrade bool
 	// HasLeftService reports whether a remote site has stopped delivering to the hosts of service. Advance calls it, unless it is nil.
@@ -122,7 +124,7 @@ func Start(options Options) *Forwarder {
 	}
 	for _, run := range []func(context.Context){
 		f.runRelease, f.runPadding, f.runDiscovery, f.runValidation, f.runCutOffWriter, f.runConnectionWriter, f.runConnectionSync,
-		f.runInitiatorWriter, f.runInitiatorSync,
+		f.runInitiatorWriter, f.runInitiatorCopier, f.runInitiatorSync,
 	} {
 		f.workers.Go(func() { run(ctx) })
 	}

@@ -1,9 +1,11 @@
 package forwarder
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -36,27 +38,61 @@ type initiatorRecord struct {
 
 // initiatorFile numbers its changes, and writes them in the background. Only the core's goroutine may change it.
 type initiatorFile struct {
-	path      string
-	slotByKey map[flow.TupleKey]int
-	records   []initiatorRecord
-	freeSlots []int
+	slotByKey   map[flow.TupleKey]int
+	records     []initiatorRecord
+	freeSlots   []int
+	changeCount uint64
 
-	mutex           sync.Mutex
-	changeCount     uint64
-	unwrittenBySlot map[int]initiatorRecord
+	*slotWriter
+	// runtimeCopy writes Options.InitiatorCopyFile, or is nil.
+	runtimeCopy *slotWriter
 
-	// These count the changes whose write or sync has ended, with an error or not.
-	writtenCount, syncedCount atomic.Uint64
-	requiredSyncCount         atomic.Uint64
-	writeSignal, syncSignal   chan struct{}
+	// syncedCount counts the changes whose sync has ended, with an error or not.
+	syncedCount, requiredSyncCount atomic.Uint64
+	syncSignal                     chan struct{}
 }
 
-// readInitiatorFile returns the file at path, also with the records before an error.
-func readInitiatorFile(path string) (*initiatorFile, error) {
+// slotWriter writes the changes of an initiatorFile to the file at path.
+type slotWriter struct {
+	path        string
+	openFlags   int
+	writeSignal chan struct{}
+	// writtenCount counts the changes whose write has ended, with an error or not.
+	writtenCount atomic.Uint64
+
+	mutex           sync.Mutex
+	queuedCount     uint64
+	unwrittenBySlot map[int]initiatorRecord
+}
+
+func newSlotWriter(path string, openFlags int) *slotWriter {
+	return &slotWriter{path: path, openFlags: openFlags, writeSignal: make(chan struct{}, 1), unwrittenBySlot: make(map[int]initiatorRecord)}
+}
+
+// readInitiatorFile returns the file at path, also with the records before an error. If the file at copyPath exists, that has
+// the records instead, because it misses no change of a full or stalled disk. copyPath may be empty.
+func readInitiatorFile(path, copyPath string) (*initiatorFile, error) {
 	records, err := readRecords[initiatorRecord](path)
-	file := &initiatorFile{
-		path: path, records: records, slotByKey: make(map[flow.TupleKey]int), unwrittenBySlot: make(map[int]initiatorRecord),
-		writeSignal: make(chan struct{}, 1), syncSignal: make(chan struct{}, 1),
+	file := &initiatorFile{slotByKey: make(map[flow.TupleKey]int), slotWriter: newSlotWriter(path, os.O_CREATE), syncSignal: make(chan struct{}, 1)}
+	if copied, copyErr := readRecords[initiatorRecord](copyPath); len(copied) > 0 && copyErr == nil {
+		file.records = make([]initiatorRecord, max(len(records), len(copied)))
+		copy(file.records, records)
+		records, err = make([]initiatorRecord, len(file.records)), nil
+		copy(records, copied)
+		for slot, record := range records {
+			file.setSlot(slot, record)
+		}
+	}
+	file.records = records
+	if copyPath != "" {
+		if copyErr := writeRecords(copyPath, records); copyErr == nil {
+			file.runtimeCopy = newSlotWriter(copyPath, 0) // A copy that was deleted must not return in part.
+			file.runtimeCopy.queuedCount = file.changeCount
+			file.runtimeCopy.writtenCount.Store(file.changeCount)
+		} else {
+			_ = os.Remove(copyPath)
+			err = errors.Join(err, copyErr)
+		}
 	}
 	for slot := len(records) - 1; slot >= 0; slot-- {
 		if _, isRepeated := file.slotByKey[records[slot].Key]; records[slot].Initiator == 0 || isRepeated {
@@ -110,11 +146,23 @@ func (f *initiatorFile) setSlot(slot int, record initiatorRecord) {
 		return
 	}
 	f.records[slot] = record
-	f.mutex.Lock()
-	f.unwrittenBySlot[slot] = record
 	f.changeCount++
-	f.mutex.Unlock()
-	wakeup.Send(f.writeSignal)
+	f.queueChange(f.changeCount, slot, record)
+	if f.runtimeCopy != nil {
+		f.runtimeCopy.queueChange(f.changeCount, slot, record)
+	}
+}
+
+// getWrittenCount counts the changes that outlast a crash of the process.
+func (f *initiatorFile) getWrittenCount() uint64 {
+	return cmp.Or(f.runtimeCopy, f.slotWriter).writtenCount.Load()
+}
+
+func (w *slotWriter) queueChange(changeNumber uint64, slot int, record initiatorRecord) {
+	w.mutex.Lock()
+	w.unwrittenBySlot[slot], w.queuedCount = record, changeNumber
+	w.mutex.Unlock()
+	wakeup.Send(w.writeSignal)
 }
 
 // requestSync has the changes up to changeNumber synced without waiting for initiatorSyncInterval.
@@ -125,32 +173,44 @@ func (f *initiatorFile) requestSync(changeNumber uint64) {
 	}
 }
 
-// writeChanges keeps the changes for the next call after an error. Only one goroutine may call it.
-func (f *initiatorFile) writeChanges() error {
-	f.mutex.Lock()
-	recordBySlot, changeCount := f.unwrittenBySlot, f.changeCount
-	f.unwrittenBySlot = make(map[int]initiatorRecord)
-	f.mutex.Unlock()
-	err := writeSlots(f.path, recordBySlot)
-	f.writtenCount.Store(changeCount)
-	if f.requiredSyncCount.Load() > f.syncedCount.Load() {
-		wakeup.Send(f.syncSignal)
-	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for slot, record := range f.unwrittenBySlot {
-		recordBySlot[slot] = record
-	}
-	f.unwrittenBySlot = recordBySlot
+// writeSlots keeps the changes for the next call after an error. Only one goroutine may call it.
+func (w *slotWriter) writeSlots() error {
+	w.mutex.Lock()
+	recordBySlot, queuedCount := w.unwrittenBySlot, w.queuedCount
+	w.unwrittenBySlot = make(map[int]initiatorRecord)
+	w.mutex.Unlock()
+	err := w.writeRecords(recordBySlot)
+	w.writtenCount.Store(queuedCount)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.Copy(recordBySlot, w.unwrittenBySlot)
+	w.unwrittenBySlot = recordBySlot
 	return err
 }
 
-// writeSlots deletes from recordBySlot what it has written.
-func writeSlots(path string, recordBySlot map[int]initiatorRecord) error {
+func (f *initiatorFile) writeChanges() error {
+	err := f.writeSlots()
+	if f.requiredSyncCount.Load() > f.syncedCount.Load() {
+		wakeup.Send(f.syncSignal)
+	}
+	return err
+}
+
+// writeCopy deletes a copy that has missed a change.
+func (f *initiatorFile) writeCopy() error {
+	err := f.runtimeCopy.writeSlots()
+	if err != nil {
+		_ = os.Remove(f.runtimeCopy.path)
+	}
+	return err
+}
+
+// writeRecords deletes from recordBySlot what it has written.
+func (w *slotWriter) writeRecords(recordBySlot map[int]initiatorRecord) error {
 	if len(recordBySlot) == 0 {
 		return nil
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(w.path, os.O_WRONLY|w.openFlags, 0o600)
 	if err != nil {
 		return err
 	}
@@ -183,17 +243,28 @@ func (f *initiatorFile) syncChanges() error {
 }
 
 func (f *Forwarder) runInitiatorWriter(ctx context.Context) {
-	file := f.control.initiators.file
-	for file != nil {
+	if file := f.control.initiators.file; file != nil {
+		f.repeatWrites(ctx, file.writeChanges, file.writeSignal)
+	}
+}
+
+func (f *Forwarder) runInitiatorCopier(ctx context.Context) {
+	if file := f.control.initiators.file; file != nil && file.runtimeCopy != nil {
+		f.repeatWrites(ctx, file.writeCopy, file.runtimeCopy.writeSignal)
+	}
+}
+
+func (f *Forwarder) repeatWrites(ctx context.Context, writeChanges func() error, signal <-chan struct{}) {
+	for {
 		var retryTimer <-chan time.Time
-		err := file.writeChanges()
+		err := writeChanges()
 		if f.reportInitiatorProgress(err); err != nil {
 			retryTimer = time.After(connectionRetryInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-file.writeSignal:
+		case <-signal:
 		case <-retryTimer:
 		}
 	}

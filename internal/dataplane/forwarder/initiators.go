@@ -28,7 +28,7 @@ type initiatorState struct {
 	errorLog          rate.Sometimes
 	// recoveredKeys are those of the previous process's TCP connections, until idleTimeout after openTime.
 	recoveredKeys []flow.TupleKey
-	// retainedKeys are those of open connections to a service that have no entry, in order of expiryTime.
+	// retainedKeys are those of open connections that have no entry, in order of expiryTime.
 	retainedKeys []retainedKey
 }
 
@@ -55,7 +55,7 @@ func (f *Forwarder) loadInitiators() {
 	}
 	state := &f.control.initiators
 	var err error
-	if state.file, err = readInitiatorFile(f.options.InitiatorFile); err != nil {
+	if state.file, err = readInitiatorFile(f.options.InitiatorFile, f.options.InitiatorCopyFile); err != nil {
 		f.options.Logger.Warn("the initiators of flows may be lost", "path", f.options.InitiatorFile, "error", err)
 	}
 	state.errorLog.Interval, state.timeoutTimer = connectionRetryInterval, time.AfterFunc(maxRecordDelay, f.options.Wake)
@@ -111,7 +111,7 @@ func (f *Forwarder) recordNewEntry(now mesh.Time, e *entry) {
 	}
 	wait := recordWait{entry: e, changeNumber: changeNumber, deadline: now.Add(maxRecordDelay)}
 	state.hasWaitingEntries.Store(true) // before the counts are read, so that no wake-up is missed
-	state.writes.addWait(wait, state.file.writtenCount.Load())
+	state.writes.addWait(wait, state.file.getWrittenCount())
 	state.file.requestSync(changeNumber)
 	state.syncs.addWait(wait, state.file.syncedCount.Load())
 }
@@ -154,7 +154,7 @@ func (f *Forwarder) releaseRecordedEntries(now mesh.Time, table *flow.Table) {
 		return
 	}
 	for range maxOpensPerStep {
-		e := state.writes.takeEntry(now, state.file.writtenCount.Load())
+		e := state.writes.takeEntry(now, state.file.getWrittenCount())
 		if e == nil {
 			e = state.syncs.takeEntry(now, state.file.syncedCount.Load())
 		}
@@ -172,13 +172,19 @@ func (f *Forwarder) releaseRecordedEntries(now mesh.Time, table *flow.Table) {
 	f.options.Wake()
 }
 
-// releaseInitiator is forgetInitiator, but keeps the site of an open connection for serviceIdleTimeout.
+// releaseInitiator is forgetInitiator, but keeps an open connection for serviceIdleTimeout if its record names a site or isUnsavedConnection.
 func (f *Forwarder) releaseInitiator(now mesh.Time, key flow.TupleKey) {
-	if state := &f.control.initiators; state.file != nil && state.file.findServiceSite(key) != 0 && f.connections.findInitiator(key) != 0 {
+	state := &f.control.initiators
+	if state.file != nil && (f.isUnsavedConnection(key) || state.file.findServiceSite(key) != 0 && f.connections.findInitiator(key) != 0) {
 		state.retainedKeys = append(state.retainedKeys, retainedKey{key, now.Add(serviceIdleTimeout)})
 	} else {
 		f.forgetInitiator(key)
 	}
+}
+
+// isUnsavedConnection reports whether key is an open connection that Options.ConnectionFile may lack.
+func (f *Forwarder) isUnsavedConnection(key flow.TupleKey) bool {
+	return f.connections.isLogBehind.Load() && f.connections.findInitiator(key) != 0
 }
 
 // forgetInitiator deletes the record of key, unless a flow or unboundInitiators still has it.
@@ -201,8 +207,13 @@ func (f *Forwarder) expireInitiators(now mesh.Time) {
 		}
 		state.recoveredKeys = nil
 	}
-	for keys := &state.retainedKeys; len(*keys) > maxConnectionCount || len(*keys) > 0 && now >= (*keys)[0].expiryTime; *keys = (*keys)[1:] {
-		f.forgetInitiator((*keys)[0].key)
+	for keys := &state.retainedKeys; len(*keys) > maxConnectionCount || len(*keys) > 0 && now >= (*keys)[0].expiryTime; {
+		key := (*keys)[0].key
+		if *keys = (*keys)[1:]; len(*keys) < maxConnectionCount && f.isUnsavedConnection(key) {
+			f.releaseInitiator(now, key)
+		} else {
+			f.forgetInitiator(key)
+		}
 	}
 }
 
@@ -211,6 +222,9 @@ func (f *Forwarder) closeInitiatorFile() {
 	if state := &f.control.initiators; state.file != nil {
 		state.timeoutTimer.Stop()
 		state.hasWaitingEntries.Store(false)
+		if state.file.runtimeCopy != nil {
+			f.reportInitiatorProgress(state.file.writeCopy())
+		}
 		f.reportInitiatorProgress(state.file.writeChanges())
 		f.reportInitiatorProgress(state.file.syncChanges())
 	}

@@ -25,9 +25,17 @@ func (m *testMesh) getInitiatorPath(site mesh.SiteID) string {
 	return filepath.Join(m.directory, fmt.Sprint("initiators-", site))
 }
 
+func (m *testMesh) getCopyPath(site mesh.SiteID) string {
+	return (&testMesh{directory: m.copyDirectory}).getInitiatorPath(site)
+}
+
 // newRecordingMesh returns a mesh whose gateways have just opened their LANs, with the files in directory.
 func newRecordingMesh(t *testing.T, directory string) *testMesh {
-	m := startTestMesh(t, directory)
+	return newCopyingMesh(t, directory, "")
+}
+
+func newCopyingMesh(t *testing.T, directory, copyDirectory string) *testMesh {
+	m := startTestMesh(t, directory, copyDirectory)
 	m.client.isCatchingUp, m.server.isCatchingUp = true, true
 	m.advanceTime(restorationTime)
 	m.client.isCatchingUp, m.server.isCatchingUp = false, false
@@ -75,7 +83,7 @@ func TestDenialEndsAFlowThatBothGatewaysForgot(t *testing.T) {
 
 func TestRestartKeepsTheInitiatorsOfAFullTable(t *testing.T) {
 	m := &testMesh{directory: t.TempDir()}
-	file, _ := readInitiatorFile(m.getInitiatorPath(3))
+	file, _ := readInitiatorFile(m.getInitiatorPath(3), "")
 	keys := make([]flow.TupleKey, DefaultMaxFlows)
 	for number := range keys {
 		keys[number] = flow.NewTupleKey(udpTuple)
@@ -150,7 +158,7 @@ func TestRecordsOfEndedFlowsAreDeleted(t *testing.T) {
 		current.advanceTime(3 * idleTimeout)
 		for _, s := range []*testSite{current.client, current.server} {
 			current.waitUntil("a file without records", func() bool {
-				file, err := readInitiatorFile(s.options.InitiatorFile)
+				file, err := readInitiatorFile(s.options.InitiatorFile, "")
 				return err == nil && len(file.slotByKey) == 0
 			})
 		}
@@ -223,5 +231,32 @@ func TestNewFlowLosesNoPacketWhileItWaitsForASlowDisk(t *testing.T) {
 	m.client.injectPackets(newPackets(udpTuple, packetCount)...)
 	if count := m.client.ReadStatistics().Drops[DropQueueFull]; count != 0 {
 		t.Errorf("%d packets were dropped, expected 0", count)
+	}
+}
+
+func TestRestartBesideAFailingDiskKeepsTheInitiators(t *testing.T) {
+	m, copyDirectory, directory := newCopyingMesh(t, filepath.Join(t.TempDir(), "missing"), t.TempDir()), t.TempDir(), t.TempDir()
+	m.client.connections.isLogBehind.Store(true)
+	m.client.openConnection(m.server, serverTuple)
+	for range 3 {
+		m.advanceTime(2 * idleTimeout)
+		m.now = m.now.Add(serviceIdleTimeout)
+	}
+	m.advanceTime(idleTimeout)
+	m.client.transferPackets(m.server, newPacket(udpTuple, 0))
+	data, err := os.ReadFile(m.getCopyPath(3))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(copyDirectory, filepath.Base(m.getCopyPath(3))), data, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	m = newCopyingMesh(t, directory, copyDirectory)
+	m.waitUntil("the records on the repaired disk", func() bool {
+		file, err := readInitiatorFile(m.getInitiatorPath(3), "")
+		return err == nil && len(file.slotByKey) == 2
+	})
+	if initiator := m.client.connections.findInitiator(flow.NewTupleKey(serverTuple)); initiator != 3 {
+		t.Errorf("the connection has the initiator %d, expected 3", initiator)
+	}
+	if err := m.checkLaterDenial(); err != nil {
+		t.Error(err)
 	}
 }

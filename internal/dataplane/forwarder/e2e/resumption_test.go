@@ -53,7 +53,7 @@ func TestNoGatewayResumesADeniedConnectionThatItHasForgotten(t *testing.T) {
 	m.denySource("10.0.6.0/24,fd00:6::/64", m.client, m.server)
 	for _, site := range []*testSite{m.client, m.server} {
 		_ = site.daemon.stopWithSignal(os.Kill)
-		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin initiators.bin", site.directory)
+		site.gateway.runScript("cd %q/data; rm -f denied-flows.bin connections.bin initiators.bin ../run/initiators.bin", site.directory)
 	}
 	m.startDaemon(m.client)
 	m.startDaemon(m.server)
