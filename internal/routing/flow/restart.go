@@ -35,6 +35,7 @@ func (t *Table) HandlePeerRestart(now mesh.Time, site mesh.SiteID) {
 }
 
 // EncodeBindings yields updates with the complete bindings of the owned flows on path, for a site that may have restarted.
+// Those of other paths fill the last update, because a busy site reads a handshake on their paths only after another pass through its backlog.
 // It changes no flow, so HandlePeerRestart still transmits them all. Each message is valid until the next.
 func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
@@ -43,28 +44,39 @@ func (t *Table) EncodeBindings(now mesh.Time, path mesh.Path) iter.Seq[[]byte] {
 			return
 		}
 		hasRecords := false
-		for _, group := range peer.groups {
-			if group.Path != path {
-				continue
+		for flow := range peer.listFlowsFromPath(path) {
+			if !hasRecords {
+				header := t.newUntrackedHeader(now, peer)
+				header.Floor = header.Base // The messages may be reordered.
+				t.writer.Reset(header)
 			}
-			for _, flow := range group.flows {
-				if flow.getRecordSite() != peer.site { // Its site epoch is already that of the site that it is offered.
-					continue
-				}
-				if !hasRecords {
-					header := t.newUntrackedHeader(now, peer)
-					header.Floor = header.Base // The messages may be reordered.
-					t.writer.Reset(header)
-				}
-				t.writer.AppendRecord(new(newBindingRecord(now, flow)))
-				hasRecords = !t.isUpdateFull()
-				if !hasRecords && !yield(t.writer.Bytes()) {
-					return
-				}
+			t.writer.AppendRecord(new(newBindingRecord(now, flow)))
+			hasRecords = !t.isUpdateFull()
+			if !hasRecords && (!yield(t.writer.Bytes()) || flow.path != path) {
+				return
 			}
 		}
 		if hasRecords {
 			yield(t.writer.Bytes())
+		}
+	}
+}
+
+// listFlowsFromPath yields the owned flows on path and then, if that is a tunnel, the others to p.
+func (p *peer) listFlowsFromPath(path mesh.Path) iter.Seq[*Flow] {
+	return func(yield func(*Flow) bool) {
+		for _, selectsPath := range [...]bool{true, false} {
+			for _, group := range p.groups {
+				if (group.Path == path) != selectsPath || !selectsPath && path.IsRelayed() {
+					continue
+				}
+				for _, flow := range group.flows {
+					// The site epoch of a flow that is offered another site is already that site's.
+					if flow.getRecordSite() == p.site && !yield(flow) {
+						return
+					}
+				}
+			}
 		}
 	}
 }
