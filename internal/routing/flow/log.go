@@ -22,7 +22,8 @@ const (
 
 // flowLog buffers the changes of the log. One write takes all that were made during the previous one.
 type flowLog struct {
-	file *logFile // nil if there is no log
+	file        *logFile // nil if there is no log
+	wasComplete bool     // the previous process left a log that is not obsolete
 
 	changes     []byte    // not submitted yet
 	replacesAll bool      // changes is the whole content
@@ -81,6 +82,7 @@ func (t *Table) loadLog(now mesh.Time, storage LogStorage) {
 	if _, isCurrent := entries[logKey{logBoot, previousBoot}]; !isCurrent {
 		return
 	}
+	t.log.wasComplete = true
 	t.log.putEntry(now, logBoot, previousBoot, nil) // The journal may never record this boot.
 	for _, key := range entries.listKeys() {
 		if t.loadLogEntry(key, entries[key]) {

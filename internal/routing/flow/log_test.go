@@ -384,3 +384,20 @@ func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, 410, violation)
 }
+
+func TestClosedTupleIsNotRecordedUnlessAnEarlierFlowMayReturn(t *testing.T) {
+	for name, restartOwner := range map[string]func(owner *testSite){
+		"a reboot, with a silent site that had no flow": func(owner *testSite) {
+			owner.network.getSite(2).isPaused = true
+			owner.reboot()
+		},
+		"a lost disk, with every site answering": (*testSite).restartWithEmptyDisk,
+	} {
+		network, _, owner := newLoggingNetwork(t)
+		restartOwner(owner)
+		id := owner.openFlow(owner.newServiceRequest(1)).ID
+		network.runFor(5 * time.Second)
+		owner.closeID(id)
+		expectEqual(t, "closed tuple count after "+name, len(owner.Table.restart.closedTuples), 0)
+	}
+}

@@ -85,12 +85,21 @@ func (t *Table) recordClosedTuple(now mesh.Time, flow *Flow) {
 	if closedTuples == nil || len(closedTuples) >= t.maxFlows || flow.tuple == nil || !flow.hasClientLease {
 		return
 	}
-	mayBeAtOtherSite := flow.service != 0 && (previous.bootNonces == nil || previous.hasTuple(flow.tuple.key))
+	hasAllTuples := previous.bootNonces != nil || t.log.wasComplete
+	mayBeAtOtherSite := flow.service != 0 && (previous.hasTuple(flow.tuple.key) || !hasAllTuples && t.mayReturnServiceFlows(now, flow.service))
 	if mayBeAtOtherSite || t.mayHoldFlows(now, flow.path.Site) {
 		digest := flow.tuple.key.computeDigest()
 		closedTuples[digest] = t.bootNonce
 		t.log.putEntry(now, logClosedTuple, ID(digest), binary.BigEndian.AppendUint32(nil, t.bootNonce))
 	}
+}
+
+// mayReturnServiceFlows reports whether flows that a previous process had to the service with id may still be restored.
+func (t *Table) mayReturnServiceFlows(now mesh.Time, id mesh.ServiceID) bool {
+	service := t.resolveService(id)
+	return service == nil || t.IsRestoring(now) || slices.ContainsFunc(service.Sites, func(site mesh.SiteID) bool {
+		return site != t.site && !t.isPlanned(site) && t.mayHoldFlows(now, site)
+	})
 }
 
 // wasReplacedAndClosed reports whether a later process than the one that opened the flow with id has closed a flow with its tuple.
