@@ -107,7 +107,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 // flows have time to find out. The wait leaves time for a search, in case target fails during their move.
 func mayHaveUnreportedQueue(now mesh.Time, group *Group, target *Candidate) bool {
 	isSiteChange := target.Path.Site != group.getCurrent().Path.Site // The failover delay of the service sets that wait.
-	return group.HasMovableFlow && !isSiteChange && hasTimeFor(now, group, searchTimeout+4*target.Timeout)
+	return group.HasMovableFlow && !isSiteChange && hasTimeFor(now, group, searchTimeout+4*target.Timeout+group.MoveDuration)
 }
 
 // hasReplacement reports whether the best candidate meets the SLA, or lacks nothing but the packets that it lost in an outage.

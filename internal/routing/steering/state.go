@@ -2,6 +2,7 @@ package steering
 
 import (
 	"slices"
+	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/routing/estimator"
@@ -23,7 +24,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		StallDuration:     monitor.StallDuration(),
 		EarlierOnsetTime:  monitor.EarlierOnsetTime(),
 		UplinkSilenceTime: groups.SilenceTime,
-		QueueEndTime:      monitor.QueueEndTime(),
+		QueueEndTime:      s.getQueueEndTime(monitor),
 		Timeout:           monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
 		NoisePercent: monitor.Samples().NoisePercent(),
 		CopyState:    s.prober.GetCopyState(monitor), Trunks: [2]estimator.Trunk{monitor.LocalTrunk, monitor.NextTrunk},
@@ -47,6 +48,19 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 	return state
 }
 
+// moveDurationPerFlow is twice the time that the offer and the commit of one flow take on an idle core.
+const moveDurationPerFlow = 8 * time.Microsecond
+
+// estimateMoveDuration returns the time for a failover of all owned flows, which may share the failed uplink.
+func (s *Steering) estimateMoveDuration() time.Duration {
+	return time.Duration(s.table.OwnedCount()) * moveDurationPerFlow
+}
+
+// getQueueEndTime returns until when flows wait for a queue on the path of monitor, so that all can still leave in time.
+func (s *Steering) getQueueEndTime(monitor *probe.Monitor) mesh.Time {
+	return monitor.QueueEndTime().Add(-s.estimateMoveDuration())
+}
+
 // GetEvidence implements flow.Selector. A path that the inventory no longer has counts as a failed one.
 func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	if !s.isEnabled {
@@ -58,7 +72,7 @@ func (s *Steering) GetEvidence(now mesh.Time, path mesh.Path) flow.Evidence {
 	}
 	if s.describeMonitor(now, monitor).Liveness != selector.LivenessUp {
 		return flow.Evidence{
-			IsMissing: true, HasFailed: monitor.HasFailed(now), MayBeQueued: now < monitor.QueueEndTime(),
+			IsMissing: true, HasFailed: monitor.HasFailed(now), MayBeQueued: now < s.getQueueEndTime(monitor),
 			EarlierRoundTripTime: monitor.LastRoundTripTime(),
 		}
 	}
