@@ -36,8 +36,8 @@ The first version left out second paths, which random seed 510195 found (`TestFa
 3. In both, the receiver gets the earlier packets until T + D, and nothing more until after T + 3 s. No gateway has any other source of knowledge, so all behave alike until then.
 
 The fix reaches D = 1.8 s; the other 0.1 s is one tick between requests, one between evaluations, and the scheduling margin. A flow outside its dwell time may move on suspicion, so for it the proof holds only
-from D = 3 s, where A and an execution without any fault are alike. It leaves in time up to D = 2.2 s, because it waits for eight lost requests and for the next path's answer.
-"Try marking a slow path down after two lost requests" gained 0.2 s: 2.4 s passed, and 2.9 s still took 3.3 s. It was reverted, because two lost requests are less evidence than any other path needs.
+from D = 3 s, where A and an execution without any fault are alike. It leaves in time up to D = 2.4 s, because it waits for two lost requests and for the next path's answer, which P3 demands.
+With eight lost requests that took up to 3.15 s (`TestFlowOutsideDwellTimeLeavesPathWithLongerDelayInTime`). The cost is that such a path with 2 to 10% of loss is `down` 12% more often. At 2.9 s the same change still took 3.3 s.
 The expected failures are `TestFlowOutsideDwellTimeBehindLongDelayIsExpectedToMissFailover`,
 `TestFailureBehindTwoSecondsOfDelayIsExpectedToMissFailover` and `TestFailureBehindLongDelayIsExpectedToMissFailover`.
 

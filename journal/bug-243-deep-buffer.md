@@ -20,6 +20,6 @@ by 1.35 s and 2 s, at which such a queue looks the same and P5 forbids it. They 
 The first version counted from the last packet, which had been queued for 0.7 s in random seed 745074, and left after 3.15 s.
 
 **Given up for a flow with a second path.** "Wait until 2.8 s before every verdict" covered it, and "Revert the late verdict" undid that. A pair must give up its silent path within the same 3 s, by an offer that takes a round trip.
-Without a verdict it can only drop that path, and may not add another within the dwell time. So a second failure lost its packets for 2.78 s, and `TestFlowWithinDwellTimeGetsCopiesAgainBeforeASecondFailure` failed.
+Without a verdict it can only drop that path, and may not add another within the dwell time. So a critical flow had no copies for 15 s beside a healthy third uplink, which breaks the promise of a second path by default. A second failure then lost its packets for 2.78 s, and `TestFlowWithinDwellTimeGetsCopiesAgainBeforeASecondFailure` failed.
 Keeping the silent path until 2.85 s failed one case of that test too. The fault that remains replaces the queued path early, while the other carries the flow.
 Expected failure: `TestQueueThatFillsAtOnceIsExpectedToChangePairWithinDwellTime`.

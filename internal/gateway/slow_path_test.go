@@ -73,6 +73,19 @@ func TestFlowOutsideDwellTimeLeavesFailedSlowPathInTime(t *testing.T) {
 	f.expectDecision(id, mpls, mesh.ReasonPathFailed)
 }
 
+func TestFlowOutsideDwellTimeLeavesPathWithLongerDelayInTime(t *testing.T) {
+	t.Parallel()
+	for offset := time.Duration(0); offset < 300*time.Millisecond; offset += 130 * time.Millisecond {
+		f, id := newDwellingFlowFixture(t, 4)
+		failUplinks(f.source, mpls)
+		f.RunFor(mesh.MinDwellTime + offset)
+		failLink := f.slowDownUplink(slowLink{inboundDelay: 2400 * time.Millisecond, dropsInbound: true})
+		failUplinks(f.source)
+		failLink()
+		f.expectFailover(id)
+	}
+}
+
 func TestSlowPathThatDeliversKeepsDwellingFlow(t *testing.T) {
 	const delay = 2 * time.Second
 	for name, newImpairment := range map[string]func() gatewaytest.Impairment{

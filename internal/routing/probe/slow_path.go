@@ -14,6 +14,8 @@ const (
 	minSlowRoundTrip = time.Second
 	// minQueriedRoundTrip is that for StateDown. The echoes on the path then come too late as well, so the peer is asked on a faster one.
 	minQueriedRoundTrip = 1400 * time.Millisecond
+	// minSeriesLossCount lost requests start a test, and cause StateDown just before the deadline.
+	minSeriesLossCount = 2
 )
 
 // requestSeries is a period in which a request left in every tick.
@@ -82,7 +84,7 @@ func (p *Shard) reviewSeries(now mesh.Time, monitor *Monitor, deliveryTime mesh.
 	// A restart of the peer loses the requests and the answers that were in flight.
 	startTime := max(deliveryTime, monitor.series.startTime, monitor.Peer.restartTime)
 	lossDuration = min(deliveryTime.Add(lossDuration), monitor.series.endTime).Sub(startTime)
-	if lossDuration < lossyDownRequestCount*tickInterval || monitor.state == StateFailed {
+	if lossDuration < minSeriesLossCount*tickInterval || monitor.state == StateFailed {
 		return
 	}
 	p.suspectPath(now, monitor, suspicionTime, 0)
