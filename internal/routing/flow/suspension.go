@@ -35,6 +35,9 @@ func (t *Table) reviewSuspension(now mesh.Time, flow *Flow) {
 		// Its site drops the replies, so it only seems idle. Without the flow, they would open one under another policy.
 		flow.expirySecond = max(flow.expirySecond, toSecond(now.Add(OrphanTimeout))+1)
 	}
+	if suspensionTime != mesh.Never && flow.dwellEnd > suspensionTime.Add(-mesh.MaxFailoverTime) {
+		suspensionTime = suspensionTime.Add(mesh.MaxFailoverTime) // A flow that moved just before the edit needs time for its next move.
+	}
 	if t.isCatchingUp || isSuspended && suspensionTime != mesh.Never || !isSuspended && now < suspensionTime {
 		return
 	}

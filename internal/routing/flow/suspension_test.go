@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
+	"pathmesh.example/pathmesh/internal/mesh"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/wire"
 )
@@ -41,4 +42,16 @@ func TestSiteOfTheSecondReleaseSendsNoPacketOfASuspendedFlow(t *testing.T) {
 		violation = errors.New("the remote site still sends on the forbidden path")
 	}
 	knownbug.ExpectFailure(t, 337, violation)
+}
+
+func TestFlowHasTimeToMoveBetweenItsDwellTimeAndItsSuspension(t *testing.T) {
+	network, owner, remote, _ := newTestNetwork(t, 1)
+	id := owner.openSettledFlow(remote)
+	expectEqual(t, "move", owner.moveID(id, mesh.Path{Site: remote.id}, mesh.ReasonSLABreach), true)
+	network.runFor(tickInterval)
+	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "update policy voice transports=[cellular]"))
+	network.runFor(dwellTime + 2*time.Second)
+	expectEqual(t, "suspension 2 s after the dwell time", owner.Find(id).Info().IsSuspended, false)
+	network.runFor(3 * time.Second)
+	expectEqual(t, "suspension 5 s after the dwell time", owner.Find(id).Info().IsSuspended, true)
 }
