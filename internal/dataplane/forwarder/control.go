@@ -62,6 +62,7 @@ type entryControl struct {
 	isDeleted         bool
 	isCutOff          bool // the entry was allowed, and is now denied
 	isReversed        bool // the flow is not TCP, and its responder's gateway owns it
+	hasLocalPacket    bool // see reportLocalPacket
 	hasHadFlow        bool
 	isRerouted        bool   // see rerouteEntry
 	wasClosedRemotely bool   // or as denied, by the last event of its flow
@@ -137,6 +138,7 @@ func (f *Forwarder) Advance(now mesh.Time, table *flow.Table, active *config.Con
 	for _, notice := range f.cutOffNotices.takeAll() {
 		f.applyCutOffNotice(now, table, notice)
 	}
+	f.reviewContestedEntries(now, table)
 	f.followSenders(now, table)
 	f.checkOwners(now, table)
 
@@ -178,6 +180,9 @@ func (f *Forwarder) trackEntry(now mesh.Time, table *flow.Table, e *entry) {
 	current := findFlow(table, e)
 	f.updateDenial(e, current)
 	f.recordNewEntry(now, e)
+	if e.isDenied {
+		e.control.origin.arrivalPath = e.path
+	}
 	switch {
 	case current != nil || e.isDenied:
 		f.copyDecision(now, table, e)
@@ -238,7 +243,10 @@ func (f *Forwarder) newTupleRequest(e *entry) flow.Request {
 		if id := e.control.origin.policy; e.control.origin.isForTakeover && id != policy.DefaultID {
 			return destination, version.ResolvePolicy(f.options.Site, id)
 		}
-		return destination, e.selectPolicy(version, f.orientTuple(e.key, e.initiator))
+		if selected := e.selectPolicy(version, f.orientTuple(e.key, e.initiator)); !selected.Denies {
+			return destination, selected
+		}
+		return destination, version.Classify(f.options.Site, tuple, e.dscp) // The flow can pass only if the local host opened it.
 	}
 	_, request.Policy = request.Classify(active)
 	request.Tuple, request.IsEstablished, request.FormerSite = tuple, e.isMidstream, e.control.serviceSite

@@ -192,3 +192,23 @@ func TestConnectionFromAPairWaitsOnlyTheFailoverDelayForItsLostSite(t *testing.T
 	m.advanceTime(300 * time.Millisecond)
 	backup.expectPackets(packet)
 }
+
+func TestGatewayThatTakesOverAFlowToADeniedHostKeepsItsPolicy(t *testing.T) {
+	for _, edit := range []string{"update policy payment priority=1", "update policy payment match.dst_ports=[1]"} {
+		m, hasLeft := newTestMesh(t), false
+		m.client.options.HasLeftService = func(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool { return hasLeft && site == 1 }
+		backup, tuple := m.addSite(2), ippackettest.NewTuple(policy.ProtocolUDP, "172.16.0.2:1000", "10.0.3.2:8583")
+		m.applyEdit("create policy branches action=deny match.src_prefixes=10.0.3.0/24")
+		m.advanceTime(time.Minute)
+		m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+		m.hub.openConnection(m.client, tuple)
+		hasLeft = true
+		m.applyEdit(edit)
+		m.client.expectDenial(backup, newPacket(tuple.Reverse(), 0))
+		backup.injectPackets(newPacket(tuple, 0))
+		m.waitUntil("the answer", func() bool { return !backup.cache.findEntry(tuple).isDenied }) // No time passes.
+		if name := backup.table.FindByTuple(tuple).Group().Policy.Name; name != "payment" {
+			t.Errorf("after %q the flow has the policy %s, expected payment", edit, name)
+		}
+	}
+}

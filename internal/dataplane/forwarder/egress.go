@@ -117,6 +117,9 @@ func (w *egress) recordFrame(read *frame, header *ippacket.Header) (isDecided bo
 	e := read.entry
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.isDenied && e.activity.sentBytes == 0 {
+		w.reportLocalPacket(e)
+	}
 	e.activity.sentBytes += uint64(len(read.packet))
 	if header.TCPFlags != 0 && e.recordSegmentLocked(header, &e.activity.local, &e.activity.remote) {
 		w.reportHandshake(e)

@@ -86,6 +86,7 @@ type Forwarder struct {
 	newEntries         workQueue[*entry]       // for Advance
 	divertedEntries    workQueue[*entry]       // for Advance; see entry.otherSender
 	establishedEntries workQueue[*entry]       // for Advance; see reportHandshake
+	contestedEntries   workQueue[*entry]       // for Advance; see reportLocalPacket
 	originAnswers      workQueue[originAnswer] // for Advance
 	cutOffNotices      workQueue[cutOffNotice] // for Advance
 	decidedEntries     workQueue[*entry]       // for the release goroutine

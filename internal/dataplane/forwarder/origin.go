@@ -48,6 +48,7 @@ type originCheck struct {
 	replyFlowID         flow.ID // of the flow without a tuple, or 0
 	queryTime, deadline mesh.Time
 	isForPolicy         bool      // the entry was not denied when the queries began
+	arrivalPath         mesh.Path // of a denied first packet; a flow for the query would replace the policy that the answer must name
 	isForTakeover       bool      // see visitUnboundEntry
 	policy              policy.ID // of the answer to such a query
 	isUnanswerable      bool      // the remote site has wire version 2
@@ -117,8 +118,23 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 // mayHaveOpenedElsewhere reports whether the remote site is believed if it says that the local host opened the flow through another gateway.
 // A false answer opens nothing: it admits no SYN, and other protocols only if the local host, which may open the flow, has sent a packet.
 func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
-	return (e.isMidstream || !e.control.isCutOff && e.control.visitedActivity.sentBytes > 0) &&
+	return (e.isMidstream || !e.control.isCutOff && (e.control.hasLocalPacket || e.control.visitedActivity.sentBytes > 0)) &&
 		f.mayHaveOtherGateway(e) && f.mayOpenLocally(e)
+}
+
+// reportLocalPacket takes a denied entry at the first packet of its local host, which may permit a query. The caller holds the mutex of e.
+func (f *Forwarder) reportLocalPacket(e *entry) {
+	if e.initiator != f.options.Site && !e.isOriginKnown && f.contestedEntries.pushItem(e, false) {
+		f.options.Wake()
+	}
+}
+
+func (f *Forwarder) reviewContestedEntries(now mesh.Time, table *flow.Table) {
+	for _, e := range f.contestedEntries.takeAll() {
+		if e.control.hasLocalPacket = true; e.control.isTracked && !f.cache.isReplaced(e) {
+			f.copyDecision(now, table, e)
+		}
+	}
 }
 
 // mayBeSharedReply reports whether the new entry e may belong to a flow whose binding is at another gateway of the LAN.
@@ -175,7 +191,7 @@ func (f *Forwarder) advanceOriginChecks(now mesh.Time, table *flow.Table) {
 
 // sendOriginQuery does nothing while e has no path. It returns false if the remote site cannot answer.
 func (f *Forwarder) sendOriginQuery(now mesh.Time, table *flow.Table, e *entry) bool {
-	path := e.path
+	path := cmp.Or(e.path, e.control.origin.arrivalPath)
 	if path.Site == 0 && findFlow(table, e) == nil && (e.isMidstream || f.mayHaveOtherGateway(e)) {
 		switch {
 		case e.control.origin.hasOpenedFlow: // It was refused. A denied entry still waits for a binding.
@@ -214,6 +230,7 @@ func (f *Forwarder) applyOrigin(now mesh.Time, table *flow.Table, answer originA
 		e.confirmInitiator(answer.sender)
 		_ = table.Close(now, e.control.openedFlowID) // fails if there is none
 	case answer.origin == originLocal && (e.initiator == f.options.Site || f.mayHaveOpenedElsewhere(e)):
+		e.control.origin.isForTakeover = e.control.origin.isForTakeover || e.initiator != f.options.Site
 		e.confirmInitiator(f.options.Site)
 	case isUnknown && e.isDenied && e.isOriginInDoubt() && f.seemsOpenedBySender(now, e):
 		e.confirmInitiator(e.initiator)
