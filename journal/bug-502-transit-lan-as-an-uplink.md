@@ -6,6 +6,7 @@
 
 **Cause.** The route to the peers' endpoints was then the default route, and a transit link has no address of the site. A port on `lo` also counted as a wildcard port that lacked an uplink.
 
-**Fix.** An interface with a route into the site's prefixes is a LAN. For a /32, a default route makes no uplink; it only keeps that interface's routes from overriding a remote prefix, while it lasts.
+**Fix.** A first fix took every interface with a route into the site for a LAN, which caused [bug 508](bug-508-carrier-announces-the-site.md) and was replaced by its fix.
+An address on an interface with routes, such as a point-to-point link, is no loopback address.
 
-**Test.** `TestDefaultRouteMakesNoLANAnUplinkOfAPortOnALoopbackAddress` failed without the fix. The scripts of both bugs pass.
+**Test.** The cases without announcements of `TestInterfacesOfAPortOnALoopbackAddress`. The script passes.

@@ -31,10 +31,12 @@ type hostState struct {
 	links       []uplink.Link
 	linkByIndex map[int]uplink.Link
 	isUplink    map[int]bool // by interface index
-	// mayBeUplink holds the indexes of further interfaces whose routes override no remote prefix. Unlike an uplink, they are not retained.
-	mayBeUplink   map[int]bool
-	hasIPv6Router map[int]bool // by interface index
-	device        uplink.Link  // the TUN device; zero if it does not exist
+	// loopbackPorts holds the indexes of the bindings whose address is on no carrier's interface.
+	loopbackPorts []int
+	// hasEndpointRoute holds, by interface index, whether those reach a peer by a route other than a default route.
+	hasEndpointRoute map[int]bool
+	hasIPv6Router    map[int]bool // by interface index
+	device           uplink.Link  // the TUN device; zero if it does not exist
 	// retainedUplinks names the uplinks of previous that still count, including interfaces that do not exist now.
 	retainedUplinks []string
 	// bestRoutes holds the route with the lowest metric for each prefix. It omits routes to the device.
@@ -60,8 +62,8 @@ func readHostState(conn *rtnl.Conn, options hostOptions) (*hostState, error) {
 func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOptions) *hostState {
 	host := &hostState{
 		hostOptions: options, links: links, hasIPv6Router: make(map[int]bool), backupNextHops: make(map[netip.Prefix][]rtnl.NextHop),
-		mayBeUplink: make(map[int]bool),
-		linkByIndex: make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(map[netip.Prefix]rtnl.Route),
+		hasEndpointRoute: make(map[int]bool),
+		linkByIndex:      make(map[int]uplink.Link), isUplink: make(map[int]bool), bestRoutes: make(map[netip.Prefix]rtnl.Route),
 	}
 	for _, link := range links {
 		host.linkByIndex[link.Index] = link
@@ -69,13 +71,14 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 			host.device = link
 		}
 	}
+	host.loopbackPorts = host.listLoopbackPorts(mainRoutes)
 	isLAN := host.findLANs(mainRoutes)
 	isCandidate := host.resolveBindings(mainRoutes, isLAN)
 	for _, route := range mainRoutes {
 		host.addRoute(route, isCandidate)
 	}
 	host.markPreferredUplinks()
-	host.markEndpointRoutes(isLAN)
+	host.markEndpointRoutes()
 	return host
 }
 
@@ -128,54 +131,6 @@ func (h *hostState) markPreferredUplinks() {
 	}
 }
 
-// markEndpointRoutes marks the interfaces, other than a LAN, by which a port on a loopback address reaches its peers.
-// A default route may lead to the site's own router while the carrier's routes are missing, so it makes no uplink.
-func (h *hostState) markEndpointRoutes(isLAN map[int]bool) {
-	for index, binding := range h.bindings {
-		link, _ := binding.SelectLink(h.links)
-		isLoopback := link.IsLoopback || slices.Contains(link.Addresses, newHostPrefix(binding.Address.Addr()))
-		if binding.Interface != "" || !binding.DependsOnLinks() || !isLoopback {
-			continue
-		}
-		for _, endpoint := range h.listPeerEndpoints(index) {
-			route := h.lookupRoute(endpoint)
-			for _, nextHop := range route.NextHops {
-				switch {
-				case isLAN[nextHop.LinkIndex]:
-				case config.IsDefaultRoute(route.Prefix):
-					h.mayBeUplink[nextHop.LinkIndex] = true
-				default:
-					h.isUplink[nextHop.LinkIndex] = true
-				}
-			}
-		}
-	}
-}
-
-// findLANs returns, by index, the known LANs and the interfaces with a route into the site's prefixes, such as a transit link to its router.
-func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
-	isLAN = make(map[int]bool)
-	for _, link := range h.links {
-		isLAN[link.Index] = h.isKnownLAN(link)
-	}
-	for _, route := range mainRoutes {
-		for _, nextHop := range route.NextHops {
-			isLAN[nextHop.LinkIndex] = isLAN[nextHop.LinkIndex] || h.isSitePrefix != nil && h.isSitePrefix(route.Prefix)
-		}
-	}
-	return isLAN
-}
-
-// lookupRoute returns the longest route that contains address, or the zero value.
-func (h *hostState) lookupRoute(address netip.Addr) rtnl.Route {
-	for length := address.BitLen(); length >= 0; length-- {
-		if route, exists := h.bestRoutes[netip.PrefixFrom(address, length).Masked()]; exists {
-			return route
-		}
-	}
-	return rtnl.Route{}
-}
-
 // isKnownLAN reports whether link was a LAN, or has an address of the site and has not been an uplink, which a carrier could give one.
 func (h *hostState) isKnownLAN(link uplink.Link) bool {
 	if h.previous != nil && slices.Contains(h.previous.LANInterfaces, link.Name) {
@@ -215,7 +170,8 @@ func (h *hostState) listRetainedUplinks(mayRelease bool) []string {
 	own := newPrefixSet(h.previous.Inventory.listOwnPrefixes())
 	return slices.DeleteFunc(slices.Clone(h.previous.Underlay.Interfaces), func(name string) bool {
 		link, exists := uplink.Binding{Interface: name}.SelectLink(h.links)
-		return mayRelease && exists && h.hasSiteAddress(link.Index, own) && h.cleartextPrefixes[name] == nil
+		isLAN := h.hasSiteAddress(link.Index, own) || h.loopbackPorts != nil && slices.Contains(h.previous.LANInterfaces, name)
+		return mayRelease && exists && isLAN && h.cleartextPrefixes[name] == nil
 	})
 }
 
@@ -280,7 +236,7 @@ func (h *hostState) listRouteInterfaces(prefix netip.Prefix) []string {
 func (h *hostState) listLANInterfaces(own prefixSet) []string {
 	names := h.listRetainedLANs(own)
 	for _, link := range h.links {
-		if !h.isUplink[link.Index] && h.hasSiteAddress(link.Index, own) {
+		if !h.isUplink[link.Index] && h.leadsToSite(link, own) {
 			names = append(names, link.Name)
 		}
 	}
@@ -380,8 +336,7 @@ func (h *hostState) findCoveringRoute(prefix netip.Prefix, own prefixSet) (rtnl.
 // subnet within a hub's summary. A route through an uplink never does: a carrier or its DHCP server can install one.
 func (h *hostState) listOverrides(remote, own prefixSet) (overrides []netip.Prefix) {
 	for prefix, route := range h.bestRoutes {
-		mayUseUplink := slices.ContainsFunc(route.NextHops, func(nextHop rtnl.NextHop) bool { return h.mayBeUplink[nextHop.LinkIndex] })
-		if mayUseUplink || h.usesUplink(route) || config.IsDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
+		if h.usesUplink(route) || config.IsDefaultRoute(prefix) || prefix.Addr().IsLinkLocalUnicast() {
 			continue
 		}
 		covering := remote.findCovering(prefix)
