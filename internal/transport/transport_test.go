@@ -77,7 +77,7 @@ func (l *synchronousLink) SendDatagram(datagram mesh.Datagram) {
 func (l *synchronousLink) HandleMessage(_, _ mesh.Time, _ mesh.Path, _ []byte) { l.messageCount++ }
 
 // newMessageSender returns a function that passes one message of size from branchA along path.
-func newMessageSender(tb testing.TB, path mesh.Path, size int) func() {
+func newMessageSender(tb testing.TB, path mesh.Path, class mesh.MessageClass, size int) func() {
 	network := newTestNetwork(tb)
 	network.measureEcho(branchA, path)
 	links := map[mesh.SiteID]*synchronousLink{}
@@ -88,7 +88,7 @@ func newMessageSender(tb testing.TB, path mesh.Path, size int) func() {
 	sender, receiver, message := links[branchA], links[path.Site], network.newMessage(size)
 	return func() {
 		receiver.messageCount = 0
-		sender.Send(network.now, path, mesh.Routine, message)
+		sender.SendProbe(network.now, path, mesh.Routine, class, message)
 		if receiver.messageCount != 1 {
 			tb.Fatalf("received %d messages, expected 1", receiver.messageCount)
 		}
@@ -99,7 +99,7 @@ var benchmarkPaths = []mesh.Path{pathToBranchB, {Site: branchB, Relay: relayA}}
 
 func TestSendAndReceiveDoNotAllocate(t *testing.T) {
 	for _, path := range benchmarkPaths {
-		if count := testing.AllocsPerRun(100, newMessageSender(t, path, 40)); count != 0 {
+		if count := testing.AllocsPerRun(100, newMessageSender(t, path, classifyMessage(wire.MessageType(oneWay)), 40)); count != 0 {
 			t.Errorf("a message on %+v took %v allocations, expected 0", path, count)
 		}
 	}
@@ -109,7 +109,7 @@ func BenchmarkSendAndReceive(b *testing.B) {
 	for _, path := range benchmarkPaths {
 		for _, size := range []int{24, MaxMessageSize} {
 			b.Run(fmt.Sprintf("relayed=%t/size=%d", path.IsRelayed(), size), func(b *testing.B) {
-				sendMessage := newMessageSender(b, path, size)
+				sendMessage := newMessageSender(b, path, mesh.ClassAgreed, size) // The clock stands still, so any other class runs out of budget.
 				for b.Loop() {
 					sendMessage()
 				}
