@@ -16,11 +16,13 @@ The endpoint counts as heard while all tunnels of that uplink answer. On real pr
 With the former ports blocked in either direction it waited, and edits still committed after a restart of all three. `replica status` shows a postponed revert in the leader's row.
 
 **Given up.** A change of every working uplink of a needed replica waits for a fourth replica if no packet can test it first: the endpoint cannot be bound beside the present one,
-the carrier changes, or a peer runs the second release, which has no such probe. So does a manual edit to an endpoint that is not heard, since no gateway knows that endpoint before the edit.
-Take two meshes with two replicas down, in one of which a firewall blocks the new endpoint or network. No packet uses it, so all gateways have the same inputs.
+or a peer runs the second release, which has no such probe.
+Take two meshes with two replicas down, in one of which a firewall blocks that endpoint. No packet uses it, so all gateways have the same inputs.
 The change is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a refusal or a postponed revert loses nothing.
-The proof does not exclude a protocol that announces an edit to its replica and probes before committing. That is not built; with two working uplinks, changing one at a time has the same effect.
 Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.
+
+**Open, no time.** A manual edit to an endpoint that is not heard, and a change of carrier, are refused likewise. The proof does not cover them: the leader could announce the edit to its replica, which could probe before it commits.
+That was not tried. With two working uplinks, changing one at a time has the same effect. Expected failure: `TestEndpointsOfNeededReplicaAreEditedToUnheardOnes`.
 
 **Cost.** A heartbeat response grows by 5 to 21 bytes for each site that it lists. While such a change is unconfirmed, the replica holds the former ports, and sends four probes a second on each tunnel to a replica or its home relay.
 

@@ -31,8 +31,9 @@ In 1 they are an intact majority that must take edits, and in 2 they must not. F
 
 **The bound of the detection.** The value first had a resolution of one second, which left a window of 3 s. Now every heartbeat has its own.
 It must still travel: to A with a heartbeat, back with the next response, and to D and E with the next heartbeat. With 10 ms of delay, in steps of 50 ms, a follower's snapshot was exposed from 0.3 s and a leader's from 0.2 s.
-Within that window, and without a leader, Raft sends D and E nothing that A recorded after t. Other packets of A, such as probes and pre-votes, are not used as evidence. A rule on them could only shorten the window:
-the network may drop them all, which is execution 2 again.
+
+**Open, no time.** Within that window, and while there is no leader, D and E can receive probes or pre-votes that A sent after t. The proof does not cover that, and using them as evidence was not tried.
+It could only shorten the window: the network may drop them all, which is execution 2 again.
 
 A hypervisor's generation ID would separate the two executions where it exists. The gateway reads none: that needs a privilege beyond `CAP_NET_ADMIN` or a device that most supported kernels lack.
 No virtual machine was available to test it, so that was not tried.
@@ -69,4 +70,4 @@ A sender could only skip counters at random, which needs a kernel that knows of 
 
 `TestReplicaResumedFromMemorySnapshotDoesNotVote`, `TestResumedSnapshotGetsNewSession` and `TestResumedSnapshotRepeatsNoKeystream` fail without the fixes. `TestPauseAndRestartAreNoRollback` is the control.
 `TestPacketCipherMatchesTestVectors` compares with an independent implementation, and `TestRepeatedNonceRevealsNoRelationOfTags` covers a relay's legs.
-Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot` and `TestResumedSnapshotRepeatsNoKeystreamToSecondRelease`.
+Expected failures: `TestResumedReplicaDoesNotVoteWithThoseCutOffSinceItsSnapshot`, `TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader` and `TestResumedSnapshotRepeatsNoKeystreamToSecondRelease`.

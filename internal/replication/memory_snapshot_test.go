@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // checkResumedReplica takes a snapshot of a replica, with its runtime directory, and lets the group run for snapshotAge.
@@ -72,4 +73,34 @@ func TestPauseAndRestartAreNoRollback(t *testing.T) {
 		c.runFor(2 * time.Second)
 		c.branch().commitEdits(1) // needs all three
 	}
+}
+
+// One of the two has had pre-votes from the replica since its snapshot, but those carry no progress.
+func TestResumedReplicaDoesNotVoteWithOneThatHeardItWithoutLeader(t *testing.T) {
+	c := newCluster(t, 6)
+	leader, followers := c.waitForLeader()
+	resumed, witness := followers[0], followers[2]
+	c.isolateNodes(resumed, witness)
+	c.isolateNodes(followers[3])
+	c.runFor(time.Second)
+	snapshot := resumed.disk.CloneDevice()
+	c.runFor(5 * time.Second)
+	c.healNetwork()
+	c.isolateNodes(followers[2:]...)
+	c.runFor(3 * time.Second)
+	c.filter = func(_, _ *node, message wire.ConfigMessage) bool {
+		_, isSignature := message.(*wire.VersionSignature)
+		return !isSignature
+	}
+	c.branch().commitEdits(1)
+	resumed.disk = snapshot
+	startNodes(resumed)
+	clear(c.blocked)
+	c.isolateNodes(leader, followers[1])
+	var violation error
+	lacking := []*node{resumed, witness, followers[3]}
+	if c.runUntil(20*time.Second, func() bool { return slices.ContainsFunc(lacking, func(n *node) bool { return n.plane.IsLeader() }) }) {
+		violation = errors.New("three replicas without an acknowledged edit elected a leader")
+	}
+	knownbug.ExpectFailure(t, 53, violation)
 }
