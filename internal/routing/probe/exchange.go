@@ -43,7 +43,7 @@ func (p *Shard) sendProbe(now mesh.Time, monitor *Monitor, urgency mesh.Urgency,
 		SendTime:       wire.NewTimestamp(now),
 		Version:        p.config.Version,
 		Echo:           monitor.inbound.buildEcho(now),
-		Uplinks:        p.announcedStatus,
+		Uplinks:        p.buildUplinkStatus(now, monitor.Peer),
 		Reports:        p.reportBuffer,
 		Withdrawals:    p.listWithdrawals(),
 	}

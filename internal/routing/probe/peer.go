@@ -35,6 +35,7 @@ type Peer struct {
 
 	// The newest status that it has reported.
 	uplinks             wire.UplinkStatus
+	longDownUplinks     mesh.UplinkSet             // were down in its first report; see buildUplinkStatus
 	downTimes           [mesh.MaxUplinks]mesh.Time // when each uplink last entered uplinks.Down
 	withdrawals         []wire.Withdrawal
 	previousWithdrawals []wire.Withdrawal
@@ -82,6 +83,10 @@ func (p *Shard) recordPeerStatus(now, arrivalTime, minSendTime mesh.Time, source
 		status.Down = status.Down.With(source.Path.Remote, false) // This round trip refutes it.
 	}
 	newlyDown := status.Down &^ peer.uplinks.Down
+	peer.longDownUplinks &= status.Down
+	if peer.statusTime == 0 || arrivalTime.Sub(peer.statusTime) >= estimator.WindowDuration {
+		peer.longDownUplinks = status.Down
+	}
 	peer.uplinks, peer.statusTime, peer.statusTimestamp, peer.statusSendTime = status, arrivalTime, probe.SendTime, minSendTime
 	if newlyDown != 0 {
 		p.suspectRemoteUplinks(now, peer, newlyDown)

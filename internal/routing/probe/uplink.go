@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/routing/estimator"
+	"pathmesh.example/pathmesh/internal/wire"
 )
 
 // maxUplinkSampleCount bounds the paths that the last round of an uplink's test covers. It exceeds those of a branch's uplink.
@@ -81,6 +83,9 @@ func (p *Shard) getGroupStatus(monitor *Monitor, relay *Peer) GroupStatus {
 		reported := peer.getUplinkStatus(p.tickTime)
 		if reported.Down.Contains(uplink) && monitor.LastRoundTripTime() <= peer.downTimes[uplink] {
 			status.IsSuspect, status.SilenceTime = true, min(status.SilenceTime, peer.downTimes[uplink])
+			if peer.longDownUplinks.Contains(uplink) {
+				status.SilenceTime = min(status.SilenceTime, peer.downTimes[uplink].Add(-mesh.MaxRoundTripAge))
+			}
 		}
 	}
 	addUplink(monitor.Peer, path.Remote)
@@ -264,6 +269,20 @@ func (p *Shard) notifyPeer(now mesh.Time, peer *Peer, index mesh.UplinkIndex, ur
 			p.Test(now, p.MonitorPath(path))
 		}
 	}
+}
+
+// buildUplinkStatus returns the status for a probe to peer. A report has no age, so the first
+// reports to a peer omit an uplink that may only have become slow, and one that they list has long been down.
+func (p *Shard) buildUplinkStatus(now mesh.Time, peer *Peer) wire.UplinkStatus {
+	status := p.announcedStatus
+	if status.Down != 0 && (peer.lastRoundTripTime == 0 || now.Sub(peer.lastRoundTripTime) >= estimator.WindowDuration) {
+		for index := range mesh.UplinkIndex(mesh.MaxUplinks) {
+			if now.Sub(p.uplinks[index].suspicionTime) < mesh.MaxRoundTripAge {
+				status.Down = status.Down.With(index, false)
+			}
+		}
+	}
+	return status
 }
 
 // suspectRemoteUplinks tests the paths in use over the uplinks of peer that it has newly reported. A report alone fails no path.
