@@ -53,8 +53,9 @@ func (p *Planner) planPairAction(now mesh.Time, group *Group, plan *Plan) bool {
 
 // isDropOverdue reports whether a path of group has been silent for maxEvacuationTime, while its site answered on another.
 func isDropOverdue(now mesh.Time, group *Group, silent *PathState) bool {
+	returnTime := group.Site.ReturnTime.Add(-group.getCurrent().Timeout) // A return shows one round trip later.
 	return silent.Liveness >= LivenessDown && group.Site.LastRoundTripTime > silent.AnswerTime &&
-		now.Sub(max(silent.LastRoundTripTime, group.Site.ReturnTime)) >= maxEvacuationTime
+		now.Sub(max(silent.LastRoundTripTime, returnTime)) >= maxEvacuationTime
 }
 
 // planDrop leaves the flows of group on the kept path, and reports whether that changes anything. If the dropped one has failed, which

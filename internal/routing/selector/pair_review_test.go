@@ -60,3 +60,17 @@ func TestPairKeepsItsOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowReturnOfASiteLeavesTimeToPauseADeadSecondPath(t *testing.T) {
+	for timeout, expectedPause := range map[time.Duration]bool{100 * time.Millisecond: false, time.Second: true} {
+		group := newGroup(voice, 0, paths{newPath(mpls, 10), newPath(isp, 10, withDown, withRoundTripAge(8*time.Second))})
+		group.Second.Path, group.MayHaveSecondPath, group.Paths[0].Timeout = isp, true, timeout
+		group.Site.LastRoundTripTime, group.Site.ReturnTime = now, now.Add(-1100*time.Millisecond)
+		group.Offer = mesh.Decision{Path: isp2, Reason: mesh.ReasonSLABreach}
+		planner := newPlanner()
+		_, plan := planner.Step(now, *group)
+		if decision, _ := planner.DrawMove(now, group, plan); decision.Second.IsPaused != expectedPause {
+			t.Errorf("decision %+v with a timeout of %v, expected a pause: %t", decision, timeout, expectedPause)
+		}
+	}
+}
