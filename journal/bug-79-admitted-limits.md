@@ -8,7 +8,7 @@
 
 **Fix.** Before status and events report it, up to eight other sites are asked on it. The paths that went unanswered are still down at once.
 **Cost:** the report is 600 ms later, and each verdict sends up to eight handshakes. A metered uplink asks only peers with a session.
-A sample proves nothing about the other sites, so an uplink that reaches only a few of thousands can still read `down`.
+A sample proves nothing about the other sites, so an uplink that reaches only a few of thousands can still read `down`. That is **open, no time**, with the expected failure `TestUplinkThatReachesOneSiteOfManyIsExpectedToReadDown`.
 
 **Test.** `TestRemoteFaultsMarkNoWorkingUplinkDown`, formerly an expected failure.
 
@@ -21,7 +21,9 @@ A sample proves nothing about the other sites, so an uplink that reaches only a 
 
 **Given up: 3 s for an owner that is not on disk,** because the disk is lost or the binding never arrived, in a larger mesh or on a slower uplink. Executions that differ only in which site owns the flow look the same to that process,
 because its NAT drops all that the owner sends. So it must send to all of them within 3 s. For 3,000 sites with two public uplinks that is 6,000 initiations of 171 bytes, or 2.7 Mbit/s, before any answer, which a slow uplink cannot carry.
-That bound is 0.9 kbit/s for each site, with no retry, answer or data. Between it and 12 kbit/s nothing was tried.
+That bound is 0.9 kbit/s for each site, with no retry, answer or data.
+
+**Open, no time:** a mesh of up to 750 sites on an uplink with 0.9 to 12 kbit/s for each. The bound does not cover it, and nothing was tried. `TestSiteOnASlowUplinkIsExpectedToContactAnUnrecordedOwnerLate` is its expected failure.
 
 **Failed attempt, for a fast uplink** (the commit "Try contacting a mesh of thousands at once after a restart", and its revert). It reached the last of 3,000 sites in time. But a site cannot tell that it restarted alone.
 In these simulated runs of `veltora`, one each, all sites restart together, and the relays a second later:

@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
@@ -60,4 +62,37 @@ func TestNATOfRestartedTargetOpensInLargeMeshWithoutRelays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSiteOnASlowUplinkIsExpectedToContactAnUnrecordedOwnerLate(t *testing.T) {
+	t.Parallel()
+	inventory := configtest.NewInventory(200)
+	placeCellularUplinkBehindNAT(&inventory.Sites[toTarget.Site-1])
+	inventory.Sites[toTarget.Site-1].Uplinks[lte].Capacity = units.Mbit
+	f := newFixtureWithInventory(t, inventory)
+	id := f.openFlow(toTarget, "default")
+	failUplinks(f.Nodes[0], mpls, isp, lte)
+	failUplinks(f.Nodes[1], mpls, isp, lte)
+	failUplinks(f.target, mpls, isp)
+	f.target.Restart(t)
+	f.RunFor(mesh.MaxFailoverTime)
+	knownbug.ExpectFailure(t, 79, checkUplink(f.decisions[id].Path.Remote, lte))
+}
+
+func TestUplinkThatReachesOneSiteOfManyIsExpectedToReadDown(t *testing.T) {
+	t.Parallel()
+	const reachableIndex = 50
+	f := newFixtureWithInventory(t, configtest.NewInventory(100))
+	f.openSettledFlow(toService, "voice")
+	for index, node := range f.Nodes {
+		if node != f.source && index != reachableIndex {
+			failUplinks(node, mpls)
+		}
+	}
+	f.RunFor(5 * time.Second)
+	var violation error
+	if wasUplinkMarkedDown(f.source, mpls) {
+		violation = fmt.Errorf("the uplink reads down, although it reaches site %d", reachableIndex+1)
+	}
+	knownbug.ExpectFailure(t, 79, violation)
 }
