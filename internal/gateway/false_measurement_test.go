@@ -119,3 +119,5 @@ func TestProbeFloodUsesBoundedMemory(t *testing.T) {
 }
 
 func (*falseReporter) ServesFlows(mesh.Path) bool { return false }
+
+func (*falseReporter) IsDown(mesh.Path) bool { return false }

@@ -305,4 +305,6 @@ func (p *process) SendBulk(_ mesh.Time, site mesh.SiteID, bulk *mesh.BulkTransfe
 
 func (*process) ServesFlows(mesh.Path) bool { return false }
 
+func (*process) IsDown(mesh.Path) bool { return false }
+
 func (*process) FindUnknownSender(mesh.Time) mesh.UnknownSender { return mesh.UnknownSender{} }

@@ -242,6 +242,12 @@ func (t *Transport) forwardSignal(now mesh.Time, site mesh.SiteID, uplink mesh.U
 	}
 	message := wire.AppendSignalDelivery(t.carrierBuffer[:0], delivery)
 	path, preferred := target.findLatestTunnel(func(path mesh.Path) bool { return path.Remote == uplink })
+	// A tunnel on which the site's packets arrive may deliver nothing in the other direction.
+	if preferred != nil && t.router.IsDown(path) {
+		if livePath, _, ok := t.router.SelectControlPath(now, site, 0); ok && !livePath.IsRelayed() {
+			t.sendDirect(target, livePath, wire.GetUrgency(delivery.Packet), message)
+		}
+	}
 	if preferred != nil && preferred.isOpen(now) {
 		t.sendDirect(target, path, wire.GetUrgency(delivery.Packet), message)
 		if isRecent(now, preferred.receiveTime, freshMappingAge) {

@@ -87,8 +87,9 @@ type testNode struct {
 	key           config.PrivateKey
 	links         []*testUplink
 	routes        map[mesh.SiteID][]mesh.Path // the Router's paths
-	hasFlows      bool                        // on every path
-	received      []receivedMessage           // without echo requests
+	downPath      mesh.Path
+	hasFlows      bool              // on every path
+	received      []receivedMessage // without echo requests
 	restarts      []mesh.SiteID
 	earlyMessages [][]byte
 	unanswered    []mesh.Path // echo requests to repeat in HandlePeerReady
@@ -377,6 +378,8 @@ func (node *testNode) SelectControlPath(_ mesh.Time, site mesh.SiteID, attempt i
 }
 
 func (node *testNode) ServesFlows(mesh.Path) bool { return node.hasFlows }
+
+func (node *testNode) IsDown(path mesh.Path) bool { return path == node.downPath }
 
 // newMessage returns a random message that is not answered.
 func (n *testNetwork) newMessage(size int) []byte {

@@ -45,3 +45,20 @@ func TestClosedTunnelIsSignalledAtOnceWhenItsPeerReturnsThroughARelay(t *testing
 		}
 	}
 }
+
+func TestSignalAvoidsTheTunnelOnWhichItsRelayCannotSend(t *testing.T) {
+	n := newTestNetwork(t)
+	n.connectHomeRelays()
+	relay, target, closedPath := n.getNode(relayA), n.getNode(branchB), mesh.Path{Site: branchB, Local: 1, Remote: 2}
+	n.getNode(relayB).Transport = nil
+	relay.routes[branchB], relay.downPath = []mesh.Path{{Site: branchB}}, closedPath
+	n.filter = func(packet *testPacket) bool { return packet.source != relay.links[1].endpoint }
+	n.runPeriodically(time.Second, tickInterval, func() {
+		target.Send(n.now, mesh.Path{Site: relayA, Local: 2, Remote: 1}, mesh.Urgent, []byte{oneWay})
+		n.runFor(tickInterval)
+		n.getNode(branchA).requestEcho(closedPath)
+	})
+	if n.getNode(branchA).GetWireVersion(branchB) == 0 {
+		t.Error("no session through the NAT, expected a signal on the relay's private line")
+	}
+}

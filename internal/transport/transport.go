@@ -57,6 +57,8 @@ type Router interface {
 	SelectControlPath(now mesh.Time, site mesh.SiteID, attempt int) (path mesh.Path, roundTrip time.Duration, ok bool)
 	// ServesFlows reports whether flows use path, or are waiting for any path to its site.
 	ServesFlows(path mesh.Path) bool
+	// IsDown reports whether a test of path has timed out since its last round trip.
+	IsDown(path mesh.Path) bool
 }
 
 // Options configures a Transport. Logger, FormerEndpoints and Group are optional.

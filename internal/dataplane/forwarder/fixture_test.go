@@ -238,3 +238,5 @@ func (s *testSite) Send(_ mesh.Time, path mesh.Path, _ mesh.Urgency, message []b
 }
 
 func (*testSite) ServesFlows(mesh.Path) bool { return false }
+
+func (*testSite) IsDown(mesh.Path) bool { return false }

@@ -28,3 +28,9 @@ func (p *Shard) openLocalNATs(now mesh.Time, peer *Peer) {
 		}
 	}
 }
+
+// IsDown implements transport.Router.
+func (p *Shard) IsDown(path mesh.Path) bool {
+	monitor := p.FindPeer(path.Site).findMonitor(path)
+	return monitor != nil && monitor.state >= StateDown
+}
