@@ -6,6 +6,6 @@
 
 **Cause.** The table has one lease for a flow, and the last claim replaced it.
 
-**Fix.** A stream's lease does not apply while another stream holds the flow.
+**Fix.** The flow lasts until the last lease of its streams ends (bug 511).
 
 **Test.** `TestLeaseOfOneStreamDoesNotEndAFlowThatAnotherHolds` fails without the fix.

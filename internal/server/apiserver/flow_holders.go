@@ -1,9 +1,11 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	pathmeshv1 "pathmesh.example/pathmesh/api/pathmesh/v1"
 	"pathmesh.example/pathmesh/internal/config"
@@ -18,6 +20,7 @@ import (
 type holderState struct {
 	// sharedFlows are those that another stream claimed later. The table knows only that stream as their client.
 	sharedFlows map[flow.ID]bool
+	leaseEnds   map[flow.ID]mesh.Time // of the flows that the stream last claimed with lease_seconds
 	// pendingFlows were pending when the stream was told of them, and it has not claimed them since.
 	pendingFlows       map[flow.ID]bool
 	hasSeenPendingFlow bool
@@ -29,7 +32,7 @@ type holderState struct {
 
 func newHolderState() holderState {
 	return holderState{
-		sharedFlows: make(map[flow.ID]bool), pendingFlows: make(map[flow.ID]bool),
+		sharedFlows: make(map[flow.ID]bool), pendingFlows: make(map[flow.ID]bool), leaseEnds: make(map[flow.ID]mesh.Time),
 		changedPolicies: make(map[policy.ID]bool), priorityChanges: make(chan struct{}, 1),
 	}
 }
@@ -69,16 +72,35 @@ func (s *flowService) recordClaim(claimant *flowSubscriber, id flow.ID, previous
 	return mayBeOutdated
 }
 
-// removeSharedLease keeps the lease_seconds of claimant, which has just claimed the flow with id, from ending it while another stream holds it.
-func (s *flowService) removeSharedLease(now mesh.Time, table *flow.Table, claimant *flowSubscriber, id flow.ID, leaseSeconds uint32) {
-	if leaseSeconds > 0 && slices.ContainsFunc(s.subscribers, func(other *flowSubscriber) bool { return other.sharedFlows[id] }) {
-		_ = table.Renew(now, id, flow.Lease{Client: claimant.client}) // The flow exists.
+// recordLease follows recordClaim. A flow that several streams hold lasts until the last of their leases ends.
+func (s *flowService) recordLease(now mesh.Time, table *flow.Table, claimant *flowSubscriber, id flow.ID, leaseSeconds uint32) {
+	if leaseSeconds == 0 {
+		return
 	}
+	claimant.leaseEnds[id] = now.Add(time.Duration(leaseSeconds) * time.Second)
+	if slices.ContainsFunc(s.subscribers, func(other *flowSubscriber) bool { return other.sharedFlows[id] }) {
+		s.renewSharedFlow(now, table, claimant, id)
+	}
+}
+
+// renewSharedFlow makes holder the client of the flow with id, which exists, with the longest lease of the streams that hold it.
+func (s *flowService) renewSharedFlow(now mesh.Time, table *flow.Table, holder *flowSubscriber, id flow.ID) {
+	lease, leaseEnd := flow.Lease{Client: holder.client}, now+1
+	for _, subscriber := range s.subscribers {
+		if subscriber == holder || subscriber.sharedFlows[id] {
+			leaseEnd = max(leaseEnd, cmp.Or(subscriber.leaseEnds[id], mesh.Never))
+		}
+	}
+	if leaseEnd != mesh.Never {
+		lease.Duration = leaseEnd.Sub(now)
+	}
+	_ = table.Renew(now, id, lease)
 }
 
 func (h *holderState) forgetFlow(id flow.ID) {
 	delete(h.sharedFlows, id)
 	delete(h.pendingFlows, id)
+	delete(h.leaseEnds, id)
 }
 
 // replacePendingID ends the pending ID of decided for the subscribers that may have been told of it.
@@ -97,15 +119,20 @@ func (s *flowService) replacePendingID(decided *flow.Event) {
 }
 
 // returnSharedFlows gives the flows of a stream that has ended to another that holds them.
-func (s *flowService) returnSharedFlows(now mesh.Time, table *flow.Table, endedClient flow.ClientID) {
-	if endedClient == 0 {
+func (s *flowService) returnSharedFlows(now mesh.Time, table *flow.Table, ended *flowSubscriber) {
+	if ended.client == 0 {
 		return
+	}
+	for id := range ended.sharedFlows {
+		if holder := s.findHolder(getClient(table.Find(id))); holder != nil {
+			s.renewSharedFlow(now, table, holder, id)
+		}
 	}
 	for _, holder := range s.subscribers {
 		for id := range holder.sharedFlows {
-			if getClient(table.Find(id)) == endedClient {
+			if getClient(table.Find(id)) == ended.client {
 				delete(holder.sharedFlows, id)
-				_ = table.Renew(now, id, flow.Lease{Client: holder.client}) // The flow exists.
+				s.renewSharedFlow(now, table, holder, id)
 				table.SetSecondPathSupport(now, id, holder.seesSecondPaths)
 			}
 		}
@@ -167,7 +194,7 @@ func (s *flowService) claimFlow(now mesh.Time, table *flow.Table, claimant *flow
 	if s.recordClaim(claimant, id, previousClient) && entry.Group() != nil {
 		claimant.addNotification(flowNotification{Event: flow.Event{Time: now, Info: entry.Info()}, isExisting: true})
 	}
-	s.removeSharedLease(now, table, claimant, id, request.GetLeaseSeconds())
+	s.recordLease(now, table, claimant, id, request.GetLeaseSeconds())
 	table.SetSecondPathSupport(now, id, claimant.seesSecondPaths)
 	return nil
 }

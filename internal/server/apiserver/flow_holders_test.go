@@ -249,3 +249,21 @@ func TestLeaseOfOneStreamDoesNotEndAFlowThatAnotherHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaseOfAStreamAppliesOnceTheOtherHolderHasEnded(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	owner := daemontest.StartMesh(t, 5)[2]
+	lessee, other := openRecordedStream(t, owner), openRecordedStream(t, owner)
+	openTuple := func(stream *recordedStream, source string, leaseSeconds uint32) {
+		stream.sendCommands(client.NewOpenCommand(1, &pathmeshv1.OpenFlowRequest{Tuple: newTCPTuple(source, "10.0.1.9:80"), LeaseSeconds: leaseSeconds}))
+		stream.receiveEvent(kindDecided)
+	}
+	openTuple(other, "10.0.3.5:1", 0)
+	openTuple(lessee, "10.0.3.5:1", 1)
+	openTuple(other, "10.0.3.5:2", 0)
+	openTuple(lessee, "10.0.3.5:2", 1)
+	openTuple(other, "10.0.3.5:2", 0) // It is now the last claimant.
+	other.Close()
+	waitForFlowCount(t, owner, 0)
+}

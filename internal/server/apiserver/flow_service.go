@@ -137,7 +137,7 @@ func (s *flowService) openFlow(
 	info, err := g.Flows().Open(now, request)
 	if err == nil && holder != nil && !info.Inbound {
 		s.recordClaim(holder, info.ID, previousClient) // The answer has the current decision.
-		s.removeSharedLease(now, g.Flows(), holder, info.ID, message.GetLeaseSeconds())
+		s.recordLease(now, g.Flows(), holder, info.ID, message.GetLeaseSeconds())
 	}
 	if count := len(s.waiters[info.ID]); info.Decision.Reason == mesh.ReasonPending &&
 		(count >= maxWaitersPerFlow || count > 0 && s.waiterCount >= maxWaiterCount) {

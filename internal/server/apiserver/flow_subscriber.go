@@ -106,7 +106,7 @@ func (s *flowService) unsubscribe(subscriber *flowSubscriber) {
 		s.dataPlane.removeSubscriber(subscriber)
 		s.dataPlane.updateAttachment(now, g)
 		s.subscribers = slices.DeleteFunc(s.subscribers, func(other *flowSubscriber) bool { return other == subscriber })
-		s.returnSharedFlows(now, g.Flows(), subscriber.client)
+		s.returnSharedFlows(now, g.Flows(), subscriber)
 		s.updateAcceptsCopies(g)
 		subscriber.discardBatches()
 	})
