@@ -59,6 +59,7 @@ func (d *daemon) startForwarder(settingsPath string) error {
 		})
 		g.SetDataPlane(dataPlane)
 		g.SetAcceptsCopies(true)
+		g.Flows().SetHasForwarder(true)
 	})
 	d.loop.SubscribeFlowEvents(dataPlane.HandleFlowEvent)
 	d.loop.SubscribeFlush(func(now mesh.Time, g *gateway.Gateway) {

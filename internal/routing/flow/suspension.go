@@ -31,7 +31,7 @@ func (t *Table) updateSuspensionTime(now mesh.Time, group *Group, previousTimes 
 // reviewSuspension suspends a placed flow whose time has come, and resumes one whose path is permitted again.
 func (t *Table) reviewSuspension(now mesh.Time, flow *Flow) {
 	isSuspended, suspensionTime := flow.hasFlag(flagSuspended), flow.group.suspensionTime
-	if isSuspended && flow.tuple != nil && !flow.hasClientLease {
+	if isSuspended && flow.tuple != nil && !flow.hasClientLease && (t.hasForwarder || uint32(flow.id>>32) == t.bootNonce) {
 		// Its site drops the replies, so it only seems idle. Without the flow, they would open one under another policy.
 		flow.expirySecond = max(flow.expirySecond, toSecond(now.Add(OrphanTimeout))+1)
 	}

@@ -55,3 +55,18 @@ func TestFlowHasTimeToMoveBetweenItsDwellTimeAndItsSuspension(t *testing.T) {
 	network.runFor(3 * time.Second)
 	expectEqual(t, "suspension 5 s after the dwell time", owner.Find(id).Info().IsSuspended, true)
 }
+
+func TestUnclaimedSuspendedFlowExpiresWithoutAForwarder(t *testing.T) {
+	for hasForwarder, expectedCount := range map[bool]int{false: 0, true: 1} {
+		network, owner, remote, _ := newTestNetwork(t, 1)
+		owner.openSettledFlow(remote)
+		network.config = configtest.ApplyText(t, network.config, "update policy voice transports=[cellular]")
+		owner.SetConfig(network.now, network.config)
+		network.runFor(dwellTime + 2*time.Second)
+		owner.restart(true)
+		owner.SetHasForwarder(hasForwarder)
+		network.runFor(2 * OrphanTimeout)
+		expectEqual(t, "suspension at the restoration", owner.getOnlyEvent(EventRestored).IsSuspended, true)
+		expectEqual(t, "flow count", owner.OwnedCount(), expectedCount)
+	}
+}

@@ -101,6 +101,7 @@ type Table struct {
 	bootTime      mesh.Time
 	isProvisional bool
 	isCatchingUp  bool
+	hasForwarder  bool
 
 	lastID       ID
 	owned        map[ID]*Flow // pending and placed
@@ -252,6 +253,9 @@ func (t *Table) NextDeadline() mesh.Time { return t.deadline }
 
 // SetProvisional sets whether later decisions are marked provisional.
 func (t *Table) SetProvisional(isProvisional bool) { t.isProvisional = isProvisional }
+
+// SetHasForwarder sets whether a restored flow that no client has claimed may be the built-in forwarder's.
+func (t *Table) SetHasForwarder(hasForwarder bool) { t.hasForwarder = hasForwarder }
 
 // SetCatchingUp sets whether the configuration may be out of date, so that nothing may be decided (P2).
 func (t *Table) SetCatchingUp(isCatchingUp bool) {
