@@ -9,3 +9,6 @@
 **Fix.** It counts from the earliest recovery among the paths that are ready. That ended two of the seed's three violations. The third, of a flow to another site, was not traced.
 
 **Test.** `TestEachRecoveryDoesNotRestartWaitForPreferredDefaultPath` failed without the fix.
+
+**A related case** (random seed 710244). On a round trip of 2.45 s, a flow waited for a preferred path until the only round trip had expired, and was then refused. A flow that is older than 2.9 s now takes
+a path in the last 50 ms in which it is ready. `TestLateFlowDoesNotWaitUntilItsOnlyRoundTripHasExpired` failed without that.

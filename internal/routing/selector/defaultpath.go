@@ -17,6 +17,8 @@ const (
 	maxDefaultOrderTimeout = 2 * time.Second
 	// maxSlowPathWait bounds a longer wait, from the flow's request. Any path may have delivered since then, and 3 s later the flow must have one.
 	maxSlowPathWait = 2900 * time.Millisecond
+	// expiryMargin is the default interval between two attempts to place a flow.
+	expiryMargin = 50 * time.Millisecond
 )
 
 // ComputeDefaultRank returns the position of path in the default_path order of flowPolicy: direct paths before
@@ -95,7 +97,9 @@ func (p *Planner) placeByDefaultOrder(now mesh.Time, plan *Plan, ranked *ranking
 	if mayBeSlow {
 		deadline = max(deadline, slowPathDeadline)
 	}
-	if isWaiting && !request.IsOverdue && now < deadline {
+	// A flow without a ready path is refused after its timeout, and a very slow path is ready only briefly.
+	isLastChance := request.Age > maxSlowPathWait && now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge-expiryMargin
+	if isWaiting && !request.IsOverdue && !isLastChance && now < deadline {
 		if now.Sub(best.LastRoundTripTime) > mesh.MaxRoundTripAge/2 { // It must still be ready at the deadline.
 			plan.Tests = append(plan.Tests, best)
 		}

@@ -162,3 +162,15 @@ func TestDefaultRankOrdersByRelayThenTransportThenUplink(t *testing.T) {
 		t.Errorf("a forbidden path has rank %d, expected NoDefaultRank", rank)
 	}
 }
+
+func TestLateFlowDoesNotWaitUntilItsOnlyRoundTripHasExpired(t *testing.T) {
+	for age, expected := range map[time.Duration]mesh.Reason{2 * time.Second: mesh.ReasonPending, 2490 * time.Millisecond: mesh.ReasonDefaultPath} {
+		request := selector.Request{
+			Policy: broadbandFirst, Paths: paths{newPath(mpls, 10, withRoundTripAge(age)), newPath(isp, 0, withDown)},
+			FirstAnswerTime: now, WaitTime: 5 * time.Second, Age: 5 * time.Second,
+		}
+		if plan := newPlanner().Place(now, request); plan.Reason != expected {
+			t.Errorf("reason %v with a round trip of age %v, expected %v", plan.Reason, age, expected)
+		}
+	}
+}
