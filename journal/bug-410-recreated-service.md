@@ -7,7 +7,9 @@
 **Cause.** The new service has another ID, and a flow kept the old one.
 
 **Fix.** The owner remembers the name of each deleted service, also in its log (bug 303), and resolves the old ID by that name. IDs in the configuration are unchanged.
-If it loses its disk before the flow has taken the new ID (bug 493), it knows only the names in its genesis file. That case is **open, no time**: neither the binding nor the current version relates the old ID to a name, so the flow stays at its site. Asking a replica's history, or naming the service in the binding, was not tried.
+If it loses its disk before the flow has taken the new ID (bug 493), it knows only the names in its genesis file. The flow then joins a later service that has both its address and its site.
+
+**Open, no time:** such a flow without a tuple, to another address, or whose service returned at other sites only. It stays at its site. Asking a replica's history, or naming the service in the binding, was not tried.
 
 **Test.** `TestFlowFollowsItsServiceOnceThatIsCreatedAgain` and `TestFlowLeavesItsSiteOnceItsServiceIsCreatedAtAnother` fail without the fix.
-`TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost` is the expected failure.
+`TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost` tests the address, and has the expected failure.

@@ -20,11 +20,28 @@ func (t *Table) recordDeletedServices(now mesh.Time, next *config.Config) {
 
 // updateServiceID gives a placed flow and its binding the ID of its service, if that was created again. They then need the name no longer.
 func (t *Table) updateServiceID(now mesh.Time, flow *Flow) {
-	if id := flow.group.Destination.Service; id != 0 && id != flow.service && flow.group.Offer == nil {
+	id := flow.group.Destination.Service
+	if id == 0 && flow.service != 0 {
+		id = t.findServiceByAddress(flow)
+	}
+	if id != 0 && id != flow.service && flow.group.Offer == nil {
 		flow.service = id
 		t.regroupFlow(now, flow, flow.group.key.paths)
 		t.enqueueRate(now, flow.group.peer, flow)
 	}
+}
+
+// findServiceByAddress identifies the successor of a flow's service whose name was lost with the disk: a later service that has
+// both the flow's address and its site. It returns 0 if there is none.
+func (t *Table) findServiceByAddress(flow *Flow) mesh.ServiceID {
+	if _, hasName := t.deletedServiceNames[flow.service]; hasName || t.isCatchingUp || flow.tuple == nil || flow.tuple.isUnverified {
+		return 0
+	}
+	destination, _ := t.config.LookupDestination(flow.tuple.key.FiveTuple().Destination.Addr())
+	if destination.Service <= flow.service || !t.isSiteOf(destination, flow.path.Site) {
+		return 0
+	}
+	return destination.Service
 }
 
 // resolveService returns the service with id or, if that was deleted, the one that has its name now. It returns nil if there is neither.

@@ -371,16 +371,20 @@ func TestFlowFollowsARecreatedServiceWithoutTheFirstLog(t *testing.T) {
 
 func TestFlowFollowsAServiceThatWasDeletedWhenItsDiskWasLost(t *testing.T) {
 	network, _, owner := newLoggingNetwork(t)
-	id := owner.placeFlow(owner.newServiceRequest(1)).ID
+	request := owner.newServiceRequest(1)
+	overridingID := owner.placeFlow(request).ID
+	request.Tuple.Destination = netip.MustParseAddrPort("172.16.0.2:443")
+	id := owner.placeFlow(request).ID
 	network.config = configtest.ApplyText(t, network.config, "delete service service-1")
 	owner.SetConfig(network.now, network.config)
 	network.runFor(time.Second)
 	owner.restartWithEmptyDisk()
 	owner.SetConfig(network.now, configtest.ApplyText(t, network.config, "create service service-1 sites=site-1 prefixes=172.16.0.0/24"))
 	network.runFor(RestoreWindow)
+	expectEqual(t, "service of the flow to its address", owner.Find(id).Info().Service, owner.config.ServiceByName("service-1").ID)
 	var violation error
-	if owner.Find(id).Info().Service == 0 {
-		violation = fmt.Errorf("flow %d has no service, expected service-1", id)
+	if owner.Find(overridingID).Info().Service == 0 {
+		violation = fmt.Errorf("flow %d, to another address, has no service, expected service-1", overridingID)
 	}
 	knownbug.ExpectFailure(t, 410, violation)
 }
