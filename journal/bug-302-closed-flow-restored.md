@@ -15,8 +15,8 @@ and `CloseFlow` and a final `not_found` wait for that write. A stream's close ha
 **Given up: a lost disk, or a reboot after a failed or stalled one.** Take a flow whose site is cut off. In one execution it is closed, and in the other it is not. If the disk takes no write or is then lost, the site
 and the next process are in the same state in both, so one of the two is restored wrongly. The close cannot be refused instead: a lost disk comes after the answer, and a flow must be able to end while a disk fails.
 
-**Open, no time: a crash, without a reboot, while the disk stalls or within 100 ms of a failed write.** The proof does not cover it, because the runtime directory outlasts a crash.
-Its copy of the summary is written by the same queue as the disk, and after the answer. A separate writer would close that gap, and was not tried.
+**A crash while the disk fails or stalls** is covered by a second copy of the log in the runtime directory, which has its own writer and is awaited too. A start prefers it.
+**Cost:** the log's size in memory. `TestRuntimeCopyOutlastsACrashWhileTheDiskFails` fails without it. The simulator has no such copy.
 
 **Test.** `TestRestartDoesNotRestoreAFlowWhoseCloseWasLost` fails without the first fix, and `TestAnsweredCloseOutlastsARestart` without the second.
-`TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost` and `TestCloseOnAStalledDiskOutlastsACrash` are the expected failures.
+`TestLostDiskDoesNotRestoreAFlowWhoseCloseWasLost` and `TestCloseOnAStalledDiskOutlastsAReboot` are the expected failures.

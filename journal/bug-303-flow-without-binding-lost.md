@@ -22,8 +22,8 @@ and the next one starts in the same state as if it had never been opened.
 
 **Open, no time: the same for a gateway that is not isolated.** Its placement could wait for the acknowledgement of its binding, at the cost of a round trip. That was not tried.
 
-**Open, no time: a crash, without a reboot, while the disk stalls or within 100 ms of a failed write.** The proof does not cover it, because the runtime directory outlasts a crash.
-Its copy of the summary is written by the same queue as the disk, and after the answer. A separate writer would close that gap, and was not tried.
+**A crash while the disk fails or stalls** is covered by a second copy of the log in the runtime directory, which has its own writer and is awaited too. A start prefers it.
+**Cost:** the log's size in memory. `TestRuntimeCopyOutlastsACrashWhileTheDiskFails` fails without it. The simulator has no such copy.
 
 **Test.** `TestFlowWhoseBindingWasLostOutlastsARestart` was an expected failure before the first fix, and `TestEveryPlacedFlowOutlastsARestart` fails without the second.
-`TestFlowWhoseBindingWasLostOutlastsALostDisk` and `TestFlowPlacedOnAStalledDiskOutlastsACrash` are the expected failures.
+`TestFlowWhoseBindingWasLostOutlastsALostDisk` and `TestFlowPlacedOnAStalledDiskOutlastsAReboot` are the expected failures.

@@ -18,7 +18,7 @@ Moving the flow back when the old binding arrives was rejected on paper: it chan
 In one execution T was at A, and must not go to B before `failover_delay`. In the other T is new, and must go to B within 3 s plus 4 round trips (`availability`), which can be earlier.
 The owner's state and every packet are equal in both. So no rule is right after a lost disk, and e0ba213 measured the other choice.
 
-A reboot after a disk took no write leaves the same state. A mere crash on such a disk is **open, no time**, as in bug 303.
+A reboot after a disk took no write leaves the same state. A mere crash on such a disk is covered by the log's copy in the runtime directory (bug 303).
 
 **Third fix.** The summary lacked the tuples of the last 100 ms before a crash, or the last 10 s before a power cut. A placement now waits until its tuple's hash is in the log (bug 303).
 

@@ -179,6 +179,9 @@ func (d *daemon) createGateway() (err error) {
 		OnFlowEvent: d.loop.PublishFlowEvent, OnEvent: d.loop.PublishEvent,
 		Release: buildinfo.Version(), ListProblems: d.listProblemCauses, PrepareVersion: d.guardVersion,
 	}
+	if options.RuntimeFlowLog, err = d.openRuntimeFlowLog(); err != nil {
+		return err
+	}
 	d.connectThreads(&options)
 	rand.Read(options.Seed[:])
 	if d.gateway, err = gateway.New(clock.Read(), options); err != nil {

@@ -60,6 +60,8 @@ type Options struct {
 
 	Storage  replication.Storage
 	Executor mesh.Executor
+	// RuntimeFlowLog is an optional copy of the flow log in memory, which outlasts a crash while the disk fails or stalls.
+	RuntimeFlowLog flow.LogCopy
 	// Exactly one of Sender and Threads is set.
 	Sender  mesh.DatagramSender
 	Threads shard.Threads
@@ -150,12 +152,15 @@ func New(now mesh.Time, options Options) (*Gateway, error) {
 		Prober: g.prober, Sender: g.transport,
 		Budget: g.budget,
 	})
-	var logStorage flow.LogStorage
+	var logCopies []flow.LogCopy
+	if options.RuntimeFlowLog.Storage != nil {
+		logCopies = append(logCopies, options.RuntimeFlowLog)
+	}
 	if !options.DisableFlowLog {
-		logStorage = store.NewRecordFile(options.Storage, flow.LogFileName)
+		logCopies = append(logCopies, flow.LogCopy{Storage: store.NewRecordFile(options.Storage, flow.LogFileName), Executor: options.Executor})
 	}
 	g.flows = flow.NewTable(now, flow.Options{
-		Storage: options.Storage, LogStorage: logStorage, Executor: options.Executor,
+		Storage: options.Storage, LogCopies: logCopies, Executor: options.Executor,
 		Site: options.Site, Key: options.Key, Config: active, Random: source,
 		Selector: (*lockingSelector)(g), Sender: g.transport, Router: g.shards, OnEvent: g.observeFlowEvents(options.OnFlowEvent),
 	})

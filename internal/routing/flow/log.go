@@ -20,19 +20,31 @@ const (
 	maxLogBufferSize = 256 << 20
 )
 
-// flowLog buffers the changes of the log. One write takes all that were made during the previous one.
-type flowLog struct {
-	file        *logFile // nil if there is no log
-	wasComplete bool     // the previous process left a log that is not obsolete
+// LogCopy is a file that holds the log, and the executor that writes it.
+type LogCopy struct {
+	Storage  LogStorage
+	Executor mesh.Executor
+}
+
+// logWriter buffers the changes for one copy. One write takes all that were made during the previous one.
+type logWriter struct {
+	file     *logFile
+	executor mesh.Executor
 
 	changes     []byte    // not submitted yet
 	replacesAll bool      // changes is the whole content
 	writeTime   mesh.Time // when changes is due; mesh.Never if it is empty
 	retryTime   mesh.Time // 0 unless a write has failed, in which case changes are discarded until then
 
-	// A position is a number of changes.
-	position, durablePosition uint64
-	writeDeadline             mesh.Time // logTimeout after the start of the running write; mesh.Never if none runs
+	durablePosition uint64
+	writeDeadline   mesh.Time // logTimeout after the start of the running write; mesh.Never if none runs
+}
+
+// flowLog is the state that the copies share.
+type flowLog struct {
+	writers     []*logWriter // empty if there is no log
+	wasComplete bool         // the previous process left a log that is not obsolete
+	position    uint64       // the number of changes
 
 	// placementByFlow also holds those whose wait has ended, and that wait for the selector again.
 	placementByFlow map[*Flow]*loggedPlacement
@@ -64,22 +76,27 @@ type logCallback struct {
 }
 
 // loadLog adds the log's entries to the previous summary. A log that the journal's last boot did not keep is obsolete.
-func (t *Table) loadLog(now mesh.Time, storage LogStorage) {
-	t.log = flowLog{
-		sites: make(map[mesh.SiteID]bool), placementByFlow: make(map[*Flow]*loggedPlacement), writeTime: mesh.Never, writeDeadline: mesh.Never,
+func (t *Table) loadLog(now mesh.Time, copies []LogCopy) {
+	t.log = flowLog{sites: make(map[mesh.SiteID]bool), placementByFlow: make(map[*Flow]*loggedPlacement)}
+	for _, logCopy := range copies {
+		t.log.writers = append(t.log.writers, &logWriter{
+			file: &logFile{storage: logCopy.Storage}, executor: logCopy.Executor, replacesAll: true, writeTime: now, writeDeadline: mesh.Never,
+		})
 	}
-	if storage == nil {
-		return
-	}
-	t.log.file, t.log.replacesAll, t.log.writeTime = &logFile{storage: storage}, true, now
 	t.log.putEntry(now, logBoot, ID(t.bootNonce), nil)
 	bootNonces := t.journal.bootNonces
 	if len(bootNonces) < 2 {
 		return
 	}
 	previousBoot := ID(bootNonces[len(bootNonces)-2])
-	entries, _ := t.log.file.readEntries() // An unreadable log is a lost one.
-	if _, isCurrent := entries[logKey{logBoot, previousBoot}]; !isCurrent {
+	var entries logEntries
+	for _, writer := range t.log.writers {
+		stored, _ := writer.file.readEntries() // An unreadable log is a lost one.
+		if _, isCurrent := stored[logKey{logBoot, previousBoot}]; isCurrent && entries == nil {
+			entries = stored
+		}
+	}
+	if entries == nil {
 		return
 	}
 	t.log.wasComplete = true
@@ -124,16 +141,22 @@ func (t *Table) loadLogEntry(key logKey, value []byte) bool {
 	return true
 }
 
-func (l *flowLog) isWritable() bool { return l.file != nil && l.retryTime == 0 }
+func (l *flowLog) isWritable() bool {
+	return slices.ContainsFunc(l.writers, func(writer *logWriter) bool { return writer.retryTime == 0 })
+}
 
 // putEntry sets an entry. Unless something waits for it, it is written within pollInterval.
 func (l *flowLog) putEntry(now mesh.Time, kind logKind, id ID, value []byte) {
-	if !l.isWritable() {
-		return
-	}
-	l.changes, l.writeTime = appendLogChange(l.changes, kind, id, value), min(l.writeTime, now.Add(pollInterval))
-	if l.position++; len(l.changes) > maxLogBufferSize {
-		l.discardChanges(now)
+	l.position++
+	for _, writer := range l.writers {
+		if writer.retryTime != 0 {
+			writer.durablePosition = l.position
+			continue
+		}
+		writer.changes, writer.writeTime = appendLogChange(writer.changes, kind, id, value), min(writer.writeTime, now.Add(pollInterval))
+		if len(writer.changes) > maxLogBufferSize {
+			l.discardChanges(now, writer)
+		}
 	}
 }
 
@@ -158,22 +181,25 @@ func (t *Table) pruneLoggedSites(now mesh.Time) {
 	}
 }
 
-// discardChanges ends every wait, and starts an empty log after maintenanceInterval. A failing disk must not stop routing.
-func (l *flowLog) discardChanges(now mesh.Time) {
-	l.changes, l.durablePosition, l.writeTime, l.retryTime = nil, l.position, mesh.Never, now.Add(maintenanceInterval)
-	clear(l.sites)
+// discardChanges ends every wait for writer, and starts its copy empty after maintenanceInterval. A failing disk must not stop routing.
+func (l *flowLog) discardChanges(now mesh.Time, writer *logWriter) {
+	writer.changes, writer.durablePosition, writer.writeTime, writer.retryTime = nil, l.position, mesh.Never, now.Add(maintenanceInterval)
 }
 
 // startLogWait makes the present changes due.
 func (t *Table) startLogWait(now mesh.Time) logWait {
-	if len(t.log.changes) > 0 {
-		t.log.writeTime, t.deadline = now, now
+	for _, writer := range t.log.writers {
+		if len(writer.changes) > 0 {
+			writer.writeTime, t.deadline = now, now
+		}
 	}
 	return logWait{t.log.position, now.Add(logTimeout)}
 }
 
 func (l *flowLog) hasEnded(now mesh.Time, wait logWait) bool {
-	return wait.position <= l.durablePosition || now >= min(wait.deadline, l.writeDeadline)
+	return now >= wait.deadline || !slices.ContainsFunc(l.writers, func(writer *logWriter) bool {
+		return writer.durablePosition < wait.position && now < writer.writeDeadline
+	})
 }
 
 // AwaitLog calls onDone once no restart can undo the closes and the results of ErrNotFound so far, or once the disk has failed or stalled.
@@ -291,26 +317,30 @@ func (t *Table) endLogWaits(now mesh.Time) (hasBacklog bool) {
 	return budget == 0
 }
 
-// writeLog starts a write that is due.
+// writeLog starts the writes that are due.
 func (t *Table) writeLog(now mesh.Time) {
-	l := &t.log
-	if l.writeDeadline != mesh.Never {
-		return
+	for _, writer := range t.log.writers {
+		if writer.writeDeadline != mesh.Never {
+			continue
+		}
+		if writer.retryTime != 0 && now >= writer.retryTime {
+			writer.retryTime, writer.replacesAll = 0, true
+			t.log.putEntry(now, logBoot, ID(t.bootNonce), nil)
+			t.relogEntries(now)
+		}
+		if now >= writer.writeTime {
+			t.submitLogWrite(now, writer)
+		}
 	}
-	if l.retryTime != 0 && now >= l.retryTime {
-		l.retryTime, l.replacesAll = 0, true
-		l.putEntry(now, logBoot, ID(t.bootNonce), nil)
-		t.relogEntries(now)
-	}
-	if now < l.writeTime {
-		return
-	}
-	file, changes, replacesAll, position := l.file, l.changes, l.replacesAll, l.position
-	l.changes, l.replacesAll, l.writeTime, l.writeDeadline = nil, false, mesh.Never, now.Add(logTimeout)
-	t.journal.executor.Submit(func() error { return file.writeChanges(changes, replacesAll) }, func(now mesh.Time, err error) {
-		l.durablePosition, l.writeDeadline, t.deadline = max(l.durablePosition, position), mesh.Never, now
+}
+
+func (t *Table) submitLogWrite(now mesh.Time, writer *logWriter) {
+	file, changes, replacesAll, position := writer.file, writer.changes, writer.replacesAll, t.log.position
+	writer.changes, writer.replacesAll, writer.writeTime, writer.writeDeadline = nil, false, mesh.Never, now.Add(logTimeout)
+	writer.executor.Submit(func() error { return file.writeChanges(changes, replacesAll) }, func(now mesh.Time, err error) {
+		writer.durablePosition, writer.writeDeadline, t.deadline = max(writer.durablePosition, position), mesh.Never, now
 		if err != nil {
-			l.discardChanges(now)
+			t.log.discardChanges(now, writer)
 		}
 	})
 }
@@ -320,6 +350,7 @@ func (t *Table) relogEntries(now mesh.Time) {
 	for id, name := range t.deletedServiceNames {
 		t.log.putEntry(now, logServiceName, ID(id), []byte(name))
 	}
+	clear(t.log.sites)
 	for _, site := range slices.AppendSeq(slices.Clone(t.summary.previous.sites), maps.Keys(t.summary.sites)) {
 		t.log.putSite(now, site)
 	}
@@ -330,9 +361,10 @@ func (t *Table) relogEntries(now mesh.Time) {
 
 // flushLog submits the remaining changes, even behind a running write.
 func (t *Table) flushLog(now mesh.Time) {
-	if l := &t.log; len(l.changes) > 0 {
-		l.writeTime, l.writeDeadline = now, mesh.Never
-		t.writeLog(now)
+	for _, writer := range t.log.writers {
+		if len(writer.changes) > 0 {
+			t.submitLogWrite(now, writer)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/replication/store"
 	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
@@ -37,6 +38,41 @@ func newLoggingNetwork(t *testing.T) (network *testNetwork, site, owner *testSit
 	return network, site, owner
 }
 
+// jobQueue is an executor that never stalls.
+type jobQueue []func(now mesh.Time)
+
+func (q *jobQueue) Submit(job func() error, onDone func(now mesh.Time, err error)) {
+	*q = append(*q, func(now mesh.Time) { onDone(now, job()) })
+}
+
+func (q *jobQueue) runAll(now mesh.Time) {
+	for ; len(*q) > 0; *q = (*q)[1:] {
+		(*q)[0](now)
+	}
+}
+
+func TestRuntimeCopyOutlastsACrashWhileTheDiskFails(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		network, site, owner := newLoggingNetwork(t)
+		owner.runtimeStorage = store.NewMemory()
+		owner.createTable(network.now.Add(-time.Minute))
+		closedID := owner.openSettledFlow(site)
+		network.partition()
+		owner.isDiskFull, owner.isDiskStalled = isFull, !isFull
+		owner.placeFlow(owner.newRequest(site)) // Later waits do not include the disk.
+		owner.closeID(closedID)
+		owner.awaitAnswer()
+		placedID := owner.placeFlow(owner.newServiceRequest(2)).ID
+		owner.restart(true)
+		expectEqual(t, "the tuple is known", owner.summary.previous.hasTuple(NewTupleKey(owner.newServiceRequest(2).Tuple)), true)
+		network.heal()
+		network.runFor(RestoreWindow)
+		expectEqual(t, "the placed flow is restored", owner.Find(placedID) != nil, true)
+		expectEqual(t, "the closed flow is restored", owner.Find(closedID) != nil, false)
+		network.checkSymmetry()
+	}
+}
+
 // stepUntil completes one disk job per wake-up of s, and none once isDone returns true. A restart then loses the others.
 func (s *testSite) stepUntil(isDone func() bool) {
 	for deadline := s.network.now.Add(logTimeout + time.Millisecond); ; s.network.now = s.network.now.Add(time.Millisecond) {
@@ -46,6 +82,7 @@ func (s *testSite) stepUntil(isDone func() bool) {
 		if s.network.now >= deadline {
 			s.network.tb.Fatalf("the wait exceeds logTimeout (%v)", logTimeout)
 		}
+		s.runtimeJobs.runAll(s.network.now)
 		if len(s.jobs) > 0 && !s.isDiskStalled {
 			s.jobs[0](s.network.now)
 			s.jobs = s.jobs[1:]
@@ -97,8 +134,8 @@ func TestAnsweredCloseOutlastsARestart(t *testing.T) {
 	})
 }
 
-func TestCloseOnAStalledDiskOutlastsACrash(t *testing.T) {
-	knownbug.ExpectFailure(t, 302, checkAnsweredClose(t, true, func(owner *testSite) { owner.restart(true) }))
+func TestCloseOnAStalledDiskOutlastsAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, 302, checkAnsweredClose(t, true, (*testSite).reboot))
 }
 
 func checkAnsweredClose(t *testing.T, isDiskStalled bool, restartOwner func(*testSite)) error {
@@ -141,12 +178,12 @@ func TestEveryPlacedFlowOutlastsARestart(t *testing.T) {
 	})
 }
 
-func TestFlowPlacedOnAStalledDiskOutlastsACrash(t *testing.T) {
+func TestFlowPlacedOnAStalledDiskOutlastsAReboot(t *testing.T) {
 	network, site, owner := newLoggingNetwork(t)
 	network.partition()
 	owner.isDiskStalled = true
 	id := owner.placeFlow(owner.newRequest(site)).ID
-	owner.restart(true)
+	owner.reboot()
 	owner.isDiskStalled = false
 	network.heal()
 	network.runFor(RestoreWindow)
@@ -308,7 +345,7 @@ func TestLogKeepsNoEntryOfAFlowThatHasEnded(t *testing.T) {
 		network.runFor(time.Duration(round%4) * time.Second)
 	}
 	network.runFor(maxRestoreDelay + maintenanceInterval)
-	entries, err := owner.log.file.readEntries()
+	entries, err := owner.log.writers[0].file.readEntries()
 	expectNoError(t, err)
 	maps.DeleteFunc(entries, func(key logKey, _ []byte) bool { return key.kind == logBoot })
 	expectEqual(t, "entry count", len(entries), 0)
@@ -316,7 +353,7 @@ func TestLogKeepsNoEntryOfAFlowThatHasEnded(t *testing.T) {
 
 func TestCompactionKeepsTheEntriesOfTheLog(t *testing.T) {
 	_, _, owner := newLoggingNetwork(t)
-	file, value := owner.log.file, make([]byte, minLogCompactionSize/8)
+	file, value := owner.log.writers[0].file, make([]byte, minLogCompactionSize/8)
 	for id := range ID(100) {
 		expectNoError(t, file.writeChanges(appendLogChange(appendLogChange(nil, logClose, id+1, value), logClose|logDeletionFlag, id, nil), false))
 	}

@@ -68,6 +68,8 @@ type testSite struct {
 	isDiskFull        bool
 	hasLog            bool                  // from the next start
 	jobs              []func(now mesh.Time) // submitted to the executor
+	runtimeStorage    *store.Memory         // of the log's second copy; nil if there is none
+	runtimeJobs       jobQueue
 	isDiskStalled     bool
 	hasNoBudget       bool // Send refuses every message
 	isPaused          bool
@@ -109,13 +111,17 @@ func (n *testNetwork) getSite(id mesh.SiteID) *testSite {
 
 func (s *testSite) createTable(bootTime mesh.Time) {
 	s.registeredGroups, s.events, s.jobs = make(map[*Group]bool), nil, nil
-	var logStorage LogStorage
+	var logCopies []LogCopy
+	if s.runtimeStorage != nil {
+		s.runtimeJobs = nil
+		logCopies = append(logCopies, LogCopy{store.NewRecordFile(s.runtimeStorage, LogFileName), &s.runtimeJobs})
+	}
 	if s.hasLog {
-		logStorage = store.NewRecordFile(testStorage{s.storage, s}, LogFileName)
+		logCopies = append(logCopies, LogCopy{store.NewRecordFile(testStorage{s.storage, s}, LogFileName), s})
 	}
 	s.Table = NewTable(bootTime, Options{
 		Site: s.id, Key: s.key, Config: s.network.config, Random: s.network.random, Selector: s, Sender: s, Router: s,
-		Storage: testStorage{s.storage, s}, LogStorage: logStorage, Executor: s,
+		Storage: testStorage{s.storage, s}, LogCopies: logCopies, Executor: s,
 		OnEvent: func(event Event) { s.events = append(s.events, event) },
 	})
 }
@@ -212,6 +218,7 @@ func (s *testSite) Submit(job func() error, onDone func(now mesh.Time, err error
 }
 
 func (s *testSite) runJobs() {
+	s.runtimeJobs.runAll(s.network.now)
 	for ; len(s.jobs) > 0 && !s.isDiskStalled; s.jobs = s.jobs[1:] {
 		s.jobs[0](s.network.now)
 	}

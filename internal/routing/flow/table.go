@@ -80,8 +80,8 @@ type Options struct {
 	// Storage holds the journal and the summary, which Executor writes. Without them, every start counts as one with a lost disk.
 	Storage  Storage
 	Executor mesh.Executor
-	// LogStorage holds the log, which Executor writes too. Without it, no placement waits for the disk, and a crash loses the newest changes.
-	LogStorage LogStorage
+	// LogCopies hold the log. A start reads the first that is current. Without any, no placement waits, and a crash loses the newest changes.
+	LogCopies []LogCopy
 	// OnEvent is optional. It must not call the table's mutating methods.
 	OnEvent func(Event)
 	// MaxFlows limits the owned flows and, separately, the inbound bindings. 0 selects DefaultMaxFlows.
@@ -192,7 +192,7 @@ func NewTable(now mesh.Time, options Options) *Table {
 		journal:             loadJournal(options, bootNonce),
 		moveBudget:          workLimit, sendTime: mesh.Never, deadline: mesh.Never,
 	}
-	t.loadLog(now, options.LogStorage)
+	t.loadLog(now, options.LogCopies)
 	t.loadUnboundRecords()
 	t.disclaimClosedFlows(now)
 	return t
