@@ -365,3 +365,17 @@ func TestConnectionThatItsDeniedServerResumesGetsABinding(t *testing.T) {
 		t.Error("the server's gateway has no binding of the connection")
 	}
 }
+
+func TestGatewayThatLostItsRecordAsksBeforeALaterDenialEndsItsConnection(t *testing.T) {
+	m := newTestMesh(t)
+	m.server.openConnection(m.client, serverTuple.Reverse())
+	m.advanceTime(2 * idleTimeout)
+	m.server.connections.deleteKey(flow.NewTupleKey(serverTuple.Reverse()))
+	m.client.transferPackets(m.server, newPacket(serverTuple, ippacket.FlagACK))
+	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagACK))
+	m.advanceTime(2 * sweepInterval)
+	m.denyClient(m.client, m.server)
+	m.advanceTime(sweepInterval)
+	m.waitUntil("the answer", func() bool { e := m.server.cache.findEntry(serverTuple.Reverse()); return e == nil || !e.isDenied })
+	m.server.transferPackets(m.client, newPacket(serverTuple.Reverse(), ippacket.FlagACK))
+}

@@ -115,11 +115,15 @@ func (f *Forwarder) needsOriginQuery(now mesh.Time, e *entry) bool {
 	return e.isMidstream || tuple.Protocol != policy.ProtocolTCP && !e.control.isCutOff && mayLackBinding
 }
 
-// mayHaveOpenedElsewhere reports whether the remote site is believed if it says that the local host opened the flow through another gateway.
+// mayHaveOpenedElsewhere reports whether the remote site is believed if it says that the local host opened the flow through another gateway,
+// or opened the connection before this gateway lost its record.
 // A false answer opens nothing: it admits no SYN, and other protocols only if the local host, which may open the flow, has sent a packet.
 func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
-	return (e.isMidstream || !e.control.isCutOff && (e.control.hasLocalPacket || e.control.visitedActivity.sentBytes > 0)) &&
-		f.mayHaveOtherGateway(e) && f.mayOpenLocally(e)
+	hasSent := e.control.hasLocalPacket || e.control.visitedActivity.sentBytes > 0
+	if !f.mayHaveOtherGateway(e) {
+		return e.isMidstream && hasSent && f.mayOpenLocally(e)
+	}
+	return (e.isMidstream || !e.control.isCutOff && hasSent) && f.mayOpenLocally(e)
 }
 
 // reportLocalPacket takes a denied entry at the first packet of its local host, which may permit a query. The caller holds the mutex of e.
