@@ -153,19 +153,22 @@ func (f *Forwarder) releaseRecordedEntries(now mesh.Time, table *flow.Table) {
 	if !state.hasWaitingEntries.Load() {
 		return
 	}
-	for range maxOpensPerStep {
-		e := state.writes.takeEntry(now, state.file.getWrittenCount())
+	f.releaseEntries(now, table, &state.writes, state.file.getWrittenCount())
+	f.releaseEntries(now, table, &state.syncs, state.file.syncedCount.Load())
+	deadline := min(state.writes.getDeadline(), state.syncs.getDeadline())
+	if state.hasWaitingEntries.Store(deadline != mesh.Never); deadline != mesh.Never {
+		state.timeoutTimer.Reset(deadline.Sub(now))
+	}
+}
+
+// releaseEntries takes many more entries from queue than an Advance can add, so that a flood of new flows builds no backlog there.
+func (f *Forwarder) releaseEntries(now mesh.Time, table *flow.Table, queue *recordWaitQueue, completedCount uint64) {
+	for range maxVisitsPerStep {
+		e := queue.takeEntry(now, completedCount)
 		if e == nil {
-			e = state.syncs.takeEntry(now, state.file.syncedCount.Load())
-		}
-		if e == nil {
-			deadline := min(state.writes.getDeadline(), state.syncs.getDeadline())
-			if state.hasWaitingEntries.Store(deadline != mesh.Never); deadline != mesh.Never {
-				state.timeoutTimer.Reset(deadline.Sub(now))
-			}
 			return
 		}
-		if !f.cache.isReplaced(e) {
+		if e.control.recordWaitCount == 0 && !f.cache.isReplaced(e) {
 			f.copyDecision(now, table, e)
 		}
 	}

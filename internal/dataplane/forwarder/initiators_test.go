@@ -260,3 +260,22 @@ func TestRestartBesideAFailingDiskKeepsTheInitiators(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Otherwise a flood of new flows builds a queue without end, in which every other flow waits too.
+func TestFlowsLeaveTheWaitForTheirRecordsFasterThanTheyEnterIt(t *testing.T) {
+	const stepCount = 4
+	m := newRecordingMesh(t, t.TempDir())
+	m.client.cache.quotas.limits[resourceEntries] = DefaultMaxFlows
+	m.client.decision = mesh.Decision{Reason: mesh.ReasonPending}
+	var packets [][]byte
+	for port := range uint16(stepCount * maxOpensPerStep) {
+		packets = append(packets, newPacket(replacePort(udpTuple, 1+port), 0))
+	}
+	m.client.injectPackets(packets...)
+	for range stepCount + 1 {
+		m.advanceTime(maxRecordDelay)
+	}
+	if state := &m.client.control.initiators; len(state.writes.waits)+len(state.syncs.waits) != 0 {
+		t.Errorf("%d flows wait for a write and %d for a sync, expected 0", len(state.writes.waits), len(state.syncs.waits))
+	}
+}
