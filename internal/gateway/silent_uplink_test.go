@@ -1,22 +1,37 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"pathmesh.example/pathmesh/internal/mesh"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 )
 
-func TestFirstFlowDoesNotWaitForARemoteUplinkThatHasLongBeenDown(t *testing.T) {
-	const maxWaitTime = time.Second
+// checkWaitBesideDeadUplink returns an error if the first flow to a site whose first uplink has long been down waits over maxWaitTime.
+func checkWaitBesideDeadUplink(t *testing.T, maxWaitTime time.Duration) error {
+	t.Helper()
 	f := newFixture(t)
 	failUplinks(f.target, mpls)
 	f.RunFor(40 * time.Second)
 	requestTime := f.Now
 	f.expectDecision(f.openFlow(toTarget, "default"), isp, mesh.ReasonDefaultPath)
 	if waitTime := f.Now.Sub(requestTime); waitTime > maxWaitTime {
-		t.Errorf("the flow waited %v, expected at most %v", waitTime, maxWaitTime)
+		return fmt.Errorf("the flow waited %v, expected at most %v", waitTime, maxWaitTime)
 	}
+	return nil
+}
+
+func TestFirstFlowDoesNotWaitForARemoteUplinkThatHasLongBeenDown(t *testing.T) {
+	if err := checkWaitBesideDeadUplink(t, time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// The switchover of a pair may pause a flow for 330 ms and a few round trips.
+func TestFirstFlowIsExpectedToWaitForOneTestOfADeadUplink(t *testing.T) {
+	knownbug.ExpectFailure(t, 504, checkWaitBesideDeadUplink(t, 500*time.Millisecond))
 }
 
 func TestFirstFlowWaitsForARemoteUplinkThatHasJustBecomeSlow(t *testing.T) {
