@@ -9,3 +9,6 @@
 **Fix.** The query takes the denied packet's path instead, and the flow gets the policy that the answer names. No flow with a tuple gets a denying policy from its reverse. The local host's first packet starts the query.
 
 **Test.** `TestGatewayThatTakesOverAFlowToADeniedHostKeepsItsPolicy` failed without the fix. The script passes.
+
+**A denial just after the switchover** stopped those flows, because the backup cut off an entry whose initiator it had only guessed. It now asks first, and announces no such cut-off before the answer.
+`TestDenialOfTheResponderJustAfterASwitchoverEndsNoFlow` failed without that.

@@ -41,6 +41,9 @@ func (f *Forwarder) announceCutOff(now mesh.Time, e *entry) {
 	if !e.control.isCutOff || e.isTCP() || f.options.SelectPath == nil || !isSharedAddress(active, tuple) && !isSharedAddress(active, tuple.Reverse()) {
 		return
 	}
+	if e.isUnconfirmed() && e.control.origin.state != originQueried && f.mayHaveOpenedElsewhere(e) { // The answer may admit the flow.
+		return
+	}
 	for _, site := range slices.Concat(listSitesOfAddress(active, tuple.Source.Addr()), listSitesOfAddress(active, tuple.Destination.Addr())) {
 		if site == f.options.Site || site == 0 {
 			continue

@@ -212,3 +212,20 @@ func TestGatewayThatTakesOverAFlowToADeniedHostKeepsItsPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestDenialOfTheResponderJustAfterASwitchoverEndsNoFlow(t *testing.T) {
+	m, hasLeft := newTestMesh(t), false
+	m.client.options.HasLeftService = func(_ mesh.Time, site mesh.SiteID, _ *config.Service) bool { return hasLeft && site == 1 }
+	backup, tuple := m.addSite(2), ippackettest.NewTuple(policy.ProtocolUDP, "172.16.0.2:1000", "10.0.3.2:53")
+	m.advanceTime(time.Minute)
+	m.hub.decision, backup.decision, m.client.decision.Path = m.server.decision, m.server.decision, mesh.Path{Site: 2}
+	m.hub.openConnection(m.client, tuple)
+	hasLeft = true
+	m.advanceTime(2 * sweepInterval)
+	m.client.transferPackets(backup, newPacket(tuple.Reverse(), 0))
+	backup.transferPackets(m.client, newPacket(tuple, 0))
+	m.applyEdit("create policy branches action=deny match.src_prefixes=10.0.3.0/24")
+	m.waitUntil("the answer", func() bool { return !backup.cache.findEntry(tuple).isDenied })
+	backup.transferPackets(m.client, newPacket(tuple, 0))
+	m.client.transferPackets(backup, newPacket(tuple.Reverse(), 0))
+}

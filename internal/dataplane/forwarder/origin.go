@@ -123,7 +123,12 @@ func (f *Forwarder) mayHaveOpenedElsewhere(e *entry) bool {
 	if !f.mayHaveOtherGateway(e) {
 		return e.isMidstream && hasSent && f.mayOpenLocally(e)
 	}
-	return (e.isMidstream || !e.control.isCutOff && hasSent) && f.mayOpenLocally(e)
+	return (e.isMidstream || (!e.control.isCutOff || e.isUnconfirmed()) && hasSent) && f.mayOpenLocally(e)
+}
+
+// isUnconfirmed reports whether e was allowed at first, and nothing but its first packet has shown its initiator.
+func (e *entry) isUnconfirmed() bool {
+	return !e.wasDenied && !e.isOriginKnown && !e.control.hasHadFlow
 }
 
 // reportLocalPacket takes a denied entry at the first packet of its local host, which may permit a query. The caller holds the mutex of e.
