@@ -21,8 +21,8 @@ Take two meshes with two replicas down, in one of which a firewall blocks that e
 The change is due in one, and ends all edits in the other, which is bug 8. The contract forbids the second, and a refusal or a postponed revert loses nothing.
 Expected failure: `TestEndpointsOfNeededReplicaAreRevertedToUnheardOnes`.
 
-**Open, no time.** A manual edit to an endpoint that is not heard, and a change of carrier, are refused likewise. The proof does not cover them: the leader could announce the edit to its replica, which could probe before it commits.
-That was not tried. With two working uplinks, changing one at a time has the same effect. Expected failure: `TestEndpointsOfNeededReplicaAreEditedToUnheardOnes`.
+**Manual edits are refused.** An edit that moves every working uplink of a needed replica to an unheard endpoint or carrier is unsafe, and its refusal names the cause. With two or more uplinks the operator moves one at a time,
+which `TestEndpointsOfNeededReplicaMoveOneAtATime` shows for endpoints with two replicas down. A replica with one uplink needs a fourth replica. Probing before the commit could lift that, and was not tried.
 
 **Cost.** A heartbeat response grows by 5 to 21 bytes for each site that it lists. While such a change is unconfirmed, the replica holds the former ports, and sends four probes a second on each tunnel to a replica or its home relay.
 

@@ -1,7 +1,6 @@
 package daemon_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -13,18 +12,17 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/daemon/daemontest"
-	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/units"
 )
 
-// signPortChange returns an edit that moves every uplink of gateway to the next port.
-func signPortChange(t *testing.T, gateway *daemontest.Gateway, confirmWithin time.Duration) *config.Edit {
+// signPortChange returns an edit that moves uplinks of gateway to the next port.
+func signPortChange(t *testing.T, gateway *daemontest.Gateway, uplinks []config.Uplink, confirmWithin time.Duration) *config.Edit {
 	operation := "update site " + gateway.Site.Name
-	for _, uplink := range gateway.Site.Uplinks {
+	for _, uplink := range uplinks {
 		operation += fmt.Sprintf(" uplinks.%s.endpoint=%v", uplink.Name, netip.AddrPortFrom(uplink.Endpoint.Addr(), uplink.Endpoint.Port()+1))
 	}
 	edit, err := gateway.Genesis.SignEdit(configtest.OperatorKey(), config.Edit{
-		ID: "move", ConfirmWithin: units.Duration(confirmWithin),
+		ID: config.NewEditID(), ConfirmWithin: units.Duration(confirmWithin),
 		Allow: []config.Hazard{config.HazardAll}, Operations: configtest.ParseOperations(t, operation),
 	})
 	if err != nil {
@@ -33,8 +31,8 @@ func signPortChange(t *testing.T, gateway *daemontest.Gateway, confirmWithin tim
 	return edit
 }
 
-// The new ports would work, but nothing probes them before the edit commits.
-func TestEndpointsOfNeededReplicaAreEditedToUnheardOnes(t *testing.T) {
+// Moving all uplinks at once to unheard endpoints could end all edits. One at a time, each is heard before the next moves.
+func TestEndpointsOfNeededReplicaMoveOneAtATime(t *testing.T) {
 	gateways := daemontest.StartMesh(t, 5)
 	daemontest.WaitUntil(t, "all five replicas vote", func() bool {
 		status, _ := gateways[0].Client.Config.GetReplicationStatus(t.Context(), &pathmeshv1.GetReplicationStatusRequest{})
@@ -48,22 +46,31 @@ func TestEndpointsOfNeededReplicaAreEditedToUnheardOnes(t *testing.T) {
 	for _, gateway := range gateways[:3] { // These have no recent report of the others.
 		gateway.Start()
 	}
-	edit := signPortChange(t, gateways[2], 0)
-	request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()}
-	var violation error
-	daemontest.WaitUntil(t, "a leader judges the edit", func() bool {
+	moved := gateways[2]
+	submitChange := func(uplinks []config.Uplink) *pathmeshv1.EditResult {
+		edit := signPortChange(t, moved, uplinks, 0)
+		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature()}
 		response, _ := gateways[0].Client.Config.SubmitEdit(t.Context(), request)
-		if result := response.GetResult(); strings.Contains(result.GetReason(), "proven to reach each other") {
-			violation = errors.New(result.Reason)
+		return response.GetResult()
+	}
+	daemontest.WaitUntil(t, "the move of all uplinks is refused", func() bool {
+		result := submitChange(moved.Site.Uplinks)
+		if result.GetVersion() != 0 {
+			t.Fatalf("the edit is version %d, expected a refusal", result.Version)
 		}
-		return violation != nil || response.GetResult().GetVersion() == 2
+		return strings.Contains(result.GetReason(), "proven to reach each other")
 	})
-	knownbug.ExpectFailure(t, 254, violation)
+	for _, uplink := range moved.Site.Uplinks {
+		daemontest.WaitUntil(t, "the move of "+uplink.Name+" commits", func() bool { return submitChange([]config.Uplink{uplink}).GetVersion() != 0 })
+	}
+	moved.Stop()
+	moved.Start()
+	daemontest.WaitUntil(t, "an edit commits after a restart", func() bool { return submitChange(moved.Site.Uplinks).GetVersion() != 0 })
 }
 
 func TestEndpointsOfNeededReplicaAreRevertedToProbedOnes(t *testing.T) {
 	gateways := daemontest.StartMesh(t, 5)
-	edit := signPortChange(t, gateways[2], 5*time.Second)
+	edit := signPortChange(t, gateways[2], gateways[2].Site.Uplinks, 5*time.Second)
 	daemontest.WaitUntil(t, "the edit is acknowledged", func() bool {
 		request := &pathmeshv1.SubmitEditRequest{Payload: edit.Payload(), Signature: edit.Signature(), Retry: true}
 		response, _ := gateways[0].Client.Config.SubmitEdit(t.Context(), request)
