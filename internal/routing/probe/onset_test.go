@@ -38,3 +38,15 @@ func TestProbesThatRelayHeldDoNotDelayVerdict(t *testing.T) {
 		t.Errorf("deadline %v after the pause began, expected at most %v", delay, mesh.MaxFailoverTime)
 	}
 }
+
+// The path fails outbound and gets its verdict. Probes arrive until the inbound direction fails too, and then a test renews the verdict.
+func TestRenewedVerdictDoesNotWaitAgain(t *testing.T) {
+	monitor := &Monitor{shard: &Shard{}, roundTrip: 20 * time.Millisecond, outageStartTime: startTime.Add(300 * time.Millisecond)}
+	monitor.state, monitor.lastRoundTripTime, monitor.failureTime = StateDown, startTime, startTime.Add(1200*time.Millisecond)
+	monitor.suspicionTime, monitor.inbound.arrivalTime = startTime.Add(100*time.Millisecond), startTime.Add(1500*time.Millisecond)
+	now := startTime.Add(2400 * time.Millisecond)
+	monitor.test.startTime, monitor.test.outageTime = now, monitor.suspicionTime
+	if delay := monitor.getMinFailureTime(now).Sub(startTime); delay > maxVerdictDelay {
+		t.Errorf("verdict %v after the last round trip, expected at most %v", delay, maxVerdictDelay)
+	}
+}

@@ -24,6 +24,8 @@ const (
 // getMinFailureTime returns until when a queue could explain the running test.
 func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
 	switch {
+	case m.hasFailedInOutage(): // The test only renews that verdict.
+		return m.failureTime
 	case m.hasRoundTripGrown():
 		return m.getVerdictDeadline(now)
 	case m.lastRoundTripTime <= m.shard.resumeTime, m.measureRecentPause() > 0: // No packet could show a queue that filled meanwhile.
@@ -32,6 +34,11 @@ func (m *Monitor) getMinFailureTime(now mesh.Time) mesh.Time {
 		return m.getDeliveryTime().Add(failureSilence)
 	}
 	return m.getOnsetTime().Add(sparseFailureSilence)
+}
+
+// hasFailedInOutage reports whether the present outage has had a verdict, and no queue or pause has cast doubt on it since.
+func (m *Monitor) hasFailedInOutage() bool {
+	return m.state >= StateDown && m.failureTime >= m.outageStartTime && m.failureTime > max(m.growthTime, m.shard.resumeTime, m.shard.pauseEndTime)
 }
 
 // QueueEndTime returns until when a queue that filled between two packets may explain StateFailed, or 0.
