@@ -18,6 +18,9 @@ No promise forbids that, but the reason is wrong and the move starts a dwell tim
 **Fix.** A flow that is not critical now waits without such evidence, up to 2.1 s after the last delivery, unless the kernel reports the link down or it leaves a service's site, for which `failover_delay` and the 330 ms of a redundant data center apply.
 `TestTrunkThatShrinksCausesNoFailover` was an expected failure before.
 
+The real-time test then failed once more. The wait counted from the last round trip, and an overflowing queue takes most probes: in five runs that round trip was up to 2.05 s old,
+while the peer's counts showed data about 1 s newer. Behind a queue that has shown, the wait now counts from that data, and lasts 2.4 s. `TestFailOver` has the case.
+
 **Cost.** Such a flow leaves a silently failed path after about 1.9 s instead of 0.6 s (median in `busy-trunk-failure`, simulated, 162 gateways). Hardly any time is left to pace its exit.
 The trunk that took the flows in that run was overloaded for 5.2 s instead of 9.5 s. With the fixes of bugs 243 and 321, the avoidable time of all flows rose from 0.40% to 0.82% in `hard-failure`, from 0.50% to 1.09% in `one-way-failure`, from 0.25% to 0.47% in `flapping`
 and from 0.45% to 0.79% in `cellular-failover`, and false failovers fell from 78 to 26 (simulated, 40 gateways, 3 seeds).

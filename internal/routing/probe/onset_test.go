@@ -50,3 +50,15 @@ func TestRenewedVerdictDoesNotWaitAgain(t *testing.T) {
 		t.Errorf("verdict %v after the last round trip, expected at most %v", delay, maxVerdictDelay)
 	}
 }
+
+func TestRoundTripBetweenTwoOutagesSeparatesThem(t *testing.T) {
+	shard := &Shard{options: Options{OnStateChange: func(mesh.Time, *Monitor) {}}}
+	firstEndTime := startTime.Add(time.Second)
+	monitor := &Monitor{shard: shard, Peer: &Peer{}, outageOnsetTime: startTime, outageEndTime: firstEndTime}
+	monitor.outageStartTime = firstEndTime.Add(400 * time.Millisecond)
+	monitor.state, monitor.lastRoundTripTime, monitor.suspicionTime = StateAlive, monitor.outageStartTime, monitor.outageStartTime
+	shard.handleTransition(startTime.Add(2*time.Second), monitor, StateDown)
+	if onsetTime := monitor.EarlierOnsetTime(); onsetTime != firstEndTime {
+		t.Errorf("onset %v, expected the end of the first outage at %v", onsetTime, firstEndTime)
+	}
+}

@@ -92,6 +92,15 @@ func (m *Monitor) EarlierOnsetTime() mesh.Time {
 	return 0
 }
 
+// TwoWayDeliveryTime returns until when both directions are known to have delivered packets. The
+// peer's counts show that even while an overflowing queue takes every probe on its way there.
+func (m *Monitor) TwoWayDeliveryTime() mesh.Time {
+	if m.progressTime == 0 {
+		return 0
+	}
+	return m.progressTime.Add(-max(m.roundTrip, m.progressRoundTrip))
+}
+
 // getDeliveryTime returns until when the direction that the running test suspects is known to have delivered probes or data.
 func (m *Monitor) getDeliveryTime() mesh.Time {
 	arrivalTime := m.inbound.arrivalTime

@@ -12,6 +12,8 @@ const (
 	// maxEvacuationTime is how long after its path may have failed a flow leaves, however congested
 	// the alternatives are. It leaves the binding most of a second of the 3 s that a failover may take.
 	maxEvacuationTime = 2100 * time.Millisecond
+	// maxKnownQueueWait replaces it on a path whose queue has shown.
+	maxKnownQueueWait = 2400 * time.Millisecond
 	// urgentDuration is the last part of mesh.MaxFailoverTime, in which flows wait for nothing that no promise demands.
 	urgentDuration = 300 * time.Millisecond
 	// searchTimeout is how long flows wait for a search to find a better path. It covers a relay's answer and a test through it.
@@ -79,7 +81,7 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	isLate := now.Sub(estimateOnsetTime(group)) >= maxEvacuationTime
 	mayDefer := !isLate && hasTimeFor(now, group, 2*ranked.candidates[0].Timeout) // An offer may be lost.
 	mayBeQueued := group.IsGreedy || (current.IsQueueing || mayHaveUnreportedQueue(now, group, &ranked.candidates[0])) && !group.Policy.IsCritical()
-	if current.Liveness == LivenessDown && mayBeQueued && mayDefer {
+	if current.Liveness == LivenessDown && (mayBeQueued && mayDefer || awaitsKnownQueue(now, group, &ranked.candidates[0])) {
 		return // A queue can delay a path by more than a second.
 	}
 	// A peer that was stalled, cut off or restarted answers one uplink after another, so the answer on this path may follow.
@@ -101,6 +103,15 @@ func (p *Planner) timeFailover(now mesh.Time, group *Group, plan *Plan, ranked *
 	if mayDefer {
 		plan.Share = p.computeExitShare(now, group, min(current.LastArrivalTime, group.StartTime), group.IsLocalUplinkSilent)
 	}
+}
+
+// awaitsKnownQueue reports whether flows that are not critical have time to wait for a queue that has shown. One that
+// overflows can take every round trip for seconds, but a failover's time only begins once a direction delivers nothing.
+func awaitsKnownQueue(now mesh.Time, group *Group, target *Candidate) bool {
+	current := group.getCurrent()
+	silence := now.Sub(max(estimateOnsetTime(group), current.DeliveryTime))
+	return current.IsQueueing && !group.Policy.IsCritical() && silence < maxKnownQueueWait &&
+		silence+urgentDuration+2*target.Timeout+group.MoveDuration < mesh.MaxFailoverTime
 }
 
 // mayHaveUnreportedQueue reports whether a queue that filled between two packets explains the outage of group, and its

@@ -73,6 +73,14 @@ func TestFailOver(t *testing.T) {
 			group: newFailingGroup(voice, down, lateAge, good), modify: func(g *selector.Group) { g.Paths[0].IsOverdue = false }, expected: moved,
 		},
 		"flow that is not critical waits for a queue": {group: newFailingGroup(bulk, down, time.Second, good)},
+		"overflowing queue takes every round trip, but data crosses it": {
+			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) {
+				g.Paths[0].IsQueueing, g.Paths[0].DeliveryTime = true, subtractAge(time.Second)
+			},
+		},
+		"queue that delivers nothing is left within 3 s": {
+			group: newFailingGroup(bulk, down, lateAge, good), modify: func(g *selector.Group) { g.Paths[0].IsQueueing = true }, expected: moved,
+		},
 		"greedy flow may have delayed its own path": {
 			group: newFailingGroup(bulk, down, time.Second, good), modify: func(g *selector.Group) { g.IsGreedy = true },
 		},

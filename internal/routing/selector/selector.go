@@ -69,6 +69,8 @@ type PathState struct {
 	EarlierOnsetTime  mesh.Time     // of an outage that only seemed to end, or 0
 	// QueueEndTime is until when a queue may explain LivenessFailed. It does not override the dwell time of a flow with one path before then.
 	QueueEndTime mesh.Time
+	// DeliveryTime is until when both directions are known to have delivered packets, with or without a round trip, or 0.
+	DeliveryTime mesh.Time
 	// UplinkSilenceTime is since when IsUplinkSilent has been true.
 	UplinkSilenceTime mesh.Time
 	Timeout           time.Duration

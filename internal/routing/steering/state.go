@@ -23,6 +23,7 @@ func (s *Steering) describeMonitor(now mesh.Time, monitor *probe.Monitor) select
 		RecoveryTime:      monitor.RecoveryTime(),
 		StallDuration:     monitor.StallDuration(),
 		EarlierOnsetTime:  monitor.EarlierOnsetTime(),
+		DeliveryTime:      monitor.TwoWayDeliveryTime(),
 		UplinkSilenceTime: groups.SilenceTime,
 		QueueEndTime:      s.getQueueEndTime(monitor),
 		Timeout:           monitor.Timeout(now), DownTimeout: monitor.DownTimeout(now), Estimate: monitor.Estimate(now),
