@@ -74,7 +74,7 @@ func (s *flowService) recordClaim(claimant *flowSubscriber, id flow.ID, previous
 
 // recordLease follows recordClaim. A flow that several streams hold lasts until the last of their leases ends.
 func (s *flowService) recordLease(now mesh.Time, table *flow.Table, claimant *flowSubscriber, id flow.ID, leaseSeconds uint32) {
-	if leaseSeconds == 0 {
+	if leaseSeconds == 0 || table.Find(id) == nil {
 		return
 	}
 	claimant.leaseEnds[id] = now.Add(time.Duration(leaseSeconds) * time.Second)
@@ -113,6 +113,9 @@ func (s *flowService) replacePendingID(decided *flow.Event) {
 		}
 		if subscriber.sharedFlows[closed.ID] {
 			subscriber.sharedFlows[decided.ID] = true
+		}
+		if leaseEnd, hasLease := subscriber.leaseEnds[closed.ID]; hasLease {
+			subscriber.leaseEnds[decided.ID] = leaseEnd
 		}
 		subscriber.forgetFlow(closed.ID)
 	}
