@@ -442,3 +442,21 @@ func TestClosedTupleIsNotRecordedUnlessAnEarlierFlowMayReturn(t *testing.T) {
 		expectEqual(t, "closed tuple count after "+name, len(owner.Table.restart.closedTuples), 0)
 	}
 }
+
+func TestReplacementOutlastsASecondRestartOfAnIsolatedOwner(t *testing.T) {
+	network, site, owner := newLoggingNetwork(t)
+	owner.openSettledFlow(site)
+	network.partition()
+	owner.restart(true)
+	id := owner.openSettledFlow(site)
+	network.runFor(5 * time.Second)
+	expectEqual(t, "state of the replacement", owner.Find(id).state, statePlaced)
+	owner.restart(true)
+	network.heal()
+	network.runFor(RestoreWindow)
+	var violation error
+	if owner.Find(id) == nil {
+		violation = fmt.Errorf("the flows are %+v, expected the replacement %d", owner.listFlows(), id)
+	}
+	knownbug.ExpectFailure(t, 515, violation)
+}
