@@ -8,4 +8,4 @@
 | 745630 | A first flow takes a relayed path 3 s after its request, although the preferred tunnel was usable |
 | 746044 | A first flow takes a later `default_path` entry 3.7 s after its request, although the preferred tunnel was usable |
 
-The last two may be the remainder of [bug 321](bug-321-slow-default-path.md). They have no expected-failure test of their own, because any change of timing flips a seed.
+The last two may be the remainder of [bug 321](bug-321-slow-default-path.md). `TestUntracedSeedsAreExpectedToViolateAPromise` is the expected failure.

@@ -9,4 +9,6 @@
 **Fix.** A first fix took every interface with a route into the site for a LAN, which caused [bug 508](bug-508-carrier-announces-the-site.md) and was replaced by its fix.
 An address on an interface with routes, such as a point-to-point link, is no loopback address.
 
+**Cost.** The LAN still gets no decrypted packet while the carrier's routes are missing, and readiness reports that. It now ends by itself.
+
 **Test.** The cases without announcements of `TestInterfacesOfAPortOnALoopbackAddress`. The script passes.

@@ -27,3 +27,13 @@ This outcome flips with any change of timing, also before these fixes. Avoidable
 The check was also wrong: 5ccd30b had slowed the suite's hubs, but kept a baseline that was measured without that. bec63b1 compared only a run without hub load, which a
 review (a model) judged less strict. Now the loaded run is compared too, with the same seeds and limits, against a second baseline that was measured with hub load at 1d05c86.
 The outlier was a fault of the product: [bug 320](bug-320-farther-data-center.md). With its fix, the loaded scores are 1.01 and 1.05 times that baseline's. Three seeds remain too few to exclude such an outlier.
+
+## Later failures of the real-time tests
+
+| Test | Seen | Cause |
+|---|---|---|
+| `TestFloodOfOneHostBlocksNoOtherHost` | At 7fe77fb | [Bug 445](bug-445-record-wait-backlog.md), fixed in the gateway |
+| `TestTransfersDoNotFailOverFromATrunkThatShrinks` | Once, at 7fe77fb | Inferred and not reproduced: the wait for a queue counted from an old round trip. 3308f88 changed that |
+| `TestDataCenterSurvivesLossOfGatewayOrItsPort` | Once, at 10866f1, at a load average of 90 | The backup saw its address 1.5 s late. Other tests' namespaces probably held the kernel's lock; that is not proven |
+
+The last two causes are not certain, so this bug stays open. A chance failure cannot be an expected failure.

@@ -1,4 +1,4 @@
-# Bug 89: the audit's tests skipped an inconclusive run (partly open)
+# Bug 89: the audit's tests skipped an inconclusive run
 
 **Found by** a reviewer of the tests (a model).
 
@@ -6,8 +6,12 @@
 
 **Fix.** Such a run fails the test. **Cost:** these tests now fail on a machine that is short of CPU.
 
-**Open.** The [45 unread violations](open-violations.md) of `52c735a` cannot be read, because their records were not kept.
-They came from audits of 300 processes, and no conclusive audit of that size has run since.
+**Given up: the [45 unread violations](open-violations.md) of `52c735a`.** Their records were not kept, so they cannot be read. Three new audits of 300 processes on 32 virtual cores replace them, all with `-seed 7 -scale 0.097`:
 
-**Attempt.** `go run ./audit -seed 7 -scale 0.097` at `aeacc9a`, on 32 otherwise almost idle virtual cores, had no violation in 415,185 checks. But the host stalled for 15% of the time,
-so 739 checks were undecided and the run is inconclusive too. The audit runs on one machine, and no larger one was available.
+| Commit | Load | Mean gateway's stalls | Result |
+|---|---|--:|---|
+| `aeacc9a` | The default | 15% | Inconclusive: no violation, and 739 undecided checks |
+| `ce5ce90` | `-flows-per-second 0.3 -edits-per-second 0.5`, beside other work | 6.6% | 20 undecided checks and 2 violations. One is [bug 470](bug-470-held-flow-leaves-site-early.md). The other is a failover of 3.76 s, during 0.93 s of which its owner logged stalls |
+| `27bec34` | The same, on an idle machine | 1.6% | Conclusive, without a violation |
+
+No audit of that size has been conclusive at the default load, which needs a larger machine.

@@ -64,16 +64,16 @@ Of 500 seeds at ce5ce90, 5 violated a promise. Of the first 363 on a build with 
 |---|---|---|---|
 | 520246 | P6 | A restarted site and its owner were both behind NATs, with no relay | [Bug 300](bug-300-late-binding-after-restart.md), given up |
 | 520254 | `failover` | The destination opened its NAT only when its idle tunnels had timed out | Fixed: [bug 463](bug-463-late-nat-opening.md) |
-| 510534, 700451, 745509 | `failover` | The only alternative was relayed, and did not answer its first requests | [Bug 16](bug-16-late-failover.md) |
+| 510534, 700451 | `failover` | The only alternative was relayed, and did not answer its first requests | [Bug 16](bug-16-late-failover.md) |
 | 700092 | `failover` | Tests of slow paths had spent the gateway's budget | Fixed: bug 462 |
 | 700103 | `failover` | The direction that failed had 2.06 s of delay | [Bug 16](bug-16-late-failover.md) |
 | 700115 | `availability` | A handshake had backed off | Fixed: [bug 464](bug-464-handshake-backoff.md) |
 | 700470 | P4 | Signals had backed off | Fixed: [bug 465](bug-465-signal-backoff-through-relay.md) |
 | 710035 | `failover` | A dead second path was paused late | Fixed: [bug 467](bug-467-late-pause-after-return.md) |
 | 710071 | `failover` | Relays forwarded signals on a dead tunnel | Fixed: [bug 466](bug-466-signal-on-dead-tunnel.md) |
-| 710114 | `failover`, by 32 ms | One inbound probe on a path that had long been dead outbound restarted the whole wait for its verdict | Failure detection |
-| 710160 | `failover`, by 50 ms | The flow did not take a ready alternative, probably in the wait for a queue, and that was then suspect for 0.5 s | Failure detection |
-| 710233 | P5 | With 30% of its packets held for 7.6 s, a path failed 0.75 s after a round trip | Failure detection |
+| 710114 | `failover`, by 32 ms | One inbound probe on a path that had long been dead outbound restarted the whole wait for its verdict | [Bug 507](bug-507-renewed-verdict-waits-again.md) |
+| 710160 | `failover`, by 50 ms | The flow did not take a ready alternative, probably in the wait for a queue, and that was then suspect for 0.5 s | It passed on a later build |
+| 710233 | P5 | With 30% of its packets held for 7.6 s, a path failed 0.75 s after a round trip | [Bug 468](bug-468-chain-of-outages.md) |
 | 710244 | P4, `failover`, `availability` | Half of all uplinks had 2.36 s of delay | The refusal is fixed ([bug 310](bug-310-restarted-default-wait.md)). The others match bugs [321](bug-321-slow-default-path.md) and [91](bug-91-contract-exemptions.md), and were traced only in part |
 | 745013 | `availability` | Repeated restore records extended a wait | Fixed: [bug 460](bug-460-repeated-restore-record.md) |
 | 745578 | P5 | A site missed a close, the owner lost its disk, and the flow returned on another path | The trigger of [bug 302](bug-302-closed-flow-restored.md) |

@@ -13,6 +13,7 @@ import (
 	"pathmesh.example/pathmesh/internal/lab/report"
 	"pathmesh.example/pathmesh/internal/lab/scenario"
 	"pathmesh.example/pathmesh/internal/lab/simulator"
+	"pathmesh.example/pathmesh/internal/testing/knownbug"
 	"pathmesh.example/pathmesh/internal/testing/slowtest"
 )
 
@@ -21,7 +22,7 @@ var (
 	seedCount = flag.Uint64("seed-count", 3, "the number of seeds of TestRandomScenariosKeepThePromises")
 )
 
-func checkPromises(t *testing.T, s *scenario.Scenario) {
+func simulateScenario(t *testing.T, s *scenario.Scenario) *report.Report {
 	t.Helper()
 	record, err := simulator.Run(t.Context(), s, simulator.Options{WorkerCount: 1})
 	if err != nil {
@@ -31,6 +32,12 @@ func checkPromises(t *testing.T, s *scenario.Scenario) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return result
+}
+
+func checkPromises(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	result := simulateScenario(t, s)
 	if err := result.Err(); err != nil {
 		t.Errorf("%v\n%+v", err, result.Promises)
 	}
@@ -130,6 +137,21 @@ func BenchmarkVeltora(b *testing.B) {
 				}
 				b.ReportMetric(s.Duration.Seconds()/wallTimes[s.EndTime()].Sub(wallTimes[s.Warmup]).Seconds(), "virtual-s/s")
 			}
+		})
+	}
+}
+
+// A change of timing can make one of these seeds pass without fixing its cause.
+func TestUntracedSeedsAreExpectedToViolateAPromise(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, seed := range []uint64{745509, 745630, 746044} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(scenario.RandomName, scenario.Options{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownbug.ExpectFailure(t, 457, simulateScenario(t, s).Err())
 		})
 	}
 }
