@@ -34,13 +34,19 @@ func (h *hostState) isAmbiguousAddress(link uplink.Link, address netip.Addr, own
 // listRetainedLANs returns the names of the former LANs that no port has shown to be anything else. For a wildcard port, those
 // are the ambiguous ones, and those without an address, as at boot. So one becomes a LAN again once the port takes another route.
 func (h *hostState) listRetainedLANs(own prefixSet) []string {
-	if h.previous == nil || !slices.ContainsFunc(h.bindings, isWildcardPort) && h.loopbackPorts == nil {
+	if h.previous == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(h.previous.LANInterfaces), func(name string) bool {
 		link, _ := uplink.Binding{Interface: name}.SelectLink(h.links)
 		if h.loopbackPorts != nil {
 			return h.hasEndpointRoute[link.Index]
+		}
+		if h.isAddressMissing && !h.hasSiteAddress(link.Index, own) && h.hasSiteRoute(link, own) {
+			return false // the transit link of a loopback port
+		}
+		if !slices.ContainsFunc(h.bindings, isWildcardPort) {
+			return true
 		}
 		if h.hasSiteAddress(link.Index, own) {
 			return !h.isInferredUplink(link)
@@ -51,9 +57,10 @@ func (h *hostState) listRetainedLANs(own prefixSet) []string {
 
 // leadsToSite reports whether link has an address of the site or, beside a loopback port, the best route to a part of its prefixes.
 func (h *hostState) leadsToSite(link uplink.Link, own prefixSet) bool {
-	if h.hasSiteAddress(link.Index, own) || h.loopbackPorts == nil {
-		return h.hasSiteAddress(link.Index, own)
-	}
+	return h.hasSiteAddress(link.Index, own) || h.loopbackPorts != nil && h.hasSiteRoute(link, own)
+}
+
+func (h *hostState) hasSiteRoute(link uplink.Link, own prefixSet) bool {
 	for prefix, route := range h.bestRoutes {
 		if len(route.NextHops) > 0 && route.NextHops[0].LinkIndex == link.Index && own.hasSpecificCover(prefix) {
 			return true

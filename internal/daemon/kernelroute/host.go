@@ -33,6 +33,8 @@ type hostState struct {
 	isUplink    map[int]bool // by interface index
 	// loopbackPorts holds the indexes of the bindings whose address is on no carrier's interface.
 	loopbackPorts []int
+	// isAddressMissing is set if no interface has the address of a binding, which may be a loopback address.
+	isAddressMissing bool
 	// hasEndpointRoute holds, by interface index, whether those reach a peer by a route other than a default route.
 	hasEndpointRoute map[int]bool
 	hasIPv6Router    map[int]bool // by interface index
@@ -85,7 +87,7 @@ func newHostState(links []uplink.Link, mainRoutes []rtnl.Route, options hostOpti
 // resolveBindings marks the interfaces of the bindings as uplinks. It returns, by index, those that a default route makes uplinks too.
 func (h *hostState) resolveBindings(mainRoutes []rtnl.Route, isLAN map[int]bool) (isCandidate map[int]bool) {
 	// A port with no interface of its own can use any that has a default route.
-	unboundPortCount, isAddressMissing, hasLoopbackPort := 0, false, false
+	unboundPortCount, hasLoopbackPort := 0, h.loopbackPorts != nil
 	if len(h.bindings) == 0 {
 		unboundPortCount = 1
 	}
@@ -93,21 +95,19 @@ func (h *hostState) resolveBindings(mainRoutes []rtnl.Route, isLAN map[int]bool)
 		switch link, ok := binding.SelectLink(h.links); {
 		case ok && !link.IsLoopback:
 			h.isUplink[link.Index] = true
-		case binding.Interface != "":
-		case ok && binding.DependsOnLinks():
-			hasLoopbackPort = true
+		case binding.Interface != "", ok && binding.DependsOnLinks():
 		case !ok && binding.DependsOnLinks() && h.previous != nil:
-			isAddressMissing = true
+			h.isAddressMissing = true
 		default:
 			unboundPortCount++
 		}
 	}
-	h.retainedUplinks = h.listRetainedUplinks(!isAddressMissing && !h.isCatchingUp)
+	h.retainedUplinks = h.listRetainedUplinks(!h.isAddressMissing && !h.isCatchingUp)
 	isCandidate = make(map[int]bool)
 	mayUseLAN := unboundPortCount > 0 && h.countUnboundUplinks(mainRoutes) < unboundPortCount
 	for _, link := range h.links {
 		isCandidate[link.Index] = mayUseLAN || unboundPortCount > 0 && !h.isKnownLAN(link) || hasLoopbackPort && !isLAN[link.Index] ||
-			isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
+			h.isAddressMissing && !slices.Contains(h.previous.LANInterfaces, link.Name)
 		if slices.Contains(h.retainedUplinks, link.Name) {
 			h.isUplink[link.Index] = true
 		}

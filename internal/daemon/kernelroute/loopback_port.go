@@ -28,27 +28,52 @@ func (h *hostState) listLoopbackPorts(mainRoutes []rtnl.Route) (indexes []int) {
 }
 
 // markEndpointRoutes marks the interfaces by which the loopbackPorts reach their peers, whatever their addresses and other routes.
+// A peer that only a known LAN's default route leads to is absent, if another interface leads to others.
 func (h *hostState) markEndpointRoutes() {
 	for _, index := range h.loopbackPorts {
+		var defaultLANs []int
+		hasCarrierRoute := false
 		for _, endpoint := range h.listPeerEndpoints(index) {
+			if endpoint.Is4() != h.bindings[index].Address.Addr().Is4() {
+				continue
+			}
 			route := h.lookupRoute(endpoint)
 			for _, nextHop := range route.NextHops {
-				h.isUplink[nextHop.LinkIndex] = true
+				if config.IsDefaultRoute(route.Prefix) && h.isKnownLAN(h.linkByIndex[nextHop.LinkIndex]) {
+					defaultLANs = append(defaultLANs, nextHop.LinkIndex)
+					continue
+				}
+				h.isUplink[nextHop.LinkIndex], hasCarrierRoute = true, true
 				h.hasEndpointRoute[nextHop.LinkIndex] = h.hasEndpointRoute[nextHop.LinkIndex] || !config.IsDefaultRoute(route.Prefix)
+			}
+		}
+		if !hasCarrierRoute {
+			for _, linkIndex := range defaultLANs {
+				h.isUplink[linkIndex] = true
 			}
 		}
 	}
 }
 
-// findLANs returns, by index, the known LANs and the interfaces with a route into the site's prefixes, such as a transit link to its router.
+// findLANs returns, by index, the known LANs and the interfaces with the best route into a part of the site's prefixes,
+// such as a transit link to its router.
 func (h *hostState) findLANs(mainRoutes []rtnl.Route) (isLAN map[int]bool) {
 	isLAN = make(map[int]bool)
 	for _, link := range h.links {
 		isLAN[link.Index] = h.isKnownLAN(link)
 	}
+	bestRoutes := make(map[netip.Prefix]rtnl.Route)
 	for _, route := range mainRoutes {
+		if route.Protocol == routeProtocol || h.isSitePrefix == nil || !h.isSitePrefix(route.Prefix) {
+			continue
+		}
+		if best, exists := bestRoutes[route.Prefix]; !exists || route.Metric < best.Metric {
+			bestRoutes[route.Prefix] = route
+		}
+	}
+	for _, route := range bestRoutes {
 		for _, nextHop := range route.NextHops {
-			isLAN[nextHop.LinkIndex] = isLAN[nextHop.LinkIndex] || h.isSitePrefix != nil && h.isSitePrefix(route.Prefix)
+			isLAN[nextHop.LinkIndex] = true
 		}
 	}
 	return isLAN

@@ -8,6 +8,7 @@ import (
 	"pathmesh.example/pathmesh/internal/config"
 	"pathmesh.example/pathmesh/internal/config/configtest"
 	"pathmesh.example/pathmesh/internal/daemon/uplink"
+	"pathmesh.example/pathmesh/internal/sys/rtnl"
 	"pathmesh.example/pathmesh/internal/testing/netnstest"
 )
 
@@ -46,5 +47,70 @@ func TestInterfacesOfAPortOnALoopbackAddress(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// startLoopbackPort returns an installer for an uplink at 192.0.2.6 on addressInterface, and a check of its delivery to the site.
+func startLoopbackPort(t *testing.T, addressInterface, commands string) (installer *Installer, checkDelivery func() error) {
+	t.Helper()
+	options := createHost(t)
+	options.ListBindings = func(*config.Config) []uplink.Binding {
+		return []uplink.Binding{{Address: netip.MustParseAddrPort("192.0.2.6:7470")}}
+	}
+	netnstest.RunCommands(t, commands+"\naddress add 192.0.2.6/32 dev "+addressInterface)
+	genesis := setPrefixes(t, configtest.New(t, 6), "site-1", "0.0.0.0/0")
+	installer = newTestInstaller(t, options, genesis)
+	installer.SetConfig(genesis, false)
+	var delivery *Delivery
+	installer.handlers.SetDelivery = func(next *Delivery) { delivery = next }
+	installer.Reconcile()
+	return installer, func() error { return delivery.CheckSitePrefixes() }
+}
+
+func TestLANOfALoopbackPortOutlastsFaultsElsewhere(t *testing.T) {
+	const transit = "address flush dev lan\naddress add 192.168.255.1/30 dev lan\nroute add 10.0.6.0/24 via 192.168.255.2\n" +
+		"route replace default via 192.168.255.2\nroute add 127.0.0.0/8 via 198.18.6.1"
+	for name, steps := range map[string][]string{
+		"one peer's route is withdrawn": {"route add ENDPOINT via 198.18.6.1\nroute delete 127.0.0.0/8 via 198.18.6.1"},
+		"the address is missing":        {"address delete 192.0.2.6/32 dev lo", "link set lo up", "address add 192.0.2.6/32 dev lo"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			installer, checkDelivery := startLoopbackPort(t, "lo", transit)
+			endpoint := configtest.New(t, 6).Site(1).Uplinks[0].Endpoint.Addr()
+			for _, commands := range steps {
+				netnstest.RunCommands(t, strings.ReplaceAll(commands, "ENDPOINT", endpoint.String()))
+				installer.Reconcile()
+			}
+			if err := checkDelivery(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestBackupCarrierOfALoopbackPortIsAnUplink(t *testing.T) {
+	for _, addressInterface := range []string{"lo", "isp-peer"} {
+		t.Run(addressInterface, func(t *testing.T) {
+			startLoopbackPort(t, addressInterface, "link add backup up type bridge\naddress add 198.19.7.2/24 dev backup\n"+
+				"route replace default via 198.18.6.1\nroute add 127.0.0.0/8 via 198.18.6.1\nroute add default via 198.19.7.1 metric 500\n"+
+				"route add 10.0.6.0/24 via 198.19.7.1 metric 500\nroute add 10.0.3.0/25 via 198.19.7.1")
+			checkLookups(t, map[string]string{"10.0.3.2": "device"})
+		})
+	}
+}
+
+func TestEndpointOfTheOtherFamilyMakesNoUplink(t *testing.T) {
+	const lanIndex = 2
+	loopback := uplink.Link{Index: 1, Name: "lo", IsLoopback: true, IsUp: true, Addresses: []netip.Prefix{netip.MustParsePrefix("192.0.2.6/32")}}
+	host := newHostState([]uplink.Link{loopback, {Index: lanIndex, Name: "lan", IsUp: true}},
+		[]rtnl.Route{{Type: rtnl.RouteUnicast, Prefix: netip.MustParsePrefix("::/0"), NextHops: []rtnl.NextHop{{LinkIndex: lanIndex}}},
+			{Type: rtnl.RouteUnicast, Prefix: netip.MustParsePrefix("10.0.6.0/24"), NextHops: []rtnl.NextHop{{LinkIndex: lanIndex}}}},
+		hostOptions{
+			bindings:          []uplink.Binding{{Address: netip.MustParseAddrPort("192.0.2.6:7470")}},
+			isSitePrefix:      netip.MustParsePrefix("10.0.6.0/24").Overlaps,
+			listPeerEndpoints: func(int) []netip.Addr { return []netip.Addr{netip.MustParseAddr("2001:db8::1")} },
+		})
+	if host.isUplink[lanIndex] {
+		t.Error("the interface of the IPv6 default route is an uplink of an IPv4 port")
 	}
 }

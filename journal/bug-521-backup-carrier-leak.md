@@ -1,0 +1,11 @@
+# Bug 521: the backup carrier of a loopback port got cleartext
+
+**Found by** a tester of the fixes of host routing (a model).
+
+**How it showed.** A second carrier with a default route and a route for another site's prefix received 10 of 10 datagrams unencrypted.
+
+**Cause.** Its backup route for the site's own prefix made it a LAN. And with the address on a dummy interface, default routes made no uplinks at all.
+
+**Fix.** Only the best route of a prefix shows a LAN, and every kind of loopback port counts default routes.
+
+**Test.** `TestBackupCarrierOfALoopbackPortIsAnUplink` failed without the fix. The script passes. No tester has seen the fix.
